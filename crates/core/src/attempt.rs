@@ -1,0 +1,79 @@
+//! What the scheduler asks of the executor, and what it gets back.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AttemptId, Error, Fingerprint, InputMode, NodeId, Priority, QueryId, StageIndex, TaskIndex,
+};
+
+/// A batch of tasks of one stage, to be run in one pipeline with one output.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Assignment {
+    /// The query.
+    pub query_id: QueryId,
+    /// The key under which the node stores the output.
+    pub attempt_id: AttemptId,
+    /// The query's priority.
+    pub priority: Priority,
+    /// The stage.
+    pub stage: StageIndex,
+    /// The stage's [`fragment`](crate::Stage::fragment).
+    pub fragment: Bytes,
+    /// Equal for two assignments of a stage only if their broadcast inputs hold the same rows.
+    pub fingerprint: Fingerprint,
+    /// The tasks, in ascending order. In a stage of buckets these are the bucket indexes.
+    pub tasks: Vec<TaskIndex>,
+    /// The [`descriptor`](crate::ScanTask::descriptor) of each task. Empty in a stage of buckets.
+    pub descriptors: Vec<Bytes>,
+    /// One entry for each of the stage's [`inputs`](crate::Stage::inputs), in the same order.
+    pub inputs: Vec<InputOutputs>,
+}
+
+/// The outputs of one producer stage that a batch reads.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InputOutputs {
+    /// The producer.
+    pub stage: StageIndex,
+    /// Which buckets to read.
+    pub mode: InputMode,
+    /// The winning outputs, less those that have no rows for this batch.
+    pub outputs: Vec<OutputLocation>,
+}
+
+/// Where an output can be fetched.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutputLocation {
+    /// The node that stores the output.
+    pub holder: NodeId,
+    /// The attempt that produced it.
+    pub attempt_id: AttemptId,
+}
+
+/// The size and cost of a finished attempt's output.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutputSummary {
+    /// The size in bytes of each bucket. It is zero if and only if the bucket has no rows.
+    pub bucket_bytes: Vec<u64>,
+    /// The number of rows in all buckets.
+    pub row_count: u64,
+    /// The time that the attempt occupied a compute thread.
+    pub compute_time: Duration,
+}
+
+/// Why an attempt produced no output.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AttemptError {
+    /// These inputs could not be fetched: their holder did not answer, or no longer stores them.
+    InputsLost(Vec<OutputLocation>),
+    /// The fragment or a table read failed.
+    Failed(Error),
+}
+
+impl From<Error> for AttemptError {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}

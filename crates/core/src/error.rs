@@ -1,0 +1,127 @@
+//! The one error type that clients see. It crosses nodes and enters the ledger as data.
+
+use serde::{Deserialize, Serialize};
+
+/// A result whose error can be reported to a client.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// An error that can be reported to a client.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    /// Decides the SQLSTATE, the HTTP status and whether a task is retried.
+    pub kind: ErrorKind,
+    /// Names the cause.
+    pub message: String,
+}
+
+impl Error {
+    /// Creates an error.
+    pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
+        Self { kind, message: message.into() }
+    }
+
+    /// Creates the error for a broken invariant.
+    pub fn internal(message: impl Into<String>) -> Self {
+        Self::new(ErrorKind::Internal, message)
+    }
+}
+
+/// Defines [`ErrorKind`] from one table of variants and SQLSTATEs.
+macro_rules! define_error_kinds {
+    ($($(#[$doc:meta])* $kind:ident = $sqlstate:literal,)*) => {
+        /// The class of an [`Error`]. It is serialised as its SQLSTATE, so variants may be added
+        /// anywhere without changing stored records.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+        #[serde(into = "&str", from = "String")]
+        pub enum ErrorKind {
+            $($(#[$doc])* $kind,)*
+        }
+
+        impl ErrorKind {
+            /// Returns PostgreSQL's five-character code for this kind.
+            pub fn get_sqlstate(self) -> &'static str {
+                match self {
+                    $(Self::$kind => $sqlstate,)*
+                }
+            }
+        }
+
+        impl From<String> for ErrorKind {
+            fn from(sqlstate: String) -> Self {
+                match sqlstate.as_str() {
+                    $($sqlstate => Self::$kind,)*
+                    _ => Self::Internal,
+                }
+            }
+        }
+    };
+}
+
+define_error_kinds! {
+    /// The client broke the wire protocol.
+    ProtocolViolation = "08P01",
+    /// Valid SQL, or a table feature, that Shoal refuses.
+    Unsupported = "0A000",
+    /// A scalar subquery returned more than one row.
+    CardinalityViolation = "21000",
+    /// A value that an operator or function cannot process.
+    InvalidData = "22000",
+    /// A number does not fit its type.
+    NumericOverflow = "22003",
+    /// Division by zero.
+    DivisionByZero = "22012",
+    /// An invalid setting, parameter or function argument.
+    InvalidParameter = "22023",
+    /// Text that is not a value of the requested type.
+    InvalidText = "22P02",
+    /// A statement that would write.
+    ReadOnly = "25006",
+    /// Authentication failed.
+    InvalidPassword = "28P01",
+    /// A statement that parses but cannot be planned.
+    InvalidQuery = "42000",
+    /// The user may not access the object.
+    PermissionDenied = "42501",
+    /// A statement that does not parse.
+    Syntax = "42601",
+    /// No such column.
+    UndefinedColumn = "42703",
+    /// The ledger has no query with the given ID.
+    UnknownQuery = "42704",
+    /// No such function.
+    UndefinedFunction = "42883",
+    /// No such table.
+    UndefinedTable = "42P01",
+    /// The cluster refused the query before accepting it. The client may retry.
+    Busy = "53000",
+    /// The query exceeded its memory limit.
+    OutOfMemory = "53200",
+    /// The input exceeded a limit of size or nesting.
+    LimitExceeded = "54000",
+    /// The query was cancelled, or exceeded `statement_timeout`.
+    Cancelled = "57014",
+    /// The query lost its driver and did not finish in time, or lost too many drivers.
+    DriverLost = "57P02",
+    /// The object store, a catalog or a peer did not answer.
+    Unavailable = "58030",
+    /// A file that a table references does not exist.
+    MissingFile = "58P01",
+    /// A broken invariant in Shoal.
+    Internal = "XX000",
+    /// A file or record violates its format.
+    Corrupt = "XX001",
+}
+
+impl ErrorKind {
+    /// Returns whether the same work may succeed later or on another node.
+    pub fn is_transient(self) -> bool {
+        matches!(self, Self::Busy | Self::Unavailable)
+    }
+}
+
+impl From<ErrorKind> for &str {
+    fn from(kind: ErrorKind) -> Self {
+        kind.get_sqlstate()
+    }
+}

@@ -1,0 +1,13 @@
+//! The types that cross crate and node boundaries. Nothing here performs I/O or knows Arrow.
+
+mod attempt;
+mod error;
+mod graph;
+mod ids;
+mod query;
+
+pub use attempt::{Assignment, AttemptError, InputOutputs, OutputLocation, OutputSummary};
+pub use error::{Error, ErrorKind, Result};
+pub use graph::{InputMode, QueryGraph, ScanTask, Stage, StageIndex, StageInput, TaskIndex, Tasks};
+pub use ids::{AttemptId, Fingerprint, NodeId, QueryId};
+pub use query::{Priority, QueryState, QueryStatus, Snapshots, WorkloadClass};
