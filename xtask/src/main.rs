@@ -1,0 +1,141 @@
+//! `cargo xtask`: the one entry point for set-up, lints and tests, for people and CI alike.
+//!
+//! Everything that it installs goes under `target/`, so `cargo clean` removes it.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::{env, fs};
+
+use anyhow::{Context, Result, bail, ensure};
+
+const USAGE: &str = "usage: cargo xtask <task>
+
+  test   Install the tools, then run every lint and test
+  lint   Run rustfmt, clippy, ruff and mypy
+  setup  Install the Python environment, MinIO and PostgreSQL under target/";
+
+/// The conda-forge packages of the servers that the Python tests start.
+const SERVER_PACKAGES: &str = "minio-server=2025.01.20.14.49.07 postgresql=18";
+
+fn main() -> Result<()> {
+    let repository = Repository::locate()?;
+    let arguments: Vec<String> = env::args().skip(1).collect();
+    match arguments.join(" ").as_str() {
+        "setup" => repository.install_tools(),
+        "lint" => {
+            repository.install_python_environment()?;
+            repository.run_lints()
+        }
+        "test" => {
+            repository.install_tools()?;
+            repository.run_lints()?;
+            repository.run_tests()
+        }
+        _ => bail!("{USAGE}"),
+    }
+}
+
+struct Repository {
+    root: PathBuf,
+    target_directory: PathBuf,
+}
+
+impl Repository {
+    fn locate() -> Result<Self> {
+        let manifest_directory = env::var("CARGO_MANIFEST_DIR").context("run as `cargo xtask`")?;
+        let root = Path::new(&manifest_directory).parent().context("xtask/ has no parent")?;
+        let target = env::var_os("CARGO_TARGET_DIR").unwrap_or("target".into());
+        Ok(Self { root: root.to_owned(), target_directory: root.join(target) })
+    }
+
+    fn install_tools(&self) -> Result<()> {
+        self.install_python_environment()?;
+        self.install_servers()
+    }
+
+    fn install_python_environment(&self) -> Result<()> {
+        let directory = self.target_directory.join("venv");
+        let project = fs::read_to_string(self.root.join("python/pyproject.toml"))?;
+        // The installation is editable, so it is also out of date when the checkout moves.
+        let specification = format!("{}\n{project}", self.root.display());
+        install_if_changed(&directory, &specification, || {
+            run_command(Command::new("python3").args(["-m", "venv"]).arg(&directory))
+                .context("Python 3.11 or later, with its venv module, is required")?;
+            self.run_in("python", "python -m pip install --quiet --editable .[dev]")
+        })
+    }
+
+    fn install_servers(&self) -> Result<()> {
+        let directory = self.target_directory.join("tools");
+        install_if_changed(&directory, SERVER_PACKAGES, || {
+            let mut command = Command::new("micromamba");
+            command.args(["create", "--yes", "--quiet", "--override-channels"]);
+            command.args(["--channel", "conda-forge", "--prefix"]).arg(&directory);
+            run_command(command.args(SERVER_PACKAGES.split(' '))).context(
+                "cannot install MinIO and PostgreSQL: this step requires micromamba on PATH \
+                 (https://mamba.readthedocs.io)",
+            )
+        })
+    }
+
+    fn run_lints(&self) -> Result<()> {
+        self.run_in(".", "cargo fmt --all --check")?;
+        self.run_in("python", "ruff check")?;
+        self.run_in("python", "ruff format --check")?;
+        self.run_in("python", "mypy")?;
+        self.run_in(".", "cargo clippy --workspace --all-targets --locked -- -D warnings")
+    }
+
+    fn run_tests(&self) -> Result<()> {
+        // `--all-targets` resolves the same features as `cargo test`, so the binaries for pytest
+        // and the Rust tests share one build of DataFusion.
+        self.run_in(".", "cargo build --workspace --all-targets --locked")?;
+        self.run_in(".", "cargo test --workspace --locked")?;
+        self.run_in("python", "pytest")
+    }
+
+    /// Runs `command_line` in a directory of the repository, with the installed tools on `PATH`.
+    fn run_in(&self, directory: &str, command_line: &str) -> Result<()> {
+        let tool_paths = ["venv/bin", "tools/bin"].map(|path| self.target_directory.join(path));
+        let inherited_path = env::var_os("PATH").unwrap_or_default();
+        let paths = tool_paths.into_iter().chain(env::split_paths(&inherited_path));
+
+        let mut words = command_line.split(' ');
+        let mut command = Command::new(words.next().context("empty command line")?);
+        command.args(words).current_dir(self.root.join(directory));
+        command.env("PATH", env::join_paths(paths)?);
+        command.env("SHOAL_BIN_DIR", self.target_directory.join("debug"));
+        // `cargo run` sets these for xtask itself. Some build scripts watch them, and would be
+        // rerun, with all their dependents, whenever a plain `cargo` command ran in between.
+        for (name, _) in env::vars_os() {
+            let text = name.to_string_lossy();
+            if text.starts_with("CARGO_PKG_") || text.starts_with("CARGO_MANIFEST_") {
+                command.env_remove(&name);
+            }
+        }
+        run_command(&mut command)
+    }
+}
+
+/// Calls `install` unless it last succeeded in `directory` with the same `specification`.
+fn install_if_changed(
+    directory: &Path,
+    specification: &str,
+    install: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    let stamp_path = directory.join("xtask.stamp");
+    if fs::read_to_string(&stamp_path).is_ok_and(|stamp| stamp == specification) {
+        return Ok(());
+    }
+    install()?;
+    Ok(fs::write(stamp_path, specification)?)
+}
+
+fn run_command(command: &mut Command) -> Result<()> {
+    let words = [command.get_program()].into_iter().chain(command.get_args());
+    let command_line = words.map(|word| word.to_string_lossy()).collect::<Vec<_>>().join(" ");
+    eprintln!("$ {command_line}");
+    let status = command.status().with_context(|| format!("cannot start `{command_line}`"))?;
+    ensure!(status.success(), "`{command_line}` failed ({status})");
+    Ok(())
+}
