@@ -1,0 +1,211 @@
+//! Reads from S3, Google Cloud Storage, Azure and local disk by URL, with the timeouts, retries
+//! and hedging that keep an object store's tail latency out of a query's.
+
+mod client;
+mod location;
+mod policy;
+mod request;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use object_store::aws::AmazonS3ConfigKey;
+use object_store::path::Path;
+use object_store::{ClientConfigKey, GetRange, ListResult, ObjectMeta, ObjectStore};
+use parking_lot::RwLock;
+use shoal_core::{Error, ErrorKind, Result};
+use tokio::runtime::Handle;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::location::{Location, Provider};
+use crate::policy::{Policy, RequestClass};
+
+/// The object stores that a process reads. Clones share connections and limits.
+///
+/// Keys are never percent-decoded. Errors name the URL, and their kind is
+/// [`ErrorKind::MissingFile`] for an absent object, [`ErrorKind::PermissionDenied`] for rejected
+/// credentials and [`ErrorKind::Unavailable`] once retries are exhausted.
+#[derive(Clone)]
+pub struct Storage {
+    inner: Arc<Inner>,
+}
+
+struct Inner {
+    runtime: Handle,
+    s3_options: Vec<(AmazonS3ConfigKey, String)>,
+    /// Searched linearly: a process uses a handful of buckets.
+    buckets: RwLock<Vec<Arc<Bucket>>>,
+}
+
+struct Bucket {
+    provider: Provider,
+    authority: String,
+    store: Arc<dyn ObjectStore>,
+    policy: Policy,
+}
+
+impl Storage {
+    /// Creates a storage layer configured by the `AWS_*`, `GOOGLE_*` and `AZURE_*` variables.
+    ///
+    /// All I/O and timers run on `runtime`, so the returned futures may be polled on any thread.
+    pub fn new(runtime: Handle) -> Self {
+        Self::with_s3_options(runtime, Vec::new())
+    }
+
+    /// Creates a storage layer that sends S3 requests to `endpoint_url` with placeholder
+    /// credentials, whatever the environment says. This suits the S3 stand-in.
+    pub fn with_s3_endpoint(runtime: Handle, endpoint_url: &str) -> Self {
+        let options = [
+            (AmazonS3ConfigKey::S3Endpoint, endpoint_url),
+            (AmazonS3ConfigKey::AccessKeyId, "shoal"),
+            (AmazonS3ConfigKey::SecretAccessKey, "shoal"),
+            (AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp), "true"),
+        ];
+        Self::with_s3_options(runtime, options.map(|(key, value)| (key, value.to_owned())).into())
+    }
+
+    fn with_s3_options(runtime: Handle, s3_options: Vec<(AmazonS3ConfigKey, String)>) -> Self {
+        Self { inner: Arc::new(Inner { runtime, s3_options, buckets: RwLock::default() }) }
+    }
+
+    /// Returns the client and key for `url`. The client sends one request per call, without
+    /// retries or hedging, so the caller can reason about writes with an unknown outcome.
+    pub fn resolve(&self, url: &str) -> Result<(Arc<dyn ObjectStore>, Path)> {
+        let location = Location::parse(url)?;
+        Ok((self.get_bucket(&location)?.store.clone(), location.path))
+    }
+
+    /// Reads a whole object.
+    pub async fn read(&self, url: &str) -> Result<Bytes> {
+        self.get(url, RequestClass::Metadata, None).await
+    }
+
+    /// Reads a whole object, or returns `None` if it does not exist.
+    pub async fn read_optional(&self, url: &str) -> Result<Option<Bytes>> {
+        ignore_missing(self.read(url).await)
+    }
+
+    /// Reads exactly `range`. An object that ends before `range.end` is [`ErrorKind::Corrupt`].
+    pub async fn read_range(&self, url: &str, range: Range<u64>) -> Result<Bytes> {
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        let byte_count = range.end - range.start;
+        let bounds = GetRange::Bounded(range.clone());
+        let bytes = self.get(url, RequestClass::Range(byte_count), Some(bounds)).await?;
+        if bytes.len() as u64 != byte_count {
+            let size = range.start + bytes.len() as u64;
+            let message = format!("cannot read bytes {range:?} of {url}: its size is {size}");
+            return Err(Error::new(ErrorKind::Corrupt, message));
+        }
+        Ok(bytes)
+    }
+
+    /// Reads the last `byte_count` bytes of an object, or all of a shorter one.
+    pub async fn read_suffix(&self, url: &str, byte_count: u64) -> Result<Bytes> {
+        // Azure has no suffix ranges.
+        if byte_count == 0 || Location::parse(url)?.provider == Provider::Azure {
+            let size = self.head(url).await?.size;
+            return self.read_range(url, size.saturating_sub(byte_count)..size).await;
+        }
+        self.get(url, RequestClass::Range(byte_count), Some(GetRange::Suffix(byte_count))).await
+    }
+
+    /// Returns an object's metadata, or `None` if it does not exist.
+    pub async fn head_optional(&self, url: &str) -> Result<Option<ObjectMeta>> {
+        ignore_missing(self.head(url).await)
+    }
+
+    /// Lists all objects below the directory `url`, at any depth, in key order.
+    pub async fn list(&self, url: &str) -> Result<Vec<ObjectMeta>> {
+        self.spawn(url, |bucket, path| async move {
+            bucket.policy.run(RequestClass::List, || request::list(&*bucket.store, &path)).await
+        })
+        .await
+    }
+
+    /// Lists the objects and subdirectories directly in the directory `url`, in key order.
+    pub async fn list_children(&self, url: &str) -> Result<ListResult> {
+        self.spawn(url, |bucket, path| async move {
+            let send = || request::list_children(&*bucket.store, &path);
+            bucket.policy.run(RequestClass::List, send).await
+        })
+        .await
+    }
+
+    async fn head(&self, url: &str) -> Result<ObjectMeta> {
+        self.spawn(url, |bucket, path| async move {
+            bucket.policy.run(RequestClass::Metadata, || request::head(&*bucket.store, &path)).await
+        })
+        .await
+    }
+
+    async fn get(&self, url: &str, class: RequestClass, range: Option<GetRange>) -> Result<Bytes> {
+        self.spawn(url, |bucket, path| async move {
+            bucket.policy.run(class, || request::get(&*bucket.store, &path, range.clone())).await
+        })
+        .await
+    }
+
+    /// Runs `operation` on the I/O runtime. Dropping the returned future cancels it.
+    async fn spawn<T, F>(
+        &self,
+        url: &str,
+        operation: impl FnOnce(Arc<Bucket>, Path) -> F,
+    ) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let location = Location::parse(url)?;
+        let future = operation(self.get_bucket(&location)?, location.path);
+        let result = AbortOnDropHandle::new(self.inner.runtime.spawn(future)).await;
+        let result = result.unwrap_or_else(|error| {
+            let kind = if error.is_panic() { ErrorKind::Internal } else { ErrorKind::Unavailable };
+            Err(Error::new(kind, error.to_string()))
+        });
+        result.map_err(|error| match error.kind {
+            ErrorKind::MissingFile => Error::new(error.kind, format!("{url} does not exist")),
+            _ => Error::new(error.kind, format!("cannot read {url}: {error}")),
+        })
+    }
+
+    fn get_bucket(&self, location: &Location<'_>) -> Result<Arc<Bucket>> {
+        let find_bucket = |buckets: &[Arc<Bucket>]| {
+            let is_match = |bucket: &&Arc<Bucket>| {
+                bucket.provider == location.provider && bucket.authority == location.authority
+            };
+            buckets.iter().find(is_match).cloned()
+        };
+        if let Some(bucket) = find_bucket(&self.inner.buckets.read()) {
+            return Ok(bucket);
+        }
+        let mut buckets = self.inner.buckets.write();
+        if let Some(bucket) = find_bucket(&buckets) {
+            return Ok(bucket);
+        }
+        let bucket = Arc::new(Bucket {
+            provider: location.provider,
+            authority: location.authority.to_owned(),
+            store: client::create_client(location, &self.inner.s3_options, &self.inner.runtime)?,
+            // A second read of a slow disk only makes it slower.
+            policy: Policy::new(location.provider != Provider::Local),
+        });
+        buckets.push(bucket.clone());
+        Ok(bucket)
+    }
+}
+
+impl std::fmt::Debug for Storage {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Storage").finish_non_exhaustive()
+    }
+}
+
+fn ignore_missing<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.kind == ErrorKind::MissingFile => Ok(None),
+        result => result.map(Some),
+    }
+}

@@ -1,0 +1,112 @@
+//! Splits a URL into a bucket and a key.
+//!
+//! Iceberg locations only look like URLs: `%`, `?` and `#` are ordinary characters of the key, so
+//! a URL parser would misread them.
+
+use object_store::path::Path;
+use shoal_core::{Error, ErrorKind, Result};
+
+/// The service that a URL's scheme selects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Provider {
+    Local,
+    S3,
+    Google,
+    Azure,
+}
+
+/// A parsed URL.
+#[derive(Debug)]
+pub(crate) struct Location<'a> {
+    pub(crate) provider: Provider,
+    /// The bucket or container. Empty for [`Provider::Local`].
+    pub(crate) authority: &'a str,
+    pub(crate) path: Path,
+}
+
+impl<'a> Location<'a> {
+    pub(crate) fn parse(url: &'a str) -> Result<Self> {
+        let reject = |reason: &dyn std::fmt::Display| {
+            Error::new(ErrorKind::InvalidParameter, format!("invalid storage URL {url}: {reason}"))
+        };
+        let (provider, authority, key) = match url.strip_prefix("file:").unwrap_or(url) {
+            local_path if local_path.starts_with('/') => {
+                if local_path.starts_with("//") && !local_path.starts_with("///") {
+                    return Err(reject(&"a local path must be absolute, as in file:///directory"));
+                }
+                let path = parse_local_path(local_path).map_err(|error| reject(&error))?;
+                return Ok(Self { provider: Provider::Local, authority: "", path });
+            }
+            _ => {
+                let (scheme, rest) = url.split_once("://").unwrap_or(("", url));
+                let (authority, key) = rest.split_once('/').unwrap_or((rest, ""));
+                (get_provider(scheme), authority, key)
+            }
+        };
+        if authority.contains(':') {
+            // The URL is left out because its authority may hold a password.
+            let message = "a storage URL must not contain credentials or a port";
+            return Err(Error::new(ErrorKind::InvalidParameter, message));
+        }
+        let provider =
+            provider.ok_or_else(|| reject(&"expected s3://, gs://, az:// or file:///"))?;
+        if authority.is_empty() {
+            return Err(reject(&"the bucket name is empty"));
+        }
+        let path = Path::parse(key).map_err(|error| reject(&error))?;
+        Ok(Self { provider, authority, path })
+    }
+}
+
+fn get_provider(scheme: &str) -> Option<Provider> {
+    match scheme {
+        "s3" | "s3a" | "s3n" => Some(Provider::S3),
+        "gs" => Some(Provider::Google),
+        "az" | "abfs" | "abfss" => Some(Provider::Azure),
+        _ => None,
+    }
+}
+
+/// Drops the empty and `.` segments that a file system ignores and [`Path`] rejects.
+fn parse_local_path(path: &str) -> Result<Path, object_store::path::Error> {
+    let segments: Vec<_> =
+        path.split('/').filter(|segment| !matches!(*segment, "" | ".")).collect();
+    Path::parse(segments.join("/"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parse_keeps_keys_as_written() {
+        for (url, provider, authority, key) in [
+            (
+                "s3://b/t/day=a%2Fb+c:d e?#.parquet",
+                Provider::S3,
+                "b",
+                "t/day=a%2Fb+c:d e?#.parquet",
+            ),
+            ("s3a://b", Provider::S3, "b", ""),
+            ("gs://b/prefix/", Provider::Google, "b", "prefix"),
+            ("az://b/k", Provider::Azure, "b", "k"),
+            ("file:///a/b%20c", Provider::Local, "", "a/b%20c"),
+            ("file:/a//b", Provider::Local, "", "a/b"),
+            ("/a/./b", Provider::Local, "", "a/b"),
+        ] {
+            let location = Location::parse(url).unwrap();
+            let actual = (location.provider, location.authority, location.path.as_ref());
+            assert_eq!(actual, (provider, authority, key), "{url}");
+        }
+    }
+
+    #[test]
+    fn parse_rejects_invalid_urls_without_revealing_credentials() {
+        for url in ["", "a/b", "file://a/b", "s3:///k", "hdfs://b/k", "/a/../b", "s3://u:secret@b"]
+        {
+            let error = Location::parse(url).unwrap_err();
+            assert_eq!(error.kind, ErrorKind::InvalidParameter, "{url}");
+            assert!(!error.message.contains("secret"));
+        }
+    }
+}

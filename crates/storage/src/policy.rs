@@ -1,0 +1,202 @@
+//! Decides when a request is sent, hedged and retried.
+
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use shoal_core::Result;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, sleep_until};
+
+/// No retry starts later than this after the first attempt.
+const RETRY_DURATION: Duration = Duration::from_secs(20);
+const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
+/// Kept short, because a long backoff turns a throttled request into a straggler.
+const MAX_BACKOFF: Duration = Duration::from_millis(500);
+
+/// When each hedge is sent, as a multiple of the p95 latency.
+const HEDGE_DELAY_FACTORS: [u32; 2] = [1, 3];
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(5);
+/// Each operation earns one token, so hedges and retries add 10% to the request rate.
+const TOKENS_PER_HEDGE: i64 = 10;
+const MAX_TOKENS: i64 = 100 * TOKENS_PER_HEDGE;
+
+/// Ranges up to this size are in the first size class. Each further class doubles it.
+const FIRST_SIZE_CLASS_BYTES: u64 = 256 * 1024;
+const SIZE_CLASS_COUNT: usize = 12;
+/// Larger ranges are bulk reads.
+const MAX_SMALL_RANGE_BYTES: u64 = 1024 * 1024;
+
+const MAX_CONCURRENT_METADATA_READS: usize = 256;
+const MAX_CONCURRENT_SMALL_READS: usize = 512;
+const MAX_CONCURRENT_BULK_READS: usize = 128;
+
+/// S3's figures, which apply until latencies have been observed.
+const INITIAL_P95: Duration = Duration::from_millis(75);
+const INITIAL_BYTES_PER_SECOND: f64 = 80e6;
+
+/// Groups operations that have similar latency.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum RequestClass {
+    /// A HEAD, or a GET of a whole object of unknown size.
+    Metadata,
+    List,
+    /// A GET of this many bytes.
+    Range(u64),
+}
+
+/// The limits and latency history of one bucket.
+pub(crate) struct Policy {
+    is_hedging_enabled: bool,
+    tokens: AtomicI64,
+    // Separate limits keep metadata and footers from queueing behind column chunks.
+    metadata_permits: Semaphore,
+    small_permits: Semaphore,
+    bulk_permits: Semaphore,
+    metadata_latency: LatencyEstimate,
+    list_latency: LatencyEstimate,
+    range_latencies: [LatencyEstimate; SIZE_CLASS_COUNT],
+}
+
+impl Policy {
+    pub(crate) fn new(is_hedging_enabled: bool) -> Self {
+        Self {
+            is_hedging_enabled,
+            tokens: AtomicI64::new(MAX_TOKENS),
+            metadata_permits: Semaphore::new(MAX_CONCURRENT_METADATA_READS),
+            small_permits: Semaphore::new(MAX_CONCURRENT_SMALL_READS),
+            bulk_permits: Semaphore::new(MAX_CONCURRENT_BULK_READS),
+            metadata_latency: LatencyEstimate::new(0),
+            list_latency: LatencyEstimate::new(0),
+            range_latencies: std::array::from_fn(|size_class| {
+                LatencyEstimate::new(FIRST_SIZE_CLASS_BYTES << size_class)
+            }),
+        }
+    }
+
+    /// Calls `send` until it succeeds, fails permanently or [`RETRY_DURATION`] has passed.
+    pub(crate) async fn run<T, F: Future<Output = Result<T>>>(
+        &self,
+        class: RequestClass,
+        send: impl Fn() -> F,
+    ) -> Result<T> {
+        // The time in the queue counts, so that an outage fails queued operations together.
+        let deadline = Instant::now() + RETRY_DURATION;
+        let (permits, latency) = self.get_class_state(class);
+        let _permit = permits.acquire().await.expect("the semaphore is never closed");
+        self.add_tokens(1);
+        let mut backoff = INITIAL_BACKOFF;
+        loop {
+            match self.run_hedged(latency, &send).await {
+                Err(error) if error.kind.is_transient() && Instant::now() < deadline => {
+                    tracing::debug!(%error, "retrying a storage request");
+                }
+                result => return result,
+            }
+            metrics::counter!("shoal_storage_retries_total").increment(1);
+            // A retry is never refused, but its cost stops hedging while the store is failing.
+            self.add_tokens(-TOKENS_PER_HEDGE);
+            sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
+            backoff = MAX_BACKOFF.min(backoff * 2);
+        }
+    }
+
+    /// Returns the first definite outcome of one request and its hedges, and cancels the others.
+    async fn run_hedged<T, F: Future<Output = Result<T>>>(
+        &self,
+        latency: &LatencyEstimate,
+        send: &impl Fn() -> F,
+    ) -> Result<T> {
+        let start_request = |is_hedge| async move {
+            metrics::counter!("shoal_storage_requests_total").increment(1);
+            (is_hedge, send().await)
+        };
+        let start = Instant::now();
+        let p95 = latency.get_p95();
+        let mut hedge_times = HEDGE_DELAY_FACTORS.iter().map(|factor| start + p95 * *factor);
+        let mut hedge_time = hedge_times.next().filter(|_| self.is_hedging_enabled);
+        let mut requests = FuturesUnordered::from_iter([start_request(false)]);
+        loop {
+            tokio::select! {
+                biased;
+                Some((is_hedge, result)) = requests.next() => {
+                    if !result.as_ref().is_err_and(|error| error.kind.is_transient()) {
+                        latency.record(start.elapsed());
+                        if is_hedge {
+                            metrics::counter!("shoal_storage_hedges_won_total").increment(1);
+                        }
+                        return result;
+                    }
+                    if requests.is_empty() {
+                        return result;
+                    }
+                }
+                () = sleep_until(hedge_time.unwrap_or(start)), if hedge_time.is_some() => {
+                    hedge_time = hedge_times.next();
+                    if self.try_pay_for_hedge() {
+                        metrics::counter!("shoal_storage_hedges_total").increment(1);
+                        requests.push(start_request(true));
+                    }
+                }
+            }
+        }
+    }
+
+    fn get_class_state(&self, class: RequestClass) -> (&Semaphore, &LatencyEstimate) {
+        match class {
+            RequestClass::Metadata => (&self.metadata_permits, &self.metadata_latency),
+            RequestClass::List => (&self.metadata_permits, &self.list_latency),
+            RequestClass::Range(byte_count) => {
+                let is_small = byte_count <= MAX_SMALL_RANGE_BYTES;
+                let permits = if is_small { &self.small_permits } else { &self.bulk_permits };
+                let size_class =
+                    byte_count.div_ceil(FIRST_SIZE_CLASS_BYTES).next_power_of_two().ilog2();
+                (permits, &self.range_latencies[(size_class as usize).min(SIZE_CLASS_COUNT - 1)])
+            }
+        }
+    }
+
+    fn add_tokens(&self, token_count: i64) {
+        self.tokens.update(Relaxed, Relaxed, |tokens| (tokens + token_count).clamp(0, MAX_TOKENS));
+    }
+
+    fn try_pay_for_hedge(&self) -> bool {
+        let pay = |tokens| (tokens >= TOKENS_PER_HEDGE).then_some(tokens - TOKENS_PER_HEDGE);
+        self.tokens.try_update(Relaxed, Relaxed, pay).is_ok()
+    }
+}
+
+/// Tracks a p95 by stochastic approximation: a slower sample raises the estimate 19 times as far
+/// as a faster one lowers it, which balances when one sample in 20 is slower.
+///
+/// Only the comparison with the estimate matters, so hedges, which start at the estimate and
+/// shorten only the samples above it, do not bias it.
+struct LatencyEstimate {
+    nanoseconds: AtomicU64,
+}
+
+impl LatencyEstimate {
+    const STEP_DOWN: f64 = 0.005;
+    const STEP_UP: f64 = 19.0 * Self::STEP_DOWN;
+
+    fn new(byte_count: u64) -> Self {
+        let transfer_time = Duration::from_secs_f64(byte_count as f64 / INITIAL_BYTES_PER_SECOND);
+        Self { nanoseconds: AtomicU64::new((INITIAL_P95 + transfer_time).as_nanos() as u64) }
+    }
+
+    fn get_p95(&self) -> Duration {
+        Duration::from_nanos(self.nanoseconds.load(Relaxed))
+    }
+
+    /// Concurrent calls may lose a sample, which is harmless.
+    fn record(&self, sample: Duration) {
+        let estimate = self.get_p95();
+        let step = if sample > estimate { Self::STEP_UP } else { -Self::STEP_DOWN };
+        let estimate = estimate.mul_f64(step.exp()).max(MIN_HEDGE_DELAY);
+        self.nanoseconds.store(estimate.as_nanos() as u64, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,95 @@
+//! These tests run on Tokio's paused clock, so their durations are exact.
+
+use std::cell::Cell;
+
+use futures::future::{join_all, pending};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use shoal_core::{Error, ErrorKind};
+
+use super::*;
+
+/// Runs one operation whose nth request behaves as `respond(n)`, and counts its requests.
+async fn run_operation<F: Future<Output = Result<()>>>(
+    policy: &Policy,
+    class: RequestClass,
+    respond: impl Fn(usize) -> F,
+) -> (Result<()>, usize) {
+    let request_count = Cell::new(0);
+    let result =
+        policy.run(class, || respond(request_count.replace(request_count.get() + 1))).await;
+    (result, request_count.get())
+}
+
+async fn succeed_after(delay: Duration) -> Result<()> {
+    sleep(delay).await;
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn second_hedge_rescues_two_stalled_requests() {
+    let start = Instant::now();
+    let respond = |index| succeed_after(Duration::from_secs(if index < 2 { 9 } else { 0 }));
+    let outcome = run_operation(&Policy::new(true), RequestClass::Metadata, respond).await;
+    assert_eq!(outcome, (Ok(()), 3));
+    assert_eq!(start.elapsed(), INITIAL_P95 * 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn budget_limits_hedges_when_every_request_is_slow() {
+    const OPERATION_COUNT: usize = 5000;
+    let policy = Policy::new(true);
+    let respond = |_| succeed_after(Duration::from_secs(1));
+    let operations =
+        (0..OPERATION_COUNT).map(|_| run_operation(&policy, RequestClass::Metadata, respond));
+    let request_count: usize = join_all(operations).await.iter().map(|(_, count)| count).sum();
+    let hedge_count = request_count - OPERATION_COUNT;
+    assert!((100..=100 + OPERATION_COUNT / 10).contains(&hedge_count), "{hedge_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn transient_errors_are_retried_until_the_deadline() {
+    let start = Instant::now();
+    let error = Error::new(ErrorKind::Unavailable, "503");
+    let respond = |_| std::future::ready(Err(error.clone()));
+    let (result, _) = run_operation(&Policy::new(true), RequestClass::List, respond).await;
+    assert_eq!(result, Err(error));
+    assert!((RETRY_DURATION..=RETRY_DURATION + MAX_BACKOFF * 2).contains(&start.elapsed()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn permanent_errors_are_not_retried() {
+    let error = Error::new(ErrorKind::MissingFile, "404");
+    let respond = |_| std::future::ready(Err(error.clone()));
+    let outcome = run_operation(&Policy::new(true), RequestClass::Metadata, respond).await;
+    assert_eq!(outcome, (Err(error), 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_reads_do_not_queue_behind_bulk_reads() {
+    let policy = Policy::new(false);
+    let bulk_reads = (0..MAX_CONCURRENT_BULK_READS * 2)
+        .map(|_| run_operation(&policy, RequestClass::Range(8 << 20), |_| pending()));
+    let small_read = async {
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(policy.bulk_permits.available_permits(), 0);
+        run_operation(&policy, RequestClass::Range(1024), |_| succeed_after(Duration::ZERO)).await
+    };
+    tokio::select! {
+        _ = join_all(bulk_reads) => panic!("a pending request completed"),
+        outcome = small_read => assert_eq!(outcome, (Ok(()), 1)),
+    }
+}
+
+#[test]
+fn estimate_is_exceeded_by_one_sample_in_twenty() {
+    let mut rng = StdRng::seed_from_u64(1);
+    let estimate = LatencyEstimate::new(0);
+    let mut slower_count = 0;
+    for _ in 0..20_000 {
+        let sample = Duration::from_micros(rng.random_range(0..400_000));
+        slower_count += usize::from(sample > estimate.get_p95());
+        estimate.record(sample);
+    }
+    assert!((950..1050).contains(&slower_count), "{slower_count}");
+}
