@@ -1,0 +1,124 @@
+//! Establishes who is at each end of a connection, before any frame is exchanged.
+//!
+//! The rest of the transport sees only a [`PeerStream`] and a verified [`Hello`], so
+//! authentication and encryption of connections belong here alone.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shoal_core::NodeId;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use crate::frame::create_protocol_error;
+use crate::state::State;
+use crate::{Member, sockets};
+
+/// Nodes exchange serialised plans, so they connect only if their builds agree. The number after
+/// the slash is the version of this crate's wire format.
+const VERSION: &str = concat!("shoal ", env!("CARGO_PKG_VERSION"), "/1");
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
+const MAX_RECORD_BYTES: u16 = 2048;
+
+pub(crate) type PeerStream = TcpStream;
+
+/// Each channel to a peer has its own connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Channel {
+    /// Messages.
+    Control,
+    /// Requests and responses.
+    Bulk,
+}
+
+/// The connecting node's first record, which follows its [`VERSION`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Hello {
+    cluster_id: u64,
+    receiver: NodeId,
+    pub(crate) sender: Member,
+    pub(crate) channel: Channel,
+    /// Orders the connections of one sender.
+    pub(crate) sequence: u64,
+}
+
+/// The accepting node's reply: the reason if it refuses.
+type Verdict = Result<(), String>;
+
+pub(crate) async fn connect(
+    state: &State,
+    receiver: NodeId,
+    address: SocketAddr,
+    channel: Channel,
+) -> io::Result<PeerStream> {
+    let hello = Hello {
+        cluster_id: state.cluster_id,
+        receiver,
+        sender: state.local.clone(),
+        channel,
+        sequence: state.allocate_sequence(),
+    };
+    let exchange = async {
+        let mut stream = sockets::connect(address).await?;
+        write_record(&mut stream, &(VERSION, hello)).await?;
+        decode::<Verdict>(&read_record(&mut stream).await?)?.map_err(create_protocol_error)?;
+        Ok(stream)
+    };
+    timeout(HANDSHAKE_TIMEOUT, exchange).await?
+}
+
+pub(crate) async fn accept(
+    state: &State,
+    mut stream: TcpStream,
+) -> io::Result<(PeerStream, Hello)> {
+    let exchange = async {
+        let hello = verify_hello(state, &read_record(&mut stream).await?);
+        let verdict: Verdict = hello.as_ref().map(drop).map_err(ToString::to_string);
+        write_record(&mut stream, &verdict).await?;
+        hello
+    };
+    let hello = timeout(HANDSHAKE_TIMEOUT, exchange).await??;
+    Ok((stream, hello))
+}
+
+fn verify_hello(state: &State, record: &[u8]) -> io::Result<Hello> {
+    let (version, rest) =
+        postcard::take_from_bytes::<&str>(record).map_err(create_protocol_error)?;
+    if version != VERSION {
+        return Err(create_protocol_error(format!("version {version:?} is not {VERSION:?}")));
+    }
+    let hello: Hello = decode(rest)?;
+    if hello.cluster_id != state.cluster_id {
+        return Err(create_protocol_error("the nodes belong to different clusters"));
+    }
+    if hello.receiver != state.local.id {
+        let message = format!("node {} is listening, not node {}", state.local.id, hello.receiver);
+        return Err(create_protocol_error(message));
+    }
+    Ok(hello)
+}
+
+fn decode<T: DeserializeOwned>(record: &[u8]) -> io::Result<T> {
+    postcard::from_bytes(record).map_err(create_protocol_error)
+}
+
+async fn write_record(stream: &mut PeerStream, value: &impl Serialize) -> io::Result<()> {
+    let record = postcard::to_stdvec(value).map_err(create_protocol_error)?;
+    stream.write_all(&[&(record.len() as u16).to_be_bytes()[..], &record].concat()).await
+}
+
+async fn read_record(stream: &mut PeerStream) -> io::Result<Vec<u8>> {
+    let length = stream.read_u16().await?;
+    if length > MAX_RECORD_BYTES {
+        let message = format!("handshake has {length} bytes; the limit is {MAX_RECORD_BYTES}");
+        return Err(create_protocol_error(message));
+    }
+    let mut record = vec![0; length.into()];
+    stream.read_exact(&mut record).await?;
+    Ok(record)
+}

@@ -1,0 +1,5 @@
+//! Runs nodes on loopback sockets.
+
+mod membership;
+mod node;
+mod transport;
