@@ -1,0 +1,140 @@
+//! The node's memory cache of decoded footers and compressed column chunks.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
+use shoal_core::Result;
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+use crate::footer::Footer;
+
+/// A shard admits no entry larger than itself, so shards stay larger than a large column chunk.
+const MIN_SHARD_BYTES: u64 = 128 << 20;
+const MAX_SHARD_COUNT: u64 = 16;
+/// Sizes the history of evicted keys.
+const TYPICAL_ENTRY_BYTES: u64 = 32 << 10;
+/// The memory that an entry takes in addition to its contents.
+const ENTRY_OVERHEAD_BYTES: u64 = 160;
+
+/// Identifies the contents of an immutable file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct FileKey(u128);
+
+impl FileKey {
+    pub(crate) fn new(url: &str, file_size: u64) -> Self {
+        Self(xxh3_128_with_seed(url.as_bytes(), file_size))
+    }
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Key {
+    Footer(FileKey),
+    Chunk(FileKey, Range<u64>),
+}
+
+#[derive(Clone)]
+enum Entry {
+    Footer(Arc<Footer>),
+    Chunk(Bytes),
+}
+
+#[derive(Clone)]
+struct EntryWeighter;
+
+impl Weighter<Key, Entry> for EntryWeighter {
+    fn weight(&self, _: &Key, entry: &Entry) -> u64 {
+        let content_bytes = match entry {
+            Entry::Footer(footer) => footer.memory_bytes,
+            Entry::Chunk(chunk) => chunk.len(),
+        };
+        content_bytes as u64 + ENTRY_OVERHEAD_BYTES
+    }
+}
+
+/// Holds all kinds of entries under one byte budget.
+///
+/// An entry that is never read again is evicted before any that was, so one large scan does not
+/// flush what dashboards use. Keys name immutable content, so nothing is ever invalidated.
+pub(crate) struct ScanCache(Cache<Key, Entry, EntryWeighter>);
+
+impl ScanCache {
+    pub(crate) fn new(capacity_bytes: u64) -> Self {
+        let shard_count = 1 << (capacity_bytes / MIN_SHARD_BYTES).clamp(1, MAX_SHARD_COUNT).ilog2();
+        let options = OptionsBuilder::new()
+            .shards(shard_count)
+            .weight_capacity(capacity_bytes)
+            .estimated_items_capacity((capacity_bytes / TYPICAL_ENTRY_BYTES) as usize)
+            .build()
+            .expect("both capacities are set");
+        let (hasher, lifecycle) = (DefaultHashBuilder::default(), DefaultLifecycle::default());
+        Self(Cache::with_options(options, EntryWeighter, hasher, lifecycle))
+    }
+
+    pub(crate) fn get_used_bytes(&self) -> u64 {
+        self.0.weight()
+    }
+
+    pub(crate) fn get_footer(&self, file: FileKey) -> Option<Arc<Footer>> {
+        self.0.get(&Key::Footer(file)).map(Entry::into_footer)
+    }
+
+    /// Returns the footer of `file`. Of concurrent callers one runs `load`; if it fails or is
+    /// dropped, the next one does.
+    pub(crate) async fn get_or_load_footer(
+        &self,
+        file: FileKey,
+        load: impl Future<Output = Result<Arc<Footer>>>,
+    ) -> Result<Arc<Footer>> {
+        let load_entry = async { load.await.map(Entry::Footer) };
+        self.0.get_or_insert_async(&Key::Footer(file), load_entry).await.map(Entry::into_footer)
+    }
+
+    pub(crate) fn get_chunk(&self, file: FileKey, range: Range<u64>) -> Option<Bytes> {
+        match self.0.get(&Key::Chunk(file, range))? {
+            Entry::Chunk(chunk) => Some(chunk),
+            Entry::Footer(_) => unreachable!("a chunk key holds a footer"),
+        }
+    }
+
+    /// Inserts a copy of `contents` and returns that copy. A slice of the response would keep the
+    /// whole response allocated without being charged for it.
+    pub(crate) fn insert_chunk(&self, file: FileKey, range: Range<u64>, contents: &[u8]) -> Bytes {
+        let chunk = Bytes::copy_from_slice(contents);
+        self.0.insert(Key::Chunk(file, range), Entry::Chunk(chunk.clone()));
+        chunk
+    }
+}
+
+impl Entry {
+    fn into_footer(self) -> Arc<Footer> {
+        match self {
+            Self::Footer(footer) => footer,
+            Self::Chunk(_) => unreachable!("a footer key holds a chunk"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keeps_reused_chunks_during_a_scan_larger_than_the_cache() {
+        const CAPACITY_BYTES: u64 = 1 << 20;
+        let cache = ScanCache::new(CAPACITY_BYTES);
+        let insert_chunk = |file| cache.insert_chunk(file, 0..4096, &[0; 4096]);
+        let reused_files: Vec<_> = (0..100).map(|size| FileKey::new("reused", size)).collect();
+        for &file in &reused_files {
+            insert_chunk(file);
+            cache.get_chunk(file, 0..4096);
+        }
+        for size in 0..5000 {
+            insert_chunk(FileKey::new("scanned", size));
+        }
+        assert!(cache.get_used_bytes() <= CAPACITY_BYTES);
+        assert!(reused_files.iter().all(|&file| cache.get_chunk(file, 0..4096).is_some()));
+    }
+}

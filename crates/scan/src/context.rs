@@ -1,0 +1,86 @@
+//! What all scans on a node share.
+
+use std::fmt;
+
+use arrow::datatypes::Schema;
+use metrics::{Counter, counter};
+use shoal_core::Result;
+use shoal_storage::Storage;
+
+use crate::cache::ScanCache;
+use crate::file_schema::FileSchemaInterner;
+use crate::footer::open_file;
+
+/// A node's storage clients and scan cache.
+///
+/// [`TableScanExec`](crate::TableScanExec) finds it as an extension of the `SessionConfig`.
+pub struct ScanContext {
+    pub(crate) storage: Storage,
+    pub(crate) cache: ScanCache,
+    pub(crate) schemas: FileSchemaInterner,
+    pub(crate) counters: Counters,
+}
+
+impl ScanContext {
+    /// Creates a context whose cache holds at most `cache_bytes`; 0 disables the cache.
+    ///
+    /// Its counters report to the `metrics` recorder that is installed at the time of this call.
+    pub fn new(storage: Storage, cache_bytes: u64) -> Self {
+        let cache = ScanCache::new(cache_bytes);
+        Self { storage, cache, schemas: FileSchemaInterner::default(), counters: Counters::new() }
+    }
+
+    /// Returns the number of bytes that the cache holds.
+    pub fn get_cached_bytes(&self) -> u64 {
+        self.cache.get_used_bytes()
+    }
+
+    /// Returns the schema of the Parquet file at `url`, in the types that need no conversion.
+    pub async fn read_file_schema(&self, url: &str, file_size: u64) -> Result<Schema> {
+        let file = open_file(self, url, file_size).await?;
+        Ok(Schema::new(file.footer.schema.fields.clone()))
+    }
+}
+
+impl fmt::Debug for ScanContext {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let cached_bytes = self.get_cached_bytes();
+        formatter.debug_struct("ScanContext").field("cached_bytes", &cached_bytes).finish()
+    }
+}
+
+/// Counter handles, registered once because a lookup by name costs as much as a cache hit.
+pub(crate) struct Counters {
+    pub(crate) rows: Counter,
+    /// Compressed bytes of the column chunks that scans used, cached or not.
+    pub(crate) bytes: Counter,
+    /// Bytes received from storage, including footers and the gaps in coalesced reads.
+    pub(crate) fetched_bytes: Counter,
+    pub(crate) requests: Counter,
+    pub(crate) pruned_row_groups: Counter,
+    pub(crate) footer_hits: Counter,
+    pub(crate) footer_misses: Counter,
+    pub(crate) chunk_hits: Counter,
+    pub(crate) chunk_misses: Counter,
+}
+
+impl Counters {
+    fn new() -> Self {
+        Self {
+            rows: counter!("shoal_scan_rows_total"),
+            bytes: counter!("shoal_scan_bytes_total"),
+            fetched_bytes: counter!("shoal_scan_fetched_bytes_total"),
+            requests: counter!("shoal_scan_requests_total"),
+            pruned_row_groups: counter!("shoal_scan_pruned_row_groups_total"),
+            footer_hits: counter!("shoal_scan_cache_hits_total", "entry" => "footer"),
+            footer_misses: counter!("shoal_scan_cache_misses_total", "entry" => "footer"),
+            chunk_hits: counter!("shoal_scan_cache_hits_total", "entry" => "chunk"),
+            chunk_misses: counter!("shoal_scan_cache_misses_total", "entry" => "chunk"),
+        }
+    }
+
+    pub(crate) fn record_response(&self, response: &[u8]) {
+        self.requests.increment(1);
+        self.fetched_bytes.increment(response.len() as u64);
+    }
+}

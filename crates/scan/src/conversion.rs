@@ -1,0 +1,184 @@
+//! Converts decoded arrays to the table's types.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, AsArray, Int64Array, ListArray, MapArray, StructArray, new_null_array,
+};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{ArrowNativeTypeOp, DataType, Field, FieldRef, Fields, Int64Type, TimeUnit};
+use arrow::error::{ArrowError, Result};
+
+use crate::Constant;
+
+/// Where the values of a table field come from.
+pub(crate) enum Source {
+    /// From a field of the file.
+    File {
+        /// The index of the field among its decoded siblings.
+        array_index: usize,
+        /// The index of the field's first Parquet column.
+        column_index: usize,
+        file_field: FieldRef,
+        conversion: Conversion,
+    },
+    /// From the split's constant or the table's default; NULL if there is neither.
+    Absent { field_id: Option<i32> },
+}
+
+/// The shape of a field that the file and the table both have.
+pub(crate) enum Conversion {
+    Primitive,
+    Struct(Vec<Source>),
+    List(Box<Conversion>),
+    /// The conversions of the key and of the value.
+    Map(Box<[Conversion; 2]>),
+}
+
+/// Builds table columns for one split.
+pub(crate) struct Converter<'a> {
+    pub(crate) constants: &'a [(i32, Constant)],
+    pub(crate) defaults: &'a BTreeMap<i32, Constant>,
+}
+
+impl Converter<'_> {
+    /// Returns an array of `row_count` values for each of `targets`, from the `decoded` fields.
+    pub(crate) fn convert_fields(
+        &self,
+        targets: &Fields,
+        sources: &[Source],
+        decoded: &[ArrayRef],
+        row_count: usize,
+    ) -> Result<Vec<ArrayRef>> {
+        let convert_field = |(target, source): (&FieldRef, &Source)| match source {
+            Source::File { array_index, conversion, .. } => {
+                self.convert_array(&decoded[*array_index], conversion, target.data_type())
+            }
+            Source::Absent { field_id } => self.fill_field(target, *field_id, row_count),
+        };
+        targets.iter().zip(sources).map(convert_field).collect()
+    }
+
+    fn convert_array(
+        &self,
+        array: &ArrayRef,
+        conversion: &Conversion,
+        target: &DataType,
+    ) -> Result<ArrayRef> {
+        let (nulls, length) = (|| array.nulls().cloned(), array.len());
+        Ok(match (conversion, target) {
+            (Conversion::Struct(sources), DataType::Struct(fields)) => {
+                let decoded = array.as_struct().columns();
+                let children = self.convert_fields(fields, sources, decoded, length)?;
+                let fields = fields.clone();
+                Arc::new(StructArray::try_new_with_length(fields, children, nulls(), length)?)
+            }
+            (Conversion::List(conversion), DataType::List(element)) => {
+                let list = array.as_list::<i32>();
+                let values = self.convert_array(list.values(), conversion, element.data_type())?;
+                let offsets = list.offsets().clone();
+                Arc::new(ListArray::try_new(element.clone(), offsets, values, nulls())?)
+            }
+            (Conversion::Map(conversions), DataType::Map(field, is_sorted)) => {
+                let DataType::Struct(fields) = field.data_type() else {
+                    unreachable!("the projection has checked the type of the map's entries")
+                };
+                let map = array.as_map();
+                let keys =
+                    self.convert_array(map.keys(), &conversions[0], fields[0].data_type())?;
+                let values =
+                    self.convert_array(map.values(), &conversions[1], fields[1].data_type())?;
+                let entries = StructArray::try_new(fields.clone(), vec![keys, values], None)?;
+                let offsets = map.offsets().clone();
+                Arc::new(MapArray::try_new(field.clone(), offsets, entries, nulls(), *is_sorted)?)
+            }
+            _ => convert_primitive(array, target)?,
+        })
+    }
+
+    fn fill_field(&self, target: &Field, id: Option<i32>, row_count: usize) -> Result<ArrayRef> {
+        let data_type = target.data_type();
+        let constant = id.and_then(|id| {
+            let entry = self.constants.iter().find(|(constant_id, _)| *constant_id == id);
+            entry.map(|(_, constant)| constant).or(self.defaults.get(&id))
+        });
+        let Some(constant) = constant else {
+            return Ok(new_null_array(data_type, row_count));
+        };
+        let scalar = constant.to_scalar(data_type).ok_or_else(|| {
+            ArrowError::CastError(format!(
+                "the partition or default value {constant:?} of field \"{}\" is not of type \
+                 {data_type}",
+                target.name()
+            ))
+        })?;
+        Ok(scalar.to_array_of_size(row_count)?)
+    }
+}
+
+/// Returns whether a table field of type `to` may read a primitive file field of type `from`.
+///
+/// Each of these conversions preserves order, so it also applies to minimum and maximum values.
+/// A value that does not fit `to` is an error.
+pub(crate) fn is_convertible(from: &DataType, to: &DataType) -> bool {
+    use DataType::*;
+    match (from, to) {
+        _ if from == to => true,
+        _ if from.is_integer() => to.is_integer() || matches!(to, Decimal128(_, 0)),
+        (Decimal128(_, from_scale) | Decimal256(_, from_scale), Decimal128(_, to_scale)) => {
+            from_scale == to_scale
+        }
+        (Null, _)
+        | (Float16, Float32)
+        | (Float16 | Float32, Float64)
+        | (Utf8View | FixedSizeBinary(_), BinaryView)
+        | (BinaryView, Utf8View)
+        | (Date32, Timestamp(_, None))
+        | (Time32(_) | Time64(_), Time64(_))
+        | (Timestamp(..), Timestamp(..)) => true,
+        _ => false,
+    }
+}
+
+/// Converts `array` to `target`, for which [`is_convertible`] holds.
+pub(crate) fn convert_primitive(array: &ArrayRef, target: &DataType) -> Result<ArrayRef> {
+    match (array.data_type(), target) {
+        (source, _) if source == target => Ok(array.clone()),
+        (DataType::Null, _) => Ok(new_null_array(target, array.len())),
+        // Arrow's cast would round towards 1970 and interpret values without a zone as local.
+        (DataType::Timestamp(from, _), DataType::Timestamp(to, _)) => {
+            rescale_ticks(array, get_ticks_per_day(from), get_ticks_per_day(to), target)
+        }
+        (DataType::Date32, DataType::Timestamp(to, _)) => {
+            rescale_ticks(array, 1, get_ticks_per_day(to), target)
+        }
+        _ => cast_checked(array, target),
+    }
+}
+
+fn cast_checked(array: &dyn Array, target: &DataType) -> Result<ArrayRef> {
+    cast_with_options(array, target, &CastOptions { safe: false, ..CastOptions::default() })
+}
+
+/// Converts counts of ticks since the epoch from `from` to `to` ticks per day, rounding down.
+fn rescale_ticks(array: &ArrayRef, from: i64, to: i64, target: &DataType) -> Result<ArrayRef> {
+    let ticks = cast_checked(array, &DataType::Int64)?;
+    let ticks = ticks.as_primitive::<Int64Type>();
+    let rescaled: Int64Array = match (from / to, to / from) {
+        (1, 1) => ticks.clone(),
+        (0, factor) => ticks.try_unary(|value| value.mul_checked(factor))?,
+        (divisor, _) => ticks.unary(|value| value.div_euclid(divisor)),
+    };
+    cast_checked(&rescaled, target)
+}
+
+fn get_ticks_per_day(unit: &TimeUnit) -> i64 {
+    const SECONDS_PER_DAY: i64 = 86_400;
+    match unit {
+        TimeUnit::Second => SECONDS_PER_DAY,
+        TimeUnit::Millisecond => SECONDS_PER_DAY * 1_000,
+        TimeUnit::Microsecond => SECONDS_PER_DAY * 1_000_000,
+        TimeUnit::Nanosecond => SECONDS_PER_DAY * 1_000_000_000,
+    }
+}

@@ -1,0 +1,198 @@
+//! The leaf operator of every plan that reads a table.
+
+use std::fmt;
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::common::stats::Precision;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{DataFusionError, Statistics, internal_datafusion_err};
+use datafusion::error::Result as DataFusionResult;
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
+use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType, SchedulingType};
+use datafusion::physical_plan::statistics::StatisticsArgs;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::{
+    DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
+};
+use futures::TryStreamExt;
+use shoal_core::Result;
+
+use crate::loader::{Loader, SharedScan};
+use crate::stream::create_stream;
+use crate::{ScanContext, ScanSpec, Split};
+
+/// The assumed decoded size of a string or binary value.
+const VARIABLE_WIDTH_BYTES: u64 = 24;
+/// The assumed decoded size of a struct, list or map.
+const NESTED_WIDTH_BYTES: u64 = 64;
+
+/// Reads a list of splits, in order, as one partition.
+///
+/// Executing it needs an `Arc<ScanContext>` among the extensions of the `SessionConfig`.
+#[derive(Clone)]
+pub struct TableScanExec {
+    loader: Loader,
+    properties: Arc<PlanProperties>,
+    /// `None` once the splits were replaced.
+    statistics: Option<Arc<Statistics>>,
+    row_width_bytes: u64,
+}
+
+impl TableScanExec {
+    /// Creates a scan.
+    ///
+    /// `predicate` refers to the columns of `spec.schema`. It is used only to skip data, so the
+    /// output may have rows that fail it. `statistics` describes the output for `splits`.
+    pub fn new(
+        spec: Arc<ScanSpec>,
+        predicate: Option<Arc<dyn PhysicalExpr>>,
+        splits: Vec<Split>,
+        statistics: Statistics,
+    ) -> Self {
+        // The scan relies on its executor to yield, so it needs no `CooperativeExec` above it.
+        let properties = PlanProperties::new(
+            EquivalenceProperties::new(spec.schema.clone()),
+            Partitioning::UnknownPartitioning(1),
+            EmissionType::Incremental,
+            Boundedness::Bounded,
+        )
+        .with_scheduling_type(SchedulingType::Cooperative);
+        let widths = spec.schema.fields().iter().map(|field| estimate_width(field.data_type()));
+        Self {
+            row_width_bytes: widths.sum::<u64>().max(1),
+            loader: Loader::new(Arc::new(SharedScan::new(spec, predicate)), splits),
+            properties: Arc::new(properties),
+            statistics: Some(Arc::new(statistics)),
+        }
+    }
+
+    /// Returns the columns that the scan produces and the rules that resolve them.
+    pub fn get_spec(&self) -> &Arc<ScanSpec> {
+        &self.loader.scan.spec
+    }
+
+    /// Returns the predicate by which the scan skips data.
+    pub fn get_predicate(&self) -> Option<&Arc<dyn PhysicalExpr>> {
+        self.loader.scan.predicate.as_ref()
+    }
+
+    /// Returns the splits that the scan reads.
+    pub fn get_splits(&self) -> &[Split] {
+        &self.loader.splits
+    }
+
+    /// Estimates the decoded size of the scan's columns in `split`.
+    pub fn estimate_cost_bytes(&self, split: &Split) -> u64 {
+        split.row_count.saturating_mul(self.row_width_bytes)
+    }
+
+    /// Returns the same scan over `splits`.
+    ///
+    /// The two share the compiled predicate and the resolved file schemas, so this is much cheaper
+    /// than [`Self::new`] for each task batch.
+    pub fn with_splits(&self, splits: Vec<Split>) -> Self {
+        Self {
+            loader: Loader::new(self.loader.scan.clone(), splits),
+            properties: self.properties.clone(),
+            statistics: None,
+            row_width_bytes: self.row_width_bytes,
+        }
+    }
+
+    /// Returns this scan with its footers and column chunks in memory, up to a fixed limit.
+    ///
+    /// Execution loads whatever exceeds the limit. If everything is cached, the future is ready on
+    /// its first poll.
+    pub async fn prefetch(&self, context: &ScanContext) -> Result<Self> {
+        let mut scan = self.clone();
+        while scan.loader.can_load() {
+            scan.loader.load_row_groups(context).await?;
+        }
+        Ok(scan)
+    }
+}
+
+fn estimate_width(data_type: &DataType) -> u64 {
+    match data_type {
+        DataType::Boolean => 1,
+        DataType::FixedSizeBinary(size) => *size as u64,
+        _ if data_type.is_nested() => NESTED_WIDTH_BYTES,
+        _ => data_type.primitive_width().map_or(VARIABLE_WIDTH_BYTES, |width| width as u64),
+    }
+}
+
+impl fmt::Debug for TableScanExec {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.fmt_as(DisplayFormatType::Default, formatter)
+    }
+}
+
+impl DisplayAs for TableScanExec {
+    fn fmt_as(&self, _: DisplayFormatType, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let ScanSpec { table_name, schema, .. } = &**self.get_spec();
+        let names: Vec<&str> = schema.fields().iter().map(|field| field.name().as_str()).collect();
+        let (columns, split_count) = (names.join(", "), self.get_splits().len());
+        write!(formatter, "TableScanExec: table={table_name}, ")?;
+        write!(formatter, "columns=[{columns}], splits={split_count}")?;
+        match self.get_predicate() {
+            Some(predicate) => write!(formatter, ", predicate={predicate}"),
+            None => Ok(()),
+        }
+    }
+}
+
+impl ExecutionPlan for TableScanExec {
+    fn name(&self) -> &str {
+        "TableScanExec"
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        &self.properties
+    }
+
+    fn children(&self) -> Vec<&Arc<dyn ExecutionPlan>> {
+        Vec::new()
+    }
+
+    fn apply_expressions(
+        &self,
+        visit: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> DataFusionResult<TreeNodeRecursion>,
+    ) -> DataFusionResult<TreeNodeRecursion> {
+        self.get_predicate().map_or(Ok(TreeNodeRecursion::Continue), visit)
+    }
+
+    fn with_new_children(
+        self: Arc<Self>,
+        _: Vec<Arc<dyn ExecutionPlan>>,
+    ) -> DataFusionResult<Arc<dyn ExecutionPlan>> {
+        Ok(self)
+    }
+
+    fn execute(
+        &self,
+        _: usize,
+        task: Arc<TaskContext>,
+    ) -> DataFusionResult<SendableRecordBatchStream> {
+        let config = task.session_config();
+        let context = config.get_extension::<ScanContext>().ok_or_else(|| {
+            internal_datafusion_err!("the SessionConfig has no ScanContext extension")
+        })?;
+        let batches = create_stream(context, self.loader.clone(), config.batch_size())
+            .map_err(|error| DataFusionError::External(Box::new(error)));
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+    }
+
+    fn statistics_from_inputs(
+        &self,
+        _: &[Arc<Statistics>],
+        _: &StatisticsArgs,
+    ) -> DataFusionResult<Arc<Statistics>> {
+        Ok(self.statistics.clone().unwrap_or_else(|| {
+            let row_count = self.get_splits().iter().map(|split| split.row_count as usize).sum();
+            let statistics = Statistics::new_unknown(&self.schema());
+            Arc::new(statistics.with_num_rows(Precision::Inexact(row_count)))
+        }))
+    }
+}

@@ -1,0 +1,77 @@
+//! The schemas of data files, shared by all files that have the same one.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, FieldRef, Fields, TimeUnit};
+use parking_lot::Mutex;
+use parquet::arrow::parquet_to_arrow_schema;
+use parquet::basic::Type as PhysicalType;
+use parquet::errors::Result;
+use parquet::schema::types::{ColumnDescPtr, SchemaDescPtr};
+
+/// The number of recently seen schemas that a new footer is compared with.
+const MAX_INTERNED_SCHEMA_COUNT: usize = 128;
+
+/// A file's schema in its Parquet and Arrow forms.
+pub(crate) struct FileSchema {
+    pub(crate) descriptor: SchemaDescPtr,
+    /// The types that columns are decoded to. The n-th primitive field in depth-first order is the
+    /// n-th Parquet column. An Arrow schema embedded in the file is ignored.
+    pub(crate) fields: Fields,
+}
+
+impl FileSchema {
+    fn new(descriptor: SchemaDescPtr) -> Result<Self> {
+        let default_schema = parquet_to_arrow_schema(&descriptor, None)?;
+        let mut columns = descriptor.columns().iter();
+        let fields = default_schema.fields().iter();
+        let fields = fields.map(|field| choose_decoded_type(field, &mut columns)).collect();
+        Ok(Self { descriptor, fields })
+    }
+}
+
+/// Replaces the default Arrow types in `field`, consuming its Parquet columns from `columns`.
+fn choose_decoded_type<'a>(
+    field: &FieldRef,
+    columns: &mut impl Iterator<Item = &'a ColumnDescPtr>,
+) -> FieldRef {
+    let data_type = match field.data_type() {
+        DataType::Struct(children) => DataType::Struct(
+            children.iter().map(|child| choose_decoded_type(child, columns)).collect(),
+        ),
+        DataType::List(element) => DataType::List(choose_decoded_type(element, columns)),
+        DataType::Map(entries, is_sorted) => {
+            DataType::Map(choose_decoded_type(entries, columns), *is_sorted)
+        }
+        primitive => match (primitive, columns.next().map(|column| column.physical_type())) {
+            (DataType::Utf8, _) => DataType::Utf8View,
+            (DataType::Binary, _) => DataType::BinaryView,
+            // Nanoseconds, the default, overflow outside the years 1677 to 2262.
+            (_, Some(PhysicalType::INT96)) => DataType::Timestamp(TimeUnit::Microsecond, None),
+            _ => primitive.clone(),
+        },
+    };
+    Arc::new(field.as_ref().clone().with_data_type(data_type))
+}
+
+/// Gives equal schemas one address, by which a scan finds what it has derived from them.
+#[derive(Default)]
+pub(crate) struct FileSchemaInterner {
+    most_recent_first: Mutex<VecDeque<Arc<FileSchema>>>,
+}
+
+impl FileSchemaInterner {
+    pub(crate) fn intern_schema(&self, descriptor: SchemaDescPtr) -> Result<Arc<FileSchema>> {
+        let mut schemas = self.most_recent_first.lock();
+        let root = descriptor.root_schema();
+        let index = schemas.iter().position(|schema| schema.descriptor.root_schema() == root);
+        let schema = match index.and_then(|index| schemas.remove(index)) {
+            Some(schema) => schema,
+            None => Arc::new(FileSchema::new(descriptor)?),
+        };
+        schemas.push_front(schema.clone());
+        schemas.truncate(MAX_INTERNED_SCHEMA_COUNT);
+        Ok(schema)
+    }
+}

@@ -1,0 +1,175 @@
+//! Reads and decodes Parquet footers.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parquet::errors::ParquetError;
+use parquet::file::FOOTER_SIZE;
+use parquet::file::metadata::{
+    ColumnChunkMetaData, FooterTail, ParquetMetaData, ParquetMetaDataOptions,
+    ParquetMetaDataReader, ParquetStatisticsPolicy, RowGroupMetaData,
+};
+use shoal_core::{Error, ErrorKind, Result};
+
+use crate::ScanContext;
+use crate::cache::FileKey;
+use crate::error::{create_corrupt_error, run_decoder};
+use crate::file_schema::FileSchema;
+
+/// A smaller file is read in one request: a second round trip takes longer than its transfer.
+const SMALL_FILE_BYTES: u64 = 1 << 20;
+/// The length of the first read from a larger file. A longer footer takes a second request.
+const FOOTER_READ_BYTES: u64 = 128 << 10;
+/// A longer footer is refused.
+const MAX_FOOTER_BYTES: usize = 256 << 20;
+
+/// A decoded footer.
+pub(crate) struct Footer {
+    pub(crate) schema: Arc<FileSchema>,
+    /// Its row groups have rows, and valid ranges for all their column chunks.
+    pub(crate) metadata: ParquetMetaData,
+    /// The offset of the first byte of each row group.
+    pub(crate) row_group_offsets: Vec<u64>,
+    pub(crate) memory_bytes: usize,
+}
+
+/// A file whose footer is known.
+pub(crate) struct OpenFile {
+    pub(crate) key: FileKey,
+    pub(crate) footer: Arc<Footer>,
+    /// The whole file, if the request for the footer returned it.
+    pub(crate) contents: Option<Bytes>,
+}
+
+/// Returns the file at `url` if its footer is cached.
+pub(crate) fn open_cached_file(
+    context: &ScanContext,
+    url: &str,
+    file_size: u64,
+) -> Option<OpenFile> {
+    let key = FileKey::new(url, file_size);
+    let footer = context.cache.get_footer(key)?;
+    context.counters.footer_hits.increment(1);
+    Some(OpenFile { key, footer, contents: None })
+}
+
+/// Opens the file at `url`, sharing the request with concurrent callers.
+///
+/// All reads are relative to the real end of the file, so `file_size` may be wrong.
+pub(crate) async fn open_file(
+    context: &ScanContext,
+    url: &str,
+    file_size: u64,
+) -> Result<OpenFile> {
+    let key = FileKey::new(url, file_size);
+    let mut contents = None;
+    let mut counter = &context.counters.footer_hits;
+    let load_footer = async {
+        counter = &context.counters.footer_misses;
+        let is_small = file_size < SMALL_FILE_BYTES;
+        let read_bytes = if is_small { SMALL_FILE_BYTES } else { FOOTER_READ_BYTES };
+        let suffix = read_suffix(context, url, read_bytes).await?;
+        let encoded = read_encoded_footer(context, url, &suffix).await?;
+        let footer = run_decoder(url, || decode_footer(context, &encoded))?;
+        if (suffix.len() as u64) < read_bytes {
+            cache_all_chunks(context, key, &footer, &suffix);
+            contents = Some(suffix);
+        }
+        Ok(Arc::new(footer))
+    };
+    let footer = context.cache.get_or_load_footer(key, load_footer).await?;
+    counter.increment(1);
+    Ok(OpenFile { key, footer, contents })
+}
+
+/// Returns the byte range of a column chunk of a [`Footer`].
+pub(crate) fn get_chunk_range(column: &ColumnChunkMetaData) -> Range<u64> {
+    let (start, length) = column.byte_range();
+    start..start + length
+}
+
+async fn read_suffix(context: &ScanContext, url: &str, length: u64) -> Result<Bytes> {
+    let suffix = context.storage.read_suffix(url, length).await?;
+    context.counters.record_response(&suffix);
+    Ok(suffix)
+}
+
+/// Returns the Thrift-encoded footer of a file that ends with `suffix`.
+async fn read_encoded_footer(context: &ScanContext, url: &str, suffix: &Bytes) -> Result<Bytes> {
+    let length = parse_footer_length(url, suffix)?;
+    let suffix = if length <= suffix.len() {
+        suffix.clone()
+    } else {
+        read_suffix(context, url, length as u64).await?
+    };
+    let start = suffix.len().checked_sub(length).ok_or_else(|| {
+        create_corrupt_error(url, format_args!("the footer length {length} exceeds the file size"))
+    })?;
+    Ok(suffix.slice(start..suffix.len() - FOOTER_SIZE))
+}
+
+/// Returns the distance from the start of the footer to the end of the file.
+fn parse_footer_length(url: &str, suffix: &[u8]) -> Result<usize> {
+    let tail = suffix.last_chunk().ok_or_else(|| {
+        create_corrupt_error(url, format_args!("the file has only {} bytes", suffix.len()))
+    })?;
+    let tail = run_decoder(url, || FooterTail::try_new(tail))?;
+    if tail.is_encrypted_footer() {
+        let message = format!("Parquet file {url} is encrypted, which is not supported");
+        return Err(Error::new(ErrorKind::Unsupported, message));
+    }
+    let length = tail.metadata_length();
+    if length > MAX_FOOTER_BYTES {
+        let cause = format!("the footer length {length} exceeds {MAX_FOOTER_BYTES} bytes");
+        return Err(create_corrupt_error(url, cause));
+    }
+    Ok(length + FOOTER_SIZE)
+}
+
+fn decode_footer(context: &ScanContext, encoded: &[u8]) -> Result<Footer, ParquetError> {
+    let schema = context.schemas.intern_schema(ParquetMetaDataReader::decode_schema(encoded)?)?;
+    let options = ParquetMetaDataOptions::new()
+        .with_schema(schema.descriptor.clone())
+        .with_size_stats_policy(ParquetStatisticsPolicy::SkipAll);
+    let metadata = ParquetMetaDataReader::decode_metadata_with_options(encoded, Some(&options))?;
+
+    let mut builder = metadata.into_builder();
+    let mut row_groups = builder.take_row_groups();
+    row_groups.retain(|row_group| row_group.num_rows() != 0);
+    let row_group_offsets = row_groups.iter_mut().map(check_row_group).collect::<Result<_, _>>()?;
+    let metadata = builder.set_row_groups(row_groups).build();
+    Ok(Footer { schema, memory_bytes: metadata.memory_size(), metadata, row_group_offsets })
+}
+
+/// Repairs and validates the ranges of `row_group`, and returns the offset of its first byte.
+///
+/// That offset comes from the column chunks because some writers record a wrong `file_offset`.
+fn check_row_group(row_group: &mut RowGroupMetaData) -> Result<u64, ParquetError> {
+    if row_group.num_rows() < 0 {
+        return Err(ParquetError::General("a row group has a negative row count".into()));
+    }
+    for column in row_group.columns_mut() {
+        // Some writers record 0 for a chunk that has no dictionary page.
+        if column.dictionary_page_offset() == Some(0) {
+            *column = column.clone().into_builder().set_dictionary_page_offset(None).build()?;
+        }
+        let start = column.dictionary_page_offset().unwrap_or(column.data_page_offset());
+        if start < 0 || column.compressed_size() <= 0 {
+            let message = format!("column {} has an invalid byte range", column.column_path());
+            return Err(ParquetError::General(message));
+        }
+    }
+    let starts = row_group.columns().iter().map(|column| get_chunk_range(column).start);
+    Ok(starts.min().unwrap_or_default())
+}
+
+/// Caches each chunk separately, so that the columns that no query reads are evicted first.
+fn cache_all_chunks(context: &ScanContext, key: FileKey, footer: &Footer, contents: &[u8]) {
+    let columns = footer.metadata.row_groups().iter().flat_map(RowGroupMetaData::columns);
+    for range in columns.map(get_chunk_range) {
+        if let Some(chunk) = contents.get(range.start as usize..range.end as usize) {
+            context.cache.insert_chunk(key, range, chunk);
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! The load phase: turns splits into row groups that can be decoded without I/O.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
+
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_optimizer::pruning::{PruningPredicate, PruningPredicateBuilder};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use shoal_core::Result;
+
+use crate::chunks::{LoadedRowGroup, MAX_CONCURRENT_REQUESTS, SelectedRowGroup, load_chunks};
+use crate::error::run_decoder;
+use crate::file_schema::FileSchema;
+use crate::footer::{OpenFile, open_cached_file, open_file};
+use crate::projection::Projection;
+use crate::pruning::prune_row_groups;
+use crate::{ScanContext, ScanSpec, Split};
+
+/// A scan stops loading when its undecoded chunks reach this size. It exceeds the limit by less
+/// than one row group.
+const MAX_LOADED_BYTES: u64 = 64 << 20;
+/// A longer `IN` list prunes no row groups.
+const MAX_PRUNING_LIST_LENGTH: usize = 64;
+
+/// What all task batches of one scan share on a node. Derived parts are computed on first use,
+/// because a node that only plans the scan needs none of them.
+pub(crate) struct SharedScan {
+    pub(crate) spec: Arc<ScanSpec>,
+    pub(crate) predicate: Option<Arc<dyn PhysicalExpr>>,
+    pruning_predicate: OnceLock<Option<Arc<PruningPredicate>>>,
+    projections: Mutex<Vec<Arc<Projection>>>,
+}
+
+impl SharedScan {
+    pub(crate) fn new(spec: Arc<ScanSpec>, predicate: Option<Arc<dyn PhysicalExpr>>) -> Self {
+        Self { spec, predicate, pruning_predicate: OnceLock::new(), projections: Mutex::default() }
+    }
+
+    fn get_pruning_predicate(&self) -> Option<&PruningPredicate> {
+        let build_predicate = || {
+            PruningPredicateBuilder::new()
+                .with_file_schema(self.spec.schema.clone())
+                .with_max_in_list_size(MAX_PRUNING_LIST_LENGTH)
+                .build(self.predicate.clone()?)
+        };
+        self.pruning_predicate.get_or_init(build_predicate).as_deref()
+    }
+
+    fn get_projection(&self, url: &str, schema: &Arc<FileSchema>) -> Result<Arc<Projection>> {
+        let mut projections = self.projections.lock();
+        let known = projections.iter().find(|known| Arc::ptr_eq(&known.file_schema, schema));
+        if let Some(projection) = known {
+            return Ok(projection.clone());
+        }
+        let projection =
+            Arc::new(run_decoder(url, || Projection::new(&self.spec, schema.clone()))?);
+        projections.push(projection.clone());
+        Ok(projection)
+    }
+}
+
+/// The progress of a scan through its splits. Row groups leave it in the order of the splits.
+#[derive(Clone)]
+pub(crate) struct Loader {
+    pub(crate) scan: Arc<SharedScan>,
+    pub(crate) splits: Arc<[Split]>,
+    opened_split_count: usize,
+    selected: VecDeque<SelectedRowGroup>,
+    loaded: VecDeque<LoadedRowGroup>,
+    loaded_bytes: u64,
+}
+
+impl Loader {
+    pub(crate) fn new(scan: Arc<SharedScan>, splits: Vec<Split>) -> Self {
+        let (splits, selected, loaded) = (splits.into(), VecDeque::new(), VecDeque::new());
+        Self { scan, splits, opened_split_count: 0, selected, loaded, loaded_bytes: 0 }
+    }
+
+    /// Returns whether row groups remain to be loaded and there is memory for them.
+    pub(crate) fn can_load(&self) -> bool {
+        let has_input = !self.selected.is_empty() || self.opened_split_count < self.splits.len();
+        has_input && self.loaded_bytes < MAX_LOADED_BYTES
+    }
+
+    /// Loads further row groups concurrently, with at most one round of footer reads. It may load
+    /// none, if all were pruned. The loader is unusable if the future fails or is dropped.
+    pub(crate) async fn load_row_groups(&mut self, context: &ScanContext) -> Result<()> {
+        if self.selected.is_empty() {
+            self.selected = self.select_row_groups(context).await?.into();
+        }
+        let mut row_groups = Vec::with_capacity(self.selected.len());
+        while self.loaded_bytes < MAX_LOADED_BYTES
+            && let Some(row_group) = self.selected.pop_front()
+        {
+            self.loaded_bytes = self.loaded_bytes.saturating_add(row_group.get_chunk_bytes());
+            row_groups.push(row_group);
+        }
+        self.loaded.extend(load_chunks(context, &self.splits, row_groups).await?);
+        Ok(())
+    }
+
+    /// Removes the next loaded row group, and returns it with the size of its chunks.
+    pub(crate) fn take_row_group(&mut self) -> Option<(LoadedRowGroup, u64)> {
+        let loaded = self.loaded.pop_front()?;
+        let chunk_bytes = loaded.row_group.get_chunk_bytes();
+        self.loaded_bytes -= chunk_bytes;
+        Some((loaded, chunk_bytes))
+    }
+
+    /// Opens the next splits, and returns the row groups that they own and that may match.
+    async fn select_row_groups(&mut self, context: &ScanContext) -> Result<Vec<SelectedRowGroup>> {
+        let first_index = self.opened_split_count;
+        self.opened_split_count = self.splits.len().min(first_index + MAX_CONCURRENT_REQUESTS);
+        let splits = &self.splits[first_index..self.opened_split_count];
+        let files = open_files(context, splits).await?;
+
+        let mut row_groups = Vec::with_capacity(splits.len());
+        for ((split, file), split_index) in splits.iter().zip(files).zip(first_index..) {
+            let projection = self.scan.get_projection(&split.url, &file.footer.schema)?;
+            let offsets = file.footer.row_group_offsets.iter().enumerate();
+            let owned = offsets.filter(|(_, offset)| split.owns_offset(**offset));
+            row_groups.extend(owned.map(|(row_group_index, _)| SelectedRowGroup {
+                split_index,
+                file: file.key,
+                file_contents: file.contents.clone(),
+                footer: file.footer.clone(),
+                row_group_index,
+                projection: projection.clone(),
+            }));
+        }
+        if let Some(predicate) = self.scan.get_pruning_predicate() {
+            let owned_count = row_groups.len();
+            prune_row_groups(predicate, &mut row_groups);
+            context.counters.pruned_row_groups.increment((owned_count - row_groups.len()) as u64);
+        }
+        Ok(row_groups)
+    }
+}
+
+/// Opens the file of each split. Only those whose footer is not cached need a future.
+async fn open_files(context: &ScanContext, splits: &[Split]) -> Result<Vec<OpenFile>> {
+    let mut cached = Vec::with_capacity(splits.len());
+    let mut loads = Vec::new();
+    for Split { url, file_size, .. } in splits {
+        let file = open_cached_file(context, url, *file_size);
+        if file.is_none() {
+            loads.push(open_file(context, url, *file_size));
+        }
+        cached.push(file);
+    }
+    let mut loaded = try_join_all(loads).await?.into_iter();
+    Ok(cached.into_iter().filter_map(|file| file.or_else(|| loaded.next())).collect())
+}

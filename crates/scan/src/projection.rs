@@ -1,0 +1,174 @@
+//! Matches the fields of a file to the columns of a table.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, FieldRef, Fields};
+use parquet::arrow::{FieldLevels, ProjectionMask, parquet_to_arrow_field_levels};
+use parquet::errors::{ParquetError, Result};
+
+use crate::conversion::{Conversion, Source, is_convertible};
+use crate::file_schema::FileSchema;
+use crate::{MappedField, ScanSpec, get_field_id};
+
+/// How a scan reads the files that have one schema.
+pub(crate) struct Projection {
+    pub(crate) file_schema: Arc<FileSchema>,
+    /// The Parquet columns to decode, in ascending order.
+    pub(crate) column_indices: Vec<usize>,
+    /// The nesting of those columns.
+    pub(crate) levels: FieldLevels,
+    /// The source of each column of the scan.
+    pub(crate) sources: Vec<Source>,
+}
+
+impl Projection {
+    /// Fails if a field of the file has a type that cannot be converted to its column's type.
+    pub(crate) fn new(spec: &ScanSpec, file_schema: Arc<FileSchema>) -> Result<Self> {
+        let FileSchema { descriptor, fields } = &*file_schema;
+        let has_ids = fields.iter().any(|field| get_field_id(field).is_some());
+        let uses_ordinals = !has_ids && spec.name_mapping.is_empty();
+        let mut children = list_children(fields, 0, &spec.name_mapping);
+        if uses_ordinals {
+            children.iter_mut().zip(1..).for_each(|(child, ordinal)| child.id = Some(ordinal));
+        }
+
+        let mut matcher = Matcher { uses_ordinals, column_indices: Vec::new() };
+        let sources = matcher.match_fields(spec.schema.fields(), &children)?;
+        let mut column_indices = matcher.column_indices;
+        column_indices.sort_unstable();
+        column_indices.dedup();
+        let mask = ProjectionMask::leaves(descriptor, column_indices.iter().copied());
+        let levels = parquet_to_arrow_field_levels(descriptor, mask, Some(fields))?;
+        Ok(Self { file_schema, column_indices, levels, sources })
+    }
+}
+
+/// A field of the file, at any depth.
+struct FileField<'a> {
+    field: &'a FieldRef,
+    /// The ID from the file or else from the name mapping.
+    id: Option<i32>,
+    /// The index of the field's first Parquet column.
+    column_index: usize,
+    child_mapping: &'a [MappedField],
+}
+
+impl<'a> FileField<'a> {
+    fn new(field: &'a FieldRef, name: &str, column_index: usize, map: &'a [MappedField]) -> Self {
+        let entry = map.iter().find(|entry| entry.names.iter().any(|mapped| mapped == name));
+        let id = get_field_id(field).or(entry.and_then(|entry| entry.field_id));
+        Self { field, id, column_index, child_mapping: entry.map_or(&[], |entry| &entry.fields) }
+    }
+
+    /// Returns the child that a name mapping calls `name`, whatever the file calls it.
+    fn get_child(&self, child: &'a FieldRef, name: &str, column_offset: usize) -> Self {
+        Self::new(child, name, self.column_index + column_offset, self.child_mapping)
+    }
+}
+
+fn list_children<'a>(
+    fields: &'a Fields,
+    mut column_index: usize,
+    mapping: &'a [MappedField],
+) -> Vec<FileField<'a>> {
+    let describe_field = |field: &'a FieldRef| {
+        let child = FileField::new(field, field.name(), column_index, mapping);
+        column_index += count_columns(field);
+        child
+    };
+    fields.iter().map(describe_field).collect()
+}
+
+fn count_columns(field: &Field) -> usize {
+    match field.data_type() {
+        DataType::Struct(children) => children.iter().map(|child| count_columns(child)).sum(),
+        DataType::List(child) | DataType::Map(child, _) => count_columns(child),
+        _ => 1,
+    }
+}
+
+/// Walks the table's schema and the file's together, and collects the Parquet columns to decode.
+struct Matcher {
+    /// Whether neither the file nor a name mapping provides IDs.
+    uses_ordinals: bool,
+    column_indices: Vec<usize>,
+}
+
+impl Matcher {
+    fn match_fields(&mut self, targets: &Fields, children: &[FileField]) -> Result<Vec<Source>> {
+        let matches: Vec<_> =
+            targets.iter().map(|target| self.find_field(target, children)).collect();
+        // The decoder returns only the matched fields, in the order of the file.
+        let mut decoded: Vec<usize> = matches.iter().flatten().copied().collect();
+        decoded.sort_unstable();
+        decoded.dedup();
+        let create_source = |(target, child_index): (&FieldRef, Option<usize>)| {
+            let Some(child_index) = child_index else {
+                return Ok(Source::Absent { field_id: get_field_id(target) });
+            };
+            let child = &children[child_index];
+            Ok(Source::File {
+                array_index: decoded.partition_point(|&index| index < child_index),
+                column_index: child.column_index,
+                file_field: child.field.clone(),
+                conversion: self.match_types(target, child)?,
+            })
+        };
+        targets.iter().zip(matches).map(create_source).collect()
+    }
+
+    fn find_field(&self, target: &Field, children: &[FileField]) -> Option<usize> {
+        let target_id = get_field_id(target);
+        children.iter().position(|child| match (target_id, child.id) {
+            (Some(target_id), Some(child_id)) => target_id == child_id,
+            (Some(_), None) if !self.uses_ordinals => false,
+            _ => target.name() == child.field.name(),
+        })
+    }
+
+    /// Selects at least one Parquet column of `file`.
+    fn match_types(&mut self, target: &Field, file: &FileField) -> Result<Conversion> {
+        Ok(match (file.field.data_type(), target.data_type()) {
+            (DataType::Struct(children), DataType::Struct(targets)) => {
+                let children = list_children(children, file.column_index, file.child_mapping);
+                let sources = self.match_fields(targets, &children)?;
+                if sources.iter().all(|source| matches!(source, Source::Absent { .. })) {
+                    // Only the columns of a struct record the rows in which it is NULL.
+                    let column_count = count_columns(children[0].field);
+                    self.column_indices.extend((file.column_index..).take(column_count));
+                }
+                Conversion::Struct(sources)
+            }
+            (DataType::List(element), DataType::List(target)) => {
+                let element = file.get_child(element, "element", 0);
+                Conversion::List(Box::new(self.match_types(target, &element)?))
+            }
+            (DataType::Map(entries, _), DataType::Map(target, _)) => {
+                let (key, value) = get_key_and_value(entries)?;
+                let (target_key, target_value) = get_key_and_value(target)?;
+                let value = file.get_child(value, "value", count_columns(key));
+                let key = self.match_types(target_key, &file.get_child(key, "key", 0))?;
+                Conversion::Map(Box::new([key, self.match_types(target_value, &value)?]))
+            }
+            (file_type, target_type) if is_convertible(file_type, target_type) => {
+                self.column_indices.push(file.column_index);
+                Conversion::Primitive
+            }
+            (file_type, target_type) => {
+                return Err(ParquetError::General(format!(
+                    "field \"{}\" has type {file_type}, but the table's field \"{}\" has type \
+                     {target_type}",
+                    file.field.name(),
+                    target.name(),
+                )));
+            }
+        })
+    }
+}
+
+fn get_key_and_value(entries: &Field) -> Result<(&FieldRef, &FieldRef)> {
+    match entries.data_type() {
+        DataType::Struct(fields) if fields.len() == 2 => Ok((&fields[0], &fields[1])),
+        other => Err(ParquetError::General(format!("a map has entries of type {other}"))),
+    }
+}

@@ -1,0 +1,143 @@
+//! Drops the row groups whose statistics prove that no row matches the predicate.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, BooleanArray, UInt64Array};
+use arrow::compute::nullif;
+use arrow::datatypes::{DataType, Field, Schema};
+use datafusion::common::pruning::PruningStatistics;
+use datafusion::common::{Column, ScalarValue};
+use datafusion::physical_optimizer::pruning::PruningPredicate;
+use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
+use parquet::basic::{ColumnOrder, SortOrder, Type as PhysicalType};
+use parquet::file::statistics::Statistics;
+
+use crate::chunks::SelectedRowGroup;
+use crate::conversion::{Source, convert_primitive};
+use crate::error::run_decoder;
+
+/// Removes the row groups in which `predicate` is never true, and keeps the order of the others.
+///
+/// One evaluation costs as much as decoding thousands of values, so it covers all consecutive row
+/// groups whose files have the same schema.
+pub(crate) fn prune_row_groups(
+    predicate: &PruningPredicate,
+    row_groups: &mut Vec<SelectedRowGroup>,
+) {
+    let mut may_match = Vec::with_capacity(row_groups.len());
+    for run in row_groups.chunk_by(|left, right| Arc::ptr_eq(&left.projection, &right.projection)) {
+        let statistics = RowGroupStatistics { schema: predicate.schema(), row_groups: run };
+        // Malformed bounds, or an expression that overflows on a bound, prove nothing.
+        let outcome = run_decoder("", || Ok(predicate.prune(&statistics).ok()));
+        may_match.extend(outcome.ok().flatten().unwrap_or_else(|| vec![true; run.len()]));
+    }
+    let mut may_match = may_match.into_iter();
+    row_groups.retain(|_| may_match.next() == Some(true));
+}
+
+/// The statistics of one or more row groups that share a projection, in the table's types.
+struct RowGroupStatistics<'a> {
+    schema: &'a Schema,
+    row_groups: &'a [SelectedRowGroup],
+}
+
+#[derive(Clone, Copy)]
+enum Bound {
+    Min,
+    Max,
+}
+
+impl RowGroupStatistics<'_> {
+    /// Returns the Parquet column index, the file's field and the table's type of a primitive
+    /// column that the files store.
+    fn find_column(&self, column: &Column) -> Option<(usize, &Field, &DataType)> {
+        let (index, target) = self.schema.column_with_name(&column.name)?;
+        match &self.row_groups[0].projection.sources[index] {
+            Source::File { column_index, file_field, .. } if !target.data_type().is_nested() => {
+                Some((*column_index, file_field, target.data_type()))
+            }
+            _ => None,
+        }
+    }
+
+    fn get_bounds(&self, column: &Column, bound: Bound) -> Option<ArrayRef> {
+        let (index, file_field, target) = self.find_column(column)?;
+        let descriptor = &self.row_groups[0].projection.file_schema.descriptor;
+        let converter =
+            StatisticsConverter::from_column_index(index, file_field, descriptor).ok()?;
+        let metadata = self.row_groups.iter().map(SelectedRowGroup::get_metadata);
+        let values = match bound {
+            Bound::Min => converter.row_group_mins(metadata),
+            Bound::Max => converter.row_group_maxes(metadata),
+        };
+        let is_float = file_field.data_type().is_floating();
+        let is_invalid = |row_group| !is_bound_valid(row_group, index, is_float, bound);
+        let is_invalid: BooleanArray = self.row_groups.iter().map(is_invalid).collect();
+        convert_primitive(&nullif(&values.ok()?, &is_invalid).ok()?, target).ok()
+    }
+}
+
+impl PruningStatistics for RowGroupStatistics<'_> {
+    fn min_values(&self, column: &Column) -> Option<ArrayRef> {
+        self.get_bounds(column, Bound::Min)
+    }
+
+    fn max_values(&self, column: &Column) -> Option<ArrayRef> {
+        self.get_bounds(column, Bound::Max)
+    }
+
+    fn num_containers(&self) -> usize {
+        self.row_groups.len()
+    }
+
+    fn null_counts(&self, column: &Column) -> Option<ArrayRef> {
+        let (index, ..) = self.find_column(column)?;
+        let counts = self
+            .row_groups
+            .iter()
+            .map(|row_group| row_group.get_metadata().column(index).statistics()?.null_count_opt());
+        Some(Arc::new(counts.collect::<UInt64Array>()))
+    }
+
+    fn row_counts(&self) -> Option<ArrayRef> {
+        let counts = self.row_groups.iter().map(|group| group.get_metadata().num_rows() as u64);
+        Some(Arc::new(UInt64Array::from_iter_values(counts)))
+    }
+
+    fn contained(&self, _: &Column, _: &HashSet<ScalarValue>) -> Option<BooleanArray> {
+        None
+    }
+}
+
+/// Returns whether `bound` of Parquet column `index` holds for every value, in the order in which
+/// predicates compare them. A truncated bound is valid: it is only wider than the values.
+fn is_bound_valid(group: &SelectedRowGroup, index: usize, is_float: bool, bound: Bound) -> bool {
+    let column = group.get_metadata().column(index);
+    let Some(statistics) = column.statistics() else { return false };
+    if is_float && !is_float_bound_valid(statistics, bound) {
+        return false;
+    }
+    let order = group.footer.metadata.file_metadata().column_order(index);
+    // Old writers compared all values as signed, which is wrong for byte arrays and unsigned types.
+    if statistics.is_min_max_deprecated() || order == ColumnOrder::UNDEFINED {
+        return matches!(column.column_type(), PhysicalType::INT32 | PhysicalType::INT64)
+            && column.column_descr().sort_order() == SortOrder::SIGNED;
+    }
+    matches!(
+        order,
+        ColumnOrder::TYPE_DEFINED_ORDER(SortOrder::SIGNED | SortOrder::UNSIGNED)
+            | ColumnOrder::IEEE_754_TOTAL_ORDER
+    )
+}
+
+/// Floating-point bounds exclude NaN, and a bound of zero may have either sign.
+fn is_float_bound_valid(statistics: &Statistics, bound: Bound) -> bool {
+    let little_endian = match bound {
+        Bound::Min => statistics.min_bytes_opt(),
+        Bound::Max => statistics.max_bytes_opt(),
+    };
+    let Some([low_bytes @ .., sign_byte]) = little_endian else { return false };
+    let is_zero = sign_byte & 0x7f == 0 && low_bytes.iter().all(|&byte| byte == 0);
+    statistics.nan_count_opt() == Some(0) && !is_zero
+}

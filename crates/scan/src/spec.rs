@@ -1,0 +1,87 @@
+//! What all splits of a scan share.
+
+use std::collections::BTreeMap;
+
+use arrow::datatypes::{Field, SchemaRef};
+use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
+use serde::{Deserialize, Serialize};
+
+use crate::Constant;
+
+/// The columns that a scan produces, and the rules that find them in a data file.
+///
+/// A field that has `PARQUET:field_id` metadata takes its values from the first of these that
+/// exists, at any depth: the file's field with that ID, the file's field that `name_mapping` gives
+/// that ID, the split's constant, the entry in `defaults`, NULL. A field without an ID is matched
+/// by name.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ScanSpec {
+    /// The qualified table name, for plans and error messages.
+    pub table_name: String,
+    /// The projected table columns, in output order. It may have no fields.
+    #[serde(with = "schema_encoding")]
+    pub schema: SchemaRef,
+    /// Iceberg's `schema.name-mapping.default`: the IDs of file fields that have none.
+    ///
+    /// If it is empty and a file has no IDs, the file's top-level fields are numbered from 1 and
+    /// its nested fields are matched by name.
+    pub name_mapping: Vec<MappedField>,
+    /// Iceberg's `initial-default` values, by field ID.
+    pub defaults: BTreeMap<i32, Constant>,
+}
+
+impl ScanSpec {
+    /// Creates a spec without a name mapping or defaults.
+    pub fn new(table_name: impl Into<String>, schema: SchemaRef) -> Self {
+        let table_name = table_name.into();
+        Self { table_name, schema, name_mapping: Vec::new(), defaults: BTreeMap::new() }
+    }
+}
+
+/// An entry of a name mapping. It deserialises from Iceberg's JSON form.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub struct MappedField {
+    /// The ID of a file field that has one of `names`.
+    pub field_id: Option<i32>,
+    /// The names that the field has in data files.
+    pub names: Vec<String>,
+    /// The mapping of the field's children: struct fields, `element`, or `key` and `value`.
+    #[serde(default)]
+    pub fields: Vec<MappedField>,
+}
+
+/// Returns the ID in the `PARQUET:field_id` metadata of `field`.
+pub fn get_field_id(field: &Field) -> Option<i32> {
+    field.metadata().get(PARQUET_FIELD_ID_META_KEY)?.parse().ok()
+}
+
+/// Serialises a schema as an Arrow IPC flatbuffer, which is the same for equal schemas.
+mod schema_encoding {
+    use std::sync::Arc;
+
+    use arrow::datatypes::SchemaRef;
+    use arrow::ipc::convert::{IpcSchemaEncoder, try_fb_to_schema};
+    use arrow::ipc::root_as_schema;
+    use arrow::ipc::writer::DictionaryTracker;
+    use bytes::Bytes;
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub(super) fn serialize<S: Serializer>(
+        schema: &SchemaRef,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        let mut tracker = DictionaryTracker::new(false);
+        let mut encoder = IpcSchemaEncoder::new().with_dictionary_tracker(&mut tracker);
+        serializer.serialize_bytes(encoder.schema_to_fb(schema).finished_data())
+    }
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<SchemaRef, D::Error> {
+        let encoded = Bytes::deserialize(deserializer)?;
+        let flatbuffer = root_as_schema(&encoded).map_err(D::Error::custom)?;
+        try_fb_to_schema(flatbuffer).map(Arc::new).map_err(D::Error::custom)
+    }
+}

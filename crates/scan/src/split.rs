@@ -1,0 +1,50 @@
+//! The unit of scan work.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::Constant;
+
+/// A byte range of one immutable Parquet file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Split {
+    /// The file's URL.
+    pub url: Arc<str>,
+    /// The file's size according to the table's metadata. A wrong value loses no rows.
+    pub file_size: u64,
+    /// The split reads the row groups whose first byte is in this range.
+    ///
+    /// Ranges that cover `0..file_size` without overlap read each row group exactly once, wherever
+    /// their boundaries are.
+    pub range: Range<u64>,
+    /// The estimated number of rows. It affects scheduling only.
+    pub row_count: u64,
+    /// The values of the file's identity partition fields, by source field ID.
+    pub constants: Vec<(i32, Constant)>,
+}
+
+impl Split {
+    /// Creates a split that reads a whole file and has no constants.
+    pub fn new(url: impl Into<Arc<str>>, file_size: u64, row_count: u64) -> Self {
+        Self { url: url.into(), file_size, range: 0..file_size, row_count, constants: Vec::new() }
+    }
+
+    /// Returns a hash of the file and the range that is equal in all queries and on all nodes.
+    pub fn get_locality_key(&self) -> u64 {
+        xxh3_64_with_seed(self.url.as_bytes(), self.range.start)
+    }
+
+    /// Returns whether the row group that starts at `offset` belongs to this split.
+    ///
+    /// The split that holds the last byte also owns every later offset, because `file_size` may be
+    /// less than the real size.
+    pub(crate) fn owns_offset(&self, offset: u64) -> bool {
+        let Range { start, end } = self.range;
+        let last_offset = self.file_size.saturating_sub(1);
+        let is_last = start <= last_offset && end >= self.file_size;
+        if offset >= last_offset { is_last } else { self.range.contains(&offset) }
+    }
+}
