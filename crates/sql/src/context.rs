@@ -1,0 +1,47 @@
+//! The DataFusion configuration and functions that planning and execution share.
+
+use std::sync::{Arc, LazyLock};
+
+use datafusion::execution::runtime_env::RuntimeEnv;
+use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
+use datafusion::prelude::SessionConfig;
+
+/// Built once per process. A clone shares the function registries and the rule lists.
+static SHARED_STATE: LazyLock<SessionState> = LazyLock::new(|| {
+    SessionStateBuilder::new().with_config(create_session_config()).with_default_features().build()
+});
+
+pub(crate) fn get_shared_state() -> &'static SessionState {
+    &SHARED_STATE
+}
+
+/// Returns the configuration under which a plan stays correct when it is cut into fragments that
+/// run in different processes.
+pub fn create_session_config() -> SessionConfig {
+    let mut config = SessionConfig::new().with_create_default_catalog_and_schema(false);
+    let options = config.options_mut();
+    options.sql_parser.parse_float_as_decimal = true;
+    // Parallelism comes from tasks, so every plan has one partition.
+    options.execution.target_partitions = 1;
+    // A partition that is executed alone must not read its siblings' files.
+    options.execution.enable_file_stream_work_stealing = false;
+    // These share state between operators, which may end up in different stages.
+    options.optimizer.enable_physical_uncorrelated_scalar_subquery = false;
+    options.optimizer.enable_dynamic_filter_pushdown = false;
+    options.optimizer.enable_join_dynamic_filter_pushdown = false;
+    options.optimizer.enable_topk_dynamic_filter_pushdown = false;
+    options.optimizer.enable_aggregate_dynamic_filter_pushdown = false;
+    // These put a limit inside an aggregate, which is then split into partial and final.
+    options.optimizer.enable_distinct_aggregation_soft_limit = false;
+    options.optimizer.enable_topk_aggregation = false;
+    // PostgreSQL keeps a subquery's order, and `array_agg` over a sorted subquery relies on it.
+    options.sql_parser.enable_subquery_sort_elimination = false;
+    config
+}
+
+/// Returns a context that has every function a plan may name, to decode and execute fragments.
+///
+/// It copies the function registries, so create one per memory pool and not one per task.
+pub fn create_task_context(config: SessionConfig, runtime: Arc<RuntimeEnv>) -> TaskContext {
+    TaskContext::from(get_shared_state()).with_session_config(config).with_runtime(runtime)
+}

@@ -1,0 +1,101 @@
+//! Translation between DataFusion's errors and the errors that clients see.
+
+use std::error::Error as StdError;
+
+use arrow::error::ArrowError;
+use datafusion::common::{DataFusionError, SchemaError};
+use shoal_core::{Error, ErrorKind};
+
+/// DataFusion reports these conditions only as text. The first matching fragment decides.
+const KINDS_BY_FRAGMENT: &[(&str, ErrorKind)] = &[
+    ("Invalid function", ErrorKind::UndefinedFunction),
+    ("No function matches", ErrorKind::UndefinedFunction),
+    ("Cannot cast string", ErrorKind::InvalidText),
+    ("Cannot cast value", ErrorKind::InvalidText),
+    ("Can't cast value", ErrorKind::NumericOverflow),
+    ("too large to store", ErrorKind::NumericOverflow),
+    ("too small to store", ErrorKind::NumericOverflow),
+    ("verflow", ErrorKind::NumericOverflow),
+    ("more than one row", ErrorKind::CardinalityViolation),
+];
+
+/// Advice that DataFusion appends to a message, which doesn't apply to Shoal's users.
+const BOILERPLATE: &[&str] = &["\nThis issue was likely caused", "\n\tCandidate functions"];
+
+/// Classifies `error` by its root cause. An [`Error`] wrapped in it is returned unchanged.
+pub fn convert_error(error: DataFusionError) -> Error {
+    convert_cause(&error)
+}
+
+/// Wraps an error so that it passes through DataFusion to [`convert_error`].
+pub(crate) fn wrap_error(kind: ErrorKind, message: impl Into<String>) -> DataFusionError {
+    DataFusionError::External(Box::new(Error::new(kind, message)))
+}
+
+fn convert_cause(cause: &(dyn StdError + 'static)) -> Error {
+    if let Some(error) = cause.downcast_ref::<Error>() {
+        error.clone()
+    } else if let Some(error) = cause.downcast_ref::<DataFusionError>() {
+        convert_datafusion_error(error)
+    } else if let Some(error) = cause.downcast_ref::<ArrowError>() {
+        convert_arrow_error(error)
+    } else {
+        cause.source().map_or_else(|| Error::internal(cause.to_string()), convert_cause)
+    }
+}
+
+fn convert_datafusion_error(error: &DataFusionError) -> Error {
+    use DataFusionError as Source;
+    match error {
+        Source::Context(_, cause) | Source::Diagnostic(_, cause) => convert_datafusion_error(cause),
+        Source::Shared(cause) => convert_datafusion_error(cause),
+        Source::Collection(causes) if !causes.is_empty() => convert_datafusion_error(&causes[0]),
+        Source::External(cause) => convert_cause(cause.as_ref()),
+        Source::ArrowError(cause, _) => convert_arrow_error(cause),
+        Source::ParquetError(cause) => match cause.source() {
+            Some(source) => convert_cause(source),
+            None => Error::new(ErrorKind::Corrupt, cause.to_string()),
+        },
+        Source::SchemaError(cause, _) => match cause.as_ref() {
+            SchemaError::FieldNotFound { field, .. } => {
+                let message = format!("column {:?} does not exist", field.flat_name());
+                Error::new(ErrorKind::UndefinedColumn, message)
+            }
+            other => Error::new(ErrorKind::InvalidQuery, other.to_string()),
+        },
+        Source::SQL(cause, _) => Error::new(ErrorKind::Syntax, cause.to_string()),
+        Source::NotImplemented(message) => Error::new(ErrorKind::Unsupported, message),
+        Source::Plan(message) => classify_message(message, ErrorKind::InvalidQuery),
+        Source::Execution(message) => classify_message(message, ErrorKind::InvalidData),
+        Source::Internal(message) => classify_message(message, ErrorKind::Internal),
+        Source::ResourcesExhausted(message) => Error::new(ErrorKind::OutOfMemory, message),
+        _ => Error::internal(error.strip_backtrace()),
+    }
+}
+
+fn convert_arrow_error(error: &ArrowError) -> Error {
+    match error {
+        ArrowError::ExternalError(cause) => convert_cause(cause.as_ref()),
+        ArrowError::DivideByZero => Error::new(ErrorKind::DivisionByZero, "division by zero"),
+        ArrowError::ArithmeticOverflow(message) => {
+            Error::new(ErrorKind::NumericOverflow, format!("value out of range: {message}"))
+        }
+        ArrowError::ParseError(message) => Error::new(ErrorKind::InvalidText, message),
+        ArrowError::CastError(message)
+        | ArrowError::ComputeError(message)
+        | ArrowError::InvalidArgumentError(message) => {
+            classify_message(message, ErrorKind::InvalidData)
+        }
+        ArrowError::NotYetImplemented(message) => Error::new(ErrorKind::Unsupported, message),
+        ArrowError::MemoryError(message) => Error::new(ErrorKind::OutOfMemory, message),
+        ArrowError::ParquetError(message) => Error::new(ErrorKind::Corrupt, message),
+        _ => Error::internal(error.to_string()),
+    }
+}
+
+fn classify_message(message: &str, default_kind: ErrorKind) -> Error {
+    let end = BOILERPLATE.iter().filter_map(|suffix| message.find(suffix)).min();
+    let message = &message[..end.unwrap_or(message.len())];
+    let entry = KINDS_BY_FRAGMENT.iter().find(|(fragment, _)| message.contains(fragment));
+    Error::new(entry.map_or(default_kind, |(_, kind)| *kind), message.replace('\n', " "))
+}

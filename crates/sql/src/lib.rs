@@ -1,0 +1,23 @@
+//! Shoal's SQL dialect: from a client's text to an optimised single-node physical plan.
+//!
+//! DataFusion plans and executes. This crate keeps it read-only, and replaces its behaviour
+//! wherever PostgreSQL gives the same syntax another meaning. It knows nothing of the catalog or
+//! the cluster: tables come from a [`TableResolver`].
+
+mod context;
+mod error;
+mod parameters;
+mod planner;
+mod provider;
+mod session;
+mod statement;
+mod syntax;
+mod tables;
+
+pub use context::{create_session_config, create_task_context};
+pub use error::convert_error;
+pub use planner::{Description, PlannedQuery, SqlPlanner};
+pub use session::{SERVER_VERSION, Session, Setting};
+pub use statement::{Query, Reattach, Statement};
+pub use syntax::{MAX_NESTING_DEPTH, MAX_SQL_BYTES, parse};
+pub use tables::{TableName, TableResolver, TableVersion};

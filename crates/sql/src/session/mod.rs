@@ -1,0 +1,151 @@
+//! The state of one client connection that affects its queries.
+
+mod settings;
+mod time_zone;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use shoal_core::{Error, ErrorKind, Result, WorkloadClass};
+
+use self::settings::{DEFINITIONS, find_definition, parse_name_list, parse_timeout};
+pub(crate) use self::time_zone::TimeZone;
+
+/// The PostgreSQL version that clients are told.
+pub const SERVER_VERSION: &str = "16.0";
+
+/// A setting as `SHOW` and `ParameterStatus` report it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Setting {
+    /// The name in its canonical case, such as `TimeZone`.
+    pub name: &'static str,
+    /// The value in its canonical form.
+    pub value: String,
+    /// Whether the protocol sends `ParameterStatus` for it, at start-up and on each change.
+    pub is_reported: bool,
+}
+
+/// A user and their settings. Every stored value has been validated.
+#[derive(Clone, Debug)]
+pub struct Session {
+    user: String,
+    database: String,
+    /// What `RESET` restores, where it differs from the built-in default.
+    defaults: BTreeMap<&'static str, String>,
+    overrides: BTreeMap<&'static str, String>,
+}
+
+impl Session {
+    /// Creates a session. The user `dashboard` starts in the dashboard workload class.
+    pub fn new(user: impl Into<String>, database: impl Into<String>) -> Self {
+        let user = user.into();
+        let mut defaults = BTreeMap::from([("session_authorization", user.clone())]);
+        if user == WorkloadClass::Dashboard.get_name() {
+            defaults.insert("shoal.workload_class", user.clone());
+        }
+        Self { user, database: database.into(), defaults, overrides: BTreeMap::new() }
+    }
+
+    /// Returns the user's name.
+    pub fn get_user(&self) -> &str {
+        &self.user
+    }
+
+    /// Returns the database that the client asked for. It does not affect name resolution.
+    pub fn get_database(&self) -> &str {
+        &self.database
+    }
+
+    /// Changes a setting. `name` is case-insensitive.
+    pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
+        let definition = find_definition(name)?;
+        self.overrides.insert(definition.name, definition.normalize_value(value)?);
+        Ok(())
+    }
+
+    /// Changes a setting and the value that `RESET` restores, as a start-up parameter does.
+    pub fn set_default(&mut self, name: &str, value: &str) -> Result<()> {
+        let definition = find_definition(name)?;
+        self.defaults.insert(definition.name, definition.normalize_value(value)?);
+        self.overrides.remove(definition.name);
+        Ok(())
+    }
+
+    /// Restores one setting, or all of them if `name` is `None`.
+    pub fn reset(&mut self, name: Option<&str>) -> Result<()> {
+        match name {
+            Some(name) => drop(self.overrides.remove(find_definition(name)?.name)),
+            None => self.overrides.clear(),
+        }
+        Ok(())
+    }
+
+    /// Returns one setting. `name` is case-insensitive.
+    pub fn show(&self, name: &str) -> Result<Setting> {
+        find_definition(name).map(|definition| self.get_setting(definition))
+    }
+
+    /// Returns every setting.
+    pub fn show_all(&self) -> Vec<Setting> {
+        DEFINITIONS.iter().map(|definition| self.get_setting(definition)).collect()
+    }
+
+    /// Returns the settings that differ from the built-in defaults, for the ledger.
+    pub fn get_settings(&self) -> BTreeMap<String, String> {
+        let entries = self.defaults.iter().chain(&self.overrides);
+        let entries = entries.filter(|(name, _)| **name != "session_authorization");
+        entries.map(|(name, value)| (name.to_string(), value.clone())).collect()
+    }
+
+    /// Returns `shoal.workload_class`.
+    pub fn get_workload_class(&self) -> WorkloadClass {
+        self.get_value("shoal.workload_class").parse().unwrap_or(WorkloadClass::Analyst)
+    }
+
+    /// Returns `statement_timeout`, or `None` if it is off.
+    pub fn get_statement_timeout(&self) -> Option<Duration> {
+        parse_timeout(self.get_value("statement_timeout")).filter(|timeout| !timeout.is_zero())
+    }
+
+    /// Returns `shoal.takeover_timeout`, or `None` if it is off.
+    pub fn get_takeover_timeout(&self) -> Option<Duration> {
+        parse_timeout(self.get_value("shoal.takeover_timeout")).filter(|timeout| !timeout.is_zero())
+    }
+
+    /// Returns `shoal.fragment_cache`.
+    pub fn is_fragment_cache_enabled(&self) -> bool {
+        self.get_value("shoal.fragment_cache") == "on"
+    }
+
+    /// Returns `TimeZone` as an IANA name or an ISO offset such as `+05:30`, which
+    /// `arrow::array::timezone::Tz` parses.
+    pub fn get_time_zone(&self) -> String {
+        let name = self.get_value("TimeZone");
+        TimeZone::parse(name).map_or_else(|_| name.to_owned(), |zone| zone.get_arrow_name())
+    }
+
+    /// Returns the namespaces in which an unqualified table name is looked up, in order.
+    pub fn get_search_path(&self) -> Vec<String> {
+        let names = parse_name_list(self.get_value("search_path")).unwrap_or_default();
+        names
+            .into_iter()
+            .map(|name| if name == "$user" { self.user.clone() } else { name })
+            .collect()
+    }
+
+    pub(crate) fn get_value(&self, name: &'static str) -> &str {
+        match self.overrides.get(name).or(self.defaults.get(name)) {
+            Some(value) => value,
+            None => find_definition(name).map_or("", |definition| definition.default),
+        }
+    }
+
+    fn get_setting(&self, definition: &settings::Definition) -> Setting {
+        let value = self.get_value(definition.name).to_owned();
+        Setting { name: definition.name, value, is_reported: definition.is_reported }
+    }
+}
+
+fn create_setting_error(message: String) -> Error {
+    Error::new(ErrorKind::InvalidParameter, message)
+}

@@ -1,0 +1,122 @@
+//! The statements that a client may send.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use datafusion::common::ScalarValue;
+use datafusion::sql::sqlparser::ast;
+use shoal_core::{Error, ErrorKind, QueryId, Result};
+
+use crate::tables::TableMention;
+
+/// One parsed statement. No variant can write, or read outside the catalog.
+#[derive(Clone, Debug)]
+pub enum Statement {
+    /// `SELECT`, `VALUES` or `WITH`.
+    Query(Query),
+    /// `EXPLAIN [ANALYZE] [VERBOSE] <query>`.
+    Explain {
+        /// The query to explain.
+        query: Query,
+        /// Whether the client asked to execute the query.
+        analyze: bool,
+        /// Whether the client asked for more detail.
+        verbose: bool,
+    },
+    /// `SELECT * FROM query_result(<id>)`.
+    Reattach(Reattach),
+    /// `SET`, in any of its forms, for [`Session::set`](crate::Session::set).
+    Set {
+        /// The setting, in lower case.
+        name: String,
+        /// The new value.
+        value: String,
+        /// Whether the value lasts only until the transaction ends (`SET LOCAL`).
+        is_local: bool,
+    },
+    /// `RESET` or `SET <name> TO DEFAULT`, for [`Session::reset`](crate::Session::reset).
+    Reset {
+        /// The setting, or `None` for `RESET ALL`.
+        name: Option<String>,
+    },
+    /// `SHOW`, for [`Session::show`](crate::Session::show).
+    Show {
+        /// The setting, or `None` for `SHOW ALL`.
+        name: Option<String>,
+    },
+    /// `BEGIN` or `START TRANSACTION`.
+    Begin,
+    /// `COMMIT` or `END`.
+    Commit,
+    /// `ROLLBACK` or `ABORT`.
+    Rollback,
+    /// `DEALLOCATE`.
+    Deallocate {
+        /// The prepared statement, or `None` for `DEALLOCATE ALL`.
+        name: Option<String>,
+    },
+    /// `DISCARD ALL`: resets the settings and drops the prepared statements.
+    Discard,
+    /// A statement that has no effect on a read-only engine, such as `UNLISTEN *`.
+    NoOp {
+        /// The command tag to reply with.
+        tag: &'static str,
+    },
+}
+
+/// The argument of `query_result`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reattach {
+    /// A literal ID.
+    Id(QueryId),
+    /// `$1`, a text parameter.
+    Parameter,
+}
+
+impl Reattach {
+    /// Returns the ID of the query whose result is requested.
+    pub fn get_query_id(&self, parameters: &[ScalarValue]) -> Result<QueryId> {
+        match (self, parameters.first().and_then(ScalarValue::try_as_str).flatten()) {
+            (Self::Id(id), _) => Ok(*id),
+            (Self::Parameter, Some(text)) => text.parse(),
+            (Self::Parameter, None) => Err(Error::new(
+                ErrorKind::InvalidParameter,
+                "parameter $1 of query_result must be a query ID as text",
+            )),
+        }
+    }
+}
+
+/// A validated read-only query. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Query(pub(crate) Arc<ParsedQuery>);
+
+#[derive(Debug)]
+pub(crate) struct ParsedQuery {
+    pub(crate) text: String,
+    /// Normalised to the syntax that DataFusion plans.
+    pub(crate) tree: Box<ast::Query>,
+    pub(crate) tables: Vec<TableMention>,
+    /// The client-facing name for each alias that was generated to keep a projection unique.
+    pub(crate) column_names: HashMap<String, String>,
+    pub(crate) parameter_count: usize,
+    /// An upper bound on the stack that planning uses.
+    pub(crate) stack_bytes: usize,
+}
+
+impl Query {
+    /// Returns the statement as the client wrote it.
+    pub fn get_text(&self) -> &str {
+        &self.0.text
+    }
+
+    /// Returns whether the query names a table. Common table expressions don't count.
+    pub fn has_tables(&self) -> bool {
+        !self.0.tables.is_empty()
+    }
+
+    /// Returns the highest `n` among the query's `$n`.
+    pub fn get_parameter_count(&self) -> usize {
+        self.0.parameter_count
+    }
+}

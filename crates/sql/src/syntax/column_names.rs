@@ -1,0 +1,194 @@
+//! PostgreSQL's names for output columns.
+//!
+//! PostgreSQL names `count(*)` `count` and allows duplicates. DataFusion needs the names in a
+//! projection to be unique, so a name that could collide becomes `<name>#<number>` in the plan and
+//! is mapped back for the client.
+
+use std::collections::{HashMap, HashSet};
+use std::convert::Infallible;
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    self, DataType, Expr, GroupByExpr, Ident, OrderByKind, Select, SelectItem, SetExpr,
+    TimezoneInfo, TrimWhereField, VisitMut, VisitorMut,
+};
+
+use super::{fold_identifier, fold_object_name};
+
+const ANONYMOUS_NAME: &str = "?column?";
+
+/// Gives every computed column an alias. Returns the client-facing name of each numbered alias.
+pub(super) fn name_columns(tree: &mut ast::Query) -> HashMap<String, String> {
+    let mut namer = ColumnNamer::default();
+    let ControlFlow::Continue(()) = tree.visit(&mut namer);
+    namer.client_names
+}
+
+#[derive(Default)]
+struct ColumnNamer {
+    client_names: HashMap<String, String>,
+    query_depth: usize,
+}
+
+impl ColumnNamer {
+    fn name_body(&mut self, body: &mut SetExpr, sort_names: &HashSet<String>) {
+        match body {
+            SetExpr::Select(select) => self.name_select(select, sort_names),
+            SetExpr::SetOperation { left, right, .. } => {
+                self.name_body(left, sort_names);
+                self.name_body(right, sort_names);
+            }
+            _ => {}
+        }
+    }
+
+    fn name_select(&mut self, select: &mut Select, sort_names: &HashSet<String>) {
+        let group_names = match &select.group_by {
+            GroupByExpr::Expressions(keys, _) => collect_bare_names(keys.iter()),
+            GroupByExpr::All(_) => HashSet::new(),
+        };
+        let has_wildcard = select.projection.iter().any(|item| get_item_name(item).is_none());
+        let mut used_names = HashSet::new();
+        // Names that the user wrote take precedence over derived ones.
+        let (written, derived): (Vec<_>, Vec<_>) = select
+            .projection
+            .iter_mut()
+            .partition(|item| !matches!(item, SelectItem::UnnamedExpr(expr) if !is_column(expr)));
+        for (item, is_derived) in written
+            .into_iter()
+            .map(|item| (item, false))
+            .chain(derived.into_iter().map(|item| (item, true)))
+        {
+            let Some(name) = get_item_name(item) else { continue };
+            // Nothing but the client sees the other names of the outermost query.
+            let is_referable =
+                self.query_depth > 1 || sort_names.contains(&name) || group_names.contains(&name);
+            let may_collide =
+                is_derived || has_wildcard && matches!(item, SelectItem::UnnamedExpr(_));
+            if !used_names.insert(name.clone()) || may_collide && !is_referable {
+                let alias = format!("{name}#{}", self.client_names.len() + 1);
+                set_alias(item, &alias);
+                self.client_names.insert(alias, name);
+            } else if is_derived {
+                set_alias(item, &name);
+            }
+        }
+    }
+}
+
+impl VisitorMut for ColumnNamer {
+    type Break = Infallible;
+
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Infallible> {
+        self.query_depth += 1;
+        let sort_names = match query.order_by.as_ref().map(|order_by| &order_by.kind) {
+            Some(OrderByKind::Expressions(keys)) => {
+                collect_bare_names(keys.iter().map(|key| &key.expr))
+            }
+            _ => HashSet::new(),
+        };
+        self.name_body(&mut query.body, &sort_names);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<Infallible> {
+        self.query_depth -= 1;
+        ControlFlow::Continue(())
+    }
+}
+
+fn collect_bare_names<'a>(keys: impl Iterator<Item = &'a Expr>) -> HashSet<String> {
+    keys.filter(|key| matches!(key, Expr::Identifier(_))).filter_map(derive_name).collect()
+}
+
+fn is_column(expr: &Expr) -> bool {
+    matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
+}
+
+fn set_alias(item: &mut SelectItem, alias: &str) {
+    if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item {
+        let expr = std::mem::replace(expr, Expr::value(ast::Value::Null));
+        *item = SelectItem::ExprWithAlias { expr, alias: Ident::with_quote('"', alias) };
+    }
+}
+
+/// Returns `None` for a wildcard.
+fn get_item_name(item: &SelectItem) -> Option<String> {
+    match item {
+        SelectItem::ExprWithAlias { alias, .. } => Some(fold_identifier(alias)),
+        SelectItem::UnnamedExpr(expr) => {
+            let name = derive_name(expr).or_else(|| derive_fallback_name(expr));
+            Some(name.unwrap_or_else(|| ANONYMOUS_NAME.to_owned()))
+        }
+        _ => None,
+    }
+}
+
+/// Returns the name of a column or function, which shows through a cast.
+fn derive_name(expr: &Expr) -> Option<String> {
+    let name = match expr {
+        Expr::Identifier(name) => return Some(fold_identifier(name)),
+        Expr::CompoundIdentifier(parts) => return parts.last().map(fold_identifier),
+        Expr::Function(function) => return fold_object_name(&function.name).pop(),
+        Expr::CompoundFieldAccess { root, access_chain } => {
+            let field = access_chain.iter().rev().find_map(|access| match access {
+                ast::AccessExpr::Dot(field) => Some(field),
+                ast::AccessExpr::Subscript(_) => None,
+            });
+            return derive_name(field.unwrap_or(root));
+        }
+        Expr::Nested(expr)
+        | Expr::Cast { expr, .. }
+        | Expr::Collate { expr, .. }
+        | Expr::Case { else_result: Some(expr), .. } => return derive_name(expr),
+        Expr::Subquery(query) => return get_item_name(query.body.as_select()?.projection.first()?),
+        Expr::Array(_) => "array",
+        Expr::AtTimeZone { .. } => "timezone",
+        Expr::Ceil { .. } => "ceil",
+        Expr::Exists { negated: false, .. } => "exists",
+        Expr::Extract { .. } => "extract",
+        Expr::Floor { .. } => "floor",
+        Expr::Overlay { .. } => "overlay",
+        Expr::Position { .. } => "position",
+        Expr::Substring { shorthand: true, .. } => "substr",
+        Expr::Substring { .. } => "substring",
+        Expr::Trim { trim_where: Some(TrimWhereField::Leading), .. } => "ltrim",
+        Expr::Trim { trim_where: Some(TrimWhereField::Trailing), .. } => "rtrim",
+        Expr::Trim { .. } => "btrim",
+        Expr::Tuple(_) => "row",
+        _ => return None,
+    };
+    Some(name.to_owned())
+}
+
+fn derive_fallback_name(expr: &Expr) -> Option<String> {
+    match expr {
+        Expr::Nested(expr) => derive_fallback_name(expr),
+        Expr::Cast { data_type, .. } => Some(get_type_name(data_type)),
+        Expr::TypedString(literal) => Some(get_type_name(&literal.data_type)),
+        Expr::Interval(_) => Some("interval".to_owned()),
+        Expr::Case { .. } => Some("case".to_owned()),
+        _ => None,
+    }
+}
+
+/// Returns the name that `pg_type` has for `data_type`.
+fn get_type_name(data_type: &DataType) -> String {
+    let name = match data_type {
+        DataType::SmallInt(_) => "int2",
+        DataType::Int(_) | DataType::Integer(_) => "int4",
+        DataType::BigInt(_) => "int8",
+        DataType::Real => "float4",
+        DataType::Float(_) | DataType::DoublePrecision => "float8",
+        DataType::Decimal(_) | DataType::Dec(_) => "numeric",
+        DataType::Boolean => "bool",
+        DataType::Char(_) | DataType::Character(_) => "bpchar",
+        DataType::CharacterVarying(_) => "varchar",
+        DataType::Timestamp(_, TimezoneInfo::WithTimeZone) => "timestamptz",
+        _ => {
+            let text = data_type.to_string().to_lowercase();
+            return text.split(['(', ' ', '[']).next().unwrap_or_default().to_owned();
+        }
+    };
+    name.to_owned()
+}

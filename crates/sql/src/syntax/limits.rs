@@ -1,0 +1,203 @@
+//! Limits on the size of a statement, which bound the time and the stack that it can use.
+//!
+//! The parser builds `a OR b OR …` in a loop, as a tree that is as deep as the chain is long, and
+//! nearly everything else that touches a tree recurses, `Drop` included. So parsing runs on a
+//! stack that is sized by the token count, and only trees of bounded depth leave it.
+
+use std::mem;
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    self, BinaryOperator, Expr, SetExpr, TableFactor, Value, ValueWithSpan, VisitMut, VisitorMut,
+};
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use shoal_core::{Error, ErrorKind, Result};
+
+use super::break_on_error;
+
+/// The longest SQL text, in bytes.
+pub const MAX_SQL_BYTES: usize = 1 << 20;
+/// The deepest nesting of parentheses, expressions and subqueries.
+pub const MAX_NESTING_DEPTH: usize = 128;
+/// The most operands in one chain of `AND` or of `OR`. Optimising a chain takes quadratic time.
+const MAX_CHAIN_LENGTH: usize = 4096;
+/// The most `SELECT`s and `FROM` items in one query. Each may add a level to the plan.
+const MAX_RELATION_COUNT: usize = 512;
+/// The protocol counts parameters in 16 bits.
+const MAX_PARAMETER_COUNT: usize = u16::MAX as usize;
+/// Shorter chains keep their shape.
+const MIN_BALANCED_CHAIN_LENGTH: usize = 32;
+
+/// The parser enters up to two of its counted functions per level of nesting.
+pub(super) const PARSER_RECURSION_LIMIT: usize = 2 * MAX_NESTING_DEPTH;
+
+/// Frame sizes are those of an unoptimised build, with a margin.
+const BASE_STACK_BYTES: usize = 256 << 10;
+const STACK_BYTES_PER_TOKEN: usize = 512;
+const STACK_BYTES_PER_LEVEL: usize = if cfg!(debug_assertions) { 128 << 10 } else { 16 << 10 };
+
+pub(super) fn check_length(sql: &str) -> Result<()> {
+    if sql.len() > MAX_SQL_BYTES {
+        let message =
+            format!("SQL text of {} bytes exceeds the limit of {MAX_SQL_BYTES}", sql.len());
+        return Err(Error::new(ErrorKind::LimitExceeded, message));
+    }
+    Ok(())
+}
+
+pub(super) fn check_bracket_depth(tokens: &[TokenWithSpan]) -> Result<()> {
+    let mut depth = 0_usize;
+    for token in tokens {
+        match token.token {
+            Token::LParen | Token::LBracket => depth += 1,
+            Token::RParen | Token::RBracket => depth = depth.saturating_sub(1),
+            _ => {}
+        }
+        if depth > MAX_NESTING_DEPTH {
+            return Err(create_nesting_error());
+        }
+    }
+    Ok(())
+}
+
+pub(super) fn estimate_parser_stack_bytes(token_count: usize) -> usize {
+    BASE_STACK_BYTES + token_count * STACK_BYTES_PER_TOKEN
+}
+
+pub(super) fn create_nesting_error() -> Error {
+    let message = format!("the statement is nested more than {MAX_NESTING_DEPTH} levels deep");
+    Error::new(ErrorKind::LimitExceeded, message)
+}
+
+/// Balances long `AND` and `OR` chains, then measures `tree` against the limits.
+pub(super) fn check_tree(tree: &mut ast::Query) -> Result<TreeSize> {
+    let mut size = TreeSize::default();
+    tree.visit(&mut size).break_value().map_or(Ok(size), Err)
+}
+
+#[derive(Default)]
+pub(super) struct TreeSize {
+    depth: usize,
+    max_depth: usize,
+    relation_count: usize,
+    pub(super) parameter_count: usize,
+}
+
+impl TreeSize {
+    pub(super) fn estimate_planner_stack_bytes(&self) -> usize {
+        BASE_STACK_BYTES + (self.max_depth + self.relation_count) * STACK_BYTES_PER_LEVEL
+    }
+
+    fn enter_level(&mut self) -> Result<()> {
+        self.depth += 1;
+        self.max_depth = self.max_depth.max(self.depth);
+        if self.depth > MAX_NESTING_DEPTH { Err(create_nesting_error()) } else { Ok(()) }
+    }
+
+    fn leave_level(&mut self) -> ControlFlow<Error> {
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn add_relations(&mut self, count: usize) -> Result<()> {
+        self.relation_count += count;
+        if self.relation_count > MAX_RELATION_COUNT {
+            let message = format!("the query has over {MAX_RELATION_COUNT} SELECTs and FROM items");
+            return Err(Error::new(ErrorKind::LimitExceeded, message));
+        }
+        Ok(())
+    }
+}
+
+impl VisitorMut for TreeSize {
+    type Break = Error;
+
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
+        break_on_error(self.add_relations(count_set_operands(&query.body)))?;
+        break_on_error(self.enter_level())
+    }
+
+    fn post_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<Error> {
+        self.leave_level()
+    }
+
+    fn pre_visit_table_factor(&mut self, _: &mut TableFactor) -> ControlFlow<Error> {
+        break_on_error(self.add_relations(1))
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        break_on_error(balance_chain(expr).and_then(|()| self.enter_level()))
+    }
+
+    fn post_visit_expr(&mut self, _: &mut Expr) -> ControlFlow<Error> {
+        self.leave_level()
+    }
+
+    fn pre_visit_value(&mut self, value: &mut ValueWithSpan) -> ControlFlow<Error> {
+        if let Value::Placeholder(name) = &value.value {
+            let number = name.strip_prefix('$').and_then(|digits| digits.parse().ok());
+            let Some(number @ 1..=MAX_PARAMETER_COUNT) = number else {
+                let message =
+                    format!("parameter {name} is not one of $1 to ${MAX_PARAMETER_COUNT}");
+                return ControlFlow::Break(Error::new(ErrorKind::Syntax, message));
+            };
+            self.parameter_count = self.parameter_count.max(number);
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn count_set_operands(body: &SetExpr) -> usize {
+    let (mut pending, mut count) = (vec![body], 0);
+    while let Some(operand) = pending.pop() {
+        match operand {
+            SetExpr::SetOperation { left, right, .. } => pending.extend([&**left, &**right]),
+            _ => count += 1,
+        }
+    }
+    count
+}
+
+/// Rebuilds a long chain of `AND` or of `OR` with logarithmic depth, keeping its operand order.
+fn balance_chain(expr: &mut Expr) -> Result<()> {
+    let Expr::BinaryOp { op: operator @ (BinaryOperator::And | BinaryOperator::Or), .. } = &*expr
+    else {
+        return Ok(());
+    };
+    let operator = operator.clone();
+    let length = std::iter::successors(Some(&*expr), |link| match link {
+        Expr::BinaryOp { left, op, .. } if *op == operator => Some(left),
+        _ => None,
+    })
+    .count();
+    if length > MAX_CHAIN_LENGTH {
+        let message = format!("a chain of {operator} has over {MAX_CHAIN_LENGTH} operands: use IN");
+        return Err(Error::new(ErrorKind::LimitExceeded, message));
+    }
+    if length >= MIN_BALANCED_CHAIN_LENGTH {
+        let mut operands = Vec::with_capacity(length);
+        let mut rest = mem::replace(expr, Expr::value(Value::Null));
+        for _ in 1..length {
+            let Expr::BinaryOp { left, right, .. } = rest else { unreachable!("counted above") };
+            operands.push(*right);
+            rest = *left;
+        }
+        operands.push(rest);
+        *expr = build_balanced_tree(&mut operands, length, &operator);
+    }
+    Ok(())
+}
+
+/// Combines the last `count` of `reversed_operands`.
+fn build_balanced_tree(
+    reversed_operands: &mut Vec<Expr>,
+    count: usize,
+    operator: &BinaryOperator,
+) -> Expr {
+    if count == 1 {
+        return reversed_operands.pop().expect("count is at most the number of operands");
+    }
+    let left = Box::new(build_balanced_tree(reversed_operands, count / 2, operator));
+    let right = Box::new(build_balanced_tree(reversed_operands, count - count / 2, operator));
+    Expr::BinaryOp { left, op: operator.clone(), right }
+}

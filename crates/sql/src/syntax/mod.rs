@@ -1,0 +1,128 @@
+//! From text to [`Statement`]s. Everything that can be decided without a table's schema is
+//! decided here, once per prepared statement.
+
+mod column_names;
+mod commands;
+mod limits;
+mod relations;
+mod time_travel;
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use datafusion::sql::sqlparser::ast::{self, Ident};
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
+use shoal_core::{Error, ErrorKind, Result};
+
+pub use self::limits::{MAX_NESTING_DEPTH, MAX_SQL_BYTES};
+use crate::statement::{ParsedQuery, Query, Statement};
+
+const DIALECT: PostgreSqlDialect = PostgreSqlDialect {};
+
+/// Parses statements that are separated by semicolons. Blank or comment-only text has none.
+pub fn parse(sql: &str) -> Result<Vec<Statement>> {
+    limits::check_length(sql)?;
+    let mut tokens = Tokenizer::new(&DIALECT, sql)
+        .tokenize_with_location()
+        .map_err(|error| convert_parser_error(error.into()))?;
+    tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+
+    let mut cursor = TextCursor { rest: sql, location: Location::new(1, 1) };
+    let mut statements = Vec::new();
+    for tokens in tokens.split(|token| token.token == Token::SemiColon) {
+        let (Some(first), Some(last)) = (tokens.first(), tokens.last()) else { continue };
+        cursor.advance_to(first.span.start);
+        let text = cursor.advance_to(last.span.end);
+        let stack_bytes = limits::estimate_parser_stack_bytes(tokens.len());
+        let statement =
+            stacker::maybe_grow(stack_bytes, stack_bytes, || parse_statement(tokens, text))?;
+        statements.push(statement);
+    }
+    Ok(statements)
+}
+
+fn parse_statement(tokens: &[TokenWithSpan], text: &str) -> Result<Statement> {
+    commands::refuse_writing_keyword(&tokens[0].token)?;
+    limits::check_bracket_depth(tokens)?;
+    let mut parser = create_parser(time_travel::rewrite_clauses(tokens)?);
+    let statement = parser.parse_statement().map_err(convert_parser_error)?;
+    parser.expect_token(&Token::EOF).map_err(convert_parser_error)?;
+    commands::convert_statement(statement, text)
+}
+
+fn create_query(mut tree: Box<ast::Query>, text: &str) -> Result<Query> {
+    let size = limits::check_tree(&mut tree)?;
+    let tables = relations::collect_tables(&mut tree)?;
+    let column_names = column_names::name_columns(&mut tree);
+    Ok(Query(Arc::new(ParsedQuery {
+        text: text.to_owned(),
+        tree,
+        tables,
+        column_names,
+        parameter_count: size.parameter_count,
+        stack_bytes: size.estimate_planner_stack_bytes(),
+    })))
+}
+
+fn create_parser(tokens: Vec<TokenWithSpan>) -> Parser<'static> {
+    let parser = Parser::new(&DIALECT).with_recursion_limit(limits::PARSER_RECURSION_LIMIT);
+    parser.with_tokens_with_locations(tokens)
+}
+
+fn convert_parser_error(error: ParserError) -> Error {
+    match error {
+        ParserError::TokenizerError(message) | ParserError::ParserError(message) => {
+            Error::new(ErrorKind::Syntax, format!("syntax error: {message}"))
+        }
+        ParserError::RecursionLimitExceeded => limits::create_nesting_error(),
+    }
+}
+
+/// Returns the name that `identifier` denotes: PostgreSQL folds it unless it is quoted.
+fn fold_identifier(identifier: &Ident) -> String {
+    match identifier.quote_style {
+        Some(_) => identifier.value.clone(),
+        None => identifier.value.to_ascii_lowercase(),
+    }
+}
+
+fn fold_object_name(name: &ast::ObjectName) -> Vec<String> {
+    name.0.iter().filter_map(|part| part.as_ident()).map(fold_identifier).collect()
+}
+
+/// Adapts a fallible step to the syntax tree's visitor protocol.
+fn break_on_error(result: Result<()>) -> ControlFlow<Error> {
+    result.err().map_or(ControlFlow::Continue(()), ControlFlow::Break)
+}
+
+fn create_unsupported_error(feature: &str) -> Error {
+    Error::new(ErrorKind::Unsupported, format!("{feature} is not supported"))
+}
+
+/// Maps the tokenizer's lines and columns back to text, in one forward pass.
+struct TextCursor<'a> {
+    rest: &'a str,
+    location: Location,
+}
+
+impl<'a> TextCursor<'a> {
+    /// Returns the text between the cursor and `target`.
+    fn advance_to(&mut self, target: Location) -> &'a str {
+        let mut length = 0;
+        for character in self.rest.chars() {
+            if self.location >= target {
+                break;
+            }
+            length += character.len_utf8();
+            self.location = match character {
+                '\n' => Location::new(self.location.line + 1, 1),
+                _ => Location::new(self.location.line, self.location.column + 1),
+            };
+        }
+        let (passed, rest) = self.rest.split_at(length);
+        self.rest = rest;
+        passed
+    }
+}
