@@ -3,17 +3,70 @@
 use std::fmt;
 use std::str::FromStr;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{Error, ErrorKind};
 
-/// Identifies a query in the whole cluster. Clients see it as 32 hexadecimal digits.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct QueryId(pub u128);
+/// Defines an ID that people, and formats for people, see as a fixed number of hexadecimal digits.
+macro_rules! define_hexadecimal_id {
+    ($(#[$doc:meta])* $name:ident($integer:ty)) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(pub $integer);
 
-/// Identifies one incarnation of a node. A restarted process has a new ID and holds no output.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct NodeId(pub u64);
+        impl $name {
+            const DIGIT_COUNT: usize = <$integer>::BITS as usize / 4;
+
+            fn parse_digits(text: &str) -> Option<Self> {
+                let is_valid = text.len() == Self::DIGIT_COUNT && !text.starts_with('+');
+                <$integer>::from_str_radix(text, 16).ok().filter(|_| is_valid).map(Self)
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(formatter, "{:01$x}", self.0, Self::DIGIT_COUNT)
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(self, formatter)
+            }
+        }
+
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                if serializer.is_human_readable() {
+                    serializer.collect_str(self)
+                } else {
+                    self.0.to_le_bytes().serialize(serializer)
+                }
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                if deserializer.is_human_readable() {
+                    Self::parse_digits(&String::deserialize(deserializer)?)
+                        .ok_or_else(|| de::Error::custom(concat!("invalid ", stringify!($name))))
+                } else {
+                    Ok(Self(<$integer>::from_le_bytes(Deserialize::deserialize(deserializer)?)))
+                }
+            }
+        }
+    };
+}
+
+define_hexadecimal_id! {
+    /// Identifies a query in the whole cluster.
+    QueryId(u128)
+}
+
+define_hexadecimal_id! {
+    /// Identifies one incarnation of a node. A restarted process has a new ID and holds no output.
+    NodeId(u64)
+}
 
 /// Identifies one execution of a batch of tasks, the lease that permits it, and its output.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -30,41 +83,14 @@ pub struct AttemptId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Fingerprint(pub u64);
 
-impl fmt::Display for QueryId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:032x}", self.0)
-    }
-}
-
-impl fmt::Debug for QueryId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        fmt::Display::fmt(self, formatter)
-    }
-}
-
 impl FromStr for QueryId {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self, Error> {
-        match u128::from_str_radix(text, 16) {
-            Ok(value) if text.len() == 32 && !text.starts_with('+') => Ok(Self(value)),
-            _ => Err(Error::new(
-                ErrorKind::UnknownQuery,
-                format!("query ID {text:?} is not 32 hexadecimal digits"),
-            )),
-        }
-    }
-}
-
-impl fmt::Display for NodeId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:016x}", self.0)
-    }
-}
-
-impl fmt::Debug for NodeId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        fmt::Display::fmt(self, formatter)
+        Self::parse_digits(text).ok_or_else(|| {
+            let message = format!("query ID {text:?} is not 32 hexadecimal digits");
+            Error::new(ErrorKind::UnknownQuery, message)
+        })
     }
 }
 

@@ -1,0 +1,68 @@
+//! The layout of the ledger under its URL.
+
+use shoal_core::{NodeId, QueryId};
+
+/// Holds the cluster's ID.
+pub(crate) const CLUSTER: &str = "cluster";
+/// One empty object for each running node, named after it.
+pub(crate) const MEMBERS: &str = "members";
+/// The accept record of each query that has no manifest yet.
+pub(crate) const ACTIVE: &str = "active";
+/// Epochs and checkpoints, in one directory for each query.
+pub(crate) const PROGRESS: &str = "progress";
+/// Empty objects named after the times up to which results have expired.
+pub(crate) const WATERMARKS: &str = "watermarks";
+/// Manifests and result files, sharded so that one listing stays small.
+const RESULTS: &str = "results";
+const RESULT_SHARD_BITS: u32 = 4;
+
+pub(crate) fn format_accept(query_id: QueryId) -> String {
+    format!("{ACTIVE}/{query_id}")
+}
+
+pub(crate) fn format_progress_directory(query_id: QueryId) -> String {
+    format!("{PROGRESS}/{query_id}")
+}
+
+pub(crate) fn format_epoch(query_id: QueryId, epoch: u32) -> String {
+    format!("{PROGRESS}/{query_id}/{epoch}.epoch")
+}
+
+pub(crate) fn format_checkpoint(query_id: QueryId, epoch: u32) -> String {
+    format!("{PROGRESS}/{query_id}/{epoch}.checkpoint")
+}
+
+pub(crate) fn format_manifest(query_id: QueryId) -> String {
+    format!("{}.manifest", format_result_stem(query_id))
+}
+
+/// `writer` and `sequence` make the name unique, so no attempt overwrites another's file.
+pub(crate) fn format_result_file(query_id: QueryId, writer: NodeId, sequence: u64) -> String {
+    format!("{}.{writer}-{sequence}.arrows", format_result_stem(query_id))
+}
+
+fn format_result_stem(query_id: QueryId) -> String {
+    format!("{RESULTS}/{:x}/{query_id}", query_id.0 >> (u128::BITS - RESULT_SHARD_BITS))
+}
+
+pub(crate) fn list_result_directories() -> impl Iterator<Item = String> {
+    (0..1 << RESULT_SHARD_BITS).map(|shard| format!("{RESULTS}/{shard:x}"))
+}
+
+/// Returns the query that a key under [`ACTIVE`] or [`PROGRESS`] belongs to.
+pub(crate) fn parse_query_id(key: &str) -> Option<QueryId> {
+    key.split('/').nth(1)?.parse().ok()
+}
+
+/// Returns the epoch that a key under [`PROGRESS`] belongs to.
+pub(crate) fn parse_epoch(key: &str) -> Option<u32> {
+    get_file_name(key).split_once('.')?.0.parse().ok()
+}
+
+pub(crate) fn get_file_name(key: &str) -> &str {
+    key.rsplit_once('/').map_or(key, |(_, name)| name)
+}
+
+pub(crate) fn is_checkpoint(key: &str) -> bool {
+    key.ends_with(".checkpoint")
+}

@@ -1,0 +1,64 @@
+//! The durable tier of the ledger: a few objects per query, whatever its task count.
+//!
+//! | Record | Written | Decides |
+//! |---|---|---|
+//! | Accept | once, while the query starts | what the query is: its snapshots and its graph |
+//! | Epoch | by conditional create, at each takeover | which node takes over |
+//! | Checkpoint | periodically, by each driver | nothing; it saves work and shows a live driver |
+//! | Manifest | by conditional create | the outcome |
+//!
+//! All I/O and all time come from a [`RecordStore`], so the simulator runs this same protocol.
+//! `docs/guarantees.md` describes the stored format.
+
+mod codec;
+mod keys;
+mod members;
+mod queries;
+mod records;
+mod requests;
+mod results;
+mod retention;
+mod store;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use parking_lot::Mutex;
+use shoal_core::NodeId;
+
+pub use members::REGISTRATION_INTERVAL;
+pub use queries::{Lookup, Orphan, RunningQuery, report_unknown_query};
+pub use records::{Epoch, Manifest, Outcome, QueryHeader, ResultFile, SavedResult, StoreTime};
+pub use retention::MIN_RETENTION;
+pub use store::{ListEntry, RecordStore};
+
+use crate::requests::HedgedStore;
+
+/// One node's client of the ledger.
+pub struct Ledger {
+    node_id: NodeId,
+    store: HedgedStore,
+    /// The store's time at which [`RecordStore::get_uptime`] was zero.
+    clock_origin: Mutex<StoreTime>,
+    result_file_count: AtomicU64,
+}
+
+impl Ledger {
+    /// Creates a client. [`Self::register_member`] must succeed once before any other use,
+    /// because it sets the clock.
+    pub fn new(node_id: NodeId, store: Arc<dyn RecordStore>) -> Self {
+        Self {
+            node_id,
+            store: HedgedStore::new(store),
+            clock_origin: Mutex::default(),
+            result_file_count: AtomicU64::new(0),
+        }
+    }
+
+    /// Returns the time by the object store's clock, rounded down by up to a few seconds.
+    ///
+    /// Deadlines and retention use this time, so a node's own wall clock may be arbitrarily wrong.
+    pub fn get_store_time(&self) -> StoreTime {
+        *self.clock_origin.lock() + self.store.get_uptime()
+    }
+}

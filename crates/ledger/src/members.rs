@@ -1,0 +1,69 @@
+//! How nodes with the same ledger find each other.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use shoal_core::{Error, ErrorKind, Result};
+
+use crate::codec::{decode_record, encode_record};
+use crate::{Ledger, keys};
+
+/// A running node registers at least this often.
+pub const REGISTRATION_INTERVAL: Duration = Duration::from_secs(60);
+/// A registration of this age belongs to a node that is gone.
+pub(crate) const REGISTRATION_LIFETIME: Duration = Duration::from_secs(180);
+
+impl Ledger {
+    /// Returns the random ID that all nodes of this ledger share. The first node chooses it.
+    ///
+    /// It also verifies that the store enforces conditional writes, on which every outcome rests.
+    pub async fn get_cluster_id(&self) -> Result<u64> {
+        let propose = |cluster_id: u64| async move {
+            let record = encode_record(&cluster_id, &[]);
+            match self.store.create(keys::CLUSTER, record).await? {
+                None => Ok::<_, Error>(cluster_id),
+                Some(stored) => Ok(decode_record(keys::CLUSTER, &stored)?.0),
+            }
+        };
+        let cluster_id = match self.store.get(keys::CLUSTER, 0).await? {
+            Some(stored) => decode_record(keys::CLUSTER, &stored)?.0,
+            None => propose(self.node_id.0).await?,
+        };
+        if propose(!cluster_id).await? != cluster_id {
+            let message = format!(
+                "the store of {} overwrote an object despite If-None-Match, so it cannot hold a ledger",
+                self.store.get_url(keys::CLUSTER)
+            );
+            return Err(Error::new(ErrorKind::Unsupported, message));
+        }
+        Ok(cluster_id)
+    }
+
+    /// Registers this node under `name`, sets the clock, and returns the other nodes' names.
+    ///
+    /// A name holds all that is needed to contact its node, so one listing finds every member.
+    pub async fn register_member(&self, name: &str) -> Result<Vec<String>> {
+        let key = format!("{}/{name}", keys::MEMBERS);
+        self.store.put(&key, Bytes::new()).await?;
+        let written_by = self.store.get_uptime();
+        let (own, others): (Vec<_>, Vec<_>) =
+            self.store.list(keys::MEMBERS).await?.into_iter().partition(|entry| entry.key == key);
+        let own = own.first().ok_or_else(|| {
+            let message = format!("{} is not listed after its write", self.store.get_url(&key));
+            Error::new(ErrorKind::Unavailable, message)
+        })?;
+        // Each measurement is a lower bound, loose by the latency of the reply and by any pause.
+        // The older one is discounted by more than a clock drifts in a registration interval.
+        let mut origin = self.clock_origin.lock();
+        *origin = (own.modified_at - written_by).max(*origin - REGISTRATION_INTERVAL / 1000);
+
+        let oldest = own.modified_at - REGISTRATION_LIFETIME;
+        let recent = others.iter().filter(|entry| entry.modified_at >= oldest);
+        Ok(recent.map(|entry| keys::get_file_name(&entry.key).to_owned()).collect())
+    }
+
+    /// Removes the registration of a node that shuts down.
+    pub async fn deregister_member(&self, name: &str) -> Result<()> {
+        self.store.delete(&[format!("{}/{name}", keys::MEMBERS)]).await
+    }
+}

@@ -1,0 +1,265 @@
+//! The protocol for one query: accept, look up, take over, checkpoint, commit, clean up.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::try_join;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use shoal_core::{Error, ErrorKind, QueryGraph, QueryId, Result};
+
+use crate::codec::{decode_body, decode_record, encode_body, encode_record};
+use crate::{Epoch, Ledger, ListEntry, Manifest, Outcome, QueryHeader, StoreTime, keys};
+
+/// What the ledger knows of a query.
+#[derive(Clone, Debug)]
+pub enum Lookup {
+    /// The query was never accepted, or its retention period has ended.
+    Unknown,
+    /// The query is accepted and has no outcome.
+    Running(RunningQuery),
+    /// The query has an outcome.
+    Finished(Arc<Manifest>),
+}
+
+/// An accepted query without an outcome. The durations were measured during the lookup.
+#[derive(Clone, Debug)]
+pub struct RunningQuery {
+    /// The header of the accept record.
+    pub header: Arc<QueryHeader>,
+    /// The latest epoch.
+    pub epoch: Epoch,
+    /// The time since the query was accepted.
+    pub age: Duration,
+    /// The time since the driver of `epoch` last wrote to the ledger.
+    pub driver_silence: Duration,
+    /// The time since the driver of [`Epoch::last_lossless`] last wrote to the ledger.
+    pub lossless_silence: Duration,
+    latest_checkpoint_key: Option<String>,
+    encoded_graph: Bytes,
+}
+
+impl RunningQuery {
+    /// Decodes the graph. The caller must be of [`QueryHeader::engine_version`].
+    pub fn decode_graph(&self) -> Result<QueryGraph> {
+        decode_body(&keys::format_accept(self.header.query_id), &self.encoded_graph)
+    }
+}
+
+/// A query whose accept record exists, and for which no driver has written recently.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Orphan {
+    /// The query.
+    pub query_id: QueryId,
+    /// The time since the last write.
+    pub silence: Duration,
+}
+
+impl Ledger {
+    /// Writes the accept record of a query whose ID is random, and so has no other writer.
+    pub async fn accept(&self, header: &QueryHeader, graph: &QueryGraph) -> Result<()> {
+        self.create_accept_record(header, graph).await.map(|_| ())
+    }
+
+    /// Writes the accept record of a query whose ID comes from an idempotency key.
+    ///
+    /// Returns `None` if this record defines the query, and otherwise the query that does.
+    pub async fn accept_keyed(
+        &self,
+        header: &QueryHeader,
+        graph: &QueryGraph,
+    ) -> Result<Option<Lookup>> {
+        if !self.create_accept_record(header, graph).await? {
+            return self.look_up(header.query_id).await.map(Some);
+        }
+        // The create also succeeds if another node's record has come and gone with its query.
+        let Some(manifest) = self.read_manifest(header.query_id).await? else { return Ok(None) };
+        self.classify_manifest(manifest).await.map(Some)
+    }
+
+    async fn create_accept_record(&self, header: &QueryHeader, graph: &QueryGraph) -> Result<bool> {
+        count_write("accept");
+        let record = encode_record(header, &encode_body(graph));
+        Ok(self.store.create(&keys::format_accept(header.query_id), record).await?.is_none())
+    }
+
+    /// Returns the state that the query had at some moment during the call.
+    pub async fn look_up(&self, query_id: QueryId) -> Result<Lookup> {
+        if let Some(manifest) = self.read_manifest(query_id).await? {
+            return self.classify_manifest(manifest).await;
+        }
+        let running = self.read_running_query(query_id).await?;
+        // An accept record is deleted, and may be created again, only after the manifest exists.
+        // So what was just read is authoritative only if there is still no manifest.
+        if let Some(manifest) = self.read_manifest(query_id).await? {
+            return self.classify_manifest(manifest).await;
+        }
+        Ok(match running {
+            Some(running) if !self.is_expired(&running.header).await? => Lookup::Running(running),
+            _ => Lookup::Unknown,
+        })
+    }
+
+    async fn read_running_query(&self, query_id: QueryId) -> Result<Option<RunningQuery>> {
+        let accept_key = keys::format_accept(query_id);
+        let progress_directory = keys::format_progress_directory(query_id);
+        let (record, progress) =
+            try_join!(self.store.get(&accept_key, 0), self.store.list(&progress_directory))?;
+        let now = self.get_store_time();
+        let Some(record) = record else { return Ok(None) };
+        let (header, encoded_graph) = decode_record::<QueryHeader>(&accept_key, &record)?;
+
+        let epoch_number = progress.iter().filter_map(|entry| keys::parse_epoch(&entry.key)).max();
+        let epoch = match epoch_number {
+            None | Some(0) => Epoch::create_first(header.accepted_by),
+            Some(number) => {
+                let key = keys::format_epoch(query_id, number);
+                // A listed epoch that is gone was cleaned up, so the manifest exists.
+                let Some(record) = self.store.get(&key, 0).await? else { return Ok(None) };
+                decode_record(&key, &record)?.0
+            }
+        };
+        let measure_silence = |number: u32| {
+            let writes =
+                progress.iter().filter(|entry| keys::parse_epoch(&entry.key) == Some(number));
+            now.measure_since(
+                writes.map(|entry| entry.modified_at).fold(header.accepted_at, Ord::max),
+            )
+        };
+        let checkpoints = progress.iter().filter(|entry| keys::is_checkpoint(&entry.key));
+        Ok(Some(RunningQuery {
+            epoch,
+            age: now.measure_since(header.accepted_at),
+            driver_silence: measure_silence(epoch.number),
+            lossless_silence: measure_silence(epoch.last_lossless),
+            latest_checkpoint_key: checkpoints
+                .max_by_key(|entry| entry.modified_at)
+                .map(|entry| entry.key.clone()),
+            header: Arc::new(header),
+            encoded_graph,
+        }))
+    }
+
+    /// Creates the record of `epoch` unless another node has, and returns the stored epoch.
+    pub async fn acquire_epoch(&self, query_id: QueryId, epoch: Epoch) -> Result<Epoch> {
+        count_write("epoch");
+        let key = keys::format_epoch(query_id, epoch.number);
+        match self.store.create(&key, encode_record(&epoch, &[])).await? {
+            None => Ok(epoch),
+            Some(stored) => Ok(decode_record(&key, &stored)?.0),
+        }
+    }
+
+    /// Returns the latest checkpoint that the lookup saw, if it is still there.
+    pub async fn read_checkpoint<T: DeserializeOwned>(
+        &self,
+        query: &RunningQuery,
+    ) -> Result<Option<T>> {
+        let Some(key) = &query.latest_checkpoint_key else { return Ok(None) };
+        let Some(record) = self.store.get(key, 0).await? else { return Ok(None) };
+        decode_body(key, &decode_record::<()>(key, &record)?.1).map(Some)
+    }
+
+    /// Writes a checkpoint. Returns whether the query has an outcome, such as a cancellation.
+    pub async fn write_checkpoint(
+        &self,
+        query_id: QueryId,
+        epoch_number: u32,
+        checkpoint: &impl Serialize,
+    ) -> Result<bool> {
+        count_write("checkpoint");
+        let key = keys::format_checkpoint(query_id, epoch_number);
+        let record = encode_record(&(), &encode_body(checkpoint));
+        let ((), manifest) = try_join!(self.store.put(&key, record), self.read_manifest(query_id))?;
+        Ok(manifest.is_some())
+    }
+
+    /// Proposes an outcome, and returns the one that was committed: the first proposal wins.
+    ///
+    /// After an error the outcome is unknown, and nothing of it may reach a client.
+    pub async fn commit(&self, manifest: Manifest) -> Result<Arc<Manifest>> {
+        count_write("manifest");
+        let query_id = manifest.header.query_id;
+        let key = keys::format_manifest(query_id);
+        let body = match &manifest.outcome {
+            Outcome::Succeeded(result) => &result.inline[..],
+            Outcome::Failed(_) | Outcome::Cancelled(_) => &[],
+        };
+        let winner = match self.store.create(&key, encode_record(&manifest, body)).await? {
+            None => manifest,
+            Some(stored) => decode_manifest(&key, &stored)?,
+        };
+        // After a long pause, this write may have replaced a collected manifest.
+        if self.is_expired(&winner.header).await? {
+            return Err(report_unknown_query(query_id));
+        }
+        Ok(Arc::new(winner))
+    }
+
+    /// Deletes the accept record, epochs and checkpoints of a query that has a manifest.
+    ///
+    /// With `has_progress` false it saves a listing; retention deletes what that overlooks.
+    pub async fn clean_up(&self, query_id: QueryId, has_progress: bool) -> Result<()> {
+        let mut garbage = vec![keys::format_accept(query_id)];
+        if has_progress {
+            let progress = self.store.list(&keys::format_progress_directory(query_id)).await?;
+            garbage.extend(progress.into_iter().map(|entry| entry.key));
+        }
+        self.store.delete(&garbage).await
+    }
+
+    /// Returns the queries under `active/` that have had no write for `min_silence`.
+    pub async fn find_orphans(&self, min_silence: Duration) -> Result<Vec<Orphan>> {
+        let now = self.get_store_time();
+        let is_silent = |time: StoreTime| now.measure_since(time) >= min_silence;
+        let parse = |entry: ListEntry| Some((keys::parse_query_id(&entry.key)?, entry.modified_at));
+
+        let active = self.store.list(keys::ACTIVE).await?.into_iter().filter_map(parse);
+        let mut last_writes: BTreeMap<_, _> = active.filter(|&(_, time)| is_silent(time)).collect();
+        if !last_writes.is_empty() {
+            let progress = self.store.list(keys::PROGRESS).await?;
+            for (query_id, time) in progress.into_iter().filter_map(parse) {
+                last_writes.entry(query_id).and_modify(|last| *last = time.max(*last));
+            }
+        }
+        let orphans = last_writes.into_iter().filter(|&(_, time)| is_silent(time));
+        Ok(orphans
+            .map(|(query_id, time)| Orphan { query_id, silence: now.measure_since(time) })
+            .collect())
+    }
+
+    /// Returns the URL at which the query's manifest is, or will be, stored.
+    pub fn get_manifest_url(&self, query_id: QueryId) -> String {
+        self.store.get_url(&keys::format_manifest(query_id))
+    }
+
+    async fn read_manifest(&self, query_id: QueryId) -> Result<Option<Manifest>> {
+        let key = keys::format_manifest(query_id);
+        self.store.get(&key, 0).await?.map(|record| decode_manifest(&key, &record)).transpose()
+    }
+
+    async fn classify_manifest(&self, manifest: Manifest) -> Result<Lookup> {
+        let is_expired = self.is_expired(&manifest.header).await?;
+        Ok(if is_expired { Lookup::Unknown } else { Lookup::Finished(Arc::new(manifest)) })
+    }
+}
+
+/// Returns the error that a client gets for [`Lookup::Unknown`].
+pub fn report_unknown_query(query_id: QueryId) -> Error {
+    let message = format!("query {query_id} was never accepted, or its retention period has ended");
+    Error::new(ErrorKind::UnknownQuery, message)
+}
+
+fn decode_manifest(key: &str, record: &Bytes) -> Result<Manifest> {
+    let (mut manifest, body) = decode_record::<Manifest>(key, record)?;
+    if let Outcome::Succeeded(result) = &mut manifest.outcome {
+        result.inline = body;
+    }
+    Ok(manifest)
+}
+
+pub(crate) fn count_write(record: &'static str) {
+    metrics::counter!("shoal_ledger_writes_total", "record" => record).increment(1);
+}

@@ -1,0 +1,141 @@
+//! The contents of the ledger's records.
+
+use std::collections::BTreeMap;
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shoal_core::{Error, NodeId, Priority, QueryId, Snapshots};
+
+/// Unix time in microseconds, by the object store's clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StoreTime(pub u64);
+
+impl Add<Duration> for StoreTime {
+    type Output = Self;
+
+    fn add(self, duration: Duration) -> Self {
+        Self(self.0 + duration.as_micros() as u64)
+    }
+}
+
+impl Sub<Duration> for StoreTime {
+    type Output = Self;
+
+    fn sub(self, duration: Duration) -> Self {
+        Self(self.0.saturating_sub(duration.as_micros() as u64))
+    }
+}
+
+impl StoreTime {
+    /// Returns the time since `earlier`, or zero if that is later.
+    pub fn measure_since(self, earlier: Self) -> Duration {
+        Duration::from_micros(self.0.saturating_sub(earlier.0))
+    }
+}
+
+/// What was fixed when a query was accepted. The accept record and the manifest both hold it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QueryHeader {
+    /// The query.
+    pub query_id: QueryId,
+    /// The user who submitted it.
+    pub user: String,
+    /// The statement.
+    pub sql: String,
+    /// The values of its parameters, as text.
+    pub parameters: Vec<String>,
+    /// The settings of its session.
+    pub settings: BTreeMap<String, String>,
+    /// The pinned snapshots.
+    pub snapshots: Snapshots,
+    /// The class and the position in its queue.
+    pub priority: Priority,
+    /// The first driver.
+    pub accepted_by: NodeId,
+    /// The start of the statement timeout and of the retention period.
+    pub accepted_at: StoreTime,
+    /// The build that planned the query. No other build may run its graph.
+    pub engine_version: String,
+    /// The query fails if it has no outcome this long after `accepted_at`.
+    pub statement_timeout: Option<Duration>,
+    /// The query fails if it has no outcome this long after it first loses a driver.
+    pub takeover_timeout: Option<Duration>,
+}
+
+/// One driver's term. Epoch 0 belongs to [`QueryHeader::accepted_by`] and has no record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Epoch {
+    /// Increases by one at each takeover.
+    pub number: u32,
+    /// The driver.
+    pub driver: NodeId,
+    /// The number of takeovers, up to this one, from a driver that was presumed dead.
+    pub loss_count: u32,
+    /// The last epoch with a `loss_count` of zero. The takeover timeout runs from its last write.
+    pub last_lossless: u32,
+}
+
+impl Epoch {
+    /// Returns the epoch of the node that accepts a query.
+    pub fn create_first(driver: NodeId) -> Self {
+        Self { number: 0, driver, loss_count: 0, last_lossless: 0 }
+    }
+
+    /// Returns the epoch of a node that takes over, after a loss or a voluntary hand-off.
+    pub fn create_next(self, driver: NodeId, is_loss: bool) -> Self {
+        let number = self.number + 1;
+        let loss_count = self.loss_count + u32::from(is_loss);
+        let last_lossless = if loss_count == 0 { number } else { self.last_lossless };
+        Self { number, driver, loss_count, last_lossless }
+    }
+}
+
+/// The outcome of a query. The first one that is committed is the only one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The query.
+    pub header: QueryHeader,
+    /// The node that drove the query when it ended.
+    pub driver: NodeId,
+    /// How it ended.
+    pub outcome: Outcome,
+}
+
+/// How a query ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Outcome {
+    /// With rows.
+    Succeeded(SavedResult),
+    /// With an error.
+    Failed(Error),
+    /// At a client's request.
+    Cancelled(Error),
+}
+
+/// The rows of a result, as Arrow IPC streams: either `files` in order, or `inline`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedResult {
+    /// The number of rows in all streams.
+    pub row_count: u64,
+    /// The streams that are objects of their own.
+    pub files: Vec<ResultFile>,
+    /// The only stream of a small result. It is stored as the body of the manifest.
+    #[serde(skip)]
+    pub inline: Bytes,
+}
+
+/// An object that holds a part of a result.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResultFile {
+    /// The key, relative to the ledger's URL.
+    pub key: String,
+    /// The number of rows.
+    pub row_count: u64,
+    /// The size of the object.
+    pub byte_count: u64,
+    /// The XXH3-64 hash of the object, in hexadecimal.
+    pub checksum: String,
+}

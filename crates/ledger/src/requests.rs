@@ -1,0 +1,169 @@
+//! Retries, hedging and timeouts around single store requests.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{Either, select};
+use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
+use shoal_core::{Error, ErrorKind, Result};
+
+use crate::{ListEntry, RecordStore};
+
+/// An operation that has not succeeded after this time, plus its transfer time, fails.
+const OPERATION_TIMEOUT: Duration = Duration::from_secs(8);
+/// A listing or a bulk delete may take many requests.
+const BULK_OPERATION_TIMEOUT: Duration = Duration::from_secs(300);
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(20);
+const INITIAL_LATENCY: Duration = Duration::from_millis(70);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A pessimistic rate for one connection, used to extend delays for large objects.
+const TRANSFER_BYTES_PER_SECOND: f64 = 20e6;
+
+/// A [`RecordStore`] whose operations survive failed, slow and unacknowledged requests.
+pub(crate) struct HedgedStore {
+    store: Arc<dyn RecordStore>,
+    read_latency: MeanLatency,
+    write_latency: MeanLatency,
+}
+
+impl HedgedStore {
+    pub(crate) fn new(store: Arc<dyn RecordStore>) -> Self {
+        Self { store, read_latency: MeanLatency::new(), write_latency: MeanLatency::new() }
+    }
+
+    pub(crate) fn get_uptime(&self) -> Duration {
+        self.store.get_uptime()
+    }
+
+    pub(crate) fn get_url(&self, key: &str) -> String {
+        self.store.get_url(key)
+    }
+
+    /// Reads an object whose size is about `expected_bytes`, or small.
+    pub(crate) async fn get(&self, key: &str, expected_bytes: usize) -> Result<Option<Bytes>> {
+        self.run_measured(&self.read_latency, key, expected_bytes, || self.store.get(key)).await
+    }
+
+    pub(crate) async fn put(&self, key: &str, value: Bytes) -> Result<()> {
+        let put = || self.store.put(key, value.clone());
+        self.run_measured(&self.write_latency, key, value.len(), put).await
+    }
+
+    /// Writes `value` unless the object exists. Returns the other writer's value if it did.
+    ///
+    /// No error of a conditional write proves anything: a conflict may be this call's own earlier
+    /// request, and a timeout may have been applied. So the object is read back after any error.
+    /// Records name their writer, which makes equal bytes this writer's own write.
+    pub(crate) async fn create(&self, key: &str, value: Bytes) -> Result<Option<Bytes>> {
+        let create = || async {
+            let Err(error) = self.store.create(key, value.clone()).await else {
+                return Ok(None);
+            };
+            let stored = self.store.get(key).await?.ok_or(error)?;
+            Ok((stored != value).then_some(stored))
+        };
+        self.run_measured(&self.write_latency, key, value.len(), create).await
+    }
+
+    /// Deletes a few objects.
+    pub(crate) async fn delete(&self, keys: &[String]) -> Result<()> {
+        let Some(first_key) = keys.first() else { return Ok(()) };
+        let delete = || self.store.delete(keys);
+        self.run(first_key, OPERATION_TIMEOUT / 4, OPERATION_TIMEOUT, delete).await
+    }
+
+    /// Lists a directory that holds up to a few thousand objects.
+    pub(crate) async fn list(&self, directory: &str) -> Result<Vec<ListEntry>> {
+        let hedge_delay = 2 * self.read_latency.get_hedge_delay();
+        self.run(directory, hedge_delay, OPERATION_TIMEOUT, || self.store.list(directory)).await
+    }
+
+    /// Lists a directory of any size.
+    pub(crate) async fn list_bulk(&self, directory: &str) -> Result<Vec<ListEntry>> {
+        let list = || self.store.list(directory);
+        self.run(directory, BULK_OPERATION_TIMEOUT / 2, BULK_OPERATION_TIMEOUT, list).await
+    }
+
+    async fn run_measured<T, F: Future<Output = Result<T>>>(
+        &self,
+        latency: &MeanLatency,
+        key: &str,
+        byte_count: usize,
+        send_request: impl Fn() -> F,
+    ) -> Result<T> {
+        let transfer_time = Duration::from_secs_f64(byte_count as f64 / TRANSFER_BYTES_PER_SECOND);
+        let hedge_delay = latency.get_hedge_delay() + transfer_time;
+        let started_at = self.get_uptime();
+        let timeout = OPERATION_TIMEOUT + 4 * transfer_time;
+        let value = self.run(key, hedge_delay, timeout, send_request).await?;
+        latency.record((self.get_uptime() - started_at).saturating_sub(transfer_time));
+        Ok(value)
+    }
+
+    /// Sends requests until one succeeds: the next one after an error, or when none has answered
+    /// within `hedge_delay`. Both delays double, so a failing store sees few extra requests.
+    ///
+    /// The timeout counts only completed sleeps, so a pause of the process does not exhaust it.
+    async fn run<T, F: Future<Output = Result<T>>>(
+        &self,
+        key: &str,
+        mut hedge_delay: Duration,
+        timeout: Duration,
+        send_request: impl Fn() -> F,
+    ) -> Result<T> {
+        let mut requests = FuturesUnordered::new();
+        let mut retry_delay = MIN_RETRY_DELAY;
+        let mut remaining = timeout;
+        let mut cause = String::from("no reply");
+        while !remaining.is_zero() {
+            requests.push(send_request());
+            let delay = hedge_delay.min(remaining);
+            let started_at = self.get_uptime();
+            let reply = match select(requests.next(), pin!(self.store.sleep(delay))).await {
+                Either::Left((reply, _)) => reply,
+                Either::Right(_) => None,
+            };
+            remaining -= delay.min(self.get_uptime() - started_at);
+            match reply {
+                Some(Ok(value)) => return Ok(value),
+                Some(Err(error)) if !error.kind.is_transient() => return Err(error),
+                Some(Err(error)) => {
+                    cause = error.message;
+                    self.store.sleep(retry_delay).await;
+                    remaining = remaining.saturating_sub(retry_delay);
+                    retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
+                }
+                None => {
+                    metrics::counter!("shoal_ledger_hedges_total").increment(1);
+                    hedge_delay *= 2;
+                }
+            }
+        }
+        let message = format!("ledger request for {} failed: {cause}", self.get_url(key));
+        Err(Error::new(ErrorKind::Unavailable, message))
+    }
+}
+
+/// An exponentially weighted mean of request latency.
+struct MeanLatency(Mutex<Duration>);
+
+impl MeanLatency {
+    fn new() -> Self {
+        Self(Mutex::new(INITIAL_LATENCY))
+    }
+
+    /// Twice the mean is about the 92nd percentile of S3's reads and the 99th of its writes. It
+    /// rises when the whole store is slow, which keeps the share of hedged requests small.
+    fn get_hedge_delay(&self) -> Duration {
+        MIN_HEDGE_DELAY.max(2 * *self.0.lock())
+    }
+
+    fn record(&self, latency: Duration) {
+        let mut mean = self.0.lock();
+        *mean = (*mean * 7 + latency.min(*mean * 4 + MIN_HEDGE_DELAY)) / 8;
+    }
+}

@@ -1,0 +1,91 @@
+//! Saving and reading the rows of a result.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use futures::stream::{self, Stream, StreamExt, TryStreamExt};
+use shoal_core::{Error, QueryId, Result};
+
+use crate::codec::{compute_checksum, report_corruption};
+use crate::queries::count_write;
+use crate::{Ledger, ResultFile, SavedResult, keys};
+
+/// A result of one chunk up to this size is stored in its manifest, which saves a serial write.
+const MAX_INLINE_BYTES: usize = 1 << 20;
+/// The number of result files that one query writes or reads at a time.
+const TRANSFER_CONCURRENCY: usize = 8;
+
+impl Ledger {
+    /// Stores chunks of a result, each an Arrow IPC stream with its row count.
+    ///
+    /// The rows count as saved only when a manifest with the returned value is committed.
+    pub async fn save_result<E: From<Error>>(
+        &self,
+        query_id: QueryId,
+        chunks: impl Stream<Item = Result<(Bytes, u64), E>>,
+    ) -> Result<SavedResult, E> {
+        let mut chunks = pin!(chunks.fuse());
+        let head: Vec<_> = chunks.by_ref().take(2).try_collect().await?;
+        if let [(inline, row_count)] = &head[..]
+            && inline.len() <= MAX_INLINE_BYTES
+        {
+            return Ok(SavedResult {
+                row_count: *row_count,
+                files: vec![],
+                inline: inline.clone(),
+            });
+        }
+        let files: Vec<ResultFile> = stream::iter(head.into_iter().map(Ok))
+            .chain(chunks)
+            .map_ok(|(bytes, row_count)| async move {
+                self.write_result_file(query_id, bytes, row_count).await.map_err(E::from)
+            })
+            .try_buffered(TRANSFER_CONCURRENCY)
+            .try_collect()
+            .await?;
+        let row_count = files.iter().map(|file| file.row_count).sum();
+        Ok(SavedResult { row_count, files, inline: Bytes::new() })
+    }
+
+    async fn write_result_file(
+        &self,
+        query_id: QueryId,
+        bytes: Bytes,
+        row_count: u64,
+    ) -> Result<ResultFile> {
+        count_write("result");
+        let sequence = self.result_file_count.fetch_add(1, Ordering::Relaxed);
+        let file = ResultFile {
+            key: keys::format_result_file(query_id, self.node_id, sequence),
+            row_count,
+            byte_count: bytes.len() as u64,
+            checksum: compute_checksum(&bytes),
+        };
+        self.store.put(&file.key, bytes).await?;
+        Ok(file)
+    }
+
+    /// Returns the chunks of a committed result in order, each verified against its checksum.
+    pub fn read_result(
+        self: Arc<Self>,
+        result: SavedResult,
+    ) -> impl Stream<Item = Result<Bytes>> + Send + 'static {
+        let inline = (!result.inline.is_empty()).then_some(Ok(result.inline));
+        stream::iter(result.files)
+            .map(move |file| Arc::clone(&self).read_result_file(file))
+            .buffered(TRANSFER_CONCURRENCY)
+            .chain(stream::iter(inline))
+    }
+
+    async fn read_result_file(self: Arc<Self>, file: ResultFile) -> Result<Bytes> {
+        match self.store.get(&file.key, file.byte_count as usize).await? {
+            Some(bytes) if compute_checksum(&bytes) == file.checksum => Ok(bytes),
+            Some(_) => {
+                Err(report_corruption(&file.key, "it does not match its manifest's checksum"))
+            }
+            None => Err(report_corruption(&file.key, "it is missing, or has just expired")),
+        }
+    }
+}

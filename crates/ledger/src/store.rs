@@ -1,0 +1,50 @@
+//! What the ledger needs from its environment.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use shoal_core::Result;
+
+use crate::StoreTime;
+
+/// An object store with read-after-write consistency, and a monotonic clock.
+///
+/// Each call is one request, without retries. A request may hang, and a write that returns an
+/// error may have been applied or may be applied later. Keys are relative to the ledger's URL.
+#[async_trait]
+pub trait RecordStore: Send + Sync {
+    /// Returns the object, or `None` if it does not exist.
+    async fn get(&self, key: &str) -> Result<Option<Bytes>>;
+
+    /// Writes the object unconditionally.
+    async fn put(&self, key: &str, value: Bytes) -> Result<()>;
+
+    /// Writes the object atomically if it does not exist, and returns an error otherwise.
+    async fn create(&self, key: &str, value: Bytes) -> Result<()>;
+
+    /// Deletes those of the objects that exist.
+    async fn delete(&self, keys: &[String]) -> Result<()>;
+
+    /// Returns all objects under `directory`, at any depth.
+    async fn list(&self, directory: &str) -> Result<Vec<ListEntry>>;
+
+    /// Returns the URL of an object.
+    fn get_url(&self, key: &str) -> String;
+
+    /// Returns the monotonic time since an arbitrary origin. It advances while the process is
+    /// stopped.
+    fn get_uptime(&self) -> Duration;
+
+    /// Completes after `duration`.
+    async fn sleep(&self, duration: Duration);
+}
+
+/// An object in a listing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ListEntry {
+    /// The key, relative to the ledger's URL.
+    pub key: String,
+    /// When the object was last written.
+    pub modified_at: StoreTime,
+}
