@@ -1,0 +1,61 @@
+//! What all roles of one node share.
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use shoal_core::{AttemptId, NodeId, QueryId};
+
+use crate::durable::Request;
+use crate::lease_table::CopyBudget;
+use crate::message::Body;
+use crate::peers::Peers;
+use crate::{Action, LedgerRequest, Message};
+
+pub(crate) struct Context {
+    pub(crate) node_id: NodeId,
+    /// The time of the event that is being handled.
+    pub(crate) now: Instant,
+    pub(crate) peers: Peers,
+    pub(crate) copy_budget: CopyBudget,
+    pub(crate) actions: VecDeque<Action>,
+    /// Messages between the roles of this node.
+    pub(crate) loopback: VecDeque<Message>,
+    attempt_count: u64,
+}
+
+impl Context {
+    pub(crate) fn new(peers: Peers, now: Instant) -> Self {
+        Self {
+            node_id: peers.get_local().id,
+            now,
+            peers,
+            copy_budget: CopyBudget::new(),
+            actions: VecDeque::new(),
+            loopback: VecDeque::new(),
+            attempt_count: 0,
+        }
+    }
+
+    pub(crate) fn send(&mut self, to: NodeId, query_id: QueryId, body: impl Into<Body>) {
+        let message = Message { query_id, body: body.into() };
+        if to == self.node_id {
+            self.loopback.push_back(message);
+        } else {
+            self.emit(Action::Send { to, message });
+        }
+    }
+
+    pub(crate) fn emit(&mut self, action: Action) {
+        self.actions.push_back(action);
+    }
+
+    pub(crate) fn call_ledger(&mut self, request: Request) {
+        self.emit(Action::CallLedger(LedgerRequest(request)));
+    }
+
+    /// Returns an ID whose sequence number exceeds that of every earlier one.
+    pub(crate) fn create_attempt_id(&mut self) -> AttemptId {
+        self.attempt_count += 1;
+        AttemptId { driver: self.node_id, sequence: self.attempt_count }
+    }
+}

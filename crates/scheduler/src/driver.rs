@@ -1,0 +1,285 @@
+//! The life of a query on the node that drives it: run, checkpoint, save, commit.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use shoal_core::{AttemptError, Error, ErrorKind, NodeId, QueryGraph, QueryId};
+use shoal_ledger::{Epoch, Manifest, Outcome, QueryHeader, RunningQuery, SavedResult};
+
+use crate::Action;
+use crate::context::Context;
+use crate::durable::{Inheritance, Request};
+use crate::lease_table::LeaseTable;
+use crate::message::{ToDriver, ToWatcher, ToWorker};
+
+/// Most dashboard queries end before their first checkpoint.
+const FIRST_CHECKPOINT_DELAY: Duration = Duration::from_millis(500);
+/// Checkpoints are also the driver's heartbeat in the ledger, so they never stop.
+const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(3);
+/// A driver that has written nothing for this long is presumed dead.
+pub(crate) const STALE_DRIVER_SILENCE: Duration = Duration::from_secs(8);
+/// A query is failed this long before its takeover timeout, to leave time for the commit.
+const COMMIT_MARGIN: Duration = Duration::from_secs(4);
+
+pub(crate) struct Driver {
+    header: Arc<QueryHeader>,
+    epoch: Epoch,
+    table: LeaseTable,
+    phase: Phase,
+    /// The standby and the other nodes that watch this driver.
+    watchers: BTreeSet<NodeId>,
+    checkpoint_interval: Duration,
+    /// `None` while a checkpoint is being written.
+    next_checkpoint_at: Option<Instant>,
+    has_checkpointed: bool,
+    statement_deadline: Option<Instant>,
+    /// `None` before any loss, and while the ledger is asked whether the deadline has moved.
+    takeover_deadline: Option<Instant>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Running,
+    Saving,
+    Committing,
+}
+
+impl Driver {
+    /// Starts a query that this node accepted.
+    pub(crate) fn start(
+        context: &mut Context,
+        header: Arc<QueryHeader>,
+        graph: Arc<QueryGraph>,
+    ) -> Self {
+        let class = header.priority.class.get_name();
+        metrics::counter!("shoal_queries_driven_total", "class" => class).increment(1);
+        let table = LeaseTable::new(context, header.query_id, header.priority, graph);
+        let mut driver = Self::new(context, header, Epoch::create_first(context.node_id), table);
+        driver.set_statement_deadline(context, Duration::ZERO);
+        driver.begin_driving(context);
+        driver
+    }
+
+    /// Continues a query that another node accepted, with the outputs that survive.
+    pub(crate) fn resume(context: &mut Context, inheritance: Inheritance) -> Self {
+        let Inheritance { query, epoch, graph, checkpoint } = inheritance;
+        let header = Arc::clone(&query.header);
+        tracing::info!(query_id = %header.query_id, epoch = epoch.number, "took over a query");
+        metrics::counter!("shoal_takeovers_total").increment(1);
+        context.peers.avoid(query.epoch.driver, context.now);
+
+        let mut table = LeaseTable::new(context, header.query_id, header.priority, graph);
+        if let Some(checkpoint) = checkpoint {
+            table.restore_checkpoint(context, checkpoint);
+        }
+        let mut driver = Self::new(context, header, epoch, table);
+        driver.watchers.insert(query.epoch.driver);
+        driver.set_statement_deadline(context, query.age);
+        driver.update_takeover_deadline(context, &query);
+        driver.begin_driving(context);
+        driver
+    }
+
+    fn new(context: &Context, header: Arc<QueryHeader>, epoch: Epoch, table: LeaseTable) -> Self {
+        Self {
+            header,
+            epoch,
+            table,
+            phase: Phase::Running,
+            watchers: BTreeSet::new(),
+            checkpoint_interval: FIRST_CHECKPOINT_DELAY,
+            next_checkpoint_at: Some(context.now + FIRST_CHECKPOINT_DELAY),
+            has_checkpointed: false,
+            statement_deadline: None,
+            takeover_deadline: None,
+        }
+    }
+
+    fn begin_driving(&mut self, context: &mut Context) {
+        if self.phase == Phase::Running {
+            self.table.update_stages(context);
+            self.message_standby(context, ToWatcher::StandBy);
+            self.advance(context);
+        }
+    }
+
+    fn set_statement_deadline(&mut self, context: &Context, age: Duration) {
+        let timeout = self.header.statement_timeout;
+        self.statement_deadline =
+            timeout.and_then(|timeout| context.now.checked_add(timeout.saturating_sub(age)));
+    }
+
+    /// Derives the takeover deadline from the ledger, and fails the query if it has passed.
+    ///
+    /// The timeout runs from the last write of the last driver that came before any loss. So every
+    /// later driver inherits the deadline, and a wrong suspicion of a live driver fails nothing.
+    pub(crate) fn update_takeover_deadline(&mut self, context: &mut Context, query: &RunningQuery) {
+        let Some(timeout) = self.header.takeover_timeout.filter(|_| self.epoch.loss_count > 0)
+        else {
+            return;
+        };
+        let allowed = timeout - COMMIT_MARGIN.min(timeout / 4);
+        match allowed.checked_sub(query.lossless_silence) {
+            Some(remaining) => self.takeover_deadline = context.now.checked_add(remaining),
+            None => {
+                let message = format!(
+                    "the query did not finish within shoal.takeover_timeout ({timeout:?}) of losing its driver"
+                );
+                self.fail(context, Error::new(ErrorKind::DriverLost, message));
+            }
+        }
+    }
+
+    fn get_query_id(&self) -> QueryId {
+        self.header.query_id
+    }
+
+    /// Returns whether the query has epoch or checkpoint records.
+    pub(crate) fn has_progress_records(&self) -> bool {
+        self.has_checkpointed || self.epoch.number > 0
+    }
+
+    /// Returns the nodes that hold state for the query.
+    pub(crate) fn list_participants(&self) -> impl Iterator<Item = NodeId> {
+        self.table.list_workers().chain(self.watchers.iter().copied())
+    }
+
+    /// Asks the standby to take over. This driver continues, and the first manifest wins.
+    pub(crate) fn hand_off(&mut self, context: &mut Context) {
+        self.message_standby(context, ToWatcher::HandOff);
+    }
+
+    fn message_standby(&mut self, context: &mut Context, message: ToWatcher) {
+        let query_id = self.get_query_id();
+        if let Some(standby) = context.peers.find_other_home(query_id.0 as u64, context.node_id) {
+            self.watchers.insert(standby);
+            context.send(standby, query_id, message);
+        }
+    }
+
+    pub(crate) fn handle_message(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        message: ToDriver,
+    ) {
+        match message {
+            ToDriver::Claim(claim) => self.table.handle_claim(context, from, claim),
+            ToDriver::Decline => self.table.handle_decline(context, from),
+            ToDriver::Renew(attempts) => self.table.handle_renewal(context, from, attempts),
+            ToDriver::Report(attempt_id, result) => {
+                self.table.handle_report(context, attempt_id, result)
+            }
+            ToDriver::Ping => {
+                self.watchers.insert(from);
+                context.send(from, self.get_query_id(), ToWatcher::Pong { is_driving: true });
+            }
+        }
+        self.advance(context);
+    }
+
+    pub(crate) fn handle_node_lost(&mut self, context: &mut Context, node_id: NodeId) {
+        self.table.handle_node_lost(context, node_id);
+        if self.watchers.remove(&node_id) {
+            self.message_standby(context, ToWatcher::StandBy);
+        }
+        self.advance(context);
+    }
+
+    pub(crate) fn handle_local_pause(&mut self, context: &Context) {
+        self.table.extend_leases(context.now);
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<Instant> {
+        if self.phase == Phase::Committing {
+            return None;
+        }
+        let deadlines = [self.next_checkpoint_at, self.statement_deadline, self.takeover_deadline];
+        deadlines.into_iter().chain([self.table.poll_timeout()]).flatten().min()
+    }
+
+    pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
+        let now = context.now;
+        if self.poll_timeout().is_none_or(|due| due > now) {
+            return;
+        }
+        if self.statement_deadline.is_some_and(|due| due <= now) {
+            let message = "canceling statement due to statement timeout";
+            return self.fail(context, Error::new(ErrorKind::Cancelled, message));
+        }
+        if self.takeover_deadline.take_if(|due| *due <= now).is_some() {
+            context.call_ledger(Request::LookUp(self.get_query_id()));
+        }
+        if self.next_checkpoint_at.take_if(|due| *due <= now).is_some() {
+            self.write_checkpoint(context);
+        }
+        self.table.handle_timeout(context);
+        self.advance(context);
+    }
+
+    fn write_checkpoint(&mut self, context: &mut Context) {
+        let query_id = self.get_query_id();
+        self.has_checkpointed = true;
+        let checkpoint = self.table.create_checkpoint();
+        context.call_ledger(Request::Checkpoint {
+            query_id,
+            epoch_number: self.epoch.number,
+            checkpoint,
+        });
+        for worker in self.table.list_workers() {
+            context.send(worker, query_id, ToWorker::Retain);
+        }
+        self.message_standby(context, ToWatcher::StandBy);
+    }
+
+    pub(crate) fn handle_checkpoint_ended(&mut self, context: &Context) {
+        self.checkpoint_interval = MAX_CHECKPOINT_INTERVAL.min(2 * self.checkpoint_interval);
+        self.next_checkpoint_at = Some(context.now + self.checkpoint_interval);
+    }
+
+    pub(crate) fn handle_result_saved(
+        &mut self,
+        context: &mut Context,
+        result: Result<SavedResult, AttemptError>,
+    ) {
+        match result {
+            Ok(result) => self.commit(context, Outcome::Succeeded(result)),
+            Err(AttemptError::Failed(error)) => self.fail(context, error),
+            Err(AttemptError::InputsLost(locations)) if self.phase == Phase::Saving => {
+                self.phase = Phase::Running;
+                self.table.handle_inputs_lost(context, context.node_id, &locations);
+                self.advance(context);
+            }
+            Err(AttemptError::InputsLost(_)) => {}
+        }
+    }
+
+    /// Moves to the next phase if the lease table has failed or finished.
+    fn advance(&mut self, context: &mut Context) {
+        if self.phase != Phase::Running {
+            return;
+        }
+        if let Some(error) = self.table.get_failure() {
+            self.fail(context, error.clone());
+        } else if let Some(outputs) = self.table.find_result_outputs() {
+            self.phase = Phase::Saving;
+            let schema = self.table.get_graph().result_schema.clone();
+            context.emit(Action::SaveResult { query_id: self.get_query_id(), schema, outputs });
+        }
+    }
+
+    fn fail(&mut self, context: &mut Context, error: Error) {
+        self.commit(context, Outcome::Failed(error));
+    }
+
+    fn commit(&mut self, context: &mut Context, outcome: Outcome) {
+        if self.phase != Phase::Committing {
+            self.phase = Phase::Committing;
+            self.table.close(context);
+            let header = (*self.header).clone();
+            let manifest = Manifest { header, driver: context.node_id, outcome };
+            context.call_ledger(Request::Commit(Box::new(manifest)));
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! The scheduler's calls to the ledger, as values.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shoal_core::{QueryGraph, QueryId, Result};
+use shoal_ledger::{Epoch, Ledger, Lookup, Manifest, Orphan, RunningQuery};
+
+use crate::Submission;
+use crate::lease_table::Checkpoint;
+
+/// A call that the scheduler wants made.
+#[derive(Debug)]
+pub struct LedgerRequest(pub(crate) Request);
+
+/// The result of a [`LedgerRequest`].
+#[derive(Debug)]
+pub struct LedgerResponse(pub(crate) Response);
+
+#[derive(Debug)]
+pub(crate) enum Request {
+    Accept(Submission),
+    LookUp(QueryId),
+    TakeOver { query: Box<RunningQuery>, epoch: Epoch },
+    Checkpoint { query_id: QueryId, epoch_number: u32, checkpoint: Checkpoint },
+    Commit(Box<Manifest>),
+    CleanUp { query_id: QueryId, has_progress: bool },
+    Sweep { min_silence: Duration },
+}
+
+#[derive(Debug)]
+pub(crate) enum Response {
+    /// The value is the query that another submission defined under the same ID, if any.
+    Accepted(Submission, Result<Option<Lookup>>),
+    LookedUp(QueryId, Result<Lookup>),
+    TookOver(QueryId, Result<Takeover>),
+    /// The value is whether the query has a manifest.
+    Checkpointed(QueryId, Result<bool>),
+    Committed(QueryId, Result<Arc<Manifest>>),
+    CleanedUp(Result<()>),
+    Swept(Result<Vec<Orphan>>),
+}
+
+#[derive(Debug)]
+pub(crate) enum Takeover {
+    Won(Box<Inheritance>),
+    /// Another node created the epoch first.
+    Lost(Epoch),
+}
+
+/// What a new driver takes from the ledger. It never plans the query again.
+#[derive(Debug)]
+pub(crate) struct Inheritance {
+    pub(crate) query: RunningQuery,
+    pub(crate) epoch: Epoch,
+    pub(crate) graph: Arc<QueryGraph>,
+    pub(crate) checkpoint: Option<Checkpoint>,
+}
+
+impl LedgerRequest {
+    /// Makes the call.
+    pub async fn execute(self, ledger: &Ledger) -> LedgerResponse {
+        LedgerResponse(match self.0 {
+            Request::Accept(submission) => {
+                let Submission { header, graph, is_keyed } = &submission;
+                let result = if *is_keyed {
+                    ledger.accept_keyed(header, graph).await
+                } else {
+                    ledger.accept(header, graph).await.map(|()| None)
+                };
+                Response::Accepted(submission, result)
+            }
+            Request::LookUp(query_id) => {
+                Response::LookedUp(query_id, ledger.look_up(query_id).await)
+            }
+            Request::TakeOver { query, epoch } => {
+                Response::TookOver(query.header.query_id, take_over(ledger, *query, epoch).await)
+            }
+            Request::Checkpoint { query_id, epoch_number, checkpoint } => {
+                let result = ledger.write_checkpoint(query_id, epoch_number, &checkpoint).await;
+                Response::Checkpointed(query_id, result)
+            }
+            Request::Commit(manifest) => {
+                Response::Committed(manifest.header.query_id, ledger.commit(*manifest).await)
+            }
+            Request::CleanUp { query_id, has_progress } => {
+                Response::CleanedUp(ledger.clean_up(query_id, has_progress).await)
+            }
+            Request::Sweep { min_silence } => {
+                Response::Swept(ledger.find_orphans(min_silence).await)
+            }
+        })
+    }
+}
+
+impl Response {
+    /// Returns whether the store failed to answer, as opposed to answering with an error.
+    pub(crate) fn is_store_failure(&self) -> bool {
+        let error = match self {
+            Self::Accepted(_, result) => result.as_ref().err(),
+            Self::LookedUp(_, result) => result.as_ref().err(),
+            Self::TookOver(_, result) => result.as_ref().err(),
+            Self::Checkpointed(_, result) => result.as_ref().err(),
+            Self::Committed(_, result) => result.as_ref().err(),
+            Self::CleanedUp(result) => result.as_ref().err(),
+            Self::Swept(result) => result.as_ref().err(),
+        };
+        error.is_some_and(|error| error.kind.is_transient())
+    }
+}
+
+async fn take_over(ledger: &Ledger, query: RunningQuery, epoch: Epoch) -> Result<Takeover> {
+    let graph = Arc::new(query.decode_graph()?);
+    let (stored, checkpoint) = futures::try_join!(
+        ledger.acquire_epoch(query.header.query_id, epoch),
+        ledger.read_checkpoint(&query),
+    )?;
+    if stored.driver != epoch.driver {
+        return Ok(Takeover::Lost(stored));
+    }
+    Ok(Takeover::Won(Box::new(Inheritance { query, epoch: stored, graph, checkpoint })))
+}

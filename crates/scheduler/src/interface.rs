@@ -1,0 +1,126 @@
+//! The scheduler's inputs and outputs.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shoal_core::{
+    Assignment, AttemptError, AttemptId, NodeId, OutputLocation, OutputSummary, QueryGraph,
+    QueryId, Result,
+};
+use shoal_ledger::{Manifest, QueryHeader, SavedResult};
+
+use crate::{LedgerRequest, LedgerResponse, Message, Peer};
+
+/// Something that happened to this node.
+#[derive(Debug)]
+pub enum Event {
+    /// A client submitted a query, and this node planned it.
+    Submitted(Submission),
+    /// A client waits for the outcome of a query, which any node may have accepted.
+    OutcomeRequested(QueryId),
+    /// A client cancelled a query that the ledger shows as running.
+    Cancelled {
+        /// The query.
+        header: Arc<QueryHeader>,
+        /// Its latest driver.
+        driver: NodeId,
+    },
+    /// The node began to shut down: it claims no more work and hands its queries over.
+    DrainStarted,
+    /// Gossip changed the list of live nodes, which includes this one.
+    MembersChanged(Vec<Peer>),
+    /// A connection to the node was refused or reset.
+    PeerUnreachable(NodeId),
+    /// A peer sent a message.
+    MessageReceived {
+        /// The sender.
+        from: NodeId,
+        /// The message.
+        message: Message,
+    },
+    /// An attempt has its inputs and now needs a compute thread.
+    AttemptLoaded(AttemptId),
+    /// An attempt ended.
+    AttemptFinished(AttemptId, Result<FinishedAttempt, AttemptError>),
+    /// An [`Action::SaveResult`] ended.
+    ResultSaved(QueryId, Result<SavedResult, AttemptError>),
+    /// An [`Action::CallLedger`] ended.
+    LedgerResponded(LedgerResponse),
+    /// The time of [`Scheduler::poll_timeout`](crate::Scheduler::poll_timeout) has come.
+    Timeout,
+}
+
+/// A planned query.
+#[derive(Clone, Debug)]
+pub struct Submission {
+    /// Who asked for what, on which snapshots.
+    pub header: Arc<QueryHeader>,
+    /// The stages and tasks.
+    pub graph: Arc<QueryGraph>,
+    /// Whether the ID comes from an idempotency key, so that other nodes may submit it too.
+    pub is_keyed: bool,
+}
+
+/// A successful attempt, whose output its worker now stores.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FinishedAttempt {
+    /// The size and cost of the output.
+    pub summary: OutputSummary,
+    /// A copy of the output for the driver, if it is within the attempt's `inline_limit_bytes`.
+    pub inline_output: Option<Bytes>,
+}
+
+/// Something that this node must do.
+#[derive(Debug)]
+pub enum Action {
+    /// Send a message to another node.
+    Send {
+        /// The receiver.
+        to: NodeId,
+        /// The message.
+        message: Message,
+    },
+    /// Run a batch and store its output, reporting [`Event::AttemptLoaded`] and then
+    /// [`Event::AttemptFinished`].
+    StartAttempt {
+        /// The batch.
+        assignment: Assignment,
+        /// An output of up to this size travels to the driver with the report.
+        inline_limit_bytes: Option<u64>,
+    },
+    /// Stop the attempt if it is running, and discard its output.
+    AbortAttempt(QueryId, AttemptId),
+    /// Store a [`FinishedAttempt::inline_output`].
+    ImportOutput(QueryId, AttemptId, Bytes),
+    /// Discard every output of the query.
+    ReleaseQuery(QueryId),
+    /// Read the outputs, save their rows in the ledger and report [`Event::ResultSaved`].
+    SaveResult {
+        /// The query.
+        query_id: QueryId,
+        /// The [`QueryGraph::result_schema`].
+        schema: Bytes,
+        /// The outputs of the last stage, in the order of their tasks.
+        outputs: Vec<OutputLocation>,
+    },
+    /// Run [`LedgerRequest::execute`] and report [`Event::LedgerResponded`].
+    CallLedger(LedgerRequest),
+    /// Tell the clients that wait for the query on this node. An error ends their wait but is not
+    /// the query's outcome.
+    Notify(QueryId, Result<Progress>),
+}
+
+/// A state of a query that is durable in the ledger, and may therefore be shown to clients.
+#[derive(Clone, Debug)]
+pub enum Progress {
+    /// The accept record is durable.
+    Accepted {
+        /// Its header.
+        header: Arc<QueryHeader>,
+        /// The latest driver.
+        driver: NodeId,
+    },
+    /// The manifest is durable.
+    Finished(Arc<Manifest>),
+}

@@ -1,0 +1,51 @@
+//! The part of the lease table that a later driver can use: which tasks are finished, and where.
+
+use serde::{Deserialize, Serialize};
+use shoal_core::{AttemptId, Fingerprint};
+
+use super::LeaseTable;
+use super::stage::Output;
+use crate::context::Context;
+
+/// Leases are left out: they end with their driver, and their batches are short.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Checkpoint {
+    stages: Vec<StageCheckpoint>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct StageCheckpoint {
+    fingerprint: Option<Fingerprint>,
+    result_fingerprint: Option<Fingerprint>,
+    outputs: Vec<(AttemptId, Output)>,
+}
+
+impl LeaseTable {
+    pub(crate) fn create_checkpoint(&self) -> Checkpoint {
+        let stages = self.stages.iter().map(|stage| StageCheckpoint {
+            fingerprint: stage.fingerprint,
+            result_fingerprint: stage.result_fingerprint,
+            outputs: stage.outputs.iter().map(|(&id, output)| (id, output.clone())).collect(),
+        });
+        Checkpoint { stages: stages.collect() }
+    }
+
+    /// Adopts the outputs whose producers are alive. Call it on a new table.
+    pub(crate) fn restore_checkpoint(&mut self, context: &Context, checkpoint: Checkpoint) {
+        for (stage, saved) in self.stages.iter_mut().zip(checkpoint.stages) {
+            stage.fingerprint = saved.fingerprint;
+            stage.result_fingerprint = saved.result_fingerprint;
+            let mut is_covered = vec![false; stage.costs.len()];
+            for (attempt_id, output) in saved.outputs {
+                if context.peers.is_eligible(output.producer) {
+                    output.tasks.iter().for_each(|&task| is_covered[task as usize] = true);
+                    metrics::counter!("shoal_tasks_inherited_total")
+                        .increment(output.tasks.len() as u64);
+                    self.workers.insert(output.producer);
+                    stage.add_output(attempt_id, Output { holder: output.producer, ..output });
+                }
+            }
+            stage.unplaced.retain(|&task| !is_covered[task as usize]);
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! Answers a worker's claim: its own tasks first, then stolen tasks, then speculative copies.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use shoal_core::{
+    InputMode, InputOutputs, NodeId, StageIndex, StageInput, TaskIndex, Tasks, WorkloadClass,
+};
+
+use super::stage::QueueEnd;
+use super::{Batch, BatchKey, Lease, LeaseKind, LeaseTable};
+use crate::context::Context;
+use crate::message::{Claim, Grant, GrantedLease, OfferKind, ToWorker};
+
+/// Below this, the fixed cost of a batch outweighs spreading tasks over more threads.
+const MIN_BATCH_TIME: Duration = Duration::from_millis(3);
+/// A batch is the unit that a loss or a copy repeats, so it is short where latency matters.
+const MAX_DASHBOARD_BATCH_TIME: Duration = Duration::from_millis(30);
+const MAX_ANALYST_BATCH_TIME: Duration = Duration::from_millis(100);
+/// A larger output would delay the control messages behind it.
+const MAX_INLINE_OUTPUT_BYTES: u64 = 512 << 10;
+
+impl LeaseTable {
+    pub(crate) fn handle_claim(&mut self, context: &mut Context, worker: NodeId, claim: Claim) {
+        let mut leases = Vec::new();
+        let is_welcome = !context.peers.is_avoided(worker) && !self.is_closed();
+        while is_welcome && leases.len() < claim.batch_count as usize {
+            let is_idle = leases.len() < claim.idle_thread_count as usize;
+            let Some((key, kind)) = self.choose_batch(context, worker, is_idle) else { break };
+            leases.push(self.grant_lease(context, worker, key, kind));
+        }
+
+        let has_home_tasks = self.stages.iter().any(|stage| stage.queues.contains_key(&worker));
+        let has_unused_idle_thread = leases.len() < claim.idle_thread_count as usize;
+        let next_offer = if is_welcome && has_home_tasks {
+            Some(OfferKind::Home)
+        } else {
+            (is_welcome && self.needs_help && !has_unused_idle_thread).then_some(OfferKind::Help)
+        };
+        self.workers.insert(worker);
+        match next_offer {
+            Some(kind) => self.open_offers.insert(worker, (kind, context.now)),
+            None => self.open_offers.remove(&worker),
+        };
+
+        let stages: BTreeSet<_> = leases.iter().map(|lease| lease.stage).collect();
+        let fragments = stages
+            .into_iter()
+            .filter(|stage| !claim.known_stages.contains(stage))
+            .map(|stage| (stage, self.graph.stages[stage as usize].fragment.clone()))
+            .collect();
+        let grant = Grant { priority: self.priority, leases, fragments, next_offer };
+        context.send(worker, self.query_id, ToWorker::Grant(grant));
+    }
+
+    pub(crate) fn handle_decline(&mut self, context: &mut Context, worker: NodeId) {
+        context.peers.avoid(worker, context.now);
+        self.open_offers.remove(&worker);
+        self.update_stages(context);
+    }
+
+    fn choose_batch(
+        &mut self,
+        context: &mut Context,
+        worker: NodeId,
+        is_idle: bool,
+    ) -> Option<(BatchKey, LeaseKind)> {
+        if let Some(index) = self.stages.iter().position(|stage| stage.queues.contains_key(&worker))
+        {
+            self.stages[index].queues.get_mut(&worker)?.served_at = context.now;
+            let thread_count = context.peers.get_thread_count(worker);
+            return Some((
+                self.create_batch(index, worker, QueueEnd::Front, thread_count),
+                LeaseKind::Home,
+            ));
+        }
+        if !is_idle || !self.needs_help {
+            return None;
+        }
+        if let Some((index, victim)) = self.find_steal_victim(context) {
+            // The thief takes what would be its share if it were one more of the victim's threads.
+            let thread_count = context.peers.get_thread_count(victim) + 1;
+            return Some((
+                self.create_batch(index, victim, QueueEnd::Back, thread_count),
+                LeaseKind::Stolen,
+            ));
+        }
+        Some((self.choose_batch_to_copy(context, worker)?, LeaseKind::Speculative))
+    }
+
+    /// Forms a batch of about one in `share_count` of a queue. The caller must lease it.
+    fn create_batch(
+        &mut self,
+        index: usize,
+        home: NodeId,
+        end: QueueEnd,
+        share_count: u32,
+    ) -> BatchKey {
+        let max_time = match self.priority.class {
+            WorkloadClass::Dashboard => MAX_DASHBOARD_BATCH_TIME,
+            WorkloadClass::Analyst => MAX_ANALYST_BATCH_TIME,
+        };
+        let stage = &mut self.stages[index];
+        let share = stage.estimator.estimate_time(stage.queues[&home].cost) / share_count;
+        // The slack keeps rounding from leaving the last task of a queue to a batch of its own.
+        let (tasks, cost) =
+            stage.take_tasks(home, end, (share + share / 64).clamp(MIN_BATCH_TIME, max_time));
+        let key = (index as StageIndex, tasks[0]);
+        self.batches.insert(key, Batch { tasks, cost, leases: Vec::new() });
+        key
+    }
+
+    fn grant_lease(
+        &mut self,
+        context: &mut Context,
+        worker: NodeId,
+        key: BatchKey,
+        kind: LeaseKind,
+    ) -> GrantedLease {
+        let attempt_id = context.create_attempt_id();
+        let batch = self.batches.get_mut(&key).expect("the chosen batch exists");
+        batch.leases.push(Lease {
+            attempt_id,
+            worker,
+            kind,
+            granted_at: context.now,
+            renewed_at: context.now,
+        });
+        self.leased_batches.insert(attempt_id, key);
+        let tasks = batch.tasks.clone();
+        kind.count_tasks("shoal_tasks_leased_total", tasks.len());
+        if kind != LeaseKind::Speculative {
+            context.copy_budget.earn();
+        }
+
+        let (index, _) = key;
+        let (stage, state) = (&self.graph.stages[index as usize], &self.stages[index as usize]);
+        let descriptors = match &stage.tasks {
+            Tasks::Scan(all) => {
+                tasks.iter().map(|&task| all[task as usize].descriptor.clone()).collect()
+            }
+            Tasks::Buckets(_) => Vec::new(),
+        };
+        // Each batch may use its share of half the budget, which leaves some for later stages.
+        let inline_share =
+            self.inline_budget_bytes / 2 * tasks.len() as u64 / state.costs.len() as u64;
+        GrantedLease {
+            attempt_id,
+            stage: index,
+            fingerprint: state.fingerprint.expect("a runnable stage has a fingerprint"),
+            descriptors,
+            inputs: stage.inputs.iter().map(|&input| self.locate_input(input, &tasks)).collect(),
+            inline_limit_bytes: (worker != context.node_id)
+                .then_some(inline_share.min(MAX_INLINE_OUTPUT_BYTES)),
+            tasks,
+        }
+    }
+
+    fn locate_input(
+        &self,
+        StageInput { stage, mode }: StageInput,
+        tasks: &[TaskIndex],
+    ) -> InputOutputs {
+        let producer = &self.stages[stage as usize];
+        assert!(producer.is_complete(), "a consumer starts only from outputs that cover each task");
+        let outputs = producer.locate_outputs(|bucket_bytes| match mode {
+            InputMode::Partitioned => tasks.iter().any(|&bucket| bucket_bytes[bucket as usize] > 0),
+            InputMode::Broadcast => bucket_bytes.iter().any(|&bytes| bytes > 0),
+        });
+        InputOutputs { stage, mode, outputs }
+    }
+}

@@ -1,0 +1,190 @@
+//! The tasks of one stage that are not leased: unplaced, queued, or covered by an output.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+use shoal_core::{AttemptId, Fingerprint, NodeId, OutputLocation, Stage, TaskIndex};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+
+use super::estimator::Estimator;
+
+/// Bounds a batch of tiny files, whose cost is mostly requests.
+const MAX_BATCH_TASKS: usize = 256;
+
+pub(super) struct StageState {
+    pub(super) fragment_hash: u64,
+    /// What all of `outputs` and all leases were made under. `None` until the inputs are sealed.
+    pub(super) fingerprint: Option<Fingerprint>,
+    /// Identifies the rows of the last complete set of outputs. It outlasts the loss of an output,
+    /// because what consumers derived from that set stays valid until the stage is rerun.
+    pub(super) result_fingerprint: Option<Fingerprint>,
+    /// Whether a consumer waits for this stage and all of its inputs are complete.
+    pub(super) is_runnable: bool,
+    pub(super) unplaced: Vec<TaskIndex>,
+    /// Never holds an empty queue.
+    pub(super) queues: BTreeMap<NodeId, HomeQueue>,
+    pub(super) outputs: BTreeMap<AttemptId, Output>,
+    /// The cost of each task, in bytes. It is set when the task is placed.
+    pub(super) costs: Vec<u64>,
+    pub(super) estimator: Estimator,
+    /// The failures of each task that has had any.
+    pub(super) failures: BTreeMap<TaskIndex, FailureCounts>,
+    covered_count: usize,
+    is_sealed: bool,
+}
+
+/// The tasks that wait for their home to claim them.
+pub(super) struct HomeQueue {
+    tasks: VecDeque<TaskIndex>,
+    pub(super) cost: u64,
+    /// When the home last claimed from the queue, or when the queue was created.
+    pub(super) served_at: Instant,
+}
+
+/// The output of a winning attempt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Output {
+    /// The node that ran the attempt. It keeps the output for any later driver.
+    pub(super) producer: NodeId,
+    /// The node to fetch from: the driver if it has a copy, and otherwise the producer.
+    pub(super) holder: NodeId,
+    pub(super) tasks: Vec<TaskIndex>,
+    pub(super) bucket_bytes: Vec<u64>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct FailureCounts {
+    pub(super) crash_count: u32,
+    pub(super) error_count: u32,
+}
+
+/// Which end of a queue to take from. Thieves take the tasks that the home would reach last.
+#[derive(Clone, Copy)]
+pub(super) enum QueueEnd {
+    Front,
+    Back,
+}
+
+impl StageState {
+    pub(super) fn new(stage: &Stage) -> Self {
+        let task_count = stage.tasks.get_count();
+        Self {
+            fragment_hash: xxh3_64(&stage.fragment),
+            fingerprint: None,
+            result_fingerprint: None,
+            is_runnable: false,
+            unplaced: (0..task_count).collect(),
+            queues: BTreeMap::new(),
+            outputs: BTreeMap::new(),
+            costs: vec![0; task_count as usize],
+            estimator: Estimator::new(&stage.tasks),
+            failures: BTreeMap::new(),
+            covered_count: 0,
+            is_sealed: false,
+        }
+    }
+
+    /// Returns whether the outputs cover each task exactly once.
+    pub(super) fn is_complete(&self) -> bool {
+        self.fingerprint.is_some() && self.covered_count == self.costs.len()
+    }
+
+    pub(super) fn add_output(&mut self, attempt_id: AttemptId, output: Output) {
+        self.covered_count += output.tasks.len();
+        self.is_sealed = false;
+        self.outputs.insert(attempt_id, output);
+    }
+
+    /// Removes the selected outputs, returns them, and makes their tasks unplaced.
+    pub(super) fn remove_outputs(
+        &mut self,
+        is_selected: impl Fn(AttemptId, &Output) -> bool,
+    ) -> Vec<(AttemptId, Output)> {
+        let removed: Vec<_> =
+            self.outputs.extract_if(.., |&id, output| is_selected(id, output)).collect();
+        for (_, output) in &removed {
+            self.covered_count -= output.tasks.len();
+            self.unplaced.extend(&output.tasks);
+        }
+        removed
+    }
+
+    /// Starts again under another fingerprint, and returns the outputs that are now invalid.
+    pub(super) fn restart(&mut self, fingerprint: Option<Fingerprint>) -> Vec<(AttemptId, Output)> {
+        self.fingerprint = fingerprint;
+        self.result_fingerprint = None;
+        self.is_sealed = false;
+        self.unplace_queues(|_| true);
+        self.remove_outputs(|_, _| true)
+    }
+
+    /// Sets `result_fingerprint` if the outputs have just become complete.
+    pub(super) fn seal_if_complete(&mut self, is_deterministic: bool) {
+        let Some(fingerprint) = self.fingerprint.filter(|_| self.is_complete() && !self.is_sealed)
+        else {
+            return;
+        };
+        let mut hasher = Xxh3::with_seed(fingerprint.0);
+        if !is_deterministic {
+            for attempt_id in self.outputs.keys() {
+                hasher.update(&attempt_id.driver.0.to_le_bytes());
+                hasher.update(&attempt_id.sequence.to_le_bytes());
+            }
+        }
+        self.result_fingerprint = Some(Fingerprint(hasher.digest()));
+        self.is_sealed = true;
+    }
+
+    /// Returns, in task order, the outputs whose bucket sizes satisfy `has_rows`.
+    pub(super) fn locate_outputs(&self, has_rows: impl Fn(&[u64]) -> bool) -> Vec<OutputLocation> {
+        let mut outputs: Vec<_> =
+            self.outputs.iter().filter(|(_, output)| has_rows(&output.bucket_bytes)).collect();
+        outputs.sort_unstable_by_key(|(_, output)| output.tasks[0]);
+        outputs
+            .into_iter()
+            .map(|(&attempt_id, output)| OutputLocation { holder: output.holder, attempt_id })
+            .collect()
+    }
+
+    pub(super) fn enqueue_task(&mut self, home: NodeId, task: TaskIndex, now: Instant) {
+        let empty = HomeQueue { tasks: VecDeque::new(), cost: 0, served_at: now };
+        let queue = self.queues.entry(home).or_insert(empty);
+        queue.tasks.push_back(task);
+        queue.cost += self.costs[task as usize];
+    }
+
+    pub(super) fn unplace_queues(&mut self, is_selected: impl Fn(NodeId) -> bool) {
+        for (_, queue) in self.queues.extract_if(.., |&home, _| is_selected(home)) {
+            self.unplaced.extend(queue.tasks);
+        }
+    }
+
+    /// Takes at least one task from the queue of `home`, and more until they would run for
+    /// `duration`. Returns them in ascending order, with their cost.
+    pub(super) fn take_tasks(
+        &mut self,
+        home: NodeId,
+        end: QueueEnd,
+        duration: Duration,
+    ) -> (Vec<TaskIndex>, u64) {
+        let cost_limit = self.estimator.estimate_cost(duration);
+        let queue = self.queues.get_mut(&home).expect("the caller chose an existing queue");
+        let (mut tasks, mut cost) = (Vec::new(), 0);
+        while tasks.is_empty() || (cost <= cost_limit && tasks.len() < MAX_BATCH_TASKS) {
+            let task = match end {
+                QueueEnd::Front => queue.tasks.pop_front(),
+                QueueEnd::Back => queue.tasks.pop_back(),
+            };
+            let Some(task) = task else { break };
+            cost += self.costs[task as usize];
+            tasks.push(task);
+        }
+        queue.cost -= cost;
+        if queue.tasks.is_empty() {
+            self.queues.remove(&home);
+        }
+        tasks.sort_unstable();
+        (tasks, cost)
+    }
+}

@@ -1,0 +1,34 @@
+//! One node's part in running queries, as a state machine without sockets, threads or a clock.
+//!
+//! Every node plays four roles at once:
+//!
+//! - The **driver** of a query keeps its lease table, checkpoints it and commits the outcome.
+//! - The **worker** claims batches of tasks from any driver when it has a free thread.
+//! - A **watcher** follows another node's query, and takes it over if its driver is lost.
+//! - The **sweeper** looks in the ledger for queries that have neither a driver nor a watcher.
+//!
+//! Pass each [`Event`] to [`Scheduler::handle_event`], then perform every [`Action`] from
+//! [`Scheduler::poll_action`], then arrange for an [`Event::Timeout`] at
+//! [`Scheduler::poll_timeout`]. Messages may be lost, delayed, reordered or duplicated.
+//!
+//! An answer is right because inputs are immutable, each task has one winning attempt, and one
+//! conditional write decides the outcome. Timeouts and suspicions affect only how much work is
+//! done.
+
+mod context;
+mod driver;
+mod durable;
+mod interface;
+mod lease_table;
+mod message;
+mod peers;
+mod scheduler;
+mod sweeper;
+mod watcher;
+mod worker;
+
+pub use durable::{LedgerRequest, LedgerResponse};
+pub use interface::{Action, Event, FinishedAttempt, Progress, Submission};
+pub use message::Message;
+pub use peers::Peer;
+pub use scheduler::Scheduler;

@@ -1,0 +1,121 @@
+//! The messages between schedulers.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shoal_core::{
+    AttemptError, AttemptId, Fingerprint, InputOutputs, Priority, QueryId, StageIndex, TaskIndex,
+};
+
+use crate::FinishedAttempt;
+
+/// A message about one query. Only nodes of the same build exchange them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message {
+    pub(crate) query_id: QueryId,
+    pub(crate) body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    ToWorker(ToWorker),
+    ToDriver(ToDriver),
+    ToWatcher(ToWatcher),
+    /// The query has a manifest.
+    Finished,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ToWorker {
+    /// A hint that a claim would succeed.
+    Offer { priority: Priority, kind: OfferKind },
+    /// The reply to a claim.
+    Grant(Grant),
+    /// The attempts have lost their leases, or their outputs are no longer needed.
+    Revoke(Vec<AttemptId>),
+    /// The query still runs, so its outputs must be kept.
+    Retain,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ToDriver {
+    Claim(Claim),
+    /// The reply to an offer from a worker that takes no work at present.
+    Decline,
+    /// The attempts are still running.
+    Renew(Vec<AttemptId>),
+    /// The attempt ended.
+    Report(AttemptId, Result<FinishedAttempt, AttemptError>),
+    /// A watcher asks whether the receiver still drives the query.
+    Ping,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum ToWatcher {
+    /// The sender drives the query and chose the receiver as its standby.
+    StandBy,
+    /// The sender asks the receiver to take the query over at once.
+    HandOff,
+    /// The sender's sweep found that no driver has written for the query recently.
+    Orphaned,
+    /// The reply to a ping.
+    Pong { is_driving: bool },
+}
+
+/// Why a worker should claim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum OfferKind {
+    /// Tasks are homed on it.
+    Home,
+    /// There are tasks to steal or to copy, which it may claim only while it is idle.
+    Help,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    /// The most batches that the worker takes.
+    pub(crate) batch_count: u32,
+    /// How many of them may be stolen or speculative.
+    pub(crate) idle_thread_count: u32,
+    /// The stages whose fragments the worker already has.
+    pub(crate) known_stages: Vec<StageIndex>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Grant {
+    pub(crate) priority: Priority,
+    pub(crate) leases: Vec<GrantedLease>,
+    /// The fragments that `leases` need and that the worker lacked.
+    pub(crate) fragments: Vec<(StageIndex, Bytes)>,
+    /// Replaces the offer that led to the claim.
+    pub(crate) next_offer: Option<OfferKind>,
+}
+
+/// An [`Assignment`](shoal_core::Assignment), less what the worker already knows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct GrantedLease {
+    pub(crate) attempt_id: AttemptId,
+    pub(crate) stage: StageIndex,
+    pub(crate) fingerprint: Fingerprint,
+    pub(crate) tasks: Vec<TaskIndex>,
+    pub(crate) descriptors: Vec<Bytes>,
+    pub(crate) inputs: Vec<InputOutputs>,
+    pub(crate) inline_limit_bytes: Option<u64>,
+}
+
+impl From<ToWorker> for Body {
+    fn from(message: ToWorker) -> Self {
+        Self::ToWorker(message)
+    }
+}
+
+impl From<ToDriver> for Body {
+    fn from(message: ToDriver) -> Self {
+        Self::ToDriver(message)
+    }
+}
+
+impl From<ToWatcher> for Body {
+    fn from(message: ToWatcher) -> Self {
+        Self::ToWatcher(message)
+    }
+}

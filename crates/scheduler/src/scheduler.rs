@@ -1,0 +1,394 @@
+//! Routes events to the roles, and decides which role a query has on this node.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use shoal_core::{AttemptError, Error, ErrorKind, NodeId, QueryId, Result};
+use shoal_ledger::{Lookup, Manifest, Outcome, QueryHeader, SavedResult, report_unknown_query};
+
+use crate::context::Context;
+use crate::driver::Driver;
+use crate::durable::{Request, Response, Takeover};
+use crate::message::{Body, ToDriver, ToWatcher, ToWorker};
+use crate::peers::Peers;
+use crate::sweeper::Sweeper;
+use crate::watcher::Watcher;
+use crate::worker::Worker;
+use crate::{Action, Event, Message, Peer, Progress, Submission};
+
+/// An event that comes this long after a timeout was due shows that the process was stopped.
+const LOCAL_PAUSE_THRESHOLD: Duration = Duration::from_millis(200);
+
+/// The state machine of one node. The [crate documentation](crate) gives the calling order.
+pub struct Scheduler {
+    context: Context,
+    engine_version: String,
+    /// A query has a driver or a watcher here, never both.
+    drivers: BTreeMap<QueryId, Driver>,
+    watchers: BTreeMap<QueryId, Watcher>,
+    worker: Worker,
+    sweeper: Sweeper,
+    /// The queries whose accept record is being written, each with its deferred clean-up.
+    pending_accepts: BTreeMap<QueryId, Option<Request>>,
+    next_timeout: Option<Instant>,
+    is_store_unreachable: bool,
+    is_draining: bool,
+}
+
+impl Scheduler {
+    /// Creates the scheduler of `local`. It runs only graphs that `engine_version` planned.
+    pub fn new(local: Peer, engine_version: String, now: Instant) -> Self {
+        let context = Context::new(Peers::new(local), now);
+        Self {
+            engine_version,
+            drivers: BTreeMap::new(),
+            watchers: BTreeMap::new(),
+            worker: Worker::new(local.thread_count),
+            sweeper: Sweeper::new(&context),
+            pending_accepts: BTreeMap::new(),
+            next_timeout: Some(now),
+            is_store_unreachable: false,
+            is_draining: false,
+            context,
+        }
+    }
+
+    /// Returns whether this node takes work from other nodes, and should take new queries.
+    pub fn is_available(&self) -> bool {
+        !self.is_store_unreachable && !self.is_draining
+    }
+
+    /// Returns whether this node neither drives a query nor runs an attempt.
+    pub fn is_idle(&self) -> bool {
+        self.drivers.is_empty() && !self.worker.has_attempts()
+    }
+
+    /// Returns the next action to perform.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.context.actions.pop_front()
+    }
+
+    /// Returns when [`Event::Timeout`] is next due.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.next_timeout
+    }
+
+    /// Applies an event that happened at `now`, which never decreases.
+    pub fn handle_event(&mut self, now: Instant, event: Event) {
+        self.advance_clock(now);
+        self.dispatch_event(event);
+        loop {
+            while let Some(message) = self.context.loopback.pop_front() {
+                self.handle_message(self.context.node_id, message);
+            }
+            if !self.is_available() {
+                self.worker.decline_offers(&mut self.context);
+            }
+            self.worker.send_claims(&mut self.context);
+            if self.context.loopback.is_empty() {
+                break;
+            }
+        }
+        self.next_timeout = self.compute_timeout();
+    }
+
+    fn advance_clock(&mut self, now: Instant) {
+        let context = &mut self.context;
+        context.now = now;
+        context.peers.expire_suspicions(now);
+        if self.next_timeout.is_some_and(|due| now > due + LOCAL_PAUSE_THRESHOLD) {
+            // The peers' silence was this node's fault, so it must not count against them.
+            self.drivers.values_mut().for_each(|driver| driver.handle_local_pause(context));
+            self.watchers.values_mut().for_each(|watcher| watcher.handle_local_pause(context));
+        }
+    }
+
+    fn compute_timeout(&self) -> Option<Instant> {
+        let now = self.context.now;
+        let drivers = self.drivers.values().map(Driver::poll_timeout);
+        let watchers = self.watchers.values().map(Watcher::poll_timeout);
+        let sweeper = self.sweeper.poll_timeout(&self.context, self.is_store_unreachable);
+        let due =
+            drivers.chain(watchers).chain([sweeper, self.worker.poll_timeout(now)]).flatten().min();
+        due.map(|due| due.max(now))
+    }
+
+    fn dispatch_event(&mut self, event: Event) {
+        let context = &mut self.context;
+        match event {
+            Event::Submitted(submission) => self.handle_submission(submission),
+            Event::OutcomeRequested(query_id) => self.watch_for_manifest(query_id),
+            Event::Cancelled { header, driver } => self.cancel_query(&header, driver),
+            Event::DrainStarted => {
+                self.is_draining = true;
+                self.drivers.values_mut().for_each(|driver| driver.hand_off(context));
+            }
+            Event::MembersChanged(members) => {
+                for node_id in context.peers.set_members(members) {
+                    self.handle_node_lost(node_id);
+                }
+            }
+            Event::PeerUnreachable(node_id) => {
+                context.peers.mark_unreachable(node_id, context.now);
+                self.watchers
+                    .values_mut()
+                    .for_each(|watcher| watcher.handle_driver_gone(context, node_id));
+                self.handle_node_lost(node_id);
+            }
+            Event::MessageReceived { from, message } => {
+                context.peers.mark_heard(from);
+                self.handle_message(from, message);
+            }
+            Event::AttemptLoaded(attempt_id) => self.worker.handle_attempt_loaded(attempt_id),
+            Event::AttemptFinished(attempt_id, result) => {
+                self.worker.handle_attempt_finished(context, attempt_id, result);
+            }
+            Event::ResultSaved(query_id, result) => self.handle_result_saved(query_id, result),
+            Event::LedgerResponded(response) => self.handle_ledger_response(response.0),
+            Event::Timeout => {
+                self.drivers.values_mut().for_each(|driver| driver.handle_timeout(context));
+                self.watchers.values_mut().for_each(|watcher| watcher.handle_timeout(context));
+                self.worker.handle_timeout(context);
+                self.sweeper.handle_timeout(context, self.is_store_unreachable);
+            }
+        }
+    }
+
+    fn handle_submission(&mut self, submission: Submission) {
+        // A second submission of one key shares the notification of the first.
+        let Entry::Vacant(entry) = self.pending_accepts.entry(submission.header.query_id) else {
+            return;
+        };
+        entry.insert(None);
+        self.context.call_ledger(Request::Accept(submission.clone()));
+        // Execution overlaps with the write, unless another node's plan may win the same ID.
+        if !submission.is_keyed {
+            self.start_driver(submission);
+        }
+    }
+
+    fn start_driver(&mut self, Submission { header, graph, .. }: Submission) {
+        self.install_driver(header.query_id, |context| Driver::start(context, header, graph));
+    }
+
+    fn install_driver(
+        &mut self,
+        query_id: QueryId,
+        create_driver: impl FnOnce(&mut Context) -> Driver,
+    ) {
+        self.watchers.remove(&query_id);
+        self.worker.retain_query(&self.context, query_id);
+        self.drivers.entry(query_id).or_insert_with(|| create_driver(&mut self.context));
+    }
+
+    fn watch_for_manifest(&mut self, query_id: QueryId) {
+        if !self.drivers.contains_key(&query_id) {
+            let discover = || Watcher::discover(&mut self.context, query_id);
+            self.watchers.entry(query_id).or_insert_with(discover).needs_manifest = true;
+        }
+    }
+
+    fn cancel_query(&mut self, header: &QueryHeader, driver: NodeId) {
+        let error = Error::new(ErrorKind::Cancelled, "canceling statement due to user request");
+        let manifest =
+            Manifest { header: header.clone(), driver, outcome: Outcome::Cancelled(error) };
+        self.context.call_ledger(Request::Commit(Box::new(manifest)));
+    }
+
+    fn handle_node_lost(&mut self, node_id: NodeId) {
+        self.worker.handle_node_lost(&mut self.context, node_id);
+        for driver in self.drivers.values_mut() {
+            driver.handle_node_lost(&mut self.context, node_id);
+        }
+    }
+
+    fn handle_result_saved(
+        &mut self,
+        query_id: QueryId,
+        result: Result<SavedResult, AttemptError>,
+    ) {
+        match (result, self.drivers.get_mut(&query_id)) {
+            // This node cannot write, but another may, so the query has not failed.
+            (Err(AttemptError::Failed(error)), Some(_)) if error.kind.is_transient() => {
+                self.abandon_query(query_id, error);
+            }
+            (result, Some(driver)) => driver.handle_result_saved(&mut self.context, result),
+            (_, None) => {}
+        }
+    }
+
+    fn handle_message(&mut self, from: NodeId, Message { query_id, body }: Message) {
+        let context = &mut self.context;
+        match body {
+            Body::ToWorker(message) => self.worker.handle_message(context, from, query_id, message),
+            Body::ToDriver(message) => match self.drivers.get_mut(&query_id) {
+                Some(driver) => driver.handle_message(context, from, message),
+                None => self.reply_without_driver(from, query_id, message),
+            },
+            Body::ToWatcher(message) => self.handle_watcher_message(from, query_id, message),
+            Body::Finished => self.handle_finished_hint(query_id),
+        }
+    }
+
+    fn reply_without_driver(&mut self, from: NodeId, query_id: QueryId, message: ToDriver) {
+        let reply: Body = match message {
+            ToDriver::Renew(attempts) => ToWorker::Revoke(attempts).into(),
+            ToDriver::Ping => {
+                let is_driving = self.pending_accepts.contains_key(&query_id)
+                    || self.watchers.get(&query_id).is_some_and(Watcher::is_taking_over);
+                ToWatcher::Pong { is_driving }.into()
+            }
+            ToDriver::Claim(_) | ToDriver::Decline | ToDriver::Report(..) => return,
+        };
+        self.context.send(from, query_id, reply);
+    }
+
+    fn handle_watcher_message(&mut self, from: NodeId, query_id: QueryId, message: ToWatcher) {
+        if self.drivers.contains_key(&query_id) {
+            return;
+        }
+        let context = &mut self.context;
+        let watcher = match (self.watchers.entry(query_id), message) {
+            (Entry::Occupied(entry), _) => entry.into_mut(),
+            (Entry::Vacant(_), ToWatcher::Pong { .. }) => return,
+            (Entry::Vacant(_), _) if self.is_draining => return,
+            (Entry::Vacant(entry), ToWatcher::Orphaned) => {
+                entry.insert(Watcher::discover(context, query_id))
+            }
+            (Entry::Vacant(entry), ToWatcher::StandBy | ToWatcher::HandOff) => {
+                entry.insert(Watcher::follow(context, query_id, from))
+            }
+        };
+        watcher.handle_message(context, from, message);
+    }
+
+    /// Reacts to word that a manifest exists. Clients are told only what the ledger then shows.
+    fn handle_finished_hint(&mut self, query_id: QueryId) {
+        let needs_manifest = self.drivers.contains_key(&query_id)
+            || self.watchers.get(&query_id).is_some_and(|watcher| watcher.needs_manifest);
+        if needs_manifest {
+            self.context.call_ledger(Request::LookUp(query_id));
+        } else {
+            self.watchers.remove(&query_id);
+            self.worker.release_query(&mut self.context, query_id);
+        }
+    }
+
+    fn handle_ledger_response(&mut self, response: Response) {
+        self.is_store_unreachable = response.is_store_failure();
+        match response {
+            Response::Accepted(submission, result) => self.handle_accept_ended(submission, result),
+            Response::LookedUp(query_id, Ok(lookup)) => self.handle_lookup(query_id, lookup),
+            Response::TookOver(query_id, Ok(Takeover::Won(inheritance))) => {
+                self.install_driver(query_id, |context| Driver::resume(context, *inheritance));
+            }
+            Response::TookOver(query_id, Ok(Takeover::Lost(epoch))) => {
+                if let Some(watcher) = self.watchers.get_mut(&query_id) {
+                    watcher.follow_driver(&self.context, epoch.driver);
+                }
+            }
+            Response::Checkpointed(query_id, result) => {
+                self.handle_checkpoint_ended(query_id, result)
+            }
+            Response::Committed(_, Ok(manifest)) => self.finish_query(manifest, true),
+            Response::LookedUp(query_id, Err(error))
+            | Response::TookOver(query_id, Err(error))
+            | Response::Committed(query_id, Err(error)) => self.abandon_query(query_id, error),
+            // The sweep finds whatever a failed clean-up leaves.
+            Response::CleanedUp(_) => {}
+            Response::Swept(orphans) => {
+                self.sweeper.handle_orphans(&mut self.context, orphans.unwrap_or_default());
+            }
+        }
+    }
+
+    fn handle_accept_ended(&mut self, submission: Submission, result: Result<Option<Lookup>>) {
+        let query_id = submission.header.query_id;
+        if let Some(clean_up) = self.pending_accepts.remove(&query_id).flatten() {
+            self.context.call_ledger(clean_up);
+            if !submission.is_keyed {
+                return;
+            }
+        }
+        let (header, driver) = match result {
+            Ok(None) => {
+                let header = Arc::clone(&submission.header);
+                if submission.is_keyed {
+                    self.start_driver(submission);
+                }
+                (header, self.context.node_id)
+            }
+            Ok(Some(Lookup::Running(query))) => (query.header, query.epoch.driver),
+            Ok(Some(lookup)) => return self.handle_lookup(query_id, lookup),
+            Err(error) => return self.abandon_query(query_id, error),
+        };
+        self.context.emit(Action::Notify(query_id, Ok(Progress::Accepted { header, driver })));
+    }
+
+    fn handle_lookup(&mut self, query_id: QueryId, lookup: Lookup) {
+        match lookup {
+            Lookup::Finished(manifest) => self.finish_query(manifest, false),
+            Lookup::Running(query) => {
+                if let Some(driver) = self.drivers.get_mut(&query_id) {
+                    driver.update_takeover_deadline(&mut self.context, &query);
+                } else if let Some(watcher) = self.watchers.get_mut(&query_id) {
+                    watcher.handle_running(&mut self.context, query, &self.engine_version);
+                }
+            }
+            Lookup::Unknown => self.abandon_query(query_id, report_unknown_query(query_id)),
+        }
+    }
+
+    fn handle_checkpoint_ended(&mut self, query_id: QueryId, result: Result<bool>) {
+        let Some(driver) = self.drivers.get_mut(&query_id) else { return };
+        driver.handle_checkpoint_ended(&self.context);
+        match result {
+            Ok(false) => {}
+            Ok(true) => self.handle_finished_hint(query_id),
+            Err(_) => driver.hand_off(&mut self.context),
+        }
+    }
+
+    /// Ends this node's part in a query that has a durable manifest.
+    fn finish_query(&mut self, manifest: Arc<Manifest>, is_own_commit: bool) {
+        let query_id = manifest.header.query_id;
+        let driver = self.drivers.remove(&query_id);
+        let watcher = self.watchers.remove(&query_id);
+        self.context.emit(Action::Notify(query_id, Ok(Progress::Finished(Arc::clone(&manifest)))));
+
+        let mut participants: BTreeSet<_> =
+            driver.iter().flat_map(Driver::list_participants).collect();
+        if is_own_commit {
+            participants.extend([manifest.driver, manifest.header.accepted_by]);
+        }
+        participants.remove(&self.context.node_id);
+        for node_id in participants {
+            self.context.send(node_id, query_id, Body::Finished);
+        }
+        self.worker.release_query(&mut self.context, query_id);
+
+        // A watcher without clients reads the manifest only if the driver may not have cleaned up.
+        let is_reader = watcher.is_none_or(|watcher| watcher.needs_manifest);
+        if is_own_commit || driver.is_some() || !is_reader {
+            let has_progress = driver.is_none_or(|driver| driver.has_progress_records());
+            let clean_up = Request::CleanUp { query_id, has_progress };
+            match self.pending_accepts.get_mut(&query_id) {
+                Some(deferred) => *deferred = Some(clean_up),
+                None => self.context.call_ledger(clean_up),
+            }
+        }
+    }
+
+    /// Ends this node's part in a query whose outcome it cannot learn. If the query is in the
+    /// ledger, the standby or a sweep gives it another driver.
+    fn abandon_query(&mut self, query_id: QueryId, error: Error) {
+        self.watchers.remove(&query_id);
+        if let Some(mut driver) = self.drivers.remove(&query_id) {
+            tracing::warn!(%query_id, %error, "stopped driving a query");
+            driver.hand_off(&mut self.context);
+        }
+        self.context.emit(Action::Notify(query_id, Err(error)));
+    }
+}

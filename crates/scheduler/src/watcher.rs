@@ -1,0 +1,186 @@
+//! Follows a query that another node drives, and takes it over if that driver is lost.
+//!
+//! A takeover is safe at any time: each driver's result is right by itself, and one manifest wins.
+//! The rules here only keep needless takeovers rare.
+
+use std::time::{Duration, Instant};
+
+use shoal_core::{Error, ErrorKind, NodeId, QueryId};
+use shoal_ledger::{Manifest, Outcome, RunningQuery};
+
+use crate::context::Context;
+use crate::driver::STALE_DRIVER_SILENCE;
+use crate::durable::Request;
+use crate::message::{ToDriver, ToWatcher};
+
+const PING_INTERVAL: Duration = Duration::from_millis(200);
+const PING_TIMEOUT: Duration = Duration::from_secs(1);
+/// After this many losses only a driver's silence in the ledger justifies another takeover, so
+/// that the two sides of a partition do not take a query from each other in turn.
+const MAX_FAST_TAKEOVERS: u32 = 2;
+/// A query that loses a driver once more than this is presumed to crash them, and fails.
+const MAX_DRIVER_LOSSES: u32 = 3;
+
+pub(crate) struct Watcher {
+    query_id: QueryId,
+    /// Whether anything on this node needs the manifest, and not only a live driver.
+    pub(crate) needs_manifest: bool,
+    state: State,
+}
+
+#[derive(Clone, Copy)]
+enum State {
+    Pinging {
+        driver: NodeId,
+        heard_at: Instant,
+        pinged_at: Instant,
+    },
+    LookingUp {
+        suspicion: Option<(NodeId, Cause)>,
+    },
+    TakingOver,
+    /// The watcher is committing a failure, because no node may drive the query again.
+    Failing,
+}
+
+/// Why a driver may need replacing.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Cause {
+    /// It answers no ping, which may be this node's own fault.
+    Silent,
+    /// Its process is gone, or it says that it no longer drives the query.
+    Gone,
+    /// It asked to be replaced.
+    HandOff,
+}
+
+impl Watcher {
+    /// Starts to watch a known driver.
+    pub(crate) fn follow(context: &Context, query_id: QueryId, driver: NodeId) -> Self {
+        Self { query_id, needs_manifest: false, state: create_pinging_state(context, driver) }
+    }
+
+    /// Starts to watch whichever driver the ledger names.
+    pub(crate) fn discover(context: &mut Context, query_id: QueryId) -> Self {
+        context.call_ledger(Request::LookUp(query_id));
+        Self { query_id, needs_manifest: false, state: State::LookingUp { suspicion: None } }
+    }
+
+    pub(crate) fn is_taking_over(&self) -> bool {
+        matches!(self.state, State::TakingOver)
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<Instant> {
+        match self.state {
+            State::Pinging { pinged_at, .. } => Some(pinged_at + PING_INTERVAL),
+            State::LookingUp { .. } | State::TakingOver | State::Failing => None,
+        }
+    }
+
+    pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
+        let State::Pinging { driver, heard_at, pinged_at } = &mut self.state else { return };
+        if context.now >= *heard_at + PING_TIMEOUT {
+            let driver = *driver;
+            self.look_up(context, Some((driver, Cause::Silent)));
+        } else if context.now >= *pinged_at + PING_INTERVAL {
+            *pinged_at = context.now;
+            context.send(*driver, self.query_id, ToDriver::Ping);
+        }
+    }
+
+    /// Restarts the ping timeout after a pause of this node, in which it could hear nothing.
+    pub(crate) fn handle_local_pause(&mut self, context: &Context) {
+        if let State::Pinging { heard_at, .. } = &mut self.state {
+            *heard_at = context.now;
+        }
+    }
+
+    pub(crate) fn handle_message(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        message: ToWatcher,
+    ) {
+        let State::Pinging { driver, heard_at, .. } = &mut self.state else { return };
+        match message {
+            ToWatcher::Pong { is_driving: true } if from == *driver => *heard_at = context.now,
+            ToWatcher::Pong { is_driving: false } => self.handle_driver_gone(context, from),
+            ToWatcher::HandOff => self.look_up(context, Some((from, Cause::HandOff))),
+            ToWatcher::Orphaned => self.look_up(context, None),
+            ToWatcher::Pong { .. } | ToWatcher::StandBy => {}
+        }
+    }
+
+    pub(crate) fn handle_driver_gone(&mut self, context: &mut Context, node_id: NodeId) {
+        if matches!(self.state, State::Pinging { driver, .. } if driver == node_id) {
+            self.look_up(context, Some((node_id, Cause::Gone)));
+        }
+    }
+
+    fn look_up(&mut self, context: &mut Context, suspicion: Option<(NodeId, Cause)>) {
+        self.state = State::LookingUp { suspicion };
+        context.call_ledger(Request::LookUp(self.query_id));
+    }
+
+    /// Decides what to do about a query that the ledger shows without an outcome.
+    pub(crate) fn handle_running(
+        &mut self,
+        context: &mut Context,
+        query: RunningQuery,
+        engine_version: &str,
+    ) {
+        let State::LookingUp { suspicion } = self.state else { return };
+        let driver = query.epoch.driver;
+        let cause = match suspicion {
+            Some((suspect, cause)) if suspect == driver => Some(cause),
+            _ if driver == context.node_id || context.peers.is_unreachable(driver) => {
+                Some(Cause::Gone)
+            }
+            _ => None,
+        };
+        let is_runnable = query.header.engine_version == engine_version;
+        let is_presumed_lost = match cause {
+            Some(Cause::Gone) => true,
+            // A node that is cut off sees few members, and judges the rest by their checkpoints.
+            Some(Cause::Silent) => context.peers.is_member(driver),
+            Some(Cause::HandOff) | None => false,
+        };
+        let is_lost = query.driver_silence >= STALE_DRIVER_SILENCE
+            || (is_presumed_lost && is_runnable && query.epoch.loss_count < MAX_FAST_TAKEOVERS);
+        if !is_lost && cause != Some(Cause::HandOff) {
+            return self.follow_driver(context, driver);
+        }
+
+        let epoch = query.epoch.create_next(context.node_id, cause != Some(Cause::HandOff));
+        if !is_runnable {
+            let version = &query.header.engine_version;
+            let reason = format!("version {version} planned it, and this is {engine_version}");
+            self.fail_query(context, &query, &reason);
+        } else if epoch.loss_count > MAX_DRIVER_LOSSES
+            && query.lossless_silence >= STALE_DRIVER_SILENCE
+        {
+            self.fail_query(context, &query, &format!("it has lost {} drivers", epoch.loss_count));
+        } else {
+            self.state = State::TakingOver;
+            context.call_ledger(Request::TakeOver { query: Box::new(query), epoch });
+        }
+    }
+
+    pub(crate) fn follow_driver(&mut self, context: &Context, driver: NodeId) {
+        self.state = create_pinging_state(context, driver);
+    }
+
+    fn fail_query(&mut self, context: &mut Context, query: &RunningQuery, reason: &str) {
+        self.state = State::Failing;
+        let message = format!("the query lost its driver and cannot be resumed: {reason}");
+        context.call_ledger(Request::Commit(Box::new(Manifest {
+            header: (*query.header).clone(),
+            driver: query.epoch.driver,
+            outcome: Outcome::Failed(Error::new(ErrorKind::DriverLost, message)),
+        })));
+    }
+}
+
+fn create_pinging_state(context: &Context, driver: NodeId) -> State {
+    State::Pinging { driver, heard_at: context.now, pinged_at: context.now }
+}

@@ -1,0 +1,354 @@
+//! Claims work from drivers when this node has room for it, and runs it under leases.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use shoal_core::{
+    Assignment, AttemptError, AttemptId, NodeId, Priority, QueryId, StageIndex, WorkloadClass,
+};
+
+use crate::context::Context;
+use crate::message::{Claim, Grant, GrantedLease, OfferKind, ToDriver, ToWorker};
+use crate::{Action, FinishedAttempt};
+
+pub(crate) const RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
+/// Outputs outlive their driver by this long, so that the next driver can use them.
+const RETENTION_PERIOD: Duration = Duration::from_secs(30);
+/// A claim or a load that takes longer than this waits on the network and occupies no thread.
+const IO_WAIT_THRESHOLD: Duration = Duration::from_millis(8);
+/// An offer whose claim is unanswered for this long is forgotten. A live driver repeats it.
+const CLAIM_TIMEOUT: Duration = Duration::from_millis(400);
+/// Bounds the memory of batches that are loading or loaded, for each class.
+const MAX_ATTEMPTS_PER_THREAD: u32 = 8;
+
+pub(crate) struct Worker {
+    thread_count: u32,
+    queries: BTreeMap<QueryId, QueryState>,
+    offers: BTreeMap<OfferKey, Offer>,
+    attempts: BTreeMap<AttemptId, Attempt>,
+    /// The highest sequence number granted by each driver. An attempt ID must never run twice,
+    /// because the two outputs could differ, so a repeated grant is ignored.
+    granted_sequences: BTreeMap<NodeId, u64>,
+}
+
+struct QueryState {
+    fragments: BTreeMap<StageIndex, Bytes>,
+    retained_until: Instant,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct OfferKey {
+    priority: Priority,
+    query_id: QueryId,
+    driver: NodeId,
+}
+
+struct Offer {
+    kind: OfferKind,
+    pending_claim: Option<PendingClaim>,
+}
+
+#[derive(Clone, Copy)]
+struct PendingClaim {
+    batch_count: u32,
+    sent_at: Instant,
+}
+
+struct Attempt {
+    query_id: QueryId,
+    priority: Priority,
+    task_count: usize,
+    /// `None` once the inputs are loaded.
+    loading_since: Option<Instant>,
+    renewed_at: Instant,
+}
+
+/// Batches that run here, or will when a claim is answered.
+struct Occupancy {
+    priority: Priority,
+    batch_count: u32,
+    needs_thread: bool,
+}
+
+impl Worker {
+    pub(crate) fn new(thread_count: u32) -> Self {
+        Self {
+            thread_count,
+            queries: BTreeMap::new(),
+            offers: BTreeMap::new(),
+            attempts: BTreeMap::new(),
+            granted_sequences: BTreeMap::new(),
+        }
+    }
+
+    pub(crate) fn has_attempts(&self) -> bool {
+        !self.attempts.is_empty()
+    }
+
+    pub(crate) fn handle_message(
+        &mut self,
+        context: &mut Context,
+        driver: NodeId,
+        query_id: QueryId,
+        message: ToWorker,
+    ) {
+        match message {
+            ToWorker::Offer { priority, kind } => {
+                self.retain_query(context, query_id);
+                let offer = Offer { kind, pending_claim: None };
+                self.offers.entry(OfferKey { priority, query_id, driver }).or_insert(offer).kind =
+                    kind;
+            }
+            ToWorker::Grant(grant) => self.handle_grant(context, driver, query_id, grant),
+            ToWorker::Revoke(attempts) => {
+                for attempt_id in attempts {
+                    self.attempts.remove(&attempt_id);
+                    context.emit(Action::AbortAttempt(query_id, attempt_id));
+                }
+            }
+            ToWorker::Retain => self.retain_query(context, query_id),
+        }
+    }
+
+    pub(crate) fn retain_query(&mut self, context: &Context, query_id: QueryId) {
+        let retained_until = context.now + RETENTION_PERIOD;
+        let state = QueryState { fragments: BTreeMap::new(), retained_until };
+        self.queries.entry(query_id).or_insert(state).retained_until = retained_until;
+    }
+
+    fn handle_grant(
+        &mut self,
+        context: &mut Context,
+        driver: NodeId,
+        query_id: QueryId,
+        grant: Grant,
+    ) {
+        let Some(query) = self.queries.get_mut(&query_id) else { return };
+        query.retained_until = context.now + RETENTION_PERIOD;
+        query.fragments.extend(grant.fragments);
+        let key = OfferKey { priority: grant.priority, query_id, driver };
+        match grant.next_offer {
+            Some(kind) => self.offers.insert(key, Offer { kind, pending_claim: None }),
+            None => self.offers.remove(&key),
+        };
+        for lease in grant.leases {
+            self.start_attempt(context, key, lease);
+        }
+    }
+
+    fn start_attempt(&mut self, context: &mut Context, key: OfferKey, lease: GrantedLease) {
+        let OfferKey { priority, query_id, driver } = key;
+        let GrantedLease {
+            attempt_id,
+            stage,
+            fingerprint,
+            tasks,
+            descriptors,
+            inputs,
+            inline_limit_bytes,
+        } = lease;
+        let granted_sequence = self.granted_sequences.entry(driver).or_default();
+        let fragment = self.queries[&query_id].fragments.get(&stage);
+        let Some(fragment) = fragment.filter(|_| attempt_id.sequence > *granted_sequence) else {
+            return;
+        };
+        *granted_sequence = attempt_id.sequence;
+        let attempt = Attempt {
+            query_id,
+            priority,
+            task_count: tasks.len(),
+            loading_since: Some(context.now),
+            renewed_at: context.now,
+        };
+        self.attempts.insert(attempt_id, attempt);
+        let fragment = fragment.clone();
+        let assignment = Assignment {
+            query_id,
+            attempt_id,
+            priority,
+            stage,
+            fragment,
+            fingerprint,
+            tasks,
+            descriptors,
+            inputs,
+        };
+        context.emit(Action::StartAttempt { assignment, inline_limit_bytes });
+    }
+
+    pub(crate) fn handle_attempt_loaded(&mut self, attempt_id: AttemptId) {
+        if let Some(attempt) = self.attempts.get_mut(&attempt_id) {
+            attempt.loading_since = None;
+        }
+    }
+
+    pub(crate) fn handle_attempt_finished(
+        &mut self,
+        context: &mut Context,
+        attempt_id: AttemptId,
+        result: Result<FinishedAttempt, AttemptError>,
+    ) {
+        let Some(attempt) = self.attempts.remove(&attempt_id) else { return };
+        metrics::counter!("shoal_tasks_executed_total").increment(attempt.task_count as u64);
+        context.send(attempt_id.driver, attempt.query_id, ToDriver::Report(attempt_id, result));
+    }
+
+    /// Stops the work of a lost driver. Finished outputs stay for its successor.
+    pub(crate) fn handle_node_lost(&mut self, context: &mut Context, node_id: NodeId) {
+        self.offers.retain(|key, _| key.driver != node_id);
+        self.abort_attempts(context, |attempt_id, _| attempt_id.driver == node_id);
+    }
+
+    pub(crate) fn release_query(&mut self, context: &mut Context, query_id: QueryId) {
+        if self.queries.remove(&query_id).is_some() {
+            self.offers.retain(|key, _| key.query_id != query_id);
+            self.abort_attempts(context, |_, attempt| attempt.query_id == query_id);
+            context.emit(Action::ReleaseQuery(query_id));
+        }
+    }
+
+    fn abort_attempts(
+        &mut self,
+        context: &mut Context,
+        is_selected: impl Fn(AttemptId, &Attempt) -> bool,
+    ) {
+        for (attempt_id, attempt) in
+            self.attempts.extract_if(.., |&id, attempt| is_selected(id, attempt))
+        {
+            context.emit(Action::AbortAttempt(attempt.query_id, attempt_id));
+        }
+    }
+
+    /// Turns down every other driver's offer. This node's own queries must still progress.
+    pub(crate) fn decline_offers(&mut self, context: &mut Context) {
+        let node_id = context.node_id;
+        for (key, _) in self.offers.extract_if(.., |key, _| key.driver != node_id) {
+            context.send(key.driver, key.query_id, ToDriver::Decline);
+        }
+    }
+
+    /// Claims as much as fits: dashboards before analysts, and within a class home tasks before
+    /// help, and older queries before newer.
+    pub(crate) fn send_claims(&mut self, context: &mut Context) {
+        if self.offers.values().all(|offer| offer.pending_claim.is_some()) {
+            return;
+        }
+        let mut occupancy = self.measure_occupancy(context.now);
+        for class in [WorkloadClass::Dashboard, WorkloadClass::Analyst] {
+            for kind in [OfferKind::Home, OfferKind::Help] {
+                let open_offers = self.offers.iter_mut().filter(|(key, offer)| {
+                    key.priority.class == class
+                        && offer.kind == kind
+                        && offer.pending_claim.is_none()
+                });
+                for (key, offer) in open_offers {
+                    let (batch_count, idle_thread_count) =
+                        compute_room(self.thread_count, &occupancy, key.priority, kind);
+                    if batch_count == 0 {
+                        break;
+                    }
+                    offer.pending_claim = Some(PendingClaim { batch_count, sent_at: context.now });
+                    occupancy.push(Occupancy {
+                        priority: key.priority,
+                        batch_count,
+                        needs_thread: true,
+                    });
+                    let known_stages =
+                        self.queries[&key.query_id].fragments.keys().copied().collect();
+                    let claim = Claim { batch_count, idle_thread_count, known_stages };
+                    context.send(key.driver, key.query_id, ToDriver::Claim(claim));
+                }
+            }
+        }
+    }
+
+    fn measure_occupancy(&self, now: Instant) -> Vec<Occupancy> {
+        let is_recent = |time: Instant| now < time + IO_WAIT_THRESHOLD;
+        let attempts = self.attempts.values().map(|attempt| Occupancy {
+            priority: attempt.priority,
+            batch_count: 1,
+            needs_thread: attempt.loading_since.is_none_or(is_recent),
+        });
+        let claims = self.offers.iter().filter_map(|(key, offer)| {
+            let PendingClaim { batch_count, sent_at } = offer.pending_claim?;
+            Some(Occupancy {
+                priority: key.priority,
+                batch_count,
+                needs_thread: is_recent(sent_at),
+            })
+        });
+        attempts.chain(claims).collect()
+    }
+
+    pub(crate) fn poll_timeout(&self, now: Instant) -> Option<Instant> {
+        let claim_times =
+            || self.offers.values().filter_map(|offer| Some(offer.pending_claim?.sent_at));
+        let has_open_offer = self.offers.values().any(|offer| offer.pending_claim.is_none());
+        let thread_releases = claim_times()
+            .chain(self.attempts.values().filter_map(|attempt| attempt.loading_since))
+            .map(|time| time + IO_WAIT_THRESHOLD)
+            .filter(|&due| has_open_offer && due > now);
+        thread_releases
+            .chain(claim_times().map(|time| time + CLAIM_TIMEOUT))
+            .chain(self.attempts.values().map(|attempt| attempt.renewed_at + RENEWAL_INTERVAL))
+            .chain(self.queries.values().map(|query| query.retained_until))
+            .min()
+    }
+
+    pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
+        let now = context.now;
+        self.offers.retain(|_, offer| {
+            offer.pending_claim.is_none_or(|claim| now < claim.sent_at + CLAIM_TIMEOUT)
+        });
+
+        let expired = self.queries.iter().filter(|(_, query)| query.retained_until <= now);
+        for query_id in expired.map(|(&query_id, _)| query_id).collect::<Vec<_>>() {
+            self.release_query(context, query_id);
+        }
+
+        // Renewals that are nearly due go out early, so that they share a message.
+        let mut renewals = BTreeMap::<_, Vec<_>>::new();
+        for (&attempt_id, attempt) in &mut self.attempts {
+            if now >= attempt.renewed_at + RENEWAL_INTERVAL * 3 / 4 {
+                attempt.renewed_at = now;
+                renewals.entry((attempt_id.driver, attempt.query_id)).or_default().push(attempt_id);
+            }
+        }
+        for ((driver, query_id), attempts) in renewals {
+            context.send(driver, query_id, ToDriver::Renew(attempts));
+        }
+    }
+}
+
+/// Returns how many batches to claim for an offer, and how many of them may be help.
+///
+/// Home tasks wait only for work of a higher priority, because the executor preempts the rest, and
+/// a few are claimed ahead so that no thread waits for a round trip. Help needs a thread that no
+/// work of the same or a higher class wants.
+fn compute_room(
+    thread_count: u32,
+    occupancy: &[Occupancy],
+    priority: Priority,
+    kind: OfferKind,
+) -> (u32, u32) {
+    let count_batches = |is_counted: &dyn Fn(&Occupancy) -> bool| -> u32 {
+        occupancy.iter().filter(|entry| is_counted(entry)).map(|entry| entry.batch_count).sum()
+    };
+    let in_class = count_batches(&|entry| entry.priority.class == priority.class);
+    let ahead = count_batches(&|entry| entry.needs_thread && entry.priority <= priority);
+    let competing =
+        count_batches(&|entry| entry.needs_thread && entry.priority.class <= priority.class);
+
+    let memory_room = (thread_count * MAX_ATTEMPTS_PER_THREAD).saturating_sub(in_class);
+    let idle_thread_count = thread_count.saturating_sub(competing).min(memory_room);
+    let batch_count = match kind {
+        OfferKind::Help => idle_thread_count,
+        // A class with nothing here always gets a batch: that is the analysts' guaranteed share.
+        OfferKind::Home => (thread_count + thread_count.div_ceil(4))
+            .saturating_sub(ahead)
+            .max(u32::from(in_class == 0))
+            .min(memory_room),
+    };
+    (batch_count, idle_thread_count)
+}
