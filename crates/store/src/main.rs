@@ -1,0 +1,54 @@
+//! The `shoal-store` program.
+
+use std::net::ToSocketAddrs;
+use std::path::PathBuf;
+
+use anyhow::Context;
+use clap::Parser;
+use shoal_store::{Profile, StoreOptions, StoreServer};
+use tokio::signal::unix::{SignalKind, signal};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// An S3 stand-in on local files, with S3's latency, throttling and failures.
+///
+/// It accepts any credentials, and prints its HOST:PORT once it listens.
+#[derive(Parser)]
+#[command(version)]
+struct Arguments {
+    /// Each subdirectory of DIR is a bucket.
+    #[arg(long, value_name = "DIR")]
+    root: PathBuf,
+    /// Port 0 picks a free port.
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:9000")]
+    listen: String,
+    /// One of s3, s3-cold, express and instant.
+    #[arg(long, default_value = "s3")]
+    profile: Profile,
+    /// Seeds the sequence of latencies and faults.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// The number of threads that serve requests [default: the number of cores, at most 8]
+    #[arg(long, value_name = "N")]
+    threads: Option<std::num::NonZeroUsize>,
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> anyhow::Result<()> {
+    let Arguments { root, listen, profile, seed, threads } = Arguments::parse();
+    let mut options = StoreOptions { seed, ..StoreOptions::new(&root, profile) };
+    options.thread_count = threads.unwrap_or(options.thread_count);
+    options.listen = (listen.to_socket_addrs().ok().and_then(|mut addresses| addresses.next()))
+        .with_context(|| format!("--listen {listen} does not resolve to HOST:PORT"))?;
+
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let server = StoreServer::start(options)
+        .with_context(|| format!("cannot serve {} on {listen}", root.display()))?;
+    println!("{}", server.get_address());
+    tokio::select! {
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
+    }
+}
