@@ -1,0 +1,56 @@
+//! The commit log, from which the answer checker learns each snapshot's files and lifetime
+//! without reading Iceberg metadata.
+
+use std::fs::OpenOptions;
+use std::io::Write;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::lake::Lake;
+
+const COMMIT_LOG_FILE: &str = "commits.jsonl";
+
+/// An Iceberg snapshot's operation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Operation {
+    /// Files were added.
+    Append,
+    /// Files were replaced by files with other rows.
+    Overwrite,
+    /// Files were replaced by files with the same rows.
+    Replace,
+}
+
+/// One line of the commit log.
+///
+/// A snapshot can have been current from its own `started_micros` until the `visible_micros` of
+/// the table's next record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitRecord {
+    /// `<namespace>.<table>`.
+    pub table: String,
+    /// A string, because many JSON readers round 64-bit integers.
+    pub snapshot_id: String,
+    /// The kind of change.
+    pub operation: Operation,
+    /// Unix time just before the metadata file appeared.
+    pub started_micros: i64,
+    /// Unix time just after the version hint was replaced.
+    pub visible_micros: i64,
+    /// Added data files, relative to the lake's directory.
+    pub added_files: Vec<String>,
+    /// Removed data files, relative to the lake's directory.
+    pub removed_files: Vec<String>,
+}
+
+impl CommitRecord {
+    pub(crate) fn append_to_log(&self, lake: &Lake) -> Result<()> {
+        let path = lake.directory.join(COMMIT_LOG_FILE);
+        let line = serde_json::to_string(self)? + "\n";
+        let file = OpenOptions::new().create(true).append(true).open(&path);
+        file.and_then(|mut file| file.write_all(line.as_bytes()))
+            .with_context(|| format!("cannot append to {}", path.display()))
+    }
+}

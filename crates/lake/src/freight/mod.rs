@@ -1,0 +1,7 @@
+//! The freight schema and the distributions of its values.
+
+mod columns;
+pub(crate) mod dimensions;
+pub(crate) mod invoices;
+pub(crate) mod shipments;
+pub(crate) mod tracking_events;

@@ -1,0 +1,27 @@
+//! A seeded freight lake in Iceberg format 2, a writer that commits to it during a run, and the
+//! SQL workload that reads it.
+//!
+//! The crate shares no code with the engine, so that a mistake in one cannot hide a mistake in
+//! the other. All functions block. A lake directory holds:
+//!
+//! | Path | Content |
+//! |---|---|
+//! | `freight/<table>/` | Iceberg tables in the Hadoop layout |
+//! | `lake.json` | The [`Lake`] descriptor, written last |
+//! | `commits.jsonl` | One [`CommitRecord`] per snapshot, for the answer checker |
+//! | `_archive/` | Data files of expired snapshots, under their original relative paths |
+
+mod commit_log;
+mod freight;
+mod generator;
+mod iceberg;
+mod lake;
+mod spec;
+mod workload;
+mod writer;
+
+pub use commit_log::{CommitRecord, Operation};
+pub use lake::Lake;
+pub use spec::{KeyDistribution, LakeSpec};
+pub use workload::{DASHBOARD_COUNT, PANEL_COUNT, Workload, WorkloadMode, WorkloadQuery};
+pub use writer::LakeWriter;

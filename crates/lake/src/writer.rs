@@ -1,0 +1,112 @@
+//! Commits to a generated lake while queries read it.
+
+use anyhow::{Result, ensure};
+use arrow::compute::concat_batches;
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use crate::commit_log::{CommitRecord, Operation};
+use crate::freight::shipments::{self, SHIPMENT_ID_FIELD_ID, ShipmentRange};
+use crate::generator::FactTables;
+use crate::iceberg::{DataFile, Table, read_data_file};
+use crate::lake::Lake;
+use crate::spec::{END_MICROS, MICROS_PER_HOUR, NEWEST_DAY, Random};
+
+/// Every commit of `shipments` whose sequence number is a multiple of this is an overwrite.
+const OVERWRITE_PERIOD: i64 = 5;
+/// An overwrite changes one of this many newest partitions.
+const OVERWRITTEN_DAYS: u32 = 3;
+
+/// The live writer. A lake must have at most one at a time, and it must be reopened after an
+/// error. The sequence of changes depends only on the seed and on the calls made so far.
+#[derive(Debug)]
+pub struct LakeWriter {
+    lake: Lake,
+    tables: FactTables,
+    next_shipment_id: i64,
+}
+
+impl LakeWriter {
+    /// Continues from the current snapshots of `lake`.
+    pub fn open(lake: &Lake) -> Result<Self> {
+        let tables = FactTables::open(lake)?;
+        let files = tables.shipments.list_files(NEWEST_DAY)?;
+        let max_ids =
+            files.iter().filter_map(|file| file.get_long_upper_bound(SHIPMENT_ID_FIELD_ID));
+        let next_shipment_id = max_ids.fold(lake.spec.shipment_rows as i64, i64::max) + 1;
+        Ok(Self { lake: lake.clone(), tables, next_shipment_id })
+    }
+
+    /// Makes the next change of the standard mix: four appends, each of about a tenth of a
+    /// mean-sized file, to one overwrite.
+    pub fn commit_next_change(&mut self) -> Result<Vec<CommitRecord>> {
+        if self.tables.shipments.get_next_sequence_number() % OVERWRITE_PERIOD == 0 {
+            return Ok(self.overwrite_shipments()?.into_iter().collect());
+        }
+        let mean_file_rows =
+            self.lake.spec.shipment_rows / self.lake.spec.get_shipment_file_count();
+        let row_count = self.create_random().random_range(0..=mean_file_rows / 5);
+        self.append_shipments(row_count + 20)
+    }
+
+    /// Appends `row_count` shipments, then their tracking events and invoices: three commits.
+    /// The rows lie in the lake's last hour, which every dashboard's time range includes.
+    pub fn append_shipments(&mut self, row_count: u64) -> Result<Vec<CommitRecord>> {
+        ensure!(row_count > 0, "row_count is 0, expected at least 1");
+        let ids = self.next_shipment_id..self.next_shipment_id + i64::try_from(row_count)?;
+        self.next_shipment_id = ids.end;
+        let range = ShipmentRange { ids, created_micros: END_MICROS - MICROS_PER_HOUR..END_MICROS };
+        self.tables.append_groups(&self.lake.spec, &[&[range]])
+    }
+
+    /// Updates and deletes rows in one recent file of `shipments` by copy-on-write. Returns
+    /// `None` if the chosen partition has no files.
+    pub fn overwrite_shipments(&mut self) -> Result<Option<CommitRecord>> {
+        let random = &mut self.create_random();
+        let age_days = random.random_range(0..OVERWRITTEN_DAYS.min(self.lake.spec.days));
+        let day = NEWEST_DAY - age_days as i32;
+        let table = &mut self.tables.shipments;
+        let Some(file) = table.list_files(day)?.choose(random).cloned() else {
+            return Ok(None);
+        };
+        let batch = shipments::update_statuses(&read_data_file(&self.lake, &file)?)?;
+        let added = table.write_file(Some(day), &batch)?;
+        table.commit_snapshot(Operation::Overwrite, added.as_slice(), &[file]).map(Some)
+    }
+
+    /// In each fact table, merges the newest partition's files that are smaller than a row group.
+    pub fn compact_files(&mut self) -> Result<Vec<CommitRecord>> {
+        let lake = self.lake.clone();
+        let tables = self.get_tables().into_iter();
+        tables.filter_map(|table| compact_table(&lake, table).transpose()).collect()
+    }
+
+    /// Expires all but the newest `retained_count` snapshots (at least one) of each fact table,
+    /// and returns the number of data files that were moved to the archive.
+    pub fn expire_snapshots(&mut self, retained_count: usize) -> Result<usize> {
+        self.get_tables().into_iter().map(|table| table.expire_snapshots(retained_count)).sum()
+    }
+
+    fn get_tables(&mut self) -> [&mut Table; 3] {
+        let FactTables { shipments, tracking_events, invoices } = &mut self.tables;
+        [shipments, tracking_events, invoices]
+    }
+
+    fn create_random(&self) -> Random {
+        let sequence_number = self.tables.shipments.get_next_sequence_number();
+        self.lake.spec.create_random(&format!("commit {sequence_number}"))
+    }
+}
+
+fn compact_table(lake: &Lake, table: &mut Table) -> Result<Option<CommitRecord>> {
+    let mut files: Vec<DataFile> = table.list_files(NEWEST_DAY)?;
+    files.retain(|file| file.record_count < lake.spec.get_row_group_size() as i64);
+    if files.len() < 2 {
+        return Ok(None);
+    }
+    let batches: Vec<_> =
+        files.iter().map(|file| read_data_file(lake, file)).collect::<Result<_>>()?;
+    let batch = concat_batches(batches[0].schema_ref(), &batches)?;
+    let added = table.write_file(Some(NEWEST_DAY), &batch)?;
+    table.commit_snapshot(Operation::Replace, added.as_slice(), &files).map(Some)
+}
