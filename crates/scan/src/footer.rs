@@ -16,6 +16,7 @@ use crate::ScanContext;
 use crate::cache::FileKey;
 use crate::error::{create_corrupt_error, run_decoder};
 use crate::file_schema::FileSchema;
+use crate::footer_repair::remove_extension_fields;
 
 /// A smaller file is read in one request: a second round trip takes longer than its transfer.
 const SMALL_FILE_BYTES: u64 = 1 << 20;
@@ -71,7 +72,10 @@ pub(crate) async fn open_file(
         let read_bytes = if is_small { SMALL_FILE_BYTES } else { FOOTER_READ_BYTES };
         let suffix = read_suffix(context, url, read_bytes).await?;
         let encoded = read_encoded_footer(context, url, &suffix).await?;
-        let footer = run_decoder(url, || decode_footer(context, &encoded))?;
+        let footer = run_decoder(url, || decode_footer(context, &encoded)).or_else(|error| {
+            let repaired = remove_extension_fields(&encoded).ok_or(error)?;
+            run_decoder(url, || decode_footer(context, &repaired))
+        })?;
         if (suffix.len() as u64) < read_bytes {
             cache_all_chunks(context, key, &footer, &suffix);
             contents = Some(suffix);
@@ -150,8 +154,9 @@ fn check_row_group(row_group: &mut RowGroupMetaData) -> Result<u64, ParquetError
         return Err(ParquetError::General("a row group has a negative row count".into()));
     }
     for column in row_group.columns_mut() {
-        // Some writers record 0 for a chunk that has no dictionary page.
-        if column.dictionary_page_offset() == Some(0) {
+        // Some writers record 0, or another offset that cannot be right, for no dictionary page.
+        let valid_offsets = 1..column.data_page_offset();
+        if column.dictionary_page_offset().is_some_and(|offset| !valid_offsets.contains(&offset)) {
             *column = column.clone().into_builder().set_dictionary_page_offset(None).build()?;
         }
         let start = column.dictionary_page_offset().unwrap_or(column.data_page_offset());

@@ -23,6 +23,7 @@ mod error;
 mod exec;
 mod file_schema;
 mod footer;
+mod footer_repair;
 mod loader;
 mod projection;
 mod pruning;

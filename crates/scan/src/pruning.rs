@@ -1,6 +1,7 @@
 //! Drops the row groups whose statistics prove that no row matches the predicate.
 
 use std::collections::HashSet;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, UInt64Array};
@@ -15,7 +16,6 @@ use parquet::file::statistics::Statistics;
 
 use crate::chunks::SelectedRowGroup;
 use crate::conversion::{Source, convert_primitive};
-use crate::error::run_decoder;
 
 /// Removes the row groups in which `predicate` is never true, and keeps the order of the others.
 ///
@@ -29,7 +29,7 @@ pub(crate) fn prune_row_groups(
     for run in row_groups.chunk_by(|left, right| Arc::ptr_eq(&left.projection, &right.projection)) {
         let statistics = RowGroupStatistics { schema: predicate.schema(), row_groups: run };
         // Malformed bounds, or an expression that overflows on a bound, prove nothing.
-        let outcome = run_decoder("", || Ok(predicate.prune(&statistics).ok()));
+        let outcome = catch_unwind(AssertUnwindSafe(|| predicate.prune(&statistics).ok()));
         may_match.extend(outcome.ok().flatten().unwrap_or_else(|| vec![true; run.len()]));
     }
     let mut may_match = may_match.into_iter();

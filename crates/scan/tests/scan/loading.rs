@@ -1,0 +1,153 @@
+//! Row-group ownership, requests, caching and memory limits.
+
+use std::fs;
+use std::sync::Arc;
+
+use arrow::array::{BinaryViewArray, RecordBatch};
+use futures::FutureExt;
+use parquet::basic::Compression;
+use parquet::file::properties::WriterProperties;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use shoal_scan::{ScanSpec, Split};
+
+use crate::fixture::{Fixture, create_batch, create_scan, create_sequence, create_spec};
+
+fn project_batch(batch: &RecordBatch, indices: &[usize]) -> (RecordBatch, ScanSpec) {
+    let projected = batch.project(indices).unwrap();
+    let spec = ScanSpec::new("test", projected.schema());
+    (projected, spec)
+}
+
+#[test]
+fn reads_each_row_group_once_for_any_boundaries_and_recorded_size() {
+    let fixture = Fixture::new();
+    let (batch, spec) = create_sequence(1000, 2);
+    let file = fixture.write_row_groups(&batch, 70);
+    let mut random = StdRng::seed_from_u64(1);
+    let real_size = file.file_size;
+    for file_size in [1, 4, 5, real_size / 3, real_size, real_size * 2, 1 << 40] {
+        for boundary_count in 0..20 {
+            let mut boundaries = vec![0, 4.min(file_size), file_size];
+            let limit = file_size.min(real_size);
+            boundaries.extend((0..boundary_count).map(|_| random.random_range(0..=limit)));
+            boundaries.sort_unstable();
+            let create_range =
+                |pair: &[u64]| Split { file_size, range: pair[0]..pair[1], ..file.clone() };
+            let splits: Vec<_> = boundaries.windows(2).map(create_range).collect();
+            assert_eq!(fixture.read_splits(&spec, &splits).unwrap(), batch, "{boundaries:?}");
+        }
+    }
+}
+
+#[test]
+fn reads_a_large_file_that_is_recorded_as_small() {
+    let fixture = Fixture::new();
+    let (batch, spec) = create_sequence(200_000, 1);
+    let url = fixture.write_row_groups(&batch, 50_000).url;
+    for file_size in [0, 100] {
+        let split = Split::new(url.clone(), file_size, 0);
+        assert_eq!(fixture.read_splits(&spec, &[split]).unwrap(), batch);
+    }
+}
+
+#[test]
+fn reads_a_small_file_in_one_request_with_or_without_a_cache() {
+    for cache_bytes in [0, 1 << 20] {
+        let fixture = Fixture::with_cache_bytes(cache_bytes);
+        let (batch, spec) = create_sequence(1000, 3);
+        let split = fixture.write_row_groups(&batch, 300);
+        assert_eq!(fixture.read_splits(&spec, &[split]).unwrap(), batch);
+        assert_eq!(fixture.get_counter("requests_total"), 1);
+        assert_eq!(fixture.get_counter("rows_total"), 1000);
+        assert!(fixture.get_counter("bytes_total") > 3 * 8 * 1000);
+        assert!(fixture.context.get_cached_bytes() <= cache_bytes);
+    }
+}
+
+#[test]
+fn shares_the_footer_request_and_coalesces_adjacent_chunks() {
+    let fixture = Fixture::new();
+    let (batch, _) = create_sequence(50_000, 4);
+    let file = fixture.write_row_groups(&batch, 50_000);
+    let splits = [0..1000, 1000..file.file_size].map(|range| Split { range, ..file.clone() });
+    let (expected, spec) = project_batch(&batch, &[3, 0, 1]);
+    assert_eq!(fixture.read_splits(&spec, &splits).unwrap(), expected);
+    // The footer, columns 0 and 1 together, and column 3.
+    assert_eq!(fixture.get_counter("requests_total"), 3);
+    assert!(fixture.context.get_cached_bytes() < file.file_size * 4 / 5);
+}
+
+#[test]
+fn reads_a_footer_that_is_longer_than_the_first_request() {
+    let fixture = Fixture::new();
+    let (batch, spec) = create_sequence(150_000, 1);
+    let split = fixture.write_row_groups(&batch, 75);
+    assert_eq!(fixture.read_splits(&spec, &[split]).unwrap(), batch);
+    assert_eq!(fixture.get_counter("requests_total"), 3);
+}
+
+#[test]
+fn counts_rows_from_the_footer_alone() {
+    let fixture = Fixture::new();
+    let split = fixture.write_row_groups(&create_sequence(200_000, 1).0, 30_000);
+    assert_eq!(fixture.read_splits(&create_spec([]), &[split]).unwrap().num_rows(), 200_000);
+    assert_eq!(fixture.get_counter("requests_total"), 1);
+    assert_eq!(fixture.get_counter("bytes_total"), 0);
+}
+
+#[test]
+fn prefetches_cached_splits_without_waiting() {
+    let fixture = Fixture::new();
+    let (batch, _) = create_sequence(10, 2);
+    let splits: Vec<_> = (0..300).map(|_| fixture.write_file(&batch)).collect();
+    fixture.read_splits(&project_batch(&batch, &[0]).1, &splits).unwrap();
+    splits.iter().for_each(|split| fs::remove_file(&*split.url).unwrap());
+
+    let scan = create_scan(&project_batch(&batch, &[1]).1, None, &splits);
+    let prefetched = scan.prefetch(&fixture.context).now_or_never().unwrap().unwrap();
+    assert_eq!(fixture.execute_scan(&prefetched).unwrap().num_rows(), 3000);
+    for entry in ["footer", "chunk"] {
+        for outcome in ["hits", "misses"] {
+            let name = format!("cache_{outcome}_total{{entry=\"{entry}\"}}");
+            assert_eq!(fixture.get_counter(&name), 300, "{name}");
+        }
+    }
+}
+
+#[test]
+fn executes_a_prefetched_scan_without_storage_or_cache() {
+    let fixture = Fixture::with_cache_bytes(0);
+    let (batch, spec) = create_sequence(200_000, 1);
+    let splits = [fixture.write_row_groups(&batch, 30_000)];
+    let prefetched = fixture.prefetch_scan(&create_scan(&spec, None, &splits)).unwrap();
+    fs::remove_file(&*splits[0].url).unwrap();
+    assert_eq!(fixture.execute_scan(&prefetched).unwrap(), batch);
+}
+
+#[test]
+fn leaves_the_rest_of_a_huge_scan_to_execution() {
+    let fixture = Fixture::with_cache_bytes(0);
+    let values = BinaryViewArray::from_iter_values((0..10).map(|byte| vec![byte; 1 << 20]));
+    let batch = create_batch(vec![Arc::new(values)]);
+    let splits = vec![fixture.write_row_groups(&batch, 1); 9];
+    let scan = create_scan(&ScanSpec::new("test", batch.schema()), None, &splits);
+
+    let prefetched = fixture.prefetch_scan(&scan).unwrap();
+    assert!(fixture.get_counter("fetched_bytes_total") < 70 << 20);
+    let rows = fixture.execute_scan(&prefetched).unwrap();
+    assert_eq!(rows.num_rows(), 90);
+    assert!((0..9).all(|index| rows.slice(index * 10, 10) == batch));
+}
+
+#[test]
+fn reads_every_codec() {
+    let fixture = Fixture::new();
+    let (batch, spec) = create_sequence(1000, 1);
+    for name in ["uncompressed", "snappy", "gzip(6)", "brotli(1)", "lz4", "lz4_raw", "zstd(1)"] {
+        let codec: Compression = name.parse().unwrap();
+        let split =
+            fixture.write_file_with(&batch, WriterProperties::builder().set_compression(codec));
+        assert_eq!(fixture.read_splits(&spec, &[split]).unwrap(), batch, "{name}");
+    }
+}

@@ -1,0 +1,9 @@
+//! Tests of `TableScanExec` through its public interface, on local files.
+
+mod corpus;
+mod failures;
+mod fixture;
+mod loading;
+mod pruning;
+mod schema_evolution;
+mod serialisation;
