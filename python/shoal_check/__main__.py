@@ -1,0 +1,50 @@
+"""The command line. Prints mismatches, then a summary, as JSON lines."""
+
+import argparse
+import json
+import os
+import sys
+from collections import Counter
+from dataclasses import asdict
+from pathlib import Path
+
+from shoal_check import check_record
+
+MAX_PRINTED_MISMATCHES = 20
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        prog="python -m shoal_check",
+        description="Check every successful answer in a record against DuckDB.",
+        epilog="The exit status is 0 only if the record has answers and all of them are correct.",
+    )
+    parser.add_argument("--lake", type=Path, required=True, help="the directory of commits.jsonl")
+    parser.add_argument("--record", type=Path, required=True, help="one JSON line per request")
+    parser.add_argument("--threads", type=int, default=os.cpu_count(), help="concurrent queries")
+    return parser.parse_args()
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    try:
+        summary = check_record(arguments.lake, arguments.record, arguments.threads)
+    except (OSError, ValueError) as error:
+        print(f"error: {error}", file=sys.stderr)
+        return 2
+    for mismatch in summary.mismatches[:MAX_PRINTED_MISMATCHES]:
+        print(json.dumps(asdict(mismatch)))
+    if summary.checked_count == 0:
+        print(f"error: {arguments.record} has no successful request", file=sys.stderr)
+    totals = {
+        "checked_count": summary.checked_count,
+        "failed_request_count": summary.failed_request_count,
+        "mismatch_count": len(summary.mismatches),
+        "mismatches_by_kind": Counter(mismatch.kind for mismatch in summary.mismatches),
+    }
+    print(json.dumps(totals))
+    return 0 if summary.checked_count > 0 and not summary.mismatches else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

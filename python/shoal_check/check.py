@@ -1,0 +1,113 @@
+"""The check of a record: were the snapshots current, and are the rows correct on them?"""
+
+import json
+import re
+from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from dataclasses import dataclass
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Any, Literal
+
+import duckdb
+
+from shoal_check.compare import find_difference
+from shoal_check.history import TableHistory, read_histories
+from shoal_check.reference import Reference
+
+Request = dict[str, Any]
+MismatchKind = Literal["snapshot", "rows", "reference_error"]
+
+
+@dataclass(frozen=True)
+class Mismatch:
+    """A successful request whose answer is wrong or could not be verified."""
+
+    kind: MismatchKind
+    detail: str
+    line_number: int
+    query_id: str | None
+    snapshots: dict[str, str]
+    sql: str
+
+
+@dataclass(frozen=True)
+class Summary:
+    """The outcome of a check. Failed requests have no answer, so they are only counted."""
+
+    checked_count: int
+    failed_request_count: int
+    mismatches: list[Mismatch]
+
+
+def check_record(lake_directory: Path, record_path: Path, thread_count: int) -> Summary:
+    """Check every successful request in `record_path`. The lake's writer must have stopped."""
+    histories = read_histories(lake_directory)
+    lines = record_path.read_bytes().splitlines()
+    with (
+        TemporaryDirectory(prefix="shoal-check-") as spill_directory,
+        closing(Reference(lake_directory, histories, spill_directory)) as reference,
+        ThreadPoolExecutor(thread_count) as pool,
+    ):
+
+        def check_line(line_number: int, line: bytes) -> Mismatch | bool:
+            """Return the mismatch, or else whether the request has an answer."""
+            try:
+                request = json.loads(line)
+                if request["error"] is not None:
+                    return False
+                return _check_request(line_number, request, histories, reference) or True
+            except (KeyError, json.JSONDecodeError) as error:
+                message = f"line {line_number} of {record_path} is not a request: {error!r}"
+                raise ValueError(message) from error
+
+        outcomes = list(pool.map(check_line, range(1, len(lines) + 1), lines))
+    failed_request_count = outcomes.count(False)
+    mismatches = [outcome for outcome in outcomes if isinstance(outcome, Mismatch)]
+    return Summary(len(outcomes) - failed_request_count, failed_request_count, mismatches)
+
+
+def _check_request(
+    line_number: int, request: Request, histories: Mapping[str, TableHistory], reference: Reference
+) -> Mismatch | None:
+    sql, snapshots = request["sql"], request["snapshots"]
+
+    def create_mismatch(kind: MismatchKind, detail: str) -> Mismatch:
+        return Mismatch(kind, detail, line_number, request["query_id"], snapshots, sql)
+
+    if violation := _find_snapshot_violation(request, histories):
+        return create_mismatch("snapshot", violation)
+    indexes = {
+        table: histories[table].snapshots[snapshot_id].index
+        for table, snapshot_id in snapshots.items()
+    }
+    try:
+        expected = reference.run_query(sql, indexes)
+    except duckdb.Error as error:
+        return create_mismatch("reference_error", str(error))
+    difference = find_difference(
+        expected, len(request["columns"]), request["rows"], is_ordered=request["is_ordered"]
+    )
+    return create_mismatch("rows", difference) if difference else None
+
+
+def _find_snapshot_violation(request: Request, histories: Mapping[str, TableHistory]) -> str | None:
+    """Require of each table a snapshot that was current between the submit and the first row."""
+    for table in histories.keys() - request["snapshots"].keys():
+        if re.search(rf"\b{re.escape(table)}\b", request["sql"], re.IGNORECASE):
+            return f"the query reads {table} but reports no snapshot of it"
+    submitted_micros = request["submitted_micros"]
+    first_row_micros = request["first_row_micros"] or request["finished_micros"]
+    for table, snapshot_id in request["snapshots"].items():
+        name = f"snapshot {snapshot_id} of {table}"
+        snapshot = histories.get(table, TableHistory()).snapshots.get(snapshot_id)
+        if snapshot is None:
+            return f"{name} is not in the commit log"
+        if snapshot.started_micros > first_row_micros:
+            delay_micros = snapshot.started_micros - first_row_micros
+            return f"{name} was committed {delay_micros} microseconds after the first row"
+        if snapshot.superseded_micros is not None and snapshot.superseded_micros < submitted_micros:
+            age_micros = submitted_micros - snapshot.superseded_micros
+            return f"{name} is stale: superseded {age_micros} microseconds before the submit"
+    return None
