@@ -1,0 +1,52 @@
+//! Runs the answer checker, a Python program on DuckDB that shares no code with the engine.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use tokio::process::Command;
+
+use crate::process::Process;
+
+/// How to start the checker.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Checker {
+    /// The Python that has shoal_check [default: the one that `cargo xtask setup` installs]
+    #[arg(long, value_name = "PATH", env = "SHOAL_PYTHON")]
+    python: Option<PathBuf>,
+}
+
+impl Checker {
+    /// Fails unless the checker can start, so that a long run does not end unchecked.
+    pub async fn verify_installation(&self) -> Result<()> {
+        let mut command = self.create_command()?;
+        command.args(["-c", "import shoal_check"]);
+        let verify = async {
+            ensure!(run_to_completion(command).await?, "importing shoal_check failed");
+            Ok(())
+        };
+        verify
+            .await
+            .context("the checker is not installed: run `cargo xtask setup` or set --python")
+    }
+
+    /// Returns whether every answer in `record_path` is right. The checker prints the details.
+    pub async fn check_answers(&self, lake_directory: &Path, record_path: &Path) -> Result<bool> {
+        let mut command = self.create_command()?;
+        command.args(["-m", "shoal_check", "--lake"]).arg(lake_directory);
+        command.arg("--record").arg(record_path);
+        run_to_completion(command).await
+    }
+
+    fn create_command(&self) -> Result<Command> {
+        Ok(Command::new(match &self.python {
+            Some(path) => path.clone(),
+            // This program is target/<profile>/shoal-bench.
+            None => std::env::current_exe()?.with_file_name("../venv/bin/python"),
+        }))
+    }
+}
+
+async fn run_to_completion(command: Command) -> Result<bool> {
+    let (process, _) = Process::spawn(command, &[])?;
+    Ok(process.wait_for_exit().await?.success())
+}

@@ -1,0 +1,109 @@
+//! Pooled connections over the PostgreSQL protocol.
+
+use std::collections::HashMap;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use parking_lot::Mutex;
+use tokio_postgres::{AsyncMessage, Client, Config, Error, NoTls, SimpleQueryMessage};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::record::{Class, Column, get_wall_clock_micros};
+
+/// Receives the ID from a `query_id=<id>` notice. It is shared, so that the ID survives the loss
+/// of the connection and the cancellation of the request.
+pub(super) type QueryIdSlot = Arc<Mutex<Option<String>>>;
+
+pub(super) struct Answer {
+    pub(super) column_names: Vec<String>,
+    pub(super) rows: Vec<Vec<Option<String>>>,
+    pub(super) first_row_micros: i64,
+}
+
+pub(super) struct Connection {
+    client: Client,
+    /// The slot of the query in progress.
+    current_slot: Arc<Mutex<QueryIdSlot>>,
+    _reader: AbortOnDropHandle<()>,
+}
+
+impl Connection {
+    async fn open(address: &str, class: Class) -> Result<Self, Error> {
+        let config: Config =
+            format!("postgresql://{}@{address}/shoal", class.get_user()).parse()?;
+        let (client, mut connection) = config.connect(NoTls).await?;
+        let current_slot = Arc::<Mutex<QueryIdSlot>>::default();
+        let slot = current_slot.clone();
+        // This task also forwards the rows, so a notice is stored before any row that follows it.
+        let reader = tokio::spawn(async move {
+            while let Some(Ok(message)) = poll_fn(|context| connection.poll_message(context)).await
+            {
+                if let AsyncMessage::Notice(notice) = message
+                    && let Some(query_id) = notice.message().strip_prefix("query_id=")
+                {
+                    slot.lock().lock().get_or_insert_with(|| query_id.to_owned());
+                }
+            }
+        });
+        Ok(Self { client, current_slot, _reader: AbortOnDropHandle::new(reader) })
+    }
+
+    /// Runs `sql` as a simple query and collects every row.
+    pub(super) async fn run_query(&self, sql: &str, slot: &QueryIdSlot) -> Result<Answer, Error> {
+        *self.current_slot.lock() = slot.clone();
+        let mut messages = pin!(self.client.simple_query_raw(sql).await?);
+        let (mut column_names, mut rows, mut first_row_micros) = (Vec::new(), Vec::new(), None);
+        while let Some(message) = messages.try_next().await? {
+            match message {
+                SimpleQueryMessage::RowDescription(columns) => {
+                    column_names = columns.iter().map(|column| column.name().to_owned()).collect();
+                }
+                SimpleQueryMessage::Row(row) => {
+                    first_row_micros.get_or_insert_with(get_wall_clock_micros);
+                    let values =
+                        (0..row.len()).map(|index| Ok(row.try_get(index)?.map(Into::into)));
+                    rows.push(values.collect::<Result<_, Error>>()?);
+                }
+                _ => {}
+            }
+        }
+        let first_row_micros = first_row_micros.unwrap_or_else(get_wall_clock_micros);
+        Ok(Answer { column_names, rows, first_row_micros })
+    }
+
+    /// Returns the result columns of `sql` without running it.
+    pub(super) async fn describe_query(&self, sql: &str) -> Result<Vec<Column>, Error> {
+        let statement = self.client.prepare(sql).await?;
+        let columns = statement.columns().iter().map(|column| Column {
+            name: column.name().to_owned(),
+            type_name: column.type_().name().to_owned(),
+        });
+        Ok(columns.collect())
+    }
+}
+
+/// Idle connections by address and user. It has no size limit: an open-loop request never waits
+/// for another.
+#[derive(Default)]
+pub(super) struct ConnectionPool {
+    idle: Mutex<HashMap<(String, Class), Vec<Connection>>>,
+}
+
+impl ConnectionPool {
+    pub(super) async fn acquire(&self, address: &str, class: Class) -> Result<Connection, Error> {
+        let idle = self.idle.lock().get_mut(&(address.to_owned(), class)).and_then(|connections| {
+            connections.retain(|connection| !connection.client.is_closed());
+            connections.pop()
+        });
+        match idle {
+            Some(connection) => Ok(connection),
+            None => Connection::open(address, class).await,
+        }
+    }
+
+    pub(super) fn release(&self, address: &str, class: Class, connection: Connection) {
+        self.idle.lock().entry((address.to_owned(), class)).or_default().push(connection);
+    }
+}

@@ -1,0 +1,161 @@
+//! The life of one request: submit, retry a broken connection, then complete the record.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+use tokio::time::{sleep, timeout};
+use tokio_postgres::error::Severity;
+
+use super::connection::{Answer, ConnectionPool, QueryIdSlot};
+use crate::nodes::{HttpClient, NodeDirectory, NodeInfo};
+use crate::record::{Column, RequestError, RequestRecord, get_wall_clock_micros};
+
+/// The delay before a retry once as many attempts as there are nodes have failed.
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// How many nodes are asked for an answer's snapshots and types, and for how long each.
+const MAX_LOOKUP_ATTEMPTS: usize = 10;
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Sends requests to a cluster as an application would.
+pub(super) struct ClusterClient {
+    directory: NodeDirectory,
+    request_timeout: Duration,
+    pool: ConnectionPool,
+    http: HttpClient,
+    /// Separate rotations, so that lookups do not skew the spread of queries over the nodes.
+    query_rotation: AtomicUsize,
+    lookup_rotation: AtomicUsize,
+    /// tokio-postgres hides the types of a simple query's columns, so each template is described
+    /// once.
+    columns_by_template: Mutex<HashMap<String, Arc<OnceCell<Vec<Column>>>>>,
+}
+
+impl ClusterClient {
+    /// Creates a client that gives up on a request `request_timeout` after submitting it.
+    pub(super) fn new(directory: NodeDirectory, request_timeout: Duration) -> Result<Self> {
+        Ok(Self {
+            directory,
+            request_timeout,
+            pool: ConnectionPool::default(),
+            http: HttpClient::new()?,
+            query_rotation: AtomicUsize::new(0),
+            lookup_rotation: AtomicUsize::new(0),
+            columns_by_template: Mutex::default(),
+        })
+    }
+
+    /// Submits `record.sql` and fills in the outcome. This is the timed path.
+    pub(super) async fn execute_request(&self, record: &mut RequestRecord) {
+        let slot = QueryIdSlot::default();
+        record.submitted_micros = get_wall_clock_micros();
+        let outcome = timeout(self.request_timeout, self.retry_until_reply(record, &slot)).await;
+        record.finished_micros = get_wall_clock_micros();
+        record.query_id = slot.lock().take();
+        match outcome {
+            Ok(Ok(answer)) => {
+                let create_column = |name| Column { name, type_name: "unknown".to_owned() };
+                record.columns = answer.column_names.into_iter().map(create_column).collect();
+                record.rows = answer.rows;
+                record.first_row_micros = Some(answer.first_row_micros);
+            }
+            Ok(Err(error)) => record.error = Some(error),
+            Err(_) => {
+                let message = format!("no reply within {:?}", self.request_timeout);
+                record.error = Some(RequestError { code: "timeout".to_owned(), message });
+            }
+        }
+    }
+
+    /// Adds the snapshots and column types that the checker needs to an answered request.
+    pub(super) async fn complete_record(&self, record: &mut RequestRecord) -> Result<()> {
+        let query_id = record.query_id.clone().ok_or(anyhow!("no query_id notice arrived"))?;
+        let mut error = anyhow!("no lookup was attempted");
+        for _ in 0..MAX_LOOKUP_ATTEMPTS {
+            let node = self.choose_node(&self.lookup_rotation, None);
+            match timeout(LOOKUP_TIMEOUT, self.look_up(&node, &query_id, record)).await {
+                Ok(Ok(())) => return Ok(()),
+                Ok(Err(cause)) => error = cause,
+                Err(elapsed) => error = elapsed.into(),
+            }
+        }
+        Err(error.context(format!("cannot get the snapshots and types of query {query_id}")))
+    }
+
+    async fn retry_until_reply(
+        &self,
+        record: &mut RequestRecord,
+        slot: &QueryIdSlot,
+    ) -> Result<Answer, RequestError> {
+        loop {
+            let node = self.choose_node(&self.query_rotation, record.nodes_tried.last());
+            record.nodes_tried.push(node.id.clone());
+            let reattach_sql =
+                slot.lock().as_ref().map(|id| format!("SELECT * FROM query_result('{id}')"));
+            record.is_reattached = reattach_sql.is_some();
+            let sql = reattach_sql.as_ref().unwrap_or(&record.sql);
+
+            let outcome = match self.pool.acquire(&node.pg, record.class).await {
+                Ok(connection) => {
+                    let outcome = connection.run_query(sql, slot).await;
+                    if outcome.as_ref().is_err_and(is_connection_fatal) {
+                        drop(connection);
+                    } else {
+                        self.pool.release(&node.pg, record.class, connection);
+                    }
+                    outcome
+                }
+                Err(error) => Err(error),
+            };
+            match outcome {
+                Ok(answer) => return Ok(answer),
+                Err(error) => {
+                    if let Some(reply) = error.as_db_error() {
+                        let code = reply.code().code().to_owned();
+                        return Err(RequestError { code, message: reply.message().to_owned() });
+                    }
+                }
+            }
+            if record.nodes_tried.len() >= self.directory.read().len() {
+                sleep(RETRY_DELAY).await;
+            }
+        }
+    }
+
+    async fn look_up(&self, node: &NodeInfo, id: &str, record: &mut RequestRecord) -> Result<()> {
+        let status = self.http.get_query_status(node, id).await?;
+        (record.snapshots, record.driver) = (status.snapshots, status.driver);
+
+        let cell =
+            self.columns_by_template.lock().entry(record.template.clone()).or_default().clone();
+        let describe = || async {
+            let connection = self.pool.acquire(&node.pg, record.class).await?;
+            let columns = connection.describe_query(&record.sql).await?;
+            self.pool.release(&node.pg, record.class, connection);
+            anyhow::Ok(columns)
+        };
+        for (column, described) in
+            record.columns.iter_mut().zip(cell.get_or_try_init(describe).await?)
+        {
+            column.type_name.clone_from(&described.type_name);
+        }
+        Ok(())
+    }
+
+    /// Returns the next node in `rotation`, slow and dead ones included, other than `failed_id`.
+    fn choose_node(&self, rotation: &AtomicUsize, failed_id: Option<&String>) -> NodeInfo {
+        let nodes = self.directory.read();
+        let index = rotation.fetch_add(1, Ordering::Relaxed) % nodes.len();
+        let skip_count = usize::from(Some(&nodes[index].id) == failed_id);
+        nodes[(index + skip_count) % nodes.len()].clone()
+    }
+}
+
+/// Whether the connection is unusable after `error`.
+fn is_connection_fatal(error: &tokio_postgres::Error) -> bool {
+    error.as_db_error().is_none_or(|reply| reply.parsed_severity() == Some(Severity::Fatal))
+}

@@ -1,0 +1,20 @@
+//! Runs Shoal from outside: a process launcher, an open-loop load driver, a fault injector and
+//! reports.
+//!
+//! This crate knows only Shoal's command line, protocols and metrics, and links no engine code, so
+//! one build of it can measure any `shoal` binary.
+
+pub mod check;
+pub mod driver;
+pub mod faults;
+pub mod lake;
+pub mod launcher;
+pub mod load;
+pub mod monitor;
+pub mod nodes;
+pub mod output;
+pub mod process;
+pub mod record;
+pub mod report;
+pub mod run;
+pub mod stand_in;

@@ -1,0 +1,122 @@
+//! The `shoal-bench` command line.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use clap::Parser;
+use shoal_bench::check::Checker;
+use shoal_bench::driver::StartTime;
+use shoal_bench::lake::LakeOptions;
+use shoal_bench::load::{LoadOptions, measure_load};
+use shoal_bench::monitor::Monitor;
+use shoal_bench::nodes::{NodeDirectory, StateFile};
+use shoal_bench::output::OutputDirectory;
+use shoal_bench::process::listen_for_shutdown;
+use shoal_bench::report::Report;
+use shoal_bench::run::{RunOptions, run_benchmark};
+use shoal_bench::stand_in::CATALOG_URL;
+use shoal_lake::Lake;
+
+/// Measures a Shoal cluster from outside, and checks every answer
+#[derive(Parser)]
+#[command(name = "shoal-bench", version)]
+enum Command {
+    /// Do everything: generate, start a store and a cluster, load, inject faults, check, report
+    Run {
+        #[command(flatten)]
+        output: OutputDirectory,
+        #[command(flatten)]
+        checker: Checker,
+        #[command(flatten)]
+        options: Box<RunOptions>,
+    },
+    /// Generate a freight lake
+    Generate {
+        /// The URL at which nodes will read the lake's directory: their --catalog
+        #[arg(long, value_name = "URL", default_value = CATALOG_URL)]
+        location: String,
+        #[command(flatten)]
+        lake: LakeOptions,
+    },
+    /// Drive running nodes, commit to their lake, and record every request
+    Load {
+        /// The nodes' addresses, in the format of `shoal cluster --state-file`
+        #[arg(long, value_name = "FILE")]
+        state_file: PathBuf,
+        /// The directory of the lake that the nodes read
+        #[arg(long, value_name = "DIR")]
+        lake: PathBuf,
+        #[command(flatten)]
+        output: OutputDirectory,
+        #[command(flatten)]
+        options: LoadOptions,
+    },
+    /// Check the answers of a recorded run against DuckDB, and update its report
+    Check {
+        #[command(flatten)]
+        output: OutputDirectory,
+        #[command(flatten)]
+        checker: Checker,
+    },
+    /// Write the report of a recorded run
+    Report {
+        #[command(flatten)]
+        output: OutputDirectory,
+    },
+}
+
+#[tokio::main]
+async fn main() -> Result<ExitCode> {
+    let is_success = match Command::parse() {
+        Command::Run { output, checker, options } => {
+            checker.verify_installation().await?;
+            let lake = options.lake.open_or_generate(CATALOG_URL)?;
+            tokio::select! {
+                outcome = async {
+                    run_benchmark(&options, &lake, &output).await?;
+                    check_run(&output, &checker).await
+                } => outcome?,
+                () = listen_for_shutdown()? => bail!("interrupted by a signal"),
+            }
+        }
+        Command::Generate { location, lake } => {
+            println!("{}", lake.open_or_generate(&location)?.directory.display());
+            true
+        }
+        Command::Load { state_file, lake, output, options } => {
+            let bytes = std::fs::read(&state_file)
+                .with_context(|| format!("cannot read {}", state_file.display()))?;
+            let state: StateFile = serde_json::from_slice(&bytes)?;
+            let directory: NodeDirectory = Arc::new(state.nodes.into());
+            let (lake, monitor) = (Lake::open(&lake)?, Monitor::new(directory.clone(), None)?);
+            output.prepare()?;
+            let summary =
+                measure_load(&options, &lake, directory, monitor, StartTime::now(), &output)
+                    .await?;
+            output.write_summary(&summary)?;
+            report_run(&output)?
+        }
+        Command::Check { output, checker } => check_run(&output, &checker).await?,
+        Command::Report { output } => report_run(&output)?,
+    };
+    Ok(if is_success { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Returns whether there were answers and all of them are right.
+async fn check_run(output: &OutputDirectory, checker: &Checker) -> Result<bool> {
+    let mut summary = output.read_summary()?;
+    let is_correct =
+        checker.check_answers(&summary.lake_directory, &output.get_record_path()).await?;
+    summary.is_correct = Some(is_correct);
+    output.write_summary(&summary)?;
+    Ok(report_run(output)? && is_correct)
+}
+
+/// Returns whether any query was answered.
+fn report_run(output: &OutputDirectory) -> Result<bool> {
+    let report = Report::write(output)?;
+    println!("Report: {}\n{}", output.path.join("report.md").display(), report.format_headline());
+    Ok(report.get_answer_count() > 0)
+}

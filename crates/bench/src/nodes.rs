@@ -1,0 +1,150 @@
+//! Nodes as a client sees them: addresses, the state file and the HTTP API.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use parking_lot::RwLock;
+use prometheus_parse::{Scrape, Value};
+use serde::{Deserialize, Serialize};
+
+const HTTP_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The line that a node prints once it listens, and one entry of the state file.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct NodeInfo {
+    /// The ID that status documents give as `driver`.
+    pub id: String,
+    /// The process ID on the node's machine.
+    pub pid: u32,
+    /// `HOST:PORT` of the PostgreSQL protocol.
+    pub pg: String,
+    /// `HOST:PORT` of the HTTP API.
+    pub http: String,
+    /// The node's other addresses, passed on unchanged.
+    #[serde(flatten)]
+    pub other_fields: BTreeMap<String, serde_json::Value>,
+}
+
+/// The nodes that clients connect to. A killed node stays listed until it is replaced: clients
+/// learn of a death only from a broken connection.
+pub type NodeDirectory = Arc<RwLock<Vec<NodeInfo>>>;
+
+/// The document that `shoal cluster --state-file` writes.
+#[derive(Deserialize, Serialize)]
+pub struct StateFile {
+    /// Every node that was started.
+    pub nodes: Vec<NodeInfo>,
+}
+
+impl StateFile {
+    /// Writes the file by renaming, so that a reader never sees a part of it.
+    pub fn write(&self, path: &Path) -> Result<()> {
+        let path = std::path::absolute(path)?;
+        let directory = path.parent().context("the state file has no parent directory")?;
+        std::fs::create_dir_all(directory)?;
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        writeln!(file, "{}", serde_json::to_string_pretty(self)?)?;
+        file.persist(path)?;
+        Ok(())
+    }
+}
+
+/// The counters and gauges of one node, keyed by series: `name` or `name{label="value"}`.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct Metrics(pub BTreeMap<String, f64>);
+
+impl Metrics {
+    fn parse(text: &str) -> Result<Self> {
+        let scrape = Scrape::parse(text.lines().map(|line| Ok(line.to_owned())))?;
+        let series = scrape.samples.into_iter().filter_map(|sample| {
+            let (Value::Counter(value) | Value::Gauge(value) | Value::Untyped(value)) =
+                sample.value
+            else {
+                return None;
+            };
+            Some(match sample.labels.is_empty() {
+                true => (sample.metric, value),
+                false => (format!("{}{{{}}}", sample.metric, sample.labels), value),
+            })
+        });
+        Ok(Self(series.collect()))
+    }
+
+    /// Returns one series, or the sum over all labels if `selector` is a bare name.
+    pub fn sum_series(&self, selector: &str) -> f64 {
+        let is_selected = |series: &str| {
+            series.strip_prefix(selector).is_some_and(|end| end.is_empty() || end.starts_with('{'))
+        };
+        let selected = self.0.iter().filter(|(series, _)| is_selected(series));
+        selected.fold(0.0, |sum, (_, value)| sum + value)
+    }
+
+    /// Returns how much each counter has grown since `baseline`. Gauges are left out.
+    pub fn subtract_counters(&self, baseline: &Self) -> Self {
+        let is_counter =
+            |series: &str| series.split('{').next().is_some_and(|name| name.ends_with("_total"));
+        let counters = self.0.iter().filter(|(series, _)| is_counter(series));
+        let subtract = |(series, value): (&String, &f64)| {
+            (series.clone(), value - baseline.0.get(series).unwrap_or(&0.0))
+        };
+        Self(counters.map(subtract).collect())
+    }
+}
+
+/// The fields of a query's status document that the record needs.
+#[derive(Deserialize)]
+pub struct QueryStatus {
+    /// The pinned snapshot ID of each table.
+    pub snapshots: BTreeMap<String, String>,
+    /// The node that drove the query.
+    pub driver: Option<String>,
+}
+
+/// A client for the nodes' HTTP API. Cheap to clone.
+#[derive(Clone)]
+pub struct HttpClient(reqwest::Client);
+
+impl HttpClient {
+    /// Creates a client that ignores proxy settings and has a short timeout.
+    pub fn new() -> Result<Self> {
+        Ok(Self(reqwest::Client::builder().no_proxy().timeout(HTTP_TIMEOUT).build()?))
+    }
+
+    /// Sends a GET to `address` (`HOST:PORT`), and fails unless the status is a success.
+    pub async fn get(&self, address: &str, path: &str) -> Result<reqwest::Response> {
+        Ok(self.0.get(format!("http://{address}{path}")).send().await?.error_for_status()?)
+    }
+
+    /// Reads `/metrics`.
+    pub async fn scrape_metrics(&self, node: &NodeInfo) -> Result<Metrics> {
+        Metrics::parse(&self.get(&node.http, "/metrics").await?.text().await?)
+    }
+
+    /// Reads the status document of `query_id`.
+    pub async fn get_query_status(&self, node: &NodeInfo, query_id: &str) -> Result<QueryStatus> {
+        Ok(self.get(&node.http, &format!("/v1/queries/{query_id}")).await?.json().await?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sums_series_and_subtracts_counters() {
+        let baseline = Metrics::parse("won_total{kind=\"home\"} 2\n").unwrap();
+        let text = "# TYPE won_total counter\nwon_total{kind=\"home\"} 5\n\
+                    won_total{kind=\"stolen\"} 1\nwon_total_bytes 100\nmembers 4\n";
+        let metrics = Metrics::parse(text).unwrap();
+        assert_eq!(metrics.sum_series("won_total"), 6.0);
+        assert_eq!(metrics.sum_series("won_total{kind=\"stolen\"}"), 1.0);
+
+        let growth = metrics.subtract_counters(&baseline);
+        assert_eq!(growth.sum_series("won_total"), 4.0);
+        assert_eq!(growth.0.len(), 2);
+    }
+}

@@ -1,0 +1,153 @@
+//! The report as Markdown.
+
+use std::fmt::{Display, Formatter, Result};
+
+use itertools::Itertools;
+
+use super::latency::MIN_WINDOW_SAMPLES;
+use super::{Quantiles, Report, format_millis};
+
+/// The title and the selector of each column of the table of nodes.
+const NODE_COLUMNS: [(&str, &str); 7] = [
+    ("Queries driven", "shoal_queries_driven_total"),
+    ("Tasks run", "shoal_tasks_executed_total"),
+    ("Steals leased", r#"shoal_tasks_leased_total{kind="stolen"}"#),
+    ("Steals won", r#"shoal_tasks_won_total{kind="stolen"}"#),
+    ("Copies leased", r#"shoal_tasks_leased_total{kind="speculative"}"#),
+    ("Copies won", r#"shoal_tasks_won_total{kind="speculative"}"#),
+    ("Takeovers", "shoal_takeovers_total"),
+];
+
+impl Display for Report {
+    fn fmt(&self, output: &mut Formatter) -> Result {
+        writeln!(output, "# Shoal benchmark\n\n`shoal-bench {}`\n", self.run.arguments.join(" "))?;
+        self.format_headline().lines().try_for_each(|line| writeln!(output, "- {line}"))?;
+        writeln!(output, "\n![Dashboard p99 over time](p99.svg)")?;
+        self.write_latency(output)?;
+        self.write_incidents(output)?;
+        self.write_cpu(output)?;
+        self.write_nodes(output)?;
+        self.write_work(output)?;
+        let templates = self.templates.iter().map(|(name, row)| (name.as_str(), row));
+        write_quantiles(output, "Templates", templates)
+    }
+}
+
+impl Report {
+    fn write_latency(&self, output: &mut Formatter) -> Result {
+        let worst = format!("Dashboards, worst window (from {} s)", self.worst_window_start_second);
+        let rows = [
+            (worst.as_str(), &self.worst_window),
+            ("Dashboards, whole run", &self.dashboard),
+            ("Whole refreshes", &self.whole_refresh),
+            ("Analysts", &self.analyst),
+            ("The driver's dispatch lag", &self.dispatch_lag),
+        ];
+        write_quantiles(output, "Latency", rows)?;
+        let minutes = (self.run.end_micros - self.run.start_micros) as f64 / 60e6;
+        let min_count = self.windows.iter().map(|window| window.count).min().unwrap_or(0);
+        writeln!(
+            output,
+            "\nOffered: {:.0} dashboard and {:.0} analyst queries a minute. Latency runs from the \
+             scheduled arrival to the last row, and is infinite without an answer. Windows are \
+             {} s long, slide by 1 s and hold at least {min_count} samples.",
+            self.dashboard.count as f64 / minutes,
+            self.analyst.count as f64 / minutes,
+            self.window_seconds,
+        )?;
+        if min_count < MIN_WINDOW_SAMPLES {
+            writeln!(output, "**A reliable p99 needs {MIN_WINDOW_SAMPLES} samples a window.**")?;
+        }
+        writeln!(
+            output,
+            "{} queries met a broken connection, and {} of them reattached by query ID. \
+             {} snapshots were committed.",
+            self.retried_count, self.reattached_count, self.run.snapshot_count
+        )
+    }
+
+    fn write_incidents(&self, output: &mut Formatter) -> Result {
+        let faults = self.run.faults.iter().map(|fault| {
+            let seconds = (fault.time_micros - self.run.start_micros) as f64 / 1e6;
+            format!("{seconds:.1} s | {} | {}", fault.action, fault.node_indexes.iter().join(", "))
+        });
+        write_table(output, "Faults", "Time | Action | Nodes", faults)?;
+        let errors = self.errors.iter().map(|(code, group)| {
+            let message = group.first_message.replace('|', "\\|").replace('\n', " ");
+            format!("{code} | {} | {message}", group.count)
+        });
+        write_table(output, "Errors", "Code | Count | First message", errors)
+    }
+
+    fn write_cpu(&self, output: &mut Formatter) -> Result {
+        let nodes = self.node_cpu_seconds.map(|seconds| ("nodes", seconds));
+        let harness = self.run.harness_cpu_seconds.iter().map(|(name, cpu)| (name.as_str(), *cpu));
+        let rows = nodes.into_iter().chain(harness).map(|(name, seconds)| {
+            format!("{name} | {seconds:.1} | {:.2}", seconds / self.run.elapsed_seconds)
+        });
+        write_table(output, "CPU", "Program | CPU-seconds | Cores in use", rows)?;
+        if let Some((seconds, cores)) = self.node_cpu_seconds.zip(self.run.provisioned_core_count) {
+            let percent = 100.0 * seconds / self.run.elapsed_seconds / cores as f64;
+            writeln!(output, "\nThe nodes used {percent:.0}% of {cores} provisioned cores.")?;
+        }
+        Ok(())
+    }
+
+    fn write_nodes(&self, output: &mut Formatter) -> Result {
+        let titles = NODE_COLUMNS.iter().map(|(title, _)| title).join(" | ");
+        let nodes = self.run.nodes.iter().sorted_by_key(|(_, usage)| usage.index);
+        let rows = nodes.map(|(id, usage)| {
+            format!(
+                "{} | {id} | {} | {} | {}",
+                usage.index,
+                usage.cpu_seconds.map_or("unknown".into(), |seconds| format!("{seconds:.1}")),
+                NODE_COLUMNS
+                    .iter()
+                    .map(|(_, series)| usage.counters.sum_series(series))
+                    .join(" | "),
+                usage.exit_status.as_deref().unwrap_or("running"),
+            )
+        });
+        write_table(output, "Nodes", &format!("Node | ID | CPU-seconds | {titles} | State"), rows)?;
+        writeln!(output, "\nSteals and speculative copies are counted at the query's driver.")
+    }
+
+    fn write_work(&self, output: &mut Formatter) -> Result {
+        let sections =
+            [("Work of all nodes", &self.counters.0), ("Object store", &self.run.store_counters)];
+        for (title, counters) in sections {
+            let rows = counters.iter().map(|(name, total)| {
+                format!("`{name}` | {total} | {:.2}", total / self.answer_count as f64)
+            });
+            write_table(output, title, "Counter | Total | Per answered query", rows)?;
+        }
+        Ok(())
+    }
+}
+
+fn write_quantiles<'a>(
+    output: &mut Formatter,
+    title: &str,
+    rows: impl IntoIterator<Item = (&'a str, &'a Quantiles)>,
+) -> Result {
+    let rows = rows.into_iter().filter(|(_, row)| row.count > 0).map(|(name, row)| {
+        let latencies = [row.p50_millis, row.p99_millis, row.max_millis].map(format_millis);
+        format!("{name} | {} | {}", row.count, latencies.join(" | "))
+    });
+    write_table(output, title, "Series | Samples | p50 | p99 | Maximum", rows)
+}
+
+/// Writes a section with one table, or nothing if there are no rows.
+fn write_table(
+    output: &mut Formatter,
+    title: &str,
+    header: &str,
+    rows: impl Iterator<Item = String>,
+) -> Result {
+    let mut rows = rows.peekable();
+    if rows.peek().is_some() {
+        let separator = "---|".repeat(header.split('|').count());
+        writeln!(output, "\n## {title}\n\n| {header} |\n|{separator}")?;
+    }
+    rows.try_for_each(|row| writeln!(output, "| {row} |"))
+}

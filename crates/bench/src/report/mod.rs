@@ -1,0 +1,220 @@
+//! Turns a run's record and summary into figures, as Markdown, JSON and a plot.
+
+mod latency;
+mod markdown;
+mod plot;
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use anyhow::Result;
+use itertools::Itertools;
+use serde::Serialize;
+
+use self::latency::Timeline;
+pub use self::latency::{Quantiles, format_millis};
+use crate::nodes::Metrics;
+use crate::output::{OutputDirectory, RunSummary};
+use crate::record::{Class, RequestRecord, read_records_without_rows};
+
+/// The figures of one run. Requests of the warm-up are in none of them.
+#[derive(Serialize)]
+pub struct Report {
+    run: RunSummary,
+    window_seconds: usize,
+    /// The dashboard window with the highest p99, and the second at which it starts.
+    worst_window: Quantiles,
+    worst_window_start_second: usize,
+    dashboard: Quantiles,
+    /// The slowest panel of each refresh.
+    whole_refresh: Quantiles,
+    analyst: Quantiles,
+    dispatch_lag: Quantiles,
+    templates: BTreeMap<String, Quantiles>,
+    errors: BTreeMap<String, ErrorGroup>,
+    answer_count: usize,
+    retried_count: usize,
+    reattached_count: usize,
+    node_cpu_seconds: Option<f64>,
+    /// Divided by answered queries of both classes, so that failing fast cannot lower it.
+    cpu_seconds_per_query: Option<f64>,
+    /// The sums over all nodes.
+    counters: Metrics,
+    /// The dashboard windows that start at second 0, 1, 2 and so on.
+    windows: Vec<Quantiles>,
+    /// The same for windows of one second.
+    seconds: Vec<Quantiles>,
+}
+
+/// The requests that failed with one code.
+#[derive(Serialize)]
+struct ErrorGroup {
+    count: usize,
+    first_message: String,
+}
+
+impl Report {
+    /// Computes the report of the run in `output`, and writes its three files there.
+    pub fn write(output: &OutputDirectory) -> Result<Self> {
+        let records = read_records_without_rows(&output.get_record_path())?;
+        let report = Self::compute(output.read_summary()?, records);
+        fs::write(output.path.join("report.json"), serde_json::to_vec_pretty(&report)?)?;
+        fs::write(output.path.join("report.md"), report.to_string())?;
+        plot::draw_plot(&report, &output.path.join("p99.svg"))?;
+        Ok(report)
+    }
+
+    /// Returns the closing lines of a run. The two figures that matter most come last.
+    pub fn format_headline(&self) -> String {
+        let cpu = self.cpu_seconds_per_query.map_or("unknown".into(), |cpu| format!("{cpu:.4}"));
+        format!(
+            "Queries: {} offered, {} answered; {}\n\
+             Dashboards: p50 {}, p99 {}; windows of {} s\n\
+             Worst-window p99: {}\n\
+             CPU-seconds per query: {cpu}",
+            self.dispatch_lag.count,
+            self.answer_count,
+            self.describe_verdict(),
+            format_millis(self.dashboard.p50_millis),
+            format_millis(self.dashboard.p99_millis),
+            self.window_seconds,
+            format_millis(self.worst_window.p99_millis),
+        )
+    }
+
+    /// Returns the number of measured queries that were answered.
+    pub fn get_answer_count(&self) -> usize {
+        self.answer_count
+    }
+
+    fn describe_verdict(&self) -> &'static str {
+        match self.run.is_correct {
+            Some(true) => "every answer matches DuckDB",
+            Some(false) => "THE CHECK FAILED",
+            None => "the answers are not checked",
+        }
+    }
+
+    fn compute(run: RunSummary, mut records: Vec<RequestRecord>) -> Self {
+        records.retain(|record| record.scheduled_micros >= run.start_micros);
+        let select = |class| records.iter().filter(move |record| record.class == class);
+        let samples = select(Class::Dashboard).map(|record| {
+            (record.scheduled_micros - run.start_micros, record.get_latency_millis())
+        });
+        let timeline = Timeline::new(run.end_micros - run.start_micros, samples);
+        let window_seconds = timeline.choose_window_seconds(!run.faults.is_empty());
+        let windows = timeline.compute_windows(window_seconds);
+        let worst_window_start_second = windows
+            .iter()
+            .position_max_by(|left, right| left.p99_millis.total_cmp(&right.p99_millis))
+            .expect("a timeline has at least one window");
+
+        let refreshes = select(Class::Dashboard).into_group_map_by(|record| record.refresh_id);
+        let templates = records.iter().into_group_map_by(|record| record.template.clone());
+        let answer_count = records.iter().filter(|record| record.error.is_none()).count();
+        let node_cpu_seconds: Option<f64> = run.nodes.values().map(|node| node.cpu_seconds).sum();
+        Self {
+            window_seconds,
+            worst_window: windows[worst_window_start_second],
+            worst_window_start_second,
+            dashboard: summarize_latency(select(Class::Dashboard)),
+            whole_refresh: Quantiles::compute(
+                refreshes.into_values().map(|panels| summarize_latency(panels).max_millis),
+            ),
+            analyst: summarize_latency(select(Class::Analyst)),
+            dispatch_lag: Quantiles::compute(
+                records
+                    .iter()
+                    .map(|record| (record.submitted_micros - record.scheduled_micros) as f64 / 1e3),
+            ),
+            templates: templates
+                .into_iter()
+                .map(|(name, group)| (name, summarize_latency(group)))
+                .collect(),
+            errors: group_errors(&records),
+            answer_count,
+            retried_count: records.iter().filter(|record| record.nodes_tried.len() > 1).count(),
+            reattached_count: records.iter().filter(|record| record.is_reattached).count(),
+            node_cpu_seconds,
+            cpu_seconds_per_query: node_cpu_seconds.map(|seconds| seconds / answer_count as f64),
+            counters: sum_counters(&run),
+            windows,
+            seconds: timeline.compute_windows(1),
+            run,
+        }
+    }
+}
+
+fn summarize_latency<'a>(records: impl IntoIterator<Item = &'a RequestRecord>) -> Quantiles {
+    Quantiles::compute(records.into_iter().map(RequestRecord::get_latency_millis))
+}
+
+fn group_errors(records: &[RequestRecord]) -> BTreeMap<String, ErrorGroup> {
+    let mut groups = BTreeMap::new();
+    for error in records.iter().filter_map(|record| record.error.as_ref()) {
+        let create_group = || ErrorGroup { count: 0, first_message: error.message.clone() };
+        groups.entry(error.code.clone()).or_insert_with(create_group).count += 1;
+    }
+    groups
+}
+
+fn sum_counters(run: &RunSummary) -> Metrics {
+    let mut totals = Metrics::default();
+    for (series, value) in run.nodes.values().flat_map(|node| &node.counters.0) {
+        *totals.0.entry(series.clone()).or_default() += value;
+    }
+    totals
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::faults::FaultEvent;
+    use crate::monitor::NodeUsage;
+    use crate::record::RequestError;
+
+    const START_MICROS: i64 = 10_000_000;
+
+    fn create_panel(refresh_id: u64, scheduled_micros: i64, latency_millis: i64) -> RequestRecord {
+        RequestRecord {
+            refresh_id: Some(refresh_id),
+            scheduled_micros,
+            submitted_micros: scheduled_micros + 2000,
+            finished_micros: scheduled_micros + latency_millis * 1000,
+            ..Default::default()
+        }
+    }
+
+    #[test]
+    fn counts_refusals_as_infinite_and_leaves_out_the_warm_up() {
+        let error = RequestError { code: "53000".into(), message: "busy".into() };
+        let records = vec![
+            create_panel(0, 0, 5000),
+            create_panel(1, START_MICROS, 10),
+            create_panel(1, START_MICROS, 30),
+            RequestRecord { error: Some(error), ..create_panel(2, START_MICROS + 65_000_000, 3) },
+        ];
+        let node = NodeUsage { cpu_seconds: Some(1.5), ..Default::default() };
+        let kill =
+            FaultEvent { time_micros: START_MICROS, action: "kill".into(), node_indexes: vec![0] };
+        let run = RunSummary {
+            start_micros: START_MICROS,
+            end_micros: START_MICROS + 70_000_000,
+            nodes: [("a".into(), node.clone()), ("b".into(), node)].into(),
+            faults: vec![kill],
+            ..Default::default()
+        };
+
+        let report = Report::compute(run, records);
+        assert_eq!(report.windows[0].p99_millis, 30.0);
+        assert_eq!(report.whole_refresh.p50_millis, 30.0);
+        assert_eq!(report.dispatch_lag.max_millis, 2.0);
+        assert_eq!(report.errors["53000"].count, 1);
+        let expected = "Worst-window p99: inf ms\nCPU-seconds per query: 1.5000";
+        assert!(report.format_headline().ends_with(expected));
+
+        let plot = tempfile::NamedTempFile::new().unwrap();
+        plot::draw_plot(&report, plot.path()).unwrap();
+        assert!(fs::read_to_string(plot.path()).unwrap().contains("kill"));
+    }
+}
