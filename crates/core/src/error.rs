@@ -75,10 +75,18 @@ define_error_kinds! {
     InvalidParameter = "22023",
     /// Text that is not a value of the requested type.
     InvalidText = "22P02",
+    /// Bytes that are not a value of the requested type in binary format.
+    InvalidBinary = "22P03",
     /// A statement that would write.
     ReadOnly = "25006",
+    /// A statement in a transaction that an earlier error aborted.
+    TransactionAborted = "25P02",
+    /// No such prepared statement.
+    UndefinedStatement = "26000",
     /// Authentication failed.
     InvalidPassword = "28P01",
+    /// No such portal.
+    UndefinedPortal = "34000",
     /// A statement that parses but cannot be planned.
     InvalidQuery = "42000",
     /// The user may not access the object.
@@ -93,10 +101,16 @@ define_error_kinds! {
     UndefinedFunction = "42883",
     /// No such table.
     UndefinedTable = "42P01",
+    /// A portal of that name exists.
+    DuplicatePortal = "42P03",
+    /// A prepared statement of that name exists.
+    DuplicateStatement = "42P05",
     /// The cluster refused the query before accepting it. The client may retry.
     Busy = "53000",
     /// The query exceeded its memory limit.
     OutOfMemory = "53200",
+    /// The node has reached its limit of client connections.
+    TooManyConnections = "53300",
     /// The input exceeded a limit of size or nesting.
     LimitExceeded = "54000",
     /// The query was cancelled, or exceeded `statement_timeout`.

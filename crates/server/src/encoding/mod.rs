@@ -1,0 +1,136 @@
+//! Converts Arrow columns to PostgreSQL's text and binary formats, and to JSON.
+//!
+//! The type of a column is examined once per batch, which yields a [`ValueWriter`]. Writing a value
+//! then costs one indirect call, appends to the output buffer and cannot fail.
+
+mod datetime;
+mod nested;
+mod number;
+mod scalar;
+
+use arrow::array::timezone::Tz;
+use arrow::array::{Array, ArrayRef};
+use arrow::buffer::NullBuffer;
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{DataType, Field, Schema};
+use arrow::error::ArrowError;
+use arrow::record_batch::RecordBatch;
+use bytes::{BufMut, BytesMut};
+use shoal_core::{Error, ErrorKind, Result};
+
+pub(crate) use self::datetime::{MICROS_PER_DAY, POSTGRES_EPOCH_DAYS, POSTGRES_EPOCH_MICROS};
+pub(crate) use self::number::{NUMERIC_BASE_DIGITS, NUMERIC_NEGATIVE};
+use crate::types::get_column_type;
+
+/// Rows are handed to the socket whenever this many bytes are encoded.
+pub(crate) const OUTPUT_CHUNK_BYTES: usize = 64 << 10;
+
+/// Appends the value at a row index, which must not be null.
+type ValueWriter = Box<dyn Fn(usize, &mut BytesMut) + Send + Sync>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Format {
+    Text,
+    Binary,
+    Json,
+}
+
+/// Writes the values of one column of one batch.
+pub(crate) struct ColumnEncoder {
+    nulls: Option<NullBuffer>,
+    writer: ValueWriter,
+}
+
+impl ColumnEncoder {
+    pub(crate) fn new(field: &Field, array: &ArrayRef, format: Format, zone: Tz) -> Result<Self> {
+        let writer = if array.data_type().is_nested() {
+            nested::create_writer(field, array, format, zone)?
+        } else {
+            scalar::create_writer(&get_column_type(field), array, format, zone)?
+        };
+        Ok(Self { nulls: array.logical_nulls(), writer })
+    }
+
+    pub(crate) fn is_null(&self, row: usize) -> bool {
+        self.nulls.as_ref().is_some_and(|nulls| nulls.is_null(row))
+    }
+
+    /// Writes a value that is not null.
+    pub(crate) fn write_value(&self, row: usize, output: &mut BytesMut) {
+        (self.writer)(row, output);
+    }
+
+    /// Writes a value after its 32-bit length, which is -1 for null.
+    pub(crate) fn write_with_length(&self, row: usize, output: &mut BytesMut) {
+        let start = output.len();
+        output.put_i32(-1);
+        if !self.is_null(row) {
+            self.write_value(row, output);
+            let length = (output.len() - start - 4) as i32;
+            output[start..start + 4].copy_from_slice(&length.to_be_bytes());
+        }
+    }
+
+    /// Writes a value of a column whose format is [`Format::Json`].
+    pub(crate) fn write_json(&self, row: usize, output: &mut BytesMut) {
+        if self.is_null(row) { output.put_slice(b"null") } else { self.write_value(row, output) }
+    }
+}
+
+/// Returns an encoder for each column. `schema` is the result's: batches may lack its metadata.
+pub(crate) fn create_encoders(
+    schema: &Schema,
+    batch: &RecordBatch,
+    formats: impl IntoIterator<Item = Format>,
+    zone: Tz,
+) -> Result<Vec<ColumnEncoder>> {
+    (schema.fields().iter().zip(batch.columns()).zip(formats))
+        .map(|((field, array), format)| ColumnEncoder::new(field, array, format, zone))
+        .collect()
+}
+
+/// Calls `write_item` for each item, with commas in between.
+pub(crate) fn write_separated<T>(
+    items: impl IntoIterator<Item = T>,
+    output: &mut BytesMut,
+    mut write_item: impl FnMut(T, &mut BytesMut),
+) {
+    for (index, item) in items.into_iter().enumerate() {
+        if index > 0 {
+            output.put_u8(b',');
+        }
+        write_item(item, output);
+    }
+}
+
+/// Puts the bytes from `start` on in double quotes, with `escape` before `"` and before itself.
+pub(crate) fn quote_suffix(output: &mut BytesMut, start: usize, escape: u8) {
+    let text = output[start..].to_vec();
+    output.truncate(start);
+    output.put_u8(b'"');
+    for byte in text {
+        if byte == b'"' || byte == escape {
+            output.put_u8(escape);
+        }
+        output.put_u8(byte);
+    }
+    output.put_u8(b'"');
+}
+
+pub(crate) fn write_json_string(text: &str, output: &mut BytesMut) {
+    serde_json::to_writer(output.writer(), text).expect("writing to memory does not fail");
+}
+
+/// A value that does not fit `data_type` is an error, never a null.
+fn cast_array(array: &ArrayRef, data_type: &DataType) -> Result<ArrayRef> {
+    let options = CastOptions { safe: false, ..CastOptions::default() };
+    cast_with_options(array, data_type, &options).map_err(convert_encoding_error)
+}
+
+pub(crate) fn convert_encoding_error(error: ArrowError) -> Error {
+    Error::new(ErrorKind::InvalidData, format!("cannot encode the result: {error}"))
+}
+
+fn create_unsupported_error(data_type: &DataType) -> Error {
+    Error::new(ErrorKind::Unsupported, format!("values of type {data_type} cannot be sent"))
+}

@@ -1,0 +1,139 @@
+//! Writers for lists, structs and maps. A list of scalars is a PostgreSQL array, and the rest is
+//! JSON, whose binary format equals its text format.
+
+use std::ops::Range;
+
+use arrow::array::timezone::Tz;
+use arrow::array::{Array, ArrayRef, AsArray, MapArray, StructArray};
+use arrow::buffer::OffsetBuffer;
+use arrow::datatypes::{ArrowNativeType, DataType, Field, FieldRef};
+use bytes::{BufMut, BytesMut};
+use pgwire::api::Type;
+use shoal_core::Result;
+
+use super::{
+    ColumnEncoder, Format, ValueWriter, cast_array, create_unsupported_error, quote_suffix,
+    write_json_string, write_separated,
+};
+use crate::types::{get_column_type, get_list_element};
+
+pub(super) fn create_writer(
+    field: &Field,
+    array: &ArrayRef,
+    format: Format,
+    zone: Tz,
+) -> Result<ValueWriter> {
+    if let Some(element) = get_list_element(field.data_type()) {
+        let format = if get_column_type(field) == Type::JSON { Format::Json } else { format };
+        return create_list_writer(element, array, format, zone);
+    }
+    match array.data_type() {
+        DataType::Struct(_) => create_struct_writer(array.as_struct(), zone),
+        DataType::Map(..) => create_map_writer(array.as_map(), zone),
+        data_type => Err(create_unsupported_error(data_type)),
+    }
+}
+
+fn create_list_writer(
+    element: &FieldRef,
+    array: &ArrayRef,
+    format: Format,
+    zone: Tz,
+) -> Result<ValueWriter> {
+    let lists = cast_array(array, &DataType::LargeList(element.clone()))?;
+    let lists = lists.as_list::<i64>();
+    let offsets = lists.offsets().clone();
+    let elements = ColumnEncoder::new(element, lists.values(), format, zone)?;
+    let element_oid = get_column_type(element).oid();
+    Ok(Box::new(move |row, output| {
+        let range = get_range(&offsets, row);
+        match format {
+            Format::Text => write_text_array(&elements, range, output),
+            Format::Binary => write_binary_array(&elements, element_oid, range, output),
+            Format::Json => {
+                output.put_u8(b'[');
+                write_separated(range, output, |index, output| elements.write_json(index, output));
+                output.put_u8(b']');
+            }
+        }
+    }))
+}
+
+fn write_text_array(elements: &ColumnEncoder, range: Range<usize>, output: &mut BytesMut) {
+    output.put_u8(b'{');
+    write_separated(range, output, |index, output| {
+        if elements.is_null(index) {
+            return output.put_slice(b"NULL");
+        }
+        let start = output.len();
+        elements.write_value(index, output);
+        let text = &output[start..];
+        let has_special = text.iter().any(|byte| b"{},\"\\ \t\n\r\x0b\x0c".contains(byte));
+        if has_special || text.is_empty() || text.eq_ignore_ascii_case(b"NULL") {
+            quote_suffix(output, start, b'\\');
+        }
+    });
+    output.put_u8(b'}');
+}
+
+fn write_binary_array(
+    elements: &ColumnEncoder,
+    element_oid: u32,
+    range: Range<usize>,
+    output: &mut BytesMut,
+) {
+    const LOWER_BOUND: i32 = 1;
+    let dimension_count = i32::from(!range.is_empty());
+    let has_nulls = range.clone().any(|index| elements.is_null(index));
+    output.put_i32(dimension_count);
+    output.put_i32(has_nulls.into());
+    output.put_u32(element_oid);
+    if dimension_count > 0 {
+        output.put_i32(range.len() as i32);
+        output.put_i32(LOWER_BOUND);
+    }
+    range.for_each(|index| elements.write_with_length(index, output));
+}
+
+fn create_struct_writer(structs: &StructArray, zone: Tz) -> Result<ValueWriter> {
+    let members = (structs.fields().iter().zip(structs.columns()))
+        .map(|(field, column)| {
+            let mut prefix = BytesMut::new();
+            write_json_string(field.name(), &mut prefix);
+            prefix.put_u8(b':');
+            Ok((prefix, ColumnEncoder::new(field, column, Format::Json, zone)?))
+        })
+        .collect::<Result<Vec<_>>>()?;
+    Ok(Box::new(move |row, output| {
+        output.put_u8(b'{');
+        write_separated(&members, output, |(prefix, values), output| {
+            output.put_slice(prefix);
+            values.write_json(row, output);
+        });
+        output.put_u8(b'}');
+    }))
+}
+
+fn create_map_writer(maps: &MapArray, zone: Tz) -> Result<ValueWriter> {
+    let fields = maps.entries().fields();
+    let keys = ColumnEncoder::new(&fields[0], maps.keys(), Format::Json, zone)?;
+    let values = ColumnEncoder::new(&fields[1], maps.values(), Format::Json, zone)?;
+    let offsets = maps.offsets().clone();
+    Ok(Box::new(move |row, output| {
+        output.put_u8(b'{');
+        write_separated(get_range(&offsets, row), output, |index, output| {
+            let start = output.len();
+            keys.write_json(index, output);
+            if output[start] != b'"' {
+                quote_suffix(output, start, b'\\');
+            }
+            output.put_u8(b':');
+            values.write_json(index, output);
+        });
+        output.put_u8(b'}');
+    }))
+}
+
+fn get_range<O: ArrowNativeType>(offsets: &OffsetBuffer<O>, row: usize) -> Range<usize> {
+    offsets[row].as_usize()..offsets[row + 1].as_usize()
+}

@@ -1,0 +1,88 @@
+//! The HTTP API.
+
+mod access;
+mod error;
+mod queries;
+mod results;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::{DefaultBodyLimit, State};
+use axum::http::{StatusCode, header};
+use axum::middleware::from_fn;
+use axum::response::IntoResponse;
+use axum::routing::{get, post};
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use shoal_core::Result;
+use tokio::net::{TcpListener, TcpStream};
+
+use self::error::ApiError;
+use crate::listener::accept_connections;
+use crate::{QueryService, ServerOptions};
+
+/// Leaves room for the longest SQL text after JSON escaping.
+const MAX_BODY_BYTES: usize = 8 * shoal_sql::MAX_SQL_BYTES;
+
+/// Closes a connection that sends no request. It exceeds the idle timeouts of common client pools.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+
+type Service = State<Arc<dyn QueryService>>;
+
+/// Serves HTTP clients. Dropping the future closes the listener and every connection.
+pub async fn serve_http(
+    listener: TcpListener,
+    service: Arc<dyn QueryService>,
+    options: ServerOptions,
+) -> io::Result<()> {
+    let router = create_router(service);
+    accept_connections(listener, &options, |stream, admission| {
+        serve_connection(stream, admission, router.clone())
+    })
+    .await
+}
+
+fn create_router(service: Arc<dyn QueryService>) -> Router {
+    Router::new()
+        .route("/v1/queries", post(queries::submit_query))
+        .route("/v1/queries/{id}", get(queries::get_status).delete(queries::cancel_query))
+        .route("/v1/queries/{id}/result", get(queries::get_result))
+        .route("/metrics", get(get_metrics))
+        .layer(from_fn(access::identify_user))
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        // A load balancer's probe has no credentials.
+        .route("/health/ready", get(get_readiness))
+        .with_state(service)
+}
+
+async fn serve_connection(stream: TcpStream, admission: Result<()>, api: Router) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    let mut builder = http1::Builder::new();
+    builder
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIMEOUT)
+        .keep_alive(admission.is_ok());
+    let router = match admission {
+        Ok(()) => api,
+        Err(error) => Router::new().fallback(async move || ApiError::from(error)),
+    };
+    let connection =
+        builder.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
+    connection.await.map_err(io::Error::other)
+}
+
+async fn get_readiness(State(service): Service) -> impl IntoResponse {
+    if service.is_ready() {
+        (StatusCode::OK, "ready\n")
+    } else {
+        (StatusCode::SERVICE_UNAVAILABLE, "not ready\n")
+    }
+}
+
+async fn get_metrics(State(service): Service) -> impl IntoResponse {
+    ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], service.render_metrics())
+}

@@ -1,0 +1,119 @@
+//! The handlers of `/v1/queries`.
+
+use axum::extract::rejection::JsonRejection;
+use axum::extract::{Path, State};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use shoal_core::{Error, ErrorKind, QueryState, QueryStatus, WorkloadClass};
+use shoal_sql::{Session, Statement};
+
+use super::Service;
+use super::access::User;
+use super::error::{ApiError, format_error};
+use super::results::{ResultFormat, stream_result};
+use crate::QueryRequest;
+
+/// HTTP has no notion of a database. This is what `current_database()` returns.
+const DATABASE: &str = "shoal";
+
+const MAX_IDEMPOTENCY_KEY_BYTES: usize = 1024;
+
+/// Unknown fields are refused: a misspelt `idempotency_key` would otherwise go unnoticed.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Submission {
+    sql: String,
+    workload_class: Option<WorkloadClass>,
+    idempotency_key: Option<String>,
+    #[serde(default)]
+    settings: std::collections::BTreeMap<String, String>,
+}
+
+impl Submission {
+    fn create_session(&self, user: &str) -> Result<Session, Error> {
+        let mut session = Session::new(user, DATABASE);
+        for (name, value) in &self.settings {
+            session.set(name, value)?;
+        }
+        if let Some(class) = self.workload_class {
+            session.set("shoal.workload_class", class.get_name())?;
+        }
+        Ok(session)
+    }
+}
+
+pub(super) async fn submit_query(
+    State(service): Service,
+    Extension(User(user)): Extension<User>,
+    submission: Result<Json<Submission>, JsonRejection>,
+) -> Result<impl IntoResponse, ApiError> {
+    let Json(submission) = submission?;
+    if submission.idempotency_key.as_ref().is_some_and(|key| key.len() > MAX_IDEMPOTENCY_KEY_BYTES)
+    {
+        let message = format!("idempotency_key is longer than {MAX_IDEMPOTENCY_KEY_BYTES} bytes");
+        return Err(Error::new(ErrorKind::LimitExceeded, message).into());
+    }
+    let status = match shoal_sql::parse(&submission.sql)?.as_slice() {
+        [Statement::Query(query)] => {
+            let request = QueryRequest {
+                session: submission.create_session(&user)?,
+                query: query.clone(),
+                parameters: Vec::new(),
+                idempotency_key: submission.idempotency_key,
+            };
+            service.submit(request).await?
+        }
+        [Statement::Reattach(reattach)] => {
+            service.get_status(&user, reattach.get_query_id(&[])?).await?
+        }
+        _ => return Err(Error::new(ErrorKind::Unsupported, "sql must be exactly one query").into()),
+    };
+    let location = [(header::LOCATION, format!("/v1/queries/{}", status.query_id))];
+    Ok((StatusCode::ACCEPTED, location, format_status(&status)))
+}
+
+pub(super) async fn get_status(
+    State(service): Service,
+    Extension(User(user)): Extension<User>,
+    Path(id): Path<String>,
+) -> Result<Json<Value>, ApiError> {
+    Ok(format_status(&service.get_status(&user, id.parse()?).await?))
+}
+
+pub(super) async fn cancel_query(
+    State(service): Service,
+    Extension(User(user)): Extension<User>,
+    Path(id): Path<String>,
+) -> Result<Json<Value>, ApiError> {
+    Ok(format_status(&service.cancel(&user, id.parse()?).await?))
+}
+
+pub(super) async fn get_result(
+    State(service): Service,
+    Extension(User(user)): Extension<User>,
+    Path(id): Path<String>,
+    headers: HeaderMap,
+) -> Result<Response, ApiError> {
+    let format = ResultFormat::negotiate(&headers)?;
+    Ok(stream_result(service.wait_for_result(&user, id.parse()?).await?, format).await?)
+}
+
+fn format_status(status: &QueryStatus) -> Json<Value> {
+    let (state, error) = match &status.state {
+        QueryState::Running => ("running", None),
+        QueryState::Succeeded => ("succeeded", None),
+        QueryState::Failed(error) => ("failed", Some(error)),
+        QueryState::Cancelled(error) => ("cancelled", Some(error)),
+    };
+    Json(json!({
+        "query_id": status.query_id.to_string(),
+        "state": state,
+        "driver": status.driver.to_string(),
+        "snapshots": status.snapshots,
+        "manifest_url": status.manifest_url,
+        "error": error.map(format_error),
+    }))
+}

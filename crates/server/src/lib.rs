@@ -1,0 +1,16 @@
+//! The client protocols: PostgreSQL's and HTTP.
+//!
+//! Both translate requests into calls of a [`QueryService`] and encode its results. They know
+//! nothing of how a query runs, and a client's disconnect never cancels one.
+
+mod encoding;
+mod http;
+mod listener;
+mod postgres;
+mod service;
+mod types;
+
+pub use http::serve_http;
+pub use listener::ServerOptions;
+pub use postgres::serve_postgres;
+pub use service::{QueryRequest, QueryResult, QueryService};

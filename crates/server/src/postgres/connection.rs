@@ -1,0 +1,166 @@
+//! The message loop of one connection, and the simple query protocol.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+
+use arrow::array::timezone::Tz;
+use pgwire::messages::PgWireFrontendMessage as Request;
+use pgwire::messages::response::{
+    CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus,
+};
+use pgwire::messages::startup::{Authentication, ParameterStatus};
+use shoal_core::{Error, Result};
+use shoal_sql::{Session, Setting, Statement};
+
+use super::cancellation::CancelSignal;
+use super::extended::{Portal, PreparedStatement};
+use super::rows::RowCursor;
+use super::statements::Outcome;
+use super::transaction::Transaction;
+use super::wire::{Failure, Wire, create_protocol_error, escape_nul};
+use crate::QueryService;
+use crate::encoding::Format;
+
+pub(super) struct Connection {
+    pub(super) wire: Wire,
+    pub(super) service: Arc<dyn QueryService>,
+    pub(super) cancel: CancelSignal,
+    pub(super) transaction: Transaction,
+    /// The unnamed statement and the unnamed portal have the empty name.
+    pub(super) statements: HashMap<String, PreparedStatement>,
+    pub(super) portals: HashMap<String, Portal>,
+    reported_settings: Vec<Setting>,
+}
+
+impl Connection {
+    pub(super) fn new(
+        wire: Wire,
+        session: Session,
+        service: Arc<dyn QueryService>,
+        cancel: CancelSignal,
+    ) -> Self {
+        Self {
+            wire,
+            service,
+            cancel,
+            transaction: Transaction::new(session),
+            statements: HashMap::new(),
+            portals: HashMap::new(),
+            reported_settings: Vec::new(),
+        }
+    }
+
+    pub(super) async fn run(mut self) -> io::Result<()> {
+        self.wire.write_message(Authentication::Ok)?;
+        self.report_settings()?;
+        self.wire.write_message(self.cancel.get_key_data())?;
+        self.finish_exchange()?;
+
+        // After an error in the extended protocol, messages are discarded until Sync.
+        let mut is_discarding = false;
+        while let Some(request) = self.wire.read_message().await? {
+            // A cancellation that arrived between statements applies to none.
+            self.cancel.take_request();
+            let ends_exchange = match request {
+                Request::Terminate(_) => break,
+                Request::Sync(_) => true,
+                _ if is_discarding => continue,
+                Request::Query(_) => true,
+                _ => false,
+            };
+            match self.handle_request(request).await {
+                Ok(()) => {}
+                Err(Failure::Connection(error)) => return Err(error),
+                Err(Failure::Statement(error)) => {
+                    self.transaction.record_error();
+                    self.portals.clear();
+                    self.wire.write_error(&error)?;
+                    is_discarding = true;
+                }
+            }
+            if ends_exchange {
+                is_discarding = false;
+                self.finish_exchange()?;
+            }
+        }
+        self.wire.flush().await
+    }
+
+    async fn handle_request(&mut self, request: Request) -> Result<(), Failure> {
+        match request {
+            Request::Query(query) => self.run_simple_query(&query.query).await,
+            Request::Parse(parse) => self.prepare_statement(parse),
+            Request::Bind(bind) => self.bind_portal(bind).await,
+            Request::Describe(describe) => self.describe_target(describe).await,
+            Request::Execute(execute) => self.execute_portal(execute).await,
+            Request::Close(close) => self.close_target(close),
+            Request::Flush(_) => Ok(self.wire.flush().await?),
+            Request::Sync(_) => Ok(()),
+            _ => Err(create_protocol_error("unexpected password or COPY message").into()),
+        }
+    }
+
+    async fn run_simple_query(&mut self, sql: &str) -> Result<(), Failure> {
+        let statements = shoal_sql::parse(sql)?;
+        if statements.is_empty() {
+            self.wire.write_message(EmptyQueryResponse::new())?;
+        }
+        for statement in &statements {
+            match self.run_statement(statement, Vec::new()).await? {
+                Outcome::Complete(tag) => self.write_completion(tag)?,
+                Outcome::Rows(result) => {
+                    let formats = vec![Format::Text; result.schema.fields().len()];
+                    let mut cursor = RowCursor::new(result, formats, self.get_time_zone()?);
+                    self.wire.write_message(cursor.describe_rows()?)?;
+                    let count =
+                        cursor.write_rows(u64::MAX, &mut self.wire, &mut self.cancel).await?;
+                    self.write_completion(format_row_tag(statement, count))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Commits the implicit transaction, if any, and tells the client that it may send again.
+    fn finish_exchange(&mut self) -> io::Result<()> {
+        if self.transaction.status == TransactionStatus::Idle {
+            self.transaction.finish(true);
+            self.portals.clear();
+        }
+        self.report_settings()?;
+        self.wire.write_message(ReadyForQuery::new(self.transaction.status))
+    }
+
+    fn report_settings(&mut self) -> io::Result<()> {
+        if !self.transaction.take_unreported_changes() {
+            return Ok(());
+        }
+        let mut settings = self.transaction.get_session().show_all();
+        settings.retain(|setting| setting.is_reported);
+        for setting in settings.iter().filter(|setting| !self.reported_settings.contains(setting)) {
+            let status = ParameterStatus::new(setting.name.to_owned(), escape_nul(&setting.value));
+            self.wire.write_message(status)?;
+        }
+        self.reported_settings = settings;
+        Ok(())
+    }
+
+    pub(super) fn write_completion(&mut self, tag: impl Into<String>) -> io::Result<()> {
+        self.wire.write_message(CommandComplete::new(tag.into()))
+    }
+
+    pub(super) fn get_time_zone(&self) -> Result<Tz> {
+        let name = self.transaction.get_session().get_time_zone();
+        name.parse().map_err(|error| Error::internal(format!("invalid session time zone: {error}")))
+    }
+}
+
+/// Returns the command tag of a statement that returned `row_count` rows.
+pub(super) fn format_row_tag(statement: &Statement, row_count: u64) -> String {
+    match statement {
+        Statement::Show { .. } => "SHOW".to_owned(),
+        Statement::Explain { .. } => "EXPLAIN".to_owned(),
+        _ => format!("SELECT {row_count}"),
+    }
+}

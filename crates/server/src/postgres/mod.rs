@@ -1,0 +1,53 @@
+//! The PostgreSQL protocol.
+//!
+//! pgwire negotiates the connection and encodes the messages. The loop that handles them is our
+//! own, so that rows are encoded straight into the socket's buffer and a query's ID reaches the
+//! client while the query runs.
+
+mod cancellation;
+mod connection;
+mod extended;
+mod parameters;
+mod rows;
+mod startup;
+mod statements;
+mod transaction;
+mod wire;
+
+use std::io;
+use std::sync::Arc;
+
+use shoal_core::Result;
+use tokio::net::{TcpListener, TcpStream};
+
+use self::cancellation::CancelRegistry;
+use self::connection::Connection;
+use crate::listener::accept_connections;
+use crate::{QueryService, ServerOptions};
+
+/// Serves PostgreSQL clients. Dropping the future closes the listener and every connection.
+pub async fn serve_postgres(
+    listener: TcpListener,
+    service: Arc<dyn QueryService>,
+    options: ServerOptions,
+) -> io::Result<()> {
+    let registry = Arc::new(CancelRegistry::default());
+    accept_connections(listener, &options, |stream, admission| {
+        serve_connection(stream, admission, service.clone(), registry.clone())
+    })
+    .await
+}
+
+async fn serve_connection(
+    stream: TcpStream,
+    admission: Result<()>,
+    service: Arc<dyn QueryService>,
+    registry: Arc<CancelRegistry>,
+) -> io::Result<()> {
+    match startup::start_session(stream, admission, &registry).await? {
+        Some((wire, session)) => {
+            Connection::new(wire, session, service, registry.register_connection()).run().await
+        }
+        None => Ok(()),
+    }
+}

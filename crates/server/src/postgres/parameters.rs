@@ -1,0 +1,282 @@
+//! Decodes the parameter values of a Bind message.
+
+use std::sync::Arc;
+
+use arrow::array::timezone::Tz;
+use arrow::compute::kernels::cast_utils::string_to_datetime;
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
+use bytes::Buf;
+use datafusion::scalar::ScalarValue;
+use pgwire::api::Type;
+use shoal_core::{Error, ErrorKind, Result};
+use uuid::Uuid;
+
+use crate::encoding::{
+    Format, MICROS_PER_DAY, NUMERIC_BASE_DIGITS, NUMERIC_NEGATIVE, POSTGRES_EPOCH_DAYS,
+    POSTGRES_EPOCH_MICROS,
+};
+use crate::types::{get_array_element, get_arrow_type};
+
+/// Decodes parameter `$number`. A timestamp without an offset is local time in `zone`.
+pub(super) fn decode_parameter(
+    number: usize,
+    parameter_type: &Type,
+    format: Format,
+    value: Option<&[u8]>,
+    zone: Tz,
+) -> Result<ScalarValue> {
+    decode_value(parameter_type, format, value, zone).ok_or_else(|| {
+        let (kind, format_name) = match format {
+            Format::Binary => (ErrorKind::InvalidBinary, "binary"),
+            _ => (ErrorKind::InvalidText, "text"),
+        };
+        let message = format!(
+            "parameter ${number} is not a supported value of type {parameter_type} in \
+             {format_name} format"
+        );
+        Error::new(kind, message)
+    })
+}
+
+fn decode_value(
+    value_type: &Type,
+    format: Format,
+    value: Option<&[u8]>,
+    zone: Tz,
+) -> Option<ScalarValue> {
+    let Some(bytes) = value else {
+        return ScalarValue::try_new_null(&get_arrow_type(value_type)?).ok();
+    };
+    let Some(element_type) = get_array_element(value_type) else {
+        return match format {
+            Format::Binary => decode_binary(value_type, bytes),
+            _ => decode_text(value_type, str::from_utf8(bytes).ok()?, zone),
+        };
+    };
+    let elements = match format {
+        Format::Binary => split_binary_array(&element_type, bytes)?,
+        _ => split_text_array(bytes)?,
+    };
+    let values = (elements.iter())
+        .map(|element| decode_value(&element_type, format, element.as_deref(), zone))
+        .collect::<Option<_>>()?;
+    create_list(&element_type, values)
+}
+
+fn create_list(element_type: &Type, values: Vec<ScalarValue>) -> Option<ScalarValue> {
+    // Each decimal has its own scale, and a list needs one that loses no digit.
+    let scales = values.iter().filter_map(|value| match value {
+        ScalarValue::Decimal128(Some(_), _, scale) => Some(*scale),
+        _ => None,
+    });
+    let data_type = match scales.max() {
+        Some(scale) => DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale),
+        None => get_arrow_type(element_type)?,
+    };
+    let values: Vec<_> =
+        values.iter().map(|value| value.cast_to(&data_type).ok()).collect::<Option<_>>()?;
+    Some(ScalarValue::List(ScalarValue::new_list_nullable(&values, &data_type)))
+}
+
+fn decode_text(value_type: &Type, text: &str, zone: Tz) -> Option<ScalarValue> {
+    let data_type = get_arrow_type(value_type)?;
+    let trimmed = text.trim_ascii();
+    Some(match *value_type {
+        _ if data_type == DataType::Utf8 => ScalarValue::from(text),
+        Type::NUMERIC => parse_decimal(trimmed)?,
+        Type::BYTEA => ScalarValue::Binary(Some(parse_bytea(text)?)),
+        Type::UUID => create_uuid(Uuid::try_parse(trimmed).ok()?),
+        Type::DATE => ScalarValue::from(strip_offset(trimmed)).cast_to(&data_type).ok()?,
+        Type::TIME => ScalarValue::from(strip_offset(trimmed)).cast_to(&data_type).ok()?,
+        Type::TIMESTAMP => {
+            let instant = string_to_datetime(&chrono::Utc, strip_offset(trimmed)).ok()?;
+            ScalarValue::TimestampMicrosecond(Some(instant.timestamp_micros()), None)
+        }
+        Type::TIMESTAMPTZ => {
+            create_instant(string_to_datetime(&zone, trimmed).ok()?.timestamp_micros())
+        }
+        Type::INTERVAL => ScalarValue::from(expand_clock(trimmed)).cast_to(&data_type).ok()?,
+        _ => ScalarValue::from(trimmed).cast_to(&data_type).ok()?,
+    })
+}
+
+/// PostgreSQL ignores an offset where the type has no time zone, and JDBC always sends one.
+fn strip_offset(text: &str) -> &str {
+    let Some(start) = text.find([':', ' ']) else { return text };
+    let end = text[start..].find(['+', '-', 'Z']).map_or(text.len(), |index| start + index);
+    text[..end].trim_ascii_end()
+}
+
+/// Rewrites `H:M:S` in an interval with the unit names that Arrow's parser requires.
+fn expand_clock(text: &str) -> String {
+    let expand_word = |word: &str| {
+        if !word.contains(':') {
+            return word.to_owned();
+        }
+        let (sign, clock) = word.strip_prefix('-').map_or(("", word), |rest| ("-", rest));
+        let fields =
+            clock.trim_start_matches('+').splitn(3, ':').zip(["hours", "minutes", "seconds"]);
+        fields.map(|(count, unit)| format!("{sign}{count} {unit}")).collect::<Vec<_>>().join(" ")
+    };
+    text.split_ascii_whitespace().map(expand_word).collect::<Vec<_>>().join(" ")
+}
+
+/// Returns a decimal with exactly the scale of `text`, or `None` if it needs over 38 digits.
+fn parse_decimal(text: &str) -> Option<ScalarValue> {
+    let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+    let (integer, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    if fraction.starts_with(['+', '-']) {
+        return None;
+    }
+    let scale = fraction.len() as i64 - i64::from(exponent.parse::<i16>().ok()?);
+    create_decimal([integer, fraction].concat().parse().ok()?, scale)
+}
+
+fn create_decimal(unscaled: i128, scale: i64) -> Option<ScalarValue> {
+    let unscaled = unscaled.checked_mul(10i128.checked_pow((-scale).max(0) as u32)?)?;
+    let digit_count = unscaled.unsigned_abs().checked_ilog10().unwrap_or(0) + 1;
+    let precision = u8::try_from(scale.max(digit_count.into())).ok()?;
+    ScalarValue::try_new_decimal128(unscaled, precision, scale.max(0) as i8).ok()
+}
+
+/// Parses the hexadecimal format or the escape format.
+fn parse_bytea(text: &str) -> Option<Vec<u8>> {
+    let parse_digits = |digits: &[u8], radix: u32| {
+        let value = (digits.iter())
+            .try_fold(0, |value, &digit| Some(value * radix + char::from(digit).to_digit(radix)?));
+        u8::try_from(value?).ok()
+    };
+    if let Some(hex) = text.strip_prefix("\\x") {
+        return hex.as_bytes().chunks(2).map(|pair| parse_digits(pair.get(..2)?, 16)).collect();
+    }
+    let (mut bytes, mut rest) = (Vec::new(), text.as_bytes());
+    loop {
+        let (byte, length) = match rest {
+            [] => return Some(bytes),
+            [b'\\', b'\\', ..] => (b'\\', 2),
+            [b'\\', ..] => (parse_digits(rest.get(1..4)?, 8)?, 4),
+            [byte, ..] => (*byte, 1),
+        };
+        bytes.push(byte);
+        rest = &rest[length..];
+    }
+}
+
+fn decode_binary(value_type: &Type, mut bytes: &[u8]) -> Option<ScalarValue> {
+    let input = &mut bytes;
+    let value = match *value_type {
+        Type::BOOL => ScalarValue::from(input.try_get_u8().ok()? != 0),
+        Type::INT2 => ScalarValue::from(input.try_get_i16().ok()?),
+        Type::INT4 => ScalarValue::from(input.try_get_i32().ok()?),
+        Type::INT8 => ScalarValue::from(input.try_get_i64().ok()?),
+        Type::OID => ScalarValue::from(i64::from(input.try_get_u32().ok()?)),
+        Type::FLOAT4 => ScalarValue::from(input.try_get_f32().ok()?),
+        Type::FLOAT8 => ScalarValue::from(input.try_get_f64().ok()?),
+        Type::NUMERIC => read_decimal(input)?,
+        Type::UUID => create_uuid(Uuid::from_u128(input.try_get_u128().ok()?)),
+        Type::DATE => {
+            ScalarValue::Date32(Some(input.try_get_i32().ok()?.checked_add(POSTGRES_EPOCH_DAYS)?))
+        }
+        Type::TIME => {
+            let micros = input.try_get_i64().ok().filter(|t| (0..MICROS_PER_DAY).contains(t))?;
+            ScalarValue::Time64Microsecond(Some(micros))
+        }
+        Type::TIMESTAMP => ScalarValue::TimestampMicrosecond(Some(read_timestamp(input)?), None),
+        Type::TIMESTAMPTZ => create_instant(read_timestamp(input)?),
+        Type::INTERVAL => {
+            let nanos = input.try_get_i64().ok()?.checked_mul(1000)?;
+            let days = input.try_get_i32().ok()?;
+            ScalarValue::new_interval_mdn(input.try_get_i32().ok()?, days, nanos)
+        }
+        Type::BYTEA => return Some(ScalarValue::Binary(Some(bytes.to_vec()))),
+        _ => return Some(ScalarValue::from(str::from_utf8(bytes).ok()?)),
+    };
+    bytes.is_empty().then_some(value)
+}
+
+fn read_timestamp(input: &mut &[u8]) -> Option<i64> {
+    input.try_get_i64().ok()?.checked_add(POSTGRES_EPOCH_MICROS)
+}
+
+fn read_decimal(input: &mut &[u8]) -> Option<ScalarValue> {
+    let group_count = i64::from(input.try_get_u16().ok()?);
+    let weight = i64::from(input.try_get_i16().ok()?);
+    let sign = match input.try_get_u16().ok()? {
+        0 => 1,
+        NUMERIC_NEGATIVE => -1,
+        _ => return None,
+    };
+    let scale = i64::from(input.try_get_u16().ok()?);
+    let mut unscaled = 0i128;
+    for index in 0..group_count {
+        let group = i128::from(input.try_get_u16().ok().filter(|group| *group < 10_000)?);
+        let exponent = (weight - index) * NUMERIC_BASE_DIGITS as i64 + scale;
+        let power = 10i128.checked_pow(exponent.unsigned_abs() as u32)?;
+        let term = if exponent < 0 { group / power } else { group.checked_mul(power)? };
+        unscaled = unscaled.checked_add(term)?;
+    }
+    create_decimal(sign * unscaled, scale)
+}
+
+fn create_instant(micros: i64) -> ScalarValue {
+    ScalarValue::TimestampMicrosecond(Some(micros), Some(Arc::from("UTC")))
+}
+
+fn create_uuid(uuid: Uuid) -> ScalarValue {
+    ScalarValue::FixedSizeBinary(16, Some(uuid.as_bytes().to_vec()))
+}
+
+/// Returns the elements of an array of at most one dimension.
+fn split_binary_array(element_type: &Type, mut input: &[u8]) -> Option<Vec<Option<Vec<u8>>>> {
+    let mut read_word = || input.try_get_u32().ok();
+    let (dimension_count, _has_nulls, oid) = (read_word()?, read_word()?, read_word()?);
+    let (element_count, _lower_bound) = match dimension_count {
+        0 => (0, 1),
+        1 => (read_word()?, read_word()?),
+        _ => return None,
+    };
+    let mut elements = Vec::new();
+    for _ in 0..element_count {
+        elements.push(match usize::try_from(input.try_get_i32().ok()?) {
+            Ok(length) => Some(input.split_off(..length)?.to_vec()),
+            Err(_) => None,
+        });
+    }
+    (oid == element_type.oid() && input.is_empty()).then_some(elements)
+}
+
+/// Returns the elements of a one-dimensional array literal such as `{1, "a,b", NULL}`.
+fn split_text_array(text: &[u8]) -> Option<Vec<Option<Vec<u8>>>> {
+    let mut rest = text.trim_ascii().strip_prefix(b"{")?.strip_suffix(b"}")?.trim_ascii_start();
+    let mut elements = Vec::new();
+    if rest.is_empty() {
+        return Some(elements);
+    }
+    loop {
+        elements.push(read_text_element(&mut rest)?);
+        match rest.trim_ascii_start() {
+            [] => return Some(elements),
+            [b',', remainder @ ..] => rest = remainder.trim_ascii_start(),
+            _ => return None,
+        }
+    }
+}
+
+fn read_text_element(rest: &mut &[u8]) -> Option<Option<Vec<u8>>> {
+    let Some(mut quoted) = rest.strip_prefix(b"\"") else {
+        let length = rest.iter().position(|byte| b",{}\"\\".contains(byte)).unwrap_or(rest.len());
+        let element = rest.split_off(..length)?.trim_ascii_end();
+        let is_null = element.eq_ignore_ascii_case(b"NULL");
+        return (!element.is_empty()).then(|| (!is_null).then(|| element.to_vec()));
+    };
+    let mut element = Vec::new();
+    loop {
+        match *quoted.split_off_first()? {
+            b'"' => break,
+            b'\\' => element.push(*quoted.split_off_first()?),
+            byte => element.push(byte),
+        }
+    }
+    *rest = quoted;
+    Some(Some(element))
+}

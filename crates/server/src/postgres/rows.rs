@@ -1,0 +1,134 @@
+//! Writes `RowDescription` and `DataRow` messages.
+
+use std::sync::Arc;
+
+use arrow::array::timezone::Tz;
+use arrow::array::{ArrayRef, StringArray};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::record_batch::RecordBatch;
+use bytes::{BufMut, BytesMut};
+use futures::{StreamExt, TryStreamExt, stream};
+use pgwire::api::Type;
+use pgwire::messages::data::{FieldDescription, MESSAGE_TYPE_BYTE_DATA_ROW, RowDescription};
+use shoal_core::{Error, ErrorKind, Result};
+
+use super::cancellation::CancelSignal;
+use super::wire::{Failure, Wire, escape_nul};
+use crate::QueryResult;
+use crate::encoding::{ColumnEncoder, Format, convert_encoding_error, create_encoders};
+use crate::types::{get_column_type, get_precision_and_scale};
+
+/// The protocol counts columns in a signed 16-bit integer.
+const MAX_COLUMN_COUNT: usize = i16::MAX as usize;
+
+/// A position in a result. It holds one batch at a time.
+pub(super) struct RowCursor {
+    result: QueryResult,
+    formats: Vec<Format>,
+    zone: Tz,
+    columns: Vec<ColumnEncoder>,
+    remaining_rows: std::ops::Range<usize>,
+}
+
+impl RowCursor {
+    /// `formats` has an entry for each column.
+    pub(super) fn new(mut result: QueryResult, formats: Vec<Format>, zone: Tz) -> Self {
+        // A client may execute a portal again after its last row.
+        result.batches = result.batches.fuse().boxed();
+        Self { result, formats, zone, columns: Vec::new(), remaining_rows: 0..0 }
+    }
+
+    pub(super) fn get_schema(&self) -> &SchemaRef {
+        &self.result.schema
+    }
+
+    pub(super) fn describe_rows(&self) -> Result<RowDescription> {
+        describe_rows(&self.result.schema, &self.formats)
+    }
+
+    /// Returns the number of rows written, which is less than `max_rows` only at the end.
+    pub(super) async fn write_rows(
+        &mut self,
+        max_rows: u64,
+        wire: &mut Wire,
+        cancel: &mut CancelSignal,
+    ) -> Result<u64, Failure> {
+        let mut row_count = 0;
+        while row_count < max_rows {
+            if let Some(row) = self.remaining_rows.next() {
+                write_row(&self.columns, row, &mut wire.output);
+                row_count += 1;
+                if wire.is_output_full() {
+                    wire.flush().await?;
+                    if cancel.take_request() {
+                        let message = "the client cancelled the transfer of the result";
+                        return Err(Error::new(ErrorKind::Cancelled, message).into());
+                    }
+                }
+            } else if let Some(batch) = self.result.batches.try_next().await? {
+                let formats = self.formats.iter().copied();
+                self.columns = create_encoders(&self.result.schema, &batch, formats, self.zone)?;
+                self.remaining_rows = 0..batch.num_rows();
+            } else {
+                break;
+            }
+        }
+        Ok(row_count)
+    }
+}
+
+fn write_row(columns: &[ColumnEncoder], row: usize, output: &mut BytesMut) {
+    output.put_u8(MESSAGE_TYPE_BYTE_DATA_ROW);
+    let start = output.len();
+    output.put_u32(0);
+    output.put_u16(columns.len() as u16);
+    for column in columns {
+        column.write_with_length(row, output);
+    }
+    let length = (output.len() - start) as u32;
+    output[start..start + 4].copy_from_slice(&length.to_be_bytes());
+}
+
+/// Columns that have no entry in `formats` are text.
+pub(super) fn describe_rows(schema: &Schema, formats: &[Format]) -> Result<RowDescription> {
+    let column_count = schema.fields().len();
+    if column_count > MAX_COLUMN_COUNT {
+        let message =
+            format!("the result has {column_count} columns; the limit is {MAX_COLUMN_COUNT}");
+        return Err(Error::new(ErrorKind::LimitExceeded, message));
+    }
+    let fields = schema.fields().iter().enumerate().map(|(index, field)| {
+        let column_type = get_column_type(field);
+        let modifier = get_precision_and_scale(field)
+            .map_or(-1, |(precision, scale)| (i32::from(precision) << 16 | i32::from(scale)) + 4);
+        let format_code = i16::from(formats.get(index) == Some(&Format::Binary));
+        let (name, size) = (escape_nul(field.name()), get_type_size(&column_type));
+        FieldDescription::new(name, 0, 0, column_type.oid(), size, modifier, format_code)
+    });
+    Ok(RowDescription::new(fields.collect()))
+}
+
+/// Returns `pg_type.typlen`.
+fn get_type_size(column_type: &Type) -> i16 {
+    match *column_type {
+        Type::BOOL => 1,
+        Type::INT2 => 2,
+        Type::INT4 | Type::FLOAT4 | Type::DATE => 4,
+        Type::INT8 | Type::FLOAT8 | Type::TIME | Type::TIMESTAMP | Type::TIMESTAMPTZ => 8,
+        Type::UUID | Type::INTERVAL => 16,
+        _ => -1,
+    }
+}
+
+pub(super) fn create_text_schema(names: &[&str]) -> SchemaRef {
+    let fields = names.iter().map(|name| Field::new(*name, DataType::Utf8, false));
+    Arc::new(Schema::new(fields.collect::<Vec<_>>()))
+}
+
+/// Returns a result that the server computes itself.
+pub(super) fn create_text_result(schema: SchemaRef, columns: &[Vec<&str>]) -> QueryResult {
+    let arrays =
+        columns.iter().map(|texts| Arc::new(StringArray::from_iter_values(texts)) as ArrayRef);
+    let batch = RecordBatch::try_new(schema.clone(), arrays.collect());
+    QueryResult { schema, batches: stream::iter([batch.map_err(convert_encoding_error)]).boxed() }
+}

@@ -1,0 +1,99 @@
+//! From a new socket to a session. TLS and authentication belong here: pgwire implements both
+//! for the framed socket that this module holds.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use futures::StreamExt;
+use pgwire::api::auth::protocol_negotiation;
+use pgwire::messages::PgWireFrontendMessage;
+use pgwire::tokio::server::negotiate_tls;
+use shoal_core::{Error, ErrorKind, Result};
+use shoal_sql::Session;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use super::cancellation::CancelRegistry;
+use super::wire::{Wire, create_protocol_error};
+
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Returns `None` if the connection was refused or carried a `CancelRequest`, which is served
+/// even when `admission` is an error.
+pub(super) async fn start_session(
+    stream: TcpStream,
+    admission: Result<()>,
+    registry: &CancelRegistry,
+) -> io::Result<Option<(Wire, Session)>> {
+    let negotiate = async {
+        let Some(mut socket) = negotiate_tls::<()>(stream, None).await? else { return Ok(None) };
+        let session = match socket.next().await {
+            Some(Ok(PgWireFrontendMessage::Startup(startup))) => {
+                protocol_negotiation(&mut socket, &startup).await?;
+                admission.and_then(|()| create_session(&startup.parameters))
+            }
+            Some(Ok(PgWireFrontendMessage::CancelRequest(request))) => {
+                registry.handle_request(&request);
+                return Ok(None);
+            }
+            Some(_) => Err(create_protocol_error("invalid start-up message")),
+            None => return Ok(None),
+        };
+        let parts = socket.into_parts();
+        let mut wire = Wire::new(parts.io, parts.read_buf, parts.write_buf);
+        match session {
+            Ok(session) => Ok(Some((wire, session))),
+            Err(error) => wire.close_with_error(&error).await.map(|()| None),
+        }
+    };
+    timeout(STARTUP_TIMEOUT, negotiate).await?
+}
+
+fn create_session(parameters: &BTreeMap<String, String>) -> Result<Session> {
+    let user = (parameters.get("user"))
+        .ok_or_else(|| create_protocol_error("the start-up message has no user"))?;
+    let mut session = Session::new(user, parameters.get("database").unwrap_or(user));
+    if let Some(options) = parameters.get("options") {
+        apply_options(&mut session, options)?;
+    }
+    for (name, value) in parameters {
+        if !matches!(name.as_str(), "user" | "database" | "options") && !name.starts_with("_pq_.") {
+            session.set_default(name, value)?;
+        }
+    }
+    Ok(session)
+}
+
+/// Applies `-c name=value`, `-cname=value` and `--name=value`.
+fn apply_options(session: &mut Session, options: &str) -> Result<()> {
+    let mut words = split_words(options).into_iter();
+    while let Some(word) = words.next() {
+        let assignment = match word.strip_prefix("-c").or_else(|| word.strip_prefix("--")) {
+            Some("") => words.next(),
+            suffix => suffix.map(str::to_owned),
+        };
+        let Some((name, value)) = assignment.as_ref().and_then(|text| text.split_once('=')) else {
+            let message = format!("start-up option {word:?} is not of the form -c name=value");
+            return Err(Error::new(ErrorKind::InvalidParameter, message));
+        };
+        session.set_default(&name.replace('-', "_"), value)?;
+    }
+    Ok(())
+}
+
+/// Splits at whitespace that no backslash precedes.
+fn split_words(text: &str) -> Vec<String> {
+    let (mut words, mut word) = (Vec::new(), String::new());
+    let mut characters = text.chars();
+    while let Some(character) = characters.next() {
+        match character {
+            '\\' => word.extend(characters.next()),
+            _ if character.is_whitespace() => words.push(std::mem::take(&mut word)),
+            _ => word.push(character),
+        }
+    }
+    words.push(word);
+    words.retain(|word| !word.is_empty());
+    words
+}

@@ -1,0 +1,167 @@
+//! Describes and runs statements, for both the simple and the extended protocol.
+
+use std::pin::pin;
+
+use arrow::datatypes::{DataType, SchemaRef};
+use datafusion::scalar::ScalarValue;
+use pgwire::messages::response::TransactionStatus;
+use shoal_core::{Error, ErrorKind, QueryId, Result};
+use shoal_sql::{Query, Reattach, Statement};
+
+use super::connection::Connection;
+use super::rows::{create_text_result, create_text_schema};
+use super::wire::Failure;
+use crate::{QueryRequest, QueryResult};
+
+const EXPLAIN_COLUMNS: &[&str] = &["QUERY PLAN"];
+
+pub(super) enum Outcome {
+    Rows(QueryResult),
+    /// The command tag of a statement that returns no rows.
+    Complete(&'static str),
+}
+
+impl Connection {
+    /// Returns the types of a query's parameters, and the columns if `statement` returns rows.
+    pub(super) async fn describe_statement(
+        &mut self,
+        statement: &Statement,
+        declared_types: &[Option<DataType>],
+    ) -> Result<(Vec<DataType>, Option<SchemaRef>), Failure> {
+        let session = self.transaction.get_session();
+        Ok(match statement {
+            Statement::Query(query) => {
+                let description = self.service.describe(session, query, declared_types).await?;
+                (description.parameter_types, Some(description.schema))
+            }
+            Statement::Explain { query, .. } => {
+                let description = self.service.describe(session, query, declared_types).await?;
+                (description.parameter_types, Some(create_text_schema(EXPLAIN_COLUMNS)))
+            }
+            Statement::Reattach(Reattach::Id(id)) => {
+                (Vec::new(), Some(self.wait_for_result(*id).await?.schema))
+            }
+            Statement::Reattach(Reattach::Parameter) => {
+                let message = "the columns of query_result($1) are unknown until $1 is bound: \
+                               write the query ID as a literal";
+                return Err(Error::new(ErrorKind::Unsupported, message).into());
+            }
+            Statement::Show { name } => {
+                (Vec::new(), Some(self.show_settings(name.as_deref())?.schema))
+            }
+            _ => (Vec::new(), None),
+        })
+    }
+
+    pub(super) async fn run_statement(
+        &mut self,
+        statement: &Statement,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<Outcome, Failure> {
+        self.check_transaction(statement)?;
+        let tag = match statement {
+            Statement::Query(query) => {
+                let status = self.service.submit(self.create_request(query, parameters)).await?;
+                // The client needs the ID to reattach if this node dies before the result.
+                self.wire.write_notice(&format!("query_id={}", status.query_id))?;
+                return Ok(Outcome::Rows(self.wait_for_result(status.query_id).await?));
+            }
+            Statement::Reattach(reattach) => {
+                let id = reattach.get_query_id(&parameters)?;
+                return Ok(Outcome::Rows(self.wait_for_result(id).await?));
+            }
+            Statement::Explain { analyze: true, .. } => {
+                let message = "EXPLAIN ANALYZE is not supported";
+                return Err(Error::new(ErrorKind::Unsupported, message).into());
+            }
+            Statement::Explain { query, verbose, .. } => {
+                let plan =
+                    self.service.explain(self.create_request(query, parameters), *verbose).await?;
+                let schema = create_text_schema(EXPLAIN_COLUMNS);
+                return Ok(Outcome::Rows(create_text_result(schema, &[plan.lines().collect()])));
+            }
+            Statement::Show { name } => {
+                return Ok(Outcome::Rows(self.show_settings(name.as_deref())?));
+            }
+            Statement::Set { name, value, is_local } => {
+                self.transaction.change_settings(*is_local, |session| session.set(name, value))?;
+                "SET"
+            }
+            Statement::Reset { name } => {
+                self.transaction
+                    .change_settings(false, |session| session.reset(name.as_deref()))?;
+                "RESET"
+            }
+            Statement::Begin => {
+                self.transaction.status = TransactionStatus::Transaction;
+                "BEGIN"
+            }
+            Statement::Commit => {
+                self.finish_transaction(self.transaction.status != TransactionStatus::Error)
+            }
+            Statement::Rollback => self.finish_transaction(false),
+            Statement::Deallocate { name } => self.deallocate_statements(name.as_deref())?,
+            Statement::Discard => {
+                self.transaction.change_settings(false, |session| session.reset(None))?;
+                self.deallocate_statements(None)?;
+                "DISCARD ALL"
+            }
+            Statement::NoOp { tag } => tag,
+        };
+        Ok(Outcome::Complete(tag))
+    }
+
+    /// An aborted transaction accepts only the statements that end it or return to a savepoint.
+    fn check_transaction(&mut self, statement: &Statement) -> Result<()> {
+        match (self.transaction.status, statement) {
+            (_, Statement::Commit | Statement::Rollback) => {}
+            (TransactionStatus::Error, Statement::NoOp { tag: "ROLLBACK" }) => {
+                self.transaction.status = TransactionStatus::Transaction;
+            }
+            (TransactionStatus::Error, _) => {
+                let message = "current transaction is aborted, commands ignored until end of transaction block";
+                return Err(Error::new(ErrorKind::TransactionAborted, message));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn finish_transaction(&mut self, is_commit: bool) -> &'static str {
+        self.transaction.finish(is_commit);
+        self.portals.clear();
+        if is_commit { "COMMIT" } else { "ROLLBACK" }
+    }
+
+    fn create_request(&self, query: &Query, parameters: Vec<ScalarValue>) -> QueryRequest {
+        let session = self.transaction.get_session().clone();
+        QueryRequest { session, query: query.clone(), parameters, idempotency_key: None }
+    }
+
+    /// A cancellation goes to the ledger and the wait continues, so that the client sees the
+    /// query's one outcome even if the query finished first.
+    async fn wait_for_result(&mut self, id: QueryId) -> Result<QueryResult, Failure> {
+        self.wire.flush().await?;
+        let user = self.transaction.get_session().get_user();
+        let mut result = pin!(self.service.wait_for_result(user, id));
+        loop {
+            tokio::select! {
+                result = &mut result => return Ok(result?),
+                error = self.wire.wait_for_disconnect() => return Err(error.into()),
+                () = self.cancel.wait_for_request() => drop(self.service.cancel(user, id).await?),
+            }
+        }
+    }
+
+    fn show_settings(&self, name: Option<&str>) -> Result<QueryResult> {
+        let session = self.transaction.get_session();
+        if let Some(name) = name {
+            let setting = session.show(name)?;
+            let schema = create_text_schema(&[setting.name]);
+            return Ok(create_text_result(schema, &[vec![&setting.value]]));
+        }
+        let settings = session.show_all();
+        let (names, values) = settings.iter().map(|entry| (entry.name, &*entry.value)).unzip();
+        Ok(create_text_result(create_text_schema(&["name", "setting"]), &[names, values]))
+    }
+}

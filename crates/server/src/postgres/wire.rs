@@ -1,0 +1,179 @@
+//! A socket with its buffers, after start-up.
+
+use std::io;
+
+use bytes::BytesMut;
+use pgwire::messages::response::{ErrorResponse, NoticeResponse};
+use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage};
+use pgwire::tokio::server::MaybeTls;
+use shoal_core::{Error, ErrorKind, Result};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::encoding::OUTPUT_CHUNK_BYTES;
+
+/// Bounds a message with its parameter values. SQL text has a lower limit of its own.
+const MAX_MESSAGE_BYTES: usize = 16 << 20;
+
+/// The minimum free space that each read is given.
+const READ_BYTES: usize = 4 << 10;
+
+/// A type byte and a length that counts itself.
+const HEADER_BYTES: usize = 5;
+
+/// Drivers prepare a statement again when an error has this message and this routine.
+pub(super) const RESULT_TYPE_CHANGED: &str = "cached plan must not change result type";
+const REVALIDATION_ROUTINE: &str = "RevalidateCachedQuery";
+
+/// Why a message could not be handled.
+pub(super) enum Failure {
+    /// The client receives the error and the connection continues.
+    Statement(Error),
+    /// The connection is lost.
+    Connection(io::Error),
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self::Statement(error)
+    }
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        Self::Connection(error)
+    }
+}
+
+pub(super) struct Wire {
+    stream: MaybeTls,
+    input: BytesMut,
+    /// Holds only whole messages. It is flushed before each wait for the client.
+    pub(super) output: BytesMut,
+}
+
+impl Wire {
+    pub(super) fn new(stream: MaybeTls, input: BytesMut, output: BytesMut) -> Self {
+        Self { stream, input, output }
+    }
+
+    /// Returns `None` at the end of the stream. Malformed input closes the connection.
+    pub(super) async fn read_message(&mut self) -> io::Result<Option<PgWireFrontendMessage>> {
+        loop {
+            self.flush_if_full().await?;
+            match self.decode_message() {
+                Ok(Some(message)) => return Ok(Some(message)),
+                Ok(None) => self.flush().await?,
+                Err(error) => return self.close_with_error(&error).await.map(|()| None),
+            }
+            if self.read_input().await? == 0 {
+                return Ok(None);
+            }
+        }
+    }
+
+    fn decode_message(&mut self) -> Result<Option<PgWireFrontendMessage>> {
+        let Some(&[kind, length @ ..]) = self.input.first_chunk::<HEADER_BYTES>() else {
+            return Ok(None);
+        };
+        let length = u32::from_be_bytes(length) as usize;
+        if length > MAX_MESSAGE_BYTES {
+            let message =
+                format!("the message has {length} bytes; the limit is {MAX_MESSAGE_BYTES}");
+            return Err(Error::new(ErrorKind::LimitExceeded, message));
+        }
+        if let Some(body) = self.input.get(HEADER_BYTES..=length) {
+            validate_sql_encoding(kind, body)?;
+        }
+        let mut context = DecodeContext::default();
+        context.awaiting_frontend_ssl = false;
+        context.awaiting_frontend_startup = false;
+        PgWireFrontendMessage::decode(&mut self.input, &context)
+            .map_err(|error| create_protocol_error(error.to_string()))
+    }
+
+    /// Returns the type byte of the next message, if it has begun to arrive.
+    pub(super) fn peek_message_type(&self) -> Option<u8> {
+        self.input.first().copied()
+    }
+
+    /// Completes when the client disconnects. Pipelined messages are kept. Cancel-safe.
+    pub(super) async fn wait_for_disconnect(&mut self) -> io::Error {
+        while self.input.len() < MAX_MESSAGE_BYTES {
+            match self.read_input().await {
+                Ok(0) => return io::ErrorKind::UnexpectedEof.into(),
+                Ok(_) => {}
+                Err(error) => return error,
+            }
+        }
+        std::future::pending().await
+    }
+
+    async fn read_input(&mut self) -> io::Result<usize> {
+        self.input.reserve(READ_BYTES);
+        self.stream.read_buf(&mut self.input).await
+    }
+
+    pub(super) fn write_message(&mut self, message: impl Message) -> io::Result<()> {
+        Ok(message.encode(&mut self.output)?)
+    }
+
+    pub(super) fn write_notice(&mut self, message: &str) -> io::Result<()> {
+        self.write_message(NoticeResponse::new(create_fields("NOTICE", "00000", message)))
+    }
+
+    pub(super) fn write_error(&mut self, error: &Error) -> io::Result<()> {
+        let mut fields = create_fields("ERROR", error.kind.get_sqlstate(), &error.message);
+        if error.message == RESULT_TYPE_CHANGED {
+            fields.push((b'R', REVALIDATION_ROUTINE.to_owned()));
+        }
+        self.write_message(ErrorResponse::new(fields))
+    }
+
+    pub(super) async fn close_with_error(&mut self, error: &Error) -> io::Result<()> {
+        let fields = create_fields("FATAL", error.kind.get_sqlstate(), &error.message);
+        self.write_message(ErrorResponse::new(fields))?;
+        self.flush().await?;
+        self.stream.shutdown().await
+    }
+
+    pub(super) fn is_output_full(&self) -> bool {
+        self.output.len() >= OUTPUT_CHUNK_BYTES
+    }
+
+    pub(super) async fn flush_if_full(&mut self) -> io::Result<()> {
+        if self.is_output_full() { self.flush().await } else { Ok(()) }
+    }
+
+    pub(super) async fn flush(&mut self) -> io::Result<()> {
+        self.stream.write_all(&self.output).await?;
+        self.output.clear();
+        self.stream.flush().await
+    }
+}
+
+/// pgwire replaces invalid bytes, which would silently change a literal.
+fn validate_sql_encoding(message_type: u8, body: &[u8]) -> Result<()> {
+    let string_count = match message_type {
+        b'Q' => 1,
+        b'P' => 2,
+        _ => 0,
+    };
+    if body.split(|&byte| byte == 0).take(string_count).all(|text| str::from_utf8(text).is_ok()) {
+        return Ok(());
+    }
+    Err(create_protocol_error("the SQL text is not valid UTF-8"))
+}
+
+fn create_fields(severity: &str, sqlstate: &str, message: &str) -> Vec<(u8, String)> {
+    let fields = [(b'S', severity), (b'V', severity), (b'C', sqlstate), (b'M', message)];
+    fields.into_iter().map(|(code, text)| (code, escape_nul(text))).collect()
+}
+
+/// A zero byte would end one of the protocol's strings early.
+pub(super) fn escape_nul(text: &str) -> String {
+    text.replace('\0', "\\0")
+}
+
+pub(super) fn create_protocol_error(message: impl Into<String>) -> Error {
+    Error::new(ErrorKind::ProtocolViolation, message)
+}

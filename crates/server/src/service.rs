@@ -1,0 +1,66 @@
+//! What the protocols need from the engine.
+
+use arrow::datatypes::{DataType, SchemaRef};
+use arrow::record_batch::RecordBatch;
+use async_trait::async_trait;
+use datafusion::scalar::ScalarValue;
+use futures::stream::BoxStream;
+use shoal_core::{Error, ErrorKind, QueryId, QueryStatus, Result};
+use shoal_sql::{Description, Query, Session};
+
+/// A query to accept.
+#[derive(Clone, Debug)]
+pub struct QueryRequest {
+    /// The user and their settings at submission.
+    pub session: Session,
+    /// The statement.
+    pub query: Query,
+    /// The values of `$1`, `$2` and so on.
+    pub parameters: Vec<ScalarValue>,
+    /// Requests of one user with the same key are the same query.
+    pub idempotency_key: Option<String>,
+}
+
+/// The saved rows of a query.
+pub struct QueryResult {
+    /// The columns under their client-facing names. Each batch has these types.
+    pub schema: SchemaRef,
+    /// Polled only as fast as the client reads.
+    pub batches: BoxStream<'static, Result<RecordBatch>>,
+}
+
+/// Runs queries. A client's disconnect may drop any of these futures, which must neither cancel
+/// a query nor leave one half accepted.
+#[async_trait]
+pub trait QueryService: Send + Sync + 'static {
+    /// Returns the types of the parameters and of the result.
+    async fn describe(
+        &self,
+        session: &Session,
+        query: &Query,
+        declared_types: &[Option<DataType>],
+    ) -> Result<Description>;
+
+    /// Returns the plan as lines of text, without accepting the query.
+    async fn explain(&self, _request: QueryRequest, _is_verbose: bool) -> Result<String> {
+        Err(Error::new(ErrorKind::Unsupported, "EXPLAIN is not supported"))
+    }
+
+    /// Accepts a query, and returns once the ledger has a durable record of it.
+    async fn submit(&self, request: QueryRequest) -> Result<QueryStatus>;
+
+    /// Fails with [`ErrorKind::UnknownQuery`] if the ledger has no such query.
+    async fn get_status(&self, user: &str, id: QueryId) -> Result<QueryStatus>;
+
+    /// Waits for the outcome, and returns the saved rows or the saved error.
+    async fn wait_for_result(&self, user: &str, id: QueryId) -> Result<QueryResult>;
+
+    /// Cancels a query, unless it already has an outcome.
+    async fn cancel(&self, user: &str, id: QueryId) -> Result<QueryStatus>;
+
+    /// Returns whether a load balancer should send clients to this node.
+    fn is_ready(&self) -> bool;
+
+    /// Returns the metrics in Prometheus's text format.
+    fn render_metrics(&self) -> String;
+}
