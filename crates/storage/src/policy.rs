@@ -9,8 +9,10 @@ use shoal_core::Result;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until};
 
-/// No retry starts later than this after the first attempt.
+/// An operation is retried for this long.
 const RETRY_DURATION: Duration = Duration::from_secs(20);
+/// Covers an operation that spends all of [`RETRY_DURATION`] in the queue or in one long transfer.
+const MIN_RETRY_COUNT: u32 = 2;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
 /// Kept short, because a long backoff turns a throttled request into a straggler.
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
@@ -87,9 +89,13 @@ impl Policy {
         let _permit = permits.acquire().await.expect("the semaphore is never closed");
         self.add_tokens(1);
         let mut backoff = INITIAL_BACKOFF;
+        let mut retry_count = 0;
         loop {
-            match self.run_hedged(latency, &send).await {
-                Err(error) if error.kind.is_transient() && Instant::now() < deadline => {
+            let result = self.run_hedged(latency, &send).await;
+            let may_retry = retry_count < MIN_RETRY_COUNT || Instant::now() < deadline;
+            match result {
+                Err(error) if error.kind.is_transient() && may_retry => {
+                    retry_count += 1;
                     tracing::debug!(%error, "retrying a storage request");
                 }
                 result => return result,

@@ -58,6 +58,16 @@ async fn transient_errors_are_retried_until_the_deadline() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn request_that_fails_after_the_deadline_is_still_retried() {
+    let respond = |index| async move {
+        sleep(RETRY_DURATION * 2).await;
+        if index == 0 { Err(Error::new(ErrorKind::Unavailable, "reset")) } else { Ok(()) }
+    };
+    let outcome = run_operation(&Policy::new(false), RequestClass::Range(1 << 30), respond).await;
+    assert_eq!(outcome, (Ok(()), 2));
+}
+
+#[tokio::test(start_paused = true)]
 async fn permanent_errors_are_not_retried() {
     let error = Error::new(ErrorKind::MissingFile, "404");
     let respond = |_| std::future::ready(Err(error.clone()));
