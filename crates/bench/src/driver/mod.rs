@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use shoal_lake::{DASHBOARD_COUNT, LakeSpec, Workload, WorkloadMode};
 use tokio::sync::mpsc::UnboundedSender;
@@ -82,12 +83,14 @@ pub async fn drive_traffic(
     for (index, (time, class)) in
         (0..).zip(arrivals.take_while(|(time, _)| *time < traffic.duration))
     {
-        let queries = match class {
+        let mut queries = match class {
             Class::Dashboard => {
                 workload.generate_refresh(random.random_range(0..DASHBOARD_COUNT), time)
             }
             Class::Analyst => vec![workload.generate_analyst_query()],
         };
+        // Nodes take turns, so a fixed order would tie each template to the same few nodes.
+        queries.shuffle(&mut random);
         sleep_until(start.instant + time).await;
         for query in queries {
             let record = RequestRecord {

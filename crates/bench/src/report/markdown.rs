@@ -18,6 +18,15 @@ const NODE_COLUMNS: [(&str, &str); 7] = [
     ("Takeovers", "shoal_takeovers_total"),
 ];
 
+/// The title and the selector of each row of the table of work.
+const WORK_ROWS: [(&str, &str); 5] = [
+    ("Tasks won", "shoal_tasks_won_total"),
+    ("Tasks run", "shoal_tasks_executed_total"),
+    ("Rows scanned", "shoal_scan_rows_total"),
+    ("Bytes scanned", "shoal_scan_bytes_total"),
+    ("Ledger writes", "shoal_ledger_writes_total"),
+];
+
 impl Display for Report {
     fn fmt(&self, output: &mut Formatter) -> Result {
         writeln!(output, "# Shoal benchmark\n\n`shoal-bench {}`\n", self.run.arguments.join(" "))?;
@@ -113,8 +122,20 @@ impl Report {
     }
 
     fn write_work(&self, output: &mut Formatter) -> Result {
-        let sections =
-            [("Work of all nodes", &self.counters.0), ("Object store", &self.run.store_counters)];
+        let store_counters = self.run.store_counters.iter();
+        let store_requests = store_counters
+            .filter_map(|(name, total)| name.contains(".requests.").then_some(*total))
+            .sum1();
+        let rows = WORK_ROWS
+            .iter()
+            .map(|&(title, selector)| (title, self.counters.sum_series(selector)))
+            .chain(store_requests.map(|total| ("Store requests", total)))
+            .map(|(title, total)| format!("{title} | {:.1}", total / self.answer_count as f64));
+        write_table(output, "Work", "Measure | Per answered query", rows)?;
+        let sections = [
+            ("Counters of all nodes", &self.counters.0),
+            ("Counters of the stand-in", &self.run.store_counters),
+        ];
         for (title, counters) in sections {
             let rows = counters.iter().map(|(name, total)| {
                 format!("`{name}` | {total} | {:.2}", total / self.answer_count as f64)
