@@ -1,0 +1,128 @@
+//! A decoded fragment that the attempts of one stage share on a node.
+//!
+//! The shared plan is a template. Each attempt executes a copy with its own leaves and its own
+//! operator state. The exception is the build side of a broadcast hash join: copies of the join
+//! keep the template's hash table, which the first attempt to need it builds. If that attempt is
+//! cancelled, the next one continues the build.
+
+use std::sync::Arc;
+
+use datafusion::common::{JoinType, Result};
+use datafusion::execution::memory_pool::MemoryReservation;
+use datafusion::physical_plan::execution_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
+use datafusion::physical_plan::joins::HashJoinExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::work_table::WorkTableExec;
+use shoal_core::InputMode;
+use shoal_planner::{ExchangeExec, Fragment, PlanRef};
+use shoal_scan::TableScanExec;
+use tokio::sync::OnceCell;
+
+use crate::yielding::YieldExec;
+
+/// Which attempts read the same rows from a leaf.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum LeafScope {
+    /// A broadcast input, an embedded scan or a constant.
+    Stage,
+    /// The splits or the buckets of the attempt's tasks.
+    Attempt,
+}
+
+fn get_leaf_scope(leaf: &PlanRef) -> LeafScope {
+    let is_per_attempt = if let Some(scan) = leaf.downcast_ref::<TableScanExec>() {
+        scan.get_splits().is_empty()
+    } else if let Some(exchange) = leaf.downcast_ref::<ExchangeExec>() {
+        exchange.get_input().mode == InputMode::Partitioned
+    } else {
+        leaf.is::<WorkTableExec>()
+    };
+    if is_per_attempt { LeafScope::Attempt } else { LeafScope::Stage }
+}
+
+/// Returns the leaves of `plan` that have `scope`, in pre-order.
+pub(crate) fn list_leaves(plan: &PlanRef, scope: LeafScope) -> Vec<PlanRef> {
+    match plan.children().as_slice() {
+        [] if get_leaf_scope(plan) == scope => vec![Arc::clone(plan)],
+        children => children.iter().flat_map(|child| list_leaves(child, scope)).collect(),
+    }
+}
+
+pub(crate) struct PreparedStage {
+    pub(crate) fragment: Fragment,
+    pub(crate) template: OnceCell<Template>,
+}
+
+/// A fragment's plan, with its leaves of [`LeafScope::Stage`] loaded.
+pub(crate) struct Template {
+    plan: PlanRef,
+    _broadcast_reservation: MemoryReservation,
+}
+
+impl Template {
+    /// `leaves` are the loaded forms of the leaves of `plan` that have [`LeafScope::Stage`].
+    pub(crate) fn new(
+        plan: &PlanRef,
+        leaves: Vec<PlanRef>,
+        reservation: MemoryReservation,
+    ) -> Result<Self> {
+        let plan = copy_plan(plan, LeafScope::Stage, &mut leaves.into_iter())?;
+        Ok(Self { plan, _broadcast_reservation: reservation })
+    }
+
+    /// `leaves` are the loaded forms of the leaves that have [`LeafScope::Attempt`].
+    pub(crate) fn create_pipeline(&self, leaves: Vec<PlanRef>) -> Result<PlanRef> {
+        copy_plan(&self.plan, LeafScope::Attempt, &mut leaves.into_iter())
+    }
+}
+
+/// Copies `plan`, replacing its leaves of `scope` by `leaves`.
+fn copy_plan(
+    plan: &PlanRef,
+    scope: LeafScope,
+    leaves: &mut impl Iterator<Item = PlanRef>,
+) -> Result<PlanRef> {
+    let children = plan.children();
+    if children.is_empty() {
+        if get_leaf_scope(plan) != scope {
+            return Ok(Arc::clone(plan));
+        }
+        let loaded = leaves.next().expect("list_leaves returned one entry for each leaf");
+        return Ok(YieldExec::replace_operator(plan, loaded));
+    }
+    let copy = if scope == LeafScope::Attempt && has_shared_build(plan) {
+        let probe = copy_plan(children[1], scope, leaves)?;
+        replace_children(plan, vec![Arc::clone(children[0]), probe])?
+    } else {
+        let copies = children.iter().map(|child| copy_plan(child, scope, leaves));
+        copy_operator(plan, copies.collect::<Result<_>>()?)?
+    };
+    // A join can produce many batches without polling a leaf.
+    let is_join = scope == LeafScope::Stage && children.len() == 2;
+    Ok(if is_join { YieldExec::replace_operator(plan, copy) } else { copy })
+}
+
+/// Returns `operator` over `children`, sharing no state with the original.
+fn copy_operator(operator: &PlanRef, mut children: Vec<PlanRef>) -> Result<PlanRef> {
+    // Any other way to copy a top-N sort shares its threshold with the original.
+    if let Some(sort) = operator.downcast_ref::<SortExec>() {
+        let copy = SortExec::new(sort.expr().clone(), children.remove(0));
+        return Ok(Arc::new(copy.with_fetch(sort.fetch())));
+    }
+    replace_children(operator, children)?.reset_state()
+}
+
+fn replace_children(operator: &PlanRef, children: Vec<PlanRef>) -> Result<PlanRef> {
+    let options = ReplaceChildrenOptions::new(ChildrenPropertiesMode::Keep);
+    Arc::clone(operator).replace_children(children, options)
+}
+
+/// The other join types mark the build rows that matched, so a second probe would lose rows.
+fn has_shared_build(plan: &PlanRef) -> bool {
+    use JoinType::{Inner, Right, RightAnti, RightMark, RightSemi};
+    plan.downcast_ref::<HashJoinExec>().is_some_and(|join| {
+        matches!(join.join_type, Inner | Right | RightSemi | RightAnti | RightMark)
+            && !join.null_aware
+            && list_leaves(join.left(), LeafScope::Attempt).is_empty()
+    })
+}

@@ -1,0 +1,119 @@
+//! Facts about a plan that decide where it may run.
+
+use arrow::datatypes::Schema;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::datasource::source::DataSourceExec;
+use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
+use datafusion::physical_expr_common::physical_expr::is_volatile;
+use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::empty::EmptyExec;
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
+use datafusion::physical_plan::limit::GlobalLimitExec;
+use datafusion::physical_plan::memory::LazyMemoryExec;
+use datafusion::physical_plan::placeholder_row::PlaceholderRowExec;
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::statistics::{StatisticsArgs, StatisticsContext};
+use datafusion::physical_plan::unnest::UnnestExec;
+use shoal_scan::TableScanExec;
+
+use crate::PlanRef;
+use crate::operators::{ConcatExec, ExchangeExec};
+
+/// The assumed size of a value of variable length.
+const VARIABLE_WIDTH_BYTES: usize = 32;
+
+/// Returns the operators of `plan` in pre-order.
+pub(crate) fn list_operators(plan: &PlanRef) -> impl Iterator<Item = &PlanRef> {
+    let mut pending = vec![plan];
+    std::iter::from_fn(move || {
+        let operator = pending.pop()?;
+        pending.extend(operator.children().into_iter().rev());
+        Some(operator)
+    })
+}
+
+/// Returns whether the operator itself discards rows by their position.
+pub(crate) fn has_limit(operator: &PlanRef) -> bool {
+    operator.fetch().is_some() || operator.is::<GlobalLimitExec>()
+}
+
+/// Returns whether the operator itself calls a function such as `random()`.
+pub(crate) fn has_volatile_expression(operator: &PlanRef) -> bool {
+    let outcome = operator.apply_expressions(&mut |expression| {
+        expression.apply(|node| {
+            Ok(if is_volatile(node) { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Jump })
+        })
+    });
+    !matches!(outcome, Ok(TreeNodeRecursion::Continue | TreeNodeRecursion::Jump))
+}
+
+/// Returns whether every run of `plan` gives the same rows, in whatever order its inputs arrive.
+/// An operator or aggregate function that is not listed here is assumed not to.
+pub(crate) fn is_deterministic(plan: &PlanRef) -> bool {
+    list_operators(plan).all(|operator| {
+        let is_listed = match operator.downcast_ref::<AggregateExec>() {
+            Some(aggregate) => {
+                aggregate.limit_options().is_none()
+                    && aggregate.aggr_expr().iter().all(|function| is_order_independent(function))
+            }
+            None => is_deterministic_operator(operator),
+        };
+        is_listed && !has_limit(operator) && !has_volatile_expression(operator)
+    })
+}
+
+fn is_deterministic_operator(operator: &PlanRef) -> bool {
+    operator.is::<TableScanExec>()
+        || operator.is::<ExchangeExec>()
+        || operator.is::<FilterExec>()
+        || operator.is::<ProjectionExec>()
+        || operator.is::<HashJoinExec>()
+        || operator.is::<NestedLoopJoinExec>()
+        || operator.is::<CrossJoinExec>()
+        || operator.is::<SortExec>()
+        || operator.is::<UnnestExec>()
+        || operator.is::<ConcatExec>()
+        || operator.is::<DataSourceExec>()
+        || operator.is::<LazyMemoryExec>()
+        || operator.is::<PlaceholderRowExec>()
+        || operator.is::<EmptyExec>()
+}
+
+fn is_order_independent(function: &AggregateFunctionExpr) -> bool {
+    match function.fun().name() {
+        "count" | "min" | "max" | "bool_and" | "bool_or" | "bit_and" | "bit_or" | "bit_xor" => true,
+        "sum" | "avg" => !function.field().data_type().is_floating(),
+        _ => false,
+    }
+}
+
+/// Returns the table scans of `plan` in pre-order.
+pub(crate) fn list_scans(plan: &PlanRef) -> impl Iterator<Item = &TableScanExec> {
+    list_operators(plan).filter_map(|operator| operator.downcast_ref())
+}
+
+/// Returns the decoded size of all that `plan` reads from tables.
+pub(crate) fn estimate_scanned_bytes(plan: &PlanRef) -> u64 {
+    list_scans(plan)
+        .flat_map(|scan| scan.get_splits().iter().map(|split| scan.estimate_cost_bytes(split)))
+        .sum()
+}
+
+/// Returns the decoded size of the rows that `plan` produces.
+pub(crate) fn estimate_output_bytes(plan: &PlanRef, statistics: &StatisticsContext) -> u64 {
+    let estimate = statistics.compute_arc(plan, &StatisticsArgs::new()).ok();
+    match estimate.and_then(|estimate| estimate.num_rows.get_value().copied()) {
+        Some(row_count) => row_count.saturating_mul(estimate_row_bytes(&plan.schema())) as u64,
+        None if plan.children().is_empty() => estimate_scanned_bytes(plan),
+        None => (plan.children().into_iter())
+            .map(|child| estimate_output_bytes(child, statistics))
+            .fold(0, u64::saturating_add),
+    }
+}
+
+fn estimate_row_bytes(schema: &Schema) -> usize {
+    let widths = schema.fields().iter().map(|field| field.data_type().primitive_width());
+    widths.map(|width| width.unwrap_or(VARIABLE_WIDTH_BYTES)).sum::<usize>().max(1)
+}

@@ -1,0 +1,169 @@
+//! Serialises the operators that datafusion-proto does not know.
+
+use std::sync::Arc;
+
+use arrow::compute::SortOptions;
+use arrow::datatypes::{Schema, SchemaRef};
+use bytes::Bytes;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{DataFusionError, Result, Statistics, not_impl_err};
+use datafusion::execution::TaskContext;
+use datafusion::physical_expr::{LexOrdering, PhysicalExprRef, PhysicalSortExpr};
+use datafusion::physical_plan::ExecutionPlanProperties;
+use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
+use datafusion::physical_plan::work_table::WorkTableExec;
+use datafusion_proto::physical_plan::from_proto::parse_physical_expr;
+use datafusion_proto::physical_plan::to_proto::serialize_physical_expr;
+use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConverterExtension};
+use datafusion_proto::protobuf::PhysicalExprNode;
+use prost::Message;
+use serde::{Deserialize, Serialize};
+use shoal_core::StageInput;
+use shoal_scan::{ScanSpec, Split, TableScanExec};
+
+use crate::PlanRef;
+use crate::fragment::{decode_schema, encode_schema};
+use crate::operators::{ConcatExec, ExchangeExec};
+
+/// An operator without its children. Fragments are stored in the ledger: only append variants.
+#[derive(Serialize, Deserialize)]
+enum Operator {
+    TableScan { spec: Arc<ScanSpec>, predicate: Option<Bytes>, splits: Vec<Split> },
+    Exchange(StageInput),
+    Concat { ordering: Vec<SortKey> },
+    RecursiveQuery { name: String, is_distinct: bool },
+    WorkTable { name: String },
+}
+
+#[derive(Serialize, Deserialize)]
+struct SortKey {
+    expression: Bytes,
+    descending: bool,
+    nulls_first: bool,
+}
+
+/// Encodes an operator as its output schema and an [`Operator`].
+#[derive(Debug)]
+pub(crate) struct OperatorCodec;
+
+impl PhysicalExtensionCodec for OperatorCodec {
+    fn try_encode(
+        &self,
+        plan: PlanRef,
+        buffer: &mut Vec<u8>,
+        _: &dyn PhysicalProtoConverterExtension,
+    ) -> Result<()> {
+        let encoded = encode_value(&(encode_schema(&plan.schema())?, describe_operator(&plan)?))?;
+        buffer.extend_from_slice(&encoded);
+        Ok(())
+    }
+
+    fn try_decode(
+        &self,
+        encoded: &[u8],
+        inputs: &[PlanRef],
+        context: &TaskContext,
+        _: &dyn PhysicalProtoConverterExtension,
+    ) -> Result<PlanRef> {
+        let (schema, operator) = decode_value(encoded)?;
+        create_operator(operator, decode_schema(schema)?, inputs, context)
+    }
+}
+
+fn describe_operator(plan: &PlanRef) -> Result<Operator> {
+    Ok(if let Some(scan) = plan.downcast_ref::<TableScanExec>() {
+        Operator::TableScan {
+            spec: Arc::clone(scan.get_spec()),
+            predicate: scan.get_predicate().map(encode_expression).transpose()?,
+            splits: scan.get_splits().to_vec(),
+        }
+    } else if let Some(exchange) = plan.downcast_ref::<ExchangeExec>() {
+        Operator::Exchange(exchange.get_input())
+    } else if plan.is::<ConcatExec>() {
+        let keys = plan.output_ordering().into_iter().flatten().map(|key| {
+            let SortOptions { descending, nulls_first } = key.options;
+            Ok(SortKey { expression: encode_expression(&key.expr)?, descending, nulls_first })
+        });
+        Operator::Concat { ordering: keys.collect::<Result<_>>()? }
+    } else if let Some(query) = plan.downcast_ref::<RecursiveQueryExec>() {
+        Operator::RecursiveQuery { name: query.name().into(), is_distinct: query.is_distinct() }
+    } else if let Some(table) = plan.downcast_ref::<WorkTableExec>() {
+        Operator::WorkTable { name: table.name().into() }
+    } else {
+        return not_impl_err!("operator {} cannot be sent to a worker", plan.name());
+    })
+}
+
+fn create_operator(
+    operator: Operator,
+    schema: SchemaRef,
+    inputs: &[PlanRef],
+    context: &TaskContext,
+) -> Result<PlanRef> {
+    let decode = |expression: Bytes| decode_expression(&expression, &schema, context);
+    Ok(match operator {
+        Operator::TableScan { spec, predicate, splits } => {
+            let predicate = predicate.map(decode).transpose()?;
+            Arc::new(TableScanExec::new(spec, predicate, splits, Statistics::new_unknown(&schema)))
+        }
+        Operator::Exchange(input) => Arc::new(ExchangeExec::new(input, schema)),
+        Operator::Concat { ordering } => {
+            let keys = ordering.into_iter().map(|key| {
+                let options = SortOptions::new(key.descending, key.nulls_first);
+                Ok(PhysicalSortExpr::new(decode(key.expression)?, options))
+            });
+            let ordering = LexOrdering::new(keys.collect::<Result<Vec<_>>>()?);
+            Arc::new(ConcatExec::new(inputs.to_vec(), schema, ordering))
+        }
+        Operator::RecursiveQuery { name, is_distinct } => {
+            let step = restore_work_table_projection(Arc::clone(&inputs[1]), &name, &schema)?;
+            let start = Arc::clone(&inputs[0]);
+            Arc::new(RecursiveQueryExec::try_new(name, schema, start, step, is_distinct)?)
+        }
+        Operator::WorkTable { name } => Arc::new(WorkTableExec::new(name, schema, None)?),
+    })
+}
+
+/// `WorkTableExec` does not expose its projection, so it is recovered from the column names.
+fn restore_work_table_projection(step: PlanRef, name: &str, schema: &Schema) -> Result<PlanRef> {
+    step.transform_down(|plan| {
+        if plan.downcast_ref::<WorkTableExec>().is_none_or(|table| table.name() != name) {
+            return Ok(Transformed::no(plan));
+        }
+        let mut fields = schema.fields().to_vec();
+        let mut projection = Vec::new();
+        for field in plan.schema().fields() {
+            let index = schema.index_of(field.name())?;
+            fields[index] = Arc::clone(field);
+            projection.push(index);
+        }
+        let table = WorkTableExec::new(name.into(), Schema::new(fields).into(), Some(projection))?;
+        Ok(Transformed::yes(Arc::new(table) as PlanRef))
+    })
+    .data()
+}
+
+pub(crate) fn encode_expression(expression: &PhysicalExprRef) -> Result<Bytes> {
+    Ok(serialize_physical_expr(expression, &OperatorCodec)?.encode_to_vec().into())
+}
+
+pub(crate) fn decode_expression(
+    encoded: &[u8],
+    schema: &Schema,
+    context: &TaskContext,
+) -> Result<PhysicalExprRef> {
+    let node = PhysicalExprNode::decode(encoded).map_err(create_format_error)?;
+    parse_physical_expr(&node, context, schema, &OperatorCodec)
+}
+
+pub(crate) fn encode_value(value: &impl Serialize) -> Result<Bytes> {
+    postcard::to_stdvec(value).map(Bytes::from).map_err(create_format_error)
+}
+
+pub(crate) fn decode_value<'a, T: Deserialize<'a>>(encoded: &'a [u8]) -> Result<T> {
+    postcard::from_bytes(encoded).map_err(create_format_error)
+}
+
+fn create_format_error(cause: impl std::fmt::Display) -> DataFusionError {
+    DataFusionError::Internal(format!("invalid plan fragment: {cause}"))
+}

@@ -1,0 +1,89 @@
+//! The formats of the bytes in a [`shoal_core::QueryGraph`].
+
+use arrow::datatypes::{Schema, SchemaRef};
+use arrow::ipc::reader::StreamReader;
+use arrow::ipc::writer::StreamWriter;
+use bytes::Bytes;
+use datafusion::common::Result;
+use datafusion::execution::TaskContext;
+use datafusion::physical_expr::PhysicalExprRef;
+use datafusion_proto::bytes::{
+    physical_plan_from_bytes_with_extension_codec, physical_plan_to_bytes_with_extension_codec,
+};
+use serde::{Deserialize, Serialize};
+use shoal_scan::Split;
+
+use crate::PlanRef;
+use crate::codec::{
+    OperatorCodec, decode_expression, decode_value, encode_expression, encode_value,
+};
+
+/// What every task of a stage runs.
+///
+/// A `TableScanExec` without splits reads the splits of the tasks. One that has splits is
+/// embedded: every batch of tasks reads all of them.
+#[derive(Clone, Debug)]
+pub struct Fragment {
+    /// A single-partition pipeline.
+    pub plan: PlanRef,
+    /// The expressions whose hash selects the bucket of an output row.
+    pub keys: Vec<PhysicalExprRef>,
+    /// The number of buckets in each output.
+    pub bucket_count: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+struct EncodedFragment<'a> {
+    plan: &'a [u8],
+    keys: Vec<Bytes>,
+    bucket_count: u32,
+}
+
+impl Fragment {
+    pub(crate) fn encode(&self) -> Result<Bytes> {
+        let plan = physical_plan_to_bytes_with_extension_codec(self.plan.clone(), &OperatorCodec)?;
+        let keys = self.keys.iter().map(encode_expression).collect::<Result<_>>()?;
+        encode_value(&EncodedFragment { plan: &plan, keys, bucket_count: self.bucket_count })
+    }
+
+    /// Decodes a [`shoal_core::Stage::fragment`]. `context` supplies the functions that it names.
+    pub fn decode(encoded: &[u8], context: &TaskContext) -> Result<Self> {
+        let EncodedFragment { plan, keys, bucket_count } = decode_value(encoded)?;
+        let plan = physical_plan_from_bytes_with_extension_codec(plan, context, &OperatorCodec)?;
+        let keys = (keys.iter())
+            .map(|key| decode_expression(key, &plan.schema(), context))
+            .collect::<Result<_>>()?;
+        Ok(Self { plan, keys, bucket_count })
+    }
+}
+
+/// What one task of a scan stage reads.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TaskDescriptor {
+    /// The index among the fragment's scans without splits, in pre-order. A union has several.
+    pub scan_index: usize,
+    /// The range of a file.
+    pub split: Split,
+}
+
+impl TaskDescriptor {
+    /// Encodes a descriptor without copying `split`.
+    pub(crate) fn encode(scan_index: usize, split: &Split) -> Result<Bytes> {
+        encode_value(&(scan_index, split))
+    }
+
+    /// Decodes a [`shoal_core::ScanTask::descriptor`].
+    pub fn decode(encoded: &[u8]) -> Result<Self> {
+        decode_value(encoded)
+    }
+}
+
+/// Encodes `schema` as an IPC stream without batches.
+pub(crate) fn encode_schema(schema: &Schema) -> Result<Bytes> {
+    Ok(StreamWriter::try_new(Vec::new(), schema)?.into_inner()?.into())
+}
+
+/// Decodes a [`shoal_core::QueryGraph::result_schema`].
+pub fn decode_schema(encoded: &[u8]) -> Result<SchemaRef> {
+    Ok(StreamReader::try_new(encoded, None)?.schema())
+}

@@ -1,0 +1,39 @@
+//! The operators that the planner adds to DataFusion's.
+
+mod concat;
+mod exchange;
+
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::SchemaRef;
+use datafusion::common::Result;
+use datafusion::physical_expr::EquivalenceProperties;
+use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
+use datafusion::physical_plan::{Partitioning, PlanProperties};
+
+pub(crate) use concat::ConcatExec;
+pub use exchange::ExchangeExec;
+
+/// Returns `batch` with the names and types of `schema`. Columns of equal type are not copied.
+pub fn cast_batch(batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
+    if batch.schema_ref() == schema {
+        return Ok(batch);
+    }
+    let strict = CastOptions { safe: false, ..CastOptions::default() };
+    let columns = std::iter::zip(batch.columns(), schema.fields())
+        .map(|(column, field)| cast_with_options(column, field.data_type(), &strict))
+        .collect::<Result<_, _>>()?;
+    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+    Ok(RecordBatch::try_new_with_options(Arc::clone(schema), columns, &options)?)
+}
+
+fn create_properties(equivalences: EquivalenceProperties) -> Arc<PlanProperties> {
+    Arc::new(PlanProperties::new(
+        equivalences,
+        Partitioning::UnknownPartitioning(1),
+        EmissionType::Incremental,
+        Boundedness::Bounded,
+    ))
+}

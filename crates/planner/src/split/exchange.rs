@@ -1,0 +1,85 @@
+//! Ends a stage and returns the leaf that reads it.
+
+use std::sync::Arc;
+
+use datafusion::physical_expr::PhysicalExprRef;
+use datafusion::physical_expr::expressions::Column;
+use datafusion::physical_plan::ExecutionPlanProperties;
+use shoal_core::{InputMode, StageIndex, StageInput};
+
+use super::distribution::{Distribution, get_key_columns};
+use super::{Splitter, Subplan};
+use crate::operators::ExchangeExec;
+use crate::ordering::sort_plan;
+use crate::stages::{PlannedStage, PlannedTasks};
+use crate::{Fragment, PlanRef};
+
+impl Splitter<'_> {
+    /// Returns a plan that produces all rows of `input` in one task.
+    pub(super) fn gather(&mut self, input: Subplan) -> PlanRef {
+        if input.is_single() {
+            return input.plan;
+        }
+        self.add_exchange(input, Vec::new(), 1, InputMode::Partitioned)
+    }
+
+    /// Like [`Self::gather`], in the order of `original`, from which `input` was split.
+    pub(super) fn gather_in_order(&mut self, input: Subplan, original: &PlanRef) -> PlanRef {
+        if input.is_single() {
+            return input.plan;
+        }
+        restore_order(self.gather(input), original)
+    }
+
+    /// Returns a plan that produces all rows of `input` in every batch of tasks.
+    pub(super) fn broadcast(&mut self, input: Subplan) -> PlanRef {
+        self.add_exchange(input, Vec::new(), 1, InputMode::Broadcast)
+    }
+
+    /// Partitions `input` by the hash of `keys`.
+    pub(super) fn shuffle(&mut self, input: Subplan, keys: Vec<PhysicalExprRef>) -> Subplan {
+        let distribution = Distribution::Buckets(get_key_columns(&keys).into_iter().collect());
+        let plan = self.add_exchange(input, keys, self.bucket_count, InputMode::Partitioned);
+        Subplan { plan, distribution }
+    }
+
+    /// Partitions `input` by whole rows. Unlike round robin, this gives a rerun the same buckets.
+    pub(super) fn spread(&mut self, input: Subplan) -> PlanRef {
+        let keys = (input.plan.schema().fields().iter().enumerate())
+            .map(|(index, field)| Arc::new(Column::new(field.name(), index)) as PhysicalExprRef)
+            .collect();
+        self.shuffle(input, keys).plan
+    }
+
+    pub(super) fn add_exchange(
+        &mut self,
+        input: Subplan,
+        keys: Vec<PhysicalExprRef>,
+        bucket_count: u32,
+        mode: InputMode,
+    ) -> PlanRef {
+        let schema = input.plan.schema();
+        let stage = self.add_stage(input, keys, bucket_count);
+        Arc::new(ExchangeExec::new(StageInput { stage, mode }, schema))
+    }
+
+    pub(super) fn add_stage(
+        &mut self,
+        Subplan { plan, distribution }: Subplan,
+        keys: Vec<PhysicalExprRef>,
+        bucket_count: u32,
+    ) -> StageIndex {
+        let tasks = match distribution {
+            Distribution::Single => PlannedTasks::Buckets(1),
+            Distribution::Scan(scans) => PlannedTasks::Scan(scans),
+            Distribution::Buckets(_) => PlannedTasks::Buckets(self.bucket_count),
+        };
+        self.stages.push(PlannedStage { fragment: Fragment { plan, keys, bucket_count }, tasks });
+        (self.stages.len() - 1) as StageIndex
+    }
+}
+
+/// Sorts `plan` as `original` is sorted.
+pub(super) fn restore_order(plan: PlanRef, original: &PlanRef) -> PlanRef {
+    sort_plan(plan, original.output_ordering().into_iter().flatten().cloned(), None)
+}

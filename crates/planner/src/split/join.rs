@@ -1,0 +1,211 @@
+//! Joins: broadcast one input, shuffle both, or run in one task.
+
+use std::sync::Arc;
+
+use datafusion::common::{JoinSide, JoinType, Result, internal_err};
+use datafusion::physical_expr::PhysicalExprRef;
+use datafusion::physical_plan::joins::{
+    CrossJoinExec, HashJoinExec, NestedLoopJoinExec, PartitionMode,
+};
+
+use super::distribution::{Distribution, get_key_columns, project_column};
+use super::{Splitter, Subplan};
+use crate::PlanRef;
+use crate::analysis::{
+    estimate_output_bytes, estimate_scanned_bytes, has_volatile_expression, is_deterministic,
+    list_scans,
+};
+use crate::ordering::{rebuild_plan, requires_child_order};
+
+/// An input of up to this size is broadcast even if a shuffle would move fewer bytes, because the
+/// shuffle costs another stage.
+const CHEAP_BROADCAST_BYTES: u64 = 8 << 20;
+/// Every node of a stage opens all embedded splits, and receives them in the fragment.
+const MAX_EMBEDDED_SPLIT_COUNT: usize = 32;
+
+/// What hash, nested-loop and cross joins have in common. The left input is the build side.
+pub(super) struct Join<'a> {
+    plan: &'a PlanRef,
+    join_type: JoinType,
+    keys: &'a [(PhysicalExprRef, PhysicalExprRef)],
+    projection: Option<&'a [usize]>,
+    /// `NOT IN`: a NULL anywhere in the subquery affects every row.
+    is_null_aware: bool,
+}
+
+impl<'a> Join<'a> {
+    pub(super) fn recognize(plan: &'a PlanRef) -> Option<Self> {
+        let join_type = JoinType::Inner;
+        let cross = Self { plan, join_type, keys: &[], projection: None, is_null_aware: false };
+        if let Some(join) = plan.downcast_ref::<HashJoinExec>() {
+            Some(Self {
+                plan,
+                join_type: join.join_type,
+                keys: join.on(),
+                projection: join.projection.as_deref(),
+                is_null_aware: join.null_aware,
+            })
+        } else if let Some(join) = plan.downcast_ref::<NestedLoopJoinExec>() {
+            let projection = join.projection().as_deref();
+            Some(Self { join_type: *join.join_type(), projection, ..cross })
+        } else {
+            plan.is::<CrossJoinExec>().then_some(cross)
+        }
+    }
+
+    fn get_input(&self, side: JoinSide) -> &'a PlanRef {
+        self.plan.children()[usize::from(side == JoinSide::Right)]
+    }
+
+    fn get_keys(&self, side: JoinSide) -> Vec<PhysicalExprRef> {
+        let keys = self.keys.iter();
+        keys.map(|(left, right)| if side == JoinSide::Left { left } else { right })
+            .cloned()
+            .collect()
+    }
+
+    /// Returns whether each row of `side` produces its output from the whole other input alone,
+    /// and the other input produces none by itself. Only then may `side` be divided arbitrarily,
+    /// and only then are its columns never padded with NULL.
+    fn is_driven_by(&self, side: JoinSide) -> bool {
+        use JoinType::{Inner, Left, LeftAnti, LeftMark, LeftSemi};
+        let join_type = if side == JoinSide::Left { self.join_type } else { self.join_type.swap() };
+        matches!(join_type, Inner | Left | LeftSemi | LeftAnti | LeftMark)
+    }
+
+    /// Returns whether rows that match have the same hash.
+    fn can_shuffle(&self) -> bool {
+        let schemas = [JoinSide::Left, JoinSide::Right].map(|side| self.get_input(side).schema());
+        let has_equal_types = self.keys.iter().all(|(left, right)| {
+            left.data_type(&schemas[0]).ok() == right.data_type(&schemas[1]).ok()
+        });
+        has_equal_types
+            && !self.keys.is_empty()
+            && !self.is_null_aware
+            && !has_volatile_expression(self.plan)
+    }
+
+    /// Returns the output's distribution, given that of the input on `side`.
+    fn map_distribution(&self, side: JoinSide, distribution: Distribution) -> Distribution {
+        let has_both_sides = matches!(self.join_type, JoinType::Inner | JoinType::Right);
+        let offset = match side {
+            JoinSide::Right if has_both_sides => {
+                self.get_input(side.negate()).schema().fields().len()
+            }
+            _ => 0,
+        };
+        distribution.map_columns(|column| {
+            project_column(self.projection, offset + column).filter(|_| self.is_driven_by(side))
+        })
+    }
+
+    /// Returns the join with `build` in place of its input on `build_side`, as the build side.
+    fn rebuild(&self, build_side: JoinSide, build: PlanRef, probe: PlanRef) -> Result<PlanRef> {
+        if build_side == JoinSide::Left {
+            return rebuild_plan(self.plan, vec![build, probe]);
+        }
+        let plan = rebuild_plan(self.plan, vec![probe, build])?;
+        if let Some(join) = plan.downcast_ref::<HashJoinExec>() {
+            join.swap_inputs(PartitionMode::CollectLeft)
+        } else if let Some(join) = plan.downcast_ref::<NestedLoopJoinExec>() {
+            join.swap_inputs()
+        } else if let Some(join) = plan.downcast_ref::<CrossJoinExec>() {
+            join.swap_inputs()
+        } else {
+            internal_err!("{} is not a join", plan.name())
+        }
+    }
+}
+
+impl Splitter<'_> {
+    pub(super) fn split_join(&mut self, join: &Join, is_ordered: bool) -> Result<Subplan> {
+        if (0..2).any(|index| requires_child_order(join.plan, index, is_ordered)) {
+            self.split_into_single_task(join.plan, is_ordered)
+        } else if let Some(build_side) = self.choose_broadcast_side(join) {
+            self.split_broadcast_join(join, build_side)
+        } else if join.can_shuffle() {
+            self.split_shuffle_join(join)
+        } else {
+            self.split_into_single_task(join.plan, is_ordered)
+        }
+    }
+
+    fn choose_broadcast_side(&self, join: &Join) -> Option<JoinSide> {
+        let estimate_bytes = |side| estimate_output_bytes(join.get_input(side), &self.statistics);
+        let is_allowed = |&side: &JoinSide| {
+            // DataFusion does not support every null-aware join with its sides swapped.
+            join.is_driven_by(side.negate()) && (side == JoinSide::Left || !join.is_null_aware)
+        };
+        let side = [JoinSide::Left, JoinSide::Right]
+            .into_iter()
+            .filter(is_allowed)
+            .min_by_key(|&side| estimate_bytes(side))?;
+        let (build_bytes, probe_bytes) = (estimate_bytes(side), estimate_bytes(side.negate()));
+        let is_cheaper_than_shuffle = build_bytes <= CHEAP_BROADCAST_BYTES
+            || build_bytes.saturating_mul(self.options.node_count as u64) <= probe_bytes;
+        let is_small = build_bytes < self.options.broadcast_limit_bytes && is_cheaper_than_shuffle;
+        // One task would have to hold the smaller input as well.
+        let is_only_option = !join.can_shuffle() && build_bytes <= probe_bytes;
+        (is_small || is_only_option).then_some(side)
+    }
+
+    fn split_broadcast_join(&mut self, join: &Join, build_side: JoinSide) -> Result<Subplan> {
+        let probe = self.split(join.get_input(build_side.negate()), false)?;
+        let original = join.get_input(build_side);
+        let build = if self.can_embed(original) {
+            Arc::clone(original)
+        } else {
+            let build = self.split(original, false)?;
+            if probe.is_single() { self.gather(build) } else { self.broadcast(build) }
+        };
+        Ok(Subplan {
+            plan: join.rebuild(build_side, build, probe.plan)?,
+            distribution: join.map_distribution(build_side.negate(), probe.distribution),
+        })
+    }
+
+    /// Returns whether every node may compute `plan` for itself, which saves a stage.
+    fn can_embed(&self, plan: &PlanRef) -> bool {
+        let split_count = list_scans(plan).map(|scan| scan.get_splits().len()).sum::<usize>();
+        split_count <= MAX_EMBEDDED_SPLIT_COUNT
+            && estimate_scanned_bytes(plan) < self.options.embedded_scan_limit_bytes
+            && is_deterministic(plan)
+    }
+
+    fn split_shuffle_join(&mut self, join: &Join) -> Result<Subplan> {
+        let left = self.split(join.get_input(JoinSide::Left), false)?;
+        let right = self.split(join.get_input(JoinSide::Right), false)?;
+        if left.is_single() && right.is_single() {
+            let plan = rebuild_plan(join.plan, vec![left.plan, right.plan])?;
+            return Ok(Subplan::in_single_task(plan));
+        }
+        let left_keys = join.get_keys(JoinSide::Left);
+        let right_keys = join.get_keys(JoinSide::Right);
+        // An input that is already partitioned by some of the keys stays where it is.
+        let key_indexes = (right.distribution.find_hashed_subset(&right_keys))
+            .or_else(|| left.distribution.find_hashed_subset(&left_keys))
+            .unwrap_or_else(|| (0..join.keys.len()).collect());
+        let left = self.ensure_partitioned(left, &left_keys, &key_indexes);
+        let right = self.ensure_partitioned(right, &right_keys, &key_indexes);
+        let keys = [
+            join.map_distribution(JoinSide::Left, left.distribution).get_keys(),
+            join.map_distribution(JoinSide::Right, right.distribution).get_keys(),
+        ]
+        .concat();
+        let plan = rebuild_plan(join.plan, vec![left.plan, right.plan])?;
+        Ok(Subplan { plan, distribution: Distribution::Buckets(keys) })
+    }
+
+    fn ensure_partitioned(
+        &mut self,
+        input: Subplan,
+        keys: &[PhysicalExprRef],
+        key_indexes: &[usize],
+    ) -> Subplan {
+        let keys: Vec<_> = key_indexes.iter().map(|&index| Arc::clone(&keys[index])).collect();
+        match get_key_columns(&keys) {
+            Some(columns) if input.distribution.get_keys().contains(&columns) => input,
+            _ => self.shuffle(input, keys),
+        }
+    }
+}

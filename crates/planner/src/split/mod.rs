@@ -1,0 +1,266 @@
+//! Decides where each operator runs, and cuts the plan into stages.
+//!
+//! The walk passes down whether the order of a subplan's rows matters (`is_ordered`), and returns
+//! the subplan with its [`Distribution`]. If the order matters and the subplan has several tasks,
+//! the original operator's `output_ordering` describes that order completely, so that a sort above
+//! the next exchange restores it.
+//!
+//! Only the operators in [`Splitter::split`] are spread over tasks. Any other runs in one task.
+
+mod distribution;
+mod exchange;
+mod grouping;
+mod join;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::physical_plan::ExecutionPlanProperties;
+use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::limit::{GlobalLimitExec, LocalLimitExec};
+use datafusion::physical_plan::materialized_cte::{MaterializedCteExec, MaterializedCteScanExec};
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::statistics::StatisticsContext;
+use datafusion::physical_plan::unnest::UnnestExec;
+use datafusion::physical_plan::work_table::WorkTableExec;
+use shoal_core::InputMode;
+use shoal_scan::TableScanExec;
+
+use self::distribution::{Distribution, get_column_index, trace_column};
+use self::grouping::get_window_keys;
+use self::join::Join;
+use crate::analysis::{estimate_scanned_bytes, has_limit, has_volatile_expression, list_operators};
+use crate::operators::ConcatExec;
+use crate::ordering::{has_order, rebuild_plan, requires_child_order, sort_plan};
+use crate::stages::{PlannedStage, StagedPlan};
+use crate::{PlanRef, SplitOptions};
+
+/// The scheduler runs small buckets together, so unneeded buckets cost little.
+const MIN_BUCKET_COUNT: u64 = 16;
+const MAX_BUCKET_COUNT: u64 = 1024;
+/// The scanned bytes for each bucket below which more parallelism does not pay.
+const MIN_BUCKET_BYTES: u64 = 4 << 20;
+/// The scanned bytes for each bucket above which a hash table may not fit in memory.
+const MAX_BUCKET_BYTES: u64 = 128 << 20;
+
+/// Splits a normalised plan.
+pub(crate) fn split_into_stages(plan: &PlanRef, options: &SplitOptions) -> Result<StagedPlan> {
+    let mut splitter = Splitter {
+        options,
+        bucket_count: choose_bucket_count(estimate_scanned_bytes(plan), options.thread_count),
+        statistics: StatisticsContext::new(),
+        materialized_ctes: HashMap::new(),
+        stages: Vec::new(),
+    };
+    let root = if has_order(plan) {
+        Subplan::in_single_task(splitter.split_and_gather(plan, true)?)
+    } else {
+        splitter.split(plan, false)?
+    };
+    splitter.add_stage(root, Vec::new(), 1);
+    Ok(StagedPlan { stages: splitter.stages })
+}
+
+/// All shuffles of a query have the same bucket count, so that any two can be joined.
+fn choose_bucket_count(scanned_bytes: u64, thread_count: usize) -> u32 {
+    let for_parallelism = (2 * thread_count as u64).min(scanned_bytes / MIN_BUCKET_BYTES);
+    let for_memory = scanned_bytes / MAX_BUCKET_BYTES;
+    for_parallelism.max(for_memory).clamp(MIN_BUCKET_COUNT, MAX_BUCKET_COUNT) as u32
+}
+
+/// The part of a stage that has been planned so far.
+struct Subplan {
+    plan: PlanRef,
+    distribution: Distribution,
+}
+
+impl Subplan {
+    fn in_single_task(plan: PlanRef) -> Self {
+        Self { plan, distribution: Distribution::Single }
+    }
+
+    fn is_single(&self) -> bool {
+        matches!(self.distribution, Distribution::Single)
+    }
+
+    /// Runs the unary `operator` above this subplan, in the same tasks.
+    fn append(self, operator: &PlanRef) -> Result<Self> {
+        Ok(Self {
+            plan: rebuild_plan(operator, vec![self.plan])?,
+            distribution: self.distribution.map_columns(|column| trace_column(operator, column)),
+        })
+    }
+}
+
+/// A `MATERIALIZED` common table expression. It becomes a stage when it is first read.
+enum MaterializedCte {
+    Unread { body: PlanRef },
+    Staged { exchange: PlanRef },
+}
+
+struct Splitter<'a> {
+    options: &'a SplitOptions,
+    bucket_count: u32,
+    statistics: StatisticsContext,
+    materialized_ctes: HashMap<u64, MaterializedCte>,
+    stages: Vec<PlannedStage>,
+}
+
+impl Splitter<'_> {
+    fn split(&mut self, plan: &PlanRef, is_ordered: bool) -> Result<Subplan> {
+        if let Some(scan) = plan.downcast_ref::<TableScanExec>() {
+            let distribution = Distribution::Scan(vec![Arc::clone(plan)]);
+            Ok(Subplan { plan: Arc::new(scan.with_splits(Vec::new())), distribution })
+        } else if let Some(cte) = plan.downcast_ref::<MaterializedCteExec>() {
+            let body = Arc::clone(cte.body());
+            self.materialized_ctes.insert(cte.buffer().id(), MaterializedCte::Unread { body });
+            self.split(plan.children()[1], is_ordered)
+        } else if let Some(scan) = plan.downcast_ref::<MaterializedCteScanExec>() {
+            let exchange = self.read_materialized_cte(scan.id())?;
+            let renamed = ConcatExec::new(vec![exchange], plan.schema(), None);
+            Ok(Subplan::in_single_task(Arc::new(renamed)))
+        } else if list_operators(plan).any(|operator| operator.is::<WorkTableExec>()) {
+            // The loop of a recursive query cannot contain an exchange.
+            self.split_into_single_task(plan, is_ordered)
+        } else if let Some(sort) = plan.downcast_ref::<SortExec>() {
+            self.split_sort(sort, is_ordered)
+        } else if has_limit(plan) && has_order(plan) {
+            self.split_into_single_task(plan, is_ordered)
+        } else if let Some(limit) = plan.downcast_ref::<GlobalLimitExec>() {
+            self.split_limit(plan, limit)
+        } else if plan.is::<FilterExec>() || plan.is::<ProjectionExec>() || plan.is::<UnnestExec>()
+        {
+            let output = self.split_row_operator(plan, is_ordered)?;
+            Ok(self.apply_global_limit(output, plan.fetch()))
+        } else if let Some(join) = Join::recognize(plan) {
+            let output = self.split_join(&join, is_ordered)?;
+            Ok(self.apply_global_limit(output, plan.fetch()))
+        } else if let Some(aggregate) = plan.downcast_ref::<AggregateExec>() {
+            self.split_aggregate(plan, aggregate, is_ordered)
+        } else if let Some(keys) = get_window_keys(plan) {
+            self.split_ordered_groups(plan, keys, is_ordered)
+        } else if plan.is::<ConcatExec>() {
+            self.split_union(plan)
+        } else {
+            self.split_into_single_task(plan, is_ordered)
+        }
+    }
+
+    /// Gathers all inputs of `plan`. This is correct for any operator.
+    fn split_into_single_task(&mut self, plan: &PlanRef, is_ordered: bool) -> Result<Subplan> {
+        let children = (plan.children().into_iter().enumerate())
+            .map(|(index, child)| {
+                self.split_and_gather(child, requires_child_order(plan, index, is_ordered))
+            })
+            .collect::<Result<_>>()?;
+        Ok(Subplan::in_single_task(rebuild_plan(plan, children)?))
+    }
+
+    /// Returns a plan that produces all rows of `plan` in one task.
+    fn split_and_gather(&mut self, plan: &PlanRef, is_ordered: bool) -> Result<PlanRef> {
+        let subplan = self.split(plan, is_ordered)?;
+        Ok(if is_ordered { self.gather_in_order(subplan, plan) } else { self.gather(subplan) })
+    }
+
+    fn split_row_operator(&mut self, plan: &PlanRef, is_ordered: bool) -> Result<Subplan> {
+        let child = plan.children()[0];
+        let is_child_ordered = requires_child_order(plan, 0, is_ordered);
+        let mut input = self.split(child, is_child_ordered)?;
+        if !is_child_ordered || input.is_single() || keeps_sort_columns(plan) {
+            return input.append(plan);
+        }
+        // The order must be restored before its columns are dropped, but rows can go first.
+        if let Some(filter) = plan.downcast_ref::<FilterExec>()
+            && !has_volatile_expression(plan)
+        {
+            input.plan = Arc::new(FilterExec::try_new(Arc::clone(filter.predicate()), input.plan)?);
+        }
+        Subplan::in_single_task(self.gather_in_order(input, child)).append(plan)
+    }
+
+    fn split_sort(&mut self, sort: &SortExec, is_ordered: bool) -> Result<Subplan> {
+        let mut input = self.split(sort.input(), false)?;
+        if sort.fetch().is_none() && !is_ordered {
+            return Ok(input);
+        }
+        if sort.fetch().is_some() && !input.is_single() {
+            input.plan = sort_plan(input.plan, sort.expr().clone(), sort.fetch());
+        }
+        let sorted = sort_plan(self.gather(input), sort.expr().clone(), sort.fetch());
+        Ok(Subplan::in_single_task(sorted))
+    }
+
+    fn split_limit(&mut self, plan: &PlanRef, limit: &GlobalLimitExec) -> Result<Subplan> {
+        let mut input = self.split(limit.input(), false)?;
+        if let Some(fetch) = limit.fetch()
+            && !input.is_single()
+        {
+            let row_count = fetch.saturating_add(limit.skip());
+            input.plan = Arc::new(LocalLimitExec::new(input.plan, row_count));
+        }
+        Subplan::in_single_task(self.gather(input)).append(plan)
+    }
+
+    /// Repeats in one task a limit that an operator has applied in each of several.
+    fn apply_global_limit(&mut self, input: Subplan, fetch: Option<usize>) -> Subplan {
+        if fetch.is_none() || input.is_single() {
+            return input;
+        }
+        Subplan::in_single_task(Arc::new(GlobalLimitExec::new(self.gather(input), 0, fetch)))
+    }
+
+    /// Branches of one kind share their tasks. Otherwise all of them are spread over the buckets,
+    /// because a branch that belongs to no task would run once in every batch.
+    fn split_union(&mut self, plan: &PlanRef) -> Result<Subplan> {
+        let branches = (plan.children().into_iter())
+            .map(|child| self.split(child, false))
+            .collect::<Result<Vec<_>>>()?;
+        let is_single = branches.iter().all(Subplan::is_single);
+        let is_scan =
+            branches.iter().all(|branch| matches!(branch.distribution, Distribution::Scan(_)));
+        let mut scans = Vec::new();
+        let mut children = Vec::new();
+        for branch in branches {
+            children.push(match branch.distribution {
+                Distribution::Scan(branch_scans) if is_scan => {
+                    scans.extend(branch_scans);
+                    branch.plan
+                }
+                Distribution::Single if is_single => branch.plan,
+                Distribution::Buckets(_) => branch.plan,
+                Distribution::Single | Distribution::Scan(_) => self.spread(branch),
+            });
+        }
+        let distribution = match (is_single, is_scan) {
+            (true, _) => Distribution::Single,
+            (_, true) => Distribution::Scan(scans),
+            _ => Distribution::Buckets(Vec::new()),
+        };
+        Ok(Subplan { plan: rebuild_plan(plan, children)?, distribution })
+    }
+
+    fn read_materialized_cte(&mut self, id: u64) -> Result<PlanRef> {
+        let cte = (self.materialized_ctes.remove(&id))
+            .ok_or_else(|| internal_datafusion_err!("materialized CTE {id} is not defined"))?;
+        let exchange = match cte {
+            MaterializedCte::Staged { exchange } => exchange,
+            MaterializedCte::Unread { body } => {
+                let rows = self.split(&body, false)?;
+                self.add_exchange(rows, Vec::new(), 1, InputMode::Partitioned)
+            }
+        };
+        let staged = MaterializedCte::Staged { exchange: Arc::clone(&exchange) };
+        self.materialized_ctes.insert(id, staged);
+        Ok(exchange)
+    }
+}
+
+/// Returns whether the output of a unary operator still has every column of its input's order.
+fn keeps_sort_columns(plan: &PlanRef) -> bool {
+    plan.children()[0].output_ordering().into_iter().flatten().all(|key| {
+        get_column_index(&key.expr).and_then(|column| trace_column(plan, column)).is_some()
+    })
+}

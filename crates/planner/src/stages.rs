@@ -1,0 +1,111 @@
+//! A split plan before it is encoded.
+
+use std::fmt;
+
+use arrow::datatypes::Schema;
+use datafusion::common::Result;
+use datafusion::physical_plan::displayable;
+use itertools::Itertools;
+use shoal_core::{QueryGraph, ScanTask, Stage, Tasks};
+use shoal_sql::convert_error;
+
+use crate::PlanRef;
+use crate::analysis::{is_deterministic, list_operators, list_scans};
+use crate::fragment::{Fragment, TaskDescriptor, encode_schema};
+use crate::operators::ExchangeExec;
+
+/// The stages of a query, each after its inputs. It displays as the text of `EXPLAIN`.
+#[derive(Debug)]
+pub struct StagedPlan {
+    pub(crate) stages: Vec<PlannedStage>,
+}
+
+#[derive(Debug)]
+pub(crate) struct PlannedStage {
+    pub(crate) fragment: Fragment,
+    pub(crate) tasks: PlannedTasks,
+}
+
+#[derive(Debug)]
+pub(crate) enum PlannedTasks {
+    /// One task for each split of these table scans.
+    Scan(Vec<PlanRef>),
+    Buckets(u32),
+}
+
+impl StagedPlan {
+    /// Returns the fragment of each stage.
+    pub fn list_fragments(&self) -> impl Iterator<Item = &Fragment> {
+        self.stages.iter().map(|stage| &stage.fragment)
+    }
+
+    /// Encodes the stages. `result_schema` has the client's column names.
+    pub fn encode_graph(&self, result_schema: &Schema) -> shoal_core::Result<QueryGraph> {
+        let stages = self.stages.iter().map(PlannedStage::encode).collect::<Result<_>>();
+        Ok(QueryGraph {
+            stages: stages.map_err(convert_error)?,
+            result_schema: encode_schema(result_schema).map_err(convert_error)?,
+        })
+    }
+}
+
+impl PlannedStage {
+    fn encode(&self) -> Result<Stage> {
+        let inputs = list_operators(&self.fragment.plan)
+            .filter_map(|operator| operator.downcast_ref().map(ExchangeExec::get_input))
+            .unique_by(|input| input.stage)
+            .collect();
+        let tasks = match &self.tasks {
+            PlannedTasks::Scan(scans) => Tasks::Scan(create_scan_tasks(scans)?),
+            PlannedTasks::Buckets(count) => Tasks::Buckets(*count),
+        };
+        let is_deterministic = is_deterministic(&self.fragment.plan);
+        Ok(Stage { fragment: self.fragment.encode()?, tasks, inputs, is_deterministic })
+    }
+}
+
+fn create_scan_tasks(scans: &[PlanRef]) -> Result<Vec<ScanTask>> {
+    let mut tasks = Vec::new();
+    for (scan_index, scan) in scans.iter().flat_map(list_scans).enumerate() {
+        for split in scan.get_splits() {
+            tasks.push(ScanTask {
+                descriptor: TaskDescriptor::encode(scan_index, split)?,
+                locality_key: split.get_locality_key(),
+                cost_bytes: scan.estimate_cost_bytes(split),
+            });
+        }
+    }
+    Ok(tasks)
+}
+
+impl fmt::Display for StagedPlan {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (index, PlannedStage { fragment, tasks }) in self.stages.iter().enumerate() {
+            write!(formatter, "Stage {index}: {tasks}")?;
+            if fragment.bucket_count > 1 {
+                write!(formatter, ", shuffled by [{}]", fragment.keys.iter().format(", "))?;
+            }
+            if !is_deterministic(&fragment.plan) {
+                formatter.write_str(", nondeterministic")?;
+            }
+            writeln!(formatter)?;
+            for line in displayable(fragment.plan.as_ref()).indent(false).to_string().lines() {
+                writeln!(formatter, "  {line}")?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for PlannedTasks {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Scan(scans) => {
+                let counts = scans.iter().flat_map(list_scans).map(|scan| scan.get_splits().len());
+                write!(formatter, "splits={}", counts.sum::<usize>())
+            }
+            Self::Buckets(1) => formatter.write_str("single task"),
+            Self::Buckets(count) => write!(formatter, "buckets={count}"),
+        }
+    }
+}
