@@ -55,7 +55,7 @@ impl Ledger {
         }
     }
 
-    /// Returns the time by the object store's clock, rounded down by up to a few seconds.
+    /// Returns the time by the object store's clock, to within a second or two.
     ///
     /// Deadlines and retention use this time, so a node's own wall clock may be arbitrarily wrong.
     pub fn get_store_time(&self) -> StoreTime {

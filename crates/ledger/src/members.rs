@@ -12,6 +12,8 @@ use crate::{Ledger, keys};
 pub const REGISTRATION_INTERVAL: Duration = Duration::from_secs(60);
 /// A registration of this age belongs to a node that is gone.
 pub(crate) const REGISTRATION_LIFETIME: Duration = Duration::from_secs(180);
+/// S3 rounds modification times to whole seconds.
+const TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(1);
 
 impl Ledger {
     /// Returns the random ID that all nodes of this ledger share. The first node chooses it.
@@ -44,6 +46,7 @@ impl Ledger {
     /// A name holds all that is needed to contact its node, so one listing finds every member.
     pub async fn register_member(&self, name: &str) -> Result<Vec<String>> {
         let key = format!("{}/{name}", keys::MEMBERS);
+        let sent_at = self.store.get_uptime();
         self.store.put(&key, Bytes::new()).await?;
         let written_by = self.store.get_uptime();
         let (own, others): (Vec<_>, Vec<_>) =
@@ -52,10 +55,12 @@ impl Ledger {
             let message = format!("{} is not listed after its write", self.store.get_url(&key));
             Error::new(ErrorKind::Unavailable, message)
         })?;
-        // Each measurement is a lower bound, loose by the latency of the reply and by any pause.
-        // The older one is discounted by more than a clock drifts in a registration interval.
+        // The write happened between the two readings of the uptime. A pause makes these bounds
+        // loose, so the clock moves only as far as they require.
+        let earliest = own.modified_at - written_by;
+        let latest = own.modified_at + TIMESTAMP_RESOLUTION - sent_at;
         let mut origin = self.clock_origin.lock();
-        *origin = (own.modified_at - written_by).max(*origin - REGISTRATION_INTERVAL / 1000);
+        *origin = (*origin).clamp(earliest, latest);
 
         let oldest = own.modified_at - REGISTRATION_LIFETIME;
         let recent = others.iter().filter(|entry| entry.modified_at >= oldest);

@@ -74,9 +74,12 @@ impl Ledger {
         if !self.create_accept_record(header, graph).await? {
             return self.look_up(header.query_id).await.map(Some);
         }
-        // The create also succeeds if another node's record has come and gone with its query.
-        let Some(manifest) = self.read_manifest(header.query_id).await? else { return Ok(None) };
-        self.classify_manifest(manifest).await.map(Some)
+        // The create also succeeds if another node's record has come and gone with its query,
+        // and after a long pause that query's manifest may be gone too.
+        match self.read_manifest(header.query_id).await? {
+            Some(manifest) => self.classify_manifest(manifest).await.map(Some),
+            None => Ok(self.discard_if_expired(header).await?.then_some(Lookup::Unknown)),
+        }
     }
 
     async fn create_accept_record(&self, header: &QueryHeader, graph: &QueryGraph) -> Result<bool> {
@@ -96,10 +99,9 @@ impl Ledger {
         if let Some(manifest) = self.read_manifest(query_id).await? {
             return self.classify_manifest(manifest).await;
         }
-        Ok(match running {
-            Some(running) if !self.is_expired(&running.header).await? => Lookup::Running(running),
-            _ => Lookup::Unknown,
-        })
+        let Some(running) = running else { return Ok(Lookup::Unknown) };
+        let is_expired = self.discard_if_expired(&running.header).await?;
+        Ok(if is_expired { Lookup::Unknown } else { Lookup::Running(running) })
     }
 
     async fn read_running_query(&self, query_id: QueryId) -> Result<Option<RunningQuery>> {
@@ -241,8 +243,18 @@ impl Ledger {
     }
 
     async fn classify_manifest(&self, manifest: Manifest) -> Result<Lookup> {
-        let is_expired = self.is_expired(&manifest.header).await?;
+        let is_expired = self.discard_if_expired(&manifest.header).await?;
         Ok(if is_expired { Lookup::Unknown } else { Lookup::Finished(Arc::new(manifest)) })
+    }
+
+    /// An accept record that a long-paused node wrote looks new to garbage collection, so it is
+    /// deleted here. Otherwise every sweep would find it for another retention period.
+    async fn discard_if_expired(&self, header: &QueryHeader) -> Result<bool> {
+        let is_expired = self.is_expired(header).await?;
+        if is_expired {
+            self.clean_up(header.query_id, false).await?;
+        }
+        Ok(is_expired)
     }
 }
 

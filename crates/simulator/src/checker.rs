@@ -1,0 +1,283 @@
+//! Checks what clients are told against the promises, using the store's contents as the truth.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::AddAssign;
+use std::time::Duration;
+
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use shoal_core::{AttemptId, ErrorKind, NodeId, QueryId, Result};
+use shoal_ledger::{Epoch, MIN_RETENTION, Manifest, Outcome, QueryHeader};
+
+use crate::clients::{TABLE_NAME, TAKEOVER_TIMEOUT, decode_rows};
+use crate::scenario::FAULTS_END;
+use crate::timeline::Time;
+use crate::workload::Row;
+use crate::world::World;
+
+/// After the faults end, a query may take this long beyond the work of all queries together.
+const RECOVERY_PERIOD: Duration = Duration::from_secs(45);
+/// The error of a node's estimate of the store's time.
+const CLOCK_TOLERANCE: Duration = Duration::from_secs(5);
+
+/// Totals over one or more runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Statistics {
+    /// Queries whose rows were saved, and were right.
+    pub succeeded_count: u64,
+    /// Queries that ended by their own error, a statement timeout or a cancellation.
+    pub expected_failure_count: u64,
+    /// Queries that were failed because of the faults.
+    pub fault_failure_count: u64,
+    /// Epochs after the first.
+    pub takeover_count: u64,
+    /// Batches that started to run.
+    pub attempt_count: u64,
+    /// Processes that ended.
+    pub death_count: u64,
+}
+
+impl AddAssign for Statistics {
+    fn add_assign(&mut self, other: Self) {
+        self.succeeded_count += other.succeeded_count;
+        self.expected_failure_count += other.expected_failure_count;
+        self.fault_failure_count += other.fault_failure_count;
+        self.takeover_count += other.takeover_count;
+        self.attempt_count += other.attempt_count;
+        self.death_count += other.death_count;
+    }
+}
+
+/// What has happened in a run, as seen from outside the nodes.
+#[derive(Default)]
+pub(crate) struct Checker {
+    attempts: BTreeSet<AttemptId>,
+    deaths: BTreeMap<NodeId, Time>,
+    /// For each query with an accept record, the last driver that came before any loss.
+    lossless_drivers: BTreeMap<QueryId, NodeId>,
+    /// The first manifest of each query.
+    manifests: BTreeMap<QueryId, Manifest>,
+    takeover_count: u64,
+    last_collection_at: Option<Time>,
+    long_pauses_end: Time,
+}
+
+impl Checker {
+    pub(crate) fn record_attempt(&mut self, attempt_id: AttemptId) -> Result<(), String> {
+        if self.attempts.insert(attempt_id) {
+            Ok(())
+        } else {
+            Err(format!("{attempt_id:?} ran twice"))
+        }
+    }
+
+    pub(crate) fn record_death(&mut self, now: Time, node_id: NodeId) {
+        self.deaths.insert(node_id, now);
+    }
+
+    pub(crate) fn record_collection(&mut self, now: Time) {
+        self.last_collection_at = Some(now);
+    }
+
+    pub(crate) fn record_long_pause(&mut self, until: Time) {
+        self.long_pauses_end = self.long_pauses_end.max(until);
+    }
+
+    pub(crate) fn record_write(&mut self, key: &str, value: &[u8]) {
+        if key.starts_with("active/") {
+            let header: QueryHeader = parse_record(value).0;
+            self.lossless_drivers.entry(header.query_id).or_insert(header.accepted_by);
+        } else if key.ends_with(".epoch") {
+            self.takeover_count += 1;
+            let epoch: Epoch = parse_record(value).0;
+            let query_id = key
+                .split('/')
+                .nth(1)
+                .and_then(|id| id.parse().ok())
+                .expect("the key names a query");
+            if epoch.loss_count == 0 {
+                self.lossless_drivers.insert(query_id, epoch.driver);
+            }
+        } else if key.ends_with(".manifest") {
+            let manifest = parse_manifest(value);
+            self.manifests.entry(manifest.header.query_id).or_insert(manifest);
+        }
+    }
+}
+
+/// Reads a record as `docs/guarantees.md` describes it, without the ledger's own decoder.
+fn parse_record<T: DeserializeOwned>(bytes: &[u8]) -> (T, &[u8]) {
+    #[derive(Deserialize)]
+    struct Envelope<T> {
+        record: T,
+    }
+    let line_end =
+        bytes.iter().position(|&byte| byte == b'\n').expect("a record has a header line");
+    let envelope: Envelope<T> =
+        serde_json::from_slice(&bytes[..line_end]).expect("the header is JSON");
+    (envelope.record, &bytes[line_end + 1..])
+}
+
+fn parse_manifest(bytes: &[u8]) -> Manifest {
+    let (mut manifest, body) = parse_record::<Manifest>(bytes);
+    if let Outcome::Succeeded(result) = &mut manifest.outcome {
+        result.inline = body.to_vec().into();
+    }
+    manifest
+}
+
+impl World {
+    pub(crate) fn may_have_expired(&self, index: usize) -> bool {
+        let (submitted_at, collected_at) =
+            (self.queries[index].submitted_at, self.checker.last_collection_at);
+        // A collection that is under way uses the time at which it began.
+        submitted_at.zip(collected_at).is_some_and(|(submitted_at, collected_at)| {
+            collected_at + CLOCK_TOLERANCE > submitted_at + MIN_RETENTION
+        })
+    }
+
+    /// P2 and P3: a client learns only of a durable query, and always of the same snapshots.
+    pub(crate) fn verify_accepted(
+        &mut self,
+        index: usize,
+        header: &QueryHeader,
+    ) -> Result<(), String> {
+        let query = &mut self.queries[index];
+        if !self.checker.lossless_drivers.contains_key(&query.id)
+            && !self.checker.manifests.contains_key(&query.id)
+        {
+            return Err(format!("query {} was acknowledged before it was durable", query.id));
+        }
+        if query.acknowledged.get_or_insert_with(|| header.clone()) != header {
+            return Err(format!("query {} was shown with two different accept records", query.id));
+        }
+        Ok(())
+    }
+
+    /// P3: a client is shown only the first manifest that the store received.
+    pub(crate) fn verify_outcome(
+        &mut self,
+        index: usize,
+        manifest: &Manifest,
+    ) -> Result<(), String> {
+        let query_id = manifest.header.query_id;
+        match self.checker.manifests.get(&query_id) {
+            None => {
+                return Err(format!("the outcome of query {query_id} was sent before its commit"));
+            }
+            Some(first) if first != manifest => {
+                return Err(format!("query {query_id} had two outcomes"));
+            }
+            Some(_) => {}
+        }
+        self.verify_accepted(index, &manifest.header)
+    }
+
+    /// P1: the rows are those of one machine on the pinned snapshot.
+    pub(crate) fn verify_result(
+        &mut self,
+        query_id: QueryId,
+        rows: Result<Vec<Row>>,
+    ) -> Result<(), String> {
+        let index = self.find_query_index(query_id);
+        let rows = match rows {
+            Ok(rows) => rows,
+            Err(error) if error.kind.is_transient() || self.may_have_expired(index) => {
+                return Ok(());
+            }
+            Err(error) => {
+                return Err(format!("the saved result of query {query_id} is unreadable: {error}"));
+            }
+        };
+        let snapshot = self.checker.manifests[&query_id].header.snapshots[TABLE_NAME]
+            .parse()
+            .expect("a number");
+        let verdict = self.queries[index].shape.verify_rows(&mut self.random, snapshot, &rows);
+        verdict.map_err(|cause| format!("query {query_id} gave a wrong answer: {cause}"))
+    }
+
+    /// P3: queries end in time. Returns whether all of them have, and their clients know it.
+    pub(crate) fn verify_progress(&self) -> Result<bool, String> {
+        let (now, checker) = (self.get_now(), &self.checker);
+        let total_work: Duration = self.queries.iter().map(|query| query.shape.total_work).sum();
+        let deadline = FAULTS_END.max(checker.long_pauses_end) + RECOVERY_PERIOD + 2 * total_work;
+        let mut have_all_ended = true;
+        for (index, query) in self.queries.iter().enumerate() {
+            let driver = checker.lossless_drivers.get(&query.id);
+            let is_running = driver.is_some()
+                && !checker.manifests.contains_key(&query.id)
+                && !self.may_have_expired(index);
+            have_all_ended &= !is_running && !self.has_waiting_client(index);
+            if (is_running || self.has_waiting_client(index)) && now > deadline {
+                return Err(format!(
+                    "query {} or its client made no progress after the faults ended",
+                    query.id
+                ));
+            }
+            let lost_at = driver.and_then(|driver| checker.deaths.get(driver));
+            let is_overdue = lost_at.is_some_and(|&lost_at| now > lost_at + TAKEOVER_TIMEOUT);
+            // A long pause may stop the only nodes that there are.
+            if is_running
+                && is_overdue
+                && query.acknowledged.is_some()
+                && checker.long_pauses_end.is_zero()
+            {
+                return Err(format!(
+                    "query {} has no outcome 60 s after losing its driver",
+                    query.id
+                ));
+            }
+        }
+        Ok(have_all_ended)
+    }
+
+    /// P1 and P3 at the end of a run: the store alone still holds each first outcome, and is right.
+    pub(crate) fn verify_saved_results(&mut self) -> Result<Statistics, String> {
+        let mut statistics = Statistics {
+            takeover_count: self.checker.takeover_count,
+            attempt_count: self.checker.attempts.len() as u64,
+            death_count: self.checker.deaths.len() as u64,
+            ..Statistics::default()
+        };
+        for (query_id, manifest) in self.checker.manifests.clone() {
+            let index = self.find_query_index(query_id);
+            if self.may_have_expired(index) {
+                continue;
+            }
+            let key = format!("results/{:x}/{query_id}.manifest", query_id.0 >> 124);
+            if self.objects.get_object(&key).is_none_or(|stored| parse_manifest(stored) != manifest)
+            {
+                return Err(format!("the manifest of query {query_id} was lost or replaced"));
+            }
+            let query = &self.queries[index];
+            match manifest.outcome {
+                Outcome::Succeeded(result) => {
+                    let files =
+                        result.files.iter().filter_map(|file| self.objects.get_object(&file.key));
+                    let chunks = files.chain([&result.inline]).filter(|chunk| !chunk.is_empty());
+                    let rows = chunks.flat_map(|chunk| decode_rows(chunk)).collect();
+                    self.verify_result(query_id, Ok(rows))?;
+                    statistics.succeeded_count += 1;
+                }
+                Outcome::Cancelled(_) if query.is_cancel_planned => {
+                    statistics.expected_failure_count += 1
+                }
+                Outcome::Failed(error) | Outcome::Cancelled(error) => match error.kind {
+                    ErrorKind::DivisionByZero if query.shape.can_fail() => {
+                        statistics.expected_failure_count += 1
+                    }
+                    ErrorKind::Cancelled if query.statement_timeout.is_some() => {
+                        statistics.expected_failure_count += 1
+                    }
+                    ErrorKind::DriverLost | ErrorKind::Unavailable
+                        if !self.scenario.is_harmless() =>
+                    {
+                        statistics.fault_failure_count += 1;
+                    }
+                    _ => return Err(format!("query {query_id} failed without a cause: {error}")),
+                },
+            }
+        }
+        Ok(statistics)
+    }
+}

@@ -1,0 +1,247 @@
+//! Clients: they submit, resubmit under a key, wait, reattach, poll and cancel.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use rand::RngExt;
+use rand::rngs::SmallRng;
+use shoal_core::{NodeId, Priority, QueryId, Result, WorkloadClass};
+use shoal_ledger::{Lookup, Manifest, Outcome, QueryHeader};
+use shoal_scheduler::{Event, Progress, Submission};
+
+use crate::node::{ENGINE_VERSION, LookupPurpose, Step};
+use crate::scenario::{ACTIVE_PERIOD, draw_duration, draw_log_millis};
+use crate::timeline::{Time, Timeline};
+use crate::workload::{QueryShape, Row};
+use crate::world::{Occurrence, World};
+
+pub(crate) const TABLE_NAME: &str = "lake.table";
+pub(crate) const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(60);
+const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy)]
+pub(crate) enum ClientStep {
+    Submit,
+    Reattach,
+    Poll { is_cancel: bool },
+}
+
+pub(crate) struct Query {
+    pub(crate) id: QueryId,
+    pub(crate) shape: QueryShape,
+    pub(crate) statement_timeout: Option<Duration>,
+    pub(crate) is_cancel_planned: bool,
+    pub(crate) submitted_at: Option<Time>,
+    /// The header that a client was first shown.
+    pub(crate) acknowledged: Option<QueryHeader>,
+    class: WorkloadClass,
+    is_keyed: bool,
+    /// A client that never reattaches leaves its query to the standby and the sweep.
+    will_reattach: bool,
+    waiting_at: BTreeSet<NodeId>,
+}
+
+impl Query {
+    pub(crate) fn generate(
+        random: &mut SmallRng,
+        timeline: &mut Timeline<Occurrence>,
+        index: usize,
+    ) -> Self {
+        let query = Self {
+            id: QueryId(random.random()),
+            shape: QueryShape::generate(random),
+            statement_timeout: random
+                .random_bool(0.05)
+                .then(|| draw_log_millis(random, 10.0, 20_000.0)),
+            is_cancel_planned: random.random_bool(0.1),
+            submitted_at: None,
+            acknowledged: None,
+            class: if random.random_bool(0.6) {
+                WorkloadClass::Dashboard
+            } else {
+                WorkloadClass::Analyst
+            },
+            is_keyed: random.random_bool(0.25),
+            will_reattach: random.random_bool(0.6),
+            waiting_at: BTreeSet::new(),
+        };
+        let start = draw_duration(random, ACTIVE_PERIOD);
+        timeline.schedule_at(start, Occurrence::Client(index, ClientStep::Submit));
+        let mut later_steps = vec![ClientStep::Poll { is_cancel: query.is_cancel_planned }];
+        later_steps.extend([ClientStep::Poll { is_cancel: false }; 3]);
+        if query.is_keyed {
+            later_steps.extend([ClientStep::Submit; 2]);
+        }
+        for step in later_steps {
+            timeline.schedule_at(
+                start + draw_log_millis(random, 10.0, 10_000.0),
+                Occurrence::Client(index, step),
+            );
+        }
+        query
+    }
+}
+
+impl World {
+    pub(crate) fn find_query_index(&self, query_id: QueryId) -> usize {
+        self.queries
+            .iter()
+            .position(|query| query.id == query_id)
+            .expect("only submitted IDs occur")
+    }
+
+    pub(crate) fn run_client(&mut self, index: usize, step: ClientStep) -> Result<(), String> {
+        let Some(node_id) = self.choose_serving_node() else {
+            if matches!(step, ClientStep::Reattach) {
+                self.schedule_reattach(index);
+            }
+            return Ok(());
+        };
+        let query = &mut self.queries[index];
+        let query_id = query.id;
+        match step {
+            ClientStep::Submit => {
+                let submission = self.plan_submission(index, node_id);
+                self.run_step(node_id, Step::Event(Event::Submitted(submission)))
+            }
+            ClientStep::Reattach => {
+                query.waiting_at.insert(node_id);
+                self.run_step(node_id, Step::Event(Event::OutcomeRequested(query_id)))
+            }
+            ClientStep::Poll { is_cancel } => {
+                let purpose =
+                    LookupPurpose { is_cancel, was_acknowledged: query.acknowledged.is_some() };
+                self.nodes[&node_id].spawn_task(|ledger| async move {
+                    Step::LookedUp(query_id, ledger.look_up(query_id).await, purpose)
+                });
+                self.run_tasks(node_id)
+            }
+        }
+    }
+
+    fn plan_submission(&mut self, index: usize, node_id: NodeId) -> Submission {
+        let now = self.get_now();
+        let snapshot = (now.as_millis() / SNAPSHOT_INTERVAL.as_millis()) as u8;
+        let node = &self.nodes[&node_id];
+        *node.store.uptime.lock() = node.measure_uptime(now);
+        let query = &mut self.queries[index];
+        query.submitted_at.get_or_insert(now);
+        query.waiting_at.insert(node_id);
+        let header = QueryHeader {
+            query_id: query.id,
+            user: String::new(),
+            sql: String::new(),
+            parameters: Vec::new(),
+            settings: Default::default(),
+            snapshots: [(TABLE_NAME.to_owned(), snapshot.to_string())].into(),
+            // The wall clock may be anything.
+            priority: Priority { class: query.class, accepted_at_micros: self.random.random() },
+            accepted_by: node_id,
+            accepted_at: node.ledger.get_store_time(),
+            engine_version: ENGINE_VERSION.to_owned(),
+            statement_timeout: query.statement_timeout,
+            takeover_timeout: Some(TAKEOVER_TIMEOUT),
+        };
+        let graph = Arc::new(query.shape.plan_graph(snapshot));
+        Submission { header: Arc::new(header), graph, is_keyed: query.is_keyed }
+    }
+
+    pub(crate) fn notify_client(
+        &mut self,
+        node_id: NodeId,
+        query_id: QueryId,
+        progress: Result<Progress>,
+    ) -> Result<(), String> {
+        let index = self.find_query_index(query_id);
+        match progress {
+            Ok(Progress::Accepted { header, .. }) => {
+                self.verify_accepted(index, &header)?;
+                self.queries[index].waiting_at.insert(node_id);
+                self.schedule_step(
+                    node_id,
+                    Duration::ZERO,
+                    Step::Event(Event::OutcomeRequested(query_id)),
+                );
+            }
+            Ok(Progress::Finished(manifest)) => {
+                self.queries[index].waiting_at.remove(&node_id);
+                self.receive_outcome(node_id, manifest)?;
+            }
+            Err(error) => {
+                if self.queries[index].waiting_at.remove(&node_id) && error.kind.is_transient() {
+                    self.schedule_reattach(index);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn receive_outcome(&mut self, node_id: NodeId, manifest: Arc<Manifest>) -> Result<(), String> {
+        let query_id = manifest.header.query_id;
+        self.verify_outcome(self.find_query_index(query_id), &manifest)?;
+        if let Outcome::Succeeded(result) = manifest.outcome.clone() {
+            self.nodes[&node_id].spawn_task(|ledger| async move {
+                let chunks: Result<Vec<_>> = ledger.read_result(result).try_collect().await;
+                Step::ResultRead(
+                    query_id,
+                    chunks
+                        .map(|chunks| chunks.iter().flat_map(|chunk| decode_rows(chunk)).collect()),
+                )
+            });
+        }
+        Ok(())
+    }
+
+    pub(crate) fn handle_lookup(
+        &mut self,
+        node_id: NodeId,
+        query_id: QueryId,
+        lookup: Result<Lookup>,
+        purpose: LookupPurpose,
+    ) -> Result<(), String> {
+        let index = self.find_query_index(query_id);
+        match lookup {
+            Ok(Lookup::Finished(manifest)) => self.receive_outcome(node_id, manifest),
+            Ok(Lookup::Running(query)) => {
+                self.verify_accepted(index, &query.header)?;
+                if !purpose.is_cancel {
+                    return Ok(());
+                }
+                self.handle_event(
+                    node_id,
+                    Event::Cancelled { header: query.header, driver: query.epoch.driver },
+                )
+            }
+            Ok(Lookup::Unknown) if purpose.was_acknowledged && !self.may_have_expired(index) => {
+                Err(format!("accepted query {query_id} was reported as unknown"))
+            }
+            Ok(Lookup::Unknown) | Err(_) => Ok(()),
+        }
+    }
+
+    pub(crate) fn disconnect_clients(&mut self, node_id: NodeId) {
+        for index in 0..self.queries.len() {
+            if self.queries[index].waiting_at.remove(&node_id) {
+                self.schedule_reattach(index);
+            }
+        }
+    }
+
+    /// Returns whether a client still waits for the query on some node.
+    pub(crate) fn has_waiting_client(&self, index: usize) -> bool {
+        !self.queries[index].waiting_at.is_empty()
+    }
+
+    fn schedule_reattach(&mut self, index: usize) {
+        if self.queries[index].will_reattach && self.queries[index].acknowledged.is_some() {
+            let delay = draw_log_millis(&mut self.random, 1.0, 2000.0);
+            self.timeline.schedule_after(delay, Occurrence::Client(index, ClientStep::Reattach));
+        }
+    }
+}
+
+pub(crate) fn decode_rows(chunk: &[u8]) -> Vec<Row> {
+    postcard::from_bytes(chunk).expect("a chunk holds encoded rows")
+}

@@ -1,0 +1,38 @@
+//! The simulator's command line.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Checks Shoal's promises in simulated clusters under random faults
+#[derive(Parser)]
+struct Arguments {
+    /// The first seed
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// The number of consecutive seeds
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// Print every event and action of the first seed
+    #[arg(long, conflicts_with = "count")]
+    trace: bool,
+}
+
+fn main() -> ExitCode {
+    let Arguments { seed, count, trace } = Arguments::parse();
+    let result = if trace {
+        shoal_simulator::run_seed(seed, true)
+    } else {
+        shoal_simulator::run_seeds(seed..seed + count)
+    };
+    match result {
+        Ok(statistics) => {
+            println!("{count} seeds passed: {statistics:#?}");
+            ExitCode::SUCCESS
+        }
+        Err(violation) => {
+            println!("violation at {violation}");
+            ExitCode::FAILURE
+        }
+    }
+}

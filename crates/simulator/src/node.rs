@@ -1,0 +1,121 @@
+//! One simulated process.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock, mpsc};
+use std::time::{Duration, Instant};
+
+use futures::executor::LocalPool;
+use futures::task::LocalSpawnExt;
+use shoal_core::{Assignment, AttemptId, NodeId, QueryId, Result};
+use shoal_ledger::{Ledger, Lookup};
+use shoal_scheduler::{Event, Peer, Scheduler};
+
+use crate::store::{Reply, ReplySender, StoreClient};
+use crate::timeline::Time;
+use crate::workload::Row;
+
+pub(crate) const ENGINE_VERSION: &str = "simulated";
+
+/// `Instant` has no constructor but this one. Only differences from it are ever observed.
+static CLOCK_ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+
+/// Something that a process does when it runs. A paused process does it on resuming.
+#[derive(Debug)]
+pub(crate) enum Step {
+    Event(Event),
+    /// The process has registered in the ledger, or has failed to and exits.
+    Registered(Result<()>),
+    Timer(Time),
+    Gossip,
+    StoreReply(ReplySender, Result<Reply>),
+    LoadInputs(AttemptId),
+    FinishAttempt(AttemptId, Vec<Vec<Row>>),
+    /// A client's status request returned.
+    LookedUp(QueryId, Result<Lookup>, LookupPurpose),
+    ResultRead(QueryId, Result<Vec<Row>>),
+    CollectedGarbage,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct LookupPurpose {
+    pub(crate) is_cancel: bool,
+    pub(crate) was_acknowledged: bool,
+}
+
+pub(crate) struct Node {
+    pub(crate) peer: Peer,
+    /// The machine, which partitions act on and which outlives the process.
+    pub(crate) machine: usize,
+    pub(crate) scheduler: Scheduler,
+    pub(crate) ledger: Arc<Ledger>,
+    pub(crate) store: Arc<StoreClient>,
+    pub(crate) attempts: BTreeMap<AttemptId, (Assignment, Option<u64>)>,
+    pub(crate) outputs: BTreeMap<(QueryId, AttemptId), Vec<Vec<Row>>>,
+    /// When gossip last reached each peer.
+    pub(crate) contacts: BTreeMap<NodeId, (Peer, Time)>,
+    pub(crate) is_serving: bool,
+    pub(crate) is_draining: bool,
+    pub(crate) timer_at: Option<Time>,
+    pub(crate) paused_until: Time,
+    pub(crate) slow_until: Time,
+    pub(crate) actions_until_crash: Option<u32>,
+    started_at: Time,
+    clock_rate: f64,
+    futures: LocalPool,
+    completions: (mpsc::Sender<Step>, mpsc::Receiver<Step>),
+}
+
+impl Node {
+    pub(crate) fn new(peer: Peer, machine: usize, now: Time, clock_rate: f64) -> Self {
+        let store = Arc::new(StoreClient::default());
+        Self {
+            peer,
+            machine,
+            scheduler: Scheduler::new(peer, ENGINE_VERSION.to_owned(), *CLOCK_ORIGIN),
+            ledger: Arc::new(Ledger::new(peer.id, store.clone())),
+            store,
+            attempts: BTreeMap::new(),
+            outputs: BTreeMap::new(),
+            contacts: BTreeMap::new(),
+            is_serving: false,
+            is_draining: false,
+            timer_at: None,
+            paused_until: now,
+            slow_until: now,
+            actions_until_crash: None,
+            started_at: now,
+            clock_rate,
+            futures: LocalPool::new(),
+            completions: mpsc::channel(),
+        }
+    }
+
+    pub(crate) fn read_clock(&self, now: Time) -> Instant {
+        *CLOCK_ORIGIN + self.measure_uptime(now)
+    }
+
+    pub(crate) fn measure_uptime(&self, now: Time) -> Duration {
+        (now - self.started_at).mul_f64(self.clock_rate)
+    }
+
+    /// Converts a duration by this node's clock to true time, rounded up.
+    pub(crate) fn convert_duration(&self, duration: Duration) -> Duration {
+        duration.div_f64(self.clock_rate) + Duration::from_micros(1)
+    }
+
+    /// Starts a task that uses the node's ledger and ends with a step.
+    pub(crate) fn spawn_task<F: Future<Output = Step> + 'static>(
+        &self,
+        create_task: impl FnOnce(Arc<Ledger>) -> F,
+    ) {
+        let (task, sender) = (create_task(Arc::clone(&self.ledger)), self.completions.0.clone());
+        let task = async move { sender.send(task.await).expect("the node outlives its tasks") };
+        self.futures.spawner().spawn_local(task).expect("the pool is alive");
+    }
+
+    /// Polls the tasks until all of them wait for the store, and returns the steps of those that ended.
+    pub(crate) fn run_tasks(&mut self) -> Vec<Step> {
+        self.futures.run_until_stalled();
+        self.completions.1.try_iter().collect()
+    }
+}

@@ -1,0 +1,117 @@
+//! Draws the parameters of a run from its seed.
+//!
+//! Each kind of fault is switched off in many runs. A run with few kinds reaches states that the
+//! other kinds would have cleared first.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::rngs::SmallRng;
+
+use crate::timeline::Time;
+
+/// Queries arrive and faults begin within this time.
+pub(crate) const ACTIVE_PERIOD: Time = Duration::from_secs(12);
+/// Every fault has ended by this time, except a [`FaultKind::LongPause`].
+pub(crate) const FAULTS_END: Time = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum FaultKind {
+    /// The process dies, and its peers see their connections reset.
+    Kill,
+    /// The process dies without a trace on the network.
+    PowerLoss,
+    /// The process dies between two of its next few actions.
+    CrashBetweenActions,
+    Pause,
+    /// A pause that outlasts the retention period.
+    LongPause,
+    SlowNode,
+    Drain,
+    RestartCluster,
+    Partition,
+    OneWayPartition,
+    /// One link fails, so that the two nodes disagree with all others.
+    BrokenLink,
+    FalseUnreachable,
+    StorePartition,
+    StoreOutage,
+}
+
+const FAULT_KINDS: [FaultKind; 14] = [
+    FaultKind::Kill,
+    FaultKind::PowerLoss,
+    FaultKind::CrashBetweenActions,
+    FaultKind::Pause,
+    FaultKind::LongPause,
+    FaultKind::SlowNode,
+    FaultKind::Drain,
+    FaultKind::RestartCluster,
+    FaultKind::Partition,
+    FaultKind::OneWayPartition,
+    FaultKind::BrokenLink,
+    FaultKind::FalseUnreachable,
+    FaultKind::StorePartition,
+    FaultKind::StoreOutage,
+];
+
+#[derive(Debug)]
+pub(crate) struct Scenario {
+    pub(crate) node_count: usize,
+    pub(crate) query_count: usize,
+    pub(crate) faults: Vec<(Time, FaultKind)>,
+    pub(crate) message_loss_rate: f64,
+    pub(crate) message_duplication_rate: f64,
+    /// The share of messages that are held back for up to seconds, and so overtaken.
+    pub(crate) message_delay_rate: f64,
+    pub(crate) store_fault_rate: f64,
+    pub(crate) straggler_rate: f64,
+    /// How far the rate of a node's monotonic clock may be from true.
+    pub(crate) max_clock_drift: f64,
+}
+
+impl Scenario {
+    pub(crate) fn generate(random: &mut SmallRng) -> Self {
+        let kinds: Vec<_> = FAULT_KINDS.into_iter().filter(|_| random.random_bool(0.3)).collect();
+        let fault_count = if kinds.is_empty() { 0 } else { random.random_range(0..12) };
+        let mut faults = Vec::new();
+        for _ in 0..fault_count {
+            faults.push((
+                draw_duration(random, ACTIVE_PERIOD),
+                kinds[random.random_range(0..kinds.len())],
+            ));
+        }
+        let mut draw_rate =
+            |max| if random.random_bool(0.4) { random.random_range(0.0..max) } else { 0.0 };
+        Self {
+            message_loss_rate: draw_rate(0.2),
+            message_duplication_rate: draw_rate(0.2),
+            message_delay_rate: draw_rate(0.1),
+            store_fault_rate: draw_rate(0.3),
+            straggler_rate: draw_rate(0.2),
+            max_clock_drift: draw_rate(0.01),
+            node_count: random.random_range(1..=8),
+            query_count: random.random_range(1..=10),
+            faults,
+        }
+    }
+
+    /// Returns whether nothing happens that could excuse failing a query.
+    pub(crate) fn is_harmless(&self) -> bool {
+        self.faults.is_empty() && self.store_fault_rate == 0.0
+    }
+
+    pub(crate) fn has_fault(&self, kind: FaultKind) -> bool {
+        self.faults.iter().any(|&(_, other)| other == kind)
+    }
+}
+
+/// Returns a duration that is uniform below `max`.
+pub(crate) fn draw_duration(random: &mut SmallRng, max: Duration) -> Duration {
+    max.mul_f64(random.random())
+}
+
+/// Returns a duration whose logarithm is uniform, so that every timeout is sometimes just missed.
+pub(crate) fn draw_log_millis(random: &mut SmallRng, min_millis: f64, max_millis: f64) -> Duration {
+    Duration::from_secs_f64(min_millis * (max_millis / min_millis).powf(random.random()) / 1000.0)
+}
