@@ -1,0 +1,137 @@
+//! Reads an Avro file into Arrow columns, and gives checked access to them.
+
+use arrow::array::{
+    Array, ArrayRef, ArrowPrimitiveType, AsArray, BinaryArray, BooleanArray, ListArray,
+    PrimitiveArray, StringArray, StructArray, new_null_array,
+};
+use arrow::compute::{cast, concat_batches};
+use arrow::datatypes::DataType;
+use arrow::error::ArrowError;
+use arrow_avro::reader::ReaderBuilder;
+use shoal_core::Error;
+
+use crate::{create_corrupt_error, create_unsupported_error};
+
+/// Large enough for a manifest of the usual 8 MB to be one batch, which avoids a copy.
+const BATCH_ROW_COUNT: usize = 1 << 16;
+
+/// The reason that a manifest or a manifest list is not indexed.
+#[derive(Debug)]
+pub(super) enum DecodeError {
+    Corrupt(String),
+    Unsupported(String),
+}
+
+pub(super) type DecodeResult<T> = Result<T, DecodeError>;
+
+impl DecodeError {
+    pub(super) fn attach_url(self, url: &str) -> Error {
+        match self {
+            Self::Corrupt(cause) => create_corrupt_error(url, cause),
+            Self::Unsupported(feature) => create_unsupported_error(url, feature),
+        }
+    }
+}
+
+impl From<ArrowError> for DecodeError {
+    fn from(error: ArrowError) -> Self {
+        Self::Corrupt(error.to_string())
+    }
+}
+
+/// Avro records as columns. An optional field that the writer's schema omits reads as all NULL.
+pub(super) struct Records(StructArray);
+
+impl Records {
+    pub(super) fn decode(bytes: &[u8]) -> DecodeResult<Self> {
+        let reader = ReaderBuilder::new().with_batch_size(BATCH_ROW_COUNT).build(bytes)?;
+        // The reader treats an incomplete last block as the end of the file.
+        if !bytes.ends_with(&reader.avro_header().sync()) {
+            return Err(DecodeError::Corrupt("the file is truncated".into()));
+        }
+        let schema = reader.schema();
+        let batches = reader.collect::<Result<Vec<_>, _>>()?;
+        Ok(Self(concat_batches(&schema, &batches)?.into()))
+    }
+
+    pub(super) fn get_row_count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(super) fn get_columns(&self) -> &[ArrayRef] {
+        self.0.columns()
+    }
+
+    /// Fails if one of the fields `names` is absent or is NULL in a record.
+    pub(super) fn require_fields(&self, names: &[&str]) -> DecodeResult<()> {
+        let is_complete = |name| self.0.column_by_name(name).is_some_and(|it| it.null_count() == 0);
+        match names.iter().find(|name| !is_complete(name)) {
+            Some(name) => Err(DecodeError::Corrupt(format!("required field `{name}` is missing"))),
+            None => Ok(()),
+        }
+    }
+
+    /// Fails if a record in `live_rows` has an encryption key.
+    pub(super) fn refuse_encryption(
+        &self,
+        mut live_rows: impl Iterator<Item = usize>,
+    ) -> DecodeResult<()> {
+        let keys = self.get_bytes("key_metadata")?;
+        match live_rows.any(|row| keys.is_valid(row) && !keys.value(row).is_empty()) {
+            true => Err(DecodeError::Unsupported("encryption".into())),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn get_numbers<T: ArrowPrimitiveType>(
+        &self,
+        name: &str,
+    ) -> DecodeResult<PrimitiveArray<T>> {
+        Ok(self.get_column(name, &T::DATA_TYPE)?.as_primitive().clone())
+    }
+
+    pub(super) fn get_booleans(&self, name: &str) -> DecodeResult<BooleanArray> {
+        Ok(self.get_column(name, &DataType::Boolean)?.as_boolean().clone())
+    }
+
+    pub(super) fn get_strings(&self, name: &str) -> DecodeResult<StringArray> {
+        Ok(self.get_column(name, &DataType::Utf8)?.as_string().clone())
+    }
+
+    pub(super) fn get_bytes(&self, name: &str) -> DecodeResult<BinaryArray> {
+        Ok(self.get_column(name, &DataType::Binary)?.as_binary().clone())
+    }
+
+    pub(super) fn get_records(&self, name: &str) -> DecodeResult<Self> {
+        let records = self.0.column_by_name(name).and_then(|column| column.as_struct_opt());
+        let create_error = || DecodeError::Corrupt(format!("field `{name}` is not a record"));
+        records.cloned().map(Self).ok_or_else(create_error)
+    }
+
+    pub(super) fn get_lists(&self, name: &str) -> Option<&ListArray> {
+        self.0.column_by_name(name)?.as_list_opt()
+    }
+
+    /// Returns the elements of an array-of-records field, and the offsets of each row's elements.
+    pub(super) fn get_record_lists(&self, name: &str) -> Option<(Self, &[i32])> {
+        let lists = self.get_lists(name)?;
+        Some((Self(lists.values().as_struct_opt()?.clone()), lists.value_offsets()))
+    }
+
+    fn get_column(&self, name: &str, data_type: &DataType) -> DecodeResult<ArrayRef> {
+        match self.0.column_by_name(name) {
+            Some(column) => Ok(cast(column, data_type)?),
+            None => Ok(new_null_array(data_type, self.0.len())),
+        }
+    }
+}
+
+/// Returns the value at `row`, or `None` if it is NULL.
+pub(super) fn get_value<A: arrow::array::ArrayAccessor>(array: A, row: usize) -> Option<A::Item> {
+    array.is_valid(row).then(|| array.value(row))
+}
+
+/// Returns the indexes of the elements of the list at `row`.
+pub(super) fn get_element_range(offsets: &[i32], row: usize) -> std::ops::Range<usize> {
+    offsets[row] as usize..offsets[row + 1] as usize
+}

@@ -1,0 +1,198 @@
+//! The table metadata file.
+
+use std::collections::HashMap;
+use std::io::Read;
+
+use arrow::datatypes::DataType;
+use flate2::read::MultiGzDecoder;
+use rustc_hash::FxHashMap;
+use serde::Deserialize;
+use shoal_core::{Error, ErrorKind, Result};
+use shoal_scan::MappedField;
+
+use super::partition::{PartitionField, PartitionSpec};
+use super::schema::{IcebergSchema, TableSchema};
+use crate::pruning::Dimension;
+use crate::{create_corrupt_error, create_unsupported_error};
+
+const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
+const MAX_DECOMPRESSED_BYTES: u64 = 512 << 20;
+
+/// Selects a snapshot of a table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum TableVersion {
+    /// The current snapshot, with the current schema.
+    Current,
+    /// The snapshot with this ID, with the schema that it was written with.
+    Snapshot(i64),
+    /// The snapshot that was current at a time, with the schema that it was written with.
+    AsOf {
+        /// Microseconds since the Unix epoch.
+        micros: i64,
+    },
+}
+
+/// The fields of the JSON document that a reader needs. Format 1 may have `schema` and
+/// `partition-spec` without the lists that replaced them.
+#[derive(Debug, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+struct Document {
+    format_version: u32,
+    schema: Option<IcebergSchema>,
+    schemas: Option<Vec<IcebergSchema>>,
+    current_schema_id: Option<i32>,
+    partition_spec: Option<Vec<PartitionField>>,
+    partition_specs: Option<Vec<PartitionSpec>>,
+    properties: Option<HashMap<String, serde_json::Value>>,
+    current_snapshot_id: Option<i64>,
+    snapshots: Option<Vec<Snapshot>>,
+    snapshot_log: Option<Vec<SnapshotLogEntry>>,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) struct Snapshot {
+    pub snapshot_id: i64,
+    /// Absent in early format 1 tables, which list their manifests inline.
+    pub manifest_list: Option<String>,
+    schema_id: Option<i32>,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+struct SnapshotLogEntry {
+    snapshot_id: i64,
+    timestamp_ms: i64,
+}
+
+/// One version of a table's metadata, whichever catalog supplied it.
+#[derive(Debug)]
+pub(crate) struct TableMetadata {
+    url: String,
+    /// An unsupported schema is an error only for the queries that select it.
+    schemas: FxHashMap<i32, Result<TableSchema, String>>,
+    current_schema_id: i32,
+    partition_specs: Vec<PartitionSpec>,
+    current_snapshot_id: Option<i64>,
+    snapshots: FxHashMap<i64, Snapshot>,
+    snapshot_log: Vec<SnapshotLogEntry>,
+    /// The widest type of each top-level primitive column of any schema, by field ID.
+    pub column_types: FxHashMap<i32, DataType>,
+    pub name_mapping: Vec<MappedField>,
+}
+
+impl TableMetadata {
+    /// Parses the content of the metadata file at `url`, which may be compressed with gzip.
+    pub(crate) fn parse(url: &str, bytes: &[u8]) -> Result<Self> {
+        let document = parse_document(url, bytes)?;
+        if !matches!(document.format_version, 1 | 2) {
+            let feature = format!("Iceberg format version {}", document.format_version);
+            return Err(create_unsupported_error(url, feature));
+        }
+        let properties = document.properties.unwrap_or_default();
+        if properties.contains_key("encryption.key-id") {
+            return Err(create_unsupported_error(url, "encryption"));
+        }
+        let name_mapping = properties.get("schema.name-mapping.default").and_then(|it| it.as_str());
+        let name_mapping = serde_json::from_str(name_mapping.unwrap_or("[]"))
+            .map_err(|error| create_corrupt_error(url, format!("name mapping: {error}")))?;
+
+        let legacy_schema_id = document.schema.as_ref().map(|schema| schema.schema_id);
+        let current_schema_id = (document.current_schema_id.or(legacy_schema_id))
+            .ok_or_else(|| create_corrupt_error(url, "missing field `current-schema-id`"))?;
+        let mut schemas = document.schemas.unwrap_or_else(|| Vec::from_iter(document.schema));
+        schemas.sort_by_key(|schema| schema.schema_id);
+        let legacy_spec =
+            document.partition_spec.map(|fields| PartitionSpec { spec_id: 0, fields });
+        let snapshots = document.snapshots.into_iter().flatten();
+        Ok(Self {
+            url: url.to_owned(),
+            schemas: schemas.iter().map(|it| (it.schema_id, it.convert_to_arrow())).collect(),
+            current_schema_id,
+            partition_specs: document.partition_specs.unwrap_or(Vec::from_iter(legacy_spec)),
+            // Java writes -1 for a table that has no snapshot.
+            current_snapshot_id: document.current_snapshot_id.filter(|&id| id != -1),
+            snapshots: snapshots.map(|snapshot| (snapshot.snapshot_id, snapshot)).collect(),
+            snapshot_log: document.snapshot_log.unwrap_or_default(),
+            column_types: schemas.iter().flat_map(IcebergSchema::get_primitive_columns).collect(),
+            name_mapping,
+        })
+    }
+
+    pub(crate) fn has_snapshot(&self, snapshot_id: i64) -> bool {
+        self.snapshots.contains_key(&snapshot_id)
+    }
+
+    /// Returns the snapshot that `version` selects, or `None` for a table that was never written.
+    pub(crate) fn select_snapshot(&self, version: TableVersion) -> Result<Option<&Snapshot>> {
+        let snapshot_id = match version {
+            TableVersion::Current => self.current_snapshot_id,
+            TableVersion::Snapshot(snapshot_id) => Some(snapshot_id),
+            TableVersion::AsOf { micros } => Some(self.find_snapshot_id_at(micros)?),
+        };
+        let Some(snapshot_id) = snapshot_id else { return Ok(None) };
+        let snapshot = self.snapshots.get(&snapshot_id).ok_or_else(|| {
+            let message = format!("snapshot {snapshot_id} does not exist in {}", self.url);
+            let is_current = version == TableVersion::Current;
+            Error::new(
+                if is_current { ErrorKind::Corrupt } else { ErrorKind::InvalidParameter },
+                message,
+            )
+        })?;
+        Ok(Some(snapshot))
+    }
+
+    /// Returns the schema that `version` is read with.
+    pub(crate) fn select_schema(&self, version: TableVersion) -> Result<&TableSchema> {
+        let snapshot = self.select_snapshot(version)?.filter(|_| version != TableVersion::Current);
+        let schema_id = snapshot.and_then(|it| it.schema_id).unwrap_or(self.current_schema_id);
+        match self.schemas.get(&schema_id) {
+            Some(Ok(schema)) => Ok(schema),
+            Some(Err(feature)) => Err(create_unsupported_error(&self.url, feature)),
+            None => Err(create_corrupt_error(&self.url, format!("no schema has ID {schema_id}"))),
+        }
+    }
+
+    pub(super) fn get_partition_fields(&self, spec_id: i32) -> Result<&[PartitionField], String> {
+        let spec = self.partition_specs.iter().find(|spec| spec.spec_id == spec_id);
+        Ok(&spec.ok_or_else(|| format!("no partition spec has ID {spec_id}"))?.fields)
+    }
+
+    /// Returns the hash buckets that the index of a manifest of this table may have.
+    pub(crate) fn get_bucket_dimensions(&self) -> Vec<Dimension> {
+        let fields = self.partition_specs.iter().flat_map(|spec| &spec.fields);
+        let mut dimensions: Vec<_> = fields
+            .filter_map(|field| field.bind(&self.column_types)?.get_bucket_dimension())
+            .collect();
+        dimensions.sort_unstable();
+        dimensions.dedup();
+        dimensions
+    }
+
+    /// The log, unlike the snapshots' own timestamps, accounts for rollbacks and branches.
+    fn find_snapshot_id_at(&self, micros: i64) -> Result<i64> {
+        let millis = micros.div_euclid(1000);
+        let entry = self.snapshot_log.iter().rfind(|entry| entry.timestamp_ms <= millis);
+        entry.map(|entry| entry.snapshot_id).ok_or_else(|| {
+            let time = chrono::DateTime::from_timestamp_micros(micros).unwrap_or_default();
+            let message = format!("no snapshot in {} was current at {time}", self.url);
+            Error::new(ErrorKind::InvalidParameter, message)
+        })
+    }
+}
+
+fn parse_document(url: &str, bytes: &[u8]) -> Result<Document> {
+    let mut decompressed = Vec::new();
+    let json = if bytes.starts_with(&GZIP_MAGIC) {
+        let mut decoder = MultiGzDecoder::new(bytes).take(MAX_DECOMPRESSED_BYTES);
+        decoder.read_to_end(&mut decompressed).map_err(|error| create_corrupt_error(url, error))?;
+        if decoder.limit() == 0 {
+            let message = format!("{url} exceeds {MAX_DECOMPRESSED_BYTES} bytes when decompressed");
+            return Err(Error::new(ErrorKind::LimitExceeded, message));
+        }
+        &decompressed
+    } else {
+        bytes
+    };
+    serde_json::from_slice(json).map_err(|error| create_corrupt_error(url, error))
+}

@@ -1,0 +1,215 @@
+//! What a partition value implies about its source column.
+//!
+//! Transforms are inverted once, when a manifest is indexed: a `day` value becomes the range of
+//! that day's timestamps. A filter then needs no translation for each partition spec.
+
+use arrow::datatypes::DataType;
+use chrono::NaiveDate;
+use rustc_hash::FxHashMap;
+use serde::Deserialize;
+use shoal_scan::Constant;
+
+use super::schema::parse_type_argument;
+use crate::pruning::{
+    Bounds, BoundsIndexBuilder, Dimension, Key, KeyRange, MICROS_PER_DAY, compute_bucket,
+    decode_bound, encode_constant, is_byte_type,
+};
+
+/// A key holds only a prefix of a string, so identity partitions of strings are also indexed by a
+/// hash with this many buckets. Equality then separates values that have a long common prefix.
+const IDENTITY_BUCKET_COUNT: u32 = 1 << 31;
+
+#[derive(Debug, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(super) struct PartitionSpec {
+    pub spec_id: i32,
+    pub fields: Vec<PartitionField>,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(super) struct PartitionField {
+    /// Absent for the multi-argument transforms of later formats.
+    #[serde(default)]
+    pub source_id: i32,
+    pub transform: Transform,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(from = "String")]
+pub(super) enum Transform {
+    Identity,
+    Bucket(u32),
+    Truncate(u32),
+    Year,
+    Month,
+    Day,
+    Hour,
+    /// `void`, or an unknown transform, which the specification tells readers to ignore.
+    Opaque,
+}
+
+impl From<String> for Transform {
+    fn from(name: String) -> Self {
+        match name.as_str() {
+            "identity" => Self::Identity,
+            "year" => Self::Year,
+            "month" => Self::Month,
+            "day" => Self::Day,
+            "hour" => Self::Hour,
+            _ => (parse_type_argument(&name, "bucket").map(Self::Bucket))
+                .or_else(|| parse_type_argument(&name, "truncate").map(Self::Truncate))
+                .unwrap_or(Self::Opaque),
+        }
+    }
+}
+
+impl PartitionField {
+    /// Returns `None` if this field says nothing about a column that filters can prune by.
+    pub(super) fn bind<'a>(
+        &self,
+        column_types: &'a FxHashMap<i32, DataType>,
+    ) -> Option<BoundField<'a>> {
+        let Self { source_id, transform } = *self;
+        let source_type = column_types.get(&source_id)?;
+        (transform != Transform::Opaque).then_some(BoundField { source_id, source_type, transform })
+    }
+}
+
+/// A partition field with the type of its source column.
+pub(super) struct BoundField<'a> {
+    source_id: i32,
+    source_type: &'a DataType,
+    transform: Transform,
+}
+
+/// A manifest list's summary of one partition field in one manifest.
+pub(super) struct FieldSummary<'a> {
+    pub contains_null: Option<bool>,
+    pub contains_nan: Option<bool>,
+    pub lower_bound: Option<&'a [u8]>,
+    pub upper_bound: Option<&'a [u8]>,
+}
+
+impl BoundField<'_> {
+    pub(super) fn get_bucket_dimension(&self) -> Option<Dimension> {
+        let bucket_count = match self.transform {
+            Transform::Bucket(bucket_count) => bucket_count,
+            Transform::Identity if is_byte_type(self.source_type) => IDENTITY_BUCKET_COUNT,
+            _ => return None,
+        };
+        Some(Dimension::Bucket { field_id: self.source_id, bucket_count })
+    }
+
+    /// Records that all rows of `file` have the partition value `value`.
+    pub(super) fn index_value(
+        &self,
+        index: &mut BoundsIndexBuilder,
+        file: usize,
+        value: &Constant,
+    ) {
+        if *value == Constant::Null {
+            return index.restrict_bounds(file, Dimension::Value(self.source_id), Bounds::ALL_NULL);
+        }
+        let key = encode_constant(value, self.get_result_type());
+        let range = KeyRange::from_bounds(key, key);
+        let bounds = Bounds { range, may_contain_null: false, may_contain_nan: key.is_none() };
+        self.index_bounds(index, file, bounds);
+        if let (Transform::Identity, Some(dimension)) =
+            (self.transform, self.get_bucket_dimension())
+        {
+            let bucket = compute_bucket(value, IDENTITY_BUCKET_COUNT);
+            let range = KeyRange::from_bounds(bucket, bucket);
+            index.restrict_bounds(file, dimension, Bounds { range, ..bounds });
+        }
+    }
+
+    /// Records that `summary` describes the partition values in `manifest`.
+    pub(super) fn index_summary(
+        &self,
+        index: &mut BoundsIndexBuilder,
+        manifest: usize,
+        summary: &FieldSummary,
+    ) {
+        let decode = |bound: Option<&[u8]>| decode_bound(bound?, self.get_result_type());
+        let bounds = Bounds {
+            range: KeyRange::from_bounds(decode(summary.lower_bound), decode(summary.upper_bound)),
+            may_contain_null: summary.contains_null != Some(false),
+            may_contain_nan: self.source_type.is_floating() && summary.contains_nan != Some(false),
+        };
+        self.index_bounds(index, manifest, bounds);
+    }
+
+    fn get_result_type(&self) -> &DataType {
+        match self.transform {
+            Transform::Identity | Transform::Truncate(_) => self.source_type,
+            _ => &DataType::Int32,
+        }
+    }
+
+    /// Records `bounds`, which describe partition values.
+    fn index_bounds(&self, index: &mut BoundsIndexBuilder, container: usize, bounds: Bounds) {
+        if let (Transform::Bucket(_), Some(dimension)) =
+            (self.transform, self.get_bucket_dimension())
+        {
+            index.restrict_bounds(container, dimension, bounds);
+        }
+        let range = self.invert_range(bounds.range).unwrap_or(KeyRange::FULL);
+        index.restrict_bounds(
+            container,
+            Dimension::Value(self.source_id),
+            Bounds { range, ..bounds },
+        );
+    }
+
+    /// Returns a range that covers the source values whose partition values are in `range`.
+    fn invert_range(&self, range: KeyRange) -> Option<KeyRange> {
+        match self.transform {
+            _ if range == KeyRange::FULL => None,
+            Transform::Bucket(_) | Transform::Opaque => None,
+            Transform::Identity => Some(range),
+            Transform::Truncate(_) if is_byte_type(self.source_type) => {
+                Some(range.extend_to_suffixes())
+            }
+            Transform::Truncate(width) => {
+                let upper = range.upper.checked_add(Key::from(width.checked_sub(1)?))?;
+                // Truncating a value near the minimum integer wraps around to near the maximum.
+                let may_have_wrapped = [i32::MAX.into(), i64::MAX.into()]
+                    .iter()
+                    .any(|maximum: &Key| (range.lower..upper).contains(maximum));
+                (!may_have_wrapped).then_some(KeyRange::new(range.lower, upper))
+            }
+            Transform::Year | Transform::Month | Transform::Day | Transform::Hour => {
+                // Java up to 0.10 rounded times before 1970 towards zero, one period too high.
+                let first_period = range.lower - Key::from(range.lower <= 0);
+                let end = self.compute_period_start(range.upper + 1)?;
+                Some(KeyRange::new(self.compute_period_start(first_period)?, end - 1))
+            }
+        }
+    }
+
+    /// Returns the first source value of the year, month, day or hour numbered `period` from 1970.
+    fn compute_period_start(&self, period: Key) -> Option<Key> {
+        let day = match (self.transform, self.source_type) {
+            (Transform::Hour, DataType::Timestamp(..)) => {
+                return Some(period * MICROS_PER_DAY / 24);
+            }
+            (Transform::Day, _) => period,
+            (Transform::Month, _) => compute_first_day(period)?,
+            (Transform::Year, _) => compute_first_day(period * 12)?,
+            _ => return None,
+        };
+        match self.source_type {
+            DataType::Date32 => Some(day),
+            DataType::Timestamp(..) => Some(day * MICROS_PER_DAY),
+            _ => None,
+        }
+    }
+}
+
+/// Returns the first day of `month`. Both are counted from 1970-01-01.
+fn compute_first_day(month: Key) -> Option<Key> {
+    let year = i32::try_from(1970 + month.div_euclid(12)).ok()?;
+    let date = NaiveDate::from_ymd_opt(year, month.rem_euclid(12) as u32 + 1, 1)?;
+    Some(date.to_epoch_days().into())
+}

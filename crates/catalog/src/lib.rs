@@ -1,0 +1,40 @@
+//! Turns a table name into a pinned snapshot, and a filter into the splits that may match it.
+//!
+//! - [`Catalog`] resolves names. `hadoop` finds a table's current metadata file, and `tracker`
+//!   keeps it, and the manifests that it adds, warm.
+//! - `iceberg` decodes metadata files, manifest lists and manifests.
+//! - `pruning` compares filters with column bounds. It does not depend on the table format.
+//! - [`Table`] joins the two as a DataFusion table provider.
+
+mod catalog;
+mod hadoop;
+mod iceberg;
+mod pruning;
+mod statistics;
+mod table;
+mod tracker;
+
+pub use catalog::Catalog;
+pub use iceberg::TableVersion;
+pub use table::Table;
+
+use shoal_core::{Error, ErrorKind};
+
+/// Creates the error for a file at `url` that violates its format.
+fn create_corrupt_error(url: &str, cause: impl std::fmt::Display) -> Error {
+    Error::new(ErrorKind::Corrupt, format!("invalid Iceberg metadata in {url}: {cause}"))
+}
+
+/// Creates the error that refuses a `feature` of the file or table named `subject`.
+fn create_unsupported_error(subject: &str, feature: impl std::fmt::Display) -> Error {
+    Error::new(ErrorKind::Unsupported, format!("{subject} uses an unsupported feature: {feature}"))
+}
+
+/// Runs `decode` outside the asynchronous workers, which also serve leases and clients.
+async fn run_decoder<T: Send + 'static>(
+    runtime: &tokio::runtime::Handle,
+    decode: impl FnOnce() -> shoal_core::Result<T> + Send + 'static,
+) -> shoal_core::Result<T> {
+    let outcome = runtime.spawn_blocking(decode).await;
+    outcome.map_err(|error| Error::internal(format!("metadata decoder failed: {error}")))?
+}

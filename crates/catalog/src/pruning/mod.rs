@@ -1,0 +1,17 @@
+//! Selects the containers (manifests or data files) that may hold a row that matches a filter.
+//!
+//! Every value maps to an order-preserving integer [`Key`]. A container is then a key range per
+//! column, a filter is a set of key ranges per column, and one overlap test serves all types.
+
+mod bounds;
+mod compiler;
+mod key;
+mod operand;
+mod predicate;
+
+pub(crate) use bounds::{Bounds, BoundsIndex, BoundsIndexBuilder, Dimension};
+pub(crate) use compiler::compile_filters;
+pub(crate) use key::{
+    Key, KeyRange, MICROS_PER_DAY, compute_bucket, decode_bound, encode_constant, is_byte_type,
+};
+pub(crate) use predicate::Predicate;

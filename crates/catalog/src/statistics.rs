@@ -1,0 +1,105 @@
+//! Estimates of a scan's output, for join ordering and broadcast decisions.
+//!
+//! None is exact: the optimiser answers queries from exact statistics, and a writer's bounds may be
+//! truncated or wrong.
+
+use arrow::datatypes::{DataType, SchemaRef};
+use datafusion::common::stats::Precision;
+use datafusion::common::{ColumnStatistics, ScalarValue, Statistics};
+use shoal_scan::get_field_id;
+
+use crate::pruning::{Bounds, BoundsIndex, Dimension, Key, KeyRange};
+
+/// The assumed size in memory of a string, binary or nested value.
+const VARIABLE_WIDTH_BYTES: usize = 32;
+
+/// Accumulates the row counts and bounds of the files that a scan reads.
+pub(crate) struct StatisticsBuilder {
+    schema: SchemaRef,
+    row_count: u64,
+    /// For each column of `schema`, its dimension and the union of its bounds.
+    columns: Vec<(Option<Dimension>, Bounds)>,
+}
+
+impl StatisticsBuilder {
+    pub(crate) fn new(schema: SchemaRef) -> Self {
+        let no_values = Bounds { may_contain_null: false, ..Bounds::ALL_NULL };
+        let dimensions = schema.fields().iter().map(|it| get_field_id(it).map(Dimension::Value));
+        let columns = dimensions.map(|dimension| (dimension, no_values)).collect();
+        Self { schema, row_count: 0, columns }
+    }
+
+    pub(crate) fn get_row_count(&self) -> u64 {
+        self.row_count
+    }
+
+    pub(crate) fn add_rows(&mut self, row_count: u64) {
+        self.row_count = self.row_count.saturating_add(row_count);
+    }
+
+    /// Adds the bounds of `containers` of `index`.
+    pub(crate) fn add_bounds(&mut self, index: &BoundsIndex, containers: &[usize]) {
+        for (dimension, total) in &mut self.columns {
+            let column = dimension.and_then(|dimension| index.get_column(dimension));
+            for &container in containers {
+                let bounds = column.map_or(Bounds::UNKNOWN, |column| column.get_bounds(container));
+                total.may_contain_null |= bounds.may_contain_null;
+                if !bounds.range.is_empty() {
+                    total.range.lower = total.range.lower.min(bounds.range.lower);
+                    total.range.upper = total.range.upper.max(bounds.range.upper);
+                }
+            }
+        }
+    }
+
+    pub(crate) fn build(self) -> Statistics {
+        let row_count = usize::try_from(self.row_count).unwrap_or(usize::MAX);
+        let columns = self.schema.fields().iter().zip(self.columns);
+        let column_statistics: Vec<_> = columns
+            .map(|(field, (_, bounds))| estimate_column(field.data_type(), bounds, row_count))
+            .collect();
+        let byte_sizes = column_statistics.iter().filter_map(|column| column.byte_size.get_value());
+        Statistics {
+            num_rows: Precision::Inexact(row_count),
+            total_byte_size: Precision::Inexact(byte_sizes.copied().fold(0, usize::saturating_add)),
+            column_statistics,
+        }
+    }
+}
+
+fn estimate_column(data_type: &DataType, bounds: Bounds, row_count: usize) -> ColumnStatistics {
+    let width = match data_type {
+        DataType::Boolean => 1,
+        _ => data_type.primitive_width().unwrap_or(VARIABLE_WIDTH_BYTES),
+    };
+    let mut statistics = ColumnStatistics::new_unknown();
+    statistics.byte_size = Precision::Inexact(row_count.saturating_mul(width));
+    if !bounds.may_contain_null {
+        statistics.null_count = Precision::Inexact(0);
+    }
+    if let Some((minimum, maximum)) = decode_range(bounds.range, data_type) {
+        statistics.min_value = Precision::Inexact(minimum);
+        statistics.max_value = Precision::Inexact(maximum);
+    }
+    statistics
+}
+
+/// Returns the limits of `range` if it is bounded and the values of `data_type` are their own keys.
+fn decode_range(range: KeyRange, data_type: &DataType) -> Option<(ScalarValue, ScalarValue)> {
+    let decode_key = |key: Key| {
+        Some(match data_type {
+            _ if key == Key::MIN || key == Key::MAX => return None,
+            DataType::Int32 => ScalarValue::Int32(Some(key.try_into().ok()?)),
+            DataType::Int64 => ScalarValue::Int64(Some(key.try_into().ok()?)),
+            DataType::Date32 => ScalarValue::Date32(Some(key.try_into().ok()?)),
+            DataType::Timestamp(_, zone) => {
+                ScalarValue::TimestampMicrosecond(Some(key.try_into().ok()?), zone.clone())
+            }
+            &DataType::Decimal128(precision, scale) => {
+                ScalarValue::Decimal128(Some(key), precision, scale)
+            }
+            _ => return None,
+        })
+    };
+    decode_key(range.lower).zip(decode_key(range.upper))
+}

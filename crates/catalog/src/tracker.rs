@@ -1,0 +1,207 @@
+//! Keeps the latest metadata of one table, and loads new snapshots before queries need them.
+
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use shoal_core::{ErrorKind, Result};
+use tokio::runtime::Handle;
+use tokio::task::JoinSet;
+
+use crate::hadoop::{Discovery, MetadataDirectory, MetadataFile};
+use crate::iceberg::{ManifestCache, TableMetadata, TableVersion};
+use crate::run_decoder;
+
+/// A lookup that has not caught up after this many steps lists the directory.
+const MAX_PROBE_STEPS: usize = 4;
+
+/// A writer on a local disk may still be filling a new metadata file, so an invalid one is read
+/// again this many times before it is an error.
+const MAX_PARSE_RETRIES: usize = 3;
+const PARSE_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// Polling stops when no query has used the table for this long.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The poll interval is the age of the latest version divided by this, within the limits below, so
+/// that tables that seldom change cost few requests.
+const POLL_INTERVAL_DIVISOR: u32 = 8;
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(8);
+
+/// Limits the manifests that one commit makes every node read: a compaction may rewrite them all.
+const MAX_PREFETCH_BYTES: u64 = 16 << 20;
+
+#[derive(Clone)]
+struct Version {
+    file: MetadataFile,
+    metadata: Arc<TableMetadata>,
+    discovered_at: Instant,
+}
+
+pub(crate) struct TableTracker {
+    directory: MetadataDirectory,
+    manifests: Arc<ManifestCache>,
+    runtime: Handle,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The starting point of the next lookup. It is never used without confirmation.
+    known: Option<Version>,
+    /// The start of the latest step that set `known`.
+    updated_at: Option<Instant>,
+    /// `Some` while the poller runs.
+    last_used_at: Option<Instant>,
+    tasks: JoinSet<()>,
+}
+
+impl TableTracker {
+    pub(crate) fn new(
+        directory: MetadataDirectory,
+        manifests: Arc<ManifestCache>,
+        runtime: Handle,
+    ) -> Self {
+        Self { directory, manifests, runtime, state: Mutex::default() }
+    }
+
+    /// Returns metadata that was current at some moment during this call, or `None` if the table
+    /// does not exist. Calls share no request and never wait for each other.
+    pub(crate) async fn pin_metadata(self: &Arc<Self>) -> Result<Option<Arc<TableMetadata>>> {
+        metrics::counter!("shoal_catalog_lookups_total").increment(1);
+        let metadata = self.find_current().await?;
+        let mut state = self.state.lock();
+        if metadata.is_some() && state.last_used_at.replace(Instant::now()).is_none() {
+            self.spawn_task(&mut state, poll_table(Arc::downgrade(self)));
+        }
+        Ok(metadata)
+    }
+
+    async fn find_current(&self) -> Result<Option<Arc<TableMetadata>>> {
+        let mut known = self.state.lock().known.clone();
+        let (mut step_count, mut retry_count) = (0, 0);
+        loop {
+            let started_at = Instant::now();
+            let discovery = match &known {
+                _ if step_count >= MAX_PROBE_STEPS => self.directory.find_by_listing().await?,
+                Some(known) => self.directory.check_file(&known.file).await?,
+                None => self.directory.follow_hint().await?,
+            };
+            step_count += 1;
+            let is_current = !matches!(discovery, Discovery::Candidate(..));
+            known = match discovery {
+                Discovery::Absent => None,
+                Discovery::Confirmed(file) => known.map(|known| Version { file, ..known }),
+                Discovery::Candidate(file, bytes) | Discovery::Listed(file, bytes) => {
+                    match self.open_version(file, bytes, known.as_ref()).await {
+                        Err(error)
+                            if error.kind == ErrorKind::Corrupt
+                                && retry_count < MAX_PARSE_RETRIES =>
+                        {
+                            retry_count += 1;
+                            tokio::time::sleep(PARSE_RETRY_DELAY).await;
+                            continue;
+                        }
+                        version => Some(version?),
+                    }
+                }
+            };
+            if is_current {
+                self.publish_version(&known, started_at);
+                return Ok(known.map(|known| known.metadata));
+            }
+        }
+    }
+
+    /// Parses a new version and starts to load its manifests, concurrently with its confirmation.
+    async fn open_version(
+        &self,
+        file: MetadataFile,
+        bytes: Bytes,
+        previous: Option<&Version>,
+    ) -> Result<Version> {
+        let url = file.url.clone();
+        let parse = move || TableMetadata::parse(&url, &bytes).map(Arc::new);
+        let metadata = run_decoder(&self.runtime, parse).await?;
+        let (manifests, current) = (self.manifests.clone(), metadata.clone());
+        let previous = previous.map(|version| version.metadata.clone());
+        self.spawn_task(&mut self.state.lock(), async move {
+            // A query that needs the same file repeats the load and reports the error.
+            if let Err(error) = prefetch_snapshot(&manifests, &current, previous.as_deref()).await {
+                tracing::debug!(%error, "manifest prefetch failed");
+            }
+        });
+        Ok(Version { file, metadata, discovered_at: Instant::now() })
+    }
+
+    fn publish_version(&self, version: &Option<Version>, started_at: Instant) {
+        let mut state = self.state.lock();
+        if state.updated_at <= Some(started_at) {
+            state.known = version.clone();
+            state.updated_at = Some(started_at);
+        }
+    }
+
+    fn spawn_task(&self, state: &mut State, task: impl Future<Output = ()> + Send + 'static) {
+        while state.tasks.try_join_next().is_some() {}
+        state.tasks.spawn_on(task, &self.runtime);
+    }
+
+    /// Polls once. Returns the time until the next poll, or `None` if polling has stopped.
+    async fn poll_once(&self) -> Option<Duration> {
+        let known = {
+            let mut state = self.state.lock();
+            if state.known.is_none() || state.last_used_at?.elapsed() > IDLE_TIMEOUT {
+                state.last_used_at = None;
+                return None;
+            }
+            state.known.clone()?
+        };
+        metrics::counter!("shoal_catalog_polls_total").increment(1);
+        if self.directory.probe_successor(&known.file).await == Ok(true) {
+            match self.find_current().await {
+                Ok(_) => return Some(MIN_POLL_INTERVAL),
+                Err(error) => tracing::debug!(%error, "table refresh failed"),
+            }
+        }
+        let interval = known.discovered_at.elapsed() / POLL_INTERVAL_DIVISOR;
+        Some(interval.clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL))
+    }
+}
+
+/// Holds `tracker` weakly between polls, because the tracker owns this task.
+async fn poll_table(tracker: Weak<TableTracker>) {
+    let mut next_interval = Some(MIN_POLL_INTERVAL);
+    while let Some(interval) = next_interval {
+        tokio::time::sleep(interval).await;
+        let Some(tracker) = tracker.upgrade() else { return };
+        next_interval = tracker.poll_once().await;
+    }
+}
+
+/// Loads the current manifest list, and the manifests that were added since `previous`.
+async fn prefetch_snapshot(
+    cache: &ManifestCache,
+    metadata: &Arc<TableMetadata>,
+    previous: Option<&TableMetadata>,
+) -> Result<()> {
+    let Some(snapshot) = metadata.select_snapshot(TableVersion::Current)? else { return Ok(()) };
+    let list = cache.load_manifest_list(metadata, snapshot).await?;
+    let Some(previous) = previous else { return Ok(()) };
+    // An expired snapshot is in neither version.
+    let is_new =
+        |snapshot_id| metadata.has_snapshot(snapshot_id) && !previous.has_snapshot(snapshot_id);
+    let mut total_bytes = 0_u64;
+    let loads: Vec<_> = (list.manifests.iter())
+        .filter(|manifest| manifest.added_snapshot_id.is_some_and(is_new))
+        .take_while(|manifest| {
+            total_bytes = total_bytes.saturating_add(manifest.size);
+            total_bytes <= MAX_PREFETCH_BYTES
+        })
+        .map(|manifest| cache.load_manifest(metadata, manifest))
+        .collect();
+    join_all(loads).await.into_iter().try_for_each(|manifest| manifest.map(drop))
+}
