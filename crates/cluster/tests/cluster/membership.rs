@@ -79,3 +79,40 @@ async fn oversized_metadata_is_refused() {
     let result = Cluster::bind(ClusterOptions { metadata, ..create_options(1) }).await;
     assert_eq!(result.err().unwrap().kind, ErrorKind::LimitExceeded);
 }
+
+/// Each node advertises a second loopback address, where a relay forwards or drops its gossip.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn nodes_that_declared_each_other_down_merge_after_a_partition() {
+    let is_partitioned = tokio::sync::watch::Sender::new(false);
+    let (mut nodes, mut relays) = (Vec::new(), tokio::task::JoinSet::new());
+    for id in 1..=3 {
+        let advertise_host = Some("127.0.0.2".to_owned());
+        let node =
+            Node::start_with_options(ClusterOptions { advertise_host, ..create_options(id) }).await;
+        let socket = tokio::net::UdpSocket::bind(node.member.address).await.unwrap();
+        let (port, is_partitioned) = (node.member.address.port(), is_partitioned.subscribe());
+        relays.spawn(async move {
+            let mut buffer = [0; 2048];
+            while let Ok(length) = socket.recv(&mut buffer).await {
+                if !*is_partitioned.borrow() {
+                    socket.send_to(&buffer[..length], ("127.0.0.1", port)).await.unwrap();
+                }
+            }
+        });
+        nodes.push(node);
+    }
+    let members: Vec<_> = nodes.iter().map(|node| node.member.clone()).collect();
+    for should_partition in [false, true, false] {
+        is_partitioned.send_replace(should_partition);
+        nodes.iter().for_each(|node| node.cluster.announce(members.clone()));
+        for (index, node) in nodes.iter_mut().enumerate() {
+            node.wait_for_members(if should_partition {
+                &members[index..=index]
+            } else {
+                &members
+            })
+            .await;
+        }
+    }
+}
