@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use foca::{AccumulatingRuntime, Foca, NoCustomBroadcast, PostcardCodec, Timer};
+use foca::{AccumulatingRuntime, Foca, NoCustomBroadcast, OwnedNotification, PostcardCodec, Timer};
 use futures::StreamExt;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
@@ -79,6 +79,7 @@ impl foca::Identity for Identity {
 
 enum Deadline {
     Swim(Timer<Identity>),
+    Rejoin,
     ContactSeeds,
     Publish,
 }
@@ -89,8 +90,9 @@ struct Membership {
     swim: Foca<Identity, PostcardCodec, StdRng, NoCustomBroadcast>,
     effects: AccumulatingRuntime<Identity>,
     deadlines: DelayQueue<Deadline>,
+    seeds: Vec<Arc<Member>>,
     /// A `ContactSeeds` deadline is pending if this is not empty.
-    uncontacted_seeds: Vec<Member>,
+    uncontacted_seeds: Vec<Arc<Member>>,
     is_publish_pending: bool,
 }
 
@@ -102,6 +104,7 @@ pub(crate) fn start(state: &Arc<State>, socket: UdpSocket) -> mpsc::UnboundedSen
         swim: Foca::new(identity, create_config(1), rand::make_rng(), PostcardCodec),
         effects: AccumulatingRuntime::new(),
         deadlines: DelayQueue::new(),
+        seeds: Vec::new(),
         uncontacted_seeds: Vec::new(),
         is_publish_pending: false,
     };
@@ -164,14 +167,21 @@ impl Membership {
     fn handle_deadline(&mut self, deadline: Deadline) -> Result<(), foca::Error> {
         match deadline {
             Deadline::Swim(timer) => self.swim.handle_timer(timer, &mut self.effects),
+            Deadline::Rejoin => self.queue_unknown_seeds(),
             Deadline::ContactSeeds => self.contact_seeds(),
             Deadline::Publish => self.publish_members(),
         }
     }
 
+    fn replace_seeds(&mut self, seeds: Vec<Member>) -> Result<(), foca::Error> {
+        self.seeds = seeds.into_iter().map(Arc::new).collect();
+        self.queue_unknown_seeds()
+    }
+
     /// Every unknown seed is contacted directly, even if gossip reports it first: the seed then
     /// learns of this node without waiting for gossip, which is slow when all nodes start at once.
-    fn replace_seeds(&mut self, mut seeds: Vec<Member>) -> Result<(), foca::Error> {
+    fn queue_unknown_seeds(&mut self) -> Result<(), foca::Error> {
+        let mut seeds = self.seeds.clone();
         seeds.retain(|seed| self.state.find_member_address(seed.id).is_none());
         seeds.shuffle(&mut rand::rng());
         let was_idle = std::mem::replace(&mut self.uncontacted_seeds, seeds).is_empty();
@@ -185,7 +195,7 @@ impl Membership {
         }
         self.uncontacted_seeds.drain(remaining_count..).try_for_each(|seed| {
             // The receiver of an announcement compares only the node ID.
-            let identity = Identity { member: Arc::new(seed), generation: 0 };
+            let identity = Identity { member: seed, generation: 0 };
             self.swim.announce(identity, &mut self.effects)
         })
     }
@@ -242,7 +252,12 @@ impl Membership {
         while let Some((delay, timer)) = self.effects.to_schedule() {
             self.deadlines.insert(Deadline::Swim(timer), delay);
         }
-        while self.effects.to_notify().is_some() {
+        while let Some(notification) = self.effects.to_notify() {
+            // Gossip announces a new generation only to live members. After a partition, the
+            // others must hear of it too.
+            if matches!(notification, OwnedNotification::Rejoin(_)) {
+                self.deadlines.insert(Deadline::Rejoin, Duration::ZERO);
+            }
             if !std::mem::replace(&mut self.is_publish_pending, true) {
                 self.deadlines.insert(Deadline::Publish, PUBLISH_DELAY);
             }
