@@ -1,5 +1,7 @@
 //! The handlers of `/v1/queries`.
 
+use std::collections::BTreeMap;
+
 use axum::extract::rejection::JsonRejection;
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode, header};
@@ -29,7 +31,7 @@ pub(super) struct Submission {
     workload_class: Option<WorkloadClass>,
     idempotency_key: Option<String>,
     #[serde(default)]
-    settings: std::collections::BTreeMap<String, String>,
+    settings: BTreeMap<String, String>,
 }
 
 impl Submission {

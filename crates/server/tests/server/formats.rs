@@ -1,4 +1,4 @@
-//! The text and binary formats of each type. Expected values are PostgreSQL's own output.
+//! The text and binary formats of each type.
 
 use std::sync::Arc;
 

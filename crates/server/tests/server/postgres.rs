@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Float64Array, RecordBatch};
+use arrow::array::{ArrayRef, Float64Array, RecordBatch, TimestampMicrosecondArray};
 use chrono::{DateTime, NaiveDate, Utc};
 use futures::TryStreamExt;
 use shoal_core::{QueryId, QueryState, WorkloadClass};
@@ -32,11 +32,14 @@ fn get_sqlstate<T>(result: Result<T, tokio_postgres::Error>) -> String {
 async fn prepared_statement_infers_types_and_exchanges_binary_values() {
     let server = TestServer::start().await;
     let client = server.connect().await;
-    let sql =
-        "SELECT label, $2::date, $3::timestamptz, $4::text[], $5::float8 FROM numbers WHERE n = $1";
+    let instant = DateTime::from_timestamp_micros(1_700_000_000_123_456).unwrap();
+    let instants = TimestampMicrosecondArray::from(vec![0, instant.timestamp_micros()]);
+    let instants: ArrayRef = Arc::new(instants.with_timezone("UTC"));
+    server.service.add_table("events", RecordBatch::try_from_iter([("ts", instants)]).unwrap());
+    let sql = "SELECT label, $2::date, ts, $4::text[], $5::float8 \
+               FROM numbers, events WHERE n = $1 AND ts = $3";
     let statement = client.prepare(sql).await.unwrap();
     let date = NaiveDate::from_ymd_opt(1999, 12, 31).unwrap();
-    let instant = DateTime::from_timestamp_micros(1_700_000_000_123_456).unwrap();
     let texts = vec![Some("a".to_owned()), None];
     for n in [3i64, 4] {
         let row = client
