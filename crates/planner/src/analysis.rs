@@ -1,7 +1,7 @@
 //! Facts about a plan that decide where it may run.
 
 use arrow::datatypes::Schema;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::datasource::source::DataSourceExec;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
@@ -42,11 +42,13 @@ pub(crate) fn has_limit(operator: &PlanRef) -> bool {
 /// Returns whether the operator itself calls a function such as `random()`.
 pub(crate) fn has_volatile_expression(operator: &PlanRef) -> bool {
     let outcome = operator.apply_expressions(&mut |expression| {
-        expression.apply(|node| {
-            Ok(if is_volatile(node) { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Jump })
+        Ok(if is_volatile(expression) {
+            TreeNodeRecursion::Stop
+        } else {
+            TreeNodeRecursion::Continue
         })
     });
-    !matches!(outcome, Ok(TreeNodeRecursion::Continue | TreeNodeRecursion::Jump))
+    !matches!(outcome, Ok(TreeNodeRecursion::Continue))
 }
 
 /// Returns whether every run of `plan` gives the same rows, in whatever order its inputs arrive.
@@ -81,7 +83,7 @@ fn is_deterministic_operator(operator: &PlanRef) -> bool {
         || operator.is::<EmptyExec>()
 }
 
-fn is_order_independent(function: &AggregateFunctionExpr) -> bool {
+pub(crate) fn is_order_independent(function: &AggregateFunctionExpr) -> bool {
     match function.fun().name() {
         "count" | "min" | "max" | "bool_and" | "bool_or" | "bit_and" | "bit_or" | "bit_xor" => true,
         "sum" | "avg" => !function.field().data_type().is_floating(),

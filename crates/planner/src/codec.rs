@@ -12,10 +12,9 @@ use datafusion::physical_expr::{LexOrdering, PhysicalExprRef, PhysicalSortExpr};
 use datafusion::physical_plan::ExecutionPlanProperties;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::work_table::WorkTableExec;
-use datafusion_proto::physical_plan::from_proto::parse_physical_expr;
-use datafusion_proto::physical_plan::to_proto::serialize_physical_expr;
-use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConverterExtension};
-use datafusion_proto::protobuf::PhysicalExprNode;
+use datafusion_proto::physical_plan::{
+    PhysicalExtensionCodec, PhysicalPlanDecodeContext, PhysicalProtoConverterExtension,
+};
 use prost::Message;
 use serde::{Deserialize, Serialize};
 use shoal_core::StageInput;
@@ -23,6 +22,7 @@ use shoal_scan::{ScanSpec, Split, TableScanExec};
 
 use crate::PlanRef;
 use crate::fragment::{decode_schema, encode_schema};
+use crate::nesting::{NestingConverter, run_with_stack};
 use crate::operators::{ConcatExec, ExchangeExec};
 
 /// An operator without its children. Fragments are stored in the ledger: only append variants.
@@ -44,7 +44,7 @@ struct SortKey {
 
 /// Encodes an operator as its output schema and an [`Operator`].
 #[derive(Debug)]
-pub(crate) struct OperatorCodec;
+struct OperatorCodec;
 
 impl PhysicalExtensionCodec for OperatorCodec {
     fn try_encode(
@@ -143,8 +143,18 @@ fn restore_work_table_projection(step: PlanRef, name: &str, schema: &Schema) -> 
     .data()
 }
 
+pub(crate) fn encode_plan(plan: &PlanRef) -> Result<Vec<u8>> {
+    Ok(NestingConverter::default().execution_plan_to_proto(plan, &OperatorCodec)?.encode_to_vec())
+}
+
+pub(crate) fn decode_plan(encoded: &[u8], context: &TaskContext) -> Result<PlanRef> {
+    let context = PhysicalPlanDecodeContext::new(context, &OperatorCodec);
+    NestingConverter::default().proto_to_execution_plan(&decode_protobuf(encoded)?, &context)
+}
+
 pub(crate) fn encode_expression(expression: &PhysicalExprRef) -> Result<Bytes> {
-    Ok(serialize_physical_expr(expression, &OperatorCodec)?.encode_to_vec().into())
+    let node = NestingConverter::default().physical_expr_to_proto(expression, &OperatorCodec)?;
+    Ok(node.encode_to_vec().into())
 }
 
 pub(crate) fn decode_expression(
@@ -152,8 +162,12 @@ pub(crate) fn decode_expression(
     schema: &Schema,
     context: &TaskContext,
 ) -> Result<PhysicalExprRef> {
-    let node = PhysicalExprNode::decode(encoded).map_err(create_format_error)?;
-    parse_physical_expr(&node, context, schema, &OperatorCodec)
+    let context = PhysicalPlanDecodeContext::new(context, &OperatorCodec);
+    NestingConverter::default().proto_to_physical_expr(&decode_protobuf(encoded)?, schema, &context)
+}
+
+pub(crate) fn decode_protobuf<M: Message + Default>(encoded: &[u8]) -> Result<M> {
+    run_with_stack(|| M::decode(encoded)).map_err(create_format_error)
 }
 
 pub(crate) fn encode_value(value: &impl Serialize) -> Result<Bytes> {

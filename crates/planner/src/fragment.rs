@@ -7,15 +7,12 @@ use bytes::Bytes;
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use datafusion::physical_expr::PhysicalExprRef;
-use datafusion_proto::bytes::{
-    physical_plan_from_bytes_with_extension_codec, physical_plan_to_bytes_with_extension_codec,
-};
 use serde::{Deserialize, Serialize};
 use shoal_scan::Split;
 
 use crate::PlanRef;
 use crate::codec::{
-    OperatorCodec, decode_expression, decode_value, encode_expression, encode_value,
+    decode_expression, decode_plan, decode_value, encode_expression, encode_plan, encode_value,
 };
 
 /// What every task of a stage runs.
@@ -41,7 +38,7 @@ struct EncodedFragment<'a> {
 
 impl Fragment {
     pub(crate) fn encode(&self) -> Result<Bytes> {
-        let plan = physical_plan_to_bytes_with_extension_codec(self.plan.clone(), &OperatorCodec)?;
+        let plan = encode_plan(&self.plan)?;
         let keys = self.keys.iter().map(encode_expression).collect::<Result<_>>()?;
         encode_value(&EncodedFragment { plan: &plan, keys, bucket_count: self.bucket_count })
     }
@@ -49,7 +46,7 @@ impl Fragment {
     /// Decodes a [`shoal_core::Stage::fragment`]. `context` supplies the functions that it names.
     pub fn decode(encoded: &[u8], context: &TaskContext) -> Result<Self> {
         let EncodedFragment { plan, keys, bucket_count } = decode_value(encoded)?;
-        let plan = physical_plan_from_bytes_with_extension_codec(plan, context, &OperatorCodec)?;
+        let plan = decode_plan(plan, context)?;
         let keys = (keys.iter())
             .map(|key| decode_expression(key, &plan.schema(), context))
             .collect::<Result<_>>()?;

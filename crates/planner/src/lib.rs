@@ -9,6 +9,7 @@
 mod analysis;
 mod codec;
 mod fragment;
+mod nesting;
 mod normalize;
 mod operators;
 mod ordering;

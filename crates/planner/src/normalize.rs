@@ -23,11 +23,16 @@ use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 use shoal_scan::TableScanExec;
 
 use crate::PlanRef;
+use crate::nesting::run_with_stack;
 use crate::operators::ConcatExec;
 use crate::ordering::{has_order, rebuild_plan, sort_plan, strip_sort};
 
 /// Returns an equivalent plan in which every operator has one partition.
 pub(crate) fn normalize_plan(plan: PlanRef) -> Result<PlanRef> {
+    run_with_stack(|| normalize_operator(plan))
+}
+
+fn normalize_operator(plan: PlanRef) -> Result<PlanRef> {
     if plan.children().is_empty() {
         return normalize_leaf(plan);
     }

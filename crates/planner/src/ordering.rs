@@ -11,9 +11,10 @@ use datafusion::physical_plan::ExecutionPlanProperties;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
 use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 
 use crate::PlanRef;
-use crate::analysis::has_limit;
+use crate::analysis::{has_limit, is_order_independent};
 
 /// Returns whether `plan` produces its rows in a defined order, even by columns that it drops.
 pub(crate) fn has_order(plan: &PlanRef) -> bool {
@@ -26,8 +27,20 @@ pub(crate) fn has_order(plan: &PlanRef) -> bool {
 /// whether the order of `plan` can.
 pub(crate) fn requires_child_order(plan: &PlanRef, child_index: usize, is_ordered: bool) -> bool {
     let is_passed_on = (is_ordered || has_limit(plan)) && plan.maintains_input_order()[child_index];
-    (is_passed_on || plan.required_input_ordering()[child_index].is_some())
+    let is_required = plan.required_input_ordering()[child_index].is_some();
+    (is_passed_on || is_required || reads_rows_in_order(plan))
         && has_order(plan.children()[child_index])
+}
+
+/// Returns whether the operator observes its input's order without requiring one, as
+/// `array_agg(x)` and `row_number() OVER ()` do over a sorted subquery.
+fn reads_rows_in_order(plan: &PlanRef) -> bool {
+    match plan.downcast_ref::<AggregateExec>() {
+        Some(aggregate) => aggregate.aggr_expr().iter().any(|function| {
+            !is_order_independent(function) && !function.fun().order_sensitivity().is_insensitive()
+        }),
+        None => plan.is::<WindowAggExec>() || plan.is::<BoundedWindowAggExec>(),
+    }
 }
 
 /// Returns `plan` over `children`, each sorted if it lacks an order that `plan` requires.

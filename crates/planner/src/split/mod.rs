@@ -5,18 +5,18 @@
 //! the original operator's `output_ordering` describes that order completely, so that a sort above
 //! the next exchange restores it.
 //!
-//! Only the operators in [`Splitter::split`] are spread over tasks. Any other runs in one task.
+//! Only the operators in [`Splitter::split_operator`] are spread over tasks. Any other runs in one task.
 
 mod distribution;
 mod exchange;
 mod grouping;
 mod join;
+mod rows;
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use datafusion::common::{Result, internal_datafusion_err};
-use datafusion::physical_plan::ExecutionPlanProperties;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::limit::{GlobalLimitExec, LocalLimitExec};
@@ -29,10 +29,11 @@ use datafusion::physical_plan::work_table::WorkTableExec;
 use shoal_core::InputMode;
 use shoal_scan::TableScanExec;
 
-use self::distribution::{Distribution, get_column_index, trace_column};
+use self::distribution::{Distribution, trace_column};
 use self::grouping::get_window_keys;
 use self::join::Join;
-use crate::analysis::{estimate_scanned_bytes, has_limit, has_volatile_expression, list_operators};
+use crate::analysis::{estimate_scanned_bytes, has_limit, list_operators};
+use crate::nesting::run_with_stack;
 use crate::operators::ConcatExec;
 use crate::ordering::{has_order, rebuild_plan, requires_child_order, sort_plan};
 use crate::stages::{PlannedStage, StagedPlan};
@@ -111,6 +112,10 @@ struct Splitter<'a> {
 
 impl Splitter<'_> {
     fn split(&mut self, plan: &PlanRef, is_ordered: bool) -> Result<Subplan> {
+        run_with_stack(|| self.split_operator(plan, is_ordered))
+    }
+
+    fn split_operator(&mut self, plan: &PlanRef, is_ordered: bool) -> Result<Subplan> {
         if let Some(scan) = plan.downcast_ref::<TableScanExec>() {
             let distribution = Distribution::Scan(vec![Arc::clone(plan)]);
             Ok(Subplan { plan: Arc::new(scan.with_splits(Vec::new())), distribution })
@@ -133,7 +138,7 @@ impl Splitter<'_> {
             self.split_limit(plan, limit)
         } else if plan.is::<FilterExec>() || plan.is::<ProjectionExec>() || plan.is::<UnnestExec>()
         {
-            let output = self.split_row_operator(plan, is_ordered)?;
+            let output = self.split_row_operator(plan, is_ordered, None)?;
             Ok(self.apply_global_limit(output, plan.fetch()))
         } else if let Some(join) = Join::recognize(plan) {
             let output = self.split_join(&join, is_ordered)?;
@@ -163,22 +168,6 @@ impl Splitter<'_> {
     fn split_and_gather(&mut self, plan: &PlanRef, is_ordered: bool) -> Result<PlanRef> {
         let subplan = self.split(plan, is_ordered)?;
         Ok(if is_ordered { self.gather_in_order(subplan, plan) } else { self.gather(subplan) })
-    }
-
-    fn split_row_operator(&mut self, plan: &PlanRef, is_ordered: bool) -> Result<Subplan> {
-        let child = plan.children()[0];
-        let is_child_ordered = requires_child_order(plan, 0, is_ordered);
-        let mut input = self.split(child, is_child_ordered)?;
-        if !is_child_ordered || input.is_single() || keeps_sort_columns(plan) {
-            return input.append(plan);
-        }
-        // The order must be restored before its columns are dropped, but rows can go first.
-        if let Some(filter) = plan.downcast_ref::<FilterExec>()
-            && !has_volatile_expression(plan)
-        {
-            input.plan = Arc::new(FilterExec::try_new(Arc::clone(filter.predicate()), input.plan)?);
-        }
-        Subplan::in_single_task(self.gather_in_order(input, child)).append(plan)
     }
 
     fn split_sort(&mut self, sort: &SortExec, is_ordered: bool) -> Result<Subplan> {
@@ -256,11 +245,4 @@ impl Splitter<'_> {
         self.materialized_ctes.insert(id, staged);
         Ok(exchange)
     }
-}
-
-/// Returns whether the output of a unary operator still has every column of its input's order.
-fn keeps_sort_columns(plan: &PlanRef) -> bool {
-    plan.children()[0].output_ordering().into_iter().flatten().all(|key| {
-        get_column_index(&key.expr).and_then(|column| trace_column(plan, column)).is_some()
-    })
 }

@@ -1,0 +1,241 @@
+//! A stand-in for the scheduler, which batches and places tasks at random.
+
+use std::sync::{Arc, OnceLock, Weak};
+
+use arrow::array::RecordBatch;
+use arrow::ipc::reader::StreamReader;
+use arrow::util::display::{ArrayFormatter, FormatOptions};
+use async_trait::async_trait;
+use bytes::Bytes;
+use datafusion::execution::TaskContext;
+use datafusion::physical_plan::{collect, displayable};
+use futures::TryStreamExt;
+use futures::future::try_join_all;
+use itertools::Itertools;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use shoal_core::{
+    Assignment, AttemptError, AttemptId, Error, ErrorKind, Fingerprint, InputMode, InputOutputs,
+    NodeId, OutputLocation, OutputSummary, Priority, QueryGraph, QueryId, Result, TaskIndex, Tasks,
+    WorkloadClass,
+};
+use shoal_executor::{Executor, ExecutorOptions, PeerFetcher};
+use shoal_planner::{Fragment, SplitOptions, plan_stages};
+use shoal_scan::ScanContext;
+use shoal_storage::Storage;
+use tempfile::TempDir;
+
+use crate::tables::Tables;
+
+const NODE_COUNT: usize = 3;
+pub(crate) const QUERY_ID: QueryId = QueryId(1);
+
+/// The finished attempts of each stage so far.
+pub(crate) type StageOutputs = Vec<Vec<(OutputLocation, OutputSummary)>>;
+
+#[derive(Default)]
+struct Network {
+    executors: OnceLock<Vec<Weak<Executor>>>,
+}
+
+#[async_trait]
+impl PeerFetcher for Network {
+    async fn fetch(&self, holder: NodeId, request: Bytes) -> Result<Bytes> {
+        match self.executors.get().unwrap().get(holder.0 as usize).and_then(Weak::upgrade) {
+            Some(executor) => executor.serve_fetch(request).await,
+            None => Err(Error::new(ErrorKind::Unavailable, "the holder is down")),
+        }
+    }
+}
+
+pub(crate) struct Cluster {
+    pub(crate) executors: Vec<Arc<Executor>>,
+    /// For running unsplit plans, outside the executors.
+    context: Arc<TaskContext>,
+    random: StdRng,
+    _spill_directory: TempDir,
+}
+
+impl Cluster {
+    pub(crate) fn start() -> Self {
+        Self::start_with_memory_limit(1 << 30)
+    }
+
+    pub(crate) fn start_with_memory_limit(memory_limit_bytes: u64) -> Self {
+        let storage = Storage::new(tokio::runtime::Handle::current());
+        let scan = Arc::new(ScanContext::new(storage, 64 << 20));
+        let network = Arc::new(Network::default());
+        let directory = TempDir::new().unwrap();
+        let spill_directory = directory.path().to_owned();
+        let options = ExecutorOptions { thread_count: 1, memory_limit_bytes, spill_directory };
+        let executors = (0..NODE_COUNT as u64)
+            .map(|id| Executor::new(NodeId(id), options.clone(), scan.clone(), network.clone()))
+            .map(|executor| Arc::new(executor.unwrap()))
+            .collect_vec();
+        network.executors.set(executors.iter().map(Arc::downgrade).collect()).unwrap();
+        let config = shoal_sql::create_session_config().with_extension(scan);
+        let context = Arc::new(shoal_sql::create_task_context(config, Arc::default()));
+        Self { executors, context, random: StdRng::seed_from_u64(7), _spill_directory: directory }
+    }
+
+    /// Asserts that `sql` gives the rows of its unsplit plan under every join strategy, and that
+    /// its fragments survive serialisation. Returns the number of rows.
+    pub(crate) async fn check_query(
+        &mut self,
+        tables: &Tables,
+        sql: &str,
+        is_ordered: bool,
+    ) -> usize {
+        let normalize = |rows: Vec<String>| {
+            if is_ordered { rows } else { rows.into_iter().sorted().collect() }
+        };
+        let unsplit = collect(tables.plan_query(sql).await.plan, Arc::clone(&self.context)).await;
+        let expected =
+            normalize(format_rows(&unsplit.unwrap_or_else(|error| panic!("{error}: {sql}"))));
+        let query = tables.plan_query(sql).await;
+        for options in list_strategies() {
+            let stages = plan_stages(Arc::clone(&query.plan), &options)
+                .unwrap_or_else(|error| panic!("{error}: {sql}"));
+            let graph = stages.encode_graph(&query.schema).unwrap();
+            let actual = self.run_graph(&graph).await;
+            let actual = actual.unwrap_or_else(|error| panic!("{error:?}: {sql}\n{stages}"));
+            assert!(normalize(actual) == expected, "wrong rows: {sql}\n{stages}");
+            for (fragment, stage) in stages.list_fragments().zip(&graph.stages) {
+                let decoded = Fragment::decode(&stage.fragment, &self.context).unwrap();
+                assert_eq!(describe_fragment(&decoded), describe_fragment(fragment), "{sql}");
+            }
+        }
+        expected.len()
+    }
+
+    /// Runs all stages, and asserts that releasing the query then frees all memory.
+    pub(crate) async fn run_graph(
+        &mut self,
+        graph: &QueryGraph,
+    ) -> Result<Vec<String>, AttemptError> {
+        let mut outputs = StageOutputs::new();
+        while outputs.len() < graph.stages.len() {
+            self.run_next_stage(graph, &mut outputs).await?;
+        }
+        let locations = outputs.pop().unwrap().into_iter().map(|(location, _)| location).collect();
+        let chunks =
+            self.executors[0].read_result(QUERY_ID, graph.result_schema.clone(), locations);
+        let chunks: Vec<_> = chunks.try_collect().await?;
+        assert!(!chunks.is_empty());
+        let mut rows = Vec::new();
+        for chunk in chunks {
+            let batches = StreamReader::try_new(&chunk.ipc[..], None).unwrap();
+            let chunk_rows = format_rows(&batches.map(Result::unwrap).collect_vec());
+            assert_eq!(chunk_rows.len() as u64, chunk.row_count);
+            rows.extend(chunk_rows);
+        }
+        self.release_query();
+        assert!(self.executors.iter().all(|executor| executor.get_reserved_bytes() == 0));
+        Ok(rows)
+    }
+
+    pub(crate) fn release_query(&self) {
+        self.executors.iter().for_each(|executor| executor.release_query(QUERY_ID));
+    }
+
+    pub(crate) async fn run_next_stage(
+        &mut self,
+        graph: &QueryGraph,
+        outputs: &mut StageOutputs,
+    ) -> Result<(), AttemptError> {
+        let task_count = graph.stages[outputs.len()].tasks.get_count();
+        let batch_count = self.random.random_range(1..=6);
+        let batches =
+            (0..task_count).into_group_map_by(|_| self.random.random_range(0..batch_count));
+        let attempts = batches.into_values().sorted().map(|tasks| {
+            let assignment = create_assignment(graph, outputs, tasks);
+            let node = self.random.random_range(0..NODE_COUNT);
+            let is_moved = self.random.random_bool(0.3);
+            run_attempt(&self.executors, node, assignment, is_moved)
+        });
+        let finished = try_join_all(attempts.collect_vec()).await?;
+        outputs.push(finished);
+        Ok(())
+    }
+}
+
+/// If `is_moved`, the output moves to another node, as a small one does to the driver.
+async fn run_attempt(
+    executors: &[Arc<Executor>],
+    mut node: usize,
+    assignment: Assignment,
+    is_moved: bool,
+) -> Result<(OutputLocation, OutputSummary), AttemptError> {
+    let attempt_id = assignment.attempt_id;
+    let summary = executors[node].run_attempt(assignment, || ()).await?;
+    if is_moved {
+        let encoded = executors[node].export_output(QUERY_ID, attempt_id).unwrap();
+        executors[node].remove_output(QUERY_ID, attempt_id);
+        node = (node + 1) % NODE_COUNT;
+        executors[node].import_output(QUERY_ID, attempt_id, encoded);
+    }
+    Ok((OutputLocation { holder: NodeId(node as u64), attempt_id }, summary))
+}
+
+/// Assigns `tasks` of the first stage that is not in `outputs`.
+pub(crate) fn create_assignment(
+    graph: &QueryGraph,
+    outputs: &StageOutputs,
+    tasks: Vec<TaskIndex>,
+) -> Assignment {
+    let stage = &graph.stages[outputs.len()];
+    let inputs = stage.inputs.iter().map(|input| {
+        let has_rows = |summary: &OutputSummary| match input.mode {
+            InputMode::Broadcast => summary.row_count > 0,
+            InputMode::Partitioned => {
+                tasks.iter().any(|&task| summary.bucket_bytes[task as usize] > 0)
+            }
+        };
+        let outputs = outputs[input.stage as usize].iter().filter(|(_, summary)| has_rows(summary));
+        let outputs = outputs.map(|(location, _)| *location).collect();
+        InputOutputs { stage: input.stage, mode: input.mode, outputs }
+    });
+    let descriptors = match &stage.tasks {
+        Tasks::Scan(all) => {
+            tasks.iter().map(|&task| all[task as usize].descriptor.clone()).collect()
+        }
+        Tasks::Buckets(_) => Vec::new(),
+    };
+    let sequence = (outputs.len() as u64) << 32 | u64::from(tasks[0]);
+    Assignment {
+        query_id: QUERY_ID,
+        attempt_id: AttemptId { driver: NodeId(0), sequence },
+        priority: Priority { class: WorkloadClass::Dashboard, accepted_at_micros: 0 },
+        stage: outputs.len() as u32,
+        fragment: stage.fragment.clone(),
+        fingerprint: Fingerprint(0),
+        inputs: inputs.collect(),
+        descriptors,
+        tasks,
+    }
+}
+
+/// Returns options that embed, broadcast and shuffle the small input of a join.
+pub(crate) fn list_strategies() -> [SplitOptions; 3] {
+    let embed = SplitOptions::default();
+    let broadcast = SplitOptions { embedded_scan_limit_bytes: 0, ..embed };
+    let shuffle = SplitOptions { broadcast_limit_bytes: 0, ..broadcast };
+    [embed, broadcast, shuffle]
+}
+
+fn describe_fragment(fragment: &Fragment) -> String {
+    let plan = displayable(fragment.plan.as_ref()).set_show_schema(true).indent(true).to_string();
+    format!("{} {}\n{plan}", fragment.bucket_count, fragment.keys.iter().format(", "))
+}
+
+fn format_rows(batches: &[RecordBatch]) -> Vec<String> {
+    let options = FormatOptions::new().with_null("NULL");
+    let format_batch = |batch: &RecordBatch| {
+        let columns = batch.columns().iter();
+        let columns = columns.map(|column| ArrayFormatter::try_new(column, &options).unwrap());
+        let columns = columns.collect_vec();
+        let format_row = |row| columns.iter().map(|column| column.value(row)).join("|");
+        (0..batch.num_rows()).map(format_row).collect_vec()
+    };
+    batches.iter().flat_map(format_batch).collect()
+}

@@ -1,0 +1,9 @@
+//! Runs split plans on several executors in one process.
+
+mod equivalence;
+mod failures;
+mod harness;
+mod random_queries;
+mod stages;
+mod tables;
+mod tpch;
