@@ -2,8 +2,12 @@
 
 mod cluster;
 mod demo;
+mod node;
 
 use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A leaderless distributed SQL engine for Iceberg tables
 #[derive(Parser)]
@@ -11,6 +15,8 @@ use clap::Parser;
 enum Command {
     /// Serve dashboards from a generated lake on a local cluster, while nodes slow down and die
     Demo(demo::DemoArguments),
+    /// Run one node, until SIGINT or SIGTERM
+    Node(node::NodeArguments),
     /// Start several nodes on this machine, until SIGINT or SIGTERM
     Cluster(cluster::ClusterArguments),
 }
@@ -18,6 +24,7 @@ enum Command {
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Demo(arguments) => demo::run_demo(arguments),
+        Command::Node(arguments) => node::run_node(arguments),
         Command::Cluster(arguments) => cluster::run_cluster(arguments),
     }
 }

@@ -20,6 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::location::{Location, Provider};
 use crate::policy::{Policy, RequestClass};
+pub use crate::request::classify_error;
 
 /// The object stores that a process reads. Clones share connections and limits.
 ///

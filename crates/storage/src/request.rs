@@ -82,7 +82,7 @@ fn report_timeout(timeout: Duration) -> Error {
 }
 
 /// Maps an error to its kind. Only [`ErrorKind::Unavailable`] is worth retrying.
-fn classify_error(error: object_store::Error) -> Error {
+pub fn classify_error(error: object_store::Error) -> Error {
     use object_store::Error as Source;
     let message = error.to_string();
     let kind = match &error {

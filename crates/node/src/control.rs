@@ -1,0 +1,293 @@
+//! The event loop that gives the scheduler its clock and performs its actions.
+//!
+//! It runs on the control thread, and hands everything that takes longer than a few microseconds
+//! to the main runtime.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use shoal_cluster::{Cluster, ClusterEvent, Member};
+use shoal_core::{
+    Assignment, AttemptError, AttemptId, Error, ErrorKind, NodeId, OutputLocation, QueryId, Result,
+};
+use shoal_executor::Executor;
+use shoal_ledger::{Ledger, Manifest, QueryHeader};
+use shoal_scheduler::{Action, Event, FinishedAttempt, Progress, Scheduler, Submission};
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::{AbortHandle, JoinSet};
+
+use crate::ENGINE_VERSION;
+use crate::membership::convert_member;
+use crate::waiters::{AcceptSender, OutcomeSender, Waiters};
+
+/// What the rest of the node may know of the scheduler without asking it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct NodeState {
+    pub(crate) member_count: usize,
+    /// The compute threads of all members.
+    pub(crate) thread_count: usize,
+    pub(crate) is_available: bool,
+    pub(crate) is_idle: bool,
+}
+
+enum Command {
+    Event(Event),
+    Submit(Submission, AcceptSender),
+    WaitForOutcome(QueryId, OutcomeSender),
+    Cancel(Arc<QueryHeader>, NodeId, OutcomeSender),
+}
+
+/// The other threads' access to the control loop.
+#[derive(Clone)]
+pub(crate) struct ControlHandle {
+    commands: mpsc::UnboundedSender<Command>,
+    pub(crate) state: watch::Receiver<NodeState>,
+}
+
+impl ControlHandle {
+    /// Returns once the ledger has a durable record of the query.
+    pub(crate) async fn submit_query(&self, submission: Submission) -> Result<Progress> {
+        self.call(|sender| Command::Submit(submission, sender)).await
+    }
+
+    pub(crate) async fn wait_for_outcome(&self, query_id: QueryId) -> Result<Arc<Manifest>> {
+        self.call(|sender| Command::WaitForOutcome(query_id, sender)).await
+    }
+
+    /// Returns the committed outcome, which is not the cancellation if another came first.
+    pub(crate) async fn cancel_query(
+        &self,
+        header: Arc<QueryHeader>,
+        driver: NodeId,
+    ) -> Result<Arc<Manifest>> {
+        self.call(|sender| Command::Cancel(header, driver, sender)).await
+    }
+
+    /// Does nothing once the loop has stopped.
+    pub(crate) fn send_event(&self, event: Event) {
+        let _ = self.commands.send(Command::Event(event));
+    }
+
+    async fn call<T>(
+        &self,
+        create_command: impl FnOnce(oneshot::Sender<Result<T>>) -> Command,
+    ) -> Result<T> {
+        let (sender, receiver) = oneshot::channel();
+        // A failed send drops `sender`, which the next line reports.
+        let _ = self.commands.send(create_command(sender));
+        receiver
+            .await
+            .map_err(|_| Error::new(ErrorKind::Unavailable, "the node is shutting down"))?
+    }
+}
+
+pub(crate) struct ControlLoop {
+    scheduler: Scheduler,
+    cluster: Cluster,
+    executor: Arc<Executor>,
+    ledger: Arc<Ledger>,
+    runtime: Handle,
+    handle: ControlHandle,
+    commands: mpsc::UnboundedReceiver<Command>,
+    state: watch::Sender<NodeState>,
+    waiters: Waiters,
+    /// Attempts, ledger calls and result saves. Each ends with the event that reports it.
+    tasks: JoinSet<Event>,
+    attempts: HashMap<AttemptId, AbortHandle>,
+}
+
+impl ControlLoop {
+    /// Call it on the main runtime, which will run the loop's tasks.
+    pub(crate) fn new(cluster: Cluster, executor: Arc<Executor>, ledger: Arc<Ledger>) -> Self {
+        let local = convert_member(&cluster.get_local_member());
+        let thread_count = local.thread_count as usize;
+        let (state, state_receiver) = watch::channel(NodeState {
+            member_count: 1,
+            thread_count,
+            is_available: true,
+            is_idle: true,
+        });
+        let (command_sender, commands) = mpsc::unbounded_channel();
+        Self {
+            scheduler: Scheduler::new(local, ENGINE_VERSION.to_owned(), Instant::now()),
+            cluster,
+            executor,
+            ledger,
+            runtime: Handle::current(),
+            handle: ControlHandle { commands: command_sender, state: state_receiver },
+            commands,
+            state,
+            waiters: Waiters::new(),
+            tasks: JoinSet::new(),
+            attempts: HashMap::new(),
+        }
+    }
+
+    pub(crate) fn get_handle(&self) -> ControlHandle {
+        self.handle.clone()
+    }
+
+    pub(crate) async fn run(mut self, mut cluster_events: mpsc::Receiver<ClusterEvent>) {
+        let mut timer = std::pin::pin!(tokio::time::sleep_until(Instant::now().into()));
+        let mut is_timer_set = true;
+        loop {
+            tokio::select! {
+                Some(command) = self.commands.recv() => self.handle_command(command),
+                Some(event) = cluster_events.recv() => self.handle_cluster_event(event),
+                Some(result) = self.tasks.join_next() => match result {
+                    Ok(event) => self.handle_event(event),
+                    Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+                    Err(_aborted) => {}
+                },
+                () = &mut timer, if is_timer_set => {
+                    is_timer_set = false;
+                    self.handle_event(Event::Timeout);
+                }
+            }
+            // A timeout that comes early is harmless, so the timer is only ever moved forward.
+            if let Some(due) = self.scheduler.poll_timeout()
+                && (!is_timer_set || timer.deadline() > due.into())
+            {
+                timer.as_mut().reset(due.into());
+                is_timer_set = true;
+            }
+        }
+    }
+
+    fn handle_command(&mut self, command: Command) {
+        match command {
+            Command::Event(event) => self.handle_event(event),
+            Command::Submit(submission, sender) => {
+                self.waiters.add_accept_waiter(submission.header.query_id, sender);
+                self.handle_event(Event::Submitted(submission));
+            }
+            Command::WaitForOutcome(query_id, sender) => {
+                match self.waiters.get_recent_manifest(query_id) {
+                    Some(manifest) => drop(sender.send(Ok(manifest))),
+                    None => {
+                        self.waiters.add_outcome_waiter(query_id, sender);
+                        self.handle_event(Event::OutcomeRequested(query_id));
+                    }
+                }
+            }
+            Command::Cancel(header, driver, sender) => {
+                self.waiters.add_outcome_waiter(header.query_id, sender);
+                self.handle_event(Event::Cancelled { header, driver });
+            }
+        }
+    }
+
+    fn handle_cluster_event(&mut self, event: ClusterEvent) {
+        match event {
+            ClusterEvent::MembersChanged(members) => self.handle_members(&members),
+            ClusterEvent::PeerUnreachable(node_id) => {
+                self.handle_event(Event::PeerUnreachable(node_id))
+            }
+            ClusterEvent::Message { from, payload } => match postcard::from_bytes(&payload) {
+                Ok(message) => self.handle_event(Event::MessageReceived { from, message }),
+                Err(error) => tracing::warn!(%from, %error, "ignored a malformed peer message"),
+            },
+        }
+    }
+
+    fn handle_members(&mut self, members: &[Member]) {
+        self.handle_event(Event::MembersChanged(members.iter().map(convert_member).collect()));
+        self.state.send_modify(|state| {
+            state.member_count = members.len().max(1);
+            state.thread_count = members.iter().map(|member| member.thread_count as usize).sum();
+        });
+        metrics::gauge!("shoal_cluster_members").set(members.len() as f64);
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        if let Event::AttemptFinished(attempt_id, _) = &event {
+            self.attempts.remove(attempt_id);
+        }
+        self.scheduler.handle_event(Instant::now(), event);
+        while let Some(action) = self.scheduler.poll_action() {
+            self.perform_action(action);
+        }
+        let (is_available, is_idle) = (self.scheduler.is_available(), self.scheduler.is_idle());
+        self.state.send_if_modified(|state| {
+            let updated = NodeState { is_available, is_idle, ..*state };
+            std::mem::replace(state, updated) != updated
+        });
+    }
+
+    fn perform_action(&mut self, action: Action) {
+        match action {
+            Action::Send { to, message } => {
+                let payload = postcard::to_stdvec(&message).expect("messages have a known length");
+                self.cluster.send(to, payload.into());
+            }
+            Action::StartAttempt { assignment, inline_limit_bytes } => {
+                self.start_attempt(assignment, inline_limit_bytes);
+            }
+            Action::AbortAttempt(query_id, attempt_id) => {
+                if let Some(attempt) = self.attempts.remove(&attempt_id) {
+                    attempt.abort();
+                }
+                self.executor.remove_output(query_id, attempt_id);
+            }
+            Action::ImportOutput(query_id, attempt_id, encoded) => {
+                self.executor.import_output(query_id, attempt_id, encoded);
+            }
+            Action::ReleaseQuery(query_id) => self.executor.release_query(query_id),
+            Action::SaveResult { query_id, schema, outputs } => {
+                self.save_result(query_id, schema, outputs)
+            }
+            Action::CallLedger(request) => {
+                let ledger = Arc::clone(&self.ledger);
+                self.spawn_task(
+                    async move { Event::LedgerResponded(request.execute(&ledger).await) },
+                );
+            }
+            Action::Notify(query_id, progress) => self.waiters.notify(query_id, progress),
+        }
+    }
+
+    fn start_attempt(&mut self, assignment: Assignment, inline_limit_bytes: Option<u64>) {
+        let attempt_id = assignment.attempt_id;
+        let (executor, handle) = (Arc::clone(&self.executor), self.handle.clone());
+        let task = self.spawn_task(async move {
+            Event::AttemptFinished(
+                attempt_id,
+                run_attempt(&executor, &handle, assignment, inline_limit_bytes).await,
+            )
+        });
+        self.attempts.insert(attempt_id, task);
+    }
+
+    fn save_result(&mut self, query_id: QueryId, schema: Bytes, outputs: Vec<OutputLocation>) {
+        let (executor, ledger) = (Arc::clone(&self.executor), Arc::clone(&self.ledger));
+        self.spawn_task(async move {
+            let chunks = executor.read_result(query_id, schema, outputs);
+            let chunks = chunks.map_ok(|chunk| (chunk.ipc, chunk.row_count));
+            Event::ResultSaved(query_id, ledger.save_result(query_id, chunks).await)
+        });
+    }
+
+    fn spawn_task(&mut self, task: impl Future<Output = Event> + Send + 'static) -> AbortHandle {
+        self.tasks.spawn_on(task, &self.runtime)
+    }
+}
+
+async fn run_attempt(
+    executor: &Executor,
+    control: &ControlHandle,
+    assignment: Assignment,
+    inline_limit_bytes: Option<u64>,
+) -> Result<FinishedAttempt, AttemptError> {
+    let (query_id, attempt_id) = (assignment.query_id, assignment.attempt_id);
+    let summary = executor
+        .run_attempt(assignment, || control.send_event(Event::AttemptLoaded(attempt_id)))
+        .await?;
+    let byte_count: u64 = summary.bucket_bytes.iter().sum();
+    let is_inline = byte_count > 0 && inline_limit_bytes.is_some_and(|limit| byte_count <= limit);
+    let inline_output = is_inline.then(|| executor.export_output(query_id, attempt_id)).flatten();
+    Ok(FinishedAttempt { summary, inline_output })
+}

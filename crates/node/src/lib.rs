@@ -1,0 +1,25 @@
+//! One node: it connects the client ports, the planner, the scheduler, the executor and the ledger.
+//!
+//! A node has three groups of threads, so that no kind of work waits behind a heavier kind:
+//!
+//! | Threads | Run |
+//! |---|---|
+//! | One control thread | gossip, peer sockets and the scheduler (`control`) |
+//! | The caller's Tokio runtime | clients, planning and object store requests (`service`) |
+//! | The executor's pool | fragments |
+
+mod control;
+mod ledger_store;
+mod membership;
+mod node;
+mod options;
+mod peer_fetch;
+mod planning;
+mod service;
+mod waiters;
+
+pub use node::{Node, NodeAddresses};
+pub use options::NodeOptions;
+
+/// Graphs, checkpoints and peer messages are valid only between nodes of one version.
+const ENGINE_VERSION: &str = env!("CARGO_PKG_VERSION");

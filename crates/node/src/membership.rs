@@ -1,0 +1,122 @@
+//! The node's periodic duties in the ledger: registering, finding peers and collecting garbage.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shoal_cluster::{Cluster, Member};
+use shoal_core::{NodeId, Result};
+use shoal_ledger::{Ledger, REGISTRATION_INTERVAL};
+use shoal_scheduler::Peer;
+use tokio::sync::watch;
+use tokio::time::sleep;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::control::NodeState;
+
+/// Nodes that start together may miss each other's first registration.
+const FIRST_REGISTRATION_DELAY: Duration = Duration::from_millis(500);
+/// How often the known registrations are announced again, which heals a partition.
+const ANNOUNCE_INTERVAL: Duration = Duration::from_secs(5);
+/// The cluster as a whole collects garbage this many times in a retention period.
+const COLLECTIONS_PER_RETENTION: u32 = 12;
+
+/// Registers the node in the ledger, and introduces it to the nodes that are registered there.
+pub(crate) async fn join_cluster(ledger: &Ledger, cluster: &Cluster) -> Result<Vec<Member>> {
+    let names = ledger.register_member(&format_member_name(&cluster.get_local_member())).await?;
+    let seeds: Vec<_> = names.iter().filter_map(|name| parse_member_name(name)).collect();
+    cluster.announce(seeds.clone());
+    Ok(seeds)
+}
+
+/// Repeats [`join_cluster`] for as long as the node runs.
+pub(crate) async fn maintain_registration(
+    ledger: Arc<Ledger>,
+    cluster: Cluster,
+    mut seeds: Vec<Member>,
+) {
+    let mut interval = FIRST_REGISTRATION_DELAY;
+    loop {
+        for _ in 0..interval.as_secs() / ANNOUNCE_INTERVAL.as_secs() {
+            sleep(ANNOUNCE_INTERVAL).await;
+            cluster.announce(seeds.clone());
+        }
+        sleep(interval.min(FIRST_REGISTRATION_DELAY)).await;
+        match join_cluster(&ledger, &cluster).await {
+            Ok(registered) => {
+                seeds = registered;
+                interval = REGISTRATION_INTERVAL.min(4 * interval);
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot register in the ledger");
+                interval = ANNOUNCE_INTERVAL;
+            }
+        }
+    }
+}
+
+pub(crate) async fn leave_cluster(ledger: &Ledger, cluster: &Cluster) {
+    cluster.leave().await;
+    if let Err(error) =
+        ledger.deregister_member(&format_member_name(&cluster.get_local_member())).await
+    {
+        tracing::warn!(%error, "cannot remove the registration from the ledger");
+    }
+}
+
+/// Takes this node's turns at garbage collection. The turns are drawn at random, so the cluster's
+/// rate does not depend on its size and no node is special.
+pub(crate) async fn collect_garbage(
+    ledger: Arc<Ledger>,
+    retention: Duration,
+    state: watch::Receiver<NodeState>,
+) {
+    loop {
+        sleep((retention / COLLECTIONS_PER_RETENTION).mul_f64(rand::random_range(0.5..1.5))).await;
+        let member_count = state.borrow().member_count;
+        if rand::random_range(0..member_count) == 0
+            && let Err(error) = ledger.collect_garbage(retention).await
+        {
+            tracing::warn!(%error, "cannot collect the ledger's garbage");
+        }
+    }
+}
+
+pub(crate) fn convert_member(member: &Member) -> Peer {
+    let placement_key = xxh3_64(member.address.to_string().as_bytes());
+    Peer { id: member.id, placement_key, thread_count: member.thread_count }
+}
+
+/// Uses only characters that no object store escapes.
+fn format_member_name(member: &Member) -> String {
+    let host = member.address.ip().to_string().replace(':', "-");
+    format!("{}_{host}_{}_{}", member.id, member.address.port(), member.thread_count)
+}
+
+fn parse_member_name(name: &str) -> Option<Member> {
+    let [id, host, port, thread_count] = name.split('_').collect::<Vec<_>>()[..] else {
+        return None;
+    };
+    Some(Member {
+        id: NodeId(u64::from_str_radix(id, 16).ok()?),
+        address: SocketAddr::new(host.replace('-', ":").parse().ok()?, port.parse().ok()?),
+        thread_count: thread_count.parse().ok()?,
+        metadata: BTreeMap::new(),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn member_survives_a_round_trip_through_its_name() {
+        for address in ["127.0.0.1:7000", "[::1]:7000"] {
+            let address = address.parse().unwrap();
+            let member =
+                Member { id: NodeId(7), address, thread_count: 16, metadata: BTreeMap::new() };
+            assert_eq!(parse_member_name(&format_member_name(&member)), Some(member));
+        }
+    }
+}

@@ -1,0 +1,237 @@
+//! Starting and stopping a node.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{FutureExt, TryFutureExt};
+use metrics_exporter_prometheus::PrometheusHandle;
+use serde::Serialize;
+use shoal_catalog::Catalog;
+use shoal_cluster::{Cluster, ClusterEvent, ClusterOptions};
+use shoal_core::{Error, ErrorKind, NodeId, Result};
+use shoal_executor::{Executor, ExecutorOptions};
+use shoal_ledger::Ledger;
+use shoal_scan::ScanContext;
+use shoal_scheduler::Event;
+use shoal_server::{ServerOptions, serve_http, serve_postgres};
+use shoal_storage::Storage;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use crate::NodeOptions;
+use crate::control::{ControlHandle, ControlLoop};
+use crate::ledger_store::LedgerStore;
+use crate::membership::{collect_garbage, join_cluster, leave_cluster, maintain_registration};
+use crate::peer_fetch::{FetchClient, FetchServer};
+use crate::planning::QueryPlanner;
+use crate::service::NodeService;
+
+/// Dashboards that open a connection for each query connect in bursts.
+const LISTEN_BACKLOG: u32 = 4096;
+/// Shorter than the 30 s that Kubernetes allows between SIGTERM and SIGKILL by default.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
+/// A draining node exits once it has been idle this long, which lets it send its last results.
+const DRAIN_IDLE_PERIOD: Duration = Duration::from_secs(1);
+
+/// A running node. Dropping it stops the node as a crash would.
+pub struct Node {
+    addresses: NodeAddresses,
+    cluster: Cluster,
+    ledger: Arc<Ledger>,
+    control: ControlHandle,
+    /// None of these ends while the node is healthy.
+    tasks: JoinSet<Result<()>>,
+    _control_thread: ControlThread,
+}
+
+/// A node's ID and the addresses that it listens on.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct NodeAddresses {
+    /// The ID of this incarnation.
+    pub id: NodeId,
+    /// The port for the PostgreSQL protocol.
+    pub pg: SocketAddr,
+    /// The port for the HTTP API.
+    pub http: SocketAddr,
+    /// The address that peers connect to.
+    pub peer: SocketAddr,
+}
+
+impl Node {
+    /// Joins the cluster of `options.ledger_url` and starts to serve clients.
+    pub async fn start(
+        options: NodeOptions,
+        storage: Storage,
+        metrics: PrometheusHandle,
+    ) -> Result<Self> {
+        let id = NodeId(rand::random());
+        let (postgres_listener, pg) = bind_listener("--pg-listen", options.postgres_listen)?;
+        let (http_listener, http) = bind_listener("--http-listen", options.http_listen)?;
+        require_loopback("--peer-listen", options.peer_listen)?;
+        let catalog =
+            Catalog::open(&options.catalog_url, storage.clone(), options.get_file_index_bytes())
+                .await?;
+        let ledger =
+            Arc::new(Ledger::new(id, Arc::new(LedgerStore::open(&storage, &options.ledger_url)?)));
+
+        let control_thread = ControlThread::start()?;
+        let (cluster, cluster_events) =
+            bind_cluster(id, &options, &ledger, control_thread.get_handle()).await?;
+        let executor = create_executor(id, &options, storage, &cluster)?;
+        let seeds = join_cluster(&ledger, &cluster).await?;
+        let control_loop = ControlLoop::new(cluster.clone(), executor, Arc::clone(&ledger));
+        let control = control_loop.get_handle();
+        let service = Arc::new(NodeService {
+            node_id: id,
+            planner: QueryPlanner::new(catalog),
+            ledger: Arc::clone(&ledger),
+            control: control.clone(),
+            metrics,
+        });
+
+        let mut tasks = JoinSet::new();
+        tasks.spawn_on(control_loop.run(cluster_events).map(Ok), control_thread.get_handle());
+        tasks.spawn(maintain_registration(Arc::clone(&ledger), cluster.clone(), seeds).map(Ok));
+        tasks.spawn(
+            collect_garbage(Arc::clone(&ledger), options.result_retention, control.state.clone())
+                .map(Ok),
+        );
+        let server_options = ServerOptions::default();
+        tasks.spawn(
+            serve_postgres(postgres_listener, service.clone(), server_options.clone())
+                .map_err(report_failure),
+        );
+        tasks.spawn(serve_http(http_listener, service, server_options).map_err(report_failure));
+
+        let addresses = NodeAddresses { id, pg, http, peer: cluster.get_local_member().address };
+        Ok(Self { addresses, cluster, ledger, control, tasks, _control_thread: control_thread })
+    }
+
+    /// Returns the node's ID and addresses.
+    pub fn get_addresses(&self) -> NodeAddresses {
+        self.addresses
+    }
+
+    /// Waits until a part of the node fails. The node must then be dropped: a node that lives on
+    /// without its scheduler would harm the cluster more than a dead one.
+    pub async fn wait_for_failure(&mut self) -> Error {
+        match self.tasks.join_next().await {
+            Some(Ok(Err(error))) => error,
+            Some(Err(error)) => report_failure(error),
+            Some(Ok(Ok(()))) | None => report_failure("a task ended"),
+        }
+    }
+
+    /// Hands the node's queries over, finishes the work that it has, and leaves the cluster.
+    pub async fn drain(mut self) {
+        self.control.send_event(Event::DrainStarted);
+        let state = &mut self.control.state;
+        let wait_until_idle = async {
+            while state.wait_for(|state| state.is_idle).await.is_ok() {
+                let busy = state.wait_for(|state| !state.is_idle);
+                if tokio::time::timeout(DRAIN_IDLE_PERIOD, busy).await.is_err() {
+                    break;
+                }
+            }
+        };
+        if tokio::time::timeout(DRAIN_TIMEOUT, wait_until_idle).await.is_err() {
+            tracing::info!("other nodes finish the queries that are still running");
+        }
+        leave_cluster(&self.ledger, &self.cluster).await;
+    }
+}
+
+/// A runtime of one thread that, unlike a bare one, may be dropped inside another runtime.
+struct ControlThread(Option<Runtime>);
+
+impl ControlThread {
+    fn start() -> Result<Self> {
+        let mut builder = Builder::new_multi_thread();
+        let runtime = builder.worker_threads(1).thread_name("control").enable_all().build();
+        Ok(Self(Some(runtime.map_err(report_failure)?)))
+    }
+
+    fn get_handle(&self) -> &Handle {
+        self.0.as_ref().expect("the runtime is taken only on drop").handle()
+    }
+}
+
+impl Drop for ControlThread {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+async fn bind_cluster(
+    id: NodeId,
+    options: &NodeOptions,
+    ledger: &Ledger,
+    control_thread: &Handle,
+) -> Result<(Cluster, mpsc::Receiver<ClusterEvent>)> {
+    let cluster_options = ClusterOptions {
+        id,
+        listen: options.peer_listen,
+        advertise_host: options.advertise_host.clone(),
+        thread_count: options.thread_count as u32,
+        metadata: Default::default(),
+        cluster_id: ledger.get_cluster_id().await?,
+    };
+    control_thread.spawn(Cluster::bind(cluster_options)).await.map_err(report_failure)?
+}
+
+fn create_executor(
+    id: NodeId,
+    options: &NodeOptions,
+    storage: Storage,
+    cluster: &Cluster,
+) -> Result<Arc<Executor>> {
+    let scan = Arc::new(ScanContext::new(storage, options.get_scan_cache_bytes()));
+    let executor_options = ExecutorOptions {
+        thread_count: options.thread_count,
+        memory_limit_bytes: options.get_query_memory_bytes(),
+        spill_directory: options.cache_directory.clone().unwrap_or_else(std::env::temp_dir),
+    };
+    let executor = Arc::new(Executor::new(
+        id,
+        executor_options,
+        scan,
+        Arc::new(FetchClient(cluster.clone())),
+    )?);
+    cluster.set_request_handler(Arc::new(FetchServer::new(&executor)));
+    Ok(executor)
+}
+
+fn bind_listener(flag: &str, address: SocketAddr) -> Result<(TcpListener, SocketAddr)> {
+    require_loopback(flag, address)?;
+    let bind = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        let bound = socket.local_addr()?;
+        Ok((socket.listen(LISTEN_BACKLOG)?, bound))
+    };
+    bind().map_err(|error: std::io::Error| {
+        Error::new(
+            ErrorKind::InvalidParameter,
+            format!("cannot listen on {flag} {address}: {error}"),
+        )
+    })
+}
+
+fn require_loopback(flag: &str, address: SocketAddr) -> Result<()> {
+    if address.ip().is_loopback() {
+        return Ok(());
+    }
+    let message =
+        format!("{flag} {address} is not a loopback address, and the port has no authentication");
+    Err(Error::new(ErrorKind::InvalidParameter, message))
+}
+
+fn report_failure(cause: impl std::fmt::Display) -> Error {
+    Error::internal(format!("the node failed: {cause}"))
+}

@@ -1,0 +1,45 @@
+//! What an operator decides about a node.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+/// The configuration of a node.
+#[derive(Clone, Debug)]
+pub struct NodeOptions {
+    /// Where tables are found.
+    pub catalog_url: String,
+    /// Where queries and results are recorded. Nodes with the same ledger form one cluster.
+    pub ledger_url: String,
+    /// The port for the PostgreSQL protocol.
+    pub postgres_listen: SocketAddr,
+    /// The port for the HTTP API.
+    pub http_listen: SocketAddr,
+    /// The port for gossip and peer traffic.
+    pub peer_listen: SocketAddr,
+    /// The host that peers connect to, if it is not the address of `peer_listen`.
+    pub advertise_host: Option<String>,
+    /// The number of compute threads.
+    pub thread_count: usize,
+    /// The memory for caches and queries together.
+    pub memory_limit_bytes: u64,
+    /// Where operators spill. The default is the system's temporary directory.
+    pub cache_directory: Option<PathBuf>,
+    /// How long after its accept a query's result stays readable.
+    pub result_retention: Duration,
+}
+
+impl NodeOptions {
+    pub(crate) fn get_scan_cache_bytes(&self) -> u64 {
+        self.memory_limit_bytes / 100 * 35
+    }
+
+    pub(crate) fn get_query_memory_bytes(&self) -> u64 {
+        self.memory_limit_bytes / 100 * 40
+    }
+
+    /// The last 15% of the limit is left for buffers in flight and for the allocator.
+    pub(crate) fn get_file_index_bytes(&self) -> u64 {
+        self.memory_limit_bytes / 100 * 10
+    }
+}

@@ -1,0 +1,91 @@
+//! From a client's statement to a query graph on pinned snapshots.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, SchemaRef};
+use async_trait::async_trait;
+use datafusion::catalog::TableProvider;
+use parking_lot::Mutex;
+use shoal_catalog::Catalog;
+use shoal_core::{Result, Snapshots};
+use shoal_planner::{SplitOptions, StagedPlan, plan_stages};
+use shoal_server::QueryRequest;
+use shoal_sql::{
+    Description, PlannedQuery, Query, Session, SqlPlanner, TableName, TableResolver, TableVersion,
+};
+
+pub(crate) struct PinnedPlan {
+    pub(crate) stages: StagedPlan,
+    /// The result's columns under their client-facing names.
+    pub(crate) schema: SchemaRef,
+    pub(crate) snapshots: Snapshots,
+}
+
+pub(crate) struct QueryPlanner {
+    sql: SqlPlanner,
+    catalog: Catalog,
+}
+
+impl QueryPlanner {
+    pub(crate) fn new(catalog: Catalog) -> Self {
+        Self { sql: SqlPlanner::new(), catalog }
+    }
+
+    pub(crate) async fn describe_query(
+        &self,
+        session: &Session,
+        query: &Query,
+        declared_types: &[Option<DataType>],
+    ) -> Result<Description> {
+        self.sql
+            .describe(session, query, declared_types, &SnapshotRecorder::new(&self.catalog))
+            .await
+    }
+
+    pub(crate) async fn plan_query(
+        &self,
+        QueryRequest { session, query, parameters, .. }: &QueryRequest,
+        options: &SplitOptions,
+    ) -> Result<PinnedPlan> {
+        let tables = SnapshotRecorder::new(&self.catalog);
+        let PlannedQuery { plan, schema } =
+            self.sql.plan(session, query, parameters, &tables).await?;
+        Ok(PinnedPlan {
+            stages: plan_stages(plan, options)?,
+            schema,
+            snapshots: tables.snapshots.into_inner(),
+        })
+    }
+}
+
+/// Resolves the tables of one query, and records the snapshot that each was pinned to.
+struct SnapshotRecorder<'a> {
+    catalog: &'a Catalog,
+    snapshots: Mutex<Snapshots>,
+}
+
+impl<'a> SnapshotRecorder<'a> {
+    fn new(catalog: &'a Catalog) -> Self {
+        Self { catalog, snapshots: Mutex::default() }
+    }
+}
+
+#[async_trait]
+impl TableResolver for SnapshotRecorder<'_> {
+    async fn resolve_table(&self, name: &TableName) -> Result<Arc<dyn TableProvider>> {
+        let version = match name.version {
+            TableVersion::Current => shoal_catalog::TableVersion::Current,
+            TableVersion::Snapshot(id) => shoal_catalog::TableVersion::Snapshot(id),
+            TableVersion::AsOf { micros } => shoal_catalog::TableVersion::AsOf { micros },
+        };
+        let table = self.catalog.load_table(&name.namespace, &name.name, version).await?;
+        if let Some(snapshot_id) = table.get_snapshot_id() {
+            // If a query reads several versions of a table, its status shows the current one.
+            let mut snapshots = self.snapshots.lock();
+            if name.version == TableVersion::Current || !snapshots.contains_key(&name.to_string()) {
+                snapshots.insert(name.to_string(), snapshot_id.to_string());
+            }
+        }
+        Ok(table)
+    }
+}

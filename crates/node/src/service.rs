@@ -1,0 +1,207 @@
+//! What the client protocols call: submit, look up, wait for and cancel a query.
+
+use std::io::Cursor;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use arrow::datatypes::DataType;
+use arrow::error::ArrowError;
+use arrow::ipc::reader::StreamReader;
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::{self, StreamExt, TryStreamExt};
+use metrics_exporter_prometheus::PrometheusHandle;
+use sha2::{Digest, Sha256};
+use shoal_core::{Error, ErrorKind, NodeId, Priority, QueryId, QueryState, QueryStatus, Result};
+use shoal_ledger::{
+    Ledger, Lookup, Manifest, Outcome, QueryHeader, SavedResult, report_unknown_query,
+};
+use shoal_planner::SplitOptions;
+use shoal_scheduler::{Progress, Submission};
+use shoal_server::{QueryRequest, QueryResult, QueryService};
+use shoal_sql::{Description, Query, Session};
+
+use crate::ENGINE_VERSION;
+use crate::control::{ControlHandle, NodeState};
+use crate::planning::{PinnedPlan, QueryPlanner};
+
+pub(crate) struct NodeService {
+    pub(crate) node_id: NodeId,
+    pub(crate) planner: QueryPlanner,
+    pub(crate) ledger: Arc<Ledger>,
+    pub(crate) control: ControlHandle,
+    pub(crate) metrics: PrometheusHandle,
+}
+
+#[async_trait]
+impl QueryService for NodeService {
+    async fn describe(
+        &self,
+        session: &Session,
+        query: &Query,
+        declared_types: &[Option<DataType>],
+    ) -> Result<Description> {
+        self.planner.describe_query(session, query, declared_types).await
+    }
+
+    async fn explain(&self, request: QueryRequest, _is_verbose: bool) -> Result<String> {
+        Ok(self.plan_query(&request).await?.stages.to_string())
+    }
+
+    async fn submit(&self, request: QueryRequest) -> Result<QueryStatus> {
+        let keyed_id = request
+            .idempotency_key
+            .as_ref()
+            .map(|key| derive_query_id(request.session.get_user(), key));
+        if let Some(query_id) = keyed_id
+            && let Some(progress) = self.look_up_query(query_id).await?
+        {
+            return Ok(self.describe_progress(&progress));
+        }
+        let submission = self.plan_submission(request, keyed_id).await?;
+        Ok(self.describe_progress(&self.control.submit_query(submission).await?))
+    }
+
+    async fn get_status(&self, _user: &str, query_id: QueryId) -> Result<QueryStatus> {
+        Ok(self.describe_progress(&self.find_query(query_id).await?))
+    }
+
+    async fn wait_for_result(&self, _user: &str, query_id: QueryId) -> Result<QueryResult> {
+        match &self.control.wait_for_outcome(query_id).await?.outcome {
+            Outcome::Succeeded(result) => self.read_result(result.clone()).await,
+            Outcome::Failed(error) | Outcome::Cancelled(error) => Err(error.clone()),
+        }
+    }
+
+    async fn cancel(&self, _user: &str, query_id: QueryId) -> Result<QueryStatus> {
+        let manifest = match self.find_query(query_id).await? {
+            Progress::Accepted { header, driver } => {
+                self.control.cancel_query(header, driver).await?
+            }
+            Progress::Finished(manifest) => manifest,
+        };
+        Ok(self.describe_manifest(&manifest))
+    }
+
+    fn is_ready(&self) -> bool {
+        self.control.state.borrow().is_available
+    }
+
+    fn render_metrics(&self) -> String {
+        self.metrics.render()
+    }
+}
+
+impl NodeService {
+    async fn plan_query(&self, request: &QueryRequest) -> Result<PinnedPlan> {
+        let NodeState { member_count, thread_count, .. } = *self.control.state.borrow();
+        let options =
+            SplitOptions { node_count: member_count, thread_count, ..SplitOptions::default() };
+        self.planner.plan_query(request, &options).await
+    }
+
+    async fn plan_submission(
+        &self,
+        request: QueryRequest,
+        keyed_id: Option<QueryId>,
+    ) -> Result<Submission> {
+        let accepted_at_micros =
+            SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        let accepted_at = self.ledger.get_store_time();
+        let PinnedPlan { stages, schema, snapshots } = self.plan_query(&request).await?;
+        let graph = stages.encode_graph(&schema)?;
+        let QueryRequest { session, query, parameters, .. } = request;
+        let header = QueryHeader {
+            query_id: keyed_id.unwrap_or_else(|| QueryId(rand::random())),
+            user: session.get_user().to_owned(),
+            sql: query.get_text().to_owned(),
+            parameters: parameters.iter().map(ToString::to_string).collect(),
+            settings: session.get_settings(),
+            snapshots,
+            priority: Priority { class: session.get_workload_class(), accepted_at_micros },
+            accepted_by: self.node_id,
+            accepted_at,
+            engine_version: ENGINE_VERSION.to_owned(),
+            statement_timeout: session.get_statement_timeout(),
+            takeover_timeout: session.get_takeover_timeout(),
+        };
+        Ok(Submission {
+            header: Arc::new(header),
+            graph: Arc::new(graph),
+            is_keyed: keyed_id.is_some(),
+        })
+    }
+
+    async fn look_up_query(&self, query_id: QueryId) -> Result<Option<Progress>> {
+        Ok(match self.ledger.look_up(query_id).await? {
+            Lookup::Unknown => None,
+            Lookup::Running(query) => {
+                Some(Progress::Accepted { header: query.header, driver: query.epoch.driver })
+            }
+            Lookup::Finished(manifest) => Some(Progress::Finished(manifest)),
+        })
+    }
+
+    async fn find_query(&self, query_id: QueryId) -> Result<Progress> {
+        self.look_up_query(query_id).await?.ok_or_else(|| report_unknown_query(query_id))
+    }
+
+    fn describe_progress(&self, progress: &Progress) -> QueryStatus {
+        match progress {
+            Progress::Accepted { header, driver } => describe_running(header, *driver),
+            Progress::Finished(manifest) => self.describe_manifest(manifest),
+        }
+    }
+
+    fn describe_manifest(&self, manifest: &Manifest) -> QueryStatus {
+        let state = match &manifest.outcome {
+            Outcome::Succeeded(_) => QueryState::Succeeded,
+            Outcome::Failed(error) => QueryState::Failed(error.clone()),
+            Outcome::Cancelled(error) => QueryState::Cancelled(error.clone()),
+        };
+        let manifest_url = Some(self.ledger.get_manifest_url(manifest.header.query_id));
+        QueryStatus { state, manifest_url, ..describe_running(&manifest.header, manifest.driver) }
+    }
+
+    async fn read_result(&self, result: SavedResult) -> Result<QueryResult> {
+        let chunks = Arc::clone(&self.ledger).read_result(result);
+        let mut readers = chunks.and_then(async |chunk| open_chunk(chunk)).boxed();
+        let first = readers.try_next().await?;
+        let first =
+            first.ok_or_else(|| Error::new(ErrorKind::Corrupt, "the saved result has no chunk"))?;
+        let schema = first.schema();
+        let batches = stream::iter([Ok(first)])
+            .chain(readers)
+            .map_ok(|reader| stream::iter(reader).map_err(report_undecodable_result))
+            .try_flatten();
+        Ok(QueryResult { schema, batches: batches.boxed() })
+    }
+}
+
+fn describe_running(header: &QueryHeader, driver: NodeId) -> QueryStatus {
+    QueryStatus {
+        query_id: header.query_id,
+        state: QueryState::Running,
+        driver,
+        snapshots: header.snapshots.clone(),
+        manifest_url: None,
+    }
+}
+
+/// The hash is cryptographic, so that no user can choose a key that names another user's query.
+fn derive_query_id(user: &str, idempotency_key: &str) -> QueryId {
+    let digest = Sha256::new()
+        .chain_update((user.len() as u64).to_le_bytes())
+        .chain_update(user)
+        .chain_update(idempotency_key)
+        .finalize();
+    QueryId(u128::from_be_bytes(*digest.first_chunk().expect("SHA-256 has 32 bytes")))
+}
+
+fn open_chunk(chunk: Bytes) -> Result<StreamReader<Cursor<Bytes>>> {
+    StreamReader::try_new(Cursor::new(chunk), None).map_err(report_undecodable_result)
+}
+
+fn report_undecodable_result(error: ArrowError) -> Error {
+    Error::new(ErrorKind::Corrupt, format!("the saved result is not an Arrow IPC stream: {error}"))
+}

@@ -1,0 +1,115 @@
+//! `shoal node`: runs one node until SIGINT or SIGTERM.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context;
+use bytesize::ByteSize;
+use metrics_exporter_prometheus::PrometheusBuilder;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use serde::Serialize;
+use shoal_node::{Node, NodeAddresses, NodeOptions};
+use shoal_storage::Storage;
+use tokio::runtime::{Builder, Handle};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+/// One runtime thread serves the clients and the store requests of this many compute threads.
+const COMPUTE_THREADS_PER_RUNTIME_THREAD: usize = 4;
+
+#[derive(clap::Args)]
+pub(crate) struct NodeArguments {
+    /// Warehouse in the Hadoop layout: s3://bucket/prefix or file:///directory
+    #[arg(long, value_name = "URL")]
+    catalog: String,
+    /// Where queries and results are recorded; nodes with the same ledger form one cluster
+    #[arg(long, value_name = "URL")]
+    ledger: String,
+    /// Port for the PostgreSQL protocol
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:5432", value_parser = resolve_address)]
+    pg_listen: SocketAddr,
+    /// Port for the HTTP API
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:8080", value_parser = resolve_address)]
+    http_listen: SocketAddr,
+    /// Port for other nodes, over TCP and UDP
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:0", value_parser = resolve_address)]
+    peer_listen: SocketAddr,
+    /// Host that other nodes connect to [default: the host of --peer-listen]
+    #[arg(long, value_name = "HOST")]
+    advertise: Option<String>,
+    /// Compute threads [default: the available cores]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+    /// Memory for caches and queries, such as 512MiB or 2GiB
+    #[arg(long, value_name = "SIZE", default_value = "4GiB")]
+    memory_limit: ByteSize,
+    /// Directory for spilled data [default: the system's temporary directory]
+    #[arg(long, value_name = "DIR")]
+    cache_dir: Option<PathBuf>,
+    /// How long after its accept a query's result stays readable; at least one minute
+    #[arg(long, value_name = "DURATION", default_value = "24h", value_parser = humantime::parse_duration)]
+    result_retention: Duration,
+}
+
+/// The line that a node prints once it listens, for whatever launched it.
+#[derive(Serialize)]
+struct Announcement {
+    #[serde(flatten)]
+    addresses: NodeAddresses,
+    pid: u32,
+}
+
+pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
+    let filter = EnvFilter::try_from_env("SHOAL_LOG").unwrap_or_else(|_| "warn,shoal=info".into());
+    tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
+    let (_, file_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, file_limit, file_limit)?;
+
+    let options = NodeOptions {
+        catalog_url: arguments.catalog,
+        ledger_url: arguments.ledger,
+        postgres_listen: arguments.pg_listen,
+        http_listen: arguments.http_listen,
+        peer_listen: arguments.peer_listen,
+        advertise_host: arguments.advertise,
+        thread_count: arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?.get(),
+        memory_limit_bytes: arguments.memory_limit.as_u64(),
+        cache_directory: arguments.cache_dir,
+        result_retention: arguments.result_retention,
+    };
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(1 + options.thread_count.div_ceil(COMPUTE_THREADS_PER_RUNTIME_THREAD))
+        .thread_name("runtime")
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(serve_until_signal(options));
+    runtime.shutdown_background();
+    result
+}
+
+async fn serve_until_signal(options: NodeOptions) -> anyhow::Result<()> {
+    let metrics = PrometheusBuilder::new().install_recorder()?;
+    let mut node = Node::start(options, Storage::new(Handle::current()), metrics).await?;
+    let mut interrupts = signal(SignalKind::interrupt())?;
+    let mut terminations = signal(SignalKind::terminate())?;
+    let announcement = Announcement { addresses: node.get_addresses(), pid: std::process::id() };
+    println!("{}", serde_json::to_string(&announcement)?);
+
+    tokio::select! {
+        error = node.wait_for_failure() => return Err(error.into()),
+        _ = interrupts.recv() => {}
+        _ = terminations.recv() => {}
+    }
+    tracing::info!("draining; SIGINT stops the node at once");
+    tokio::select! {
+        () = node.drain() => {}
+        _ = interrupts.recv() => {}
+    }
+    Ok(())
+}
+
+fn resolve_address(text: &str) -> anyhow::Result<SocketAddr> {
+    text.to_socket_addrs()?.next().context("the host has no address")
+}
