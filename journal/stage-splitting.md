@@ -68,6 +68,9 @@ placement, with the small side embedded, broadcast and shuffled, and compares it
 plan. It covers written queries, TPC-H and random compositions of operators. The reference is
 DataFusion itself, so its own errors pass unnoticed here.
 
+A longer run of 1,200 random queries gave no wrong rows. DataFusion's own planner rejected one (an
+`ORDER BY` over a union), and in one a decoded constant column became non-nullable, correctly.
+
 ## Not done
 
 Hot keys and NULL join keys go to one bucket. A sort without a limit runs in one task. Stored outputs
