@@ -6,9 +6,14 @@ use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
 use datafusion::prelude::SessionConfig;
 
+use crate::kernels;
+
 /// Built once per process. A clone shares the function registries and the rule lists.
 static SHARED_STATE: LazyLock<SessionState> = LazyLock::new(|| {
-    SessionStateBuilder::new().with_config(create_session_config()).with_default_features().build()
+    let builder = SessionStateBuilder::new().with_config(create_session_config());
+    let mut builder = builder.with_default_features();
+    builder.scalar_functions().get_or_insert_default().extend(kernels::create_functions());
+    builder.build()
 });
 
 pub(crate) fn get_shared_state() -> &'static SessionState {

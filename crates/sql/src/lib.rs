@@ -4,9 +4,10 @@
 //! wherever PostgreSQL gives the same syntax another meaning. It knows nothing of the catalog or
 //! the cluster: tables come from a [`TableResolver`].
 
+mod binder;
 mod context;
 mod error;
-mod parameters;
+mod kernels;
 mod planner;
 mod provider;
 mod session;

@@ -3,20 +3,21 @@
 use std::future::poll_fn;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
-use datafusion::common::{DFSchema, ScalarValue};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
+use datafusion::common::{DFSchema, Result as DataFusionResult, ScalarValue};
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::{Expr, LogicalPlan, cast};
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::sql::planner::{PlannerContext, SqlToRel};
 use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result};
 
+use crate::binder::Binder;
 use crate::context::get_shared_state;
 use crate::provider::QueryContext;
 use crate::tables::{TableSources, VersionClause, resolve_tables};
-use crate::{Query, Session, TableResolver, TableVersion, convert_error, parameters};
+use crate::{Query, Session, TableResolver, TableVersion, convert_error};
 
 /// What a client learns of a prepared statement before it supplies parameters.
 #[derive(Clone, Debug)]
@@ -65,20 +66,23 @@ impl SqlPlanner {
         run_with_stack(query, async {
             let mut types = declared_types.to_vec();
             types.resize(query.get_parameter_count().max(types.len()), None);
-            let context = self.create_context(session, query, None, tables).await?;
+            let mut binder = Binder::for_types(session, &types).map_err(convert_error)?;
+            let sources = self.pin_tables(session, query, &binder, tables).await?;
             if types.contains(&None) {
-                let plan = create_logical_plan(&context, query, &types).map_err(convert_error)?;
-                parameters::infer_types(&plan, &mut types).map_err(convert_error)?;
+                let plan =
+                    self.create_logical_plan(query, &sources, &binder).map_err(convert_error)?;
+                types = binder.infer_parameter_types(&plan).map_err(convert_error)?;
+                binder = Binder::for_types(session, &types).map_err(convert_error)?;
             }
-            let parameter_types = types
-                .into_iter()
-                .map(|data_type| data_type.unwrap_or(DataType::Utf8))
-                .collect_vec();
-            let plan = describe_plan(&context, query, &parameter_types).map_err(convert_error)?;
-            Ok(Description {
-                parameter_types,
-                schema: rename_columns(query, plan.schema().as_arrow()),
-            })
+            let plan = self.create_logical_plan(query, &sources, &binder).and_then(|plan| {
+                self.state.analyzer().execute_and_check(
+                    plan,
+                    self.state.config_options(),
+                    |_, _| {},
+                )
+            });
+            let schema = rename_columns(query, plan.map_err(convert_error)?.schema().as_arrow());
+            Ok(Description { parameter_types: types.into_iter().flatten().collect(), schema })
         })
         .await
     }
@@ -99,33 +103,57 @@ impl SqlPlanner {
             return Err(Error::new(ErrorKind::InvalidParameter, message));
         }
         run_with_stack(query, async {
-            let context = self.create_context(session, query, Some(parameters), tables).await?;
-            let plan = bind_plan(&context, query, parameters).map_err(convert_error)?;
-            let plan = context.state.create_physical_plan(&plan).await.map_err(convert_error)?;
+            let binder = Binder::for_values(session, parameters).map_err(convert_error)?;
+            let sources = self.pin_tables(session, query, &binder, tables).await?;
+            let plan = self.create_logical_plan(query, &sources, &binder).map_err(convert_error)?;
+            let mut state = self.state.clone();
+            state.mark_start_execution();
+            let plan = state.create_physical_plan(&plan).await.map_err(convert_error)?;
             Ok(PlannedQuery { schema: rename_columns(query, &plan.schema()), plan })
         })
         .await
     }
 
-    async fn create_context(
+    async fn pin_tables(
         &self,
         session: &Session,
         query: &Query,
-        parameters: Option<&[ScalarValue]>,
+        binder: &Arc<Binder>,
         tables: &dyn TableResolver,
-    ) -> Result<QueryContext> {
-        let mut context = QueryContext { state: self.state.clone(), tables: TableSources::new() };
-        context.state.mark_start_execution();
+    ) -> Result<TableSources> {
         let mut mentions = Vec::new();
         for mention in &query.0.tables {
             let version = match &mention.version {
-                Some(clause) => evaluate_version(&context, clause, parameters)?,
+                Some(clause) => self.evaluate_version(clause, binder).map_err(convert_error)?,
                 None => TableVersion::Current,
             };
             mentions.push((mention, version));
         }
-        context.tables = resolve_tables(mentions, &session.get_search_path(), tables).await?;
-        Ok(context)
+        resolve_tables(mentions, &session.get_search_path(), tables).await
+    }
+
+    fn evaluate_version(
+        &self,
+        clause: &VersionClause,
+        binder: &Arc<Binder>,
+    ) -> DataFusionResult<TableVersion> {
+        let (VersionClause::Snapshot(expr) | VersionClause::Timestamp(expr)) = clause;
+        let no_tables = TableSources::new();
+        let context = QueryContext::new(self.state, &no_tables, binder);
+        let planner = SqlToRel::new(&context);
+        let expr =
+            planner.sql_to_expr(expr.clone(), &DFSchema::empty(), &mut PlannerContext::new())?;
+        binder.bind_version(clause, expr)
+    }
+
+    fn create_logical_plan(
+        &self,
+        query: &Query,
+        tables: &TableSources,
+        binder: &Arc<Binder>,
+    ) -> DataFusionResult<LogicalPlan> {
+        let context = QueryContext::new(self.state, tables, binder);
+        SqlToRel::new(&context).sql_statement_to_plan(ast::Statement::Query(query.0.tree.clone()))
     }
 }
 
@@ -135,65 +163,6 @@ async fn run_with_stack<T>(query: &Query, future: impl Future<Output = T>) -> T 
     let mut future = Box::pin(future);
     poll_fn(|task| stacker::maybe_grow(stack_bytes, stack_bytes, || future.as_mut().poll(task)))
         .await
-}
-
-fn create_logical_plan(
-    context: &QueryContext,
-    query: &Query,
-    parameter_types: &[Option<DataType>],
-) -> datafusion::common::Result<LogicalPlan> {
-    let create_field = |data_type| Arc::new(Field::new("", data_type, true));
-    let fields = parameter_types.iter().map(|data_type| data_type.clone().map(create_field));
-    let mut planner_context = PlannerContext::new().with_prepare_param_data_types(fields.collect());
-    let statement = ast::Statement::Query(query.0.tree.clone());
-    SqlToRel::new(context).sql_statement_to_plan_with_context(statement, &mut planner_context)
-}
-
-fn bind_plan(
-    context: &QueryContext,
-    query: &Query,
-    parameters: &[ScalarValue],
-) -> datafusion::common::Result<LogicalPlan> {
-    let types = parameters.iter().map(|value| Some(value.data_type())).collect_vec();
-    let plan = create_logical_plan(context, query, &types)?;
-    if parameters.is_empty() { Ok(plan) } else { plan.with_param_values(parameters.to_vec()) }
-}
-
-fn describe_plan(
-    context: &QueryContext,
-    query: &Query,
-    parameter_types: &[DataType],
-) -> datafusion::common::Result<LogicalPlan> {
-    let nulls: Vec<_> = parameter_types.iter().map(ScalarValue::try_from).try_collect()?;
-    let plan = bind_plan(context, query, &nulls)?;
-    context.state.analyzer().execute_and_check(plan, context.state.config_options(), |_, _| {})
-}
-
-/// A version that depends on `parameters` is the current one until they are known.
-fn evaluate_version(
-    context: &QueryContext,
-    clause: &VersionClause,
-    parameters: Option<&[ScalarValue]>,
-) -> Result<TableVersion> {
-    let (expr, data_type) = match clause {
-        VersionClause::Snapshot(expr) => (expr, DataType::Int64),
-        VersionClause::Timestamp(expr) => (expr, DataType::Timestamp(TimeUnit::Microsecond, None)),
-    };
-    let _ = parameters;
-    let planner = SqlToRel::new(context);
-    let value = planner
-        .sql_to_expr(expr.clone(), &DFSchema::empty(), &mut PlannerContext::new())
-        .and_then(|expr| context.fold_constant(cast(expr, data_type)));
-    match value.map_err(convert_error)? {
-        Expr::Literal(ScalarValue::Int64(Some(id)), _) => Ok(TableVersion::Snapshot(id)),
-        Expr::Literal(ScalarValue::TimestampMicrosecond(Some(micros), _), _) => {
-            Ok(TableVersion::AsOf { micros })
-        }
-        _ => Err(Error::new(
-            ErrorKind::InvalidParameter,
-            format!("the table version {expr} is not a constant snapshot ID or timestamp"),
-        )),
-    }
 }
 
 fn rename_columns(query: &Query, schema: &Schema) -> SchemaRef {

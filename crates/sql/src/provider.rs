@@ -4,45 +4,52 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::catalog::TableFunctionArgs;
-use datafusion::common::{DFSchema, Result, TableReference};
+use datafusion::common::{Result, TableReference};
 use datafusion::config::ConfigOptions;
 use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::provider_as_source;
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner};
-use datafusion::logical_expr::simplify::SimplifyContext;
+use datafusion::logical_expr::planner::{
+    ContextProvider, ExprPlanner, RelationPlanner, TypePlanner,
+};
 use datafusion::logical_expr::{
     AggregateUDF, Expr, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF,
 };
-use datafusion::optimizer::simplify_expressions::ExprSimplifier;
-use itertools::Itertools;
 use shoal_core::ErrorKind;
 
+use crate::binder::{self, Binder};
 use crate::error::wrap_error;
+use crate::kernels;
 use crate::tables::TableSources;
 
 /// Offers the query's pinned tables and the shared functions, and no files or variables.
-pub(crate) struct QueryContext {
-    /// Holds the time that `now()` returns.
-    pub(crate) state: SessionState,
-    pub(crate) tables: TableSources,
+pub(crate) struct QueryContext<'a> {
+    state: &'a SessionState,
+    tables: &'a TableSources,
+    binder: Arc<Binder>,
+    expr_planners: Vec<Arc<dyn ExprPlanner>>,
+    relation_planners: [Arc<dyn RelationPlanner>; 1],
 }
 
-impl QueryContext {
-    /// Reduces an expression without columns to a literal, if its functions allow.
-    pub(crate) fn fold_constant(&self, expr: Expr) -> Result<Expr> {
-        let context = SimplifyContext::builder()
-            .with_config_options(Arc::clone(self.state.config_options()))
-            .with_query_execution_start_time(
-                self.state.execution_props().query_execution_start_time,
-            )
-            .build();
-        let simplifier = ExprSimplifier::new(context);
-        simplifier.simplify(simplifier.coerce(expr, &DFSchema::empty())?)
+impl<'a> QueryContext<'a> {
+    pub(crate) fn new(
+        state: &'a SessionState,
+        tables: &'a TableSources,
+        binder: &Arc<Binder>,
+    ) -> Self {
+        let mut expr_planners: Vec<Arc<dyn ExprPlanner>> = vec![binder.clone()];
+        expr_planners.extend_from_slice(state.expr_planners());
+        Self {
+            state,
+            tables,
+            binder: binder.clone(),
+            expr_planners,
+            relation_planners: [binder.clone()],
+        }
     }
 }
 
-impl ContextProvider for QueryContext {
+impl ContextProvider for QueryContext<'_> {
     fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
         self.tables.get(&name).cloned().ok_or_else(|| {
             wrap_error(ErrorKind::UndefinedTable, format!("table \"{name}\" does not exist"))
@@ -60,9 +67,9 @@ impl ContextProvider for QueryContext {
                 format!("table function {name:?} does not exist"),
             )
         })?;
-        let args: Vec<_> = args.into_iter().map(|arg| self.fold_constant(arg)).try_collect()?;
-        let args = TableFunctionArgs::new(&args, &self.state);
-        function.create_table_provider_with_args(args).map(provider_as_source)
+        self.binder.bind_series(args, |args| {
+            function.create_table_provider_with_args(TableFunctionArgs::new(args, self.state))
+        })
     }
 
     fn create_cte_work_table(&self, name: &str, schema: SchemaRef) -> Result<Arc<dyn TableSource>> {
@@ -70,11 +77,21 @@ impl ContextProvider for QueryContext {
     }
 
     fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
-        self.state.expr_planners()
+        &self.expr_planners
+    }
+
+    fn get_relation_planners(&self) -> &[Arc<dyn RelationPlanner>] {
+        &self.relation_planners
+    }
+
+    fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {
+        Some(self.binder.clone())
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
-        self.state.scalar_functions().get(name).cloned()
+        let function = self.state.scalar_functions().get(name);
+        let function = function.filter(|_| !name.starts_with(kernels::NAME_PREFIX));
+        binder::find_function(name).or_else(|| function.cloned())
     }
 
     fn get_higher_order_meta(&self, name: &str) -> Option<Arc<HigherOrderUDF>> {
@@ -98,7 +115,8 @@ impl ContextProvider for QueryContext {
     }
 
     fn udf_names(&self) -> Vec<String> {
-        self.state.scalar_functions().keys().cloned().collect()
+        let names = self.state.scalar_functions().keys();
+        names.filter(|name| !name.starts_with(kernels::NAME_PREFIX)).cloned().collect()
     }
 
     fn higher_order_function_names(&self) -> Vec<String> {

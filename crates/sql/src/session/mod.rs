@@ -9,7 +9,7 @@ use std::time::Duration;
 use shoal_core::{Error, ErrorKind, Result, WorkloadClass};
 
 use self::settings::{DEFINITIONS, find_definition, parse_name_list, parse_timeout};
-pub(crate) use self::time_zone::TimeZone;
+pub(crate) use self::time_zone::{TimeZone, parse_offset_seconds};
 
 /// The PostgreSQL version that clients are told.
 pub const SERVER_VERSION: &str = "16.0";

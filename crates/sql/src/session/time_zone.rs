@@ -14,6 +14,8 @@ pub(crate) enum TimeZone {
 }
 
 impl TimeZone {
+    pub(crate) const UTC: Self = Self::Fixed(FixedOffset::east_opt(0).unwrap());
+
     /// Parses a case-insensitive IANA name or a POSIX zone such as `UTC+3`, `+03:00` or
     /// `<-03>+03`. A POSIX offset is positive *west* of Greenwich.
     pub(crate) fn parse(name: &str) -> Result<Self> {

@@ -13,7 +13,7 @@ use datafusion::sql::sqlparser::ast::{
     TimezoneInfo, TrimWhereField, VisitMut, VisitorMut,
 };
 
-use super::{fold_identifier, fold_object_name};
+use super::{fold_identifier, fold_object_name, sort_keys};
 
 const ANONYMOUS_NAME: &str = "?column?";
 
@@ -31,6 +31,35 @@ struct ColumnNamer {
 }
 
 impl ColumnNamer {
+    fn create_alias(&mut self, name: String) -> String {
+        let alias = format!("{name}#{}", self.client_names.len() + 1);
+        self.client_names.insert(alias.clone(), name);
+        alias
+    }
+
+    /// Renames the aliases that would hide `input_names`, and the bare sort keys that mean them.
+    fn rename_hiding_aliases(&mut self, query: &mut ast::Query, input_names: &HashSet<String>) {
+        let (
+            SetExpr::Select(select),
+            Some(ast::OrderBy { kind: OrderByKind::Expressions(keys), .. }),
+        ) = (&mut *query.body, &mut query.order_by)
+        else {
+            return;
+        };
+        for item in &mut select.projection {
+            let SelectItem::ExprWithAlias { alias, .. } = item else { continue };
+            let name = fold_identifier(alias);
+            if input_names.contains(&name) {
+                *alias = Ident::with_quote('"', self.create_alias(name.clone()));
+                for key in keys.iter_mut() {
+                    if matches!(&key.expr, Expr::Identifier(it) if fold_identifier(it) == name) {
+                        key.expr = Expr::Identifier(alias.clone());
+                    }
+                }
+            }
+        }
+    }
+
     fn name_body(&mut self, body: &mut SetExpr, sort_names: &HashSet<String>) {
         match body {
             SetExpr::Select(select) => self.name_select(select, sort_names),
@@ -66,9 +95,7 @@ impl ColumnNamer {
             let may_collide =
                 is_derived || has_wildcard && matches!(item, SelectItem::UnnamedExpr(_));
             if !used_names.insert(name.clone()) || may_collide && !is_referable {
-                let alias = format!("{name}#{}", self.client_names.len() + 1);
-                set_alias(item, &alias);
-                self.client_names.insert(alias, name);
+                set_alias(item, &self.create_alias(name));
             } else if is_derived {
                 set_alias(item, &name);
             }
@@ -87,7 +114,11 @@ impl VisitorMut for ColumnNamer {
             }
             _ => HashSet::new(),
         };
+        let input_names = sort_keys::resolve_sort_keys(query);
         self.name_body(&mut query.body, &sort_names);
+        if self.query_depth == 1 && !input_names.is_empty() {
+            self.rename_hiding_aliases(query, &input_names);
+        }
         ControlFlow::Continue(())
     }
 

@@ -46,7 +46,10 @@ pub(super) fn check_length(sql: &str) -> Result<()> {
 }
 
 pub(super) fn check_bracket_depth(tokens: &[TokenWithSpan]) -> Result<()> {
-    let mut depth = 0_usize;
+    // Each dimension in `int[][]…` nests the type, though the brackets are not nested.
+    let dimensions =
+        tokens.windows(2).filter(|pair| pair[0] == Token::RBracket && pair[1] == Token::LBracket);
+    let mut depth = dimensions.count().saturating_sub(MAX_NESTING_DEPTH);
     for token in tokens {
         match token.token {
             Token::LParen | Token::LBracket => depth += 1,
@@ -88,14 +91,14 @@ impl TreeSize {
         BASE_STACK_BYTES + (self.max_depth + self.relation_count) * STACK_BYTES_PER_LEVEL
     }
 
-    fn enter_level(&mut self) -> Result<()> {
-        self.depth += 1;
+    fn enter_levels(&mut self, count: usize) -> Result<()> {
+        self.depth += count;
         self.max_depth = self.max_depth.max(self.depth);
         if self.depth > MAX_NESTING_DEPTH { Err(create_nesting_error()) } else { Ok(()) }
     }
 
-    fn leave_level(&mut self) -> ControlFlow<Error> {
-        self.depth -= 1;
+    fn leave_levels(&mut self, count: usize) -> ControlFlow<Error> {
+        self.depth -= count;
         ControlFlow::Continue(())
     }
 
@@ -114,11 +117,11 @@ impl VisitorMut for TreeSize {
 
     fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
         break_on_error(self.add_relations(count_set_operands(&query.body)))?;
-        break_on_error(self.enter_level())
+        break_on_error(self.enter_levels(1))
     }
 
     fn post_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<Error> {
-        self.leave_level()
+        self.leave_levels(1)
     }
 
     fn pre_visit_table_factor(&mut self, _: &mut TableFactor) -> ControlFlow<Error> {
@@ -126,11 +129,11 @@ impl VisitorMut for TreeSize {
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
-        break_on_error(balance_chain(expr).and_then(|()| self.enter_level()))
+        break_on_error(balance_chain(expr).and_then(|()| self.enter_levels(count_levels(expr))))
     }
 
-    fn post_visit_expr(&mut self, _: &mut Expr) -> ControlFlow<Error> {
-        self.leave_level()
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        self.leave_levels(count_levels(expr))
     }
 
     fn pre_visit_value(&mut self, value: &mut ValueWithSpan) -> ControlFlow<Error> {
@@ -144,6 +147,16 @@ impl VisitorMut for TreeSize {
             self.parameter_count = self.parameter_count.max(number);
         }
         ControlFlow::Continue(())
+    }
+}
+
+/// Some constructs expand to copies of an operand, so nesting them grows the plan exponentially.
+fn count_levels(expr: &Expr) -> usize {
+    match expr {
+        Expr::Between { .. } | Expr::AnyOp { .. } | Expr::AllOp { .. } | Expr::Tuple(_) => {
+            MAX_NESTING_DEPTH / 8
+        }
+        _ => 1,
     }
 }
 

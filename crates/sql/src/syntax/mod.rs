@@ -4,7 +4,10 @@
 mod column_names;
 mod commands;
 mod limits;
+mod normalize;
 mod relations;
+mod rows;
+mod sort_keys;
 mod time_travel;
 
 use std::ops::ControlFlow;
@@ -18,6 +21,7 @@ use shoal_core::{Error, ErrorKind, Result};
 
 pub use self::limits::{MAX_NESTING_DEPTH, MAX_SQL_BYTES};
 use crate::statement::{ParsedQuery, Query, Statement};
+use crate::tables::VersionClause;
 
 const DIALECT: PostgreSqlDialect = PostgreSqlDialect {};
 
@@ -54,8 +58,22 @@ fn parse_statement(tokens: &[TokenWithSpan], text: &str) -> Result<Statement> {
 
 fn create_query(mut tree: Box<ast::Query>, text: &str) -> Result<Query> {
     let size = limits::check_tree(&mut tree)?;
-    let tables = relations::collect_tables(&mut tree)?;
+    let stack_bytes = size.estimate_planner_stack_bytes();
+    stacker::maybe_grow(stack_bytes, stack_bytes, || normalize_query(tree, text, &size))
+}
+
+fn normalize_query(
+    mut tree: Box<ast::Query>,
+    text: &str,
+    size: &limits::TreeSize,
+) -> Result<Query> {
+    let mut tables = relations::collect_tables(&mut tree)?;
     let column_names = column_names::name_columns(&mut tree);
+    normalize::normalize_tree(&mut tree)?;
+    for clause in tables.iter_mut().filter_map(|table| table.version.as_mut()) {
+        let (VersionClause::Snapshot(expr) | VersionClause::Timestamp(expr)) = clause;
+        normalize::normalize_tree(expr)?;
+    }
     Ok(Query(Arc::new(ParsedQuery {
         text: text.to_owned(),
         tree,

@@ -73,6 +73,9 @@ impl TableCollector {
                 Ok(())
             }
             TableFactor::Function { name, alias, .. } => check_table_function(name, alias),
+            TableFactor::UNNEST { alias, array_exprs, .. } if array_exprs.len() == 1 => {
+                check_table_function(&mut Ident::new("unnest").into(), alias)
+            }
             _ => Ok(()),
         }
     }

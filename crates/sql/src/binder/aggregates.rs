@@ -1,0 +1,116 @@
+//! Exact sums, averages and percentiles.
+//!
+//! Each is a scalar function of DataFusion's own aggregates, so it splits into partial and final
+//! aggregation, and works as a window function, exactly as they do.
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::common::{DFSchema, Result};
+use datafusion::functions_aggregate::count::count_udaf;
+use datafusion::functions_aggregate::sum::sum_udaf;
+use datafusion::logical_expr::{AggregateUDF, Expr, Operator, WindowFunctionDefinition, cast};
+use itertools::Itertools;
+
+use super::comparisons::get_constant_elements;
+use super::types::{Category, Operand, create_decimal_type};
+use super::{Binder, call_builtin, create_signature_error};
+use crate::kernels::lists;
+
+/// DataFusion's `sum` wraps. With this many digits, 128 bits hold the sum of 10^13 values, and
+/// any wider decimal is summed in 256 bits.
+const MAX_PRECISION_FOR_128_BITS: u8 = 25;
+
+impl Binder {
+    /// Binds `call`, which is an aggregate or a window function.
+    pub(super) fn bind_sum_or_average(&self, call: Expr, schema: &DFSchema) -> Result<Expr> {
+        let (name, arguments) = match &call {
+            Expr::AggregateFunction(aggregate) => {
+                (aggregate.func.name(), &aggregate.params.args[..])
+            }
+            Expr::WindowFunction(window) => (window.fun.name(), &window.params.args[..]),
+            _ => return Ok(call),
+        };
+        let ("sum" | "avg", [argument]) = (name, arguments) else { return Ok(call) };
+        let argument = Operand::new(argument.clone(), schema)?;
+        if !matches!(
+            argument.get_category(),
+            Category::Integer | Category::Decimal | Category::Interval
+        ) {
+            return Ok(call);
+        }
+        let sum = self.create_sum(&call, argument.clone())?;
+        if name == "sum" {
+            return Ok(sum);
+        }
+        let sum = match Operand::new(sum, schema)? {
+            sum if sum.data_type.is_integer() => self.convert_to_decimal(sum)?,
+            sum => sum,
+        };
+        let count = replace_function(&call, count_udaf(), argument.expr);
+        self.bind_arithmetic(sum, Operator::Divide, Operand::new(count, schema)?)
+    }
+
+    fn create_sum(&self, call: &Expr, argument: Operand) -> Result<Expr> {
+        let argument = match argument.data_type {
+            DataType::Int64 | DataType::UInt64 => self.convert_to_decimal(argument)?,
+            _ => argument,
+        };
+        Ok(match argument.data_type {
+            DataType::Decimal128(precision, scale) if precision > MAX_PRECISION_FOR_128_BITS => {
+                let widened = cast(argument.expr, DataType::Decimal256(precision, scale));
+                cast(replace_function(call, sum_udaf(), widened), create_decimal_type(scale))
+            }
+            _ => replace_function(call, sum_udaf(), argument.expr),
+        })
+    }
+
+    /// `values` is the list of a group's values. `fraction` may be a constant array.
+    pub(super) fn bind_percentile(
+        &self,
+        is_continuous: bool,
+        values: Operand,
+        fraction: Operand,
+        direction: Expr,
+    ) -> Result<Expr> {
+        let (kernel, element_type) = match &values.data_type {
+            DataType::List(field) if !is_continuous => {
+                (lists::PERCENTILE_DISCRETE, field.data_type().clone())
+            }
+            DataType::List(field) if field.data_type().is_numeric() => {
+                (lists::PERCENTILE_CONTINUOUS, DataType::Float64)
+            }
+            _ => return Err(create_signature_error("a percentile", [&values])),
+        };
+        let values = self.convert(values, &DataType::new_list(element_type.clone(), true))?;
+        let bind_fraction = |fraction: Operand| {
+            let fraction = self.convert(fraction, &DataType::Float64)?;
+            kernel.call([values.clone(), fraction, direction.clone()], &element_type)
+        };
+        let fractions =
+            if fraction.data_type.is_nested() { get_constant_elements(&fraction)? } else { None };
+        match fractions {
+            Some(fractions) => Ok(call_builtin(
+                "make_array",
+                fractions.into_iter().map(bind_fraction).try_collect()?,
+            )),
+            None => bind_fraction(fraction),
+        }
+    }
+}
+
+/// Returns `call` with another function and argument, keeping its `DISTINCT`, `FILTER` and `OVER`.
+fn replace_function(call: &Expr, function: Arc<AggregateUDF>, argument: Expr) -> Expr {
+    let mut call = call.clone();
+    match &mut call {
+        Expr::AggregateFunction(aggregate) => {
+            (aggregate.func, aggregate.params.args) = (function, vec![argument])
+        }
+        Expr::WindowFunction(window) => {
+            (window.fun, window.params.args) =
+                (WindowFunctionDefinition::AggregateUDF(function), vec![argument]);
+        }
+        _ => {}
+    }
+    call
+}

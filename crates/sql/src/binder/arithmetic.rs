@@ -1,0 +1,186 @@
+//! `+`, `-`, `*`, `/` and `%`.
+
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, IntervalMonthDayNano};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::Operator::{self, Divide, Minus, Modulo, Multiply, Plus};
+use datafusion::logical_expr::{Expr, binary_expr, cast, lit};
+
+use super::types::Category::{
+    self, Date, Decimal, Float, Integer, Interval, Time, Timestamp, TimestampTz,
+};
+use super::types::{
+    INEXACT_SCALE, INTERVAL, Operand, TIME, TIMESTAMP, create_decimal_type, find_common_type,
+    normalize_type,
+};
+use super::{Binder, create_signature_error};
+use crate::kernels::{datetime, interval, numeric};
+
+impl Binder {
+    pub(super) fn bind_arithmetic(
+        &self,
+        left: Operand,
+        operator: Operator,
+        right: Operand,
+    ) -> Result<Expr> {
+        let left = self.resolve_untyped(left, operator, &right, false)?;
+        let right = self.resolve_untyped(right, operator, &left, true)?;
+        match (left.get_category(), operator, right.get_category()) {
+            (first, _, second) if first.is_number() && second.is_number() => {
+                match first.max(second) {
+                    Integer => self.bind_integers(left, operator, right),
+                    Decimal => self.bind_decimals(left, operator, right),
+                    _ => self.bind_floats(left, operator, right),
+                }
+            }
+            (Integer | Interval, Plus, Date)
+            | (Interval, Plus, Timestamp | TimestampTz | Time)
+            | (Time, Plus, Date)
+            | (Integer | Decimal | Float, Multiply, Interval) => {
+                self.bind_arithmetic(right, operator, left)
+            }
+            (Date, Plus | Minus, Integer) => {
+                let days = self.convert_operand(right, DataType::Int32)?;
+                Ok(cast(self.bind_integers(count_days(left), operator, days)?, DataType::Date32))
+            }
+            (Date, Minus, Date) => self.bind_integers(count_days(left), Minus, count_days(right)),
+            (Date, Plus, Time) => {
+                let micros = Operand {
+                    expr: cast(self.convert(right, &TIME)?, DataType::Int64),
+                    data_type: DataType::Int64,
+                };
+                let microsecond =
+                    ScalarValue::IntervalMonthDayNano(Some(IntervalMonthDayNano::new(0, 0, 1_000)));
+                let expr =
+                    self.bind_arithmetic(Operand::from_value(microsecond), Multiply, micros)?;
+                self.bind_arithmetic(left, Plus, Operand { expr, data_type: INTERVAL })
+            }
+            (Date | Timestamp | TimestampTz, Plus | Minus, Interval) => {
+                self.shift_timestamp(left, operator, right)
+            }
+            (first, Minus, second) if first.is_datetime() && second.is_datetime() => {
+                let common =
+                    normalize_type(if first > second { &left.data_type } else { &right.data_type });
+                interval::SUBTRACT_TIMESTAMPS
+                    .call([self.convert(left, &common)?, self.convert(right, &common)?], &INTERVAL)
+            }
+            (Interval, Plus | Minus, Interval) => {
+                let kernel = if operator == Plus { numeric::ADD } else { numeric::SUBTRACT };
+                kernel.call(
+                    [self.convert(left, &INTERVAL)?, self.convert(right, &INTERVAL)?],
+                    &INTERVAL,
+                )
+            }
+            (Interval, Multiply | Divide, Integer | Decimal | Float) => {
+                let kernel =
+                    if operator == Multiply { interval::MULTIPLY } else { interval::DIVIDE };
+                kernel.call(
+                    [self.convert(left, &INTERVAL)?, self.convert(right, &DataType::Float64)?],
+                    &INTERVAL,
+                )
+            }
+            (Time, Plus | Minus, Interval) | (Time, Minus, Time) => {
+                Ok(binary_expr(left.expr, operator, right.expr))
+            }
+            _ => Err(create_signature_error(&format!("operator {operator}"), [&left, &right])),
+        }
+    }
+
+    /// Gives an untyped operand the type that `other` suggests, preferring `other`'s own.
+    fn resolve_untyped(
+        &self,
+        operand: Operand,
+        operator: Operator,
+        other: &Operand,
+        is_right: bool,
+    ) -> Result<Operand> {
+        let data_type = match (other.get_category(), operator) {
+            _ if !operand.is_untyped() => return Ok(operand),
+            _ if other.is_untyped() => DataType::Int32,
+            (Decimal, _) => return self.convert_to_decimal(operand),
+            (Date | Timestamp | TimestampTz | Time, Plus) => INTERVAL,
+            (Interval, Multiply | Divide) if is_right || operator == Multiply => DataType::Float64,
+            _ => normalize_type(&other.data_type),
+        };
+        self.convert_operand(operand, data_type)
+    }
+
+    fn bind_integers(&self, left: Operand, operator: Operator, right: Operand) -> Result<Expr> {
+        let common = find_common_type([&left, &right]).unwrap_or(DataType::Int64);
+        let (left, right) = (self.convert(left, &common)?, self.convert(right, &common)?);
+        match operator {
+            Plus => numeric::ADD.call([left, right], &common),
+            Minus => numeric::SUBTRACT.call([left, right], &common),
+            Multiply => numeric::MULTIPLY.call([left, right], &common),
+            _ => Ok(binary_expr(left, operator, right)),
+        }
+    }
+
+    /// DataFusion's decimal operators detect overflow, but truncate a quotient after four extra
+    /// digits and let a product's scale grow until no integer digit is left.
+    fn bind_decimals(&self, left: Operand, operator: Operator, right: Operand) -> Result<Expr> {
+        let (left, right) = (self.convert_to_decimal(left)?, self.convert_to_decimal(right)?);
+        let get_size = |operand: &Operand| match operand.data_type {
+            DataType::Decimal128(precision, scale) => (precision, scale),
+            _ => (DECIMAL128_MAX_PRECISION, 0),
+        };
+        let ((left_precision, left_scale), (right_precision, right_scale)) =
+            (get_size(&left), get_size(&right));
+        let scale = INEXACT_SCALE.max(left_scale).max(right_scale);
+        let is_product_inexact = left_precision + right_precision > DECIMAL128_MAX_PRECISION
+            && left_scale + right_scale > scale;
+        let kernel = match operator {
+            Divide => numeric::DIVIDE_DECIMALS,
+            Multiply if is_product_inexact => numeric::MULTIPLY_DECIMALS,
+            _ => return Ok(binary_expr(left.expr, operator, right.expr)),
+        };
+        kernel.call([left.expr, right.expr], &create_decimal_type(scale))
+    }
+
+    fn bind_floats(&self, left: Operand, operator: Operator, right: Operand) -> Result<Expr> {
+        let common = find_common_type([&left, &right]).unwrap_or(DataType::Float64);
+        match operator {
+            Modulo => Err(create_signature_error("operator %", [&left, &right])),
+            Divide => {
+                let operands = [
+                    self.convert(left, &DataType::Float64)?,
+                    self.convert(right, &DataType::Float64)?,
+                ];
+                let expr = numeric::DIVIDE_FLOATS.call(operands, &DataType::Float64)?;
+                self.convert(Operand { expr, data_type: DataType::Float64 }, &common)
+            }
+            _ => Ok(binary_expr(
+                self.convert(left, &common)?,
+                operator,
+                self.convert(right, &common)?,
+            )),
+        }
+    }
+
+    fn shift_timestamp(
+        &self,
+        timestamp: Operand,
+        operator: Operator,
+        shift: Operand,
+    ) -> Result<Expr> {
+        let (data_type, zone) = match timestamp.get_category() {
+            TimestampTz => (normalize_type(&timestamp.data_type), self.get_zone_literal()),
+            _ => (TIMESTAMP, lit("UTC")),
+        };
+        let shift = self.convert(shift, &INTERVAL)?;
+        let shift = if operator == Minus { -shift } else { shift };
+        datetime::ADD_INTERVAL.call([self.convert(timestamp, &data_type)?, shift, zone], &data_type)
+    }
+
+    pub(super) fn bind_negation(&self, operand: Operand) -> Result<Expr> {
+        match operand.get_category() {
+            Integer | Category::Null => {
+                self.bind_integers(Operand::from_value(0_i16.into()), Minus, operand)
+            }
+            _ => Ok(-operand.expr),
+        }
+    }
+}
+
+fn count_days(date: Operand) -> Operand {
+    Operand { expr: cast(date.expr, DataType::Int32), data_type: DataType::Int32 }
+}

@@ -1,0 +1,175 @@
+//! Comparisons. Where a column meets a constant of a wider type, the constant is converted, so
+//! that the predicate can still be checked against a file's bounds.
+
+use std::sync::Arc;
+
+use arrow::array::Array;
+use arrow::datatypes::{DataType, IntervalMonthDayNano};
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::expr::InSubquery;
+use datafusion::logical_expr::{Between, Expr, LogicalPlanBuilder, Operator, binary_expr, lit};
+use itertools::Itertools;
+
+use super::types::{
+    Category, INTERVAL, Operand, TEXT, TIMESTAMP, create_decimal_type, find_common_type,
+};
+use super::{Binder, create_signature_error, evaluate_constant, is_constant};
+use crate::kernels::calendar::{MICROS_PER_DAY, NANOS_PER_MICRO};
+use crate::kernels::{interval, lists, text};
+use crate::session::TimeZone;
+
+impl Binder {
+    pub(super) fn bind_comparison(
+        &self,
+        left: Operand,
+        operator: Operator,
+        right: Operand,
+    ) -> Result<Expr> {
+        use Category::{Date, Timestamp, TimestampTz};
+        if let Some(swapped) =
+            operator.swap().filter(|_| is_constant(&left.expr) && !is_constant(&right.expr))
+        {
+            return self.bind_comparison(right, swapped, left);
+        }
+        let categories = (left.get_category(), right.get_category());
+        // With daylight saving time, one reading of the clock is not one instant.
+        let is_zone_fixed = matches!(self.zone, TimeZone::Fixed(_));
+        match categories {
+            (Date, Timestamp | TimestampTz)
+                if is_constant(&right.expr) && operator.returns_null_on_null() =>
+            {
+                self.compare_date(left.expr, operator, self.convert_operand(right, TIMESTAMP)?)
+            }
+            (Timestamp, TimestampTz) if is_zone_fixed && is_constant(&right.expr) => {
+                self.bind_comparison(left, operator, self.convert_operand(right, TIMESTAMP)?)
+            }
+            _ => {
+                let operands = self.unify_for_comparison(vec![left, right])?;
+                Ok(operands
+                    .into_iter()
+                    .reduce(|left, right| binary_expr(left, operator, right))
+                    .unwrap_or_default())
+            }
+        }
+    }
+
+    /// Compares `date` with the first or the last date whose midnight is on the same side of
+    /// `timestamp`.
+    fn compare_date(&self, date: Expr, operator: Operator, timestamp: Operand) -> Result<Expr> {
+        let almost_a_day = IntervalMonthDayNano::new(0, 0, (MICROS_PER_DAY - 1) * NANOS_PER_MICRO);
+        let almost_a_day =
+            Operand::from_value(ScalarValue::IntervalMonthDayNano(Some(almost_a_day)));
+        let expr = self.bind_arithmetic(timestamp.clone(), Operator::Plus, almost_a_day)?;
+        let ceiling = self.convert(Operand { expr, data_type: TIMESTAMP }, &DataType::Date32)?;
+        let floor = self.convert(timestamp, &DataType::Date32)?;
+        Ok(match operator {
+            Operator::Lt | Operator::GtEq => binary_expr(date, operator, ceiling),
+            Operator::Gt | Operator::LtEq => binary_expr(date, operator, floor),
+            Operator::Eq => date.between(ceiling, floor),
+            _ => date.not_between(ceiling, floor),
+        })
+    }
+
+    /// Arrow compares intervals field by field, which makes 1 day longer than 36 hours.
+    pub(super) fn unify_for_comparison(&self, operands: Vec<Operand>) -> Result<Vec<Expr>> {
+        let is_interval = find_common_type(&operands) == Some(INTERVAL);
+        let exprs = self.unify(operands)?;
+        if !is_interval {
+            return Ok(exprs);
+        }
+        exprs
+            .into_iter()
+            .map(|expr| interval::TO_MICROS.call([expr], &create_decimal_type(0)))
+            .collect()
+    }
+
+    pub(super) fn bind_between(&self, between: Between, schema: &DFSchema) -> Result<Expr> {
+        let value = Operand::new(*between.expr, schema)?;
+        let low = self.bind_comparison(
+            value.clone(),
+            Operator::GtEq,
+            Operand::new(*between.low, schema)?,
+        )?;
+        let high =
+            self.bind_comparison(value, Operator::LtEq, Operand::new(*between.high, schema)?)?;
+        Ok(if between.negated { !low.and(high) } else { low.and(high) })
+    }
+
+    pub(super) fn bind_in_list(
+        &self,
+        value: Operand,
+        mut list: Vec<Operand>,
+        is_negated: bool,
+    ) -> Result<Expr> {
+        list.push(value);
+        let mut list = self.unify_for_comparison(list)?;
+        Ok(list.pop().unwrap_or_default().in_list(list, is_negated))
+    }
+
+    pub(super) fn bind_in_subquery(&self, mut test: InSubquery, schema: &DFSchema) -> Result<Expr> {
+        let plan = Arc::clone(&test.subquery.subquery);
+        let [column] = &plan.schema().columns()[..] else { return Ok(Expr::InSubquery(test)) };
+        let column = Expr::Column(column.clone());
+        let operands =
+            vec![Operand::new(*test.expr, schema)?, Operand::new(column.clone(), plan.schema())?];
+        let (value, converted) =
+            self.unify_for_comparison(operands)?.into_iter().collect_tuple().unwrap_or_default();
+        if converted != column {
+            test.subquery.subquery =
+                Arc::new(LogicalPlanBuilder::from(plan).project([converted])?.build()?);
+        }
+        Ok(Expr::InSubquery(InSubquery { expr: Box::new(value), ..test }))
+    }
+
+    /// Binds `value <operator> ANY (array)`. A constant array becomes a predicate that can prune.
+    pub(super) fn bind_any(
+        &self,
+        value: Operand,
+        operator: Operator,
+        array: Operand,
+    ) -> Result<Expr> {
+        if let Some(elements) = get_constant_elements(&array)? {
+            if operator == Operator::Eq && !elements.is_empty() {
+                return self.bind_in_list(value, elements, false);
+            }
+            let tests = elements
+                .into_iter()
+                .map(|element| self.bind_comparison(value.clone(), operator, element));
+            return Ok(tests
+                .process_results(|tests| tests.tree_reduce(Expr::or))?
+                .unwrap_or(lit(false)));
+        }
+        let common = match &array.data_type {
+            DataType::List(field) => {
+                let element =
+                    Operand { expr: array.expr.clone(), data_type: field.data_type().clone() };
+                find_common_type([&value, &element])
+            }
+            _ if array.is_untyped() => find_common_type([&value]).or(Some(TEXT)),
+            _ => None,
+        };
+        let common =
+            common.ok_or_else(|| create_signature_error("ANY or ALL", [&value, &array]))?;
+        let array = self.convert(array, &DataType::new_list(common.clone(), true))?;
+        lists::COMPARE_ANY.call(
+            [self.convert(value, &common)?, array, lit(operator.to_string())],
+            &DataType::Boolean,
+        )
+    }
+}
+
+pub(super) fn get_constant_elements(array: &Operand) -> Result<Option<Vec<Operand>>> {
+    let values: Vec<_> = match (array.get_text(), evaluate_constant(&array.expr)?) {
+        (Some(text), _) => text::parse_array(text)?.into_iter().map(ScalarValue::Utf8).collect(),
+        (None, Some(ScalarValue::List(list)))
+            if list.is_valid(0) && !list.value_type().is_nested() =>
+        {
+            let elements = list.value(0);
+            (0..elements.len())
+                .map(|index| ScalarValue::try_from_array(&elements, index))
+                .try_collect()?
+        }
+        _ => return Ok(None),
+    };
+    Ok(Some(values.into_iter().map(Operand::from_value).collect()))
+}

@@ -1,0 +1,255 @@
+//! Casts, explicit and implicit.
+
+use arrow::datatypes::DataType;
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::{Case, Expr, cast, lit};
+use itertools::Itertools;
+use shoal_core::ErrorKind;
+
+use super::types::{
+    Category, INEXACT_SCALE, Operand, TEXT, TIMESTAMP, create_decimal_type,
+    create_timestamptz_type, find_common_type, format_type, normalize_type,
+};
+use super::{Binder, call_builtin, create_signature_error, is_constant};
+use crate::error::wrap_error;
+use crate::kernels::{datetime, numeric, text};
+
+impl Binder {
+    pub(super) fn bind_cast(&self, operand: Operand, target: &DataType) -> Result<Expr> {
+        self.convert(operand, target).map(|expr| name_cast(expr, target))
+    }
+
+    /// Converts `operand` to exactly `target`. A literal stays a literal where it can.
+    pub(super) fn convert(&self, operand: Operand, target: &DataType) -> Result<Expr> {
+        use Category::{
+            Date, Decimal, Float, Integer, Interval, Null, Text, Time, Timestamp, TimestampTz,
+        };
+        if operand.data_type == *target {
+            return Ok(operand.expr);
+        }
+        if let Expr::Placeholder(placeholder) = &operand.expr {
+            self.record_parameter_type(placeholder, target)?;
+        }
+        if operand.data_type.is_null() && operand.is_literal_or_parameter()
+            || operand.expr.as_literal().is_some_and(ScalarValue::is_null)
+        {
+            return Ok(lit(ScalarValue::try_from(target)?));
+        }
+        if let Some(text) = operand.get_text() {
+            return self.parse_literal(text, target);
+        }
+        let categories = (operand.get_category(), Category::from_type(target));
+        let Operand { expr, data_type } = operand;
+        let expr = cast_if_needed(expr, &data_type, &normalize_type(&data_type));
+        let (source, zone) = (normalize_type(&data_type), self.get_zone_literal());
+        match categories {
+            (Decimal, Integer) => Ok(cast(cast(expr, create_decimal_type(0)), target.clone())),
+            (Float, Integer) => {
+                let value = cast_if_needed(expr, &source, &DataType::Float64);
+                Ok(cast(numeric::ROUND_TO_EVEN.call([value], &DataType::Float64)?, target.clone()))
+            }
+            (Float, Decimal) => {
+                let digit_count =
+                    if source == DataType::Float32 { f32::DIGITS } else { f64::DIGITS };
+                let value = cast_if_needed(expr, &source, &DataType::Float64);
+                numeric::FLOAT_TO_DECIMAL.call([value, lit(digit_count.to_string())], target)
+            }
+            // Parsing the digits gives the nearest float, which dividing by the scale may miss.
+            (Decimal, Float) if expr.as_literal().is_some() => {
+                Ok(cast(cast(expr, TEXT), target.clone()))
+            }
+            (Float | Timestamp | TimestampTz | Interval, Text) => {
+                Ok(cast_if_needed(text::FORMAT.call([expr, zone], &TEXT)?, &TEXT, target))
+            }
+            (Text, Timestamp | TimestampTz) => text::PARSE_TIMESTAMP.call([expr, zone], target),
+            (Text, Date) => {
+                Ok(cast(text::PARSE_TIMESTAMP.call([expr, zone], &TIMESTAMP)?, target.clone()))
+            }
+            (Date | Timestamp, TimestampTz) => {
+                datetime::FROM_LOCAL.call([cast_if_needed(expr, &source, &TIMESTAMP), zone], target)
+            }
+            (TimestampTz, Date | Timestamp | Time) => Ok(cast_if_needed(
+                datetime::TO_LOCAL.call([expr, zone], &TIMESTAMP)?,
+                &TIMESTAMP,
+                target,
+            )),
+            (Text, Integer | Decimal | Float) => {
+                Ok(cast(call_builtin("btrim", vec![expr]), target.clone()))
+            }
+            (Null, _) => Ok(cast(expr, target.clone())),
+            (from, to) if is_forbidden_cast(from, to, &source, target) => {
+                let message =
+                    format!("cannot cast type {} to {}", format_type(&source), format_type(target));
+                Err(wrap_error(ErrorKind::InvalidQuery, message))
+            }
+            _ => match (&source, target) {
+                (DataType::List(from), DataType::List(to))
+                    if from.data_type() != to.data_type() =>
+                {
+                    self.convert_array(Operand { expr, data_type: source }, to.data_type())
+                }
+                _ => Ok(cast_if_needed(expr, &source, target)),
+            },
+        }
+    }
+
+    /// Converts the elements of `ARRAY[…]` one by one. For other arrays Arrow's cast must do.
+    fn convert_array(&self, array: Operand, element_type: &DataType) -> Result<Expr> {
+        let target = DataType::new_list(element_type.clone(), true);
+        let DataType::List(field) = &array.data_type else { return Ok(cast(array.expr, target)) };
+        match array.expr {
+            Expr::ScalarFunction(call) if call.name() == "make_array" && !call.args.is_empty() => {
+                let create_operand = |expr| Operand { expr, data_type: field.data_type().clone() };
+                let elements =
+                    call.args.into_iter().map(|it| self.convert(create_operand(it), element_type));
+                Ok(call_builtin("make_array", elements.try_collect()?))
+            }
+            expr => Ok(cast(expr, target)),
+        }
+    }
+
+    fn parse_literal(&self, text: &str, target: &DataType) -> Result<Expr> {
+        self.parse_value(text, target).map(lit)
+    }
+
+    fn parse_value(&self, text: &str, target: &DataType) -> Result<ScalarValue> {
+        let category = Category::from_type(target);
+        if let DataType::List(field) = target {
+            let elements = text::parse_array(text)?.into_iter().map(|element| match element {
+                Some(text) => self.parse_value(&text, field.data_type()),
+                None => ScalarValue::try_from(field.data_type()),
+            });
+            let elements: Vec<_> = elements.try_collect()?;
+            Ok(ScalarValue::List(ScalarValue::new_list_nullable(&elements, field.data_type())))
+        } else if category == Category::TimestampTz {
+            let micros = text::parse_timestamp(text, Some(&self.zone))?;
+            Ok(ScalarValue::TimestampMicrosecond(Some(micros), Some("UTC".into())))
+        } else if category.is_datetime() {
+            ScalarValue::TimestampMicrosecond(Some(text::parse_timestamp(text, None)?), None)
+                .cast_to(target)
+        } else {
+            ScalarValue::from(if category.is_number() { text.trim() } else { text }).cast_to(target)
+        }
+    }
+
+    /// Converts to a decimal whose scale suits `operand`.
+    pub(super) fn convert_to_decimal(&self, operand: Operand) -> Result<Operand> {
+        let literal = match operand.expr.as_literal() {
+            Some(value) if operand.data_type.is_integer() || operand.is_untyped() => {
+                numeric::parse_decimal(&value.to_string())
+            }
+            _ => None,
+        };
+        if let Some((digits, precision, scale)) = literal {
+            return Ok(Operand::from_value(ScalarValue::Decimal128(
+                Some(digits),
+                precision,
+                scale,
+            )));
+        }
+        let target = match operand.data_type {
+            DataType::Decimal128(..) => return Ok(operand),
+            DataType::Int8 | DataType::Int16 | DataType::Int32 => DataType::Decimal128(10, 0),
+            _ if operand.data_type.is_integer() => DataType::Decimal128(19, 0),
+            _ => create_decimal_type(INEXACT_SCALE),
+        };
+        self.convert_operand(operand, target)
+    }
+
+    pub(super) fn convert_operand(&self, operand: Operand, data_type: DataType) -> Result<Operand> {
+        Ok(Operand { expr: self.convert(operand, &data_type)?, data_type })
+    }
+
+    /// Leaves text and bytes as they are.
+    pub(super) fn convert_to_text(&self, operand: Operand) -> Result<Expr> {
+        if operand.get_category() == Category::Text || operand.data_type.is_binary() {
+            return Ok(operand.expr);
+        }
+        self.convert(operand, &DataType::Utf8)
+    }
+
+    /// Converts a date, or text, to `timestamptz`, which PostgreSQL's functions prefer.
+    pub(super) fn convert_to_timestamp(&self, function: &str, operand: Operand) -> Result<Operand> {
+        match operand.get_category() {
+            Category::Timestamp => self.convert_operand(operand, TIMESTAMP),
+            category if category.is_datetime() || operand.is_untyped() => {
+                self.convert_operand(operand, create_timestamptz_type())
+            }
+            _ => Err(create_signature_error(function, [&operand])),
+        }
+    }
+
+    /// Converts `operands` to their common type. If there is none, DataFusion reports it.
+    pub(super) fn unify(&self, mut operands: Vec<Operand>) -> Result<Vec<Expr>> {
+        // A string such as '1.005' must keep its own scale, not be rounded to a column's.
+        if operands.iter().any(|operand| operand.data_type.is_decimal()) {
+            for operand in operands.iter_mut().filter(|it| {
+                it.is_untyped()
+                    && it.expr.as_literal().is_none_or(|value| value.try_as_str().is_some())
+            }) {
+                *operand = self.convert_to_decimal(operand.clone())?;
+            }
+        }
+        match find_common_type(&operands) {
+            Some(common) => {
+                operands.into_iter().map(|operand| self.convert(operand, &common)).collect()
+            }
+            None => Ok(operands.into_iter().map(|operand| operand.expr).collect()),
+        }
+    }
+
+    pub(super) fn bind_case(&self, case: Case, schema: &DFSchema) -> Result<Expr> {
+        let (mut conditions, mut results): (Vec<_>, Vec<_>) = case
+            .when_then_expr
+            .into_iter()
+            .map(|(condition, result)| (*condition, *result))
+            .unzip();
+        let mut subject = None;
+        if let Some(expr) = case.expr {
+            conditions.push(*expr);
+            conditions = self.unify_for_comparison(Operand::from_list(conditions, schema)?)?;
+            subject = conditions.pop().map(Box::new);
+        }
+        results.extend(case.else_expr.map(|expr| *expr));
+        let mut results =
+            self.unify(Operand::from_list(results, schema)?)?.into_iter().map(Box::new);
+        let branches = conditions.into_iter().map(Box::new).zip(&mut results).collect();
+        Ok(Expr::Case(Case::new(subject, branches, results.next())))
+    }
+}
+
+/// DataFusion identifies an aggregate or a group key by its name, and leaves casts out of names.
+pub(super) fn name_cast(expr: Expr, target: &DataType) -> Expr {
+    match expr {
+        Expr::Cast(_) | Expr::ScalarFunction(_) if !is_constant(&expr) => {
+            let name = format!("{}::{target}", expr.schema_name());
+            expr.alias(name)
+        }
+        _ => protect_bigint(expr),
+    }
+}
+
+/// Keeps a `bigint` value from being taken for an integer literal, which [`Operand::new`] narrows.
+pub(super) fn protect_bigint(expr: Expr) -> Expr {
+    match expr {
+        Expr::Literal(ScalarValue::Int64(_), _) => cast(expr, DataType::Int64),
+        _ => expr,
+    }
+}
+
+fn cast_if_needed(expr: Expr, source: &DataType, target: &DataType) -> Expr {
+    match expr.as_literal().map(|value| value.cast_to(target)) {
+        _ if source == target => expr,
+        Some(Ok(value)) => lit(value),
+        _ => cast(expr, target.clone()),
+    }
+}
+
+/// Arrow would reinterpret or wrap these, where PostgreSQL has no cast or parses the text.
+fn is_forbidden_cast(from: Category, to: Category, source: &DataType, target: &DataType) -> bool {
+    let is_temporal =
+        |category: Category| (Category::Date..=Category::Interval).contains(&category);
+    from.is_number() && is_temporal(to)
+        || is_temporal(from) && to.is_number()
+        || source.is_nested() != target.is_nested()
+}

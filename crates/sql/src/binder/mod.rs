@@ -1,0 +1,241 @@
+//! Gives each operator, cast and function call its PostgreSQL meaning.
+//!
+//! The binder runs inside DataFusion's SQL planner, from the leaves of each expression upwards, so
+//! it always knows the final types of the operands. It converts them explicitly and selects either
+//! a DataFusion operator that already agrees with PostgreSQL or a [kernel](crate::kernels). The
+//! clock, the session and the parameters enter the plan as literals.
+
+mod aggregates;
+mod arithmetic;
+mod comparisons;
+mod conversions;
+mod datetime;
+mod functions;
+mod parameters;
+mod relations;
+mod types;
+
+use std::sync::{Arc, OnceLock};
+
+use arrow::datatypes::{DataType, Field, FieldRef};
+use datafusion::common::tree_node::TreeNode;
+use datafusion::common::{DFSchema, DataFusionError, Result, ScalarValue};
+use datafusion::logical_expr::expr::ScalarFunction;
+use datafusion::logical_expr::planner::{
+    ExprPlanner, PlannerResult, RawBinaryExpr, RawScalarExpr, TypePlanner,
+};
+use datafusion::logical_expr::simplify::SimplifyContext;
+use datafusion::logical_expr::{Expr, Operator, lit};
+use datafusion::optimizer::simplify_expressions::ExprSimplifier;
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator};
+use itertools::Itertools;
+use shoal_core::ErrorKind;
+
+pub(crate) use self::functions::find_function;
+use self::types::Operand;
+use crate::Session;
+use crate::context::get_shared_state;
+use crate::error::wrap_error;
+use crate::kernels::datetime::parse_zone;
+use crate::session::TimeZone;
+
+/// The names by which a normalised syntax tree hands a construct to the binder.
+pub(crate) mod markers {
+    /// `(expression)`: bind the outermost node of the expression.
+    pub(crate) const BIND: &str = "$bind";
+    /// `(text)`: a numeric literal.
+    pub(crate) const NUMBER: &str = "$number";
+    /// `(value)`: a cast to `numeric` without a precision.
+    pub(crate) const NUMERIC: &str = "$numeric";
+    /// `(value, array, operator)`.
+    pub(crate) const ANY: &str = "$any";
+    /// `(value, array, operator)`.
+    pub(crate) const ALL: &str = "$all";
+    /// `(values, fraction, direction)`.
+    pub(crate) const PERCENTILE_CONTINUOUS: &str = "$percentile_cont";
+    /// `(values, fraction, direction)`.
+    pub(crate) const PERCENTILE_DISCRETE: &str = "$percentile_disc";
+    /// The alias of a derived table that holds `VALUES` or a set operation.
+    pub(crate) const UNIFY: &str = "$unify";
+}
+
+/// Binds one query.
+#[derive(Debug)]
+pub(crate) struct Binder {
+    session: Session,
+    zone: TimeZone,
+    now_micros: i64,
+    /// A parameter without a declared type is empty until its first use sets a typed NULL.
+    parameters: Vec<OnceLock<ScalarValue>>,
+    /// Whether the parameters' values are only NULLs that stand for their types.
+    is_describing: bool,
+}
+
+impl Binder {
+    /// Creates a binder for a query that will be executed.
+    pub(crate) fn for_values(session: &Session, values: &[ScalarValue]) -> Result<Arc<Self>> {
+        Self::create(session, values.iter().cloned().map(OnceLock::from).collect(), false)
+    }
+
+    /// Creates a binder for a query that is only described.
+    pub(crate) fn for_types(session: &Session, types: &[Option<DataType>]) -> Result<Arc<Self>> {
+        let parameters = types.iter().map(|data_type| match data_type {
+            Some(data_type) => ScalarValue::try_from(data_type).map(OnceLock::from),
+            None => Ok(OnceLock::new()),
+        });
+        Self::create(session, parameters.try_collect()?, true)
+    }
+
+    fn create(
+        session: &Session,
+        parameters: Vec<OnceLock<ScalarValue>>,
+        is_describing: bool,
+    ) -> Result<Arc<Self>> {
+        let zone = parse_zone(session.get_value("TimeZone"))?;
+        let now_micros = chrono::Utc::now().timestamp_micros();
+        Ok(Arc::new(Self { session: session.clone(), zone, now_micros, parameters, is_describing }))
+    }
+
+    /// Returns the session's time zone as a kernel's argument.
+    fn get_zone_literal(&self) -> Expr {
+        lit(self.session.get_value("TimeZone"))
+    }
+
+    /// Binds a node that DataFusion planned without consulting the binder.
+    fn bind_node(&self, expr: Expr, schema: &DFSchema) -> Result<Expr> {
+        match expr {
+            Expr::Placeholder(placeholder) => Ok(self.bind_parameter(placeholder)),
+            Expr::Cast(cast) => {
+                self.bind_cast(Operand::new(*cast.expr, schema)?, cast.field.data_type())
+            }
+            Expr::Negative(operand) => self.bind_negation(Operand::new(*operand, schema)?),
+            Expr::Between(between) => self.bind_between(between, schema),
+            Expr::Case(case) => self.bind_case(case, schema),
+            Expr::InList(list) => {
+                let operands = Operand::from_list(list.list, schema)?;
+                self.bind_in_list(Operand::new(*list.expr, schema)?, operands, list.negated)
+            }
+            Expr::ScalarSubquery(subquery) => relations::bind_scalar_subquery(subquery),
+            Expr::InSubquery(subquery) => self.bind_in_subquery(subquery, schema),
+            Expr::BinaryExpr(binary)
+                if matches!(binary.op, Operator::IsDistinctFrom | Operator::IsNotDistinctFrom) =>
+            {
+                self.bind_comparison(
+                    Operand::new(*binary.left, schema)?,
+                    binary.op,
+                    Operand::new(*binary.right, schema)?,
+                )
+            }
+            Expr::AggregateFunction(_) | Expr::WindowFunction(_) => {
+                self.bind_sum_or_average(expr, schema)
+            }
+            _ => Ok(Operand::new(expr, schema)?.expr),
+        }
+    }
+}
+
+impl ExprPlanner for Binder {
+    fn plan_binary_op(
+        &self,
+        raw: RawBinaryExpr,
+        schema: &DFSchema,
+    ) -> Result<PlannerResult<RawBinaryExpr>> {
+        let operator = match raw.op {
+            BinaryOperator::Plus => Operator::Plus,
+            BinaryOperator::Minus => Operator::Minus,
+            BinaryOperator::Multiply => Operator::Multiply,
+            BinaryOperator::Divide => Operator::Divide,
+            BinaryOperator::Modulo => Operator::Modulo,
+            BinaryOperator::Eq => Operator::Eq,
+            BinaryOperator::NotEq => Operator::NotEq,
+            BinaryOperator::Lt => Operator::Lt,
+            BinaryOperator::LtEq => Operator::LtEq,
+            BinaryOperator::Gt => Operator::Gt,
+            BinaryOperator::GtEq => Operator::GtEq,
+            BinaryOperator::StringConcat => Operator::StringConcat,
+            _ => return Ok(PlannerResult::Original(raw)),
+        };
+        let (left, right) = (Operand::new(raw.left, schema)?, Operand::new(raw.right, schema)?);
+        if operator.is_numerical_operators() {
+            self.bind_arithmetic(left, operator, right).map(PlannerResult::Planned)
+        } else if operator != Operator::StringConcat {
+            self.bind_comparison(left, operator, right).map(PlannerResult::Planned)
+        } else if left.data_type.is_nested() || right.data_type.is_nested() {
+            Ok(PlannerResult::Original(RawBinaryExpr {
+                op: raw.op,
+                left: left.expr,
+                right: right.expr,
+            }))
+        } else {
+            let (left, right) = (self.convert_to_text(left)?, self.convert_to_text(right)?);
+            Ok(PlannerResult::Original(RawBinaryExpr { op: raw.op, left, right }))
+        }
+    }
+
+    fn plan_array_literal(
+        &self,
+        elements: Vec<Expr>,
+        schema: &DFSchema,
+    ) -> Result<PlannerResult<Vec<Expr>>> {
+        self.unify(Operand::from_list(elements, schema)?).map(PlannerResult::Original)
+    }
+
+    fn plan_scalar(
+        &self,
+        raw: RawScalarExpr,
+        schema: &DFSchema,
+    ) -> Result<PlannerResult<RawScalarExpr>> {
+        self.bind_function(raw, schema)
+    }
+}
+
+impl TypePlanner for Binder {
+    fn plan_type_field(&self, sql_type: &ast::DataType) -> Result<Option<FieldRef>> {
+        Ok(types::map_sql_type(sql_type)?
+            .map(|data_type| Arc::new(Field::new("", data_type, true))))
+    }
+}
+
+/// Evaluates `expr` if it names no column, parameter or volatile function.
+fn evaluate_constant(expr: &Expr) -> Result<Option<ScalarValue>> {
+    if let Expr::Literal(value, _) = expr {
+        return Ok(Some(value.clone()));
+    }
+    if !is_constant(expr) {
+        return Ok(None);
+    }
+    let simplifier = ExprSimplifier::new(SimplifyContext::default());
+    let expr = simplifier.simplify(simplifier.coerce(expr.clone(), &DFSchema::empty())?)?;
+    Ok(expr.as_literal().cloned())
+}
+
+fn is_constant(expr: &Expr) -> bool {
+    let is_variable = |node: &Expr| {
+        Ok(node.is_volatile_node()
+            || !matches!(
+                node,
+                Expr::Literal(..)
+                    | Expr::Cast(_)
+                    | Expr::Alias(_)
+                    | Expr::BinaryExpr(_)
+                    | Expr::Negative(_)
+                    | Expr::ScalarFunction(_)
+            ))
+    };
+    matches!(expr.exists(is_variable), Ok(false))
+}
+
+/// Calls one of DataFusion's scalar functions.
+fn call_builtin(name: &str, arguments: Vec<Expr>) -> Expr {
+    let function = Arc::clone(&get_shared_state().scalar_functions()[name]);
+    Expr::ScalarFunction(ScalarFunction::new_udf(function, arguments))
+}
+
+fn create_signature_error<'a>(
+    name: &str,
+    operands: impl IntoIterator<Item = &'a Operand>,
+) -> DataFusionError {
+    let types =
+        operands.into_iter().map(|operand| types::format_type(&operand.data_type)).join(", ");
+    wrap_error(ErrorKind::UndefinedFunction, format!("{name} is not defined for ({types})"))
+}

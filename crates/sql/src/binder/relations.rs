@@ -1,0 +1,258 @@
+//! The column types of `VALUES`, set operations and series, and the versions of tables.
+//!
+//! DataFusion gives a `UNION` the types of its first operand until after the whole query is
+//! planned. The expressions above it are bound before that, so its operands are converted here.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, TimeUnit};
+use datafusion::catalog::TableProvider;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::datasource::{ViewTable, provider_as_source};
+use datafusion::functions_aggregate::expr_fn::array_agg;
+use datafusion::functions_window::expr_fn::row_number;
+use datafusion::logical_expr::planner::{
+    PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning,
+};
+use datafusion::logical_expr::{
+    Expr, ExprFunctionExt, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Subquery, TableSource,
+    Union, cast, col, lit,
+};
+use datafusion::sql::sqlparser::ast::{self, SetExpr, TableFactor};
+use itertools::Itertools;
+use shoal_core::ErrorKind;
+
+use super::types::{
+    Category, INTERVAL, Operand, TIMESTAMP, create_timestamptz_type, find_common_type,
+    normalize_type,
+};
+use super::{Binder, call_builtin, create_signature_error, evaluate_constant, markers};
+use crate::TableVersion;
+use crate::error::wrap_error;
+use crate::kernels::lists;
+use crate::tables::VersionClause;
+
+impl RelationPlanner for Binder {
+    fn plan_relation(
+        &self,
+        relation: TableFactor,
+        context: &mut dyn RelationPlannerContext,
+    ) -> Result<RelationPlanning> {
+        let plan = match relation {
+            TableFactor::Derived { subquery, alias: Some(alias), lateral, sample }
+                if alias.name.value == markers::UNIFY =>
+            {
+                if let SetExpr::Values(values) = *subquery.body {
+                    self.bind_values(values, context)?
+                } else {
+                    let plan = context.plan(TableFactor::Derived {
+                        subquery,
+                        alias: None,
+                        lateral,
+                        sample,
+                    })?;
+                    self.bind_unions(plan)?.data
+                }
+            }
+            _ => return Ok(RelationPlanning::Original(Box::new(relation))),
+        };
+        Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, None))))
+    }
+}
+
+impl Binder {
+    fn bind_values(
+        &self,
+        values: ast::Values,
+        context: &mut dyn RelationPlannerContext,
+    ) -> Result<LogicalPlan> {
+        let schema = DFSchema::empty();
+        let rows = values.rows.into_iter().map(|row| {
+            let cells = row.content.into_iter();
+            cells.map(|cell| Operand::new(context.sql_to_expr(cell, &schema)?, &schema)).collect()
+        });
+        let rows = rows.collect::<Result<_>>()?;
+        LogicalPlanBuilder::values(self.unify_columns(rows)?)?.build()
+    }
+
+    /// Converts each column of `rows` to its common type.
+    fn unify_columns(&self, rows: Vec<Vec<Operand>>) -> Result<Vec<Vec<Expr>>> {
+        let Ok(width) = rows.iter().map(Vec::len).all_equal_value() else {
+            return Err(wrap_error(ErrorKind::Syntax, "VALUES lists must all be the same length"));
+        };
+        let mut results = vec![Vec::with_capacity(width); rows.len()];
+        let mut rows = rows.into_iter().map(Vec::into_iter).collect_vec();
+        for _ in 0..width {
+            let column = self.unify(rows.iter_mut().filter_map(Iterator::next).collect())?;
+            results.iter_mut().zip(column).for_each(|(row, cell)| row.push(cell));
+        }
+        Ok(results)
+    }
+
+    fn bind_unions(&self, plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+        match plan {
+            LogicalPlan::Union(_) | LogicalPlan::Distinct(_) | LogicalPlan::Join(_) => plan
+                .map_children(|input| self.bind_unions(input))?
+                .transform_data(|plan| match plan {
+                    LogicalPlan::Union(union) => {
+                        let union =
+                            Union::try_new_with_loose_types(self.unify_inputs(union.inputs)?)?;
+                        Ok(Transformed::yes(LogicalPlan::Union(union)))
+                    }
+                    LogicalPlan::Join(join) => self.bind_difference(join).map(Transformed::yes),
+                    _ => plan.recompute_schema().map(Transformed::yes),
+                }),
+            _ => Ok(Transformed::no(plan)),
+        }
+    }
+
+    /// Binds `INTERSECT` or `EXCEPT`, which DataFusion plans as a semi or anti `join`. That ignores
+    /// how often a row occurs, so for `ALL` each copy of a row is numbered first.
+    fn bind_difference(&self, join: Join) -> Result<LogicalPlan> {
+        let is_all = !matches!(*join.left, LogicalPlan::Distinct(_));
+        let names = join.schema.fields().iter().map(|field| field.name());
+        let inputs =
+            self.unify_inputs(vec![join.left, join.right])?.into_iter().map(Arc::unwrap_or_clone);
+        let inputs: Vec<_> = inputs
+            .map(|input| if is_all { number_copies(input) } else { Ok(input) })
+            .try_collect()?;
+        let (left, right) = inputs.into_iter().collect_tuple().unwrap_or_default();
+        let plan = match join.join_type {
+            JoinType::LeftSemi => LogicalPlanBuilder::intersect(left, right, true)?,
+            _ => LogicalPlanBuilder::except(left, right, true)?,
+        };
+        let columns =
+            list_columns(&plan).into_iter().zip(names).map(|(column, name)| column.alias(name));
+        LogicalPlanBuilder::from(plan).project(columns)?.build()
+    }
+
+    fn unify_inputs(&self, inputs: Vec<Arc<LogicalPlan>>) -> Result<Vec<Arc<LogicalPlan>>> {
+        let rows = inputs.iter().map(|input| {
+            // A string literal in a select list takes its type from the other operands.
+            let literals = if let LogicalPlan::Projection(projection) = &**input {
+                &projection.expr[..]
+            } else {
+                &[]
+            };
+            let exprs = list_columns(input).into_iter().enumerate().map(|(index, column)| {
+                let literal = literals.get(index).map(|expr| expr.clone().unalias());
+                literal
+                    .filter(|expr| expr.as_literal().is_some_and(|it| it.try_as_str().is_some()))
+                    .unwrap_or(column)
+            });
+            Operand::from_list(exprs.collect(), input.schema())
+        });
+        let rows = self.unify_columns(rows.try_collect()?)?;
+        let inputs = inputs.into_iter().zip(rows).map(|(input, exprs)| {
+            let types = exprs
+                .iter()
+                .map(|expr| Operand::new(expr.clone(), input.schema()).map(|it| it.data_type));
+            let types: Vec<_> = types.try_collect()?;
+            if types.iter().eq(input.schema().fields().iter().map(|field| field.data_type())) {
+                return Ok(input);
+            }
+            let exprs = exprs.into_iter().zip(input.schema().columns());
+            let exprs =
+                exprs.map(|(expr, column)| expr.alias_qualified(column.relation, column.name));
+            LogicalPlanBuilder::from(input).project(exprs)?.build().map(Arc::new)
+        });
+        inputs.collect()
+    }
+
+    /// Binds `generate_series`, which DataFusion computes in `bigint` or in nanoseconds.
+    pub(crate) fn bind_series(
+        &self,
+        arguments: Vec<Expr>,
+        create_table: impl Fn(&[Expr]) -> Result<Arc<dyn TableProvider>>,
+    ) -> Result<Arc<dyn TableSource>> {
+        let operands = Operand::from_list(arguments, &DFSchema::empty())?;
+        let element_type = find_common_type(operands.iter().take(2)).unwrap_or(DataType::Int32);
+        let (element_type, native_type) = match Category::from_type(&element_type) {
+            Category::Integer => (element_type, DataType::Int64),
+            Category::Timestamp => (TIMESTAMP, DataType::Timestamp(TimeUnit::Nanosecond, None)),
+            Category::Date | Category::TimestampTz => {
+                let zone = self.session.get_time_zone().into();
+                (create_timestamptz_type(), DataType::Timestamp(TimeUnit::Nanosecond, Some(zone)))
+            }
+            _ => return Err(create_signature_error("generate_series", &operands)),
+        };
+        let arguments = operands.into_iter().enumerate().map(|(index, operand)| {
+            let expr = match index {
+                2 if element_type.is_temporal() => self.convert(operand, &INTERVAL)?,
+                _ => cast(self.convert(operand, &element_type)?, native_type.clone()),
+            };
+            let value = evaluate_constant(&expr)?.ok_or_else(|| {
+                wrap_error(
+                    ErrorKind::Unsupported,
+                    "the arguments of generate_series must be constants in range",
+                )
+            })?;
+            match value.data_type() {
+                _ if !(self.is_describing && value.is_null()) => Ok(lit(value)),
+                INTERVAL => Ok(lit(ScalarValue::new_interval_mdn(1, 0, 0))),
+                data_type => ScalarValue::from(1_i64).cast_to(&data_type).map(lit),
+            }
+        });
+        let arguments: Vec<_> = arguments.try_collect()?;
+        let table = create_table(&arguments)?;
+        let plan = LogicalPlanBuilder::scan("series", provider_as_source(table), None)?;
+        // A series that yields no column fails after serialisation, so this always reads it.
+        let plan = plan.filter(
+            col("value").gt_eq(call_builtin("least", arguments.into_iter().take(2).collect())),
+        )?;
+        let plan =
+            plan.project([cast(col("value"), normalize_type(&element_type)).alias("value")])?;
+        Ok(provider_as_source(Arc::new(ViewTable::new(plan.build()?, None))))
+    }
+
+    /// Evaluates `expr`, the operand of `clause`. While a query is only described, a version that
+    /// depends on a parameter is the current one.
+    pub(crate) fn bind_version(&self, clause: &VersionClause, expr: Expr) -> Result<TableVersion> {
+        let data_type = match clause {
+            VersionClause::Snapshot(_) => DataType::Int64,
+            VersionClause::Timestamp(_) => create_timestamptz_type(),
+        };
+        match evaluate_constant(
+            &self.convert(Operand::new(expr, &DFSchema::empty())?, &data_type)?,
+        )? {
+            Some(ScalarValue::Int64(Some(id))) => Ok(TableVersion::Snapshot(id)),
+            Some(ScalarValue::TimestampMicrosecond(Some(micros), _)) => {
+                Ok(TableVersion::AsOf { micros })
+            }
+            Some(_) if self.is_describing => Ok(TableVersion::Current),
+            _ => Err(wrap_error(
+                ErrorKind::InvalidParameter,
+                "the operand of AS OF must be a constant that is not NULL",
+            )),
+        }
+    }
+}
+
+/// DataFusion turns an uncorrelated scalar subquery into a join, which repeats the outer rows if
+/// the subquery has several. It refuses a correlated one that may have several.
+pub(super) fn bind_scalar_subquery(mut subquery: Subquery) -> Result<Expr> {
+    let plan = Arc::clone(&subquery.subquery);
+    if subquery.outer_ref_columns.is_empty()
+        && plan.max_rows().is_none_or(|row_count| row_count > 1)
+        && let [field] = &plan.schema().fields()[..]
+    {
+        let rows = array_agg(list_columns(&plan).remove(0)).alias("rows");
+        let value =
+            lists::SINGLE_ELEMENT.call([col("rows")], field.data_type())?.alias(field.name());
+        let builder = LogicalPlanBuilder::from(Arc::clone(&plan)).limit(0, Some(2))?;
+        subquery.subquery =
+            Arc::new(builder.aggregate(Vec::<Expr>::new(), [rows])?.project([value])?.build()?);
+    }
+    Ok(Expr::ScalarSubquery(subquery))
+}
+
+/// Appends a column that counts the occurrences of each distinct row.
+fn number_copies(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let copy_number = row_number().partition_by(list_columns(&plan)).build()?;
+    LogicalPlanBuilder::from(plan).window([copy_number.alias("copy#")])?.build()
+}
+
+fn list_columns(plan: &LogicalPlan) -> Vec<Expr> {
+    plan.schema().columns().into_iter().map(Expr::Column).collect()
+}

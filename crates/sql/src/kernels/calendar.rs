@@ -1,0 +1,228 @@
+//! Calendar arithmetic on single values. A *local* timestamp is a wall-clock reading, counted in
+//! microseconds since 1970-01-01 00:00 on that clock.
+
+use arrow::datatypes::IntervalMonthDayNano as Interval;
+use chrono::{
+    DateTime, Datelike, Months, NaiveDate, NaiveDateTime, NaiveTime, Offset, TimeZone as _,
+};
+use datafusion::common::{DataFusionError, Result};
+use shoal_core::ErrorKind;
+
+use super::create_range_error;
+use crate::error::wrap_error;
+use crate::session::TimeZone;
+
+pub(crate) const MICROS_PER_SECOND: i64 = 1_000_000;
+pub(crate) const MICROS_PER_MINUTE: i64 = 60 * MICROS_PER_SECOND;
+pub(crate) const MICROS_PER_HOUR: i64 = 60 * MICROS_PER_MINUTE;
+pub(crate) const MICROS_PER_DAY: i64 = 24 * MICROS_PER_HOUR;
+pub(crate) const NANOS_PER_MICRO: i64 = 1_000;
+
+/// A unit of `date_trunc` or a field of `extract`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Field {
+    Microsecond,
+    Millisecond,
+    Second,
+    Minute,
+    Hour,
+    Day,
+    Week,
+    Month,
+    Quarter,
+    Year,
+    Decade,
+    Century,
+    Millennium,
+    DayOfWeek,
+    IsoDayOfWeek,
+    DayOfYear,
+    IsoYear,
+    Epoch,
+}
+
+impl Field {
+    pub(crate) fn parse(name: &str) -> Result<Self> {
+        Ok(match name.to_ascii_lowercase().as_str() {
+            "microsecond" | "microseconds" | "us" => Self::Microsecond,
+            "millisecond" | "milliseconds" | "ms" => Self::Millisecond,
+            "second" | "seconds" | "sec" | "s" => Self::Second,
+            "minute" | "minutes" | "min" | "m" => Self::Minute,
+            "hour" | "hours" | "h" => Self::Hour,
+            "day" | "days" | "d" => Self::Day,
+            "week" | "weeks" | "w" => Self::Week,
+            "month" | "months" | "mon" => Self::Month,
+            "quarter" | "qtr" => Self::Quarter,
+            "year" | "years" | "y" => Self::Year,
+            "decade" | "decades" => Self::Decade,
+            "century" | "centuries" => Self::Century,
+            "millennium" | "millennia" => Self::Millennium,
+            "dow" => Self::DayOfWeek,
+            "isodow" => Self::IsoDayOfWeek,
+            "doy" => Self::DayOfYear,
+            "isoyear" => Self::IsoYear,
+            "epoch" => Self::Epoch,
+            _ => {
+                let message = format!("date or time unit {name:?} is not recognized");
+                return Err(wrap_error(ErrorKind::InvalidParameter, message));
+            }
+        })
+    }
+
+    /// Returns the number of fractional digits in the field's extracted value.
+    pub(crate) fn get_scale(self) -> i8 {
+        match self {
+            Self::Second | Self::Epoch => 6,
+            Self::Millisecond => 3,
+            _ => 0,
+        }
+    }
+
+    /// Returns the length of a unit that is shorter than a day.
+    pub(super) fn get_clock_micros(self) -> Option<i64> {
+        match self {
+            Self::Microsecond => Some(1),
+            Self::Millisecond => Some(1_000),
+            Self::Second => Some(MICROS_PER_SECOND),
+            Self::Minute => Some(MICROS_PER_MINUTE),
+            Self::Hour => Some(MICROS_PER_HOUR),
+            _ => None,
+        }
+    }
+
+    pub(super) fn create_misuse_error(self, operation: &str) -> DataFusionError {
+        wrap_error(
+            ErrorKind::InvalidParameter,
+            format!("{operation} does not support the unit {self:?}"),
+        )
+    }
+}
+
+pub(super) fn split_timestamp(local: i64) -> Result<NaiveDateTime> {
+    let datetime = DateTime::from_timestamp_micros(local);
+    datetime.map(|datetime| datetime.naive_utc()).ok_or_else(|| create_range_error("timestamp"))
+}
+
+pub(super) fn get_midnight(date: NaiveDate) -> i64 {
+    date.and_time(NaiveTime::MIN).and_utc().timestamp_micros()
+}
+
+pub(super) fn add_micros(timestamp: i64, micros: i64) -> Result<i64> {
+    timestamp.checked_add(micros).ok_or_else(|| create_range_error("timestamp"))
+}
+
+/// Returns how far `zone` is ahead of UTC at the instant `utc`, in microseconds.
+pub(super) fn get_offset(utc: i64, zone: &TimeZone) -> Result<i64> {
+    let offset = match zone {
+        TimeZone::Fixed(offset) => *offset,
+        TimeZone::Named(zone) => zone.offset_from_utc_datetime(&split_timestamp(utc)?).fix(),
+    };
+    Ok(i64::from(offset.local_minus_utc()) * MICROS_PER_SECOND)
+}
+
+pub(crate) fn convert_to_local(utc: i64, zone: &TimeZone) -> Result<i64> {
+    add_micros(utc, get_offset(utc, zone)?)
+}
+
+/// A reading that a transition skips takes the offset before it, and one that a transition repeats
+/// takes the offset after it. Both rules select the later instant.
+pub(crate) fn convert_from_local(local: i64, zone: &TimeZone) -> Result<i64> {
+    let before = get_offset(add_micros(local, -MICROS_PER_DAY)?, zone)?;
+    let after = get_offset(add_micros(local, MICROS_PER_DAY)?, zone)?;
+    let is_after = before == after || get_offset(local - after, zone)? == after;
+    Ok(local - if is_after { after } else { before })
+}
+
+pub(super) fn truncate(utc: i64, field: Field, zone: &TimeZone) -> Result<i64> {
+    let local = convert_to_local(utc, zone)?;
+    if let Some(unit_micros) = field.get_clock_micros() {
+        // Keeping the offset keeps the two occurrences of a repeated hour apart.
+        return add_micros(utc, -local.rem_euclid(unit_micros));
+    }
+    if field == Field::Day {
+        return convert_from_local(add_micros(local, -local.rem_euclid(MICROS_PER_DAY))?, zone);
+    }
+    let date = split_timestamp(local)?.date();
+    let get_first_day = |year, month| NaiveDate::from_ymd_opt(year, month, 1);
+    let year = date.year();
+    let start = match field {
+        Field::Week => date.week(chrono::Weekday::Mon).checked_first_day(),
+        Field::Month => date.with_day(1),
+        Field::Quarter => get_first_day(year, date.month0() / 3 * 3 + 1),
+        Field::Year => get_first_day(year, 1),
+        Field::Decade => get_first_day(year.div_euclid(10) * 10, 1),
+        Field::Century => get_first_day((year - 1).div_euclid(100) * 100 + 1, 1),
+        Field::Millennium => get_first_day((year - 1).div_euclid(1000) * 1000 + 1, 1),
+        _ => return Err(field.create_misuse_error("date_trunc")),
+    };
+    convert_from_local(get_midnight(start.ok_or_else(|| create_range_error("timestamp"))?), zone)
+}
+
+/// Returns the digits of `field`, at the scale that [`Field::get_scale`] gives.
+pub(super) fn extract(local: i64, field: Field) -> Result<i64> {
+    let get_date = || split_timestamp(local).map(|datetime| datetime.date());
+    // There is no year 0, and no century 0.
+    let count_periods = |year: i32, length: i64| match (i64::from(year) - 1).div_euclid(length) {
+        index if index < 0 => index,
+        index => index + 1,
+    };
+    Ok(match field {
+        Field::Epoch => local,
+        Field::Microsecond | Field::Millisecond | Field::Second => {
+            local.rem_euclid(MICROS_PER_MINUTE)
+        }
+        Field::Minute => local.rem_euclid(MICROS_PER_HOUR) / MICROS_PER_MINUTE,
+        Field::Hour => local.rem_euclid(MICROS_PER_DAY) / MICROS_PER_HOUR,
+        Field::Day => get_date()?.day().into(),
+        Field::Week => get_date()?.iso_week().week().into(),
+        Field::Month => get_date()?.month().into(),
+        Field::Quarter => (get_date()?.month0() / 3 + 1).into(),
+        Field::Year => count_periods(get_date()?.year(), 1),
+        Field::Decade => get_date()?.year().div_euclid(10).into(),
+        Field::Century => count_periods(get_date()?.year(), 100),
+        Field::Millennium => count_periods(get_date()?.year(), 1000),
+        Field::DayOfWeek => get_date()?.weekday().num_days_from_sunday().into(),
+        Field::IsoDayOfWeek => get_date()?.weekday().number_from_monday().into(),
+        Field::DayOfYear => get_date()?.ordinal().into(),
+        Field::IsoYear => count_periods(get_date()?.iso_week().year(), 1),
+    })
+}
+
+/// Months and days move the wall clock. The rest of `interval` is elapsed time.
+pub(super) fn add_interval(mut utc: i64, interval: Interval, zone: &TimeZone) -> Result<i64> {
+    if interval.months != 0 {
+        let datetime = split_timestamp(convert_to_local(utc, zone)?)?;
+        let months = Months::new(interval.months.unsigned_abs());
+        let moved = match interval.months {
+            ..0 => datetime.checked_sub_months(months),
+            _ => datetime.checked_add_months(months),
+        };
+        let moved = moved.ok_or_else(|| create_range_error("timestamp"))?;
+        utc = convert_from_local(moved.and_utc().timestamp_micros(), zone)?;
+    }
+    if interval.days != 0 {
+        let micros = i64::from(interval.days).checked_mul(MICROS_PER_DAY);
+        let micros = micros.ok_or_else(|| create_range_error("timestamp"))?;
+        utc = convert_from_local(add_micros(convert_to_local(utc, zone)?, micros)?, zone)?;
+    }
+    add_micros(utc, interval.nanoseconds / NANOS_PER_MICRO)
+}
+
+/// Subtracts field by field, borrowing the days of the earlier timestamp's month.
+pub(super) fn compute_age(end: i64, start: i64) -> Result<Interval> {
+    if end < start {
+        return compute_age(start, end).map(Interval::wrapping_neg);
+    }
+    let (end_date, start_date) = (split_timestamp(end)?.date(), split_timestamp(start)?.date());
+    let count_months = |date: NaiveDate| date.year() * 12 + date.month() as i32;
+    let mut months = count_months(end_date) - count_months(start_date);
+    let mut days = end_date.day() as i32 - start_date.day() as i32;
+    let mut micros = end.rem_euclid(MICROS_PER_DAY) - start.rem_euclid(MICROS_PER_DAY);
+    if micros < 0 {
+        (days, micros) = (days - 1, micros + MICROS_PER_DAY);
+    }
+    if days < 0 {
+        (months, days) = (months - 1, days + i32::from(start_date.num_days_in_month()));
+    }
+    Ok(Interval::new(months, days, micros * NANOS_PER_MICRO))
+}

@@ -1,0 +1,100 @@
+//! Kernels on intervals. Where units must be compared, a month is 30 days and a day is 24 hours.
+
+use arrow::datatypes::{
+    Decimal128Type, Float64Type, IntervalMonthDayNano as Interval,
+    IntervalMonthDayNanoType as Intervals, TimestampMicrosecondType as Timestamps,
+};
+use datafusion::common::Result;
+
+use super::calendar::{Field, MICROS_PER_DAY, MICROS_PER_HOUR, MICROS_PER_MINUTE, NANOS_PER_MICRO};
+use super::{Kernel, create_division_error, create_range_error};
+
+const DAYS_PER_MONTH: i32 = 30;
+
+/// `(timestamp[tz], timestamp[tz]) -> interval` in days and time.
+pub(crate) const SUBTRACT_TIMESTAMPS: Kernel = Kernel::new("pg.subtract_timestamps", |arguments| {
+    arguments.map_pairs::<Timestamps, Timestamps, Intervals>(|end, start| {
+        let micros = end.checked_sub(start).ok_or_else(|| create_range_error("interval"))?;
+        let days = (micros / MICROS_PER_DAY) as i32;
+        Ok(Interval::new(0, days, micros % MICROS_PER_DAY * NANOS_PER_MICRO))
+    })
+});
+/// `(interval, float8) -> interval`.
+pub(crate) const MULTIPLY: Kernel = Kernel::new("pg.multiply_interval", |arguments| {
+    arguments.map_pairs::<Intervals, Float64Type, Intervals>(|interval, factor| {
+        scale_interval(interval, |part| part * factor)
+    })
+});
+/// `(interval, float8) -> interval`.
+pub(crate) const DIVIDE: Kernel = Kernel::new("pg.divide_interval", |arguments| {
+    arguments.map_pairs::<Intervals, Float64Type, Intervals>(|interval, divisor| {
+        if divisor == 0.0 {
+            Err(create_division_error())
+        } else {
+            scale_interval(interval, |part| part / divisor)
+        }
+    })
+});
+/// `(interval) -> numeric`: the length by which intervals compare.
+pub(crate) const TO_MICROS: Kernel = Kernel::new("pg.interval_to_micros", |arguments| {
+    arguments
+        .finish(arguments.get_primitives::<Intervals>(0)?.unary::<_, Decimal128Type>(count_micros))
+});
+/// `(interval, literal field) -> numeric` with the field's scale.
+pub(crate) const EXTRACT: Kernel = Kernel::new("pg.extract_interval", |arguments| {
+    arguments.map_with_compiled::<Intervals, Decimal128Type, _>(Field::parse, extract)
+});
+
+fn count_micros(interval: Interval) -> i128 {
+    let days = i128::from(interval.months) * i128::from(DAYS_PER_MONTH) + i128::from(interval.days);
+    days * i128::from(MICROS_PER_DAY) + i128::from(interval.nanoseconds / NANOS_PER_MICRO)
+}
+
+/// The fraction of a month spills into days, and the fraction of a day into time.
+fn scale_interval(interval: Interval, scale: impl Fn(f64) -> f64) -> Result<Interval> {
+    let round_to_millionths = |value: f64| (value * 1e6).round_ties_even() / 1e6;
+    let (months, days) = (scale(interval.months.into()), scale(interval.days.into()));
+    let spilled_days = round_to_millionths(months.fract() * f64::from(DAYS_PER_MONTH));
+    let spilled_micros =
+        ((days.fract() + spilled_days.fract()) * MICROS_PER_DAY as f64).round_ties_even();
+    let days =
+        days.trunc() + spilled_days.trunc() + (spilled_micros / MICROS_PER_DAY as f64).trunc();
+    let micros = scale((interval.nanoseconds / NANOS_PER_MICRO) as f64)
+        + spilled_micros % MICROS_PER_DAY as f64;
+    let limit = f64::from(i32::MAX);
+    if months.abs() <= limit
+        && days.abs() <= limit
+        && micros.abs() < (i64::MAX / NANOS_PER_MICRO) as f64
+    {
+        Ok(Interval::new(
+            months as i32,
+            days as i32,
+            micros.round_ties_even() as i64 * NANOS_PER_MICRO,
+        ))
+    } else {
+        Err(create_range_error("interval"))
+    }
+}
+
+fn extract(interval: Interval, field: &Field) -> Result<i128> {
+    let (months, micros) = (i64::from(interval.months), interval.nanoseconds / NANOS_PER_MICRO);
+    let value = match field {
+        Field::Epoch => {
+            // Here a year is 365.25 days, which is 5.25 days more than 12 months.
+            let extra_micros = i128::from(months / 12) * i128::from(MICROS_PER_DAY * 21 / 4);
+            return Ok(count_micros(interval) + extra_micros);
+        }
+        Field::Microsecond | Field::Millisecond | Field::Second => micros % MICROS_PER_MINUTE,
+        Field::Minute => micros % MICROS_PER_HOUR / MICROS_PER_MINUTE,
+        Field::Hour => micros / MICROS_PER_HOUR,
+        Field::Day => interval.days.into(),
+        Field::Month => months % 12,
+        Field::Quarter => months % 12 / 3 + 1,
+        Field::Year => months / 12,
+        Field::Decade => months / 120,
+        Field::Century => months / 1_200,
+        Field::Millennium => months / 12_000,
+        _ => return Err(field.create_misuse_error("extract from an interval")),
+    };
+    Ok(value.into())
+}

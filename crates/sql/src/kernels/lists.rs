@@ -1,0 +1,126 @@
+//! Kernels that reduce a list to one value.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Float64Array, UInt64Array};
+use arrow::compute::{SortOptions, sort_to_indices, take};
+use arrow::datatypes::Float64Type;
+use datafusion::common::Result;
+use datafusion::logical_expr::{ColumnarValue, Operator};
+use datafusion::physical_expr_common::datum::apply_cmp;
+use shoal_core::ErrorKind;
+
+use super::{Arguments, Kernel};
+use crate::error::wrap_error;
+
+/// `(T, T[], literal operator) -> boolean`: `value <operator> ANY (list)`.
+pub(crate) const COMPARE_ANY: Kernel = Kernel::new("pg.compare_any", compare_any);
+/// `(float8[], float8 fraction, literal ASC or DESC) -> float8`.
+pub(crate) const PERCENTILE_CONTINUOUS: Kernel =
+    Kernel::new("pg.percentile_cont", interpolate_percentiles);
+/// `(T[], float8 fraction, literal ASC or DESC) -> T`.
+pub(crate) const PERCENTILE_DISCRETE: Kernel =
+    Kernel::new("pg.percentile_disc", select_percentiles);
+
+/// `(T[]) -> T`: the value of a scalar subquery, given the list of its rows.
+pub(crate) const SINGLE_ELEMENT: Kernel = Kernel::new("pg.single_element", |arguments| {
+    let lists = arguments.get_array(0)?;
+    let lists = lists.as_list::<i32>();
+    let indices = (0..lists.len()).map(|row| match lists.value_length(row) {
+        length if length == 0 || lists.is_null(row) => Ok(None),
+        1 => Ok(Some(lists.value_offsets()[row] as u64)),
+        _ => {
+            let message = "more than one row returned by a subquery used as an expression";
+            Err(wrap_error(ErrorKind::CardinalityViolation, message))
+        }
+    });
+    Ok(take(lists.values(), &indices.collect::<Result<UInt64Array>>()?, None)?)
+});
+
+pub(crate) fn parse_comparison(symbol: &str) -> Result<Operator> {
+    use Operator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+    let symbol = if symbol == "<>" { "!=" } else { symbol };
+    let operator = [Eq, NotEq, Lt, LtEq, Gt, GtEq].into_iter().find(|it| it.to_string() == symbol);
+    operator.ok_or_else(|| {
+        wrap_error(
+            ErrorKind::Unsupported,
+            format!("operator {symbol} is not supported with ANY or ALL"),
+        )
+    })
+}
+
+fn compare_any(arguments: &Arguments) -> Result<ArrayRef> {
+    let operator = parse_comparison(arguments.get_literal(2))?;
+    let lists = arguments.get_array(1)?;
+    let lists = lists.as_list::<i32>();
+    let offsets = lists.value_offsets();
+    let first = offsets[0] as usize;
+    let rows = lists
+        .offsets()
+        .lengths()
+        .zip(0..)
+        .flat_map(|(length, row)| std::iter::repeat_n(row, length));
+    let values = take(&arguments.get_array(0)?, &UInt64Array::from_iter_values(rows), None)?;
+    let length = values.len();
+    let elements = ColumnarValue::Array(lists.values().slice(first, length));
+    let outcomes =
+        apply_cmp(operator, &ColumnarValue::Array(values), &elements)?.into_array(length)?;
+    let results = (0..lists.len()).map(|row| {
+        let start = offsets[row] as usize - first;
+        let outcomes = outcomes.as_boolean().slice(start, lists.value_length(row) as usize);
+        let is_true = outcomes.true_count() > 0;
+        (lists.is_valid(row) && (is_true || outcomes.null_count() == 0)).then_some(is_true)
+    });
+    Ok(Arc::new(results.collect::<BooleanArray>()))
+}
+
+/// Applies `select` to each row's index, list and fraction, unless the list has only NULLs.
+fn map_percentiles<T, A: FromIterator<Option<T>>>(
+    arguments: &Arguments,
+    select: impl Fn(usize, ArrayRef, f64) -> Result<T>,
+) -> Result<A> {
+    let (lists, fractions) = (arguments.get_array(0)?, arguments.get_primitives::<Float64Type>(1)?);
+    let rows = lists.as_list::<i32>().iter().zip(&fractions).enumerate();
+    rows.map(|(row, entry)| match entry {
+        (_, Some(fraction)) if !(0.0..=1.0).contains(&fraction) => {
+            let message = format!("percentile value {fraction} is not between 0 and 1");
+            Err(wrap_error(ErrorKind::NumericOverflow, message))
+        }
+        (Some(list), Some(fraction)) if list.logical_null_count() < list.len() => {
+            select(row, list, fraction).map(Some)
+        }
+        _ => Ok(None),
+    })
+    .collect()
+}
+
+fn interpolate_percentiles(arguments: &Arguments) -> Result<ArrayRef> {
+    let is_descending = arguments.get_literal(2) == "DESC";
+    let compare = |left: &f64, right: &f64| {
+        if is_descending { right.total_cmp(left) } else { left.total_cmp(right) }
+    };
+    let results: Float64Array = map_percentiles(arguments, |_, list, fraction| {
+        let mut values: Vec<f64> = list.as_primitive::<Float64Type>().iter().flatten().collect();
+        let position = fraction * (values.len() - 1) as f64;
+        let (_, &mut lower, rest) = values.select_nth_unstable_by(position as usize, compare);
+        Ok(match rest.iter().copied().min_by(compare) {
+            Some(upper) if position.fract() > 0.0 => lower + position.fract() * (upper - lower),
+            _ => lower,
+        })
+    })?;
+    Ok(Arc::new(results))
+}
+
+fn select_percentiles(arguments: &Arguments) -> Result<ArrayRef> {
+    let options =
+        SortOptions { descending: arguments.get_literal(2) == "DESC", nulls_first: false };
+    let lists = arguments.get_array(0)?;
+    let lists = lists.as_list::<i32>();
+    let indices: UInt64Array = map_percentiles(arguments, |row, list, fraction| {
+        let value_count = list.len() - list.logical_null_count();
+        let rank = ((fraction * value_count as f64).ceil() as usize).max(1);
+        let order = sort_to_indices(&list, Some(options), Some(rank))?;
+        Ok(lists.value_offsets()[row] as u64 + u64::from(order.value(rank - 1)))
+    })?;
+    Ok(take(lists.values(), &indices, None)?)
+}

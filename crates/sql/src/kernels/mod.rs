@@ -1,0 +1,245 @@
+//! Vectorised functions with PostgreSQL's semantics.
+//!
+//! Only the [binder](crate::binder) can name a kernel, and it converts the arguments to exactly
+//! the types that the kernel expects. A serialised plan holds only a function's name, so a kernel
+//! has no state: the time zone is an argument, and a last, unused argument carries the return type.
+
+pub(crate) mod calendar;
+pub(crate) mod datetime;
+pub(crate) mod interval;
+pub(crate) mod lists;
+pub(crate) mod numeric;
+pub(crate) mod patterns;
+pub(crate) mod text;
+
+use std::hash::{Hash, Hasher};
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{Array, ArrayRef, AsArray, Datum, PrimitiveArray, Scalar};
+use arrow::compute::cast;
+use arrow::datatypes::{ArrowPrimitiveType, DataType};
+use datafusion::common::{DataFusionError, Result, ScalarValue};
+use datafusion::logical_expr::expr::ScalarFunction;
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
+};
+use shoal_core::ErrorKind;
+
+use crate::error::wrap_error;
+
+/// Starts the name of every kernel, and of no function that SQL can call.
+pub(crate) const NAME_PREFIX: &str = "pg.";
+
+const KERNELS: &[Kernel] = &[
+    datetime::ADD_INTERVAL,
+    datetime::AGE,
+    datetime::EXTRACT,
+    datetime::FROM_LOCAL,
+    datetime::TO_LOCAL,
+    datetime::TRUNCATE,
+    interval::DIVIDE,
+    interval::EXTRACT,
+    interval::MULTIPLY,
+    interval::SUBTRACT_TIMESTAMPS,
+    interval::TO_MICROS,
+    lists::COMPARE_ANY,
+    lists::PERCENTILE_CONTINUOUS,
+    lists::PERCENTILE_DISCRETE,
+    lists::SINGLE_ELEMENT,
+    numeric::ADD,
+    numeric::DIVIDE_DECIMALS,
+    numeric::DIVIDE_FLOATS,
+    numeric::FLOAT_TO_DECIMAL,
+    numeric::MULTIPLY,
+    numeric::MULTIPLY_DECIMALS,
+    numeric::ROUND_TO_EVEN,
+    numeric::SUBTRACT,
+    patterns::FORMAT,
+    patterns::PARSE,
+    text::FORMAT,
+    text::PARSE_TIMESTAMP,
+];
+
+pub(crate) fn create_functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
+    KERNELS.iter().map(|kernel| kernel.create_function())
+}
+
+/// An immutable function, identified by its name.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Kernel {
+    name: &'static str,
+    evaluate: fn(&Arguments) -> Result<ArrayRef>,
+}
+
+impl Kernel {
+    pub(crate) const fn new(
+        name: &'static str,
+        evaluate: fn(&Arguments) -> Result<ArrayRef>,
+    ) -> Self {
+        Self { name, evaluate }
+    }
+
+    pub(crate) fn create_function(self) -> Arc<ScalarUDF> {
+        Arc::new(ScalarUDF::new_from_impl(self))
+    }
+
+    /// Returns the expression that applies this kernel to `arguments`.
+    pub(crate) fn call<const N: usize>(
+        self,
+        arguments: [Expr; N],
+        return_type: &DataType,
+    ) -> Result<Expr> {
+        // Literals compare equal whatever their time zones, so the values must tell these apart.
+        let type_marker = match return_type {
+            DataType::Timestamp(_, Some(_)) => ScalarValue::new_zero(return_type)?,
+            _ => ScalarValue::try_from(return_type)?,
+        };
+        let arguments = arguments.into_iter().chain([lit(type_marker)]);
+        Ok(Expr::ScalarFunction(ScalarFunction::new_udf(
+            self.create_function(),
+            arguments.collect(),
+        )))
+    }
+}
+
+impl PartialEq for Kernel {
+    fn eq(&self, other: &Self) -> bool {
+        self.name == other.name
+    }
+}
+
+impl Eq for Kernel {}
+
+impl Hash for Kernel {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.name.hash(hasher);
+    }
+}
+
+impl ScalarUDFImpl for Kernel {
+    fn name(&self) -> &str {
+        self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        static SIGNATURE: LazyLock<Signature> =
+            LazyLock::new(|| Signature::variadic_any(Volatility::Immutable));
+        &SIGNATURE
+    }
+
+    fn return_type(&self, argument_types: &[DataType]) -> Result<DataType> {
+        Ok(argument_types.last().cloned().unwrap_or(DataType::Null))
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let return_type = call.return_field.data_type();
+        let arguments = Arguments { values: &call.args, row_count: call.number_rows, return_type };
+        let result = (self.evaluate)(&arguments)?;
+        if result.len() == call.number_rows {
+            Ok(ColumnarValue::Array(result))
+        } else {
+            ScalarValue::try_from_array(&result, 0).map(ColumnarValue::Scalar)
+        }
+    }
+}
+
+/// One batch of a kernel's input.
+pub(crate) struct Arguments<'a> {
+    values: &'a [ColumnarValue],
+    row_count: usize,
+    return_type: &'a DataType,
+}
+
+impl Arguments<'_> {
+    fn get_array(&self, index: usize) -> Result<ArrayRef> {
+        self.values[index].to_array(self.row_count)
+    }
+
+    fn get_primitives<T: ArrowPrimitiveType>(&self, index: usize) -> Result<PrimitiveArray<T>> {
+        Ok(self.get_array(index)?.as_primitive().clone())
+    }
+
+    /// Unlike [`Self::get_array`], doesn't repeat a constant for every row.
+    fn get_datum(&self, index: usize) -> Result<Box<dyn Datum>> {
+        Ok(match &self.values[index] {
+            ColumnarValue::Array(array) => Box::new(Arc::clone(array)),
+            ColumnarValue::Scalar(value) => Box::new(Scalar::new(value.to_array()?)),
+        })
+    }
+
+    /// Returns an argument that the binder always supplies as a text literal.
+    fn get_literal(&self, index: usize) -> &str {
+        match &self.values[index] {
+            ColumnarValue::Scalar(value) => value.try_as_str().flatten().unwrap_or_default(),
+            ColumnarValue::Array(_) => "",
+        }
+    }
+
+    /// Calls `visit` for each row with the compiled form of the text argument at `index`, or with
+    /// `None` where that is NULL. It is compiled again only when it differs from the row before.
+    fn for_each_compiled<C>(
+        &self,
+        index: usize,
+        compile: impl Fn(&str) -> Result<C>,
+        mut visit: impl FnMut(usize, Option<&C>) -> Result<()>,
+    ) -> Result<()> {
+        if let ColumnarValue::Scalar(value) = &self.values[index] {
+            let compiled = value.try_as_str().flatten().map(compile).transpose()?;
+            return (0..self.row_count).try_for_each(|row| visit(row, compiled.as_ref()));
+        }
+        let texts = cast(&self.get_array(index)?, &DataType::Utf8View)?;
+        let (mut previous, mut compiled) = (None, None);
+        for (row, text) in texts.as_string_view().iter().enumerate() {
+            if text != previous {
+                (previous, compiled) = (text, text.map(&compile).transpose()?);
+            }
+            visit(row, compiled.as_ref())?;
+        }
+        Ok(())
+    }
+
+    /// Maps argument 0 with the compiled form of the text argument 1, such as a time zone.
+    fn map_with_compiled<I: ArrowPrimitiveType, O: ArrowPrimitiveType, C>(
+        &self,
+        compile: impl Fn(&str) -> Result<C>,
+        apply: impl Fn(I::Native, &C) -> Result<O::Native>,
+    ) -> Result<ArrayRef> {
+        let values = self.get_primitives::<I>(0)?;
+        if let ColumnarValue::Scalar(constant) = &self.values[1]
+            && let Some(text) = constant.try_as_str().flatten()
+        {
+            let compiled = compile(text)?;
+            return self.finish(values.try_unary::<_, O, _>(|value| apply(value, &compiled))?);
+        }
+        let mut results = PrimitiveArray::<O>::builder(values.len());
+        self.for_each_compiled(1, compile, |row, compiled| {
+            let compiled = compiled.filter(|_| values.is_valid(row));
+            results.append_option(compiled.map(|it| apply(values.value(row), it)).transpose()?);
+            Ok(())
+        })?;
+        self.finish(results.finish())
+    }
+
+    /// Maps the rows in which neither argument 0 nor argument 1 is NULL.
+    fn map_pairs<L: ArrowPrimitiveType, R: ArrowPrimitiveType, O: ArrowPrimitiveType>(
+        &self,
+        apply: impl Fn(L::Native, R::Native) -> Result<O::Native>,
+    ) -> Result<ArrayRef> {
+        let (left, right) = (self.get_primitives::<L>(0)?, self.get_primitives::<R>(1)?);
+        let apply = |left, right| apply(left, right).map_err(Into::into);
+        self.finish(arrow::compute::try_binary::<_, _, _, O>(&left, &right, apply)?)
+    }
+
+    /// Gives `results` the time zone, or the precision and scale, of the return type.
+    fn finish<T: ArrowPrimitiveType>(&self, results: PrimitiveArray<T>) -> Result<ArrayRef> {
+        Ok(Arc::new(results.with_data_type(self.return_type.clone())))
+    }
+}
+
+fn create_range_error(type_name: &str) -> DataFusionError {
+    wrap_error(ErrorKind::NumericOverflow, format!("{type_name} out of range"))
+}
+
+fn create_division_error() -> DataFusionError {
+    wrap_error(ErrorKind::DivisionByZero, "division by zero")
+}

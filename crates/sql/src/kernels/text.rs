@@ -1,0 +1,250 @@
+//! PostgreSQL's text input and output, for the types whose Arrow text differs from it.
+
+use std::fmt::Write;
+use std::sync::Arc;
+
+use arrow::array::ArrayIter;
+use arrow::array::{
+    ArrayAccessor, ArrayRef, AsArray, StringViewBuilder, TimestampMicrosecondArray,
+};
+use arrow::compute::cast;
+use arrow::datatypes::{
+    DataType, Float32Type, Float64Type, IntervalMonthDayNano as Interval, IntervalMonthDayNanoType,
+    TimestampMicrosecondType,
+};
+use chrono::{FixedOffset, NaiveDate};
+use datafusion::common::{DataFusionError, Result, internal_err};
+use shoal_core::ErrorKind;
+
+use super::calendar::{
+    self, MICROS_PER_DAY, MICROS_PER_HOUR, MICROS_PER_MINUTE, MICROS_PER_SECOND, NANOS_PER_MICRO,
+};
+use super::datetime::parse_zone;
+use super::{Arguments, Kernel};
+use crate::error::wrap_error;
+use crate::session::{TimeZone, parse_offset_seconds};
+
+/// `(text, literal zone) -> timestamp[tz]`.
+pub(crate) const PARSE_TIMESTAMP: Kernel = Kernel::new("pg.parse_timestamp", |arguments| {
+    let zone = parse_zone(arguments.get_literal(1))?;
+    let zone = matches!(arguments.return_type, DataType::Timestamp(_, Some(_))).then_some(&zone);
+    let texts = cast(&arguments.get_array(0)?, &DataType::Utf8View)?;
+    let parse = |text: Option<&str>| text.map(|text| parse_timestamp(text, zone)).transpose();
+    arguments.finish(
+        texts.as_string_view().iter().map(parse).collect::<Result<TimestampMicrosecondArray>>()?,
+    )
+});
+/// `(float, timestamp[tz] or interval, literal zone) -> text`.
+pub(crate) const FORMAT: Kernel = Kernel::new("pg.to_text", format_values);
+
+pub(super) fn create_input_error(type_name: &str, text: &str) -> DataFusionError {
+    wrap_error(
+        ErrorKind::InvalidText,
+        format!("invalid input syntax for type {type_name}: {text:?}"),
+    )
+}
+
+/// Parses ISO 8601 input. With `default_zone` the result is an instant. Without, it is the reading
+/// as written, and a zone in `text` is ignored.
+pub(crate) fn parse_timestamp(text: &str, default_zone: Option<&TimeZone>) -> Result<i64> {
+    let (local, zone) =
+        split_timestamp_text(text.trim()).ok_or_else(|| create_input_error("timestamp", text))?;
+    match default_zone {
+        Some(default_zone) => {
+            calendar::convert_from_local(local, zone.as_ref().unwrap_or(default_zone))
+        }
+        None => Ok(local),
+    }
+}
+
+fn split_timestamp_text(text: &str) -> Option<(i64, Option<TimeZone>)> {
+    if text.eq_ignore_ascii_case("epoch") {
+        return Some((0, Some(TimeZone::UTC)));
+    }
+    let (date, rest) = text.split_once([' ', 'T', 't']).unwrap_or((text, ""));
+    let rest = rest.trim_start();
+    let time_length =
+        rest.find(|it: char| !matches!(it, '0'..='9' | ':' | '.')).unwrap_or(rest.len());
+    let (time, zone) = rest.split_at(time_length);
+    let time = if time.is_empty() { 0 } else { parse_time(time)? };
+    let zone = match zone.trim_start() {
+        "" => None,
+        "Z" | "z" => Some(TimeZone::UTC),
+        offset if offset.starts_with(['+', '-']) => Some(parse_iso_offset(offset)?),
+        name => Some(parse_zone(name).ok()?),
+    };
+    Some((calendar::get_midnight(parse_date(date)?) + time, zone))
+}
+
+pub(super) fn parse_iso_offset(text: &str) -> Option<TimeZone> {
+    let seconds = match text.split_at_checked(3) {
+        Some((hours, minutes)) if text.len() == 5 && !text.contains(':') => {
+            parse_offset_seconds(&format!("{hours}:{minutes}"))
+        }
+        _ => parse_offset_seconds(text),
+    };
+    FixedOffset::east_opt(seconds?).map(TimeZone::Fixed)
+}
+
+/// The year comes first and has four digits or more: other orders are ambiguous.
+fn parse_date(text: &str) -> Option<NaiveDate> {
+    let (year, month, day) = match text.split_once(['-', '/']) {
+        Some((year, rest)) => rest.split_once(['-', '/']).map(|(month, day)| (year, month, day))?,
+        None if text.len() == 8 => (text.get(..4)?, text.get(4..6)?, text.get(6..)?),
+        None => return None,
+    };
+    let year = year.parse().ok().filter(|number| year.len() >= 4 && *number > 0)?;
+    NaiveDate::from_ymd_opt(year, month.parse().ok()?, day.parse().ok()?)
+}
+
+fn parse_time(text: &str) -> Option<i64> {
+    let (hour, rest) = text.split_once(':')?;
+    let (minute, second) = rest.split_once(':').unwrap_or((rest, "0"));
+    let (hour, minute) =
+        (hour.parse::<u8>().ok()?, minute.parse::<u8>().ok().filter(|it| *it < 60)?);
+    let second = second.parse::<f64>().ok().filter(|second| *second <= 60.0)?;
+    let micros = i64::from(hour) * MICROS_PER_HOUR
+        + i64::from(minute) * MICROS_PER_MINUTE
+        + (second * MICROS_PER_SECOND as f64).round_ties_even() as i64;
+    (micros <= MICROS_PER_DAY).then_some(micros)
+}
+
+/// Parses a one-dimensional array such as `{a,"b c",NULL}`.
+pub(crate) fn parse_array(text: &str) -> Result<Vec<Option<String>>> {
+    let create_error = || create_input_error("array", text);
+    let body = text
+        .trim()
+        .strip_prefix('{')
+        .and_then(|it| it.strip_suffix('}'))
+        .ok_or_else(create_error)?;
+    let mut elements = Vec::new();
+    if body.trim().is_empty() {
+        return Ok(elements);
+    }
+    // `protected_length` is where the last quoted or escaped character of `element` ends.
+    let (mut element, mut protected_length, mut is_in_quotes) = (String::new(), None, false);
+    let mut characters = body.chars().chain([',']);
+    while let Some(character) = characters.next() {
+        match character {
+            '\\' => {
+                element.extend(characters.next());
+                protected_length = Some(element.len());
+            }
+            '"' => (is_in_quotes, protected_length) = (!is_in_quotes, Some(element.len())),
+            _ if is_in_quotes => element.push(character),
+            '{' | '}' => return Err(create_error()),
+            ',' if element.is_empty() && protected_length.is_none() => return Err(create_error()),
+            ',' => {
+                element.truncate(element.trim_end().len().max(protected_length.unwrap_or(0)));
+                let is_null =
+                    protected_length.take().is_none() && element.eq_ignore_ascii_case("null");
+                elements.push(Some(std::mem::take(&mut element)).filter(|_| !is_null));
+            }
+            _ if character.is_whitespace() && element.is_empty() => {}
+            _ => element.push(character),
+        }
+    }
+    if is_in_quotes || protected_length.is_some() { Err(create_error()) } else { Ok(elements) }
+}
+
+fn format_values(arguments: &Arguments) -> Result<ArrayRef> {
+    let (values, zone) = (arguments.get_array(0)?, parse_zone(arguments.get_literal(1))?);
+    match values.data_type() {
+        DataType::Float32 => format_each(values.as_primitive::<Float32Type>(), |output, value| {
+            write_float(output, value, f32::DIGITS)
+        }),
+        DataType::Float64 => format_each(values.as_primitive::<Float64Type>(), |output, value| {
+            write_float(output, value, f64::DIGITS)
+        }),
+        DataType::Timestamp(_, has_zone) => {
+            format_each(values.as_primitive::<TimestampMicrosecondType>(), |output, value| {
+                write_timestamp(output, value, has_zone.as_ref().map(|_| &zone))
+            })
+        }
+        DataType::Interval(_) => {
+            format_each(values.as_primitive::<IntervalMonthDayNanoType>(), write_interval)
+        }
+        other => internal_err!("pg.to_text does not support {other}"),
+    }
+}
+
+fn format_each<A: ArrayAccessor>(
+    values: A,
+    write_value: impl Fn(&mut String, A::Item) -> Result<()>,
+) -> Result<ArrayRef> {
+    let (mut results, mut text) = (StringViewBuilder::with_capacity(values.len()), String::new());
+    for value in ArrayIter::new(values) {
+        text.clear();
+        results.append_option(
+            value.map(|value| write_value(&mut text, value)).transpose()?.map(|()| &text),
+        );
+    }
+    Ok(Arc::new(results.finish()))
+}
+
+fn write_float<T>(output: &mut String, value: T, max_fixed_digits: u32) -> Result<()>
+where
+    T: std::fmt::Display + std::fmt::LowerExp,
+{
+    let scientific = format!("{value:e}");
+    match scientific
+        .split_once('e')
+        .and_then(|(mantissa, it)| Some((mantissa, it.parse::<i32>().ok()?)))
+    {
+        None => output.push_str(&scientific.replace("inf", "Infinity")),
+        Some((_, exponent)) if (-4..max_fixed_digits as i32).contains(&exponent) => {
+            write!(output, "{value}")?
+        }
+        Some((mantissa, exponent)) => write!(output, "{mantissa}e{exponent:+03}")?,
+    }
+    Ok(())
+}
+
+fn write_timestamp(output: &mut String, value: i64, zone: Option<&TimeZone>) -> Result<()> {
+    let offset = zone.map(|zone| calendar::get_offset(value, zone)).transpose()?;
+    let local = calendar::add_micros(value, offset.unwrap_or(0))?;
+    write!(output, "{} ", calendar::split_timestamp(local)?.date())?;
+    write_clock(output, local.rem_euclid(MICROS_PER_DAY))?;
+    offset.map_or(Ok(()), |offset| write_offset(output, offset))
+}
+
+/// Writes `+HH[:MM[:SS]]`.
+pub(super) fn write_offset(output: &mut String, micros: i64) -> Result<()> {
+    output.push(if micros < 0 { '-' } else { '+' });
+    write_clock(output, micros.abs())?;
+    for unit_micros in [MICROS_PER_MINUTE, MICROS_PER_HOUR] {
+        if micros % unit_micros == 0 {
+            output.truncate(output.len() - ":00".len());
+        }
+    }
+    Ok(())
+}
+
+/// Writes non-negative `micros` as `HH:MM:SS[.fraction]`.
+fn write_clock(output: &mut String, micros: i64) -> Result<()> {
+    let (seconds, fraction) = (micros / MICROS_PER_SECOND, micros % MICROS_PER_SECOND);
+    write!(output, "{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60)?;
+    if fraction != 0 {
+        write!(output, ".{fraction:06}")?;
+        output.truncate(output.trim_end_matches('0').len());
+    }
+    Ok(())
+}
+
+fn write_interval(output: &mut String, interval: Interval) -> Result<()> {
+    let parts =
+        [(interval.months / 12, "year"), (interval.months % 12, "mon"), (interval.days, "day")];
+    // A positive part has a sign only directly after a negative one.
+    let mut positive_sign = "";
+    for (count, unit) in parts.into_iter().filter(|(count, _)| *count != 0) {
+        let sign = if count > 0 { positive_sign } else { "" };
+        write!(output, "{sign}{count} {unit}{} ", if count == 1 { "" } else { "s" })?;
+        positive_sign = if count < 0 { "+" } else { "" };
+    }
+    let micros = interval.nanoseconds / NANOS_PER_MICRO;
+    if micros == 0 && output.pop().is_some() {
+        return Ok(());
+    }
+    output.push_str(if micros < 0 { "-" } else { positive_sign });
+    write_clock(output, micros.abs())
+}

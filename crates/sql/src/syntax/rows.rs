@@ -1,0 +1,56 @@
+//! Comparisons of row constructors, such as `(a, b) < (c, d)`.
+//!
+//! DataFusion compares them as structs, in which NULL is an ordinary value. They are expanded to
+//! comparisons of their fields, which gives three-valued logic and lets each field prune.
+
+use datafusion::sql::sqlparser::ast::BinaryOperator::{
+    self, And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or,
+};
+use datafusion::sql::sqlparser::ast::{Expr, UnaryOperator};
+use itertools::Itertools;
+
+/// The expansion of `<` is two levels deeper for each field.
+const MAX_FIELD_COUNT: usize = 32;
+
+/// Returns the expansion of `expr` if it compares rows of equal length.
+pub(super) fn expand_row_comparison(expr: &Expr) -> Option<Expr> {
+    match expr {
+        Expr::BinaryOp { left, op, right } => compare_rows(left, op, right),
+        Expr::InList { expr, list, negated } => {
+            let tests: Option<Vec<_>> =
+                list.iter().map(|row| compare_rows(expr, &Eq, row)).collect();
+            let test = tests?.into_iter().tree_reduce(|left, right| combine(left, Or, right))?;
+            Some(if *negated {
+                Expr::UnaryOp { op: UnaryOperator::Not, expr: Box::new(test) }
+            } else {
+                test
+            })
+        }
+        _ => None,
+    }
+}
+
+fn compare_rows(left: &Expr, operator: &BinaryOperator, right: &Expr) -> Option<Expr> {
+    let (Expr::Tuple(left), Expr::Tuple(right)) = (left, right) else { return None };
+    if left.len() != right.len() || left.len() > MAX_FIELD_COUNT {
+        return None;
+    }
+    let compare =
+        |index: usize, operator| combine(left[index].clone(), operator, right[index].clone());
+    let last = left.len().checked_sub(1)?;
+    let mut test = compare(last, operator.clone());
+    for index in (0..last).rev() {
+        test = match operator {
+            Eq => combine(compare(index, Eq), And, test),
+            NotEq => combine(compare(index, NotEq), Or, test),
+            Lt | LtEq => combine(compare(index, Lt), Or, combine(compare(index, Eq), And, test)),
+            Gt | GtEq => combine(compare(index, Gt), Or, combine(compare(index, Eq), And, test)),
+            _ => return None,
+        };
+    }
+    Some(test)
+}
+
+fn combine(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
+    Expr::BinaryOp { left: Box::new(left), op, right: Box::new(right) }
+}

@@ -1,0 +1,6 @@
+//! Tests of the SQL crate through its public interface.
+
+mod logic;
+mod planning;
+mod statements;
+mod support;

@@ -1,0 +1,168 @@
+//! Parsing, its limits, and sessions.
+
+use std::time::Duration;
+
+use shoal_core::{ErrorKind, QueryId, WorkloadClass};
+use shoal_sql::{MAX_NESTING_DEPTH, MAX_SQL_BYTES, Reattach, Session, Statement, parse};
+
+use crate::support::{create_session, parse_query, plan_query, run_query};
+
+fn get_error_kind(sql: &str) -> ErrorKind {
+    parse(sql).err().unwrap_or_else(|| panic!("{sql:.100} was accepted")).kind
+}
+
+fn apply_settings(session: &mut Session, sql: &str) {
+    for statement in parse(sql).unwrap() {
+        match statement {
+            Statement::Set { name, value, .. } => session.set(&name, &value).unwrap(),
+            Statement::Reset { name } => session.reset(name.as_deref()).unwrap(),
+            other => panic!("{other:?} changes no setting"),
+        }
+    }
+}
+
+#[test]
+fn blank_text_has_no_statements() {
+    for sql in ["", " \n", "-- ping", "/* a /* nested */ comment */ ;;"] {
+        assert!(parse(sql).unwrap().is_empty(), "{sql}");
+    }
+}
+
+#[test]
+fn each_query_keeps_its_own_text() {
+    let statements = parse("select 'é;\n' ;\n /* next */ SELECT  2 -- end").unwrap();
+    let [Statement::Query(first), Statement::Query(second)] = &statements[..] else { panic!() };
+    assert_eq!([first.get_text(), second.get_text()], ["select 'é;\n'", "SELECT  2"]);
+}
+
+#[test]
+fn statements_that_write_or_name_a_file_are_refused() {
+    for sql in [
+        "COPY (SELECT 1) TO 'out.csv'",
+        "CREATE EXTERNAL TABLE t STORED AS CSV LOCATION 'in.csv'",
+        "insert into t values (1)",
+        "SELECT 1; DROP TABLE t",
+        "SELECT 1 INTO t",
+        "SELECT * FROM t FOR UPDATE",
+        "WITH d AS (DELETE FROM t RETURNING *) SELECT * FROM d",
+        "EXPLAIN ANALYZE INSERT INTO t VALUES (1)",
+        "SELECT * FROM 'data.parquet'",
+        "SELECT * FROM \"../other\".t",
+    ] {
+        assert_eq!(get_error_kind(sql), ErrorKind::ReadOnly, "{sql}");
+    }
+    assert_eq!(get_error_kind("SELECT * FROM read_parquet('a')"), ErrorKind::UndefinedFunction);
+    assert!(create_session().set("datafusion.execution.batch_size", "1").is_err());
+}
+
+#[test]
+fn oversized_statements_are_refused() {
+    let count = 100_000;
+    for sql in [
+        format!("SELECT '{}'", "x".repeat(MAX_SQL_BYTES)),
+        format!("SELECT a{}", " OR a".repeat(count)),
+        format!("SELECT 1{}", "+1".repeat(count)),
+        format!("SELECT 1{}", "::int".repeat(count)),
+        format!("SELECT 1::int{}", "[]".repeat(count)),
+        format!("SELECT {}1{}", "(".repeat(count), ")".repeat(count)),
+        format!("SELECT {}a", "NOT ".repeat(count)),
+        format!("SELECT {}1", "CASE WHEN ".repeat(count)),
+        format!("SELECT 1{}", " UNION SELECT 1".repeat(count / 2)),
+        format!("SELECT 1 FROM t{}", ", t".repeat(count)),
+        format!("SELECT 1{} FROM FROM", "+1".repeat(count)),
+        format!("SELECT {}1 +", "CAST(".repeat(100)),
+        format!("SELECT 1 FROM {}t +", "(".repeat(100)),
+        format!("{}SELECT 1", "EXPLAIN ".repeat(count)),
+    ] {
+        let kind = get_error_kind(&sql);
+        assert!(
+            matches!(kind, ErrorKind::LimitExceeded | ErrorKind::Syntax),
+            "{sql:.50}: {kind:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn large_statements_within_the_limits_are_planned() {
+    let session = create_session();
+    let list = (0..20_000).map(|number| number.to_string()).collect::<Vec<_>>().join(",");
+    let sql = format!("SELECT count(*) FROM (VALUES (5), (-5)) t(x) WHERE x IN ({list})");
+    assert_eq!(run_query(&session, &sql, &[]).await.unwrap(), [["1"]]);
+
+    let chain: String =
+        (0..500).map(|number| format!(" OR id > {number} AND weight < {number}")).collect();
+    let depth = MAX_NESTING_DEPTH - 4;
+    for sql in [
+        format!("SELECT id FROM freight.shipments WHERE false{chain}"),
+        format!("SELECT id{} FROM freight.shipments", " + id".repeat(depth)),
+        format!("SELECT 1{}", " UNION ALL SELECT 1".repeat(200)),
+        format!("{}SELECT 1{}", "SELECT * FROM (".repeat(depth), ") t".repeat(depth)),
+    ] {
+        plan_query(&session, &sql, &[]).await.unwrap();
+    }
+}
+
+#[test]
+fn query_result_is_a_reattach() {
+    let id = QueryId(7);
+    let statements =
+        parse(&format!("select * from query_result('{id}'); SELECT * FROM query_result($1)"))
+            .unwrap();
+    let [Statement::Reattach(literal), Statement::Reattach(parameter)] = &statements[..] else {
+        panic!()
+    };
+    assert_eq!(*literal, Reattach::Id(id));
+    assert_eq!(parameter.get_query_id(&[id.to_string().into()]).unwrap(), id);
+    assert_eq!(get_error_kind("SELECT * FROM query_result('x')"), ErrorKind::UnknownQuery);
+    assert_eq!(get_error_kind("SELECT * FROM query_result($1) LIMIT 1"), ErrorKind::Unsupported);
+}
+
+#[test]
+fn commands_that_drivers_send_are_accepted() {
+    let sql = "BEGIN READ ONLY; SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL READ COMMITTED;
+        DEALLOCATE ALL; COMMIT; END; ROLLBACK; CLOSE ALL; UNLISTEN *; RESET ALL; DISCARD ALL";
+    assert_eq!(parse(sql).unwrap().len(), 10);
+    assert!(matches!(
+        parse("EXPLAIN (ANALYZE) SELECT 1").unwrap()[..],
+        [Statement::Explain { analyze: true, .. }]
+    ));
+    for (sql, expected) in [
+        ("SHOW TRANSACTION ISOLATION LEVEL", "read committed"),
+        ("show time zone", "UTC"),
+        ("show standard_conforming_strings", "on"),
+        ("SHOW shoal.workload_class", "analyst"),
+    ] {
+        let [Statement::Show { name: Some(name) }] = &parse(sql).unwrap()[..] else {
+            panic!("{sql}")
+        };
+        assert_eq!(create_session().show(name).unwrap().value, expected);
+    }
+    assert!(!parse_query("WITH t AS (SELECT 1) SELECT * FROM t").unwrap().has_tables());
+}
+
+#[test]
+fn settings_are_validated_and_reset() {
+    let mut session = Session::new("dashboard", "lake");
+    session.set_default("TimeZone", "europe/berlin").unwrap();
+    apply_settings(
+        &mut session,
+        "SET shoal.workload_class = analyst; SET statement_timeout TO '1.5s'; SET TIME ZONE 'UTC+3';
+         SET shoal.takeover_timeout = off; SET shoal.fragment_cache = off; SET search_path = 'A', b",
+    );
+    assert_eq!(session.get_workload_class(), WorkloadClass::Analyst);
+    assert_eq!(session.get_statement_timeout(), Some(Duration::from_millis(1500)));
+    assert_eq!(session.get_takeover_timeout(), None);
+    assert_eq!(session.get_time_zone(), "-03:00");
+    assert_eq!(session.get_search_path(), ["A", "b"]);
+    assert!(!session.is_fragment_cache_enabled());
+    for (name, value) in
+        [("timezone", "Mars"), ("statement_timeout", "-1"), ("server_version", "9")]
+    {
+        assert_eq!(session.set(name, value).unwrap_err().kind, ErrorKind::InvalidParameter);
+    }
+
+    apply_settings(&mut session, "RESET ALL");
+    assert_eq!(session.get_workload_class(), WorkloadClass::Dashboard);
+    assert_eq!(session.get_takeover_timeout(), Some(Duration::from_secs(60)));
+    assert_eq!(session.get_time_zone(), "Europe/Berlin");
+}
