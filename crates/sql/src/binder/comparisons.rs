@@ -40,6 +40,12 @@ impl Binder {
             {
                 self.compare_date(left.expr, operator, self.convert_operand(right, TIMESTAMP)?)
             }
+            // DataFusion's ranks are unsigned, and a bound on one is recognised only without a cast.
+            _ if left.data_type == DataType::UInt64
+                && matches!(right.expr, Expr::Literal(ScalarValue::Int32(Some(0..)), _)) =>
+            {
+                Ok(binary_expr(left.expr, operator, self.convert(right, &DataType::UInt64)?))
+            }
             (Timestamp, TimestampTz) if is_zone_fixed && is_constant(&right.expr) => {
                 self.bind_comparison(left, operator, self.convert_operand(right, TIMESTAMP)?)
             }

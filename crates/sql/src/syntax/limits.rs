@@ -13,7 +13,7 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use shoal_core::{Error, ErrorKind, Result};
 
-use super::break_on_error;
+use super::{break_on_error, fold_object_name};
 
 /// The longest SQL text, in bytes.
 pub const MAX_SQL_BYTES: usize = 1 << 20;
@@ -152,12 +152,14 @@ impl VisitorMut for TreeSize {
 
 /// Some constructs expand to copies of an operand, so nesting them grows the plan exponentially.
 fn count_levels(expr: &Expr) -> usize {
-    match expr {
-        Expr::Between { .. } | Expr::AnyOp { .. } | Expr::AllOp { .. } | Expr::Tuple(_) => {
-            MAX_NESTING_DEPTH / 8
+    let is_copying = match expr {
+        Expr::Between { .. } | Expr::AnyOp { .. } | Expr::AllOp { .. } | Expr::Tuple(_) => true,
+        Expr::Function(call) => {
+            fold_object_name(&call.name).pop().is_some_and(|name| name == "avg")
         }
-        _ => 1,
-    }
+        _ => false,
+    };
+    if is_copying { MAX_NESTING_DEPTH / 8 } else { 1 }
 }
 
 fn count_set_operands(body: &SetExpr) -> usize {
