@@ -1,14 +1,16 @@
 //! Finds the current metadata file of a table in the Hadoop layout.
 //!
 //! Creating `vN.metadata.json` commits version N. `version-hint.text` is updated afterwards, if at
-//! all, so only the absence of version N + 1 proves that N is current.
+//! all, and cleanup may delete any version but the last. So only a listing proves that N is
+//! current. The absence of N + 1 stands in for a listing while the hint agrees and N was current
+//! moments ago.
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::try_join;
 use object_store::ObjectMeta;
 use shoal_core::{Error, ErrorKind, Result};
-use shoal_storage::Storage;
+use shoal_storage::{Storage, get_e_tag};
 
 /// Writers choose between these at each commit.
 const SUFFIXES: [&str; 2] = [".metadata.json", ".gz.metadata.json"];
@@ -16,8 +18,8 @@ const SUFFIXES: [&str; 2] = [".metadata.json", ".gz.metadata.json"];
 /// Early writers' name for compressed metadata. It is probed only for a table that already has it.
 const LEGACY_SUFFIX: &str = ".metadata.json.gz";
 
-/// The version and the suffix of a metadata file.
-type FileName = (u64, &'static str);
+/// Sorts before the metadata files, and after the manifests and manifest lists of all writers.
+const LISTING_START: &str = "v";
 
 /// A metadata file that was read.
 #[derive(Clone, Debug)]
@@ -26,9 +28,15 @@ pub(crate) struct MetadataFile {
     version: u64,
     suffix: &'static str,
     size: u64,
-    /// Detects a table that was dropped and recreated. A candidate has none until it is confirmed,
-    /// one round trip after it was read.
+    /// Of the bytes that were read. It detects a table that was dropped and recreated.
     e_tag: Option<String>,
+    has_current_hint: bool,
+}
+
+impl MetadataFile {
+    fn is_same_object(&self, object: &ObjectMeta) -> bool {
+        object.size == self.size && get_e_tag(object) == self.e_tag.as_deref()
+    }
 }
 
 /// The outcome of one step of a lookup.
@@ -54,31 +62,30 @@ impl MetadataDirectory {
         Self { storage, url: format!("{table_url}/metadata") }
     }
 
-    /// Starts a lookup of a table that is not known yet.
-    pub(crate) async fn follow_hint(&self) -> Result<Discovery> {
-        match self.read_hint().await? {
-            Some(version) => self.read_version_or_list(version).await,
-            None => self.find_by_listing().await,
-        }
-    }
-
-    /// Checks whether `known` is current, in one round trip unless it is several versions behind.
+    /// Checks whether `known`, which was current moments ago, still is. That takes one round trip
+    /// unless it is several versions behind or the hint is wrong.
     pub(crate) async fn check_file(&self, known: &MetadataFile) -> Result<Discovery> {
+        if !known.has_current_hint {
+            return self.find_by_listing(Some(known)).await;
+        }
         let next_version = known.version + 1;
         let (hint, object, next) = try_join!(
             self.read_hint(),
             self.storage.head_optional(&known.url),
             self.read_version(next_version, known.suffix == LEGACY_SUFFIX),
         )?;
-        let e_tag = object.as_ref().and_then(get_e_tag);
-        let is_unchanged = object.is_some_and(|object| object.size == known.size)
-            && (known.e_tag.is_none() || known.e_tag == e_tag);
-        match (hint.unwrap_or(0), next) {
-            (hint, Some(next)) if hint <= next_version => Ok(next),
-            // Cleanup may have deleted the versions in between and left the known one.
-            (hint, _) if hint > known.version => self.read_version_or_list(hint).await,
-            _ if is_unchanged => Ok(Discovery::Confirmed(MetadataFile { e_tag, ..known.clone() })),
-            _ => self.find_by_listing().await,
+        let is_unchanged = object.is_some_and(|object| known.is_same_object(&object));
+        let discovery = match (hint, next) {
+            (Some(hint), None) if hint == known.version && is_unchanged => {
+                Some(Discovery::Confirmed(known.clone()))
+            }
+            (Some(hint), next) if hint == next_version => next,
+            (Some(hint), _) if hint > next_version => self.read_version(hint, false).await?,
+            _ => None,
+        };
+        match discovery {
+            Some(discovery) => Ok(discovery),
+            None => self.find_by_listing(Some(known)).await,
         }
     }
 
@@ -88,13 +95,19 @@ impl MetadataDirectory {
         Ok(self.storage.head_optional(&url).await?.is_some())
     }
 
-    /// Reads the highest version. The cost grows with the directory, which also holds manifests.
-    pub(crate) async fn find_by_listing(&self) -> Result<Discovery> {
-        let Some(((version, suffix), e_tag)) = self.list_highest_version().await? else {
-            return Ok(Discovery::Absent);
+    /// Finds the highest version. The cost grows with the number of versions that are retained.
+    pub(crate) async fn find_by_listing(&self, known: Option<&MetadataFile>) -> Result<Discovery> {
+        let (hint, highest) = try_join!(self.read_hint(), self.list_highest_version())?;
+        let Some((version, suffix, object)) = highest else { return Ok(Discovery::Absent) };
+        let has_current_hint = hint == Some(version);
+        let is_highest = |known: &&MetadataFile| {
+            (known.version, known.suffix) == (version, suffix) && known.is_same_object(&object)
         };
+        if let Some(known) = known.filter(is_highest) {
+            return Ok(Discovery::Confirmed(MetadataFile { has_current_hint, ..known.clone() }));
+        }
         if let Some((file, bytes)) = self.read_file(version, suffix).await? {
-            return Ok(Discovery::Listed(MetadataFile { e_tag, ..file }, bytes));
+            return Ok(Discovery::Listed(MetadataFile { has_current_hint, ..file }, bytes));
         }
         if self.list_highest_version().await?.is_none() {
             return Ok(Discovery::Absent);
@@ -108,13 +121,17 @@ impl MetadataDirectory {
         Ok(self.read_hint().await?.is_some() || self.list_highest_version().await?.is_some())
     }
 
-    /// Returns the name and the entity tag of the highest version.
-    async fn list_highest_version(&self) -> Result<Option<(FileName, Option<String>)>> {
+    /// Returns the highest version, its suffix and its object.
+    async fn list_highest_version(&self) -> Result<Option<(u64, &'static str, ObjectMeta)>> {
         metrics::counter!("shoal_catalog_listings_total").increment(1);
-        let objects = self.storage.list_children(&self.url).await?.objects;
-        let parse =
-            |it: &ObjectMeta| Some((parse_file_name(it.location.filename()?)?, get_e_tag(it)));
-        Ok(objects.iter().filter_map(parse).max())
+        let (_, directory) = self.storage.resolve(&self.url)?;
+        let objects = self.storage.list_after(&self.url, Some(LISTING_START)).await?;
+        let parse = |object: ObjectMeta| {
+            let name = object.location.as_ref().strip_prefix(directory.as_ref())?;
+            let (version, suffix) = parse_file_name(name.strip_prefix('/')?)?;
+            Some((version, suffix, object))
+        };
+        Ok(objects.into_iter().filter_map(parse).max_by_key(|&(version, ..)| version))
     }
 
     async fn read_hint(&self) -> Result<Option<u64>> {
@@ -125,13 +142,6 @@ impl MetadataDirectory {
             hint => hint?,
         };
         Ok(hint.and_then(|bytes| parse_version(str::from_utf8(&bytes).ok()?.trim())))
-    }
-
-    async fn read_version_or_list(&self, version: u64) -> Result<Discovery> {
-        match self.read_version(version, false).await? {
-            Some(candidate) => Ok(candidate),
-            None => self.find_by_listing().await,
-        }
     }
 
     async fn read_version(&self, version: u64, is_legacy: bool) -> Result<Option<Discovery>> {
@@ -147,9 +157,14 @@ impl MetadataDirectory {
         suffix: &'static str,
     ) -> Result<Option<(MetadataFile, Bytes)>> {
         let url = self.format_url(version, suffix);
-        let Some(bytes) = self.storage.read_optional(&url).await? else { return Ok(None) };
+        let Some((bytes, e_tag)) = self.storage.read_with_e_tag(&url).await? else {
+            return Ok(None);
+        };
         let size = bytes.len() as u64;
-        Ok(Some((MetadataFile { url, version, suffix, size, e_tag: None }, bytes)))
+        Ok(Some((
+            MetadataFile { url, version, suffix, size, e_tag, has_current_hint: true },
+            bytes,
+        )))
     }
 
     fn format_url(&self, version: u64, suffix: &str) -> String {
@@ -157,12 +172,7 @@ impl MetadataDirectory {
     }
 }
 
-/// Some stores quote the entity tag in a response header and not in a listing.
-fn get_e_tag(object: &ObjectMeta) -> Option<String> {
-    Some(object.e_tag.as_ref()?.trim_matches('"').to_owned())
-}
-
-fn parse_file_name(name: &str) -> Option<FileName> {
+fn parse_file_name(name: &str) -> Option<(u64, &'static str)> {
     let mut suffixes = SUFFIXES.into_iter().chain([LEGACY_SUFFIX]);
     suffixes.find_map(|it| Some((parse_version(name.strip_prefix('v')?.strip_suffix(it)?)?, it)))
 }

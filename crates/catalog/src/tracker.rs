@@ -17,6 +17,10 @@ use crate::run_decoder;
 /// A lookup that has not caught up after this many steps lists the directory.
 const MAX_PROBE_STEPS: usize = 4;
 
+/// A version that has not been seen without a successor for this long is confirmed by a listing:
+/// the successor may have been created and deleted meanwhile. It exceeds [`MAX_POLL_INTERVAL`].
+const MAX_UNOBSERVED_TIME: Duration = Duration::from_secs(20);
+
 /// A writer on a local disk may still be filling a new metadata file, so an invalid one is read
 /// again this many times before it is an error.
 const MAX_PARSE_RETRIES: usize = 3;
@@ -54,9 +58,17 @@ struct State {
     known: Option<Version>,
     /// The start of the latest step that set `known`.
     updated_at: Option<Instant>,
+    /// The end of the period, starting at `updated_at`, in which polls found no successor.
+    observed_at: Option<Instant>,
     /// `Some` while the poller runs.
     last_used_at: Option<Instant>,
     tasks: JoinSet<()>,
+}
+
+impl State {
+    fn is_recently_observed(&self) -> bool {
+        self.observed_at.is_some_and(|time| time.elapsed() < MAX_UNOBSERVED_TIME)
+    }
 }
 
 impl TableTracker {
@@ -81,14 +93,18 @@ impl TableTracker {
     }
 
     async fn find_current(&self) -> Result<Option<Arc<TableMetadata>>> {
-        let mut known = self.state.lock().known.clone();
+        let (mut known, is_recently_observed) = {
+            let state = self.state.lock();
+            (state.known.clone(), state.is_recently_observed())
+        };
         let (mut step_count, mut retry_count) = (0, 0);
         loop {
             let started_at = Instant::now();
-            let discovery = match &known {
-                _ if step_count >= MAX_PROBE_STEPS => self.directory.find_by_listing().await?,
-                Some(known) => self.directory.check_file(&known.file).await?,
-                None => self.directory.follow_hint().await?,
+            let discovery = match known.as_ref().map(|known| &known.file) {
+                Some(file) if is_recently_observed && step_count < MAX_PROBE_STEPS => {
+                    self.directory.check_file(file).await?
+                }
+                file => self.directory.find_by_listing(file).await?,
             };
             step_count += 1;
             let is_current = !matches!(discovery, Discovery::Candidate(..));
@@ -142,6 +158,7 @@ impl TableTracker {
         if state.updated_at <= Some(started_at) {
             state.known = version.clone();
             state.updated_at = Some(started_at);
+            state.observed_at = Some(started_at);
         }
     }
 
@@ -161,7 +178,12 @@ impl TableTracker {
             state.known.clone()?
         };
         metrics::counter!("shoal_catalog_polls_total").increment(1);
-        if self.directory.probe_successor(&known.file).await == Ok(true) {
+        let (started_at, is_recently_observed) =
+            (Instant::now(), self.state.lock().is_recently_observed());
+        let has_successor = self.directory.probe_successor(&known.file).await;
+        if has_successor == Ok(false) && is_recently_observed {
+            self.state.lock().observed_at = Some(started_at);
+        } else if has_successor == Ok(true) {
             match self.find_current().await {
                 Ok(_) => return Some(MIN_POLL_INTERVAL),
                 Err(error) => tracing::debug!(%error, "table refresh failed"),

@@ -20,7 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::location::{Location, Provider};
 use crate::policy::{Policy, RequestClass};
-pub use crate::request::classify_error;
+pub use crate::request::{classify_error, get_e_tag};
 
 /// The object stores that a process reads. Clones share connections and limits.
 ///
@@ -79,7 +79,7 @@ impl Storage {
 
     /// Reads a whole object.
     pub async fn read(&self, url: &str) -> Result<Bytes> {
-        self.get(url, RequestClass::Metadata, None).await
+        Ok(self.get(url, RequestClass::Metadata, None).await?.0)
     }
 
     /// Reads a whole object, or returns `None` if it does not exist.
@@ -87,14 +87,30 @@ impl Storage {
         ignore_missing(self.read(url).await)
     }
 
+    /// Like [`Self::read_optional`], and also returns the entity tag of the bytes that were read.
+    pub async fn read_with_e_tag(&self, url: &str) -> Result<Option<(Bytes, Option<String>)>> {
+        ignore_missing(self.get(url, RequestClass::Metadata, None).await)
+    }
+
     /// Reads exactly `range`. An object that ends before `range.end` is [`ErrorKind::Corrupt`].
     pub async fn read_range(&self, url: &str, range: Range<u64>) -> Result<Bytes> {
+        self.read_range_if_match(url, range, None).await
+    }
+
+    /// Like [`Self::read_range`], but an object whose entity tag differs from a given `e_tag` is
+    /// [`ErrorKind::MissingFile`].
+    pub async fn read_range_if_match(
+        &self,
+        url: &str,
+        range: Range<u64>,
+        e_tag: Option<&str>,
+    ) -> Result<Bytes> {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
         let byte_count = range.end - range.start;
         let bounds = GetRange::Bounded(range.clone());
-        let bytes = self.get(url, RequestClass::Range(byte_count), Some(bounds)).await?;
+        let bytes = self.get_if_match(url, byte_count, bounds, e_tag).await?;
         if bytes.len() as u64 != byte_count {
             let size = range.start + bytes.len() as u64;
             let message = format!("cannot read bytes {range:?} of {url}: its size is {size}");
@@ -105,12 +121,24 @@ impl Storage {
 
     /// Reads the last `byte_count` bytes of an object, or all of a shorter one.
     pub async fn read_suffix(&self, url: &str, byte_count: u64) -> Result<Bytes> {
+        self.read_suffix_if_match(url, byte_count, None).await
+    }
+
+    /// Like [`Self::read_suffix`], with the condition of [`Self::read_range_if_match`].
+    pub async fn read_suffix_if_match(
+        &self,
+        url: &str,
+        byte_count: u64,
+        e_tag: Option<&str>,
+    ) -> Result<Bytes> {
         // Azure has no suffix ranges.
         if byte_count == 0 || Location::parse(url)?.provider == Provider::Azure {
             let size = self.head(url).await?.size;
-            return self.read_range(url, size.saturating_sub(byte_count)..size).await;
+            return self
+                .read_range_if_match(url, size.saturating_sub(byte_count)..size, e_tag)
+                .await;
         }
-        self.get(url, RequestClass::Range(byte_count), Some(GetRange::Suffix(byte_count))).await
+        self.get_if_match(url, byte_count, GetRange::Suffix(byte_count), e_tag).await
     }
 
     /// Returns an object's metadata, or `None` if it does not exist.
@@ -120,8 +148,20 @@ impl Storage {
 
     /// Lists all objects below the directory `url`, at any depth, in key order.
     pub async fn list(&self, url: &str) -> Result<Vec<ObjectMeta>> {
+        self.list_after(url, None).await
+    }
+
+    /// Like [`Self::list`], without the keys up to the name `start_after` in the directory.
+    pub async fn list_after(
+        &self,
+        url: &str,
+        start_after: Option<&'static str>,
+    ) -> Result<Vec<ObjectMeta>> {
         self.spawn(url, |bucket, path| async move {
-            bucket.policy.run(RequestClass::List, || request::list(&*bucket.store, &path)).await
+            bucket
+                .policy
+                .run(RequestClass::List, || request::list(&*bucket.store, &path, start_after))
+                .await
         })
         .await
     }
@@ -142,7 +182,27 @@ impl Storage {
         .await
     }
 
-    async fn get(&self, url: &str, class: RequestClass, range: Option<GetRange>) -> Result<Bytes> {
+    async fn get_if_match(
+        &self,
+        url: &str,
+        byte_count: u64,
+        range: GetRange,
+        e_tag: Option<&str>,
+    ) -> Result<Bytes> {
+        let (bytes, actual) = self.get(url, RequestClass::Range(byte_count), Some(range)).await?;
+        if e_tag.zip(actual).is_some_and(|(expected, actual)| expected != actual) {
+            let message = format!("{url} was overwritten after it was listed");
+            return Err(Error::new(ErrorKind::MissingFile, message));
+        }
+        Ok(bytes)
+    }
+
+    async fn get(
+        &self,
+        url: &str,
+        class: RequestClass,
+        range: Option<GetRange>,
+    ) -> Result<(Bytes, Option<String>)> {
         self.spawn(url, |bucket, path| async move {
             bucket.policy.run(class, || request::get(&*bucket.store, &path, range.clone())).await
         })

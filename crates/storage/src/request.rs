@@ -17,13 +17,15 @@ const MIN_BYTES_PER_SECOND: f64 = 512.0 * 1024.0;
 /// The timeout of a delimited listing, whose pages `object_store` does not expose.
 const DELIMITED_LIST_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// Returns the body and its entity tag.
 pub(crate) async fn get(
     store: &dyn ObjectStore,
     path: &Path,
     range: Option<GetRange>,
-) -> Result<Bytes> {
+) -> Result<(Bytes, Option<String>)> {
     let options = GetOptions::new().with_range(range);
     let response = apply_timeout(PROGRESS_TIMEOUT, store.get_opts(path, options)).await?;
+    let e_tag = get_e_tag(&response.meta).map(String::from);
     let byte_count = response.range.end - response.range.start;
     let timeout =
         PROGRESS_TIMEOUT + Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND);
@@ -43,7 +45,12 @@ pub(crate) async fn get(
         let message = format!("received {} of {byte_count} bytes", body.len());
         return Err(Error::new(ErrorKind::Unavailable, message));
     }
-    Ok(body)
+    Ok((body, e_tag))
+}
+
+/// Returns the entity tag of `object` without quotes, which some stores omit in listings.
+pub fn get_e_tag(object: &ObjectMeta) -> Option<&str> {
+    Some(object.e_tag.as_ref()?.trim_matches('"'))
 }
 
 pub(crate) async fn head(store: &dyn ObjectStore, path: &Path) -> Result<ObjectMeta> {
@@ -51,8 +58,15 @@ pub(crate) async fn head(store: &dyn ObjectStore, path: &Path) -> Result<ObjectM
     Ok(apply_timeout(PROGRESS_TIMEOUT, response).await?.meta)
 }
 
-pub(crate) async fn list(store: &dyn ObjectStore, prefix: &Path) -> Result<Vec<ObjectMeta>> {
-    let mut listing = store.list(Some(prefix));
+pub(crate) async fn list(
+    store: &dyn ObjectStore,
+    prefix: &Path,
+    start_after: Option<&str>,
+) -> Result<Vec<ObjectMeta>> {
+    let mut listing = match start_after {
+        Some(name) => store.list_with_offset(Some(prefix), &prefix.clone().join(name)),
+        None => store.list(Some(prefix)),
+    };
     let mut objects = Vec::new();
     while let Some(object) = apply_timeout(PROGRESS_TIMEOUT, listing.try_next()).await? {
         objects.push(object);
@@ -93,6 +107,8 @@ pub fn classify_error(error: object_store::Error) -> Error {
         Source::NotSupported { .. } | Source::NotImplemented { .. } => ErrorKind::Unsupported,
         Source::InvalidPath { .. } => ErrorKind::InvalidParameter,
         Source::Generic { store: "LocalFileSystem", .. } => classify_local_error(&error),
+        // S3 answers a suffix range of an empty object with 200.
+        _ if message.contains("non-partial response when range requested") => ErrorKind::Corrupt,
         _ => match parse_status(&message) {
             Some(401 | 403) => ErrorKind::PermissionDenied,
             Some(404) => ErrorKind::MissingFile,

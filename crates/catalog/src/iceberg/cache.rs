@@ -50,8 +50,8 @@ impl ManifestCache {
         })?;
         let load = async {
             metrics::counter!("shoal_catalog_manifest_list_loads_total").increment(1);
-            let metadata = metadata.clone();
-            self.load_file(url, move |bytes| ManifestList::decode(bytes, &metadata)).await
+            let (metadata, totals) = (metadata.clone(), snapshot.summary.unwrap_or_default());
+            self.load_file(url, move |bytes| ManifestList::decode(bytes, totals, &metadata)).await
         };
         self.lists.get_or_insert_async(&(url.clone(), snapshot.snapshot_id), load).await
     }

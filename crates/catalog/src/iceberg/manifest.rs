@@ -77,11 +77,7 @@ impl Manifest {
         let statuses = entries.get_numbers::<Int32Type>("status")?;
         let rows: Vec<usize> =
             (0..statuses.len()).filter(|&row| statuses.value(row) != DELETED_STATUS).collect();
-        // A file that ends at a block boundary is valid Avro. Some writers record a wrong size, so
-        // the size alone does not prove truncation.
-        if (bytes.len() as u64) < manifest.size
-            && Some(rows.len() as u64) < manifest.live_file_count
-        {
+        if is_truncated(manifest, bytes.len() as u64, rows.len() as u64) {
             return Err(DecodeError::Corrupt("the file is truncated".into()));
         }
         let records = entries.get_records("data_file")?;
@@ -97,6 +93,15 @@ impl Manifest {
     pub(super) fn get_memory_bytes(&self) -> usize {
         self.bounds.get_memory_bytes()
             + self.files.iter().map(DataFile::get_memory_bytes).sum::<usize>()
+    }
+}
+
+/// A file that ends at a block boundary is valid Avro. Some writers record a wrong size or a wrong
+/// count, so where there are both, both must disagree.
+fn is_truncated(manifest: &ManifestFile, size: u64, live_file_count: u64) -> bool {
+    match manifest.live_file_count {
+        Some(expected_count) => live_file_count < expected_count && size != manifest.size,
+        None => size < manifest.size,
     }
 }
 

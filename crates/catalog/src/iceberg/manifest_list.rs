@@ -7,6 +7,7 @@ use arrow::datatypes::{Int32Type, Int64Type};
 
 use super::TableMetadata;
 use super::avro::{DecodeError, DecodeResult, Records, get_element_range, get_value};
+use super::metadata::SnapshotTotals;
 use super::partition::FieldSummary;
 use crate::pruning::{BoundsIndex, BoundsIndexBuilder};
 
@@ -17,10 +18,14 @@ const DATA_CONTENT: i32 = 0;
 pub(crate) struct ManifestFile {
     pub url: Arc<str>,
     pub size: u64,
+    /// Whether it lists delete files instead of data files.
+    pub has_deletes: bool,
     pub added_snapshot_id: Option<i64>,
     pub spec_id: i32,
     /// The number of added and existing files. Format 1 may omit it.
     pub live_file_count: Option<u64>,
+    /// The number of rows in those files. Format 1 may omit it.
+    live_row_count: Option<u64>,
 }
 
 /// The manifests of a snapshot that may have live data files.
@@ -34,7 +39,11 @@ pub(crate) struct ManifestList {
 }
 
 impl ManifestList {
-    pub(super) fn decode(bytes: &[u8], metadata: &TableMetadata) -> DecodeResult<Self> {
+    pub(super) fn decode(
+        bytes: &[u8],
+        totals: SnapshotTotals,
+        metadata: &TableMetadata,
+    ) -> DecodeResult<Self> {
         let records = Records::decode(bytes)?;
         records.require_fields(&["manifest_path", "manifest_length", "partition_spec_id"])?;
         let file_counts = LiveCounts::read(&records, &["files_count", "data_files_count"])?;
@@ -51,24 +60,61 @@ impl ManifestList {
         let sizes = records.get_numbers::<Int64Type>("manifest_length")?;
         let snapshot_ids = records.get_numbers::<Int64Type>("added_snapshot_id")?;
         let spec_ids = records.get_numbers::<Int32Type>("partition_spec_id")?;
+        let row_counts = LiveCounts::read(&records, &["rows_count"])?;
         let create_manifest_file = |&row: &usize| ManifestFile {
             url: urls.value(row).into(),
             size: sizes.value(row).max(0) as u64,
+            has_deletes: get_value(&contents, row).is_some_and(|content| content != DATA_CONTENT),
             added_snapshot_id: get_value(&snapshot_ids, row),
             spec_id: spec_ids.value(row),
             live_file_count: file_counts.get_count(row),
+            live_row_count: row_counts.get_count(row),
         };
         let manifests: Vec<_> = rows.iter().map(create_manifest_file).collect();
+        check_totals(&manifests, totals)?;
         let bounds = index_summaries(&records, &rows, &manifests, metadata)?;
-        let row_counts = LiveCounts::read(&records, &["rows_count"])?;
-        let add_rows = |total: u64, &row| total.checked_add(row_counts.get_count(row)?);
-        Ok(Self { manifests, bounds, row_count: rows.iter().try_fold(0, add_rows) })
+        let row_count = sum_counts(&manifests, false, |manifest| manifest.live_row_count);
+        Ok(Self { manifests, bounds, row_count })
     }
 
     pub(super) fn get_memory_bytes(&self) -> usize {
         let url_bytes: usize = self.manifests.iter().map(|manifest| manifest.url.len()).sum();
         url_bytes + size_of_val(&*self.manifests) + self.bounds.get_memory_bytes()
     }
+}
+
+/// Detects a list that was truncated at a block boundary, which leaves a valid Avro file.
+///
+/// Writers maintain the totals incrementally and some get one wrong, so only a list that falls
+/// short in both files and rows is refused.
+fn check_totals(manifests: &[ManifestFile], totals: SnapshotTotals) -> DecodeResult<()> {
+    let deleted_rows = totals.total_position_deletes.saturating_add(totals.total_equality_deletes);
+    for (has_deletes, content, total_files, total_rows) in [
+        (false, "data", totals.total_data_files, totals.total_records),
+        (true, "delete", totals.total_delete_files, deleted_rows),
+    ] {
+        let file_count = sum_counts(manifests, has_deletes, |manifest| manifest.live_file_count);
+        let row_count = sum_counts(manifests, has_deletes, |manifest| manifest.live_row_count);
+        if let Some(file_count) = file_count.filter(|&count| count < total_files)
+            && row_count.is_none_or(|count| count < total_rows)
+        {
+            return Err(DecodeError::Corrupt(format!(
+                "the file is truncated: it has {file_count} {content} files, but the snapshot's \
+                 summary has {total_files}"
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Sums a count over the delete manifests or the data manifests, if all of them have it.
+fn sum_counts(
+    manifests: &[ManifestFile],
+    has_deletes: bool,
+    get_count: fn(&ManifestFile) -> Option<u64>,
+) -> Option<u64> {
+    let mut manifests = manifests.iter().filter(|manifest| manifest.has_deletes == has_deletes);
+    manifests.try_fold(0_u64, |total, manifest| total.checked_add(get_count(manifest)?))
 }
 
 /// A pair of `added_…` and `existing_…` fields.

@@ -6,7 +6,7 @@ use std::io::Read;
 use arrow::datatypes::DataType;
 use flate2::read::MultiGzDecoder;
 use rustc_hash::FxHashMap;
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer};
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_scan::MappedField;
 
@@ -55,7 +55,24 @@ pub(crate) struct Snapshot {
     pub snapshot_id: i64,
     /// Absent in early format 1 tables, which list their manifests inline.
     pub manifest_list: Option<String>,
+    pub summary: Option<SnapshotTotals>,
     schema_id: Option<i32>,
+}
+
+/// The live files and rows of a snapshot, according to its optional summary.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(default, rename_all = "kebab-case")]
+pub(crate) struct SnapshotTotals {
+    #[serde(deserialize_with = "deserialize_total")]
+    pub total_data_files: u64,
+    #[serde(deserialize_with = "deserialize_total")]
+    pub total_records: u64,
+    #[serde(deserialize_with = "deserialize_total")]
+    pub total_delete_files: u64,
+    #[serde(deserialize_with = "deserialize_total")]
+    pub total_position_deletes: u64,
+    #[serde(deserialize_with = "deserialize_total")]
+    pub total_equality_deletes: u64,
 }
 
 #[derive(Debug, Deserialize)]
@@ -63,6 +80,12 @@ pub(crate) struct Snapshot {
 struct SnapshotLogEntry {
     snapshot_id: i64,
     timestamp_ms: i64,
+}
+
+/// A total is a string. One that is not a count reads as 0, which contradicts no manifest list.
+fn deserialize_total<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    let total = serde_json::Value::deserialize(deserializer)?;
+    Ok(total.as_str().and_then(|text| text.parse().ok()).unwrap_or(0))
 }
 
 /// One version of a table's metadata, whichever catalog supplied it.

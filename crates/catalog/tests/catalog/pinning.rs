@@ -55,6 +55,24 @@ async fn deleted_versions_are_skipped() {
 }
 
 #[tokio::test]
+async fn stale_hint_does_not_stop_a_lookup_at_a_gap() {
+    // The version that the node knows, if any, the hint and the deleted version.
+    for (known_version, hint, deleted_version) in
+        [(None, "2", 3), (Some(1), "1", 3), (Some(2), "1", 3), (Some(2), "", 3)]
+    {
+        let warehouse = Warehouse::new().await;
+        let mut writer = create_table(&warehouse, "t", known_version.unwrap_or(0));
+        writer.write_hint(hint);
+        if let Some(version) = known_version {
+            assert_eq!(pin_snapshot(&warehouse, "t").await, version as i64);
+        }
+        commit_snapshots(&mut writer, 5 - known_version.unwrap_or(0));
+        fs::remove_file(writer.get_version_path(deleted_version)).unwrap();
+        assert_eq!(pin_snapshot(&warehouse, "t").await, 5, "{known_version:?}, hint {hint:?}");
+    }
+}
+
+#[tokio::test]
 async fn recreated_table_replaces_the_dropped_one() {
     let warehouse = Warehouse::new().await;
     create_table(&warehouse, "t", 3).write_hint("3");

@@ -1,10 +1,12 @@
 //! Writes Iceberg metadata with full control over each field.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use apache_avro::types::Value as Avro;
+use arrow::array::RecordBatch;
 use datafusion::parquet::arrow::ArrowWriter;
+use datafusion::parquet::file::properties::WriterProperties;
 use serde_json::{Value as Json, json};
 
 use crate::warehouse::Warehouse;
@@ -23,6 +25,14 @@ pub(crate) struct Entry {
     pub nan_counts: Vec<(i32, Avro)>,
     pub split_offsets: Vec<i64>,
     pub key_metadata: Option<Vec<u8>>,
+    /// 0 for data, 1 for position deletes and 2 for equality deletes.
+    pub content: i32,
+    /// `None` inherits the manifest's, which is the ID of the snapshot that added it.
+    pub sequence_number: Option<i64>,
+    pub equality_ids: Vec<i32>,
+    pub referenced_data_file: Option<String>,
+    /// The offset and the length of a deletion vector.
+    pub content_range: Option<(i64, i64)>,
 }
 
 impl Entry {
@@ -86,13 +96,9 @@ impl TableWriter {
         specs.len() as i32 - 1
     }
 
-    pub(crate) fn write_data_file(&self, name: &str, batch: &arrow::array::RecordBatch) -> Entry {
+    pub(crate) fn write_data_file(&self, name: &str, batch: &RecordBatch) -> Entry {
         let path = self.directory.with_file_name(name);
-        let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
-        writer.write(batch).unwrap();
-        let bytes = writer.into_inner().unwrap();
-        fs::write(&path, &bytes).unwrap();
-        let (size, row_count) = (bytes.len() as i64, batch.num_rows() as i64);
+        let (size, row_count) = (write_parquet(&path, batch) as i64, batch.num_rows() as i64);
         Entry { size, row_count, ..Entry::new(path.to_str().unwrap()) }
     }
 
@@ -109,6 +115,8 @@ impl TableWriter {
             ("manifest_path", path.to_str().unwrap().into()),
             ("manifest_length", Avro::Long(bytes.len() as i64)),
             ("partition_spec_id", spec_id.into()),
+            ("content", i32::from(entries.iter().any(|entry| entry.content != 0)).into()),
+            ("sequence_number", self.next_snapshot_id.into()),
             ("added_snapshot_id", self.next_snapshot_id.into()),
             ("added_files_count", Avro::Int(live_entries.clone().count() as i32)),
             ("existing_files_count", Avro::Int(0)),
@@ -162,11 +170,24 @@ impl TableWriter {
     }
 }
 
+/// Writes a file with row groups of 10,000 rows, and returns its size.
+pub(crate) fn write_parquet(path: &Path, batch: &RecordBatch) -> usize {
+    let properties = WriterProperties::builder().set_max_row_group_row_count(Some(10_000)).build();
+    let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties)).unwrap();
+    writer.write(batch).unwrap();
+    let bytes = writer.into_inner().unwrap();
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    fs::write(path, &bytes).unwrap();
+    bytes.len()
+}
+
+/// Writes each record as a block of its own.
 fn encode_avro(schema: &Json, records: impl IntoIterator<Item = Avro>) -> Vec<u8> {
     let schema = apache_avro::Schema::parse(schema.clone()).unwrap();
     let mut writer = apache_avro::Writer::new(&schema, Vec::new()).unwrap();
     for record in records {
         writer.append_value(record).unwrap();
+        writer.flush().unwrap();
     }
     writer.into_inner().unwrap()
 }
@@ -203,10 +224,19 @@ fn create_entry_schema(partition_types: &[Json]) -> Json {
         create_map("upper_bounds", "bytes"),
         ("key_metadata", json!(["null", "bytes"])),
         ("split_offsets", json!({"type": "array", "items": "long"})),
+        ("content", json!("int")),
+        ("equality_ids", json!({"type": "array", "items": "int"})),
+        ("referenced_data_file", json!(["null", "string"])),
+        ("content_offset", json!(["null", "long"])),
+        ("content_size_in_bytes", json!(["null", "long"])),
     ];
     create_record_type(
         "entry",
-        [("status", json!("int")), ("data_file", create_record_type("r2", file))],
+        [
+            ("status", json!("int")),
+            ("sequence_number", json!(["null", "long"])),
+            ("data_file", create_record_type("r2", file)),
+        ],
     )
 }
 
@@ -231,9 +261,15 @@ fn encode_entry(entry: &Entry) -> Avro {
         ("upper_bounds", encode_map(&entry.upper_bounds)),
         ("key_metadata", entry.key_metadata.clone().map(Avro::Bytes).into()),
         ("split_offsets", Avro::Array(entry.split_offsets.iter().map(|&it| it.into()).collect())),
+        ("content", entry.content.into()),
+        ("equality_ids", Avro::Array(entry.equality_ids.iter().map(|&it| it.into()).collect())),
+        ("referenced_data_file", entry.referenced_data_file.clone().into()),
+        ("content_offset", entry.content_range.map(|range| range.0).into()),
+        ("content_size_in_bytes", entry.content_range.map(|range| range.1).into()),
     ]);
     create_record([
         ("status", Avro::Int(if entry.is_deleted { 2 } else { 1 })),
+        ("sequence_number", entry.sequence_number.into()),
         ("data_file", file),
     ])
 }
@@ -249,6 +285,8 @@ fn create_list_schema() -> Json {
         ("manifest_path", json!("string")),
         ("manifest_length", json!("long")),
         ("partition_spec_id", json!("int")),
+        ("content", json!("int")),
+        ("sequence_number", json!("long")),
         ("added_snapshot_id", json!("long")),
         ("added_files_count", json!("int")),
         ("existing_files_count", json!("int")),

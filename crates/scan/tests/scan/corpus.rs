@@ -17,6 +17,7 @@ use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::expressions::{col, is_not_null, is_null};
 use futures::executor::block_on;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
+use shoal_core::ErrorKind;
 use shoal_scan::{ScanSpec, Split};
 
 use crate::fixture::{Fixture, create_comparison, create_spec, create_split, format_rows};
@@ -142,4 +143,20 @@ fn filtered_and_full_scans_agree() {
             }
         }
     }
+}
+
+/// The `parquet` crate writes no page checksums, so this needs another writer's file.
+#[test]
+fn refuses_a_page_whose_checksum_is_wrong() {
+    let Some(directory) = find_corpus("refuses_a_page_whose_checksum_is_wrong") else { return };
+    let fixture = Fixture::new();
+    let path = directory.join("datapage_v1-uncompressed-checksum.parquet");
+    let spec = ScanSpec::new("corpus", read_file(&fixture, &path).1.schema());
+    let mut contents = fs::read(path).unwrap();
+    contents[1000] ^= 1;
+    let damaged = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&damaged, contents).unwrap();
+    let error = fixture.read_splits(&spec, &[create_split(damaged.path())]).unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Corrupt);
+    assert!(error.message.contains("checksum"), "{error}");
 }
