@@ -1,0 +1,47 @@
+# The ledger
+
+## Problem
+
+The brief has 66,667 claims a second. S3 gives 3,500 writes a second per partition at 65 ms each,
+so a durable write per claim needs 19 saturated partitions and adds a store round trip to every
+task. Yet a query must survive its driver, and have exactly one outcome.
+
+## Decision
+
+Two tiers. The store holds what cannot be recomputed: what the query is (the accept record) and
+how it ended (the manifest). Leases live in the driver's memory. Checkpoints only save work.
+
+A write per claim was rejected on the arithmetic above. It has not been built, so the rate at which
+it collapses is not measured.
+
+## Choices within it
+
+**Conditional writes.** `object_store` reports its own retried write as `AlreadyExists`, and S3's
+409 as the same error, so no error proves anything. Client retries are off, and the ledger reads
+the object back after every error. Records name their writer, so equal bytes mean our own write and
+no separate write ID is needed. That also makes hedging a write safe.
+
+**The takeover deadline is derived, not stored.** The first idea was to store a deadline in the
+epoch record. Then a wrong suspicion would start a 60 s timer on a long query whose driver is
+alive. The deadline is instead the last write of the last driver before any loss, plus the timeout.
+Later epochs inherit it for free, and a live driver's checkpoints keep moving it.
+
+**Time comes from the store.** With a watermark in nodes' wall-clock time, a node whose clock is a
+day behind would write results that everyone treats as expired: confirmed data lost by skew. Nodes
+now learn the store's clock from the modification time of their own registration.
+
+**The sweep makes no request per query.** One listing of `active/` and one of `progress/` show
+every driver's last write. Nodes sweep at random times, once every 2 s for the whole cluster.
+
+**Any ledger failure ends a node's part in a query.** The client gets an explicit error, and the
+standby or the sweep continues. Retrying a commit for longer would save one recomputation after an
+outage, and would add states.
+
+## What the simulator found
+
+- Seed 493: a node submitted a keyed query and was paused past the retention period. On resuming it
+  created the accept record again, found no manifest, and acknowledged a second definition of the
+  query. The design checked the watermark after a commit but not after a keyed accept. Now it does.
+- Seeds 1104 and 5008: such a recreated record has a new modification time, so collection kept it
+  for another period while every sweep looked it up. The first fix deleted it only when no manifest
+  existed, and missed the case in which the manifest had been recreated too.
