@@ -2,14 +2,19 @@
 //!
 //! - [`Catalog`] resolves names. `hadoop` finds a table's current metadata file, and `tracker`
 //!   keeps it, and the manifests that it adds, warm.
-//! - `iceberg` decodes metadata files, manifest lists and manifests.
+//! - `iceberg` decodes metadata files, manifest lists and manifests, and matches deletes to data
+//!   files. `directory` turns a listing of plain Parquet files into a table.
 //! - `pruning` compares filters with column bounds. It does not depend on the table format.
-//! - [`Table`] joins the two as a DataFusion table provider.
+//! - [`Table`] joins them as a DataFusion table provider.
 
 mod catalog;
+mod directory;
 mod hadoop;
 mod iceberg;
+mod memory;
 mod pruning;
+mod scan_plan;
+mod splits;
 mod statistics;
 mod table;
 mod tracker;

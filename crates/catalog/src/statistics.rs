@@ -3,7 +3,7 @@
 //! None is exact: the optimiser answers queries from exact statistics, and a writer's bounds may be
 //! truncated or wrong.
 
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::{DataType, SchemaRef, TimeUnit};
 use datafusion::common::stats::Precision;
 use datafusion::common::{ColumnStatistics, ScalarValue, Statistics};
 use shoal_scan::get_field_id;
@@ -27,10 +27,6 @@ impl StatisticsBuilder {
         let dimensions = schema.fields().iter().map(|it| get_field_id(it).map(Dimension::Value));
         let columns = dimensions.map(|dimension| (dimension, no_values)).collect();
         Self { schema, row_count: 0, columns }
-    }
-
-    pub(crate) fn get_row_count(&self) -> u64 {
-        self.row_count
     }
 
     pub(crate) fn add_rows(&mut self, row_count: u64) {
@@ -92,7 +88,7 @@ fn decode_range(range: KeyRange, data_type: &DataType) -> Option<(ScalarValue, S
             DataType::Int32 => ScalarValue::Int32(Some(key.try_into().ok()?)),
             DataType::Int64 => ScalarValue::Int64(Some(key.try_into().ok()?)),
             DataType::Date32 => ScalarValue::Date32(Some(key.try_into().ok()?)),
-            DataType::Timestamp(_, zone) => {
+            DataType::Timestamp(TimeUnit::Microsecond, zone) => {
                 ScalarValue::TimestampMicrosecond(Some(key.try_into().ok()?), zone.clone())
             }
             &DataType::Decimal128(precision, scale) => {

@@ -1,4 +1,4 @@
-//! The node's memory cache of decoded footers and compressed column chunks.
+//! The node's memory cache of decoded footers, decoded deletes and compressed column chunks.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -7,8 +7,10 @@ use bytes::Bytes;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
 use shoal_core::Result;
-use xxhash_rust::xxh3::xxh3_128_with_seed;
+use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
+use crate::Split;
+use crate::deletes::DecodedDeletes;
 use crate::footer::Footer;
 
 /// A shard admits no entry larger than itself, so shards stay larger than a large column chunk.
@@ -24,8 +26,9 @@ const ENTRY_OVERHEAD_BYTES: u64 = 160;
 pub(crate) struct FileKey(u128);
 
 impl FileKey {
-    pub(crate) fn new(url: &str, file_size: u64) -> Self {
-        Self(xxh3_128_with_seed(url.as_bytes(), file_size))
+    pub(crate) fn new(Split { url, file_size, e_tag, .. }: &Split) -> Self {
+        let version = e_tag.as_ref().map(|e_tag| xxh3_64_with_seed(e_tag.as_bytes(), *file_size));
+        Self(xxh3_128_with_seed(url.as_bytes(), version.unwrap_or(*file_size)))
     }
 }
 
@@ -33,12 +36,15 @@ impl FileKey {
 enum Key {
     Footer(FileKey),
     Chunk(FileKey, Range<u64>),
+    /// A hash of everything that the decoded deletes depend on.
+    Deletes(u128),
 }
 
 #[derive(Clone)]
 enum Entry {
     Footer(Arc<Footer>),
     Chunk(Bytes),
+    Deletes(Arc<DecodedDeletes>),
 }
 
 #[derive(Clone)]
@@ -49,6 +55,7 @@ impl Weighter<Key, Entry> for EntryWeighter {
         let content_bytes = match entry {
             Entry::Footer(footer) => footer.memory_bytes,
             Entry::Chunk(chunk) => chunk.len(),
+            Entry::Deletes(deletes) => deletes.get_memory_bytes(),
         };
         content_bytes as u64 + ENTRY_OVERHEAD_BYTES
     }
@@ -92,10 +99,23 @@ impl ScanCache {
         self.0.get_or_insert_async(&Key::Footer(file), load_entry).await.map(Entry::into_footer)
     }
 
+    /// Returns the deletes whose inputs hash to `key`, sharing `load` with concurrent callers.
+    pub(crate) async fn get_or_load_deletes(
+        &self,
+        key: u128,
+        load: impl Future<Output = Result<DecodedDeletes>>,
+    ) -> Result<Arc<DecodedDeletes>> {
+        let load_entry = async { load.await.map(Arc::new).map(Entry::Deletes) };
+        match self.0.get_or_insert_async(&Key::Deletes(key), load_entry).await? {
+            Entry::Deletes(deletes) => Ok(deletes),
+            _ => unreachable!("a deletes key holds another kind of entry"),
+        }
+    }
+
     pub(crate) fn get_chunk(&self, file: FileKey, range: Range<u64>) -> Option<Bytes> {
         match self.0.get(&Key::Chunk(file, range))? {
             Entry::Chunk(chunk) => Some(chunk),
-            Entry::Footer(_) => unreachable!("a chunk key holds a footer"),
+            _ => unreachable!("a chunk key holds another kind of entry"),
         }
     }
 
@@ -112,7 +132,7 @@ impl Entry {
     fn into_footer(self) -> Arc<Footer> {
         match self {
             Self::Footer(footer) => footer,
-            Self::Chunk(_) => unreachable!("a footer key holds a chunk"),
+            _ => unreachable!("a footer key holds another kind of entry"),
         }
     }
 }
@@ -126,13 +146,14 @@ mod tests {
         const CAPACITY_BYTES: u64 = 1 << 20;
         let cache = ScanCache::new(CAPACITY_BYTES);
         let insert_chunk = |file| cache.insert_chunk(file, 0..4096, &[0; 4096]);
-        let reused_files: Vec<_> = (0..100).map(|size| FileKey::new("reused", size)).collect();
+        let reused_files: Vec<_> =
+            (0..100).map(|size| FileKey::new(&Split::new("reused", size, 0))).collect();
         for &file in &reused_files {
             insert_chunk(file);
             cache.get_chunk(file, 0..4096);
         }
         for size in 0..5000 {
-            insert_chunk(FileKey::new("scanned", size));
+            insert_chunk(FileKey::new(&Split::new("scanned", size, 0)));
         }
         assert!(cache.get_used_bytes() <= CAPACITY_BYTES);
         assert!(reused_files.iter().all(|&file| cache.get_chunk(file, 0..4096).is_some()));

@@ -9,6 +9,7 @@ use parquet::file::metadata::RowGroupMetaData;
 use shoal_core::Result;
 
 use crate::cache::FileKey;
+use crate::deletes::RowFilter;
 use crate::footer::{Footer, get_chunk_range};
 use crate::projection::Projection;
 use crate::{ScanContext, Split};
@@ -30,6 +31,8 @@ pub(crate) struct SelectedRowGroup {
     pub(crate) footer: Arc<Footer>,
     pub(crate) row_group_index: usize,
     pub(crate) projection: Arc<Projection>,
+    /// `None` if the split has no deletes.
+    pub(crate) row_filter: Option<Arc<RowFilter>>,
 }
 
 impl SelectedRowGroup {
@@ -153,8 +156,8 @@ async fn send_request(
     splits: &[Split],
     request: Request,
 ) -> Result<(Request, Bytes)> {
-    let (url, range) = (&splits[request.split_index].url, request.range.clone());
-    let response = context.storage.read_range(url, range).await?;
+    let (Split { url, e_tag, .. }, range) = (&splits[request.split_index], request.range.clone());
+    let response = context.storage.read_range_if_match(url, range, e_tag.as_deref()).await?;
     context.counters.record_response(&response);
     Ok((request, response))
 }

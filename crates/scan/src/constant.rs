@@ -1,5 +1,9 @@
 //! Values of columns that a data file does not store.
 
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, ListArray, MapArray, StructArray, new_empty_array};
+use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::ScalarValue;
 use serde::{Deserialize, Serialize};
@@ -22,6 +26,9 @@ pub enum Constant {
     String(String),
     /// A `binary`, `fixed` or `uuid` value.
     Binary(Vec<u8>),
+    /// The fields of a struct, the elements of a list, or the entries of a map, each of which is a
+    /// struct of a key and a value.
+    Nested(Vec<Constant>),
 }
 
 impl Constant {
@@ -53,9 +60,44 @@ impl Constant {
             (Self::Binary(value), &Type::FixedSizeBinary(size)) if value.len() == size as usize => {
                 Scalar::FixedSizeBinary(size, Some(value))
             }
+            (Self::Nested(values), Type::Struct(fields)) => {
+                let children = values
+                    .iter()
+                    .zip(fields)
+                    .map(|(value, field)| value.to_scalar(field.data_type())?.to_array().ok());
+                let children = children.collect::<Option<_>>()?;
+                Scalar::Struct(Arc::new(StructArray::try_new(fields.clone(), children, None).ok()?))
+            }
+            (Self::Nested(values), Type::List(element)) => {
+                let (offsets, elements) = create_elements(&values, element.data_type())?;
+                Scalar::List(Arc::new(
+                    ListArray::try_new(element.clone(), offsets, elements, None).ok()?,
+                ))
+            }
+            (Self::Nested(values), Type::Map(entry, is_sorted)) => {
+                let (offsets, entries) = create_elements(&values, entry.data_type())?;
+                let entries = entries.as_struct_opt()?.clone();
+                Scalar::Map(Arc::new(
+                    MapArray::try_new(entry.clone(), offsets, entries, None, *is_sorted).ok()?,
+                ))
+            }
             _ => return None,
         })
     }
+}
+
+/// Returns the offsets and the elements of one list that holds `values`.
+fn create_elements(
+    values: &[Constant],
+    data_type: &DataType,
+) -> Option<(OffsetBuffer<i32>, ArrayRef)> {
+    let scalars: Vec<_> =
+        values.iter().map(|value| value.to_scalar(data_type)).collect::<Option<_>>()?;
+    let elements = match scalars.is_empty() {
+        true => new_empty_array(data_type),
+        false => ScalarValue::iter_to_array(scalars).ok()?,
+    };
+    Some((OffsetBuffer::from_lengths([values.len()]), elements))
 }
 
 impl TryFrom<ScalarValue> for Constant {

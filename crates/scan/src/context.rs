@@ -2,11 +2,12 @@
 
 use std::fmt;
 
-use arrow::datatypes::Schema;
+use arrow::datatypes::Fields;
 use metrics::{Counter, counter};
 use shoal_core::Result;
 use shoal_storage::Storage;
 
+use crate::Split;
 use crate::cache::ScanCache;
 use crate::file_schema::FileSchemaInterner;
 use crate::footer::open_file;
@@ -35,11 +36,20 @@ impl ScanContext {
         self.cache.get_used_bytes()
     }
 
-    /// Returns the schema of the Parquet file at `url`, in the types that need no conversion.
-    pub async fn read_file_schema(&self, url: &str, file_size: u64) -> Result<Schema> {
-        let file = open_file(self, url, file_size).await?;
-        Ok(Schema::new(file.footer.schema.fields.clone()))
+    /// Reads the footer of the file that `split` is a part of.
+    pub async fn read_file_summary(&self, split: &Split) -> Result<FileSummary> {
+        let footer = open_file(self, split).await?.footer;
+        Ok(FileSummary { fields: footer.schema.fields.clone(), row_count: footer.row_count })
     }
+}
+
+/// What a footer says about a whole Parquet file.
+#[derive(Clone, Debug)]
+pub struct FileSummary {
+    /// The file's columns, in the types that need no conversion.
+    pub fields: Fields,
+    /// The total of the row groups' row counts.
+    pub row_count: u64,
 }
 
 impl fmt::Debug for ScanContext {
@@ -58,6 +68,9 @@ pub(crate) struct Counters {
     pub(crate) fetched_bytes: Counter,
     pub(crate) requests: Counter,
     pub(crate) pruned_row_groups: Counter,
+    pub(crate) deleted_rows: Counter,
+    /// Delete files and deletion vectors that were decoded because they were not cached.
+    pub(crate) delete_loads: Counter,
     pub(crate) footer_hits: Counter,
     pub(crate) footer_misses: Counter,
     pub(crate) chunk_hits: Counter,
@@ -72,6 +85,8 @@ impl Counters {
             fetched_bytes: counter!("shoal_scan_fetched_bytes_total"),
             requests: counter!("shoal_scan_requests_total"),
             pruned_row_groups: counter!("shoal_scan_pruned_row_groups_total"),
+            deleted_rows: counter!("shoal_scan_deleted_rows_total"),
+            delete_loads: counter!("shoal_scan_delete_loads_total"),
             footer_hits: counter!("shoal_scan_cache_hits_total", "entry" => "footer"),
             footer_misses: counter!("shoal_scan_cache_misses_total", "entry" => "footer"),
             chunk_hits: counter!("shoal_scan_cache_hits_total", "entry" => "chunk"),

@@ -4,6 +4,7 @@ use std::iter;
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::compute::filter_record_batch;
 use bytes::{Buf, Bytes};
 use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowGroups};
 use parquet::column::page::{PageIterator, PageReader};
@@ -14,9 +15,10 @@ use parquet::file::serialized_reader::SerializedPageReader;
 
 use crate::chunks::LoadedRowGroup;
 use crate::conversion::Converter;
+use crate::deletes::RowFilter;
 use crate::footer::get_chunk_range;
 use crate::projection::Projection;
-use crate::{ScanSpec, Split};
+use crate::{ScanContext, ScanSpec, Split};
 
 /// Decodes one row group.
 pub(crate) struct RowGroupDecoder {
@@ -24,6 +26,9 @@ pub(crate) struct RowGroupDecoder {
     projection: Arc<Projection>,
     /// `None` if no column comes from the file.
     reader: Option<ParquetRecordBatchReader>,
+    row_filter: Option<Arc<RowFilter>>,
+    /// The position in the file of the next row.
+    position: u64,
     batch_size: usize,
     remaining_row_count: usize,
 }
@@ -42,6 +47,8 @@ impl RowGroupDecoder {
             split_index: loaded.row_group.split_index,
             reader: reader.transpose()?,
             projection,
+            row_filter: loaded.row_group.row_filter.clone(),
+            position: loaded.row_group.footer.row_group_positions[loaded.row_group.row_group_index],
             batch_size,
             remaining_row_count: row_count,
         })
@@ -51,10 +58,17 @@ impl RowGroupDecoder {
         self.remaining_row_count == 0
     }
 
-    /// Decodes the next batch of a decoder that is not finished.
-    pub(crate) fn decode_batch(&mut self, spec: &ScanSpec, split: &Split) -> Result<RecordBatch> {
+    /// Decodes the next batch of a decoder that is not finished. Deletes may leave it empty.
+    pub(crate) fn decode_batch(
+        &mut self,
+        context: &ScanContext,
+        spec: &ScanSpec,
+        split: &Split,
+    ) -> Result<RecordBatch> {
         let row_count = self.batch_size.min(self.remaining_row_count);
         self.remaining_row_count -= row_count;
+        let positions = self.position..self.position + row_count as u64;
+        self.position = positions.end;
         let decoded = match self.reader.as_mut().map(|reader| reader.next().transpose()) {
             None => Vec::new(),
             Some(batch) => match batch? {
@@ -66,10 +80,15 @@ impl RowGroupDecoder {
             },
         };
         let converter = Converter { constants: &split.constants, defaults: &spec.defaults };
-        let (fields, sources) = (spec.schema.fields(), &self.projection.sources);
-        let columns = converter.convert_fields(fields, sources, &decoded, row_count)?;
+        let Projection { fields, sources, .. } = &*self.projection;
+        let mut columns = converter.convert_fields(fields, sources, &decoded, row_count)?;
+        let keys = columns.split_off(spec.schema.fields().len());
         let options = RecordBatchOptions::new().with_row_count(Some(row_count));
-        Ok(RecordBatch::try_new_with_options(spec.schema.clone(), columns, &options)?)
+        let batch = RecordBatch::try_new_with_options(spec.schema.clone(), columns, &options)?;
+        let Some(row_filter) = &self.row_filter else { return Ok(batch) };
+        let is_live = row_filter.select_live_rows(positions, spec.key_columns.fields(), &keys)?;
+        context.counters.deleted_rows.increment(is_live.false_count() as u64);
+        Ok(filter_record_batch(&batch, &is_live)?)
     }
 }
 

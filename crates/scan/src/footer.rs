@@ -12,11 +12,11 @@ use parquet::file::metadata::{
 };
 use shoal_core::{Error, ErrorKind, Result};
 
-use crate::ScanContext;
 use crate::cache::FileKey;
 use crate::error::{create_corrupt_error, run_decoder};
 use crate::file_schema::FileSchema;
 use crate::footer_repair::remove_extension_fields;
+use crate::{ScanContext, Split};
 
 /// A smaller file is read in one request: a second round trip takes longer than its transfer.
 const SMALL_FILE_BYTES: u64 = 1 << 20;
@@ -32,6 +32,9 @@ pub(crate) struct Footer {
     pub(crate) metadata: ParquetMetaData,
     /// The offset of the first byte of each row group.
     pub(crate) row_group_offsets: Vec<u64>,
+    /// The position in the file of the first row of each row group.
+    pub(crate) row_group_positions: Vec<u64>,
+    pub(crate) row_count: u64,
     pub(crate) memory_bytes: usize,
 }
 
@@ -43,35 +46,27 @@ pub(crate) struct OpenFile {
     pub(crate) contents: Option<Bytes>,
 }
 
-/// Returns the file at `url` if its footer is cached.
-pub(crate) fn open_cached_file(
-    context: &ScanContext,
-    url: &str,
-    file_size: u64,
-) -> Option<OpenFile> {
-    let key = FileKey::new(url, file_size);
+/// Returns the file of `split` if its footer is cached.
+pub(crate) fn open_cached_file(context: &ScanContext, split: &Split) -> Option<OpenFile> {
+    let key = FileKey::new(split);
     let footer = context.cache.get_footer(key)?;
     context.counters.footer_hits.increment(1);
     Some(OpenFile { key, footer, contents: None })
 }
 
-/// Opens the file at `url`, sharing the request with concurrent callers.
+/// Opens the file of `split`, sharing the request with concurrent callers.
 ///
 /// All reads are relative to the real end of the file, so `file_size` may be wrong.
-pub(crate) async fn open_file(
-    context: &ScanContext,
-    url: &str,
-    file_size: u64,
-) -> Result<OpenFile> {
-    let key = FileKey::new(url, file_size);
+pub(crate) async fn open_file(context: &ScanContext, split: &Split) -> Result<OpenFile> {
+    let (key, url) = (FileKey::new(split), &*split.url);
     let mut contents = None;
     let mut counter = &context.counters.footer_hits;
     let load_footer = async {
         counter = &context.counters.footer_misses;
-        let is_small = file_size < SMALL_FILE_BYTES;
+        let is_small = split.file_size < SMALL_FILE_BYTES;
         let read_bytes = if is_small { SMALL_FILE_BYTES } else { FOOTER_READ_BYTES };
-        let suffix = read_suffix(context, url, read_bytes).await?;
-        let encoded = read_encoded_footer(context, url, &suffix).await?;
+        let suffix = read_suffix(context, split, read_bytes).await?;
+        let encoded = read_encoded_footer(context, split, &suffix).await?;
         let footer = run_decoder(url, || decode_footer(context, &encoded)).or_else(|error| {
             let repaired = remove_extension_fields(&encoded).ok_or(error)?;
             run_decoder(url, || decode_footer(context, &repaired))
@@ -93,19 +88,25 @@ pub(crate) fn get_chunk_range(column: &ColumnChunkMetaData) -> Range<u64> {
     start..start + length
 }
 
-async fn read_suffix(context: &ScanContext, url: &str, length: u64) -> Result<Bytes> {
-    let suffix = context.storage.read_suffix(url, length).await?;
+async fn read_suffix(context: &ScanContext, split: &Split, length: u64) -> Result<Bytes> {
+    let suffix =
+        context.storage.read_suffix_if_match(&split.url, length, split.e_tag.as_deref()).await?;
     context.counters.record_response(&suffix);
     Ok(suffix)
 }
 
 /// Returns the Thrift-encoded footer of a file that ends with `suffix`.
-async fn read_encoded_footer(context: &ScanContext, url: &str, suffix: &Bytes) -> Result<Bytes> {
+async fn read_encoded_footer(
+    context: &ScanContext,
+    split: &Split,
+    suffix: &Bytes,
+) -> Result<Bytes> {
+    let url = &*split.url;
     let length = parse_footer_length(url, suffix)?;
     let suffix = if length <= suffix.len() {
         suffix.clone()
     } else {
-        read_suffix(context, url, length as u64).await?
+        read_suffix(context, split, length as u64).await?
     };
     let start = suffix.len().checked_sub(length).ok_or_else(|| {
         create_corrupt_error(url, format_args!("the footer length {length} exceeds the file size"))
@@ -142,8 +143,21 @@ fn decode_footer(context: &ScanContext, encoded: &[u8]) -> Result<Footer, Parque
     let mut row_groups = builder.take_row_groups();
     row_groups.retain(|row_group| row_group.num_rows() != 0);
     let row_group_offsets = row_groups.iter_mut().map(check_row_group).collect::<Result<_, _>>()?;
+    let mut row_count = 0_u64;
+    let mut row_group_positions = Vec::with_capacity(row_groups.len());
+    for row_group in &row_groups {
+        row_group_positions.push(row_count);
+        row_count = row_count.saturating_add(row_group.num_rows() as u64);
+    }
     let metadata = builder.set_row_groups(row_groups).build();
-    Ok(Footer { schema, memory_bytes: metadata.memory_size(), metadata, row_group_offsets })
+    Ok(Footer {
+        schema,
+        memory_bytes: metadata.memory_size(),
+        metadata,
+        row_group_offsets,
+        row_group_positions,
+        row_count,
+    })
 }
 
 /// Repairs and validates the ranges of `row_group`, and returns the offset of its first byte.

@@ -6,9 +6,9 @@
 //! 1. **Load** (`loader`): read the footers (`footer`), match each file's fields to the table's
 //!    (`projection`), drop the row groups that another split owns or that statistics exclude
 //!    (`pruning`), and read the column chunks of the rest (`chunks`), all through the node's
-//!    `cache`.
-//! 2. **Compute** (`decoder`): decode one row group at a time, and convert its columns to the
-//!    table's types (`conversion`).
+//!    `cache`. Decode the delete files that apply to the splits (`deletes`).
+//! 2. **Compute** (`decoder`): decode one row group at a time, convert its columns to the
+//!    table's types (`conversion`), and remove the deleted rows.
 //!
 //! Most splits are small, so whatever depends only on the predicate or on a file's schema is
 //! computed once per scan, not once per split.
@@ -19,6 +19,7 @@ mod constant;
 mod context;
 mod conversion;
 mod decoder;
+mod deletes;
 mod error;
 mod exec;
 mod file_schema;
@@ -32,7 +33,8 @@ mod split;
 mod stream;
 
 pub use constant::Constant;
-pub use context::ScanContext;
+pub use context::{FileSummary, ScanContext};
+pub use deletes::{DeleteFile, DeleteGroup, Deletes};
 pub use exec::TableScanExec;
-pub use spec::{MappedField, ScanSpec, get_field_id};
+pub use spec::{MappedField, ScanSpec, contains_field_id, get_field_id};
 pub use split::Split;

@@ -5,11 +5,12 @@ use std::sync::{Arc, OnceLock};
 
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_optimizer::pruning::{PruningPredicate, PruningPredicateBuilder};
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
 use shoal_core::Result;
 
 use crate::chunks::{LoadedRowGroup, MAX_CONCURRENT_REQUESTS, SelectedRowGroup, load_chunks};
+use crate::deletes::{GroupKeys, load_row_filters};
 use crate::error::run_decoder;
 use crate::file_schema::FileSchema;
 use crate::footer::{OpenFile, open_cached_file, open_file};
@@ -28,13 +29,21 @@ const MAX_PRUNING_LIST_LENGTH: usize = 64;
 pub(crate) struct SharedScan {
     pub(crate) spec: Arc<ScanSpec>,
     pub(crate) predicate: Option<Arc<dyn PhysicalExpr>>,
+    pub(crate) group_keys: GroupKeys,
     pruning_predicate: OnceLock<Option<Arc<PruningPredicate>>>,
     projections: Mutex<Vec<Arc<Projection>>>,
 }
 
 impl SharedScan {
     pub(crate) fn new(spec: Arc<ScanSpec>, predicate: Option<Arc<dyn PhysicalExpr>>) -> Self {
-        Self { spec, predicate, pruning_predicate: OnceLock::new(), projections: Mutex::default() }
+        let group_keys = GroupKeys::new(&spec);
+        Self {
+            spec,
+            predicate,
+            group_keys,
+            pruning_predicate: OnceLock::new(),
+            projections: Mutex::default(),
+        }
     }
 
     fn get_pruning_predicate(&self) -> Option<&PruningPredicate> {
@@ -47,14 +56,23 @@ impl SharedScan {
         self.pruning_predicate.get_or_init(build_predicate).as_deref()
     }
 
-    fn get_projection(&self, url: &str, schema: &Arc<FileSchema>) -> Result<Arc<Projection>> {
+    fn get_projection(
+        &self,
+        url: &str,
+        schema: &Arc<FileSchema>,
+        reads_keys: bool,
+    ) -> Result<Arc<Projection>> {
+        let output_count = self.spec.schema.fields().len();
         let mut projections = self.projections.lock();
-        let known = projections.iter().find(|known| Arc::ptr_eq(&known.file_schema, schema));
+        let known = projections.iter().find(|known| {
+            Arc::ptr_eq(&known.file_schema, schema)
+                && (known.fields.len() > output_count) == reads_keys
+        });
         if let Some(projection) = known {
             return Ok(projection.clone());
         }
         let projection =
-            Arc::new(run_decoder(url, || Projection::new(&self.spec, schema.clone()))?);
+            Arc::new(run_decoder(url, || Projection::new(&self.spec, schema.clone(), reads_keys))?);
         projections.push(projection.clone());
         Ok(projection)
     }
@@ -113,11 +131,17 @@ impl Loader {
         let first_index = self.opened_split_count;
         self.opened_split_count = self.splits.len().min(first_index + MAX_CONCURRENT_REQUESTS);
         let splits = &self.splits[first_index..self.opened_split_count];
-        let files = open_files(context, splits).await?;
+        let (files, row_filters) =
+            try_join(open_files(context, splits), load_row_filters(context, &self.scan, splits))
+                .await?;
+        let mut row_filters = row_filters.into_iter();
 
         let mut row_groups = Vec::with_capacity(splits.len());
         for ((split, file), split_index) in splits.iter().zip(files).zip(first_index..) {
-            let projection = self.scan.get_projection(&split.url, &file.footer.schema)?;
+            let row_filter = if split.deletes.is_empty() { None } else { row_filters.next() };
+            let reads_keys = row_filter.as_ref().is_some_and(|filter| filter.reads_keys());
+            let projection =
+                self.scan.get_projection(&split.url, &file.footer.schema, reads_keys)?;
             let offsets = file.footer.row_group_offsets.iter().enumerate();
             let owned = offsets.filter(|(_, offset)| split.owns_offset(**offset));
             row_groups.extend(owned.map(|(row_group_index, _)| SelectedRowGroup {
@@ -127,6 +151,7 @@ impl Loader {
                 footer: file.footer.clone(),
                 row_group_index,
                 projection: projection.clone(),
+                row_filter: row_filter.clone(),
             }));
         }
         if let Some(predicate) = self.scan.get_pruning_predicate() {
@@ -142,10 +167,10 @@ impl Loader {
 async fn open_files(context: &ScanContext, splits: &[Split]) -> Result<Vec<OpenFile>> {
     let mut cached = Vec::with_capacity(splits.len());
     let mut loads = Vec::new();
-    for Split { url, file_size, .. } in splits {
-        let file = open_cached_file(context, url, *file_size);
+    for split in splits {
+        let file = open_cached_file(context, split);
         if file.is_none() {
-            loads.push(open_file(context, url, *file_size));
+            loads.push(open_file(context, split));
         }
         cached.push(file);
     }

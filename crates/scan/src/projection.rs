@@ -17,13 +17,19 @@ pub(crate) struct Projection {
     pub(crate) column_indices: Vec<usize>,
     /// The nesting of those columns.
     pub(crate) levels: FieldLevels,
-    /// The source of each column of the scan.
+    /// The columns of the scan, followed by the key columns if equality deletes need them.
+    pub(crate) fields: Fields,
+    /// The source of each of `fields`.
     pub(crate) sources: Vec<Source>,
 }
 
 impl Projection {
     /// Fails if a field of the file has a type that cannot be converted to its column's type.
-    pub(crate) fn new(spec: &ScanSpec, file_schema: Arc<FileSchema>) -> Result<Self> {
+    pub(crate) fn new(
+        spec: &ScanSpec,
+        file_schema: Arc<FileSchema>,
+        reads_keys: bool,
+    ) -> Result<Self> {
         let FileSchema { descriptor, fields } = &*file_schema;
         let has_ids = fields.iter().any(|field| get_field_id(field).is_some());
         let uses_ordinals = !has_ids && spec.name_mapping.is_empty();
@@ -33,13 +39,15 @@ impl Projection {
         }
 
         let mut matcher = Matcher { uses_ordinals, column_indices: Vec::new() };
-        let sources = matcher.match_fields(spec.schema.fields(), &children)?;
+        let key_columns = spec.key_columns.fields().iter().filter(|_| reads_keys);
+        let targets: Fields = spec.schema.fields().iter().chain(key_columns).cloned().collect();
+        let sources = matcher.match_fields(&targets, &children)?;
         let mut column_indices = matcher.column_indices;
         column_indices.sort_unstable();
         column_indices.dedup();
         let mask = ProjectionMask::leaves(descriptor, column_indices.iter().copied());
         let levels = parquet_to_arrow_field_levels(descriptor, mask, Some(fields))?;
-        Ok(Self { file_schema, column_indices, levels, sources })
+        Ok(Self { file_schema, column_indices, levels, fields: targets, sources })
     }
 }
 

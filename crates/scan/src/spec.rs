@@ -1,12 +1,13 @@
 //! What all splits of a scan share.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use arrow::datatypes::{Field, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use serde::{Deserialize, Serialize};
 
-use crate::Constant;
+use crate::{Constant, DeleteGroup};
 
 /// The columns that a scan produces, and the rules that find them in a data file.
 ///
@@ -28,18 +29,30 @@ pub struct ScanSpec {
     pub name_mapping: Vec<MappedField>,
     /// Iceberg's `initial-default` values, by field ID.
     pub defaults: BTreeMap<i32, Constant>,
+    /// The delete files that splits refer to by index.
+    pub delete_groups: Vec<DeleteGroup>,
+    /// The top-level columns that hold the keys of `delete_groups`. They are read from the splits
+    /// that have equality deletes. One that is also in `schema` must have the same type there.
+    #[serde(with = "schema_encoding")]
+    pub key_columns: SchemaRef,
 }
 
 impl ScanSpec {
-    /// Creates a spec without a name mapping or defaults.
+    /// Creates a spec without a name mapping, defaults or deletes.
     pub fn new(table_name: impl Into<String>, schema: SchemaRef) -> Self {
-        let table_name = table_name.into();
-        Self { table_name, schema, name_mapping: Vec::new(), defaults: BTreeMap::new() }
+        Self {
+            table_name: table_name.into(),
+            schema,
+            name_mapping: Vec::new(),
+            defaults: BTreeMap::new(),
+            delete_groups: Vec::new(),
+            key_columns: Arc::new(Schema::empty()),
+        }
     }
 }
 
 /// An entry of a name mapping. It deserialises from Iceberg's JSON form.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub struct MappedField {
     /// The ID of a file field that has one of `names`.
@@ -54,6 +67,13 @@ pub struct MappedField {
 /// Returns the ID in the `PARQUET:field_id` metadata of `field`.
 pub fn get_field_id(field: &Field) -> Option<i32> {
     field.metadata().get(PARQUET_FIELD_ID_META_KEY)?.parse().ok()
+}
+
+/// Returns whether `field`, or a field below it that only structs enclose, has the ID `field_id`.
+pub fn contains_field_id(field: &Field, field_id: i32) -> bool {
+    get_field_id(field) == Some(field_id)
+        || matches!(field.data_type(), DataType::Struct(children)
+            if children.iter().any(|child| contains_field_id(child, field_id)))
 }
 
 /// Serialises a schema as an Arrow IPC flatbuffer, which is the same for equal schemas.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::Constant;
+use crate::{Constant, Deletes};
 
 /// A byte range of one immutable Parquet file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,12 +24,24 @@ pub struct Split {
     pub row_count: u64,
     /// The values of the file's identity partition fields, by source field ID.
     pub constants: Vec<(i32, Constant)>,
+    /// The version of a file that may be overwritten. Reading another version is an error.
+    pub e_tag: Option<Arc<str>>,
+    /// The deletes that apply to the file.
+    pub deletes: Vec<Deletes>,
 }
 
 impl Split {
-    /// Creates a split that reads a whole file and has no constants.
+    /// Creates a split that reads a whole file and has no constants or deletes.
     pub fn new(url: impl Into<Arc<str>>, file_size: u64, row_count: u64) -> Self {
-        Self { url: url.into(), file_size, range: 0..file_size, row_count, constants: Vec::new() }
+        Self {
+            url: url.into(),
+            file_size,
+            range: 0..file_size,
+            row_count,
+            constants: Vec::new(),
+            e_tag: None,
+            deletes: Vec::new(),
+        }
     }
 
     /// Returns a hash of the file and the range that is equal in all queries and on all nodes.

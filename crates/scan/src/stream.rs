@@ -64,7 +64,7 @@ impl Scanner {
 
     fn decode_batch(&mut self, mut decoder: RowGroupDecoder) -> Result<RecordBatch> {
         let (spec, split) = (&self.loader.scan.spec, &self.loader.splits[decoder.split_index]);
-        let batch = run_decoder(&split.url, || decoder.decode_batch(spec, split))?;
+        let batch = run_decoder(&split.url, || decoder.decode_batch(&self.context, spec, split))?;
         self.context.counters.rows.increment(batch.num_rows() as u64);
         self.decoder = (!decoder.is_finished()).then_some(decoder);
         Ok(batch)
@@ -72,7 +72,7 @@ impl Scanner {
 }
 
 /// Returns control to whichever executor polls the stream.
-async fn yield_once() {
+pub(crate) async fn yield_once() {
     let mut has_yielded = false;
     poll_fn(|context| {
         if mem::replace(&mut has_yielded, true) {

@@ -126,6 +126,12 @@ impl Records {
     }
 }
 
+/// Returns the text that the header of the Avro file `bytes` has under `key`.
+pub(super) fn read_header_value(bytes: &[u8], key: &str) -> DecodeResult<Option<String>> {
+    let reader = ReaderBuilder::new().build(bytes)?;
+    Ok(reader.avro_header().get(key).map(|value| String::from_utf8_lossy(value).into_owned()))
+}
+
 /// Returns the value at `row`, or `None` if it is NULL.
 pub(super) fn get_value<A: arrow::array::ArrayAccessor>(array: A, row: usize) -> Option<A::Item> {
     array.is_valid(row).then(|| array.value(row))

@@ -1,57 +1,65 @@
-//! A manifest's live data files, indexed by partition values and column statistics.
+//! A manifest's live files. Data files are indexed by partition values and column statistics.
 
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use arrow::array::{Array, AsArray};
 use arrow::datatypes::{Int32Type, Int64Type};
 use datafusion::common::ScalarValue;
 use shoal_scan::{Constant, Split};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
-use super::avro::{DecodeError, DecodeResult, Records, get_element_range, get_value};
+use super::avro::{
+    DecodeError, DecodeResult, Records, get_element_range, get_value, read_header_value,
+};
 use super::column_metrics::index_metrics;
-use super::partition::Transform;
-use super::splits::compute_split_offsets;
+use super::delete_entry::{DeleteEntry, read_delete_entries};
+use super::partition::{PartitionField, Transform};
 use super::{ManifestFile, TableMetadata};
+use crate::memory::MemorySize;
 use crate::pruning::{BoundsIndex, BoundsIndexBuilder};
+use crate::splits::compute_split_offsets;
 
 const DELETED_STATUS: i32 = 2;
 
+/// Has either `files` or `deletes`.
 #[derive(Debug)]
 pub(crate) struct Manifest {
-    pub files: Vec<DataFile>,
+    pub(super) files: Vec<DataFile>,
     /// Has a container for each of `files`.
-    pub bounds: BoundsIndex,
+    pub(super) bounds: BoundsIndex,
+    pub(super) deletes: Vec<DeleteEntry>,
+}
+
+/// A hash of a partition spec's ID and of a value for each of its fields.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct PartitionKey([u8; 16]);
+
+/// Decides which delete files apply to which data files.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Scope {
+    pub sequence_number: i64,
+    /// `None` if the file's spec is unpartitioned.
+    pub partition: Option<PartitionKey>,
 }
 
 #[derive(Debug)]
-pub(crate) struct DataFile {
-    url: Arc<str>,
+pub(super) struct DataFile {
+    pub url: Arc<str>,
     size: u64,
     pub row_count: u64,
+    pub scope: Scope,
     /// The offsets, other than 0, at which the file's splits start.
-    split_offsets: Box<[u64]>,
+    pub split_offsets: Box<[u64]>,
     /// The values of identity partition fields, which the file itself may omit.
     constants: Vec<(i32, Constant)>,
 }
 
 impl DataFile {
-    /// Returns the file's splits, with the constants whose field ID satisfies `is_needed`.
-    pub(crate) fn create_splits(
-        &self,
-        is_needed: impl Fn(i32) -> bool,
-    ) -> impl Iterator<Item = Split> {
-        let starts = [0].into_iter().chain(self.split_offsets.iter().copied());
-        let ends = self.split_offsets.iter().copied().chain([self.size]);
-        starts.zip(ends).map(move |(start, end)| {
-            let fraction = (end - start) as f64 / self.size as f64;
-            Split {
-                url: self.url.clone(),
-                file_size: self.size,
-                range: start..end,
-                row_count: (self.row_count as f64 * fraction).round() as u64,
-                constants: self.constants.iter().filter(|it| is_needed(it.0)).cloned().collect(),
-            }
-        })
+    /// Returns the whole file as a split, with the constants whose field ID satisfies `is_needed`.
+    pub(super) fn create_split(&self, is_needed: impl Fn(i32) -> bool) -> Split {
+        let constants = self.constants.iter().filter(|it| is_needed(it.0)).cloned().collect();
+        Split { constants, ..Split::new(self.url.clone(), self.size, self.row_count) }
     }
 
     fn get_memory_bytes(&self) -> usize {
@@ -81,18 +89,46 @@ impl Manifest {
             return Err(DecodeError::Corrupt("the file is truncated".into()));
         }
         let records = entries.get_records("data_file")?;
-        check_features(&records, &rows)?;
+        records.require_fields(&[
+            "file_path",
+            "file_format",
+            "record_count",
+            "file_size_in_bytes",
+        ])?;
+        records.refuse_encryption(rows.iter().copied())?;
 
-        let mut files = read_files(&records, &rows)?;
+        let spec_id = find_spec_id(bytes, manifest)?;
+        let fields = metadata.get_partition_fields(spec_id).map_err(DecodeError::Corrupt)?;
+        let partitions = read_partitions(&records, &rows, fields.len())?;
+        let sequence_numbers = entries.get_numbers::<Int64Type>("sequence_number")?;
+        let is_partitioned = fields.iter().any(|field| field.transform != Transform::Void);
+        let create_scope = |(&row, values): (&usize, &Vec<Constant>)| Scope {
+            sequence_number: get_value(&sequence_numbers, row).unwrap_or(manifest.sequence_number),
+            partition: is_partitioned.then(|| hash_partition(spec_id, values)),
+        };
+        let scopes: Vec<_> = rows.iter().zip(&partitions).map(create_scope).collect();
+        if manifest.has_deletes {
+            let deletes = read_delete_entries(&records, &rows, &scopes)?;
+            return Ok(Self {
+                files: Vec::new(),
+                bounds: BoundsIndexBuilder::new(0).build(),
+                deletes,
+            });
+        }
+
+        let mut files = read_files(&records, &rows, &scopes)?;
         let mut index = BoundsIndexBuilder::new(rows.len());
-        index_partitions(&mut index, &mut files, &records, &rows, manifest.spec_id, metadata)?;
+        index_partitions(&mut index, &mut files, &partitions, fields, metadata);
         index_metrics(&mut index, &records, &rows, &metadata.column_types)?;
-        Ok(Self { files, bounds: index.build() })
+        Ok(Self { files, bounds: index.build(), deletes: Vec::new() })
     }
+}
 
-    pub(super) fn get_memory_bytes(&self) -> usize {
+impl MemorySize for Manifest {
+    fn get_memory_bytes(&self) -> usize {
         self.bounds.get_memory_bytes()
             + self.files.iter().map(DataFile::get_memory_bytes).sum::<usize>()
+            + self.deletes.iter().map(DeleteEntry::get_memory_bytes).sum::<usize>()
     }
 }
 
@@ -105,25 +141,19 @@ fn is_truncated(manifest: &ManifestFile, size: u64, live_file_count: u64) -> boo
     }
 }
 
-fn check_features(records: &Records, rows: &[usize]) -> DecodeResult<()> {
-    records.require_fields(&["file_path", "file_format", "record_count", "file_size_in_bytes"])?;
-    records.refuse_encryption(rows.iter().copied())?;
-    let formats = records.get_strings("file_format")?;
-    let contents = records.get_numbers::<Int32Type>("content")?;
-    for &row in rows {
-        if get_value(&contents, row).is_some_and(|content| content != 0) {
-            return Err(DecodeError::Corrupt("a data manifest lists a delete file".into()));
-        }
-        let format = formats.value(row);
-        if !format.eq_ignore_ascii_case("parquet") {
-            return Err(DecodeError::Unsupported(format!("{} data files", format.to_uppercase())));
-        }
+fn find_spec_id(bytes: &[u8], manifest: &ManifestFile) -> DecodeResult<i32> {
+    if let Some(spec_id) = manifest.spec_id {
+        return Ok(spec_id);
     }
-    Ok(())
+    // Manifests from before partition evolution have no ID.
+    let Some(text) = read_header_value(bytes, "partition-spec-id")? else { return Ok(0) };
+    text.parse().map_err(|_| DecodeError::Corrupt(format!("the partition spec ID is {text:?}")))
 }
 
-fn read_files(records: &Records, rows: &[usize]) -> DecodeResult<Vec<DataFile>> {
+fn read_files(records: &Records, rows: &[usize], scopes: &[Scope]) -> DecodeResult<Vec<DataFile>> {
     let urls = records.get_strings("file_path")?;
+    let formats = records.get_strings("file_format")?;
+    let contents = records.get_numbers::<Int32Type>("content")?;
     let sizes = records.get_numbers::<Int64Type>("file_size_in_bytes")?;
     let row_counts = records.get_numbers::<Int64Type>("record_count")?;
     let offset_lists = records.get_lists("split_offsets");
@@ -131,55 +161,45 @@ fn read_files(records: &Records, rows: &[usize]) -> DecodeResult<Vec<DataFile>> 
         let offsets = offset_lists?.values().as_primitive_opt::<Int64Type>()?.values();
         Some(&offsets[get_element_range(offset_lists?.value_offsets(), row)])
     };
-    let read_file = |&row: &usize| {
+    let read_file = |(&row, &scope): (&usize, &Scope)| {
+        if get_value(&contents, row).is_some_and(|content| content != 0) {
+            return Err(DecodeError::Corrupt("a data manifest lists a delete file".into()));
+        }
+        let format = formats.value(row);
+        if !format.eq_ignore_ascii_case("parquet") {
+            return Err(DecodeError::Unsupported(format!("{} data files", format.to_uppercase())));
+        }
         // An empty range would own no row group.
         let size = sizes.value(row).max(1) as u64;
-        DataFile {
+        Ok(DataFile {
             url: urls.value(row).into(),
             size,
             row_count: row_counts.value(row).max(0) as u64,
+            scope,
             split_offsets: compute_split_offsets(size, get_row_group_offsets(row).unwrap_or(&[])),
             constants: Vec::new(),
-        }
+        })
     };
-    Ok(rows.iter().map(read_file).collect())
+    rows.iter().zip(scopes).map(read_file).collect()
 }
 
 /// The partition record has the spec's fields in order. Its field names may have been sanitised.
-fn index_partitions(
-    index: &mut BoundsIndexBuilder,
-    files: &mut [DataFile],
+fn read_partitions(
     records: &Records,
     rows: &[usize],
-    spec_id: i32,
-    metadata: &TableMetadata,
-) -> DecodeResult<()> {
-    let fields = metadata.get_partition_fields(spec_id).map_err(DecodeError::Corrupt)?;
-    if fields.is_empty() {
-        return Ok(());
+    field_count: usize,
+) -> DecodeResult<Vec<Vec<Constant>>> {
+    if field_count == 0 {
+        return Ok(vec![Vec::new(); rows.len()]);
     }
     let partitions = records.get_records("partition")?;
-    if partitions.get_columns().len() != fields.len() {
-        return Err(DecodeError::Corrupt(format!("partition values do not match spec {spec_id}")));
+    let columns = partitions.get_columns();
+    if columns.len() != field_count {
+        return Err(DecodeError::Corrupt("the partition values do not match their spec".into()));
     }
-    for (field, values) in fields.iter().zip(partitions.get_columns()) {
-        let bound_field = field.bind(&metadata.column_types);
-        let is_identity = field.transform == Transform::Identity;
-        if bound_field.is_none() && !is_identity {
-            continue;
-        }
-        for (container, (file, &row)) in files.iter_mut().zip(rows).enumerate() {
-            let value = read_constant(values, row)?;
-            if let Some(bound_field) = &bound_field {
-                bound_field.index_value(index, container, &value);
-            }
-            if is_identity {
-                file.constants.reserve_exact(1);
-                file.constants.push((field.source_id, value));
-            }
-        }
-    }
-    Ok(())
+    rows.iter()
+        .map(|&row| columns.iter().map(|values| read_constant(values, row)).collect())
+        .collect()
 }
 
 fn read_constant(values: &dyn Array, row: usize) -> DecodeResult<Constant> {
@@ -187,4 +207,46 @@ fn read_constant(values: &dyn Array, row: usize) -> DecodeResult<Constant> {
     scalar.and_then(|scalar| scalar.try_into().ok()).ok_or_else(|| {
         DecodeError::Unsupported(format!("partition values of type {}", values.data_type()))
     })
+}
+
+/// A promotion changes no [`Constant`], so it changes no key.
+fn hash_partition(spec_id: i32, values: &[Constant]) -> PartitionKey {
+    let mut hasher = Xxh3Default::new();
+    hasher.write_i32(spec_id);
+    for value in values {
+        std::mem::discriminant(value).hash(&mut hasher);
+        hasher.write_i128(match value {
+            Constant::Null | Constant::Nested(_) => 0,
+            Constant::Boolean(value) => (*value).into(),
+            Constant::Integer(value) => (*value).into(),
+            Constant::Float(value) if value.is_nan() => -1,
+            Constant::Float(value) => value.to_bits().into(),
+            Constant::Decimal(value) => *value,
+            Constant::String(text) => xxh3_128(text.as_bytes()) as i128,
+            Constant::Binary(bytes) => xxh3_128(bytes) as i128,
+        });
+    }
+    PartitionKey(hasher.digest128().to_le_bytes())
+}
+
+fn index_partitions(
+    index: &mut BoundsIndexBuilder,
+    files: &mut [DataFile],
+    partitions: &[Vec<Constant>],
+    fields: &[PartitionField],
+    metadata: &TableMetadata,
+) {
+    for (field_index, field) in fields.iter().enumerate() {
+        let bound_field = field.bind(&metadata.column_types);
+        for (container, (file, values)) in files.iter_mut().zip(partitions).enumerate() {
+            let value = &values[field_index];
+            if let Some(bound_field) = &bound_field {
+                bound_field.index_value(index, container, value);
+            }
+            if field.transform == Transform::Identity {
+                file.constants.reserve_exact(1);
+                file.constants.push((field.source_id, value.clone()));
+            }
+        }
+    }
 }

@@ -4,37 +4,43 @@ use std::sync::Arc;
 
 use arrow::array::{Array, Int64Array};
 use arrow::datatypes::{Int32Type, Int64Type};
+use shoal_core::Result;
 
-use super::TableMetadata;
 use super::avro::{DecodeError, DecodeResult, Records, get_element_range, get_value};
 use super::metadata::SnapshotTotals;
 use super::partition::FieldSummary;
+use super::{Snapshot, TableMetadata};
+use crate::create_corrupt_error;
+use crate::memory::MemorySize;
 use crate::pruning::{BoundsIndex, BoundsIndexBuilder};
 
 const DATA_CONTENT: i32 = 0;
 
 /// A manifest list's entry for one manifest. It identifies immutable content.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct ManifestFile {
     pub url: Arc<str>,
     pub size: u64,
     /// Whether it lists delete files instead of data files.
     pub has_deletes: bool,
     pub added_snapshot_id: Option<i64>,
-    pub spec_id: i32,
+    /// Inherited by the entries that have none.
+    pub sequence_number: i64,
+    /// `None` if only the manifest's header has it.
+    pub spec_id: Option<i32>,
     /// The number of added and existing files. Format 1 may omit it.
     pub live_file_count: Option<u64>,
     /// The number of rows in those files. Format 1 may omit it.
     live_row_count: Option<u64>,
 }
 
-/// The manifests of a snapshot that may have live data files.
+/// The manifests of a snapshot that may have live files.
 #[derive(Debug)]
 pub(crate) struct ManifestList {
     pub manifests: Vec<ManifestFile>,
     /// Has a container for each of `manifests`.
     pub bounds: BoundsIndex,
-    /// The number of rows in the snapshot. Format 1 may omit it.
+    /// The number of rows in the data files. Format 1 may omit it.
     pub row_count: Option<u64>,
 }
 
@@ -51,14 +57,12 @@ impl ManifestList {
             .filter(|&row| file_counts.get_count(row) != Some(0))
             .collect();
         records.refuse_encryption(rows.iter().copied())?;
-        let contents = records.get_numbers::<Int32Type>("content")?;
-        if rows.iter().any(|&row| get_value(&contents, row).is_some_and(|it| it != DATA_CONTENT)) {
-            return Err(DecodeError::Unsupported("delete files (merge-on-read)".into()));
-        }
 
         let urls = records.get_strings("manifest_path")?;
         let sizes = records.get_numbers::<Int64Type>("manifest_length")?;
+        let contents = records.get_numbers::<Int32Type>("content")?;
         let snapshot_ids = records.get_numbers::<Int64Type>("added_snapshot_id")?;
+        let sequence_numbers = records.get_numbers::<Int64Type>("sequence_number")?;
         let spec_ids = records.get_numbers::<Int32Type>("partition_spec_id")?;
         let row_counts = LiveCounts::read(&records, &["rows_count"])?;
         let create_manifest_file = |&row: &usize| ManifestFile {
@@ -66,7 +70,8 @@ impl ManifestList {
             size: sizes.value(row).max(0) as u64,
             has_deletes: get_value(&contents, row).is_some_and(|content| content != DATA_CONTENT),
             added_snapshot_id: get_value(&snapshot_ids, row),
-            spec_id: spec_ids.value(row),
+            sequence_number: get_value(&sequence_numbers, row).unwrap_or(0),
+            spec_id: Some(spec_ids.value(row)),
             live_file_count: file_counts.get_count(row),
             live_row_count: row_counts.get_count(row),
         };
@@ -77,7 +82,24 @@ impl ManifestList {
         Ok(Self { manifests, bounds, row_count })
     }
 
-    pub(super) fn get_memory_bytes(&self) -> usize {
+    /// Creates the list of a snapshot that names its manifests in the metadata file.
+    pub(super) fn from_inline_manifests(
+        snapshot: &Snapshot,
+        metadata: &TableMetadata,
+    ) -> Result<Self> {
+        let urls = snapshot.manifests.as_ref().ok_or_else(|| {
+            let cause = format!("snapshot {} has no `manifest-list`", snapshot.snapshot_id);
+            create_corrupt_error(&metadata.url, cause)
+        })?;
+        let create_manifest_file =
+            |url: &String| ManifestFile { url: url.as_str().into(), ..ManifestFile::default() };
+        let manifests = urls.iter().map(create_manifest_file).collect();
+        Ok(Self { manifests, bounds: BoundsIndexBuilder::new(urls.len()).build(), row_count: None })
+    }
+}
+
+impl MemorySize for ManifestList {
+    fn get_memory_bytes(&self) -> usize {
         let url_bytes: usize = self.manifests.iter().map(|manifest| manifest.url.len()).sum();
         url_bytes + size_of_val(&*self.manifests) + self.bounds.get_memory_bytes()
     }
@@ -159,8 +181,8 @@ fn index_summaries(
     let lower_bounds = summaries.get_bytes("lower_bound")?;
     let upper_bounds = summaries.get_bytes("upper_bound")?;
     for (container, (&row, manifest)) in rows.iter().zip(manifests).enumerate() {
-        let fields =
-            metadata.get_partition_fields(manifest.spec_id).map_err(DecodeError::Corrupt)?;
+        let Some(spec_id) = manifest.spec_id else { continue };
+        let fields = metadata.get_partition_fields(spec_id).map_err(DecodeError::Corrupt)?;
         let elements = get_element_range(offsets, row);
         if elements.len() != fields.len() {
             continue;

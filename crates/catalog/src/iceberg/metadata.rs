@@ -1,14 +1,14 @@
 //! The table metadata file.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io::Read;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, FieldRef};
 use flate2::read::MultiGzDecoder;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer};
 use shoal_core::{Error, ErrorKind, Result};
-use shoal_scan::MappedField;
+use shoal_scan::{MappedField, contains_field_id};
 
 use super::partition::{PartitionField, PartitionSpec};
 use super::schema::{IcebergSchema, TableSchema};
@@ -44,7 +44,7 @@ struct Document {
     partition_spec: Option<Vec<PartitionField>>,
     partition_specs: Option<Vec<PartitionSpec>>,
     properties: Option<HashMap<String, serde_json::Value>>,
-    current_snapshot_id: Option<i64>,
+    current_snapshot_id: Option<i128>,
     snapshots: Option<Vec<Snapshot>>,
     snapshot_log: Option<Vec<SnapshotLogEntry>>,
 }
@@ -52,10 +52,14 @@ struct Document {
 #[derive(Debug, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub(crate) struct Snapshot {
+    #[serde(deserialize_with = "deserialize_id")]
     pub snapshot_id: i64,
-    /// Absent in early format 1 tables, which list their manifests inline.
     pub manifest_list: Option<String>,
+    /// Early format 1 tables have this instead of `manifest_list`.
+    pub manifests: Option<Vec<String>>,
     pub summary: Option<SnapshotTotals>,
+    /// The key that the manifest list is encrypted with.
+    pub key_id: Option<String>,
     schema_id: Option<i32>,
 }
 
@@ -78,8 +82,14 @@ pub(crate) struct SnapshotTotals {
 #[derive(Debug, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 struct SnapshotLogEntry {
+    #[serde(deserialize_with = "deserialize_id")]
     snapshot_id: i64,
     timestamp_ms: i64,
+}
+
+/// Some writers print snapshot IDs as unsigned.
+fn deserialize_id<'de, D: Deserializer<'de>>(deserializer: D) -> Result<i64, D::Error> {
+    i128::deserialize(deserializer).map(|id| id as i64)
 }
 
 /// A total is a string. One that is not a count reads as 0, which contradicts no manifest list.
@@ -91,15 +101,14 @@ fn deserialize_total<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, 
 /// One version of a table's metadata, whichever catalog supplied it.
 #[derive(Debug)]
 pub(crate) struct TableMetadata {
-    url: String,
-    /// An unsupported schema is an error only for the queries that select it.
-    schemas: FxHashMap<i32, Result<TableSchema, String>>,
+    pub url: String,
+    schemas: BTreeMap<i32, TableSchema>,
     current_schema_id: i32,
     partition_specs: Vec<PartitionSpec>,
     current_snapshot_id: Option<i64>,
     snapshots: FxHashMap<i64, Snapshot>,
     snapshot_log: Vec<SnapshotLogEntry>,
-    /// The widest type of each top-level primitive column of any schema, by field ID.
+    /// The widest type of each column of any schema that filters can prune by, by field ID.
     pub column_types: FxHashMap<i32, DataType>,
     pub name_mapping: Vec<MappedField>,
 }
@@ -108,7 +117,7 @@ impl TableMetadata {
     /// Parses the content of the metadata file at `url`, which may be compressed with gzip.
     pub(crate) fn parse(url: &str, bytes: &[u8]) -> Result<Self> {
         let document = parse_document(url, bytes)?;
-        if !matches!(document.format_version, 1 | 2) {
+        if !matches!(document.format_version, 1..=3) {
             let feature = format!("Iceberg format version {}", document.format_version);
             return Err(create_unsupported_error(url, feature));
         }
@@ -134,10 +143,13 @@ impl TableMetadata {
             current_schema_id,
             partition_specs: document.partition_specs.unwrap_or(Vec::from_iter(legacy_spec)),
             // Java writes -1 for a table that has no snapshot.
-            current_snapshot_id: document.current_snapshot_id.filter(|&id| id != -1),
+            current_snapshot_id: document
+                .current_snapshot_id
+                .filter(|&id| id != -1)
+                .map(|id| id as i64),
             snapshots: snapshots.map(|snapshot| (snapshot.snapshot_id, snapshot)).collect(),
             snapshot_log: document.snapshot_log.unwrap_or_default(),
-            column_types: schemas.iter().flat_map(IcebergSchema::get_primitive_columns).collect(),
+            column_types: collect_column_types(&schemas),
             name_mapping,
         })
     }
@@ -169,11 +181,22 @@ impl TableMetadata {
     pub(crate) fn select_schema(&self, version: TableVersion) -> Result<&TableSchema> {
         let snapshot = self.select_snapshot(version)?.filter(|_| version != TableVersion::Current);
         let schema_id = snapshot.and_then(|it| it.schema_id).unwrap_or(self.current_schema_id);
-        match self.schemas.get(&schema_id) {
-            Some(Ok(schema)) => Ok(schema),
-            Some(Err(feature)) => Err(create_unsupported_error(&self.url, feature)),
-            None => Err(create_corrupt_error(&self.url, format!("no schema has ID {schema_id}"))),
-        }
+        let create_error =
+            || create_corrupt_error(&self.url, format!("no schema has ID {schema_id}"));
+        self.schemas.get(&schema_id).ok_or_else(create_error)
+    }
+
+    /// Returns the top-level column that holds the field `field_id`, and its schema: `preferred`,
+    /// or if the field was dropped, the latest schema that has it.
+    pub(super) fn find_column<'a>(
+        &'a self,
+        preferred: &'a TableSchema,
+        field_id: i32,
+    ) -> Option<(&'a FieldRef, &'a TableSchema)> {
+        [preferred].into_iter().chain(self.schemas.values().rev()).find_map(|schema| {
+            let mut columns = schema.arrow_schema.fields().iter();
+            Some((columns.find(|column| contains_field_id(column, field_id))?, schema))
+        })
     }
 
     pub(super) fn get_partition_fields(&self, spec_id: i32) -> Result<&[PartitionField], String> {
@@ -202,6 +225,19 @@ impl TableMetadata {
             Error::new(ErrorKind::InvalidParameter, message)
         })
     }
+}
+
+/// Leaves out a date that was promoted to a timestamp: its bounds and partition values, and the
+/// indexes that were cached before the promotion, are in another unit than the filter's constants.
+fn collect_column_types(schemas: &[IcebergSchema]) -> FxHashMap<i32, DataType> {
+    let list_columns = || schemas.iter().flat_map(IcebergSchema::get_ordered_columns);
+    let mut types: FxHashMap<_, _> = list_columns().collect();
+    for (id, data_type) in list_columns() {
+        if types.get(&id).is_some_and(|widest| *widest != data_type && data_type.is_temporal()) {
+            types.remove(&id);
+        }
+    }
+    types
 }
 
 fn parse_document(url: &str, bytes: &[u8]) -> Result<Document> {

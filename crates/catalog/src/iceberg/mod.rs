@@ -3,16 +3,21 @@
 mod avro;
 mod cache;
 mod column_metrics;
+mod defaults;
+mod delete_entry;
+mod delete_index;
 mod manifest;
 mod manifest_list;
 mod metadata;
 mod partition;
 mod schema;
-mod splits;
+mod snapshot;
 
 pub(crate) use cache::ManifestCache;
 pub(crate) use manifest::Manifest;
 pub(crate) use manifest_list::{ManifestFile, ManifestList};
 pub use metadata::TableVersion;
 pub(crate) use metadata::{Snapshot, TableMetadata};
+pub(crate) use partition::{PartitionField, Transform};
 pub(crate) use schema::TableSchema;
+pub(crate) use snapshot::PinnedSnapshot;

@@ -3,7 +3,7 @@
 //! Transforms are inverted once, when a manifest is indexed: a `day` value becomes the range of
 //! that day's timestamps. A filter then needs no translation for each partition spec.
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, TimeUnit};
 use chrono::NaiveDate;
 use rustc_hash::FxHashMap;
 use serde::Deserialize;
@@ -28,7 +28,7 @@ pub(super) struct PartitionSpec {
 
 #[derive(Debug, Deserialize)]
 #[serde(rename_all = "kebab-case")]
-pub(super) struct PartitionField {
+pub(crate) struct PartitionField {
     /// Absent for the multi-argument transforms of later formats.
     #[serde(default)]
     pub source_id: i32,
@@ -37,7 +37,7 @@ pub(super) struct PartitionField {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(from = "String")]
-pub(super) enum Transform {
+pub(crate) enum Transform {
     Identity,
     Bucket(u32),
     Truncate(u32),
@@ -45,7 +45,8 @@ pub(super) enum Transform {
     Month,
     Day,
     Hour,
-    /// `void`, or an unknown transform, which the specification tells readers to ignore.
+    Void,
+    /// An unknown transform, which the specification tells readers to ignore.
     Opaque,
 }
 
@@ -53,6 +54,7 @@ impl From<String> for Transform {
     fn from(name: String) -> Self {
         match name.as_str() {
             "identity" => Self::Identity,
+            "void" => Self::Void,
             "year" => Self::Year,
             "month" => Self::Month,
             "day" => Self::Day,
@@ -66,18 +68,26 @@ impl From<String> for Transform {
 
 impl PartitionField {
     /// Returns `None` if this field says nothing about a column that filters can prune by.
-    pub(super) fn bind<'a>(
+    pub(crate) fn bind<'a>(
         &self,
         column_types: &'a FxHashMap<i32, DataType>,
     ) -> Option<BoundField<'a>> {
         let Self { source_id, transform } = *self;
         let source_type = column_types.get(&source_id)?;
-        (transform != Transform::Opaque).then_some(BoundField { source_id, source_type, transform })
+        let is_usable = match transform {
+            Transform::Void | Transform::Opaque => false,
+            // The hash is of microseconds, and a filter's constant is in nanoseconds.
+            Transform::Bucket(_) => {
+                !matches!(source_type, DataType::Timestamp(TimeUnit::Nanosecond, _))
+            }
+            _ => true,
+        };
+        is_usable.then_some(BoundField { source_id, source_type, transform })
     }
 }
 
 /// A partition field with the type of its source column.
-pub(super) struct BoundField<'a> {
+pub(crate) struct BoundField<'a> {
     source_id: i32,
     source_type: &'a DataType,
     transform: Transform,
@@ -92,7 +102,7 @@ pub(super) struct FieldSummary<'a> {
 }
 
 impl BoundField<'_> {
-    pub(super) fn get_bucket_dimension(&self) -> Option<Dimension> {
+    pub(crate) fn get_bucket_dimension(&self) -> Option<Dimension> {
         let bucket_count = match self.transform {
             Transform::Bucket(bucket_count) => bucket_count,
             Transform::Identity if is_byte_type(self.source_type) => IDENTITY_BUCKET_COUNT,
@@ -102,7 +112,7 @@ impl BoundField<'_> {
     }
 
     /// Records that all rows of `file` have the partition value `value`.
-    pub(super) fn index_value(
+    pub(crate) fn index_value(
         &self,
         index: &mut BoundsIndexBuilder,
         file: usize,
@@ -166,7 +176,7 @@ impl BoundField<'_> {
     fn invert_range(&self, range: KeyRange) -> Option<KeyRange> {
         match self.transform {
             _ if range == KeyRange::FULL => None,
-            Transform::Bucket(_) | Transform::Opaque => None,
+            Transform::Bucket(_) | Transform::Void | Transform::Opaque => None,
             Transform::Identity => Some(range),
             Transform::Truncate(_) if is_byte_type(self.source_type) => {
                 Some(range.extend_to_suffixes())
@@ -190,20 +200,20 @@ impl BoundField<'_> {
 
     /// Returns the first source value of the year, month, day or hour numbered `period` from 1970.
     fn compute_period_start(&self, period: Key) -> Option<Key> {
+        let keys_per_day = match self.source_type {
+            DataType::Date32 => 1,
+            DataType::Timestamp(TimeUnit::Microsecond, _) => MICROS_PER_DAY,
+            DataType::Timestamp(TimeUnit::Nanosecond, _) => MICROS_PER_DAY * 1000,
+            _ => return None,
+        };
         let day = match (self.transform, self.source_type) {
-            (Transform::Hour, DataType::Timestamp(..)) => {
-                return Some(period * MICROS_PER_DAY / 24);
-            }
+            (Transform::Hour, DataType::Timestamp(..)) => return Some(period * keys_per_day / 24),
             (Transform::Day, _) => period,
             (Transform::Month, _) => compute_first_day(period)?,
             (Transform::Year, _) => compute_first_day(period * 12)?,
             _ => return None,
         };
-        match self.source_type {
-            DataType::Date32 => Some(day),
-            DataType::Timestamp(..) => Some(day * MICROS_PER_DAY),
-            _ => None,
-        }
+        Some(day * keys_per_day)
     }
 }
 

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef, TimeUnit};
-use datafusion::common::ScalarValue;
 use datafusion::parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use serde::Deserialize;
 use serde_json::Value;
 use shoal_scan::Constant;
+
+use super::defaults::parse_default;
 
 /// A schema as a metadata file stores it.
 #[derive(Debug, Deserialize)]
@@ -51,23 +52,37 @@ pub(crate) struct TableSchema {
     pub arrow_schema: SchemaRef,
     /// The values of fields in files that were written before the field was added, by field ID.
     pub defaults: BTreeMap<i32, Constant>,
+    /// For each top-level column that cannot be read, by field ID, the feature that it needs. Such
+    /// a column is `BinaryView` in `arrow_schema`, and fails only the queries that use it.
+    pub unsupported_columns: BTreeMap<i32, String>,
 }
 
 /// The error names an unsupported feature.
 type ConversionResult<T> = Result<T, String>;
 
 impl IcebergSchema {
-    pub(super) fn convert_to_arrow(&self) -> ConversionResult<TableSchema> {
+    pub(super) fn convert_to_arrow(&self) -> TableSchema {
         let mut converter = Converter::default();
-        let arrow_schema = Arc::new(Schema::new(converter.convert_fields(&self.fields)?));
-        Ok(TableSchema { arrow_schema, defaults: converter.defaults })
+        let mut unsupported_columns = BTreeMap::new();
+        let convert_column = |field: &IcebergField| {
+            converter.convert_struct_field(field).unwrap_or_else(|feature| {
+                unsupported_columns.insert(field.id, feature);
+                Field::new(&field.name, DataType::BinaryView, true)
+                    .with_metadata([(PARQUET_FIELD_ID_META_KEY, field.id.to_string())])
+            })
+        };
+        let columns: Fields = self.fields.iter().map(convert_column).collect();
+        let arrow_schema = Arc::new(Schema::new(columns));
+        TableSchema { arrow_schema, defaults: converter.defaults, unsupported_columns }
     }
 
-    /// Returns the ID and type of each top-level column of a supported primitive type.
-    pub(super) fn get_primitive_columns(&self) -> impl Iterator<Item = (i32, DataType)> {
+    /// Returns the ID and type of each top-level column whose bounds are ordered like its values.
+    pub(super) fn get_ordered_columns(&self) -> impl Iterator<Item = (i32, DataType)> {
         self.fields.iter().filter_map(|field| match &field.r#type {
-            IcebergType::Primitive(name) => Some((field.id, parse_primitive_type(name)?)),
-            IcebergType::Nested(_) => None,
+            IcebergType::Primitive(name) if !is_geospatial(name) => {
+                Some((field.id, parse_primitive_type(name)?))
+            }
+            _ => None,
         })
     }
 }
@@ -78,18 +93,15 @@ struct Converter {
 }
 
 impl Converter {
-    fn convert_fields(&mut self, fields: &[IcebergField]) -> ConversionResult<Fields> {
-        let convert = |field: &IcebergField| {
-            let IcebergField { id, name, required, r#type, initial_default } = field;
-            let arrow_field = self.convert_field(*id, name, r#type, *required)?;
-            if let Some(json) = initial_default {
-                let value = parse_default(json, arrow_field.data_type());
-                let value = value.ok_or_else(|| format!("default {json} of column \"{name}\""))?;
-                self.defaults.insert(*id, value);
-            }
-            Ok(arrow_field)
-        };
-        fields.iter().map(convert).collect()
+    fn convert_struct_field(&mut self, field: &IcebergField) -> ConversionResult<Field> {
+        let IcebergField { id, name, required, r#type, initial_default } = field;
+        let arrow_field = self.convert_field(*id, name, r#type, *required)?;
+        if let Some(json) = initial_default {
+            let value = parse_default(json, arrow_field.data_type(), &self.defaults);
+            let value = value.ok_or_else(|| format!("default {json} of column \"{name}\""))?;
+            self.defaults.insert(*id, value);
+        }
+        Ok(arrow_field)
     }
 
     fn convert_field(
@@ -115,7 +127,10 @@ impl Converter {
 
     fn convert_nested_type(&mut self, nested: &NestedType) -> ConversionResult<DataType> {
         Ok(match nested {
-            NestedType::Struct { fields } => DataType::Struct(self.convert_fields(fields)?),
+            NestedType::Struct { fields } => {
+                let fields = fields.iter().map(|field| self.convert_struct_field(field));
+                DataType::Struct(fields.collect::<ConversionResult<_>>()?)
+            }
             NestedType::List { element_id, element, element_required } => {
                 let element =
                     self.convert_field(*element_id, "element", element, *element_required)?;
@@ -141,9 +156,13 @@ fn parse_primitive_type(name: &str) -> Option<DataType> {
         "time" => DataType::Time64(TimeUnit::Microsecond),
         "timestamp" => DataType::Timestamp(TimeUnit::Microsecond, None),
         "timestamptz" => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
+        "timestamp_ns" => DataType::Timestamp(TimeUnit::Nanosecond, None),
+        "timestamptz_ns" => DataType::Timestamp(TimeUnit::Nanosecond, Some("UTC".into())),
+        "unknown" => DataType::Null,
         "string" => DataType::Utf8View,
         "binary" => DataType::BinaryView,
         "uuid" => DataType::FixedSizeBinary(16),
+        _ if is_geospatial(name) => DataType::BinaryView,
         _ if name.starts_with("fixed") => {
             DataType::FixedSizeBinary(parse_type_argument(name, "fixed")?.try_into().ok()?)
         }
@@ -156,20 +175,12 @@ fn parse_primitive_type(name: &str) -> Option<DataType> {
     })
 }
 
+/// Values of these types are in the Well-Known Binary format, and their bounds are corner points.
+fn is_geospatial(type_name: &str) -> bool {
+    matches!(type_name.split('(').next(), Some("geometry" | "geography"))
+}
+
 /// Returns `N` if `text` is `name[N]`.
 pub(super) fn parse_type_argument(text: &str, name: &str) -> Option<u32> {
     text.strip_prefix(name)?.strip_prefix('[')?.strip_suffix(']')?.trim().parse().ok()
-}
-
-/// Parses Iceberg's JSON single-value serialisation of a primitive value.
-fn parse_default(json: &Value, data_type: &DataType) -> Option<Constant> {
-    let text = match json {
-        Value::String(text) => text.clone(),
-        Value::Bool(_) | Value::Number(_) => json.to_string(),
-        _ => return None,
-    };
-    if let DataType::BinaryView | DataType::FixedSizeBinary(_) = data_type {
-        return hex::decode(text.replace('-', "")).ok().map(Constant::Binary);
-    }
-    ScalarValue::try_from_string(text, data_type).ok()?.try_into().ok()
 }

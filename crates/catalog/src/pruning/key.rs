@@ -112,7 +112,9 @@ pub(crate) fn compute_bucket(value: &Constant, bucket_count: u32) -> Option<Key>
         }
         Constant::String(text) => murmur3_32_of_slice(text.as_bytes(), 0),
         Constant::Binary(bytes) => murmur3_32_of_slice(bytes, 0),
-        Constant::Null | Constant::Boolean(_) | Constant::Float(_) => return None,
+        Constant::Null | Constant::Boolean(_) | Constant::Float(_) | Constant::Nested(_) => {
+            return None;
+        }
     };
     Some((hash & i32::MAX as u32).checked_rem(bucket_count)?.into())
 }

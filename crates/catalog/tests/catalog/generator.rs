@@ -156,6 +156,7 @@ impl PartitionField {
 
     fn encode_avro(&self, value: &Constant) -> Avro {
         match value.clone() {
+            Constant::Nested(_) => unreachable!("no generated column is nested"),
             Constant::Null => Avro::Null,
             Constant::Boolean(value) => value.into(),
             Constant::Integer(value) if self.is_narrow() => Avro::Int(value as i32),

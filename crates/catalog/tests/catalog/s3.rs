@@ -4,6 +4,7 @@ use std::fs;
 
 use shoal_core::ErrorKind;
 
+use crate::directories::check_pinned_listing;
 use crate::warehouse::{Warehouse, assert_error};
 use crate::writer::{Entry, TableWriter};
 
@@ -52,4 +53,10 @@ async fn missing_and_corrupt_data_files_are_named() {
         warehouse.upload_table("t").await;
         assert_error(warehouse.run_query("t", "SELECT * FROM t").await, ErrorKind::Corrupt, &url);
     }
+}
+
+#[tokio::test]
+async fn query_reads_the_listed_versions_of_a_directory_or_fails() {
+    let warehouse = Warehouse::with_s3().await;
+    check_pinned_listing(&warehouse, async || warehouse.upload_table("t").await).await;
 }

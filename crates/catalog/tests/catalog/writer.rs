@@ -2,9 +2,11 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use apache_avro::types::Value as Avro;
-use arrow::array::RecordBatch;
+use arrow::array::{Array, ArrayRef, RecordBatch};
+use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::parquet::arrow::ArrowWriter;
 use datafusion::parquet::file::properties::WriterProperties;
 use serde_json::{Value as Json, json};
@@ -153,6 +155,15 @@ impl TableWriter {
         self.commit_document();
     }
 
+    /// Commits a new current schema.
+    pub(crate) fn commit_schema(&mut self, columns: &[(i32, &str, &str)]) {
+        let schemas = self.document["schemas"].as_array_mut().unwrap();
+        let schema_id = schemas.len() as i32;
+        schemas.push(create_schema(schema_id, columns));
+        self.document["current-schema-id"] = schema_id.into();
+        self.commit_document();
+    }
+
     /// Writes the next metadata file, and leaves the hint as it is.
     pub(crate) fn commit_document(&mut self) {
         self.version += 1;
@@ -168,6 +179,18 @@ impl TableWriter {
     pub(crate) fn write_hint(&self, text: &str) {
         fs::write(self.directory.join("version-hint.text"), text).unwrap();
     }
+}
+
+pub(crate) fn create_field(id: i32, name: &str, data_type: DataType) -> Field {
+    Field::new(name, data_type, true).with_metadata([("PARQUET:field_id", id.to_string())])
+}
+
+/// Creates a batch from the field ID and the values of each column.
+pub(crate) fn create_batch(columns: Vec<(i32, ArrayRef)>) -> RecordBatch {
+    let fields =
+        columns.iter().map(|(id, it)| create_field(*id, &format!("c{id}"), it.data_type().clone()));
+    let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
+    RecordBatch::try_new(schema, columns.into_iter().map(|(_, values)| values).collect()).unwrap()
 }
 
 /// Writes a file with row groups of 10,000 rows, and returns its size.

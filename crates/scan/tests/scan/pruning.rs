@@ -3,8 +3,8 @@
 use std::slice;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Float64Array, Int32Array, Int64Array, StringViewArray};
-use arrow::datatypes::DataType;
+use arrow::array::{ArrayRef, Float64Array, Int32Array, Int64Array, ListArray, StringViewArray};
+use arrow::datatypes::{DataType, Int32Type};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator::{self, Eq, Gt, GtEq, Lt, LtEq, NotEq};
 use datafusion::physical_expr::expressions::{col, is_not_null, is_null};
@@ -97,4 +97,23 @@ fn keeps_nan_and_signed_zeros() {
 fn keeps_strings_whose_bounds_are_truncated() {
     let values = ["", "a", "abc", "abcd", "abd", "éééé", "\u{10FFFF}\u{10FFFF}", "zzzzz"].map(Some);
     check_random_row_groups(Arc::new(StringViewArray::from_iter(values.into_iter().chain([None]))));
+}
+
+#[test]
+fn keeps_lists_aligned_with_the_rows_of_skipped_pages() {
+    let fixture = Fixture::new();
+    let lists = (0..2000).map(|row| (row % 7 != 0).then(|| vec![Some(row); row as usize % 5]));
+    let batch = create_batch(vec![
+        Arc::new(Int64Array::from_iter_values(0..2000)),
+        Arc::new(ListArray::from_iter_primitive::<Int32Type, _, _>(lists)),
+    ]);
+    let properties = WriterProperties::builder()
+        .set_max_row_group_row_count(Some(500))
+        .set_data_page_row_count_limit(30)
+        .set_write_batch_size(10);
+    let splits = [fixture.write_file_with(&batch, properties)];
+    for operator in [Eq, Lt, Gt] {
+        let predicate = create_comparison(&batch.schema(), "c1", operator, 1234_i64);
+        assert!(fixture.check_pruning(&splits, &batch, &predicate) < 2000);
+    }
 }

@@ -3,6 +3,8 @@
 //! The ranges depend only on the file, so each one has the same home nodes in every query. They
 //! cover the file without overlap, so wrong `split_offsets` cost balance and never rows.
 
+use shoal_scan::Split;
+
 /// The minimum size of each split of a file except the last, which may be half as large.
 const MIN_SPLIT_BYTES: u64 = 16 << 20;
 
@@ -13,7 +15,7 @@ const MAX_SPLITS_PER_FILE: u64 = 4096;
 ///
 /// Each is one of `row_group_offsets` if the writer recorded any. Otherwise they are evenly spaced,
 /// and a split in which no row group starts is empty.
-pub(super) fn compute_split_offsets(file_size: u64, row_group_offsets: &[i64]) -> Box<[u64]> {
+pub(crate) fn compute_split_offsets(file_size: u64, row_group_offsets: &[i64]) -> Box<[u64]> {
     if row_group_offsets.is_empty() {
         let split_count = (file_size / MIN_SPLIT_BYTES).min(MAX_SPLITS_PER_FILE);
         return (1..split_count).map(|index| file_size / split_count * index).collect();
@@ -29,6 +31,20 @@ pub(super) fn compute_split_offsets(file_size: u64, row_group_offsets: &[i64]) -
     };
     let offsets = row_group_offsets.iter().filter_map(|&offset| u64::try_from(offset).ok());
     offsets.filter(starts_split).collect()
+}
+
+/// Adds to `splits` the parts of `whole_file` that start at 0 and at each of `offsets`.
+pub(crate) fn push_splits(splits: &mut Vec<Split>, mut whole_file: Split, offsets: &[u64]) {
+    let rows_per_byte = whole_file.row_count as f64 / whole_file.file_size as f64;
+    let estimate_rows = |byte_count: u64| (byte_count as f64 * rows_per_byte).round() as u64;
+    for &end in offsets {
+        let range = whole_file.range.start..end;
+        let row_count = estimate_rows(end - range.start);
+        splits.push(Split { range, row_count, ..whole_file.clone() });
+        whole_file.range.start = end;
+        whole_file.row_count = estimate_rows(whole_file.file_size - end);
+    }
+    splits.push(whole_file);
 }
 
 #[cfg(test)]

@@ -1,0 +1,95 @@
+//! Lists directories, and reads the footers of the files that are new since the previous listing.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use rustc_hash::FxHashMap;
+use shoal_core::Result;
+use shoal_scan::{FileSummary, ScanContext, get_field_id};
+use shoal_storage::Storage;
+use tokio::runtime::Handle;
+
+use super::listing::{has_data_children, list_data_files};
+use super::{Directory, ListedFile};
+use crate::memory::{MemoryCache, create_cache};
+use crate::{create_unsupported_error, run_decoder};
+
+const MAX_CONCURRENT_FOOTER_READS: usize = 64;
+
+pub(crate) struct DirectoryLoader {
+    storage: Storage,
+    runtime: Handle,
+    /// Has no cache: `previous` keeps all that is needed of a footer.
+    footers: ScanContext,
+    /// The latest listing of each directory, by URL.
+    previous: MemoryCache<String, Directory>,
+}
+
+impl DirectoryLoader {
+    pub(crate) fn new(storage: Storage, runtime: Handle, memory_bytes: u64) -> Result<Self> {
+        let footers = ScanContext::new(storage.clone(), 0);
+        Ok(Self { storage, runtime, footers, previous: create_cache(memory_bytes)? })
+    }
+
+    /// Returns whether the latest lookup of `url` found a directory of Parquet files.
+    pub(crate) fn is_known(&self, url: &str) -> bool {
+        self.previous.contains_key(url)
+    }
+
+    /// Returns whether `url` looks like a directory of Parquet files.
+    pub(crate) async fn has_table(&self, url: &str) -> Result<bool> {
+        Ok(has_data_children(&self.storage.list_children(url).await?))
+    }
+
+    /// Pins the files below `url`. Returns `None` if there are none.
+    pub(crate) async fn load_directory(&self, url: &str) -> Result<Option<Arc<Directory>>> {
+        let outcome = self.refresh_directory(url, self.previous.get(url)).await;
+        match &outcome {
+            Ok(Some(directory)) => self.previous.insert(url.to_owned(), directory.clone()),
+            _ => drop(self.previous.remove(url)),
+        }
+        outcome
+    }
+
+    async fn refresh_directory(
+        &self,
+        url: &str,
+        previous: Option<Arc<Directory>>,
+    ) -> Result<Option<Arc<Directory>>> {
+        let listed = list_data_files(&self.storage, url).await?;
+        if listed.is_empty() {
+            return Ok(None);
+        }
+        let previous_files = previous.as_ref().map_or(&[][..], |directory| &directory.files);
+        if previous_files.iter().map(|file| &file.listed).eq(&listed) {
+            return Ok(previous);
+        }
+        let known: FxHashMap<_, _> =
+            previous_files.iter().map(|file| (&file.listed, &file.summary)).collect();
+        let summarize_file = |file: ListedFile| {
+            let known_summary = known.get(&file).map(|&summary| summary.clone());
+            async move {
+                let summary = match known_summary {
+                    Some(summary) => summary,
+                    None => self.read_summary(url, &file).await?,
+                };
+                Result::<_>::Ok((file, summary))
+            }
+        };
+        let files = stream::iter(listed).map(summarize_file).buffered(MAX_CONCURRENT_FOOTER_READS);
+        let (files, url) = (files.try_collect().await?, url.to_owned());
+        run_decoder(&self.runtime, move || Directory::new(&url, files).map(Arc::new).map(Some))
+            .await
+    }
+
+    async fn read_summary(&self, url: &str, file: &ListedFile) -> Result<FileSummary> {
+        let summary = self.footers.read_file_summary(&file.create_split(0)).await?;
+        // These remain of a dropped table, or precede the first commit of a new one.
+        if file.url[url.len()..].starts_with("/data/")
+            && summary.fields.iter().any(|field| get_field_id(field).is_some())
+        {
+            return Err(create_unsupported_error(url, "Iceberg data files without metadata"));
+        }
+        Ok(summary)
+    }
+}

@@ -1,0 +1,120 @@
+//! Directories of Parquet files as tables.
+//!
+//! A directory has no snapshots. Each lookup lists it, and the query reads the listed version of
+//! each listed file or fails.
+
+mod listing;
+mod loader;
+mod partitions;
+mod schema;
+
+use std::sync::Arc;
+
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use datafusion::common::Statistics;
+use rustc_hash::FxHashMap;
+use shoal_core::Result;
+use shoal_scan::{Constant, FileSummary, Split, get_field_id};
+
+pub(crate) use self::loader::DirectoryLoader;
+use self::partitions::{PartitionColumn, parse_partitions};
+use self::schema::merge_schemas;
+use crate::iceberg::{PartitionField, Transform};
+use crate::memory::MemorySize;
+use crate::pruning::{BoundsIndex, BoundsIndexBuilder, Dimension, compile_filters};
+use crate::scan_plan::ScanPlan;
+use crate::splits::compute_split_offsets;
+use crate::statistics::StatisticsBuilder;
+
+/// One version of a Parquet file.
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct ListedFile {
+    url: Arc<str>,
+    size: u64,
+    e_tag: Option<Arc<str>>,
+}
+
+impl ListedFile {
+    fn create_split(&self, row_count: u64) -> Split {
+        Split { e_tag: self.e_tag.clone(), ..Split::new(self.url.clone(), self.size, row_count) }
+    }
+}
+
+struct DataFile {
+    listed: ListedFile,
+    summary: FileSummary,
+    split_offsets: Box<[u64]>,
+}
+
+/// The table that one listing of a directory makes.
+pub(crate) struct Directory {
+    /// The files' columns, then the partition columns. Only the latter have field IDs, so only the
+    /// former are looked up in files, by name.
+    pub schema: SchemaRef,
+    files: Vec<DataFile>,
+    partitions: Vec<PartitionColumn>,
+    /// The partition values of each of `files`.
+    bounds: BoundsIndex,
+    bucket_dimensions: Vec<Dimension>,
+}
+
+impl Directory {
+    fn new(url: &str, files: Vec<(ListedFile, FileSummary)>) -> Result<Self> {
+        let create_file = |(listed, summary): (ListedFile, _)| DataFile {
+            split_offsets: compute_split_offsets(listed.size, &[]),
+            listed,
+            summary,
+        };
+        let files: Vec<_> = files.into_iter().map(create_file).collect();
+        let paths: Vec<&str> = files.iter().map(|file| &file.listed.url[url.len() + 1..]).collect();
+        let partitions = parse_partitions(url, &paths)?;
+        let is_stored = |field: &Field| partitions.iter().all(|it| it.field.name() != field.name());
+        let mut fields = merge_schemas(&files, is_stored)?;
+        fields.extend(partitions.iter().map(|column| column.field.clone()));
+
+        let mut bounds = BoundsIndexBuilder::new(files.len());
+        let mut bucket_dimensions = Vec::new();
+        for column in &partitions {
+            let types = FxHashMap::from_iter([(column.id, column.field.data_type().clone())]);
+            let field = PartitionField { source_id: column.id, transform: Transform::Identity };
+            let field = field.bind(&types).expect("an identity transform of a known column binds");
+            bucket_dimensions.extend(field.get_bucket_dimension());
+            for (index, value) in column.values.iter().enumerate() {
+                field.index_value(&mut bounds, index, value);
+            }
+        }
+        let schema = Arc::new(Schema::new(fields));
+        Ok(Self { schema, files, partitions, bounds: bounds.build(), bucket_dimensions })
+    }
+
+    pub(crate) fn estimate_statistics(&self) -> Statistics {
+        let mut statistics = StatisticsBuilder::new(self.schema.clone());
+        self.files.iter().for_each(|file| statistics.add_rows(file.summary.row_count));
+        statistics.add_bounds(&self.bounds, &Vec::from_iter(0..self.files.len()));
+        statistics.build()
+    }
+
+    /// Adds the files whose partitions may match the filters of `plan`, in order of their paths.
+    pub(crate) fn plan_scan(&self, plan: &mut ScanPlan) {
+        let predicate = compile_filters(plan.filters, &self.schema, &self.bucket_dimensions);
+        let ids: Vec<_> =
+            plan.spec.schema.fields().iter().filter_map(|it| get_field_id(it)).collect();
+        plan.add_files(&predicate, &self.bounds, |index| {
+            let file = &self.files[index];
+            let columns = self.partitions.iter().filter(|column| ids.contains(&column.id));
+            let constants =
+                columns.map(|column| (column.id, column.values[index].clone())).collect();
+            let split = Split { constants, ..file.listed.create_split(file.summary.row_count) };
+            (split, &file.split_offsets)
+        });
+    }
+}
+
+impl MemorySize for Directory {
+    fn get_memory_bytes(&self) -> usize {
+        // Twice the URL's length also covers the entity tag and the text of the partition values.
+        let url_bytes: usize = self.files.iter().map(|file| 2 * file.listed.url.len()).sum();
+        let file_bytes = size_of::<DataFile>() + self.partitions.len() * size_of::<Constant>();
+        url_bytes + self.files.len() * file_bytes + self.bounds.get_memory_bytes()
+    }
+}

@@ -1,0 +1,166 @@
+//! Plans scans of one snapshot.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use datafusion::common::Statistics;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use shoal_core::Result;
+use shoal_scan::{ScanSpec, contains_field_id, get_field_id};
+
+use super::delete_index::DeleteIndex;
+use super::{Manifest, ManifestCache, ManifestList, TableMetadata, TableSchema, TableVersion};
+use crate::pruning::{Predicate, compile_filters};
+use crate::scan_plan::ScanPlan;
+use crate::statistics::StatisticsBuilder;
+use crate::{create_corrupt_error, create_unsupported_error};
+
+const MAX_CONCURRENT_MANIFEST_LOADS: usize = 64;
+
+/// The first manifest usually satisfies a limit, so further loads would be wasted.
+const MAX_CONCURRENT_MANIFEST_LOADS_WITH_LIMIT: usize = 2;
+
+/// A snapshot with the schema that it is read with.
+#[derive(Clone)]
+pub(crate) struct PinnedSnapshot {
+    metadata: Arc<TableMetadata>,
+    schema: TableSchema,
+    /// The snapshot's ID and manifests, or `None` for a table that was never written.
+    snapshot: Option<(i64, Arc<ManifestList>)>,
+    cache: Arc<ManifestCache>,
+}
+
+impl PinnedSnapshot {
+    pub(crate) async fn load(
+        metadata: Arc<TableMetadata>,
+        version: TableVersion,
+        cache: Arc<ManifestCache>,
+    ) -> Result<Self> {
+        let schema = metadata.select_schema(version)?.clone();
+        let snapshot = match metadata.select_snapshot(version)? {
+            Some(it) => Some((it.snapshot_id, cache.load_manifest_list(&metadata, it).await?)),
+            None => None,
+        };
+        Ok(Self { metadata, schema, snapshot, cache })
+    }
+
+    pub(crate) fn get_snapshot_id(&self) -> Option<i64> {
+        self.snapshot.as_ref().map(|(snapshot_id, _)| *snapshot_id)
+    }
+
+    pub(crate) fn get_schema(&self) -> &SchemaRef {
+        &self.schema.arrow_schema
+    }
+
+    pub(crate) fn estimate_statistics(&self) -> Option<Statistics> {
+        let mut statistics = StatisticsBuilder::new(self.get_schema().clone());
+        if let Some((_, list)) = &self.snapshot {
+            statistics.add_rows(list.row_count?);
+            statistics.add_bounds(&list.bounds, &Vec::from_iter(0..list.manifests.len()));
+        }
+        Some(statistics.build())
+    }
+
+    /// Adds the files that may match the filters of `plan`, in the snapshot's order.
+    pub(crate) async fn plan_scan(&self, plan: &mut ScanPlan<'_>) -> Result<()> {
+        for column in plan.spec.schema.fields() {
+            check_column(&plan.spec, column, &self.schema)?;
+        }
+        let Some((_, list)) = &self.snapshot else { return Ok(()) };
+        plan.spec.name_mapping = self.metadata.name_mapping.clone();
+        plan.spec.defaults = self.schema.defaults.clone();
+        let predicate = self.compile_predicate(plan);
+        // A delete manifest is pruned only with partitions in which no row passes the filters.
+        let selection = predicate.select_containers(&list.bounds);
+        let (delete_indexes, data_indexes) =
+            selection.set_indices().partition(|&index| list.manifests[index].has_deletes);
+        let delete_manifests: Vec<_> = self
+            .load_manifests(list, delete_indexes, MAX_CONCURRENT_MANIFEST_LOADS)
+            .try_collect()
+            .await?;
+        let mut deletes = DeleteIndex::new(&delete_manifests);
+        self.add_key_columns(&mut plan.spec, &deletes.list_key_ids())?;
+
+        let concurrency = match plan.has_limit() {
+            true => MAX_CONCURRENT_MANIFEST_LOADS_WITH_LIMIT,
+            false => MAX_CONCURRENT_MANIFEST_LOADS,
+        };
+        let (columns, keys) = (plan.spec.schema.clone(), plan.spec.key_columns.clone());
+        let is_needed = |field_id| {
+            columns.fields().iter().chain(keys.fields()).any(|it| contains_field_id(it, field_id))
+        };
+        let mut manifests = self.load_manifests(list, data_indexes, concurrency);
+        while !plan.is_complete()
+            && let Some(manifest) = manifests.try_next().await?
+        {
+            plan.add_files(&predicate, &manifest.bounds, |index| {
+                let file = &manifest.files[index];
+                let mut split = file.create_split(is_needed);
+                split.deletes = deletes.find_deletes(file);
+                (split, &file.split_offsets)
+            });
+        }
+        plan.spec.delete_groups = deletes.used_groups;
+        Ok(())
+    }
+
+    fn compile_predicate(&self, plan: &ScanPlan) -> Predicate {
+        let is_indexed = |field: &Field| {
+            get_field_id(field).is_some_and(|id| self.metadata.column_types.contains_key(&id))
+        };
+        let columns = self.get_schema().fields().iter().filter(|field| is_indexed(field));
+        let schema = Schema::new(Vec::from_iter(columns.cloned()));
+        compile_filters(plan.filters, &schema, &self.metadata.get_bucket_dimensions())
+    }
+
+    fn load_manifests(
+        &self,
+        list: &ManifestList,
+        indexes: Vec<usize>,
+        concurrency: usize,
+    ) -> impl Stream<Item = Result<Arc<Manifest>>> {
+        let load_manifest =
+            |index: usize| self.cache.load_manifest(&self.metadata, &list.manifests[index]);
+        stream::iter(indexes).map(load_manifest).buffered(concurrency)
+    }
+
+    /// Adds to `spec` the columns that hold the fields `key_ids`, even those that were dropped.
+    fn add_key_columns(&self, spec: &mut ScanSpec, key_ids: &[i32]) -> Result<()> {
+        let mut columns: Vec<Field> = Vec::new();
+        for &id in key_ids {
+            let (column, schema) =
+                self.metadata.find_column(&self.schema, id).ok_or_else(|| {
+                    let cause = format!("no schema has the equality delete column with ID {id}");
+                    create_corrupt_error(&self.metadata.url, cause)
+                })?;
+            check_column(spec, column, schema)?;
+            let is_other_version = |other: &Field| {
+                get_field_id(other) == get_field_id(column)
+                    && other.data_type() != column.data_type()
+            };
+            if spec.schema.fields().iter().map(AsRef::as_ref).chain(&columns).any(is_other_version)
+            {
+                let feature = format!(
+                    "equality deletes by a dropped field of the struct \"{}\"",
+                    column.name()
+                );
+                return Err(create_unsupported_error(&spec.table_name, feature));
+            }
+            spec.defaults.extend(schema.defaults.get(&id).map(|value| (id, value.clone())));
+            if !columns.iter().any(|other| contains_field_id(other, id)) {
+                // Files that were written after a required column was dropped do not have it.
+                columns.push(column.as_ref().clone().with_nullable(true));
+            }
+        }
+        spec.key_columns = Arc::new(Schema::new(columns));
+        Ok(())
+    }
+}
+
+/// Fails if `column` of `schema` needs an unsupported feature.
+fn check_column(spec: &ScanSpec, column: &Field, schema: &TableSchema) -> Result<()> {
+    match get_field_id(column).and_then(|id| schema.unsupported_columns.get(&id)) {
+        Some(feature) => Err(create_unsupported_error(&spec.table_name, feature)),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,70 @@
+//! Collects the splits and statistics of a scan, whatever the table's format.
+
+use std::sync::Arc;
+
+use datafusion::logical_expr::Expr;
+use datafusion::physical_plan::PhysicalExpr;
+use shoal_scan::{ScanSpec, Split, TableScanExec};
+
+use crate::pruning::{BoundsIndex, Predicate};
+use crate::splits::push_splits;
+use crate::statistics::StatisticsBuilder;
+
+pub(crate) struct ScanPlan<'a> {
+    pub spec: ScanSpec,
+    /// The filters that may prune.
+    pub filters: &'a [Expr],
+    /// The number of rows that a limit still needs.
+    missing_row_count: Option<u64>,
+    splits: Vec<Split>,
+    statistics: StatisticsBuilder,
+}
+
+impl<'a> ScanPlan<'a> {
+    pub(crate) fn new(spec: ScanSpec, filters: &'a [Expr], limit: Option<usize>) -> Self {
+        // A file's row count says nothing about the rows that pass a filter.
+        let missing_row_count = limit.filter(|_| filters.is_empty()).map(|limit| limit as u64);
+        let statistics = StatisticsBuilder::new(spec.schema.clone());
+        Self { spec, filters, missing_row_count, splits: Vec::new(), statistics }
+    }
+
+    pub(crate) fn has_limit(&self) -> bool {
+        self.missing_row_count.is_some()
+    }
+
+    /// Returns whether the files so far are certain to satisfy the limit.
+    pub(crate) fn is_complete(&self) -> bool {
+        self.missing_row_count == Some(0)
+    }
+
+    /// Adds the files of `index` that may match `predicate`, until the plan is complete.
+    /// `get_file` returns a whole file as a split, and the offsets at which to divide it.
+    pub(crate) fn add_files<'file>(
+        &mut self,
+        predicate: &Predicate,
+        index: &BoundsIndex,
+        mut get_file: impl FnMut(usize) -> (Split, &'file [u64]),
+    ) {
+        let mut containers = Vec::new();
+        for container in predicate.select_containers(index).set_indices() {
+            if self.is_complete() {
+                break;
+            }
+            let (whole_file, offsets) = get_file(container);
+            // A file that has deletes may have no rows left.
+            if let Some(count) =
+                self.missing_row_count.as_mut().filter(|_| whole_file.deletes.is_empty())
+            {
+                *count = count.saturating_sub(whole_file.row_count);
+            }
+            self.statistics.add_rows(whole_file.row_count);
+            push_splits(&mut self.splits, whole_file, offsets);
+            containers.push(container);
+        }
+        self.statistics.add_bounds(index, &containers);
+    }
+
+    pub(crate) fn build(self, row_predicate: Option<Arc<dyn PhysicalExpr>>) -> TableScanExec {
+        TableScanExec::new(Arc::new(self.spec), row_predicate, self.splits, self.statistics.build())
+    }
+}

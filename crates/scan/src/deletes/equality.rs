@@ -1,0 +1,125 @@
+//! Equality delete files.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanBufferBuilder, RecordBatch};
+use arrow::compute::{is_null, nullif};
+use arrow::datatypes::{DataType, Field, Fields, Schema};
+use arrow::error::ArrowError;
+use arrow::row::{RowConverter, Rows, SortField};
+use rustc_hash::FxHashMap;
+use shoal_core::Result;
+
+use super::DeleteGroup;
+use super::reader::read_delete_files;
+use crate::{MappedField, ScanContext, ScanSpec, contains_field_id, get_field_id};
+
+/// The memory that a key takes in addition to its bytes.
+const KEY_OVERHEAD_BYTES: usize = 64;
+
+/// The keys of a group of equality delete files.
+pub(crate) struct EqualityDeletes {
+    key_ids: Vec<i32>,
+    /// Maps a key in Arrow's row format, in which NULL equals only NULL, to the index of the last
+    /// file that has it.
+    last_file_indexes: FxHashMap<Box<[u8]>, usize>,
+    pub(super) memory_bytes: usize,
+}
+
+impl EqualityDeletes {
+    pub(super) async fn load(
+        context: &ScanContext,
+        table: &ScanSpec,
+        group: &DeleteGroup,
+    ) -> Result<Self> {
+        let fields = select_key_fields(table.key_columns.fields(), &group.key_ids);
+        // Numbering the fields of a file without IDs would be wrong if it has only the keys.
+        let name_mapping = match table.name_mapping.is_empty() {
+            true => map_names(&fields),
+            false => table.name_mapping.clone(),
+        };
+        let spec = ScanSpec {
+            name_mapping,
+            ..ScanSpec::new(&table.table_name, Arc::new(Schema::new(fields)))
+        };
+        let key_ids = group.key_ids.clone();
+        let mut deletes =
+            Self { key_ids, last_file_indexes: FxHashMap::default(), memory_bytes: 0 };
+        read_delete_files(context, spec, &group.files, |index, batch| {
+            deletes.add_batch(index, batch)
+        })
+        .await?;
+        Ok(deletes)
+    }
+
+    /// Clears the bit of each row of `columns` that a file from `first_file_index` on deletes.
+    pub(super) fn clear_deleted_rows(
+        &self,
+        first_file_index: usize,
+        fields: &Fields,
+        columns: &[ArrayRef],
+        is_live: &mut BooleanBufferBuilder,
+    ) -> Result<(), ArrowError> {
+        for (row, key) in self.encode_keys(fields, columns)?.iter().enumerate() {
+            if self.last_file_indexes.get(key.data()).is_some_and(|&last| last >= first_file_index)
+            {
+                is_live.set_bit(row, false);
+            }
+        }
+        Ok(())
+    }
+
+    fn add_batch(&mut self, file_index: usize, batch: &RecordBatch) -> Result<usize, ArrowError> {
+        for key in &self.encode_keys(batch.schema_ref().fields(), batch.columns())? {
+            if self.last_file_indexes.insert(key.data().into(), file_index).is_none() {
+                self.memory_bytes += key.data().len() + KEY_OVERHEAD_BYTES;
+            }
+        }
+        Ok(self.memory_bytes)
+    }
+
+    /// Data files and delete files are both converted to the table's types first, so equal keys
+    /// have equal encodings whatever promotions happened between the two.
+    fn encode_keys(&self, fields: &Fields, columns: &[ArrayRef]) -> Result<Rows, ArrowError> {
+        let keys = self.key_ids.iter().map(|&id| extract_key(fields, columns, id));
+        let keys = keys.collect::<Result<Vec<_>, _>>()?;
+        let types = keys.iter().map(|key| SortField::new(key.data_type().clone()));
+        RowConverter::new(types.collect())?.convert_columns(&keys)
+    }
+}
+
+/// Returns the values of the field `id`, which are NULL wherever an enclosing struct is.
+fn extract_key(fields: &Fields, columns: &[ArrayRef], id: i32) -> Result<ArrayRef, ArrowError> {
+    let index = fields.iter().position(|field| contains_field_id(field, id));
+    let index =
+        index.ok_or_else(|| ArrowError::SchemaError(format!("no key column has ID {id}")))?;
+    if get_field_id(&fields[index]) == Some(id) {
+        return Ok(columns[index].clone());
+    }
+    let parent = columns[index].as_struct();
+    nullif(&extract_key(parent.fields(), parent.columns(), id)?, &is_null(parent)?)
+}
+
+/// Returns `fields` without those that are not among `key_ids` and enclose none of them.
+fn select_key_fields(fields: &Fields, key_ids: &[i32]) -> Fields {
+    let has_key = |field: &Field| key_ids.iter().any(|&id| contains_field_id(field, id));
+    let select_children = |field: &Field| match field.data_type() {
+        DataType::Struct(children) if children.iter().any(|child| has_key(child)) => {
+            field.clone().with_data_type(DataType::Struct(select_key_fields(children, key_ids)))
+        }
+        _ => field.clone(),
+    };
+    fields.iter().filter(|field| has_key(field)).map(|field| select_children(field)).collect()
+}
+
+fn map_names(fields: &Fields) -> Vec<MappedField> {
+    let map_field = |field: &Field| MappedField {
+        field_id: get_field_id(field),
+        names: vec![field.name().clone()],
+        fields: match field.data_type() {
+            DataType::Struct(children) => map_names(children),
+            _ => Vec::new(),
+        },
+    };
+    fields.iter().map(|field| map_field(field)).collect()
+}

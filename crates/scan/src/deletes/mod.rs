@@ -1,0 +1,56 @@
+//! Iceberg's row-level deletes.
+//!
+//! Deletes that apply to many data files are listed once, as a [`DeleteGroup`] of the scan's spec.
+//! A node decodes a whole group into one hash table and caches it, so neither the size of a split
+//! nor the cost of a row grows with the number of delete files.
+
+mod equality;
+mod filter;
+mod position;
+mod reader;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::filter::{DecodedDeletes, GroupKeys, RowFilter, load_row_filters};
+
+/// A Parquet file of position deletes or equality deletes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DeleteFile {
+    /// The file's URL.
+    pub url: Arc<str>,
+    /// The file's size according to the table's metadata. It may be wrong.
+    pub file_size: u64,
+}
+
+/// Delete files that have one scope and one key.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DeleteGroup {
+    /// The field IDs of the equality columns. Empty for position deletes.
+    pub key_ids: Vec<i32>,
+    /// In order of sequence number, so that those that apply to a data file are a suffix.
+    pub files: Vec<DeleteFile>,
+}
+
+/// Deletes that apply to one data file.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Deletes {
+    /// A deletion vector.
+    Vector {
+        /// The URL of a Puffin file.
+        url: Arc<str>,
+        /// The bytes of the blob in that file.
+        range: Range<u64>,
+    },
+    /// A position delete file that refers to this data file only.
+    Positions(DeleteFile),
+    /// A suffix of the files of a group.
+    Group {
+        /// An index into the spec's `delete_groups`.
+        group_index: usize,
+        /// The index of the first file that applies.
+        first_file_index: usize,
+    },
+}

@@ -1,0 +1,106 @@
+//! Position delete files and deletion vectors.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{AsArray, RecordBatch};
+use arrow::datatypes::{DataType, Field, Int64Type, Schema};
+use arrow::error::ArrowError;
+use roaring::RoaringTreemap;
+use rustc_hash::FxHashMap;
+use shoal_core::{Error, ErrorKind, Result};
+
+use super::DeleteFile;
+use super::reader::read_delete_files;
+use crate::{ScanContext, ScanSpec};
+
+const VECTOR_MAGIC: [u8; 4] = [0xd1, 0xd3, 0x39, 0x64];
+/// An upper estimate of the memory of one position in a bitmap that is not very sparse.
+const POSITION_BYTES: usize = 4;
+/// The memory of an empty bitmap and of its hash table entry.
+const BITMAP_OVERHEAD_BYTES: usize = 256;
+
+/// The contents of position delete files.
+#[derive(Default)]
+pub(crate) struct PositionDeletes {
+    /// For each data file's URL, the index of each delete file that names it, and the positions.
+    bitmaps: FxHashMap<Box<str>, Vec<(usize, RoaringTreemap)>>,
+    pub(super) memory_bytes: usize,
+}
+
+impl PositionDeletes {
+    pub(super) async fn load(
+        context: &ScanContext,
+        table_name: &str,
+        files: &[DeleteFile],
+    ) -> Result<Self> {
+        let fields = [("file_path", DataType::Utf8View), ("pos", DataType::Int64)];
+        let fields = fields.map(|(name, data_type)| Field::new(name, data_type, false));
+        let spec = ScanSpec::new(table_name, Arc::new(Schema::new(fields.to_vec())));
+        let mut deletes = Self::default();
+        read_delete_files(context, spec, files, |index, batch| deletes.add_batch(index, batch))
+            .await?;
+        Ok(deletes)
+    }
+
+    /// Returns the positions that the files from `first_file_index` on delete from the file `url`.
+    pub(super) fn get_bitmaps(
+        &self,
+        url: &str,
+        first_file_index: usize,
+    ) -> impl Iterator<Item = &RoaringTreemap> {
+        let bitmaps = self.bitmaps.get(url).into_iter().flatten();
+        bitmaps.filter(move |(index, _)| *index >= first_file_index).map(|(_, bitmap)| bitmap)
+    }
+
+    fn add_batch(&mut self, file_index: usize, batch: &RecordBatch) -> Result<usize, ArrowError> {
+        let urls = batch.column(0).as_string_view();
+        let positions = batch.column(1).as_primitive::<Int64Type>().values();
+        if let Some(position) = positions.iter().find(|position| position.is_negative()) {
+            return Err(ArrowError::ParseError(format!("the position {position} is negative")));
+        }
+        // Writers sort by URL, so there are few runs.
+        for run in arrow::compute::partition(&batch.columns()[..1])?.ranges() {
+            let url = urls.value(run.start);
+            let bitmaps = self.bitmaps.entry(url.into()).or_default();
+            if bitmaps.last().is_none_or(|(index, _)| *index != file_index) {
+                bitmaps.push((file_index, RoaringTreemap::new()));
+                self.memory_bytes += url.len() + BITMAP_OVERHEAD_BYTES;
+            }
+            let (_, bitmap) = bitmaps.last_mut().expect("the file has a bitmap");
+            bitmap.extend(positions[run].iter().map(|&position| position as u64));
+        }
+        self.memory_bytes += positions.len() * POSITION_BYTES;
+        Ok(self.memory_bytes)
+    }
+}
+
+/// Reads the `deletion-vector-v1` blob at `range` of the Puffin file at `url`.
+pub(super) async fn load_vector(
+    context: &ScanContext,
+    url: &str,
+    range: Range<u64>,
+) -> Result<RoaringTreemap> {
+    context.counters.delete_loads.increment(1);
+    let blob = context.storage.read_range(url, range.clone()).await?;
+    context.counters.record_response(&blob);
+    decode_vector(&blob).map_err(|cause| {
+        let message = format!("invalid deletion vector at bytes {range:?} of {url}: {cause}");
+        Error::new(ErrorKind::Corrupt, message)
+    })
+}
+
+/// A blob is a length, the magic number, a portable 64-bit Roaring bitmap and a checksum. The
+/// length and the checksum are big-endian, and cover the two parts between them.
+fn decode_vector(blob: &[u8]) -> Result<RoaringTreemap, String> {
+    let (length, rest) = blob.split_first_chunk().ok_or("it is truncated")?;
+    let (body, checksum) = rest.split_last_chunk().ok_or("it is truncated")?;
+    if u32::from_be_bytes(*length) as usize != body.len() {
+        return Err("its length differs from the manifest's".into());
+    }
+    if u32::from_be_bytes(*checksum) != crc32fast::hash(body) {
+        return Err("its checksum is wrong".into());
+    }
+    let bitmap = body.strip_prefix(&VECTOR_MAGIC).ok_or("its magic number is wrong")?;
+    RoaringTreemap::deserialize_from(bitmap).map_err(|error| error.to_string())
+}
