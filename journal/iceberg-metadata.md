@@ -31,7 +31,8 @@ Traps:
 - `arrow-avro` ends without an error at an incomplete last block, which would drop files from a
   query. The file must now end with its sync marker. A manifest cut exactly at a block boundary is
   detected by its recorded size and file count together, because real tables have wrong sizes. A
-  manifest list cut exactly at a block boundary is not detected.
+  manifest list cut exactly at a block boundary is detected by the snapshot summary
+  (`table-correctness.md`).
 - Fields are resolved by their names in the specification, with both spellings of the manifest list's
   file counts, and partition fields by position, because writers sanitise their names.
 
@@ -45,7 +46,7 @@ filter compiles once per scan to sorted key ranges. Partition transforms are inv
 is indexed, so a `day` value becomes a range of timestamps. Manifest summaries, partition values and
 column statistics then share one structure and one overlap test. Type promotion changes no key, so a
 cached index survives schema changes. Format 3's promotion from `date` to `timestamp` does change
-keys, and will need the column types in the cache key.
+keys, so such a column is left out of the index.
 
 The price is that strings compare by 16 bytes. Identity partitions of strings are also indexed by a
 hash, so that equality still separates long values.
@@ -74,7 +75,5 @@ The tests found two defects in the first version:
   comes from the listing, and a version is shared with other lookups only after its confirmation.
 - On a local disk, a hint that is rewritten during a read fails that read. It now counts as absent.
 
-One window remains: the entity tag of a new version comes from a HEAD one round trip after the GET.
-A table that is dropped and recreated within that round trip, up to the same version number and with
-metadata of the same length, is not noticed until its next commit. A read that returns the tag with
-the content would close it.
+The tag of a version that was found by probing still came from a HEAD one round trip after the GET.
+It now comes from the GET itself. `table-correctness.md` describes when a lookup lists instead.
