@@ -3,6 +3,7 @@
 mod cluster;
 mod demo;
 mod node;
+mod sql;
 
 use clap::Parser;
 
@@ -19,6 +20,8 @@ enum Command {
     Node(node::NodeArguments),
     /// Start several nodes on this machine, until SIGINT or SIGTERM
     Cluster(cluster::ClusterArguments),
+    /// Run SQL on a cluster, interactively or from -c or standard input
+    Sql(sql::SqlArguments),
 }
 
 fn main() -> anyhow::Result<()> {
@@ -26,5 +29,6 @@ fn main() -> anyhow::Result<()> {
         Command::Demo(arguments) => demo::run_demo(arguments),
         Command::Node(arguments) => node::run_node(arguments),
         Command::Cluster(arguments) => cluster::run_cluster(arguments),
+        Command::Sql(arguments) => sql::run_sql(arguments),
     }
 }

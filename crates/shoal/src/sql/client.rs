@@ -1,0 +1,189 @@
+//! Requests to the HTTP API, repeated at the next node when one fails.
+//!
+//! Every request is safe to repeat: a submission carries an idempotency key, and a result is
+//! immutable and readable from any node.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{Seek, Write};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use reqwest::{Method, RequestBuilder, Response, Url, header, redirect};
+use serde::Deserialize;
+use serde_json::json;
+use shoal_core::{ErrorKind, QueryId};
+use tokio::time::sleep;
+use uuid::Uuid;
+
+use super::progress::print_notice;
+
+/// How often each node is tried for one request.
+const MAX_ROUND_COUNT: u32 = 5;
+/// The delay after the first round in which every node failed. It doubles with each round.
+const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(200);
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(super) struct Credentials {
+    pub(super) user: String,
+    pub(super) password: Option<String>,
+}
+
+pub(super) struct Client {
+    http: reqwest::Client,
+    node_urls: Vec<Url>,
+    /// The node that receives requests until it fails.
+    node_index: Cell<usize>,
+    credentials: Credentials,
+}
+
+enum Failure {
+    /// The same request may succeed later or at another node.
+    Transient(anyhow::Error),
+    Permanent(anyhow::Error),
+}
+
+impl From<reqwest::Error> for Failure {
+    fn from(error: reqwest::Error) -> Self {
+        Self::Transient(error.without_url().into())
+    }
+}
+
+#[derive(Deserialize)]
+struct StatusDocument {
+    query_id: String,
+    state: String,
+}
+
+#[derive(Deserialize)]
+struct ErrorDocument {
+    error: ErrorFields,
+}
+
+#[derive(Deserialize)]
+struct ErrorFields {
+    code: String,
+    message: String,
+}
+
+impl Client {
+    /// `node_urls` must not be empty.
+    pub(super) fn new(node_urls: Vec<Url>, credentials: Credentials) -> Result<Self> {
+        let http = reqwest::Client::builder().no_proxy().redirect(redirect::Policy::none());
+        Ok(Self { http: http.build()?, node_urls, node_index: Cell::new(0), credentials })
+    }
+
+    pub(super) async fn submit_query(
+        &self,
+        sql: &str,
+        settings: BTreeMap<String, String>,
+    ) -> Result<QueryId> {
+        let body = json!({"sql": sql, "settings": settings, "idempotency_key": Uuid::new_v4()});
+        let submit = async || {
+            fetch_status(self.create_request(Method::POST, "/v1/queries").json(&body)).await
+        };
+        Ok(self.run_with_failover(submit).await?.query_id.parse()?)
+    }
+
+    /// Returns the state of the query, which is not `cancelled` if it finished first.
+    pub(super) async fn cancel_query(&self, query_id: QueryId) -> Result<String> {
+        let path = format!("/v1/queries/{query_id}");
+        let cancel = async || fetch_status(self.create_request(Method::DELETE, &path)).await;
+        Ok(self.run_with_failover(cancel).await?.state)
+    }
+
+    /// Waits for the outcome and returns the complete body in an unnamed temporary file, so that
+    /// no row is printed from a transfer that later fails.
+    pub(super) async fn fetch_result(&self, query_id: QueryId, media_type: &str) -> Result<File> {
+        let path = format!("/v1/queries/{query_id}/result");
+        let report_file_error = |error| {
+            Failure::Permanent(anyhow!("cannot write the result to a temporary file: {error}"))
+        };
+        let download = async || {
+            let request = self.create_request(Method::GET, &path);
+            let mut response = send_request(request.header(header::ACCEPT, media_type)).await?;
+            let mut file = tempfile::tempfile().map_err(report_file_error)?;
+            while let Some(chunk) = response.chunk().await? {
+                file.write_all(&chunk).map_err(report_file_error)?;
+            }
+            file.rewind().map_err(report_file_error)?;
+            Ok(file)
+        };
+        self.run_with_failover(download).await.with_context(|| format!("query {query_id}"))
+    }
+
+    async fn run_with_failover<T>(
+        &self,
+        attempt: impl AsyncFn() -> Result<T, Failure>,
+    ) -> Result<T> {
+        let node_count = self.node_urls.len() as u32;
+        let mut failure_count = 0;
+        loop {
+            let result = tokio::select! {
+                result = attempt() => result,
+                error = self.wait_for_node_failure() => Err(error.into()),
+            };
+            let error = match result {
+                Ok(value) => return Ok(value),
+                Err(Failure::Permanent(error)) => return Err(error),
+                Err(Failure::Transient(error)) => error.context(self.get_node_url().to_string()),
+            };
+            failure_count += 1;
+            if failure_count == MAX_ROUND_COUNT * node_count {
+                return Err(error.context(format!("{failure_count} attempts failed")));
+            }
+            self.node_index.set((self.node_index.get() + 1) % self.node_urls.len());
+            print_notice(format_args!("{error:#}; retrying at {}", self.get_node_url()));
+            if failure_count % node_count == 0 {
+                sleep(INITIAL_RETRY_DELAY * 2u32.pow(failure_count / node_count - 1)).await;
+            }
+        }
+    }
+
+    /// Detects a paused or partitioned node, whose connections stay open. The request itself can
+    /// have no timeout, because a query may run for hours. Any HTTP status counts as alive.
+    async fn wait_for_node_failure(&self) -> reqwest::Error {
+        loop {
+            sleep(PROBE_INTERVAL).await;
+            let probe = self.create_request(Method::GET, "/health/ready").timeout(PROBE_TIMEOUT);
+            if let Err(error) = probe.send().await {
+                return error;
+            }
+        }
+    }
+
+    fn get_node_url(&self) -> &Url {
+        &self.node_urls[self.node_index.get()]
+    }
+
+    fn create_request(&self, method: Method, path: &str) -> RequestBuilder {
+        let url = format!("{}{path}", self.get_node_url().as_str().trim_end_matches('/'));
+        let Credentials { user, password } = &self.credentials;
+        self.http.request(method, url).basic_auth(user, password.as_ref())
+    }
+}
+
+async fn fetch_status(request: RequestBuilder) -> Result<StatusDocument, Failure> {
+    Ok(send_request(request).await?.json().await?)
+}
+
+/// Returns the response if its status is a success.
+async fn send_request(request: RequestBuilder) -> Result<Response, Failure> {
+    let response = request.send().await?;
+    let status = response.status();
+    if status.is_success() {
+        return Ok(response);
+    }
+    let (error, is_transient) = match serde_json::from_slice(&response.bytes().await?) {
+        Ok(ErrorDocument { error: ErrorFields { code, message } }) => {
+            let error = anyhow!("{message} (SQLSTATE {code})");
+            let kind = ErrorKind::from(code);
+            (error, kind.is_transient() || kind == ErrorKind::TooManyConnections)
+        }
+        // The response is from a load balancer, or from a server that is not a node.
+        Err(_) => (anyhow!("unexpected HTTP status {status}"), status.is_server_error()),
+    };
+    Err(if is_transient { Failure::Transient(error) } else { Failure::Permanent(error) })
+}

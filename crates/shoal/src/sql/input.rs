@@ -1,0 +1,88 @@
+//! Reads statements from a terminal or a script.
+
+use std::path::Path;
+
+use anyhow::Result;
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
+use rustyline::DefaultEditor;
+use rustyline::error::ReadlineError;
+use tokio::io::{AsyncBufReadExt, BufReader};
+
+use super::progress::print_notice;
+use super::shell::Shell;
+
+/// In the home directory.
+const HISTORY_FILE_NAME: &str = ".shoal_history";
+const QUIT_COMMANDS: [&str; 3] = ["\\q", "quit", "exit"];
+
+/// Runs the statements on standard input as they arrive, and stops at the first error. The last
+/// one needs no semicolon.
+pub(super) async fn run_script(shell: &mut Shell) -> Result<()> {
+    let mut input = BufReader::new(tokio::io::stdin());
+    let mut sql = String::new();
+    loop {
+        let line_start = sql.len();
+        if shell.run_until_interrupt(input.read_line(&mut sql)).await?? == 0 {
+            return shell.run_statements(&sql).await;
+        }
+        if sql[line_start..].contains(';') && is_complete(&sql) {
+            shell.run_statements(&std::mem::take(&mut sql)).await?;
+        }
+    }
+}
+
+/// Runs the interactive shell, which reports an error and continues.
+pub(super) async fn run_terminal(shell: &mut Shell) -> Result<()> {
+    let mut editor = DefaultEditor::new()?;
+    let history_path = std::env::home_dir().map(|home| home.join(HISTORY_FILE_NAME));
+    if let Some(path) = history_path.as_ref().filter(|path| path.exists()) {
+        report_history_error(path, editor.load_history(path));
+    }
+    print_notice("End a statement with a semicolon. Ctrl-C cancels it, and Ctrl-D exits.");
+    while let Some(sql) = read_statements(&mut editor)? {
+        editor.add_history_entry(sql.trim_end())?;
+        if let Some(path) = &history_path {
+            report_history_error(path, editor.append_history(path));
+        }
+        if let Err(error) = shell.run_statements(&sql).await {
+            print_notice(format_args!("Error: {error:#}"));
+        }
+    }
+    Ok(())
+}
+
+/// Returns `None` when the user exits.
+fn read_statements(editor: &mut DefaultEditor) -> Result<Option<String>> {
+    let mut sql = String::new();
+    while !is_complete(&sql) {
+        match editor.readline(if sql.is_empty() { "shoal> " } else { "    -> " }) {
+            Ok(line) if sql.is_empty() && line.trim().is_empty() => {}
+            Ok(line) if sql.is_empty() && is_quit_command(&line) => return Ok(None),
+            Ok(line) => sql.extend([&line, "\n"]),
+            Err(ReadlineError::Interrupted) => sql.clear(),
+            Err(ReadlineError::Eof) => return Ok(None),
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(Some(sql))
+}
+
+fn is_quit_command(line: &str) -> bool {
+    QUIT_COMMANDS.contains(&line.trim().trim_end_matches(';'))
+}
+
+/// Returns whether `sql` ends with a semicolon that is outside any string or comment.
+fn is_complete(sql: &str) -> bool {
+    Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize().is_ok_and(|tokens| {
+        tokens.iter().rfind(|token| !matches!(token, Token::Whitespace(_)))
+            == Some(&Token::SemiColon)
+    })
+}
+
+/// The shell stays usable without its history file.
+fn report_history_error(path: &Path, result: rustyline::Result<()>) {
+    if let Err(error) = result {
+        print_notice(format_args!("cannot use the history file {}: {error}", path.display()));
+    }
+}

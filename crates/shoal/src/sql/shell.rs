@@ -1,0 +1,114 @@
+//! Runs statements, and keeps the settings between them.
+
+use std::pin::pin;
+
+use anyhow::{Result, bail};
+use shoal_core::QueryId;
+use shoal_sql::{Session, Statement};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+
+use super::client::Client;
+use super::output::Format;
+use super::progress::show_progress;
+
+pub(super) struct Shell {
+    client: Client,
+    format: Format,
+    /// HTTP is stateless, so each submission carries these settings. The session has no user:
+    /// the node applies the user's defaults.
+    session: Session,
+    interrupts: Signal,
+}
+
+impl Shell {
+    pub(super) fn new(client: Client, format: Format) -> Result<Self> {
+        let interrupts = signal(SignalKind::interrupt())?;
+        Ok(Self { client, format, session: Session::new("", ""), interrupts })
+    }
+
+    /// Stops at the first error. Runs nothing if any statement has a syntax error.
+    pub(super) async fn run_statements(&mut self, sql: &str) -> Result<()> {
+        for statement in shoal_sql::parse(sql)? {
+            match statement {
+                Statement::Query(query) => self.run_query(query.get_text()).await?,
+                Statement::Reattach(reattach) => {
+                    self.print_result(reattach.get_query_id(&[])?).await?;
+                }
+                Statement::Set { name, value, is_local: false } => {
+                    self.session.set(&name, &value)?;
+                }
+                Statement::Reset { name } => self.session.reset(name.as_deref())?,
+                Statement::Show { name: Some(name) } => {
+                    let name = self.session.show(&name)?.name;
+                    let sql = format!("SELECT current_setting('{name}') AS \"{name}\"");
+                    self.run_query(&sql).await?;
+                }
+                _ => bail!(
+                    "shoal sql runs only queries, SET, RESET and SHOW <name>: \
+                     use a PostgreSQL client for this statement"
+                ),
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if Ctrl-C arrives before `future` completes.
+    pub(super) async fn run_until_interrupt<T>(
+        &mut self,
+        future: impl Future<Output = T>,
+    ) -> Result<T> {
+        match wait_unless_interrupted(&mut self.interrupts, future).await {
+            Some(value) => Ok(value),
+            None => bail!("interrupted"),
+        }
+    }
+
+    async fn run_query(&mut self, sql: &str) -> Result<()> {
+        let query_id = {
+            let mut submission = pin!(self.client.submit_query(sql, self.session.get_settings()));
+            let wait = wait_unless_interrupted(&mut self.interrupts, &mut submission);
+            match show_progress("submitting", wait).await {
+                Some(query_id) => query_id?,
+                // The node may accept the query regardless, and only its reply has the ID.
+                None => return cancel_query(&self.client, &mut self.interrupts, submission).await,
+            }
+        };
+        self.print_result(query_id).await
+    }
+
+    async fn print_result(&mut self, query_id: QueryId) -> Result<()> {
+        let format = self.format;
+        let download = self.client.fetch_result(query_id, format.get_media_type());
+        let wait = wait_unless_interrupted(&mut self.interrupts, download);
+        let Some(body) = show_progress(format_args!("query {query_id} running"), wait).await else {
+            return cancel_query(&self.client, &mut self.interrupts, async { Ok(query_id) }).await;
+        };
+        let print = move || format.write_result(body?, &mut std::io::stdout());
+        self.run_until_interrupt(tokio::task::spawn_blocking(print)).await??
+    }
+}
+
+/// Always fails, since the user receives no result. A second Ctrl-C abandons the cancellation.
+async fn cancel_query(
+    client: &Client,
+    interrupts: &mut Signal,
+    query_id: impl Future<Output = Result<QueryId>>,
+) -> Result<()> {
+    let cancel = async {
+        let query_id = query_id.await?;
+        let state = client.cancel_query(query_id).await?;
+        bail!("interrupted; query {query_id} has the state {state}")
+    };
+    let result = show_progress("cancelling", wait_unless_interrupted(interrupts, cancel)).await;
+    result.unwrap_or_else(|| bail!("interrupted again; the query may still be running"))
+}
+
+async fn wait_unless_interrupted<T>(
+    interrupts: &mut Signal,
+    future: impl Future<Output = T>,
+) -> Option<T> {
+    tokio::select! {
+        value = future => Some(value),
+        _ = interrupts.recv() => None,
+    }
+}
