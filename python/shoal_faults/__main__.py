@@ -1,0 +1,85 @@
+"""The command line. Prints violations, then the run's figures, as JSON lines."""
+
+import argparse
+import json
+import os
+import signal
+import sys
+import tempfile
+from collections import Counter
+from dataclasses import asdict
+from pathlib import Path
+
+from shoal_faults.check import find_violations
+from shoal_faults.figures import compute_figures
+from shoal_faults.processes import CATALOG_URL, get_object_path
+from shoal_faults.record import RECORD_FILE, read_record
+from shoal_faults.run import RunOptions, record_run
+
+MAX_PRINTED_VIOLATIONS = 20
+MIN_NODE_COUNT = 2
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        prog="python -m shoal_faults",
+        description="Run Shoal under load and faults, and check what its clients saw.",
+        epilog="The exit status is 0 only if the record violates no promise.",
+        formatter_class=argparse.ArgumentDefaultsHelpFormatter,
+    )
+    binary_directory = os.environ.get("SHOAL_BIN_DIR", "target/release")
+    add = parser.add_argument
+    add("--nodes", type=int, default=6, help="single-threaded nodes")
+    add("--duration", type=float, default=120, help="seconds of load and faults")
+    add("--seed", type=int, default=1, help="the seed of the data, the queries and the faults")
+    add("--rows", type=int, default=1_500_000, help="rows of the large table")
+    add("--rate", type=float, default=5, help="queries a second")
+    add("--binaries", type=Path, default=binary_directory, help="has shoal and shoal-store")
+    add("--output", type=Path, help="an empty directory for the run; a temporary one if omitted")
+    add("--check-only", action="store_true", help="check the run that is already in --output")
+    arguments = parser.parse_args()
+    if arguments.nodes < MIN_NODE_COUNT:
+        parser.error(f"--nodes is {arguments.nodes}, expected at least {MIN_NODE_COUNT}")
+    if min(arguments.duration, arguments.rows, arguments.rate) <= 0 or arguments.seed < 0:
+        parser.error("--duration, --rows and --rate must be positive, and --seed not negative")
+    if arguments.check_only and not arguments.output:
+        parser.error("--check-only needs --output")
+    if not arguments.check_only and arguments.output and any(arguments.output.glob("*")):
+        parser.error(f"--output {arguments.output} is not empty")
+    return arguments
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    # SIGTERM then unwinds the stack as SIGINT does, which stops the child processes.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    directory = Path(arguments.output or tempfile.mkdtemp(prefix="shoal-faults-")).resolve()
+    try:
+        if not arguments.check_only:
+            print(f"recording the run in {directory}", file=sys.stderr)
+            directory.mkdir(parents=True, exist_ok=True)
+            options = RunOptions(
+                binary_directory=arguments.binaries,
+                output_directory=directory,
+                node_count=arguments.nodes,
+                duration_seconds=arguments.duration,
+                seed=arguments.seed,
+                row_count=arguments.rows,
+                queries_per_second=arguments.rate,
+            )
+            record_run(options)
+        record = read_record(directory / RECORD_FILE)
+    except OSError as error:
+        print(f"error: {error}", file=sys.stderr)
+        return 2
+    violations = find_violations(record, get_object_path(directory, CATALOG_URL))
+    lines = [json.dumps(asdict(violation)) + "\n" for violation in violations]
+    (directory / "violations.jsonl").write_text("".join(lines), encoding="utf-8")
+    sys.stdout.writelines(lines[:MAX_PRINTED_VIOLATIONS])
+    counts = Counter(violation.promise for violation in violations)
+    print(json.dumps({"violations": counts} | compute_figures(record)))
+    return 1 if violations else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

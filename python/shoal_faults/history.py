@@ -1,0 +1,99 @@
+"""What the record shows of each query: its accept, its outcome and the drivers that it lost."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass
+from functools import cached_property
+
+from shoal_faults.record import MICROS_PER_SECOND, Exchange, Fault, Query, Record
+
+
+@dataclass(frozen=True)
+class DriverLoss:
+    """A fault of a query's driver at a time when the query provably had no outcome."""
+
+    fault: Fault
+    #: When a reply first named another driver. None if the same driver finished the query.
+    replaced_micros: int | None
+
+
+@dataclass
+class QueryHistory:
+    """The exchanges of one query, in the order of their replies, and all faults of the run."""
+
+    query: Query
+    exchanges: list[Exchange]
+    faults: list[Fault]
+
+    @cached_property
+    def accept(self) -> Exchange | None:
+        return next((exchange for exchange in self.exchanges if exchange.query_id), None)
+
+    @cached_property
+    def first_outcome(self) -> Exchange | None:
+        return next(filter(Exchange.has_outcome, self.exchanges), None)
+
+    @cached_property
+    def final_status(self) -> Exchange | None:
+        return next(filter(Exchange.has_final_state, self.exchanges), None)
+
+    @cached_property
+    def submitted_micros(self) -> int:
+        return min(exchange.sent_micros for exchange in self.exchanges)
+
+    @cached_property
+    def concurrent_faults(self) -> list[Fault]:
+        """The faults that were in effect at some time between the submit and the outcome."""
+        ended_micros = (self.first_outcome or self.exchanges[-1]).received_micros
+        return [
+            fault
+            for fault in self.faults
+            if fault.started_micros < ended_micros and fault.ended_micros > self.submitted_micros
+        ]
+
+    @cached_property
+    def driver_losses(self) -> list[DriverLoss]:
+        return list(filter(None, map(self._find_driver_loss, self.concurrent_faults)))
+
+    def has_store_outage(self) -> bool:
+        return any(fault.kind == "store_outage" for fault in self.concurrent_faults)
+
+    def _find_driver_loss(self, fault: Fault) -> DriverLoss | None:
+        statuses = [exchange for exchange in self.exchanges if exchange.driver]
+        before = [status for status in statuses if status.received_micros <= fault.started_micros]
+        if not before or before[-1].driver not in fault.node_ids:
+            return None
+        after = statuses[len(before) :]
+        earlier_drivers = {status.driver for status in before}
+        successors = (status for status in after if status.driver not in earlier_drivers)
+        if successor := next(successors, None):
+            return DriverLoss(fault, successor.received_micros)
+        was_running = any(
+            status.state == "running" and status.sent_micros > fault.started_micros
+            for status in after
+        )
+        return DriverLoss(fault, None) if was_running else None
+
+
+def build_histories(record: Record) -> list[QueryHistory]:
+    exchanges: defaultdict[int, list[Exchange]] = defaultdict(list)
+    for exchange in sorted(record.exchanges, key=lambda exchange: exchange.received_micros):
+        exchanges[exchange.query_index].append(exchange)
+    faults = sorted(record.faults, key=lambda fault: fault.started_micros)
+    queries = (query for query in record.queries if query.index in exchanges)
+    return [QueryHistory(query, exchanges[query.index], faults) for query in queries]
+
+
+def measure_reachable_seconds(
+    start_micros: int, end_micros: int, faults: Iterable[Fault], node_id: str | None = None
+) -> float:
+    """Return the part of an interval in which the store and some node, or `node_id`, were up.
+
+    `faults` must be sorted by their start.
+    """
+    reachable_micros, position_micros = 0, start_micros
+    for fault in faults:
+        if fault.kind in ("store_outage", "cluster_restart") or node_id in fault.node_ids:
+            reachable_micros += max(0, min(fault.started_micros, end_micros) - position_micros)
+            position_micros = max(position_micros, fault.ended_micros)
+    return (reachable_micros + max(0, end_micros - position_micros)) / MICROS_PER_SECOND

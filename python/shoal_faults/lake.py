@@ -1,0 +1,153 @@
+"""Two Iceberg tables that pyiceberg writes and keeps changing, with `shoal_check`'s commit log.
+
+The writer uses the stand-in's files directly, so snapshots keep landing during a store outage.
+"""
+
+import json
+import random
+import threading
+from pathlib import Path
+
+import duckdb
+import pyarrow as pa
+from pyarrow.fs import LocalFileSystem, SubTreeFileSystem
+from pyiceberg.catalog.sql import SqlCatalog
+from pyiceberg.io.pyarrow import PyArrowFile, PyArrowFileIO
+from pyiceberg.table import Table
+from pyiceberg.typedef import Properties
+
+from shoal_check.history import COMMIT_LOG_FILE
+from shoal_faults.processes import CATALOG_URL, STORE_DIRECTORY, get_object_path
+from shoal_faults.record import get_micros
+
+NAMESPACE = "faults"
+REGION_COUNT = 40
+SHIPPER_COUNT = 5000
+APPEND_ROW_COUNT = 200
+COMMIT_INTERVAL_SECONDS = 3
+ROOT_PROPERTY = "stand-in.root"
+TABLE_PROPERTIES = {"commit.manifest-merge.enabled": "true"}
+TABLE_PROPERTIES |= {"commit.manifest.min-count-to-merge": "10"}
+
+
+class StandInFileIO(PyArrowFileIO):
+    """Maps `s3://bucket/key` to the file that the stand-in serves under that name."""
+
+    def __init__(self, properties: Properties) -> None:
+        super().__init__(properties)
+        self._root = Path(properties[ROOT_PROPERTY])
+        filesystem = SubTreeFileSystem(str(self._root), LocalFileSystem())
+        self.fs_by_scheme = lambda _scheme, _netloc=None: filesystem  # type: ignore[misc]
+
+    def new_output(self, location: str) -> PyArrowFile:
+        (self._root / location.removeprefix("s3://")).parent.mkdir(parents=True, exist_ok=True)
+        return super().new_output(location)
+
+
+class LakeWriter:
+    """Creates `faults.shipments` and `faults.shippers`, and commits changes to them."""
+
+    def __init__(self, output_directory: Path, row_count: int, seed: int) -> None:
+        self._output_directory = output_directory
+        self._lake_directory = get_object_path(output_directory, CATALOG_URL)
+        self._seed = seed
+        self._random = random.Random(f"lake {seed}")
+        self._next_id = 0
+        self._order_count = row_count // 3 + 1
+        self._versions: dict[str, int] = {}
+        self._live_files: dict[str, set[str]] = {}
+        properties = {
+            "uri": f"sqlite:///{output_directory / 'writer-catalog.db'}",
+            "warehouse": CATALOG_URL,
+            "py-io-impl": f"{__name__}.{StandInFileIO.__name__}",
+            ROOT_PROPERTY: str(output_directory / STORE_DIRECTORY),
+        }
+        self._catalog = SqlCatalog("writer", **properties)
+        self._catalog.create_namespace(NAMESPACE)
+        shipments = self._generate_shipments(row_count, f"id % {REGION_COUNT}")
+        self._shipments = self._create_table("shipments", shipments, "region")
+        self._shippers = self._create_table("shippers", self._generate_shippers(), None)
+
+    def commit_until(self, stop: threading.Event) -> None:
+        while not stop.wait(COMMIT_INTERVAL_SECONDS):
+            self.commit_change()
+
+    def commit_change(self) -> None:
+        """Append, delete by copy-on-write, compact a partition, or rewrite `shippers`."""
+        table = self._shipments
+        region = self._random.randrange(REGION_COUNT)
+        match self._random.choices(["append", "delete", "compact", "rewrite"], [6, 1, 1, 1])[0]:
+            case "append":
+                table.append(self._generate_shipments(APPEND_ROW_COUNT, str(region)))
+            case "delete":
+                table.delete(f"region = {region} AND amount = {self._random.randrange(1000)}")
+            case "compact":
+                row_filter = f"region = {region}"
+                table.overwrite(table.scan(row_filter).to_arrow(), row_filter)
+            case _:
+                table = self._shippers
+                table.overwrite(self._generate_shippers())
+        self._publish_table(table)
+
+    def _generate_shipments(self, row_count: int, region_expression: str) -> pa.Table:
+        """Shipper 0 has 30% of the rows."""
+        first_id, self._next_id = self._next_id, self._next_id + row_count
+        return self._fetch_rows(f"""
+            SELECT id, ({region_expression})::BIGINT AS region,
+                (hash(hash(id) // 3, {self._seed}) % {self._order_count})::BIGINT AS order_id,
+                (hash(hash(id) // 5, {self._seed}) % 1000)::BIGINT AS amount,
+                if(hash(id) % 10 < 3, 0, hash(id) // 10 % {SHIPPER_COUNT})::BIGINT AS shipper_id
+            FROM range({first_id}, {self._next_id}) AS ids(id)""")
+
+    def _generate_shippers(self) -> pa.Table:
+        return self._fetch_rows(f"""
+            SELECT id AS shipper_id,
+                'segment ' || hash(id + {self._random.getrandbits(32)}) % 12 AS segment
+            FROM range({SHIPPER_COUNT}) AS ids(id)""")
+
+    @staticmethod
+    def _fetch_rows(sql: str) -> pa.Table:
+        with duckdb.connect(config={"threads": 1}) as connection:
+            return pa.table(connection.sql(sql))
+
+    def _create_table(self, name: str, rows: pa.Table, partition_column: str | None) -> Table:
+        location = f"{CATALOG_URL}/{NAMESPACE}/{name}"
+        table = self._catalog.create_table(
+            (NAMESPACE, name), rows.schema, location, properties=TABLE_PROPERTIES
+        )
+        if partition_column:
+            with table.update_spec() as update:
+                update.add_identity(partition_column)
+        table.append(rows)
+        self._publish_table(table)
+        return table
+
+    def _publish_table(self, table: Table) -> None:
+        """Make the table's metadata the next version of the Hadoop layout, and log the commit."""
+        name = ".".join(table.name())
+        urls = (task.file.file_path for task in table.scan().plan_files())
+        files = {url.removeprefix(f"{CATALOG_URL}/") for url in urls}
+        previous_files = self._live_files.get(name, set())
+        if files == previous_files:
+            return
+        self._live_files[name] = files
+        version = self._versions[name] = self._versions.get(name, 0) + 1
+        metadata_path = get_object_path(self._output_directory, table.metadata_location)
+
+        started_micros = get_micros()
+        metadata_path.with_name(f"v{version}.metadata.json").hardlink_to(metadata_path)
+        visible_micros = get_micros()
+        hint_path = self._output_directory / "version-hint.text"
+        hint_path.write_text(str(version))
+        hint_path.replace(metadata_path.with_name(hint_path.name))
+
+        commit = {
+            "table": name,
+            "snapshot_id": str(table.metadata.current_snapshot_id),
+            "started_micros": started_micros,
+            "visible_micros": visible_micros,
+            "added_files": sorted(files - previous_files),
+            "removed_files": sorted(previous_files - files),
+        }
+        with (self._lake_directory / COMMIT_LOG_FILE).open("a", encoding="utf-8") as log:
+            log.write(json.dumps(commit) + "\n")

@@ -1,0 +1,130 @@
+"""The clients' behaviour: submit, retry, reattach, cancel and poll."""
+
+import itertools
+import threading
+from dataclasses import dataclass
+from functools import partial
+from random import Random
+
+from shoal_faults.client import Client
+from shoal_faults.processes import Cluster, Node
+from shoal_faults.record import RETRYABLE_ERRORS, Exchange, Protocol, Recorder
+from shoal_faults.tasks import TaskGroup
+from shoal_faults.workload import create_query
+
+PROTOCOLS: list[Protocol] = ["postgres", "http"]
+LONG_SHARE = 0.2
+CANCEL_SHARE = 0.05
+#: These clients only poll the status, so no reattach can start a takeover.
+DETACHED_SHARE = 0.4
+POLL_INTERVAL_SECONDS = 0.05
+RETRY_DELAY_SECONDS = 0.2
+
+
+@dataclass(eq=False)
+class AcceptedQuery:
+    """The latest status of a query, as polling sees it."""
+
+    client: Client
+    query_id: str
+    status: Exchange
+    fault_count: int = 0
+
+
+class Load:
+    """Submits queries in an open loop. Clients use any node, paused and dead ones included."""
+
+    def __init__(self, cluster: Cluster, recorder: Recorder, seed: int) -> None:
+        self._cluster = cluster
+        self._recorder = recorder
+        self._seed = seed
+        self._lock = threading.Lock()
+        self.tasks = TaskGroup()
+        self.accepted: dict[int, AcceptedQuery] = {}
+        self.running: dict[int, AcceptedQuery] = {}
+
+    def submit_until(self, stop: threading.Event, queries_per_second: float) -> None:
+        """Long queries are skipped while many run, so that a slow machine is not overloaded."""
+        max_long_count = max(2, len(self._cluster.nodes) // 4)
+        for index in itertools.count():
+            random = Random(f"query {self._seed} {index}")
+            if stop.wait(random.expovariate(queries_per_second)):
+                return
+            query = create_query(index, random.random() < LONG_SHARE, random)
+            if not query.is_long or len(self.list_running_long_queries()) < max_long_count:
+                self._recorder.add_event(query)
+                client = Client(query, self._recorder)
+                self.tasks.start_task(partial(self._run_client, client, random))
+
+    def list_running_long_queries(self) -> list[AcceptedQuery]:
+        return [query for query in list(self.running.values()) if query.client.query.is_long]
+
+    def _run_client(self, client: Client, random: Random) -> None:
+        is_keyed = client.query.idempotency_key is not None
+        if not is_keyed and random.random() < 0.6:
+            node = random.choice(self._cluster.nodes)
+            reply = client.submit_postgres(node, partial(self._handle_accept, client))
+            if reply.operation == "result" and not reply.has_outcome():
+                self._read_result(self.accepted[client.query.index], random)
+            return
+        if is_keyed:
+            # A concurrent submission of the same key races for the accept record.
+            self.tasks.start_task(partial(self._submit_http, client, Random(random.random())))
+        self._submit_http(client, random)
+        accepted = self.accepted.get(client.query.index)
+        if accepted and random.random() >= DETACHED_SHARE:
+            self._read_result(accepted, random)
+
+    def _submit_http(self, client: Client, random: Random) -> None:
+        while True:
+            reply = client.submit_http(random.choice(self._cluster.nodes))
+            if reply.query_id:
+                return self._handle_accept(client, reply)
+            is_retryable = client.query.idempotency_key and reply.error_code in RETRYABLE_ERRORS
+            if not is_retryable or self.tasks.stop.wait(RETRY_DELAY_SECONDS):
+                return
+
+    def _handle_accept(self, client: Client, reply: Exchange) -> None:
+        assert reply.query_id is not None
+        index = client.query.index
+        query = AcceptedQuery(client, reply.query_id, reply)
+        with self._lock:
+            if index in self.accepted:
+                return
+            self.accepted[index] = self.running[index] = query
+        self.tasks.start_task(partial(self._poll_status, query, self._create_random("poll", index)))
+        if (random := self._create_random("cancel", index)).random() < CANCEL_SHARE:
+            self.tasks.start_task(partial(self._cancel_query, query, random))
+
+    def _poll_status(self, query: AcceptedQuery, random: Random) -> None:
+        """Follow the query's driver to its outcome, then read the result at one more node."""
+        while not query.status.has_final_state():
+            reply = query.client.get_status(self._choose_healthy_node(random), query.query_id)
+            if reply.state:
+                query.status = reply
+            if self.tasks.stop.wait(POLL_INTERVAL_SECONDS if reply.state else RETRY_DELAY_SECONDS):
+                break
+        del self.running[query.client.query.index]
+        self._read_result(query, random)
+
+    def _cancel_query(self, query: AcceptedQuery, random: Random) -> None:
+        if not self.tasks.stop.wait(random.uniform(0, 0.5)):
+            others = [node for node in self._cluster.nodes if node.id != query.status.driver]
+            query.client.cancel_query(random.choice(others), query.query_id)
+
+    def _read_result(self, query: AcceptedQuery, random: Random) -> None:
+        while not self.tasks.stop.is_set():
+            node = random.choice(self._cluster.nodes)
+            reply = query.client.read_result(node, query.query_id, random.choice(PROTOCOLS))
+            if reply.error_code not in RETRYABLE_ERRORS:
+                return
+            # A saved error may itself have a retryable code.
+            if reply.error_code == query.status.error_code:
+                return
+            self.tasks.stop.wait(RETRY_DELAY_SECONDS)
+
+    def _choose_healthy_node(self, random: Random) -> Node:
+        return random.choice(self._cluster.list_healthy_nodes() or self._cluster.nodes)
+
+    def _create_random(self, purpose: str, index: int) -> Random:
+        return Random(f"{purpose} {self._seed} {index}")

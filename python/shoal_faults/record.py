@@ -1,0 +1,184 @@
+"""The record of a run: one JSON line per event. All times are Unix microseconds."""
+
+import hashlib
+import json
+import threading
+import time
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+from typing import Literal
+
+RECORD_FILE = "record.jsonl"
+MICROS_PER_SECOND = 1_000_000
+
+#: The `error_code` of an exchange whose connection was refused, broke or timed out.
+CONNECTION_ERROR = "connection"
+UNAVAILABLE = "58030"
+CANCELLED = "57014"
+DRIVER_LOST = "57P02"
+UNKNOWN_QUERY = "42704"
+#: Errors that say nothing about a query's outcome: the client repeats its request.
+RETRYABLE_ERRORS = frozenset({CONNECTION_ERROR, UNAVAILABLE, "53000", "53300"})
+
+Protocol = Literal["postgres", "http"]
+Operation = Literal["submit", "status", "result", "cancel"]
+FaultKind = Literal[
+    "kill", "pause", "drain", "store_partition", "peer_partition", "cluster_restart", "store_outage"
+]
+Rows = list[list[str | None]]
+
+
+def get_micros() -> int:
+    return time.time_ns() // 1000
+
+
+@dataclass(frozen=True)
+class Query:
+    """What a client intends to run. `index` links it to its exchanges."""
+
+    index: int
+    template: str
+    sql: str
+    is_long: bool = False
+    #: The last column depends on `random()`, so it differs between two drivers' results.
+    has_random_column: bool = False
+    expected_error_code: str | None = None
+    idempotency_key: str | None = None
+    statement_timeout_millis: int | None = None
+
+
+@dataclass(frozen=True)
+class Exchange:
+    """One request and its reply.
+
+    A PostgreSQL query is two exchanges: a `submit` that ends with the `query_id` notice, and a
+    `result`. With a `state`, the error fields are the status document's; without, the request's.
+    """
+
+    query_index: int
+    operation: Operation
+    protocol: Protocol
+    node_id: str
+    sent_micros: int
+    received_micros: int
+    query_id: str | None = None
+    state: str | None = None
+    driver: str | None = None
+    snapshots: dict[str, str] | None = None
+    manifest_url: str | None = None
+    error_code: str | None = None
+    error_message: str | None = None
+    result_digest: str | None = None
+
+    def has_final_state(self) -> bool:
+        return self.state not in (None, "running")
+
+    def has_outcome(self) -> bool:
+        """Return whether the reply states how the query ended."""
+        is_saved_error = self.error_code not in {None, UNKNOWN_QUERY, *RETRYABLE_ERRORS}
+        is_saved_error = is_saved_error and self.operation == "result"
+        return self.has_final_state() or self.result_digest is not None or is_saved_error
+
+
+@dataclass(frozen=True)
+class Result:
+    """Rows in PostgreSQL's text format. Each distinct result is recorded once."""
+
+    digest: str
+    column_count: int
+    rows: Rows
+
+
+@dataclass(frozen=True)
+class Fault:
+    """A fault of the nodes `node_ids`, or of the store. It was in effect by `started_micros`."""
+
+    kind: FaultKind
+    node_ids: list[str]
+    started_micros: int
+    ended_micros: int
+    mode: str | None = None
+
+
+@dataclass(frozen=True)
+class NodeExit:
+    """The end of a node's process. `expected_status` is None if the suite did not end it."""
+
+    node_id: str
+    exited_micros: int
+    status: int
+    expected_status: int | None
+    panic_lines: list[str]
+
+
+@dataclass(frozen=True)
+class Audit:
+    """The ledger after the load, read from the stand-in's files, and when all nodes were new."""
+
+    active_query_ids: list[str]
+    manifest_modified_micros: dict[str, int]
+    replaced_micros: int
+
+
+Event = Query | Exchange | Result | Fault | NodeExit | Audit
+
+
+@dataclass
+class Record:
+    """The events of a run, by type."""
+
+    queries: list[Query] = field(default_factory=list)
+    exchanges: list[Exchange] = field(default_factory=list)
+    results: dict[str, Result] = field(default_factory=dict)
+    faults: list[Fault] = field(default_factory=list)
+    node_exits: list[NodeExit] = field(default_factory=list)
+    audit: Audit | None = None
+
+
+def read_record(path: Path) -> Record:
+    record = Record()
+    with path.open(encoding="utf-8") as lines:
+        for fields in map(json.loads, lines):
+            match fields.pop("type"):
+                case "Query":
+                    record.queries.append(Query(**fields))
+                case "Exchange":
+                    record.exchanges.append(Exchange(**fields))
+                case "Result":
+                    record.results[fields["digest"]] = Result(**fields)
+                case "Fault":
+                    record.faults.append(Fault(**fields))
+                case "NodeExit":
+                    record.node_exits.append(NodeExit(**fields))
+                case "Audit":
+                    record.audit = Audit(**fields)
+                case other:
+                    raise ValueError(f"{path} has an event of the unknown type {other!r}")
+    return record
+
+
+class Recorder:
+    """Appends events to a file. Safe to call from several threads."""
+
+    def __init__(self, path: Path) -> None:
+        self._file = path.open("w", encoding="utf-8", buffering=1)
+        self._lock = threading.Lock()
+        self._digests: set[str] = set()
+
+    def add_event(self, event: Event) -> None:
+        # `asdict` would copy every value of a result.
+        fields = vars(event) if isinstance(event, Result) else asdict(event)
+        line = json.dumps({"type": type(event).__name__, **fields})
+        with self._lock:
+            self._file.write(line + "\n")
+
+    def add_result(self, column_count: int, rows: Rows) -> str:
+        """Record the rows unless equal ones are recorded, and return their digest."""
+        digest = hashlib.sha256(json.dumps([column_count, rows]).encode()).hexdigest()[:32]
+        if digest not in self._digests:
+            self.add_event(Result(digest, column_count, rows))
+            self._digests.add(digest)
+        return digest
+
+    def close(self) -> None:
+        self._file.close()

@@ -1,0 +1,212 @@
+"""The fault suite's checker accepts a correct record and reports each doctored copy of it."""
+
+import json
+from dataclasses import replace
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from shoal_faults.check import find_violations
+from shoal_faults.figures import compute_figures
+from shoal_faults.record import (
+    Audit,
+    Exchange,
+    Fault,
+    NodeExit,
+    Query,
+    Record,
+    Recorder,
+    Result,
+    read_record,
+)
+
+SECOND = 1_000_000
+# Each snapshot's commit time in seconds, and the one row that it adds.
+COMMITS = {"old": (1, 10), "pinned": (5, 20), "new": (12, 30)}
+RESULTS = {
+    "correct": [["10"], ["20"]],
+    "partial": [["10"]],
+    "doubled": [["10"], ["20"], ["20"]],
+    "newer": [["10"], ["20"], ["30"]],
+}
+SUBMIT, BROKEN_READ, POLL, TAKEOVER, READ, STATUS, AUDIT_STATUS, AUDIT_READ = range(8)
+
+
+@pytest.fixture(scope="module")
+def lake_directory(tmp_path_factory) -> Path:
+    directory = tmp_path_factory.mktemp("lake")
+    with (directory / "commits.jsonl").open("w") as log:
+        for snapshot_id, (seconds, amount) in COMMITS.items():
+            pq.write_table(pa.table({"amount": [amount]}), directory / f"{snapshot_id}.parquet")
+            commit = {
+                "table": "faults.shipments",
+                "snapshot_id": snapshot_id,
+                "started_micros": seconds * SECOND,
+                "visible_micros": seconds * SECOND + 1,
+                "added_files": [f"{snapshot_id}.parquet"],
+                "removed_files": [],
+            }
+            log.write(json.dumps(commit) + "\n")
+    return directory
+
+
+def create_exchange(operation: str, node_id: str, seconds: int, **fields) -> Exchange:
+    if "state" in fields:
+        fields |= {"query_id": "query", "snapshots": {"faults.shipments": "pinned"}}
+    micros = seconds * SECOND
+    return Exchange(0, operation, "http", node_id, micros - 1000, micros, **fields)
+
+
+def create_record() -> Record:
+    """Node a accepts a query and is killed, b finishes it, and the new node d serves it."""
+    sql = "SELECT amount FROM faults.shipments ORDER BY amount"
+    return Record(
+        queries=[Query(0, "template", sql, idempotency_key="key")],
+        exchanges=[
+            create_exchange("submit", "a", 10, state="running", driver="a"),
+            create_exchange("result", "a", 11, error_code="connection"),
+            create_exchange("status", "c", 12, state="running", driver="a"),
+            create_exchange("status", "c", 13, state="running", driver="b"),
+            create_exchange("result", "b", 15, result_digest="correct"),
+            create_exchange("status", "c", 16, state="succeeded", driver="b"),
+            create_exchange("submit", "d", 201, state="succeeded", driver="b"),
+            create_exchange("result", "d", 202, result_digest="correct"),
+        ],
+        results={digest: Result(digest, 1, rows) for digest, rows in RESULTS.items()},
+        faults=[Fault("kill", ["a"], 11 * SECOND, 12 * SECOND)],
+        node_exits=[NodeExit("a", 11 * SECOND, -9, -9, [])],
+        audit=Audit([], {"query": 14 * SECOND}, 200 * SECOND),
+    )
+
+
+def change_exchanges(record: Record, indexes: list[int], **fields) -> None:
+    for index in indexes:
+        record.exchanges[index] = replace(record.exchanges[index], **fields)
+
+
+def fail_query(record: Record, code: str, state: str = "failed") -> None:
+    change_exchanges(record, [STATUS, AUDIT_STATUS], state=state, error_code=code)
+    change_exchanges(record, [READ, AUDIT_READ], result_digest=None, error_code=code)
+
+
+def delay_outcome(record: Record, seconds: int) -> None:
+    change_exchanges(record, [READ, STATUS], received_micros=seconds * SECOND)
+
+
+def find_promises(record: Record, lake_directory: Path) -> set[str]:
+    return {violation.promise for violation in find_violations(record, lake_directory)}
+
+
+def test_correct_record_passes_after_a_round_trip(lake_directory, tmp_path):
+    record = create_record()
+    recorder = Recorder(tmp_path / "record.jsonl")
+    events = [*record.queries, *record.exchanges, *record.results.values(), *record.faults]
+    for event in [*events, *record.node_exits, record.audit]:
+        recorder.add_event(event)
+    recorder.close()
+
+    assert read_record(tmp_path / "record.jsonl") == record
+    assert find_violations(record, lake_directory) == []
+    figures = compute_figures(record)
+    assert figures["driver_losses"] == {"kill": 1}
+    assert figures["seconds_to_new_driver"]["kill"]["max"] == 2
+    assert figures["seconds_from_loss_to_outcome"]["max"] == 4
+
+
+@pytest.mark.parametrize(
+    ("indexes", "fields", "expected"),
+    [
+        ([READ, AUDIT_READ], {"result_digest": "partial"}, {"rows"}),
+        ([READ, AUDIT_READ], {"result_digest": "doubled"}, {"rows"}),
+        ([READ, AUDIT_READ], {"result_digest": "newer"}, {"rows"}),
+        ([AUDIT_READ], {"result_digest": "partial"}, {"rows", "single_outcome"}),
+        ([TAKEOVER], {"snapshots": {"faults.shipments": "new"}}, {"single_identity"}),
+        ([AUDIT_STATUS], {"query_id": "other"}, {"single_identity"}),
+        ([AUDIT_STATUS], {"state": "cancelled", "error_code": "57014"}, {"single_outcome"}),
+        ([AUDIT_STATUS], {"driver": "a"}, {"single_outcome"}),
+        ([STATUS], {"state": "running"}, {"single_outcome"}),
+        (
+            [BROKEN_READ],
+            {"error_code": "57P02", "received_micros": 13 * SECOND},
+            {"single_outcome", "durability"},
+        ),
+        ([POLL], {"state": None, "driver": None, "error_code": "42704"}, {"replies"}),
+        ([POLL], {"state": None, "driver": None, "error_code": "XX000"}, {"replies"}),
+        ([BROKEN_READ], {"received_micros": 190 * SECOND}, {"replies"}),
+        ([AUDIT_READ], {"result_digest": None, "error_code": "58030"}, {"durability"}),
+        ([READ, STATUS], {"received_micros": 72 * SECOND}, {"deadline"}),
+        ([READ, STATUS], {"received_micros": 70 * SECOND}, set()),
+    ],
+)
+def test_doctored_exchange_is_reported(lake_directory, indexes, fields, expected):
+    record = create_record()
+    change_exchanges(record, indexes, **fields)
+    assert find_promises(record, lake_directory) == expected
+
+
+@pytest.mark.parametrize(("snapshot_id", "digest"), [("old", "partial"), ("new", "newer")])
+def test_right_rows_on_a_snapshot_that_was_not_current(lake_directory, snapshot_id, digest):
+    record = create_record()
+    statuses = [SUBMIT, POLL, TAKEOVER, STATUS, AUDIT_STATUS]
+    change_exchanges(record, statuses, snapshots={"faults.shipments": snapshot_id})
+    change_exchanges(record, [READ, AUDIT_READ], result_digest=digest)
+    assert find_promises(record, lake_directory) == {"snapshot"}
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        ({"manifest_modified_micros": {}}, "durability"),
+        ({"manifest_modified_micros": {"query": 15 * SECOND + 1}}, "durability"),
+        ({"active_query_ids": ["orphan"]}, "deadline"),
+    ],
+)
+def test_doctored_audit_is_reported(lake_directory, fields, expected):
+    record = create_record()
+    record.audit = replace(record.audit, **fields)
+    assert find_promises(record, lake_directory) == {expected}
+
+
+@pytest.mark.parametrize(
+    ("code", "state", "expected"),
+    [
+        ("57P02", "failed", {"success_share"}),
+        ("58030", "failed", {"success_share", "failure_cause"}),
+        ("XX000", "failed", {"success_share", "failure_cause"}),
+        ("57014", "failed", {"failure_cause"}),
+        ("57014", "cancelled", {"failure_cause"}),
+    ],
+)
+def test_unexplained_failure_is_reported(lake_directory, code, state, expected):
+    record = create_record()
+    fail_query(record, code, state)
+    assert find_promises(record, lake_directory) - {"coverage"} == expected
+
+
+def test_query_without_an_outcome_is_reported(lake_directory):
+    record = create_record()
+    del record.exchanges[READ:]
+    assert "deadline" in find_promises(record, lake_directory)
+
+
+@pytest.mark.parametrize(("outcome_seconds", "expected"), [(90, set()), (92, {"deadline"})])
+def test_store_outage_extends_the_deadline_by_its_length(lake_directory, outcome_seconds, expected):
+    record = create_record()
+    record.faults.append(Fault("store_outage", [], 20 * SECOND, 40 * SECOND, "hang"))
+    delay_outcome(record, outcome_seconds)
+    assert find_promises(record, lake_directory) == expected
+
+
+@pytest.mark.parametrize("fields", [{"expected_status": None}, {"panic_lines": ["panicked at"]}])
+def test_crash_is_reported(lake_directory, fields):
+    record = create_record()
+    record.node_exits = [replace(record.node_exits[0], **fields)]
+    assert find_promises(record, lake_directory) == {"no_crash"}
+
+
+def test_run_that_lost_no_driver_proves_nothing(lake_directory):
+    record = create_record()
+    record.faults = [replace(record.faults[0], node_ids=["c"])]
+    assert find_promises(record, lake_directory) == {"coverage"}

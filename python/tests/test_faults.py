@@ -1,0 +1,41 @@
+"""A short run of the fault suite, on as many nodes as the machine can carry."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+from shoal_faults.injector import ROUND_COUNTS
+
+TIMEOUT_SECONDS = 600
+
+
+def test_promises_hold_under_every_kind_of_fault(binary_directory, tmp_path):
+    core_count = os.cpu_count() or 1
+    node_count = min(8, max(4, core_count // 2))
+    options = {
+        "nodes": node_count,
+        "duration": 40,
+        "seed": 1,
+        "rows": 20_000 * min(core_count, node_count),
+        "rate": min(4, core_count),
+        "binaries": binary_directory,
+        "output": tmp_path,
+    }
+    arguments = [f"--{name}={value}" for name, value in options.items()]
+
+    result = subprocess.run(
+        [sys.executable, "-m", "shoal_faults", *arguments],
+        cwd=Path(__file__).parents[1],
+        capture_output=True,
+        text=True,
+        timeout=TIMEOUT_SECONDS,
+    )
+
+    assert result.returncode == 0, result.stdout + result.stderr
+    figures = json.loads(result.stdout.splitlines()[-1])
+    assert figures["violations"] == {}
+    assert figures["faults"].keys() == ROUND_COUNTS.keys()
+    assert figures["outcomes"]["succeeded"] > 0
+    assert figures["seconds_to_new_driver"]
