@@ -2,6 +2,16 @@
 //!
 //! The rest of the transport sees only a [`PeerStream`] and a verified [`Hello`], so
 //! authentication and encryption of connections belong here alone.
+//!
+//! | Sender | Record |
+//! |---|---|
+//! | Connector | [`VERSION`] and [`Hello`], which holds a nonce |
+//! | Acceptor | A nonce |
+//! | Connector | A tag over the first record and the acceptor's nonce |
+//! | Acceptor | A tag over the same bytes |
+//!
+//! Each tag covers a nonce that its verifier chose, so it cannot be replayed, and both node IDs,
+//! so it cannot be relayed to another node. The acceptor gives no tag to an unverified connector.
 
 use std::io;
 use std::net::SocketAddr;
@@ -15,17 +25,20 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::frame::create_protocol_error;
+use crate::secret::{Purpose, Tag};
 use crate::state::State;
 use crate::{Member, sockets};
 
 /// Nodes exchange serialised plans, so they connect only if their builds agree. The number after
 /// the slash is the version of this crate's wire format.
-const VERSION: &str = concat!("shoal ", env!("CARGO_PKG_VERSION"), "/1");
+const VERSION: &str = concat!("shoal ", env!("CARGO_PKG_VERSION"), "/2");
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_RECORD_BYTES: u16 = 2048;
 
 pub(crate) type PeerStream = TcpStream;
+
+type Nonce = [u8; 16];
 
 /// Each channel to a peer has its own connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -45,10 +58,11 @@ pub(crate) struct Hello {
     pub(crate) channel: Channel,
     /// Orders the connections of one sender.
     pub(crate) sequence: u64,
+    nonce: Nonce,
 }
 
-/// The accepting node's reply: the reason if it refuses.
-type Verdict = Result<(), String>;
+/// A record of the accepting node: the reason if it refuses.
+type Reply<T> = Result<T, String>;
 
 pub(crate) async fn connect(
     state: &State,
@@ -62,11 +76,17 @@ pub(crate) async fn connect(
         sender: state.local.clone(),
         channel,
         sequence: state.allocate_sequence(),
+        nonce: rand::random(),
     };
     let exchange = async {
         let mut stream = sockets::connect(address).await?;
-        write_record(&mut stream, &(VERSION, hello)).await?;
-        decode::<Verdict>(&read_record(&mut stream).await?)?.map_err(create_protocol_error)?;
+        let mut transcript = encode(&(VERSION, hello))?;
+        write_record(&mut stream, &transcript).await?;
+        transcript.extend(read_reply::<Nonce>(&mut stream).await?);
+        let proof = state.authenticator.compute_tag(Purpose::ConnectorProof, &transcript);
+        write_record(&mut stream, &proof).await?;
+        let peer_proof = read_reply(&mut stream).await?;
+        verify_proof(state, Purpose::AcceptorProof, &transcript, &peer_proof)?;
         Ok(stream)
     };
     timeout(HANDSHAKE_TIMEOUT, exchange).await?
@@ -77,10 +97,18 @@ pub(crate) async fn accept(
     mut stream: TcpStream,
 ) -> io::Result<(PeerStream, Hello)> {
     let exchange = async {
-        let hello = verify_hello(state, &read_record(&mut stream).await?);
-        let verdict: Verdict = hello.as_ref().map(drop).map_err(ToString::to_string);
-        write_record(&mut stream, &verdict).await?;
-        hello
+        let mut transcript = read_record(&mut stream).await?;
+        let hello = report_refusal(&mut stream, verify_hello(state, &transcript)).await?;
+        let nonce: Nonce = rand::random();
+        write_reply(&mut stream, Ok(nonce)).await?;
+        transcript.extend(nonce);
+
+        let peer_proof = decode(&read_record(&mut stream).await?)?;
+        let check = verify_proof(state, Purpose::ConnectorProof, &transcript, &peer_proof);
+        report_refusal(&mut stream, check).await?;
+        let proof = state.authenticator.compute_tag(Purpose::AcceptorProof, &transcript);
+        write_reply(&mut stream, Ok(proof)).await?;
+        io::Result::Ok(hello)
     };
     let hello = timeout(HANDSHAKE_TIMEOUT, exchange).await??;
     Ok((stream, hello))
@@ -103,13 +131,39 @@ fn verify_hello(state: &State, record: &[u8]) -> io::Result<Hello> {
     Ok(hello)
 }
 
+fn verify_proof(state: &State, purpose: Purpose, transcript: &[u8], proof: &Tag) -> io::Result<()> {
+    if state.authenticator.is_tag_valid(purpose, transcript, proof) {
+        return Ok(());
+    }
+    Err(create_protocol_error("the nodes do not have the same peer secret"))
+}
+
+/// Tells the connecting node why `check` failed, if it did.
+async fn report_refusal<T>(stream: &mut PeerStream, check: io::Result<T>) -> io::Result<T> {
+    if let Err(error) = &check {
+        write_reply::<()>(stream, Err(error.to_string())).await?;
+    }
+    check
+}
+
+async fn write_reply<T: Serialize>(stream: &mut PeerStream, reply: Reply<T>) -> io::Result<()> {
+    write_record(stream, &encode(&reply)?).await
+}
+
+async fn read_reply<T: DeserializeOwned>(stream: &mut PeerStream) -> io::Result<T> {
+    decode::<Reply<T>>(&read_record(stream).await?)?.map_err(create_protocol_error)
+}
+
+fn encode(value: &impl Serialize) -> io::Result<Vec<u8>> {
+    postcard::to_stdvec(value).map_err(create_protocol_error)
+}
+
 fn decode<T: DeserializeOwned>(record: &[u8]) -> io::Result<T> {
     postcard::from_bytes(record).map_err(create_protocol_error)
 }
 
-async fn write_record(stream: &mut PeerStream, value: &impl Serialize) -> io::Result<()> {
-    let record = postcard::to_stdvec(value).map_err(create_protocol_error)?;
-    stream.write_all(&[&(record.len() as u16).to_be_bytes()[..], &record].concat()).await
+async fn write_record(stream: &mut PeerStream, record: &[u8]) -> io::Result<()> {
+    stream.write_all(&[&(record.len() as u16).to_be_bytes()[..], record].concat()).await
 }
 
 async fn read_record(stream: &mut PeerStream) -> io::Result<Vec<u8>> {

@@ -9,6 +9,7 @@ mod handshake;
 mod inbound;
 mod membership;
 mod outbound;
+mod secret;
 mod sockets;
 mod state;
 
@@ -25,6 +26,8 @@ use tokio_util::sync::DropGuard;
 
 pub use frame::MAX_PAYLOAD_BYTES;
 use membership::Command;
+use secret::Authenticator;
+pub use secret::PeerSecret;
 use state::State;
 
 /// A full event queue stops the reading of messages. It never delays gossip or requests.
@@ -85,6 +88,9 @@ pub struct ClusterOptions {
     pub metadata: BTreeMap<String, String>,
     /// Peers with another value are rejected.
     pub cluster_id: u64,
+    /// Peers that do not prove the same value are rejected. Without one, anything that reaches
+    /// `listen` can act as a peer.
+    pub secret: Option<PeerSecret>,
 }
 
 /// A node's handle to its peers. Dropping the last clone closes every socket.
@@ -99,8 +105,15 @@ impl Cluster {
     /// Starts listening. All network I/O runs on the calling runtime, whichever thread uses the
     /// handle. The first event lists the local member alone.
     pub async fn bind(options: ClusterOptions) -> Result<(Self, mpsc::Receiver<ClusterEvent>)> {
-        let ClusterOptions { id, listen, advertise_host, thread_count, metadata, cluster_id } =
-            options;
+        let ClusterOptions {
+            id,
+            listen,
+            advertise_host,
+            thread_count,
+            metadata,
+            cluster_id,
+            secret,
+        } = options;
         validate_metadata(&metadata)?;
         let (listener, gossip_socket, bound) =
             sockets::bind_pair(listen).await.map_err(|error| {
@@ -111,7 +124,8 @@ impl Cluster {
 
         let (event_sender, events) = mpsc::channel(EVENT_QUEUE_LENGTH);
         let local = Member { id, address, thread_count, metadata };
-        let state = Arc::new(State::new(local, cluster_id, event_sender));
+        let authenticator = Authenticator::new(secret.as_ref(), cluster_id);
+        let state = Arc::new(State::new(local, cluster_id, authenticator, event_sender));
         state.spawn(inbound::accept_connections(state.clone(), listener));
         let commands = membership::start(&state, gossip_socket);
         let shutdown = Arc::new(state.shutdown.clone().drop_guard());

@@ -1,5 +1,6 @@
 //! Runs foca's SWIM state machine on a UDP socket, and publishes the live members.
 
+use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -15,6 +16,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 use tokio_util::time::DelayQueue;
 
+use crate::secret::Purpose;
 use crate::state::State;
 use crate::{ClusterEvent, Member};
 
@@ -28,7 +30,7 @@ const PUBLISH_DELAY: Duration = Duration::from_millis(25);
 /// A dead member is remembered for this long, so that late gossip does not revive it.
 const DOWN_MEMBER_RETENTION: Duration = Duration::from_secs(600);
 
-/// Exceeds foca's packet size plus the cluster ID that precedes each packet.
+/// Exceeds foca's packet size plus the tag that precedes each packet.
 const RECEIVE_BUFFER_BYTES: usize = 2048;
 
 pub(crate) enum Command {
@@ -94,6 +96,7 @@ struct Membership {
     /// A `ContactSeeds` deadline is pending if this is not empty.
     uncontacted_seeds: Vec<Arc<Member>>,
     is_publish_pending: bool,
+    has_logged_rejection: bool,
 }
 
 pub(crate) fn start(state: &Arc<State>, socket: UdpSocket) -> mpsc::UnboundedSender<Command> {
@@ -107,6 +110,7 @@ pub(crate) fn start(state: &Arc<State>, socket: UdpSocket) -> mpsc::UnboundedSen
         seeds: Vec::new(),
         uncontacted_seeds: Vec::new(),
         is_publish_pending: false,
+        has_logged_rejection: false,
     };
     let (sender, commands) = mpsc::unbounded_channel();
     state.spawn(membership.run(commands));
@@ -141,7 +145,9 @@ impl Membership {
         loop {
             let result = tokio::select! {
                 received = self.socket.recv_from(&mut buffer) => {
-                    received.map_or(Ok(()), |(length, _)| self.handle_datagram(&buffer[..length]))
+                    received.map_or(Ok(()), |(length, source)| {
+                        self.handle_datagram(&buffer[..length], source)
+                    })
                 }
                 Some(expired) = self.deadlines.next() => self.handle_deadline(expired.into_inner()),
                 command = commands.recv() => match command {
@@ -157,11 +163,18 @@ impl Membership {
         }
     }
 
-    fn handle_datagram(&mut self, datagram: &[u8]) -> Result<(), foca::Error> {
-        let packet = datagram
-            .strip_prefix(&self.state.cluster_id.to_be_bytes())
-            .ok_or(foca::Error::MalformedPacket)?;
-        self.swim.handle_data(packet, &mut self.effects)
+    fn handle_datagram(&mut self, datagram: &[u8], source: SocketAddr) -> Result<(), foca::Error> {
+        if let Some((tag, packet)) = datagram.split_first_chunk()
+            && self.state.authenticator.is_tag_valid(Purpose::Gossip, packet, tag)
+        {
+            return self.swim.handle_data(packet, &mut self.effects);
+        }
+        metrics::counter!("shoal_cluster_gossip_rejections_total").increment(1);
+        // Logged once, so that a remote sender cannot fill the log.
+        if !std::mem::replace(&mut self.has_logged_rejection, true) {
+            tracing::warn!(%source, "rejecting gossip with another peer secret or cluster ID");
+        }
+        Ok(())
     }
 
     fn handle_deadline(&mut self, deadline: Deadline) -> Result<(), foca::Error> {
@@ -243,7 +256,8 @@ impl Membership {
 
     async fn apply_effects(&mut self) {
         while let Some((receiver, packet)) = self.effects.to_send() {
-            let datagram = [&self.state.cluster_id.to_be_bytes()[..], &packet].concat();
+            let tag = self.state.authenticator.compute_tag(Purpose::Gossip, &packet);
+            let datagram = [&tag[..], &packet].concat();
             metrics::counter!("shoal_cluster_gossip_datagrams_total").increment(1);
             if let Err(error) = self.socket.send_to(&datagram, receiver.member.address).await {
                 tracing::debug!(%error, address = %receiver.member.address, "cannot send gossip");

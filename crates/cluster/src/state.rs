@@ -14,12 +14,14 @@ use tokio_util::sync::CancellationToken;
 use crate::handshake::Channel;
 use crate::inbound::InboundConnection;
 use crate::outbound::Link;
+use crate::secret::Authenticator;
 use crate::{ClusterEvent, Member, RequestHandler};
 
 /// Lock order: `links` before any other lock.
 pub(crate) struct State {
     pub(crate) local: Member,
     pub(crate) cluster_id: u64,
+    pub(crate) authenticator: Authenticator,
     pub(crate) events: mpsc::Sender<ClusterEvent>,
     pub(crate) handler: RwLock<Option<Arc<dyn RequestHandler>>>,
     /// The live members, sorted by ID.
@@ -33,11 +35,17 @@ pub(crate) struct State {
 }
 
 impl State {
-    pub(crate) fn new(local: Member, cluster_id: u64, events: mpsc::Sender<ClusterEvent>) -> Self {
+    pub(crate) fn new(
+        local: Member,
+        cluster_id: u64,
+        authenticator: Authenticator,
+        events: mpsc::Sender<ClusterEvent>,
+    ) -> Self {
         Self {
             members: watch::Sender::new(vec![Arc::new(local.clone())]),
             local,
             cluster_id,
+            authenticator,
             events,
             handler: RwLock::default(),
             seed_addresses: RwLock::default(),

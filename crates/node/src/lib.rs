@@ -13,6 +13,7 @@ mod ledger_store;
 mod membership;
 mod node;
 mod options;
+mod owners;
 mod peer_fetch;
 mod planning;
 mod service;

@@ -25,6 +25,7 @@ use crate::NodeOptions;
 use crate::control::{ControlHandle, ControlLoop};
 use crate::ledger_store::LedgerStore;
 use crate::membership::{collect_garbage, join_cluster, leave_cluster, maintain_registration};
+use crate::owners::QueryOwners;
 use crate::peer_fetch::{FetchClient, FetchServer};
 use crate::planning::QueryPlanner;
 use crate::service::NodeService;
@@ -68,9 +69,12 @@ impl Node {
         metrics: PrometheusHandle,
     ) -> Result<Self> {
         let id = NodeId(rand::random());
-        let (postgres_listener, pg) = bind_listener("--pg-listen", options.postgres_listen)?;
-        let (http_listener, http) = bind_listener("--http-listen", options.http_listen)?;
-        require_loopback("--peer-listen", options.peer_listen)?;
+        let (postgres_listener, pg) =
+            bind_listener("--pg-listen", options.postgres_listen, &options)?;
+        let (http_listener, http) = bind_listener("--http-listen", options.http_listen, &options)?;
+        if options.peer_secret.is_none() {
+            require_loopback("--peer-listen", options.peer_listen, "peer_secret")?;
+        }
         let catalog =
             Catalog::open(&options.catalog_url, storage.clone(), options.get_file_index_bytes())
                 .await?;
@@ -88,6 +92,7 @@ impl Node {
             node_id: id,
             planner: QueryPlanner::new(catalog),
             ledger: Arc::clone(&ledger),
+            owners: QueryOwners::new(!options.users.is_empty()),
             control: control.clone(),
             metrics,
         });
@@ -99,7 +104,8 @@ impl Node {
             collect_garbage(Arc::clone(&ledger), options.result_retention, control.state.clone())
                 .map(Ok),
         );
-        let server_options = ServerOptions::default();
+        let server_options =
+            ServerOptions { users: options.users.clone(), ..ServerOptions::default() };
         tasks.spawn(
             serve_postgres(postgres_listener, service.clone(), server_options.clone())
                 .map_err(report_failure),
@@ -180,6 +186,7 @@ async fn bind_cluster(
         thread_count: options.thread_count as u32,
         metadata: Default::default(),
         cluster_id: ledger.get_cluster_id().await?,
+        secret: options.peer_secret.clone(),
     };
     control_thread.spawn(Cluster::bind(cluster_options)).await.map_err(report_failure)?
 }
@@ -206,8 +213,14 @@ fn create_executor(
     Ok(executor)
 }
 
-fn bind_listener(flag: &str, address: SocketAddr) -> Result<(TcpListener, SocketAddr)> {
-    require_loopback(flag, address)?;
+fn bind_listener(
+    flag: &str,
+    address: SocketAddr,
+    options: &NodeOptions,
+) -> Result<(TcpListener, SocketAddr)> {
+    if options.users.is_empty() {
+        require_loopback(flag, address, "users")?;
+    }
     let bind = || {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
@@ -223,12 +236,14 @@ fn bind_listener(flag: &str, address: SocketAddr) -> Result<(TcpListener, Socket
     })
 }
 
-fn require_loopback(flag: &str, address: SocketAddr) -> Result<()> {
+/// `config_key` is the setting that would authenticate the port.
+fn require_loopback(flag: &str, address: SocketAddr, config_key: &str) -> Result<()> {
     if address.ip().is_loopback() {
         return Ok(());
     }
-    let message =
-        format!("{flag} {address} is not a loopback address, and the port has no authentication");
+    let message = format!(
+        "{flag} {address} is not a loopback address, which requires {config_key} in --config"
+    );
     Err(Error::new(ErrorKind::InvalidParameter, message))
 }
 

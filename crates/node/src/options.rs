@@ -4,6 +4,9 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use shoal_cluster::PeerSecret;
+use shoal_server::Users;
+
 /// The configuration of a node.
 #[derive(Clone, Debug)]
 pub struct NodeOptions {
@@ -19,6 +22,10 @@ pub struct NodeOptions {
     pub peer_listen: SocketAddr,
     /// The host that peers connect to, if it is not the address of `peer_listen`.
     pub advertise_host: Option<String>,
+    /// Who may log in. If there are none, anyone may, and client ports must be on loopback.
+    pub users: Users,
+    /// Authenticates other nodes. Without it, `peer_listen` must be on loopback.
+    pub peer_secret: Option<PeerSecret>,
     /// The number of compute threads.
     pub thread_count: usize,
     /// The memory for caches and queries together.

@@ -23,12 +23,14 @@ use shoal_sql::{Description, Query, Session};
 
 use crate::ENGINE_VERSION;
 use crate::control::{ControlHandle, NodeState};
+use crate::owners::QueryOwners;
 use crate::planning::{PinnedPlan, QueryPlanner};
 
 pub(crate) struct NodeService {
     pub(crate) node_id: NodeId,
     pub(crate) planner: QueryPlanner,
     pub(crate) ledger: Arc<Ledger>,
+    pub(crate) owners: QueryOwners,
     pub(crate) control: ControlHandle,
     pub(crate) metrics: PrometheusHandle,
 }
@@ -59,21 +61,25 @@ impl QueryService for NodeService {
             return Ok(self.describe_progress(&progress));
         }
         let submission = self.plan_submission(request, keyed_id).await?;
+        self.owners.record_owner(&submission.header);
         Ok(self.describe_progress(&self.control.submit_query(submission).await?))
     }
 
-    async fn get_status(&self, _user: &str, query_id: QueryId) -> Result<QueryStatus> {
+    async fn get_status(&self, user: &str, query_id: QueryId) -> Result<QueryStatus> {
+        self.owners.check_owner(&self.ledger, user, query_id).await?;
         Ok(self.describe_progress(&self.find_query(query_id).await?))
     }
 
-    async fn wait_for_result(&self, _user: &str, query_id: QueryId) -> Result<QueryResult> {
+    async fn wait_for_result(&self, user: &str, query_id: QueryId) -> Result<QueryResult> {
+        self.owners.check_owner(&self.ledger, user, query_id).await?;
         match &self.control.wait_for_outcome(query_id).await?.outcome {
             Outcome::Succeeded(result) => self.read_result(result.clone()).await,
             Outcome::Failed(error) | Outcome::Cancelled(error) => Err(error.clone()),
         }
     }
 
-    async fn cancel(&self, _user: &str, query_id: QueryId) -> Result<QueryStatus> {
+    async fn cancel(&self, user: &str, query_id: QueryId) -> Result<QueryStatus> {
+        self.owners.check_owner(&self.ledger, user, query_id).await?;
         let manifest = match self.find_query(query_id).await? {
             Progress::Accepted { header, driver } => {
                 self.control.cancel_query(header, driver).await?

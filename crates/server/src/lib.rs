@@ -9,8 +9,10 @@ mod listener;
 mod postgres;
 mod service;
 mod types;
+mod users;
 
 pub use http::serve_http;
 pub use listener::ServerOptions;
 pub use postgres::serve_postgres;
 pub use service::{QueryRequest, QueryResult, QueryService};
+pub use users::Users;

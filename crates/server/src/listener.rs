@@ -5,10 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_core::{Error, ErrorKind, Result};
+use shoal_sql::Session;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
+
+use crate::users::{Users, report_failed_login};
 
 const DEFAULT_MAX_CONNECTIONS: usize = 4096;
 
@@ -23,11 +26,34 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 pub struct ServerOptions {
     /// Further connections receive an error. The process's file descriptor limit must exceed it.
     pub max_connections: usize,
+    /// Who may log in. If there are none, anyone may, and the listener must be on loopback.
+    pub users: Users,
 }
 
 impl Default for ServerOptions {
     fn default() -> Self {
-        Self { max_connections: DEFAULT_MAX_CONNECTIONS }
+        Self { max_connections: DEFAULT_MAX_CONNECTIONS, users: Users::default() }
+    }
+}
+
+impl ServerOptions {
+    /// Checks a plaintext password in constant time. Always succeeds if there are no users.
+    pub fn authenticate(&self, user: &str, password: &str) -> Result<()> {
+        if self.users.is_empty() || self.users.is_password_valid(user, password) {
+            return Ok(());
+        }
+        Err(report_failed_login(user))
+    }
+
+    /// Creates the session of an authenticated user, in the user's configured workload class.
+    pub fn create_session(&self, user: &str, database: &str) -> Session {
+        let mut session = Session::new(user, database);
+        if let Some(class) = self.users.get_workload_class(user) {
+            session
+                .set_default("shoal.workload_class", class.get_name())
+                .expect("every workload class is a valid value of the setting");
+        }
+        session
     }
 }
 

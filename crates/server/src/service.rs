@@ -31,6 +31,9 @@ pub struct QueryResult {
 
 /// Runs queries. A client's disconnect may drop any of these futures, which must neither cancel
 /// a query nor leave one half accepted.
+///
+/// If users are configured, `user` is authenticated, and the methods that take it must report
+/// another user's query as unknown.
 #[async_trait]
 pub trait QueryService: Send + Sync + 'static {
     /// Returns the types of the parameters and of the result.

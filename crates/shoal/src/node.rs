@@ -1,5 +1,7 @@
 //! `shoal node`: runs one node until SIGINT or SIGTERM.
 
+mod config;
+
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -15,6 +17,8 @@ use shoal_storage::Storage;
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
+
+use self::config::read_config;
 
 /// One runtime thread serves the clients and the store requests of this many compute threads.
 const COMPUTE_THREADS_PER_RUNTIME_THREAD: usize = 4;
@@ -39,6 +43,9 @@ pub(crate) struct NodeArguments {
     /// Host that other nodes connect to [default: the host of --peer-listen]
     #[arg(long, value_name = "HOST")]
     advertise: Option<String>,
+    /// TOML file with the users and the peer secret; required to listen beyond loopback
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
     /// Compute threads [default: the available cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -67,6 +74,7 @@ pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     let (_, file_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, file_limit, file_limit)?;
 
+    let config = arguments.config.as_deref().map(read_config).transpose()?.unwrap_or_default();
     let options = NodeOptions {
         catalog_url: arguments.catalog,
         ledger_url: arguments.ledger,
@@ -74,6 +82,8 @@ pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
         http_listen: arguments.http_listen,
         peer_listen: arguments.peer_listen,
         advertise_host: arguments.advertise,
+        users: config.users,
+        peer_secret: config.peer_secret,
         thread_count: arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?.get(),
         memory_limit_bytes: arguments.memory_limit.as_u64(),
         cache_directory: arguments.cache_dir,

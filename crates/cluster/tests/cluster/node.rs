@@ -32,6 +32,7 @@ pub(crate) fn create_options(id: u64) -> ClusterOptions {
         thread_count: 2,
         metadata: [("pg".to_owned(), "127.0.0.1:5432".to_owned())].into(),
         cluster_id: 7,
+        secret: None,
     }
 }
 
@@ -76,7 +77,10 @@ impl Node {
         Box::new(resumed)
     }
 
-    async fn wait_for_event<T>(&mut self, select: impl Fn(ClusterEvent) -> Option<T>) -> T {
+    pub(crate) async fn wait_for_event<T>(
+        &mut self,
+        select: impl Fn(ClusterEvent) -> Option<T>,
+    ) -> T {
         run_with_timeout(async {
             loop {
                 if let Some(selected) = select(self.events.recv().await.unwrap()) {

@@ -8,6 +8,8 @@ use serde_json::{Value, json};
 use shoal_core::{Error, ErrorKind};
 
 const RETRY_AFTER_SECONDS: HeaderValue = HeaderValue::from_static("1");
+const BASIC_CHALLENGE: HeaderValue =
+    HeaderValue::from_static(r#"Basic realm="shoal", charset="UTF-8""#);
 
 /// Its body is `{"error": {"code", "message"}}`.
 pub(super) struct ApiError {
@@ -51,6 +53,9 @@ impl IntoResponse for ApiError {
         let mut response = (self.status, body).into_response();
         if matches!(self.error.kind, ErrorKind::Busy | ErrorKind::TooManyConnections) {
             response.headers_mut().insert(header::RETRY_AFTER, RETRY_AFTER_SECONDS);
+        }
+        if self.status == StatusCode::UNAUTHORIZED {
+            response.headers_mut().insert(header::WWW_AUTHENTICATE, BASIC_CHALLENGE);
         }
         response
     }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::http::{StatusCode, header};
-use axum::middleware::from_fn;
+use axum::middleware::from_fn_with_state;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use hyper::server::conn::http1;
@@ -39,22 +39,24 @@ pub async fn serve_http(
     service: Arc<dyn QueryService>,
     options: ServerOptions,
 ) -> io::Result<()> {
-    let router = create_router(service);
+    let router = create_router(service, &options);
     accept_connections(listener, &options, |stream, admission| {
         serve_connection(stream, admission, router.clone())
     })
     .await
 }
 
-fn create_router(service: Arc<dyn QueryService>) -> Router {
+/// A layer applies only to the routes above it.
+fn create_router(service: Arc<dyn QueryService>, options: &ServerOptions) -> Router {
     Router::new()
         .route("/v1/queries", post(queries::submit_query))
         .route("/v1/queries/{id}", get(queries::get_status).delete(queries::cancel_query))
         .route("/v1/queries/{id}/result", get(queries::get_result))
+        .layer(from_fn_with_state(options.clone(), access::identify_user))
         .route("/metrics", get(get_metrics))
-        .layer(from_fn(access::identify_user))
+        .layer(from_fn_with_state(options.clone(), access::refuse_web_pages))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
-        // A load balancer's probe has no credentials.
+        // A load balancer's probe may have any `Host`.
         .route("/health/ready", get(get_readiness))
         .with_state(service)
 }

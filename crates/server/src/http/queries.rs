@@ -16,7 +16,7 @@ use super::Service;
 use super::access::User;
 use super::error::{ApiError, format_error};
 use super::results::{ResultFormat, stream_result};
-use crate::QueryRequest;
+use crate::{QueryRequest, ServerOptions};
 
 /// HTTP has no notion of a database. This is what `current_database()` returns.
 const DATABASE: &str = "shoal";
@@ -35,8 +35,8 @@ pub(super) struct Submission {
 }
 
 impl Submission {
-    fn create_session(&self, user: &str) -> Result<Session, Error> {
-        let mut session = Session::new(user, DATABASE);
+    fn create_session(&self, options: &ServerOptions, user: &str) -> Result<Session, Error> {
+        let mut session = options.create_session(user, DATABASE);
         for (name, value) in &self.settings {
             session.set(name, value)?;
         }
@@ -50,6 +50,7 @@ impl Submission {
 pub(super) async fn submit_query(
     State(service): Service,
     Extension(User(user)): Extension<User>,
+    Extension(options): Extension<ServerOptions>,
     submission: Result<Json<Submission>, JsonRejection>,
 ) -> Result<impl IntoResponse, ApiError> {
     let Json(submission) = submission?;
@@ -61,7 +62,7 @@ pub(super) async fn submit_query(
     let status = match shoal_sql::parse(&submission.sql)?.as_slice() {
         [Statement::Query(query)] => {
             let request = QueryRequest {
-                session: submission.create_session(&user)?,
+                session: submission.create_session(&options, &user)?,
                 query: query.clone(),
                 parameters: Vec::new(),
                 idempotency_key: submission.idempotency_key,

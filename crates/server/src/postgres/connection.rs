@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use arrow::array::timezone::Tz;
+use arrow::datatypes::SchemaRef;
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::response::{
     CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus,
@@ -18,7 +19,7 @@ use super::extended::{Portal, PreparedStatement};
 use super::rows::RowCursor;
 use super::statements::Outcome;
 use super::transaction::Transaction;
-use super::wire::{Failure, Wire, create_protocol_error, escape_nul};
+use super::wire::{Failure, MAX_MESSAGE_BYTES, Wire, create_protocol_error, escape_nul};
 use crate::QueryService;
 use crate::encoding::Format;
 
@@ -30,6 +31,9 @@ pub(super) struct Connection {
     /// The unnamed statement and the unnamed portal have the empty name.
     pub(super) statements: HashMap<String, PreparedStatement>,
     pub(super) portals: HashMap<String, Portal>,
+    /// The columns of the result that `query_result($1)` last failed to return because the client
+    /// expected others. The next description of that statement takes them.
+    pub(super) reattach_schema: Option<SchemaRef>,
     reported_settings: Vec<Setting>,
 }
 
@@ -47,6 +51,7 @@ impl Connection {
             transaction: Transaction::new(session),
             statements: HashMap::new(),
             portals: HashMap::new(),
+            reattach_schema: None,
             reported_settings: Vec::new(),
         }
     }
@@ -59,7 +64,9 @@ impl Connection {
 
         // After an error in the extended protocol, messages are discarded until Sync.
         let mut is_discarding = false;
-        while let Some(request) = self.wire.read_message().await? {
+        while let Some((request, encoding_check)) =
+            self.wire.read_message(MAX_MESSAGE_BYTES).await?
+        {
             // A cancellation that arrived between statements applies to none.
             self.cancel.take_request();
             let ends_exchange = match request {
@@ -69,7 +76,11 @@ impl Connection {
                 Request::Query(_) => true,
                 _ => false,
             };
-            match self.handle_request(request).await {
+            let result = match encoding_check {
+                Ok(()) => self.handle_request(request).await,
+                Err(error) => Err(error.into()),
+            };
+            match result {
                 Ok(()) => {}
                 Err(Failure::Connection(error)) => return Err(error),
                 Err(Failure::Statement(error)) => {

@@ -161,6 +161,7 @@ impl Connection {
             _ => false,
         };
         if should_run && portal.cursor.is_none() {
+            portal.described_schema = None;
             self.run_portal(portal).await?;
         }
         portal.described_schema = match (&portal.cursor, &portal.statement) {
@@ -185,9 +186,6 @@ impl Connection {
             self.run_portal(&mut portal).await?;
         }
         if let (Some(cursor), Some(statement)) = (&mut portal.cursor, &portal.statement) {
-            if let Some(described) = portal.described_schema.take() {
-                check_column_types(&described, cursor.get_schema())?;
-            }
             let max_rows = if execute.max_rows > 0 { execute.max_rows as u64 } else { u64::MAX };
             let row_count = cursor.write_rows(max_rows, &mut self.wire, &mut self.cancel).await?;
             if row_count == max_rows {
@@ -208,11 +206,39 @@ impl Connection {
         match self.run_statement(statement, std::mem::take(&mut portal.parameters)).await? {
             Outcome::Complete(tag) => self.write_completion(tag)?,
             Outcome::Rows(result) => {
+                if let Some(described) = &portal.described_schema {
+                    self.check_columns(statement, described, &result.schema)?;
+                }
                 let formats = expand_formats(&portal.format_codes, result.schema.fields().len())?;
                 portal.cursor = Some(RowCursor::new(result, formats, self.get_time_zone()?));
             }
         }
         Ok(())
+    }
+
+    /// Fails if the client would decode the rows by an outdated description: a table's schema may
+    /// evolve, and the columns of `query_result($1)` are unknown until `$1` is bound. Drivers
+    /// respond to the error by preparing the statement again.
+    fn check_columns(
+        &mut self,
+        statement: &Statement,
+        described: &Schema,
+        actual: &SchemaRef,
+    ) -> Result<()> {
+        let has_same_types = list_column_types(described).eq(list_column_types(actual));
+        if !matches!(statement, Statement::Reattach(Reattach::Parameter)) {
+            let error = || Error::new(ErrorKind::Unsupported, RESULT_TYPE_CHANGED);
+            return has_same_types.then_some(()).ok_or_else(error);
+        }
+        if has_same_types && list_column_names(described).eq(list_column_names(actual)) {
+            return Ok(());
+        }
+        self.reattach_schema = Some(actual.clone());
+        let message = format!(
+            "{RESULT_TYPE_CHANGED}: the columns of query_result($1) depend on $1, so prepare the \
+             statement again or write the query ID as a literal"
+        );
+        Err(Error::new(ErrorKind::Unsupported, message))
     }
 
     pub(super) fn close_target(&mut self, close: Close) -> Result<(), Failure> {
@@ -303,15 +329,12 @@ fn expand_formats(codes: &[i16], count: usize) -> Result<Vec<Format>> {
     }
 }
 
-/// A table's schema may evolve after a statement is described.
-fn check_column_types(described: &Schema, actual: &Schema) -> Result<()> {
-    let list_types = |schema: &Schema| -> Vec<Type> {
-        schema.fields().iter().map(|field| get_column_type(field)).collect()
-    };
-    if list_types(described) == list_types(actual) {
-        return Ok(());
-    }
-    Err(Error::new(ErrorKind::Unsupported, RESULT_TYPE_CHANGED))
+fn list_column_types(schema: &Schema) -> impl Iterator<Item = Type> {
+    schema.fields().iter().map(|field| get_column_type(field))
+}
+
+fn list_column_names(schema: &Schema) -> impl Iterator<Item = &String> {
+    schema.fields().iter().map(|field| field.name())
 }
 
 fn create_target_error(target_type: u8) -> Error {

@@ -9,6 +9,7 @@ mod connection;
 mod extended;
 mod parameters;
 mod rows;
+mod scram;
 mod startup;
 mod statements;
 mod transaction;
@@ -33,7 +34,7 @@ pub async fn serve_postgres(
 ) -> io::Result<()> {
     let registry = Arc::new(CancelRegistry::default());
     accept_connections(listener, &options, |stream, admission| {
-        serve_connection(stream, admission, service.clone(), registry.clone())
+        serve_connection(stream, admission, service.clone(), registry.clone(), options.clone())
     })
     .await
 }
@@ -43,8 +44,9 @@ async fn serve_connection(
     admission: Result<()>,
     service: Arc<dyn QueryService>,
     registry: Arc<CancelRegistry>,
+    options: ServerOptions,
 ) -> io::Result<()> {
-    match startup::start_session(stream, admission, &registry).await? {
+    match startup::start_session(stream, admission, &registry, &options).await? {
         Some((wire, session)) => {
             Connection::new(wire, session, service, registry.register_connection()).run().await
         }

@@ -1,5 +1,4 @@
-//! From a new socket to a session. TLS and authentication belong here: pgwire implements both
-//! for the framed socket that this module holds.
+//! From a new socket to an authenticated session.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -15,7 +14,9 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::cancellation::CancelRegistry;
-use super::wire::{Wire, create_protocol_error};
+use super::scram::authenticate_client;
+use super::wire::{Failure, Wire, create_protocol_error};
+use crate::ServerOptions;
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -25,13 +26,14 @@ pub(super) async fn start_session(
     stream: TcpStream,
     admission: Result<()>,
     registry: &CancelRegistry,
+    options: &ServerOptions,
 ) -> io::Result<Option<(Wire, Session)>> {
     let negotiate = async {
         let Some(mut socket) = negotiate_tls::<()>(stream, None).await? else { return Ok(None) };
-        let session = match socket.next().await {
+        let parameters = match socket.next().await {
             Some(Ok(PgWireFrontendMessage::Startup(startup))) => {
                 protocol_negotiation(&mut socket, &startup).await?;
-                admission.and_then(|()| create_session(&startup.parameters))
+                admission.map(|()| startup.parameters)
             }
             Some(Ok(PgWireFrontendMessage::CancelRequest(request))) => {
                 registry.handle_request(&request);
@@ -42,18 +44,28 @@ pub(super) async fn start_session(
         };
         let parts = socket.into_parts();
         let mut wire = Wire::new(parts.io, parts.read_buf, parts.write_buf);
+        let session = async { log_in(&mut wire, &parameters?, options).await }.await;
         match session {
             Ok(session) => Ok(Some((wire, session))),
-            Err(error) => wire.close_with_error(&error).await.map(|()| None),
+            Err(Failure::Statement(error)) => wire.close_with_error(&error).await.map(|()| None),
+            Err(Failure::Connection(error)) => Err(error),
         }
     };
     timeout(STARTUP_TIMEOUT, negotiate).await?
 }
 
-fn create_session(parameters: &BTreeMap<String, String>) -> Result<Session> {
+async fn log_in(
+    wire: &mut Wire,
+    parameters: &BTreeMap<String, String>,
+    server_options: &ServerOptions,
+) -> Result<Session, Failure> {
     let user = (parameters.get("user"))
         .ok_or_else(|| create_protocol_error("the start-up message has no user"))?;
-    let mut session = Session::new(user, parameters.get("database").unwrap_or(user));
+    if !server_options.users.is_empty() {
+        authenticate_client(wire, &server_options.users, user).await?;
+    }
+    let mut session =
+        server_options.create_session(user, parameters.get("database").unwrap_or(user));
     if let Some(options) = parameters.get("options") {
         apply_options(&mut session, options)?;
     }

@@ -42,9 +42,9 @@ impl Connection {
                 (Vec::new(), Some(self.wait_for_result(*id).await?.schema))
             }
             Statement::Reattach(Reattach::Parameter) => {
-                let message = "the columns of query_result($1) are unknown until $1 is bound: \
-                               write the query ID as a literal";
-                return Err(Error::new(ErrorKind::Unsupported, message).into());
+                // The columns depend on `$1`. `check_columns` corrects a wrong description.
+                let schema = self.reattach_schema.take();
+                (Vec::new(), Some(schema.unwrap_or_else(|| create_text_schema(&[]))))
             }
             Statement::Show { name } => {
                 (Vec::new(), Some(self.show_settings(name.as_deref())?.schema))

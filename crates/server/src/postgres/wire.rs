@@ -12,7 +12,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use crate::encoding::OUTPUT_CHUNK_BYTES;
 
 /// Bounds a message with its parameter values. SQL text has a lower limit of its own.
-const MAX_MESSAGE_BYTES: usize = 16 << 20;
+pub(super) const MAX_MESSAGE_BYTES: usize = 16 << 20;
 
 /// The minimum free space that each read is given.
 const READ_BYTES: usize = 4 << 10;
@@ -44,6 +44,9 @@ impl From<io::Error> for Failure {
     }
 }
 
+/// A message, and an error if its SQL text was not valid UTF-8 and so must not be run.
+type CheckedMessage = (PgWireFrontendMessage, Result<()>);
+
 pub(super) struct Wire {
     stream: MaybeTls,
     input: BytesMut,
@@ -56,11 +59,15 @@ impl Wire {
         Self { stream, input, output }
     }
 
-    /// Returns `None` at the end of the stream. Malformed input closes the connection.
-    pub(super) async fn read_message(&mut self) -> io::Result<Option<PgWireFrontendMessage>> {
+    /// Returns `None` at the end of the stream. A message that is malformed or longer than
+    /// `max_bytes` closes the connection.
+    pub(super) async fn read_message(
+        &mut self,
+        max_bytes: usize,
+    ) -> io::Result<Option<CheckedMessage>> {
         loop {
             self.flush_if_full().await?;
-            match self.decode_message() {
+            match self.decode_message(max_bytes) {
                 Ok(Some(message)) => return Ok(Some(message)),
                 Ok(None) => self.flush().await?,
                 Err(error) => return self.close_with_error(&error).await.map(|()| None),
@@ -71,24 +78,23 @@ impl Wire {
         }
     }
 
-    fn decode_message(&mut self) -> Result<Option<PgWireFrontendMessage>> {
+    fn decode_message(&mut self, max_bytes: usize) -> Result<Option<CheckedMessage>> {
         let Some(&[kind, length @ ..]) = self.input.first_chunk::<HEADER_BYTES>() else {
             return Ok(None);
         };
         let length = u32::from_be_bytes(length) as usize;
-        if length > MAX_MESSAGE_BYTES {
-            let message =
-                format!("the message has {length} bytes; the limit is {MAX_MESSAGE_BYTES}");
+        if length > max_bytes {
+            let message = format!("the message has {length} bytes; the limit is {max_bytes}");
             return Err(Error::new(ErrorKind::LimitExceeded, message));
         }
-        if let Some(body) = self.input.get(HEADER_BYTES..=length) {
-            validate_sql_encoding(kind, body)?;
-        }
+        let body = self.input.get(HEADER_BYTES..=length).unwrap_or_default();
+        let encoding_check = validate_sql_encoding(kind, body);
         let mut context = DecodeContext::default();
         context.awaiting_frontend_ssl = false;
         context.awaiting_frontend_startup = false;
-        PgWireFrontendMessage::decode(&mut self.input, &context)
-            .map_err(|error| create_protocol_error(error.to_string()))
+        let message = PgWireFrontendMessage::decode(&mut self.input, &context)
+            .map_err(|error| create_protocol_error(error.to_string()))?;
+        Ok(message.map(|message| (message, encoding_check)))
     }
 
     /// Returns the type byte of the next message, if it has begun to arrive.
@@ -123,7 +129,7 @@ impl Wire {
 
     pub(super) fn write_error(&mut self, error: &Error) -> io::Result<()> {
         let mut fields = create_fields("ERROR", error.kind.get_sqlstate(), &error.message);
-        if error.message == RESULT_TYPE_CHANGED {
+        if error.message.starts_with(RESULT_TYPE_CHANGED) {
             fields.push((b'R', REVALIDATION_ROUTINE.to_owned()));
         }
         self.write_message(ErrorResponse::new(fields))
@@ -161,7 +167,7 @@ fn validate_sql_encoding(message_type: u8, body: &[u8]) -> Result<()> {
     if body.split(|&byte| byte == 0).take(string_count).all(|text| str::from_utf8(text).is_ok()) {
         return Ok(());
     }
-    Err(create_protocol_error("the SQL text is not valid UTF-8"))
+    Err(Error::new(ErrorKind::InvalidText, "the SQL text is not valid UTF-8"))
 }
 
 fn create_fields(severity: &str, sqlstate: &str, message: &str) -> Vec<(u8, String)> {

@@ -13,11 +13,11 @@ use crate::service::{BLOCKED, BUSY, NUMBER_COUNT, TRUNCATED, TestServer};
 
 const ARROW: &str = "application/vnd.apache.arrow.stream";
 
-fn create_client() -> Client {
+pub(crate) fn create_client() -> Client {
     Client::builder().no_proxy().tls_certs_only([]).build().unwrap()
 }
 
-fn create_submission(server: &TestServer, body: Value) -> RequestBuilder {
+pub(crate) fn create_submission(server: &TestServer, body: Value) -> RequestBuilder {
     create_client().post(server.get_url("/v1/queries")).json(&body)
 }
 
@@ -172,7 +172,8 @@ async fn readiness_and_metrics_come_from_the_service() {
 
 #[tokio::test]
 async fn connection_beyond_the_limit_is_refused() {
-    let server = TestServer::start_with_options(ServerOptions { max_connections: 1 }).await;
+    let options = ServerOptions { max_connections: 1, ..ServerOptions::default() };
+    let server = TestServer::start_with_options(options).await;
     let _idle = TcpStream::connect(server.http_address).await.unwrap();
     assert_eq!(summarize_error(get_path(&server, "/metrics").await).await, "503 53300");
 }

@@ -1,5 +1,6 @@
 //! Drives both protocols with real clients, against an in-process query service.
 
+mod authentication;
 mod formats;
 mod http;
 mod messages;

@@ -13,6 +13,7 @@ use shoal_core::QueryId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
+use crate::authentication::start_server_with_users;
 use crate::service::{BLOCKED, TestServer, run_with_timeout};
 
 pub(crate) struct RawClient {
@@ -25,13 +26,19 @@ pub(crate) struct RawClient {
 
 impl RawClient {
     pub(crate) async fn connect(server: &TestServer) -> Self {
+        let mut client = Self::send_startup(server).await;
+        let replies = client.read_until("Ready").await;
+        assert!(replies.contains("client_encoding=UTF8"), "{replies}");
+        client
+    }
+
+    async fn send_startup(server: &TestServer) -> Self {
         let stream = TcpStream::connect(server.postgres_address).await.unwrap();
         let mut client =
             Self { stream, input: BytesMut::new(), output: BytesMut::new(), last_row: Vec::new() };
         let mut startup = Startup::new();
         startup.parameters.insert("user".to_owned(), "analyst".to_owned());
-        let replies = client.queue(startup).read_until("Ready").await;
-        assert!(replies.contains("client_encoding=UTF8"), "{replies}");
+        client.queue(startup);
         client
     }
 
@@ -216,13 +223,39 @@ async fn malformed_message_closes_only_its_connection() {
         (b"Q\0\0\0\0", "Error 08P01; Closed"),
         (b"?\0\0\0\x04", "Error 08P01; Closed"),
         (b"B\0\0\0\x05\0", "Error 08P01; Closed"),
-        (b"Q\0\0\0\x08'\xe9'\0", "Error 08P01; Closed"),
     ] {
         let mut client = RawClient::connect(&server).await;
         client.output.extend_from_slice(bytes);
         assert_eq!(client.read_until("Closed").await, expected);
     }
     assert_eq!(bystander.run_query("").await, "EmptyQueryResponse; Ready Idle");
+}
+
+#[tokio::test]
+async fn invalid_utf8_fails_only_its_statement() {
+    let server = TestServer::start().await;
+    let mut client = RawClient::connect(&server).await;
+    client.output.extend_from_slice(b"Q\0\0\0\x0fSELECT '\xe9'\0");
+    assert_eq!(client.read_until("Ready").await, "Error 22P02; Ready Idle");
+    client.output.extend_from_slice(b"P\0\0\0\x12\0SELECT '\xe9'\0\0\0");
+    assert_eq!(client.queue(create_bind("")).synchronize().await, "Error 22P02; Ready Idle");
+    assert_eq!(client.run_query("").await, "EmptyQueryResponse; Ready Idle");
+}
+
+#[tokio::test]
+async fn only_a_scram_exchange_may_follow_the_startup_message() {
+    let server = start_server_with_users().await;
+    for (bytes, expected) in [
+        (&b"Q\0\0\0\x0dSELECT 1\0"[..], "Error 08P01; Closed"),
+        (b"p\0\0\0\x0bsecret\0", "Error 08P01; Closed"),
+        (b"p\0\0\0\x16SCRAM-SHA-256\0\xff\xff\xff\xff", "Error 08P01; Closed"),
+        (b"p\0\x01\0\0", "Error 54000; Closed"),
+    ] {
+        let mut client = RawClient::send_startup(&server).await;
+        assert_eq!(client.read_until("Authentication").await, "Authentication");
+        client.output.extend_from_slice(bytes);
+        assert_eq!(client.read_until("Closed").await, expected);
+    }
 }
 
 #[tokio::test]

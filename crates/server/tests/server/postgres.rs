@@ -117,6 +117,20 @@ async fn reattach_returns_the_saved_rows_or_error() {
 }
 
 #[tokio::test]
+async fn reattach_by_parameter_is_described_correctly_when_prepared_again() {
+    let server = TestServer::start().await;
+    let client = server.connect().await;
+    client.batch_execute("SELECT 1::bigint AS first; SELECT 2::bigint AS second").await.unwrap();
+    let sql = "SELECT * FROM query_result($1)";
+    let ids = [QueryId(0).to_string(), QueryId(1).to_string()];
+    assert_eq!(get_sqlstate(client.query_one(sql, &[&ids[0]]).await), "0A000");
+    let statement = client.prepare(sql).await.unwrap();
+    assert_eq!(client.query_one(&statement, &[&ids[0]]).await.unwrap().get::<_, i64>("first"), 1);
+    assert_eq!(get_sqlstate(client.query_one(&statement, &[&ids[1]]).await), "0A000");
+    assert_eq!(client.query_one(sql, &[&ids[1]]).await.unwrap().get::<_, i64>("second"), 2);
+}
+
+#[tokio::test]
 async fn refusal_and_truncation_are_errors_of_the_query() {
     let server = TestServer::start().await;
     let client = server.connect().await;
@@ -155,7 +169,8 @@ async fn startup_options_are_the_session_defaults() {
 
 #[tokio::test]
 async fn connection_beyond_the_limit_is_refused_until_one_closes() {
-    let server = TestServer::start_with_options(ServerOptions { max_connections: 1 }).await;
+    let options = ServerOptions { max_connections: 1, ..ServerOptions::default() };
+    let server = TestServer::start_with_options(options).await;
     let client = server.connect().await;
     assert_eq!(get_sqlstate(server.connect_with("user=a").await), "53300");
     drop(client);

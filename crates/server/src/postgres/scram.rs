@@ -1,0 +1,54 @@
+//! The SCRAM-SHA-256 exchange. pgwire parses its messages and verifies the proof.
+
+use pgwire::api::auth::sasl::SCRAM_SHA_256_METHOD;
+use pgwire::api::auth::sasl::scram::ScramServerAuth;
+use pgwire::error::PgWireError;
+use pgwire::messages::PgWireFrontendMessage;
+use pgwire::messages::startup::{Authentication, PasswordMessageFamily};
+use shoal_core::Error;
+
+use super::wire::{Failure, Wire, create_protocol_error};
+use crate::users::{Users, report_failed_login};
+
+/// Bounds what an unauthenticated client can make the node buffer.
+const MAX_RESPONSE_BYTES: usize = 4 << 10;
+
+/// Succeeds if the client proves that it knows the password of `user`. As in PostgreSQL, the name
+/// inside the SCRAM messages is ignored.
+pub(super) async fn authenticate_client(
+    wire: &mut Wire,
+    users: &Users,
+    user: &str,
+) -> Result<(), Failure> {
+    let convert_error = |error| match error {
+        PgWireError::InvalidPassword(_) => report_failed_login(user),
+        _ => report_malformed_exchange(),
+    };
+    wire.write_message(Authentication::SASL(vec![SCRAM_SHA_256_METHOD.to_owned()]))?;
+    let initial = read_response(wire).await?.into_sasl_initial_response().map_err(convert_error)?;
+    let client_first = (initial.data)
+        .filter(|_| initial.auth_method == SCRAM_SHA_256_METHOD)
+        .ok_or_else(report_malformed_exchange)?;
+    let (server_first, exchange) = ScramServerAuth::new()
+        .on_client_first_message_with_secret(&client_first, users.create_scram_secret(user))
+        .map_err(convert_error)?;
+
+    wire.write_message(Authentication::SASLContinue(server_first.into()))?;
+    let client_final = read_response(wire).await?.into_sasl_response().map_err(convert_error)?;
+    let server_final =
+        exchange.on_client_final_message(&client_final.data).map_err(convert_error)?;
+    Ok(wire.write_message(Authentication::SASLFinal(server_final.into()))?)
+}
+
+async fn read_response(wire: &mut Wire) -> Result<PasswordMessageFamily, Failure> {
+    match wire.read_message(MAX_RESPONSE_BYTES).await? {
+        Some((PgWireFrontendMessage::PasswordMessageFamily(response), _)) => Ok(response),
+        Some(_) => Err(report_malformed_exchange().into()),
+        None => Err(Failure::Connection(std::io::ErrorKind::UnexpectedEof.into())),
+    }
+}
+
+/// Quotes nothing that the client sent, which could be a plaintext password.
+fn report_malformed_exchange() -> Error {
+    create_protocol_error("expected a valid SCRAM-SHA-256 message without channel binding")
+}
