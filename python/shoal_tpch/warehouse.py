@@ -1,12 +1,14 @@
 """The eight tables, from tpchgen-cli, as Iceberg tables in the Hadoop layout."""
 
-import math
 import subprocess
 import sysconfig
+from itertools import pairwise
 from pathlib import Path
 
+import pyarrow as pa
 import pyarrow.parquet as pq
 from pyiceberg.catalog import Catalog
+from pyiceberg.catalog.memory import InMemoryCatalog
 from pyiceberg.table import Table
 
 NAMESPACE = "tpch"
@@ -21,14 +23,25 @@ def generate_tables(scale_factor: float, output_directory: Path) -> dict[str, Pa
     return {path.stem: path for path in sorted(output_directory.glob("*.parquet"))}
 
 
+def create_catalog(warehouse_url: str, **properties: str) -> Catalog:
+    """Return a catalog that lasts as long as the process. `publish_table` makes a table visible."""
+    return InMemoryCatalog("temporary", warehouse=warehouse_url, **properties)
+
+
 def write_table(catalog: Catalog, name: str, source_path: Path) -> Table:
-    """Copy a Parquet file into a new table, in several snapshots of one or more files each."""
-    rows = pq.read_table(source_path)
-    catalog.create_namespace_if_not_exists(NAMESPACE)
-    table = catalog.create_table((NAMESPACE, name), rows.schema)
-    rows_per_append = math.ceil(rows.num_rows / APPEND_COUNT)
-    for offset in range(0, rows.num_rows, rows_per_append):
-        table.append(rows.slice(offset, rows_per_append))
+    """Copy a Parquet file into a new TPC-H table."""
+    return write_rows(catalog, (NAMESPACE, name), pq.read_table(source_path), APPEND_COUNT)
+
+
+def write_rows(
+    catalog: Catalog, identifier: tuple[str, str], rows: pa.Table, append_count: int
+) -> Table:
+    """Create a table of `rows`, in up to `append_count` snapshots of one or more files each."""
+    catalog.create_namespace_if_not_exists(identifier[0])
+    table = catalog.create_table(identifier, rows.schema)
+    offsets = {rows.num_rows * index // append_count for index in range(append_count)}
+    for start, end in pairwise(sorted({*offsets, rows.num_rows})):
+        table.append(rows[start:end])
     return table
 
 

@@ -4,12 +4,9 @@ Binaries come from SHOAL_BIN_DIR (default: target/debug) and `minio` from PATH.
 `cargo xtask test` provides both. Every server listens on loopback only.
 """
 
-import json
 import os
 import socket
-import subprocess
-import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -18,9 +15,7 @@ from urllib.request import urlopen
 import pytest
 from pyarrow.fs import S3FileSystem
 
-REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
-START_TIMEOUT_SECONDS = 120
-STOP_TIMEOUT_SECONDS = 30
+from shoal_check.cluster import Cluster, get_binary_directory, run_cluster, run_server
 
 os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 
@@ -67,20 +62,6 @@ class S3Server:
         self.create_filesystem().create_dir(name)
 
 
-@dataclass(frozen=True)
-class Cluster:
-    """A running `shoal cluster`. `nodes` holds the entries of its state file."""
-
-    process: subprocess.Popen
-    nodes: list[dict]
-
-    def get_dsn(self, node_index: int = 0, user: str = "analyst") -> str:
-        return f"postgresql://{user}@{self.nodes[node_index]['pg']}/shoal"
-
-    def get_http_url(self, node_index: int = 0) -> str:
-        return f"http://{self.nodes[node_index]['http']}"
-
-
 def find_free_address() -> str:
     with socket.create_server(("127.0.0.1", 0)) as listener:
         return f"127.0.0.1:{listener.getsockname()[1]}"
@@ -100,35 +81,10 @@ def is_healthy(url: str) -> bool:
         return False
 
 
-@contextmanager
-def run_server(
-    command: Sequence[str | Path],
-    is_ready: Callable[[], bool],
-    environment: Mapping[str, str] | None = None,
-) -> Iterator[subprocess.Popen]:
-    """Run `command` for the duration of the block, which starts once `is_ready` returns true."""
-    process = subprocess.Popen(command, env={**os.environ, **(environment or {})})
-    try:
-        deadline = time.monotonic() + START_TIMEOUT_SECONDS
-        while not is_ready():
-            if process.poll() is not None:
-                raise RuntimeError(f"{command[0]} exited with status {process.returncode}")
-            if time.monotonic() > deadline:
-                raise TimeoutError(f"{command[0]} not ready after {START_TIMEOUT_SECONDS} s")
-            time.sleep(0.05)
-        yield process
-    finally:
-        process.terminate()
-        try:
-            process.wait(STOP_TIMEOUT_SECONDS)
-        finally:
-            process.kill()
-
-
 @pytest.fixture(scope="session")
 def binary_directory() -> Path:
     """The directory that holds `shoal`, `shoal-bench` and `shoal-store`."""
-    return Path(os.environ.get("SHOAL_BIN_DIR", REPOSITORY_ROOT / "target" / "debug")).resolve()
+    return get_binary_directory()
 
 
 @pytest.fixture(scope="session")
@@ -174,30 +130,14 @@ def stand_in(start_stand_in: Callable[..., AbstractContextManager[S3Server]]) ->
 
 
 @pytest.fixture(scope="session")
-def start_cluster(
-    binary_directory: Path, tmp_path_factory: pytest.TempPathFactory
-) -> Callable[..., AbstractContextManager[Cluster]]:
+def start_cluster() -> Callable[..., AbstractContextManager[Cluster]]:
     """Use as `with start_cluster(catalog_url, node_count=4, store=minio) as cluster`.
 
-    The ledger is a new local directory unless `ledger_url` is given.
+    The other options are those of `run_cluster`.
     """
 
-    @contextmanager
-    def start(
-        catalog_url: str,
-        *,
-        node_count: int = 2,
-        thread_count: int = 2,
-        ledger_url: str | None = None,
-        store: S3Server | None = None,
-    ) -> Iterator[Cluster]:
-        state_file = tmp_path_factory.mktemp("cluster") / "state.json"
-        command = [binary_directory / "shoal", "cluster", "--state-file", state_file]
-        command += ["--nodes", str(node_count), "--threads", str(thread_count)]
-        command += ["--catalog", catalog_url]
-        command += ["--ledger", ledger_url or tmp_path_factory.mktemp("ledger").as_uri()]
+    def start(catalog_url: str, *, store: S3Server | None = None, **options):
         environment = store.get_environment() if store else None
-        with run_server(command, state_file.exists, environment) as process:
-            yield Cluster(process, json.loads(state_file.read_text())["nodes"])
+        return run_cluster(catalog_url, environment=environment, **options)
 
     return start

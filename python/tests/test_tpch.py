@@ -8,12 +8,12 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import duckdb
-import psycopg
 import pytest
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.table import StaticTable
 
-from shoal_check.compare import fetch_expected_result, find_difference
+from shoal_check.client import check_query, connect_shoal
+from shoal_check.compare import fetch_expected_result
 from shoal_tpch import NAMESPACE, generate_tables, load_queries, publish_table, write_table
 
 SCALE_FACTOR = float(os.environ.get("SHOAL_TPCH_SCALE_FACTOR", "0.05"))
@@ -75,15 +75,7 @@ def test_warehouse_holds_the_generated_rows(minio, warehouse_url: str, source_pa
 def test_query_matches_duckdb(cluster, reference, queries: dict[int, str], query_number: int):
     sql = queries[query_number]
     dsn = cluster.get_dsn(query_number % len(cluster.nodes))
-    with psycopg.connect(dsn, autocommit=True) as connection:
-        connection.execute(f"SET search_path = {NAMESPACE}")
-        result = connection.execute(sql).pgresult
-        values = [
-            [result.get_value(row, column) for column in range(result.nfields)]
-            for row in range(result.ntuples)
-        ]
-    rows = [[None if value is None else value.decode() for value in row] for row in values]
-
     # Quotients and averages of decimals are doubles in DuckDB, so they get the float tolerance.
     expected = fetch_expected_result(reference, sql)
-    assert find_difference(expected, result.nfields, rows, is_ordered=True) is None
+    with connect_shoal(dsn, NAMESPACE) as connection:
+        assert check_query(connection, sql, expected, is_ordered=True) is None
