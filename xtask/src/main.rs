@@ -2,6 +2,8 @@
 //!
 //! Everything that it installs goes under `target/`, so `cargo clean` removes it.
 
+mod planted_bugs;
+
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{env, fs};
@@ -10,9 +12,10 @@ use anyhow::{Context, Result, bail, ensure};
 
 const USAGE: &str = "usage: cargo xtask <task>
 
-  test   Install the tools, then run every lint and test
-  lint   Run rustfmt, clippy, ruff and mypy
-  setup  Install the Python environment, MinIO and PostgreSQL under target/";
+  test        Install the tools, then run every lint and test
+  lint        Run rustfmt, clippy, ruff and mypy
+  setup       Install the Python environment, MinIO and PostgreSQL under target/
+  plant-bugs  Check that the simulator catches each of six bugs planted in the protocol";
 
 /// The conda-forge packages of the servers that the Python tests start.
 const SERVER_PACKAGES: &str = "minio-server=2025.01.20.14.49.07 postgresql=18";
@@ -30,6 +33,10 @@ fn main() -> Result<()> {
             repository.install_tools()?;
             repository.run_lints()?;
             repository.run_tests()
+        }
+        "plant-bugs" => {
+            let scratch_directory = repository.target_directory.join("planted-bugs");
+            planted_bugs::check_planted_bugs(&repository.root, &scratch_directory)
         }
         _ => bail!("{USAGE}"),
     }

@@ -1,0 +1,100 @@
+//! Shows that the simulator catches the bugs that it exists for, by planting each in a copy of the
+//! source. A bug whose `original` text no longer occurs is an error, so the list cannot go stale.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+
+const SEED_COUNT: &str = "10000";
+
+struct PlantedBug {
+    name: &'static str,
+    path: &'static str,
+    original: &'static str,
+    replacement: &'static str,
+}
+
+const PLANTED_BUGS: [PlantedBug; 6] = [
+    PlantedBug {
+        name: "a duplicate attempt is counted twice",
+        path: "crates/scheduler/src/lease_table/reports.rs",
+        original: "self.revoke_leases(context, &batch.leases);",
+        replacement: "if !batch.leases.is_empty() {
+            let (tasks, leases) = (batch.tasks.clone(), batch.leases.clone());
+            self.batches.insert(key, super::Batch { tasks, cost: batch.cost, leases });
+        }",
+    },
+    PlantedBug {
+        name: "rows are sent before the commit",
+        path: "crates/scheduler/src/driver.rs",
+        original: "context.call_ledger(Request::Commit(Box::new(manifest)));",
+        replacement: "let progress = crate::Progress::Finished(Arc::new(manifest.clone()));
+            context.emit(Action::Notify(self.get_query_id(), Ok(progress)));
+            context.call_ledger(Request::Commit(Box::new(manifest)));",
+    },
+    PlantedBug {
+        name: "the manifest is written unconditionally",
+        path: "crates/ledger/src/queries.rs",
+        original: "self.store.create(&key, encode_record(&manifest, body)).await?",
+        replacement: "self.store.put(&key, encode_record(&manifest, body)).await.map(|()| None)?",
+    },
+    PlantedBug {
+        name: "a takeover plans the query on a later snapshot",
+        path: "crates/scheduler/src/durable.rs",
+        original: "let graph = Arc::new(query.decode_graph()?);",
+        replacement: "let mut graph = query.decode_graph()?;
+            for stage in &mut graph.stages {
+                let shoal_core::Tasks::Scan(tasks) = &mut stage.tasks else { continue };
+                for task in tasks {
+                    task.descriptor = [&[task.descriptor[0] + 1], &task.descriptor[1..]].concat().into();
+                }
+            }
+            let graph = Arc::new(graph);",
+    },
+    PlantedBug {
+        name: "a lost output is ignored",
+        path: "crates/scheduler/src/lease_table/reports.rs",
+        original: "let lost_count = stage.remove_outputs(&is_lost).len();",
+        replacement: "let lost_count = stage.outputs.extract_if(.., |&id, output| is_lost(id, output)).count();",
+    },
+    PlantedBug {
+        name: "outputs with different fingerprints are mixed",
+        path: "crates/scheduler/src/lease_table/stage.rs",
+        original: "self.remove_outputs(|_, _| true)",
+        replacement: "Vec::new()",
+    },
+];
+
+/// Plants each bug in turn under `scratch_directory`, and fails unless the simulator reports it.
+pub(crate) fn check_planted_bugs(root: &Path, scratch_directory: &Path) -> Result<()> {
+    fs::create_dir_all(scratch_directory)?;
+    let sources = ["Cargo.toml", "Cargo.lock", "crates", "xtask"].map(|path| root.join(path));
+    crate::run_command(Command::new("cp").arg("-R").args(sources).arg(scratch_directory))?;
+
+    for PlantedBug { name, path, original, replacement } in PLANTED_BUGS {
+        let path = scratch_directory.join(path);
+        let source = fs::read_to_string(&path)?;
+        ensure!(
+            source.matches(original).count() == 1,
+            "cannot plant \"{name}\": {} does not hold `{original}` exactly once",
+            path.display()
+        );
+        fs::write(&path, source.replace(original, replacement))?;
+        let output = Command::new("cargo")
+            .args(["run", "--quiet", "--release", "--package", "shoal-simulator"])
+            .args(["--", "--count", SEED_COUNT])
+            .current_dir(scratch_directory)
+            .env("CARGO_TARGET_DIR", scratch_directory.join("target"))
+            .output()?;
+        fs::write(&path, source)?;
+
+        let stdout = String::from_utf8_lossy(&output.stdout);
+        let violation = stdout.lines().find(|line| line.starts_with("violation")).with_context(|| {
+            format!("not caught: {name}\n{stdout}{}", String::from_utf8_lossy(&output.stderr))
+        })?;
+        println!("caught: {name}\n  {violation}");
+    }
+    Ok(())
+}
