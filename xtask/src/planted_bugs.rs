@@ -91,9 +91,10 @@ pub(crate) fn check_planted_bugs(root: &Path, scratch_directory: &Path) -> Resul
         fs::write(&path, source)?;
 
         let stdout = String::from_utf8_lossy(&output.stdout);
-        let violation = stdout.lines().find(|line| line.starts_with("violation")).with_context(|| {
-            format!("not caught: {name}\n{stdout}{}", String::from_utf8_lossy(&output.stderr))
-        })?;
+        let violation =
+            stdout.lines().find(|line| line.starts_with("violation")).with_context(|| {
+                format!("not caught: {name}\n{stdout}{}", String::from_utf8_lossy(&output.stderr))
+            })?;
         println!("caught: {name}\n  {violation}");
     }
     Ok(())

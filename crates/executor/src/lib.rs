@@ -11,6 +11,7 @@ mod message;
 mod output;
 mod pool;
 mod result;
+mod slowdown;
 mod stage;
 mod store;
 mod yielding;
@@ -131,6 +132,17 @@ impl Executor {
         outputs: Vec<OutputLocation>,
     ) -> BoxStream<'static, Result<ResultChunk, AttemptError>> {
         result::read_result(self.fetcher.clone(), query_id, &schema, outputs)
+    }
+
+    /// Returns the time that the compute threads held work, divided by the CPU time that they got,
+    /// once they have worked long enough since the last sample.
+    pub fn sample_slowdown(&self) -> Option<f32> {
+        self.pool.get_meter().take_sample()
+    }
+
+    /// Measures the slowdown of a node that has no work. It blocks for 150 ms.
+    pub fn probe_slowdown(&self) -> f32 {
+        slowdown::run_probe()
     }
 
     /// Frees one output.

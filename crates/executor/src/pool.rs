@@ -18,6 +18,8 @@ use shoal_core::{Error, Priority, Result, WorkloadClass};
 use tokio::runtime;
 use tokio::sync::oneshot;
 
+use crate::slowdown::SlowdownMeter;
+
 const TIME_SLICE: Duration = Duration::from_micros(500);
 /// While both classes are runnable, dashboards get this many times the analysts' time.
 const DASHBOARD_WEIGHT: i64 = 7;
@@ -45,6 +47,7 @@ pub(crate) struct ComputePool {
 struct Shared {
     queue: Mutex<RunQueue<Runnable>>,
     is_runnable: Condvar,
+    meter: SlowdownMeter,
 }
 
 impl ComputePool {
@@ -74,6 +77,10 @@ impl ComputePool {
             })?;
         }
         Ok(pool)
+    }
+
+    pub(crate) fn get_meter(&self) -> &SlowdownMeter {
+        &self.shared.meter
     }
 
     /// Runs `future`, and returns its output and the time that it occupied a thread. Dropping the
@@ -123,10 +130,8 @@ impl Shared {
                 continue;
             };
             drop(queue);
-            let start = Instant::now();
-            TIME_SLICE_END.set(Some(start + TIME_SLICE));
-            runnable.run();
-            let elapsed = start.elapsed();
+            TIME_SLICE_END.set(Some(Instant::now() + TIME_SLICE));
+            let elapsed = self.meter.measure_slice(|| _ = runnable.run());
             queue = self.queue.lock();
             queue.charge_time(class, elapsed);
         }

@@ -12,6 +12,7 @@ use futures::TryStreamExt;
 use shoal_cluster::{Cluster, ClusterEvent, Member};
 use shoal_core::{
     Assignment, AttemptError, AttemptId, Error, ErrorKind, NodeId, OutputLocation, QueryId, Result,
+    WorkloadClass,
 };
 use shoal_executor::Executor;
 use shoal_ledger::{Ledger, Manifest, QueryHeader};
@@ -36,6 +37,7 @@ pub(crate) struct NodeState {
 
 enum Command {
     Event(Event),
+    CheckAdmission(WorkloadClass, usize, oneshot::Sender<Result<()>>),
     Submit(Submission, AcceptSender),
     WaitForOutcome(QueryId, OutcomeSender),
     Cancel(Arc<QueryHeader>, NodeId, OutcomeSender),
@@ -49,6 +51,15 @@ pub(crate) struct ControlHandle {
 }
 
 impl ControlHandle {
+    /// See [`Scheduler::check_admission`].
+    pub(crate) async fn check_admission(
+        &self,
+        class: WorkloadClass,
+        planning_count: usize,
+    ) -> Result<()> {
+        self.call(|sender| Command::CheckAdmission(class, planning_count, sender)).await
+    }
+
     /// Returns once the ledger has a durable record of the query.
     pub(crate) async fn submit_query(&self, submission: Submission) -> Result<Progress> {
         self.call(|sender| Command::Submit(submission, sender)).await
@@ -161,6 +172,9 @@ impl ControlLoop {
     fn handle_command(&mut self, command: Command) {
         match command {
             Command::Event(event) => self.handle_event(event),
+            Command::CheckAdmission(class, planning_count, sender) => {
+                drop(sender.send(self.scheduler.check_admission(class, planning_count)));
+            }
             Command::Submit(submission, sender) => {
                 self.waiters.add_accept_waiter(submission.header.query_id, sender);
                 self.handle_event(Event::Submitted(submission));
@@ -208,6 +222,9 @@ impl ControlLoop {
             self.attempts.remove(attempt_id);
         }
         self.scheduler.handle_event(Instant::now(), event);
+        if let Some(slowdown) = self.executor.sample_slowdown() {
+            self.scheduler.handle_event(Instant::now(), Event::SlowdownMeasured(slowdown));
+        }
         while let Some(action) = self.scheduler.poll_action() {
             self.perform_action(action);
         }
@@ -239,6 +256,11 @@ impl ControlLoop {
             Action::ReleaseQuery(query_id) => self.executor.release_query(query_id),
             Action::SaveResult { query_id, schema, outputs } => {
                 self.save_result(query_id, schema, outputs)
+            }
+            Action::ProbeSlowdown => {
+                let executor = Arc::clone(&self.executor);
+                let probe = move || Event::SlowdownMeasured(executor.probe_slowdown());
+                self.tasks.spawn_blocking_on(probe, &self.runtime);
             }
             Action::CallLedger(request) => {
                 let ledger = Arc::clone(&self.ledger);

@@ -95,6 +95,7 @@ impl Node {
             owners: QueryOwners::new(!options.users.is_empty()),
             control: control.clone(),
             metrics,
+            planning_permits: Default::default(),
         });
 
         let mut tasks = JoinSet::new();

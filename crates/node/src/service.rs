@@ -12,7 +12,9 @@ use bytes::Bytes;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use metrics_exporter_prometheus::PrometheusHandle;
 use sha2::{Digest, Sha256};
-use shoal_core::{Error, ErrorKind, NodeId, Priority, QueryId, QueryState, QueryStatus, Result};
+use shoal_core::{
+    Error, ErrorKind, NodeId, Priority, QueryId, QueryState, QueryStatus, Result, WorkloadClass,
+};
 use shoal_ledger::{
     Ledger, Lookup, Manifest, Outcome, QueryHeader, SavedResult, report_unknown_query,
 };
@@ -33,6 +35,8 @@ pub(crate) struct NodeService {
     pub(crate) owners: QueryOwners,
     pub(crate) control: ControlHandle,
     pub(crate) metrics: PrometheusHandle,
+    /// For each class, a value of which every query that is being planned holds a clone.
+    pub(crate) planning_permits: [Arc<()>; 2],
 }
 
 #[async_trait]
@@ -60,8 +64,10 @@ impl QueryService for NodeService {
         {
             return Ok(self.describe_progress(&progress));
         }
+        let permit = self.admit_query(request.session.get_workload_class()).await?;
         let submission = self.plan_submission(request, keyed_id).await?;
         self.owners.record_owner(&submission.header);
+        drop(permit);
         Ok(self.describe_progress(&self.control.submit_query(submission).await?))
     }
 
@@ -99,6 +105,14 @@ impl QueryService for NodeService {
 }
 
 impl NodeService {
+    /// Refuses the query if the cluster is busy. The returned value counts it as waiting until it
+    /// is dropped, because the scheduler does not see a query that is still being planned.
+    async fn admit_query(&self, class: WorkloadClass) -> Result<Arc<()>> {
+        let permits = &self.planning_permits[class as usize];
+        self.control.check_admission(class, Arc::strong_count(permits) - 1).await?;
+        Ok(Arc::clone(permits))
+    }
+
     async fn plan_query(&self, request: &QueryRequest) -> Result<PinnedPlan> {
         let NodeState { member_count, thread_count, .. } = *self.control.state.borrow();
         let options =

@@ -6,6 +6,7 @@ use std::time::Instant;
 use shoal_core::{AttemptId, NodeId, QueryId};
 
 use crate::durable::Request;
+use crate::health::Health;
 use crate::lease_table::CopyBudget;
 use crate::message::Body;
 use crate::peers::Peers;
@@ -16,6 +17,7 @@ pub(crate) struct Context {
     /// The time of the event that is being handled.
     pub(crate) now: Instant,
     pub(crate) peers: Peers,
+    pub(crate) health: Health,
     pub(crate) copy_budget: CopyBudget,
     pub(crate) actions: VecDeque<Action>,
     /// Messages between the roles of this node.
@@ -29,6 +31,7 @@ impl Context {
             node_id: peers.get_local().id,
             now,
             peers,
+            health: Health::new(),
             copy_budget: CopyBudget::new(),
             actions: VecDeque::new(),
             loopback: VecDeque::new(),
@@ -37,7 +40,7 @@ impl Context {
     }
 
     pub(crate) fn send(&mut self, to: NodeId, query_id: QueryId, body: impl Into<Body>) {
-        let message = Message { query_id, body: body.into() };
+        let message = Message { query_id, slowdown: self.health.get_slowdown(), body: body.into() };
         if to == self.node_id {
             self.loopback.push_back(message);
         } else {

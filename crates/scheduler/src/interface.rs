@@ -43,6 +43,8 @@ pub enum Event {
     AttemptLoaded(AttemptId),
     /// An attempt ended.
     AttemptFinished(AttemptId, Result<FinishedAttempt, AttemptError>),
+    /// The compute threads held work for this multiple of the CPU time that they got.
+    SlowdownMeasured(f32),
     /// An [`Action::SaveResult`] ended.
     ResultSaved(QueryId, Result<SavedResult, AttemptError>),
     /// An [`Action::CallLedger`] ended.
@@ -104,6 +106,8 @@ pub enum Action {
         /// The outputs of the last stage, in the order of their tasks.
         outputs: Vec<OutputLocation>,
     },
+    /// Keep a thread busy for a moment, and report [`Event::SlowdownMeasured`].
+    ProbeSlowdown,
     /// Run [`LedgerRequest::execute`] and report [`Event::LedgerResponded`].
     CallLedger(LedgerRequest),
     /// Tell the clients that wait for the query on this node. An error ends their wait but is not

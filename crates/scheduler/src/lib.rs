@@ -15,9 +15,11 @@
 //! conditional write decides the outcome. Timeouts and suspicions affect only how much work is
 //! done.
 
+mod admission;
 mod context;
 mod driver;
 mod durable;
+mod health;
 mod interface;
 mod lease_table;
 mod message;

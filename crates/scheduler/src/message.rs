@@ -12,6 +12,8 @@ use crate::FinishedAttempt;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Message {
     pub(crate) query_id: QueryId,
+    /// The sender's latest [`Event::SlowdownMeasured`](crate::Event::SlowdownMeasured).
+    pub(crate) slowdown: f32,
     pub(crate) body: Body,
 }
 

@@ -25,8 +25,10 @@ pub struct Peer {
 pub(crate) struct Peers {
     local: Peer,
     members: BTreeMap<NodeId, Peer>,
-    /// The members that are not avoided. It always holds `local`, so every query can progress.
+    /// The members that are not avoided, by ID. It holds an unavailable `local` only if it would
+    /// otherwise be empty.
     eligible: Vec<Peer>,
+    is_local_available: bool,
     avoided_until: BTreeMap<NodeId, Instant>,
     unreachable_until: BTreeMap<NodeId, Instant>,
 }
@@ -37,6 +39,7 @@ impl Peers {
             local,
             members: BTreeMap::from([(local.id, local)]),
             eligible: vec![local],
+            is_local_available: true,
             avoided_until: BTreeMap::new(),
             unreachable_until: BTreeMap::new(),
         }
@@ -78,9 +81,18 @@ impl Peers {
         }
     }
 
+    pub(crate) fn set_local_available(&mut self, is_available: bool) {
+        if std::mem::replace(&mut self.is_local_available, is_available) != is_available {
+            self.update_eligible();
+        }
+    }
+
     fn update_eligible(&mut self) {
         self.eligible =
             self.members.values().filter(|peer| !self.is_avoided(peer.id)).copied().collect();
+        if !self.is_local_available && self.eligible.len() > 1 {
+            self.eligible.retain(|peer| peer.id != self.local.id);
+        }
     }
 
     pub(crate) fn is_member(&self, id: NodeId) -> bool {
@@ -92,7 +104,7 @@ impl Peers {
     }
 
     pub(crate) fn is_eligible(&self, id: NodeId) -> bool {
-        self.is_member(id) && !self.is_avoided(id)
+        self.eligible.binary_search_by_key(&id, |peer| peer.id).is_ok()
     }
 
     pub(crate) fn is_unreachable(&self, id: NodeId) -> bool {

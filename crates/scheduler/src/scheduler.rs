@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shoal_core::{AttemptError, Error, ErrorKind, NodeId, QueryId, Result};
+use shoal_core::{AttemptError, Error, ErrorKind, NodeId, QueryId, Result, WorkloadClass};
 use shoal_ledger::{Lookup, Manifest, Outcome, QueryHeader, SavedResult, report_unknown_query};
 
 use crate::context::Context;
@@ -57,7 +57,13 @@ impl Scheduler {
 
     /// Returns whether this node takes work from other nodes, and should take new queries.
     pub fn is_available(&self) -> bool {
-        !self.is_store_unreachable && !self.is_draining
+        !self.is_store_unreachable && !self.is_draining && !self.context.health.is_slow()
+    }
+
+    /// Returns the busy error if a new query of `class` would make the admitted ones late.
+    /// `planning_count` queries of that class were admitted here and are not yet submitted.
+    pub fn check_admission(&self, class: WorkloadClass, planning_count: usize) -> Result<()> {
+        self.worker.check_admission(class, planning_count)
     }
 
     /// Returns whether this node neither drives a query nor runs an attempt.
@@ -79,6 +85,7 @@ impl Scheduler {
     pub fn handle_event(&mut self, now: Instant, event: Event) {
         self.advance_clock(now);
         self.dispatch_event(event);
+        self.context.peers.set_local_available(self.is_available());
         loop {
             while let Some(message) = self.context.loopback.pop_front() {
                 self.handle_message(self.context.node_id, message);
@@ -110,8 +117,11 @@ impl Scheduler {
         let drivers = self.drivers.values().map(Driver::poll_timeout);
         let watchers = self.watchers.values().map(Watcher::poll_timeout);
         let sweeper = self.sweeper.poll_timeout(&self.context, self.is_store_unreachable);
-        let due =
-            drivers.chain(watchers).chain([sweeper, self.worker.poll_timeout(now)]).flatten().min();
+        let due = drivers
+            .chain(watchers)
+            .chain([sweeper, self.worker.poll_timeout(now), self.context.health.poll_timeout()])
+            .flatten()
+            .min();
         due.map(|due| due.max(now))
     }
 
@@ -139,18 +149,21 @@ impl Scheduler {
             }
             Event::MessageReceived { from, message } => {
                 context.peers.mark_heard(from);
+                context.health.record_peer(from, message.slowdown);
                 self.handle_message(from, message);
             }
             Event::AttemptLoaded(attempt_id) => self.worker.handle_attempt_loaded(attempt_id),
             Event::AttemptFinished(attempt_id, result) => {
                 self.worker.handle_attempt_finished(context, attempt_id, result);
             }
+            Event::SlowdownMeasured(slowdown) => context.health.record_local(context.now, slowdown),
             Event::ResultSaved(query_id, result) => self.handle_result_saved(query_id, result),
             Event::LedgerResponded(response) => self.handle_ledger_response(response.0),
             Event::Timeout => {
                 self.drivers.values_mut().for_each(|driver| driver.handle_timeout(context));
                 self.watchers.values_mut().for_each(|watcher| watcher.handle_timeout(context));
                 self.worker.handle_timeout(context);
+                context.start_probe_if_due();
                 self.sweeper.handle_timeout(context, self.is_store_unreachable);
             }
         }
@@ -198,6 +211,7 @@ impl Scheduler {
     }
 
     fn handle_node_lost(&mut self, node_id: NodeId) {
+        self.context.health.forget_peer(node_id);
         self.worker.handle_node_lost(&mut self.context, node_id);
         for driver in self.drivers.values_mut() {
             driver.handle_node_lost(&mut self.context, node_id);
@@ -219,7 +233,7 @@ impl Scheduler {
         }
     }
 
-    fn handle_message(&mut self, from: NodeId, Message { query_id, body }: Message) {
+    fn handle_message(&mut self, from: NodeId, Message { query_id, body, .. }: Message) {
         let context = &mut self.context;
         match body {
             Body::ToWorker(message) => self.worker.handle_message(context, from, query_id, message),

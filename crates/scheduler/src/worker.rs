@@ -1,6 +1,6 @@
 //! Claims work from drivers when this node has room for it, and runs it under leases.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -8,6 +8,7 @@ use shoal_core::{
     Assignment, AttemptError, AttemptId, NodeId, Priority, QueryId, StageIndex, WorkloadClass,
 };
 
+use crate::admission::QueryCosts;
 use crate::context::Context;
 use crate::message::{Claim, Grant, GrantedLease, OfferKind, ToDriver, ToWorker};
 use crate::{Action, FinishedAttempt};
@@ -30,11 +31,14 @@ pub(crate) struct Worker {
     /// The highest sequence number granted by each driver. An attempt ID must never run twice,
     /// because the two outputs could differ, so a repeated grant is ignored.
     granted_sequences: BTreeMap<NodeId, u64>,
+    query_costs: BTreeMap<WorkloadClass, QueryCosts>,
 }
 
 struct QueryState {
     fragments: BTreeMap<StageIndex, Bytes>,
     retained_until: Instant,
+    /// The query's class, and the compute time of its attempts here, once one has finished.
+    usage: Option<(WorkloadClass, Duration)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -79,11 +83,27 @@ impl Worker {
             offers: BTreeMap::new(),
             attempts: BTreeMap::new(),
             granted_sequences: BTreeMap::new(),
+            query_costs: BTreeMap::new(),
         }
     }
 
     pub(crate) fn has_attempts(&self) -> bool {
         !self.attempts.is_empty()
+    }
+
+    pub(crate) fn check_admission(
+        &self,
+        class: WorkloadClass,
+        planning_count: usize,
+    ) -> shoal_core::Result<()> {
+        let offered = self.offers.iter().filter(|(_, offer)| offer.kind == OfferKind::Home);
+        let offered = offered.map(|(key, _)| (key.priority, key.query_id));
+        let running = self.attempts.values().map(|attempt| (attempt.priority, attempt.query_id));
+        let waiting: BTreeSet<_> =
+            offered.chain(running).filter(|(priority, _)| priority.class == class).collect();
+        let unmeasured = QueryCosts::default();
+        let costs = self.query_costs.get(&class).unwrap_or(&unmeasured);
+        costs.check_backlog(class, waiting.len() + planning_count, self.thread_count)
     }
 
     pub(crate) fn handle_message(
@@ -113,7 +133,7 @@ impl Worker {
 
     pub(crate) fn retain_query(&mut self, context: &Context, query_id: QueryId) {
         let retained_until = context.now + RETENTION_PERIOD;
-        let state = QueryState { fragments: BTreeMap::new(), retained_until };
+        let state = QueryState { fragments: BTreeMap::new(), retained_until, usage: None };
         self.queries.entry(query_id).or_insert(state).retained_until = retained_until;
     }
 
@@ -191,6 +211,10 @@ impl Worker {
     ) {
         let Some(attempt) = self.attempts.remove(&attempt_id) else { return };
         metrics::counter!("shoal_tasks_executed_total").increment(attempt.task_count as u64);
+        if let (Ok(finished), Some(query)) = (&result, self.queries.get_mut(&attempt.query_id)) {
+            query.usage.get_or_insert((attempt.priority.class, Duration::ZERO)).1 +=
+                finished.summary.compute_time;
+        }
         context.send(attempt_id.driver, attempt.query_id, ToDriver::Report(attempt_id, result));
     }
 
@@ -201,7 +225,10 @@ impl Worker {
     }
 
     pub(crate) fn release_query(&mut self, context: &mut Context, query_id: QueryId) {
-        if self.queries.remove(&query_id).is_some() {
+        if let Some(query) = self.queries.remove(&query_id) {
+            if let Some((class, compute_time)) = query.usage {
+                self.query_costs.entry(class).or_default().record_query(compute_time);
+            }
             self.offers.retain(|key, _| key.query_id != query_id);
             self.abort_attempts(context, |_, attempt| attempt.query_id == query_id);
             context.emit(Action::ReleaseQuery(query_id));

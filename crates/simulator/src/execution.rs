@@ -70,7 +70,17 @@ impl World {
             compute_time = (compute_time * 10).min(compute_time + Duration::from_secs(10));
         }
         self.schedule_step(node_id, compute_time, Step::FinishAttempt(attempt_id, buckets));
+        self.report_slowdown(node_id);
         self.handle_event(node_id, Event::AttemptLoaded(attempt_id))
+    }
+
+    pub(crate) fn report_slowdown(&mut self, node_id: NodeId) {
+        let slowdown = if self.nodes[&node_id].slow_until > self.get_now() { 10.0 } else { 1.0 };
+        self.schedule_step(
+            node_id,
+            Duration::from_millis(150),
+            Step::Event(Event::SlowdownMeasured(slowdown)),
+        );
     }
 
     fn fetch_inputs(

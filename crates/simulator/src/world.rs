@@ -288,6 +288,7 @@ impl World {
             Action::SaveResult { query_id, outputs, .. } => {
                 self.save_result(node_id, query_id, &outputs)
             }
+            Action::ProbeSlowdown => self.report_slowdown(node_id),
             Action::CallLedger(request) => node.spawn_task(|ledger| async move {
                 Step::Event(Event::LedgerResponded(request.execute(&ledger).await))
             }),

@@ -98,6 +98,14 @@ impl LeaseTable {
             }
         }
         self.help_cursor += helpers.len();
+        // An unavailable driver is the last resort of its own query, in case no peer can reach it.
+        let is_stalled = self.needs_help && now > self.progressed_at + 2 * OFFER_TIMEOUT;
+        if is_stalled
+            && !self.open_offers.contains_key(&context.node_id)
+            && !context.peers.is_eligible(context.node_id)
+        {
+            helpers.push(context.node_id);
+        }
         for helper in helpers {
             self.send_offer(context, helper, OfferKind::Help);
         }

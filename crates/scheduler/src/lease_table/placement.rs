@@ -81,10 +81,13 @@ impl LeaseTable {
         let stage = &self.stages[index];
         let total_cost: u64 = buckets.iter().map(|&bucket| stage.costs[bucket as usize]).sum();
         let width = (total_cost / stage.estimator.estimate_cost(MIN_WORK_PER_NODE).max(1)) as usize;
-        if width <= 1 || stage.costs.len() == 1 {
+        if (width <= 1 || stage.costs.len() == 1) && context.peers.is_eligible(context.node_id) {
             return vec![context.node_id; buckets.len()];
         }
-        let homes = context.peers.rank_homes(self.query_id.0 as u64 ^ stage.fragment_hash, width);
+        let homes = context.peers.rank_homes(
+            self.query_id.0 as u64 ^ stage.fragment_hash,
+            width.clamp(1, buckets.len()),
+        );
         let mut preceding_cost = 0;
         let choose_home = |&bucket: &TaskIndex| {
             let cost = stage.costs[bucket as usize];
