@@ -1,8 +1,9 @@
-//! The node's memory cache of decoded footers, decoded deletes and compressed column chunks.
+//! The node's memory cache of footers, deletes, compressed column chunks and decoded columns.
 
 use std::ops::Range;
 use std::sync::Arc;
 
+use arrow::array::ArrayRef;
 use bytes::Bytes;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
@@ -32,8 +33,18 @@ impl FileKey {
     }
 }
 
+/// Identifies the decoded batches of a column chunk. Their type depends only on the file.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct ColumnKey {
+    pub(crate) file: FileKey,
+    pub(crate) row_group_index: usize,
+    pub(crate) column_index: usize,
+    pub(crate) batch_size: usize,
+}
+
 #[derive(Clone, PartialEq, Eq, Hash)]
 enum Key {
+    Column(ColumnKey),
     Footer(FileKey),
     Chunk(FileKey, Range<u64>),
     /// A hash of everything that the decoded deletes depend on.
@@ -42,6 +53,8 @@ enum Key {
 
 #[derive(Clone)]
 enum Entry {
+    /// The batches and their size in bytes.
+    Column(Arc<[ArrayRef]>, usize),
     Footer(Arc<Footer>),
     Chunk(Bytes),
     Deletes(Arc<DecodedDeletes>),
@@ -53,6 +66,7 @@ struct EntryWeighter;
 impl Weighter<Key, Entry> for EntryWeighter {
     fn weight(&self, _: &Key, entry: &Entry) -> u64 {
         let content_bytes = match entry {
+            Entry::Column(_, memory_bytes) => *memory_bytes,
             Entry::Footer(footer) => footer.memory_bytes,
             Entry::Chunk(chunk) => chunk.len(),
             Entry::Deletes(deletes) => deletes.get_memory_bytes(),
@@ -61,14 +75,25 @@ impl Weighter<Key, Entry> for EntryWeighter {
     }
 }
 
-/// Holds all kinds of entries under one byte budget.
+/// Holds all kinds of entries. Decoded columns have their own half of the byte budget: a miss costs
+/// them only CPU time, so they must not evict the smaller entries whose miss costs a request.
 ///
 /// An entry that is never read again is evicted before any that was, so one large scan does not
 /// flush what dashboards use. Keys name immutable content, so nothing is ever invalidated.
-pub(crate) struct ScanCache(Cache<Key, Entry, EntryWeighter>);
+pub(crate) struct ScanCache {
+    fetched: Cache<Key, Entry, EntryWeighter>,
+    columns: Cache<Key, Entry, EntryWeighter>,
+}
 
 impl ScanCache {
     pub(crate) fn new(capacity_bytes: u64) -> Self {
+        Self {
+            fetched: Self::create_tier(capacity_bytes / 2),
+            columns: Self::create_tier(capacity_bytes / 2),
+        }
+    }
+
+    fn create_tier(capacity_bytes: u64) -> Cache<Key, Entry, EntryWeighter> {
         let shard_count = 1 << (capacity_bytes / MIN_SHARD_BYTES).clamp(1, MAX_SHARD_COUNT).ilog2();
         let options = OptionsBuilder::new()
             .shards(shard_count)
@@ -77,15 +102,31 @@ impl ScanCache {
             .build()
             .expect("both capacities are set");
         let (hasher, lifecycle) = (DefaultHashBuilder::default(), DefaultLifecycle::default());
-        Self(Cache::with_options(options, EntryWeighter, hasher, lifecycle))
+        Cache::with_options(options, EntryWeighter, hasher, lifecycle)
     }
 
     pub(crate) fn get_used_bytes(&self) -> u64 {
-        self.0.weight()
+        self.fetched.weight() + self.columns.weight()
+    }
+
+    pub(crate) fn get_column(&self, key: ColumnKey) -> Option<Arc<[ArrayRef]>> {
+        match self.columns.get(&Key::Column(key))? {
+            Entry::Column(batches, _) => Some(batches),
+            _ => unreachable!("a column key holds another kind of entry"),
+        }
+    }
+
+    pub(crate) fn insert_column(
+        &self,
+        key: ColumnKey,
+        batches: Arc<[ArrayRef]>,
+        memory_bytes: usize,
+    ) {
+        self.columns.insert(Key::Column(key), Entry::Column(batches, memory_bytes));
     }
 
     pub(crate) fn get_footer(&self, file: FileKey) -> Option<Arc<Footer>> {
-        self.0.get(&Key::Footer(file)).map(Entry::into_footer)
+        self.fetched.get(&Key::Footer(file)).map(Entry::into_footer)
     }
 
     /// Returns the footer of `file`. Of concurrent callers one runs `load`; if it fails or is
@@ -96,7 +137,10 @@ impl ScanCache {
         load: impl Future<Output = Result<Arc<Footer>>>,
     ) -> Result<Arc<Footer>> {
         let load_entry = async { load.await.map(Entry::Footer) };
-        self.0.get_or_insert_async(&Key::Footer(file), load_entry).await.map(Entry::into_footer)
+        self.fetched
+            .get_or_insert_async(&Key::Footer(file), load_entry)
+            .await
+            .map(Entry::into_footer)
     }
 
     /// Returns the deletes whose inputs hash to `key`, sharing `load` with concurrent callers.
@@ -106,14 +150,14 @@ impl ScanCache {
         load: impl Future<Output = Result<DecodedDeletes>>,
     ) -> Result<Arc<DecodedDeletes>> {
         let load_entry = async { load.await.map(Arc::new).map(Entry::Deletes) };
-        match self.0.get_or_insert_async(&Key::Deletes(key), load_entry).await? {
+        match self.fetched.get_or_insert_async(&Key::Deletes(key), load_entry).await? {
             Entry::Deletes(deletes) => Ok(deletes),
             _ => unreachable!("a deletes key holds another kind of entry"),
         }
     }
 
     pub(crate) fn get_chunk(&self, file: FileKey, range: Range<u64>) -> Option<Bytes> {
-        match self.0.get(&Key::Chunk(file, range))? {
+        match self.fetched.get(&Key::Chunk(file, range))? {
             Entry::Chunk(chunk) => Some(chunk),
             _ => unreachable!("a chunk key holds another kind of entry"),
         }
@@ -123,7 +167,7 @@ impl ScanCache {
     /// whole response allocated without being charged for it.
     pub(crate) fn insert_chunk(&self, file: FileKey, range: Range<u64>, contents: &[u8]) -> Bytes {
         let chunk = Bytes::copy_from_slice(contents);
-        self.0.insert(Key::Chunk(file, range), Entry::Chunk(chunk.clone()));
+        self.fetched.insert(Key::Chunk(file, range), Entry::Chunk(chunk.clone()));
         chunk
     }
 }
@@ -143,7 +187,7 @@ mod tests {
 
     #[test]
     fn keeps_reused_chunks_during_a_scan_larger_than_the_cache() {
-        const CAPACITY_BYTES: u64 = 1 << 20;
+        const CAPACITY_BYTES: u64 = 2 << 20;
         let cache = ScanCache::new(CAPACITY_BYTES);
         let insert_chunk = |file| cache.insert_chunk(file, 0..4096, &[0; 4096]);
         let reused_files: Vec<_> =
@@ -155,7 +199,7 @@ mod tests {
         for size in 0..5000 {
             insert_chunk(FileKey::new(&Split::new("scanned", size, 0)));
         }
-        assert!(cache.get_used_bytes() <= CAPACITY_BYTES);
+        assert!(cache.get_used_bytes() <= CAPACITY_BYTES / 2);
         assert!(reused_files.iter().all(|&file| cache.get_chunk(file, 0..4096).is_some()));
     }
 }

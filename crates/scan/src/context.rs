@@ -75,6 +75,8 @@ pub(crate) struct Counters {
     pub(crate) footer_misses: Counter,
     pub(crate) chunk_hits: Counter,
     pub(crate) chunk_misses: Counter,
+    pub(crate) column_hits: Counter,
+    pub(crate) column_misses: Counter,
 }
 
 impl Counters {
@@ -91,6 +93,8 @@ impl Counters {
             footer_misses: counter!("shoal_scan_cache_misses_total", "entry" => "footer"),
             chunk_hits: counter!("shoal_scan_cache_hits_total", "entry" => "chunk"),
             chunk_misses: counter!("shoal_scan_cache_misses_total", "entry" => "chunk"),
+            column_hits: counter!("shoal_scan_cache_hits_total", "entry" => "column"),
+            column_misses: counter!("shoal_scan_cache_misses_total", "entry" => "column"),
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::compute::filter_record_batch;
 use bytes::{Buf, Bytes};
-use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowGroups};
+use parquet::arrow::arrow_reader::RowGroups;
 use parquet::column::page::{PageIterator, PageReader};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
@@ -15,6 +15,7 @@ use parquet::file::serialized_reader::SerializedPageReader;
 
 use crate::chunks::LoadedRowGroup;
 use crate::conversion::Converter;
+use crate::decoded::ColumnReader;
 use crate::deletes::RowFilter;
 use crate::footer::get_chunk_range;
 use crate::projection::Projection;
@@ -24,8 +25,7 @@ use crate::{ScanContext, ScanSpec, Split};
 pub(crate) struct RowGroupDecoder {
     pub(crate) split_index: usize,
     projection: Arc<Projection>,
-    /// `None` if no column comes from the file.
-    reader: Option<ParquetRecordBatchReader>,
+    readers: Vec<ColumnReader>,
     row_filter: Option<Arc<RowFilter>>,
     /// The position in the file of the next row.
     position: u64,
@@ -34,18 +34,19 @@ pub(crate) struct RowGroupDecoder {
 }
 
 impl RowGroupDecoder {
-    pub(crate) fn new(loaded: &LoadedRowGroup, batch_size: usize) -> Result<Self> {
+    pub(crate) fn new(
+        context: &ScanContext,
+        loaded: &LoadedRowGroup,
+        batch_size: usize,
+    ) -> Result<Self> {
         let projection = loaded.row_group.projection.clone();
         let row_count = loaded.num_rows();
         // The reader allocates buffers for a whole batch.
         let batch_size = batch_size.min(row_count);
-        let reader = (!loaded.chunks.is_empty()).then(|| {
-            let levels = &projection.levels;
-            ParquetRecordBatchReader::try_new_with_row_groups(levels, loaded, batch_size, None)
-        });
+
         Ok(Self {
             split_index: loaded.row_group.split_index,
-            reader: reader.transpose()?,
+            readers: ColumnReader::open_all(context, loaded, batch_size)?,
             projection,
             row_filter: loaded.row_group.row_filter.clone(),
             position: loaded.row_group.footer.row_group_positions[loaded.row_group.row_group_index],
@@ -69,16 +70,10 @@ impl RowGroupDecoder {
         self.remaining_row_count -= row_count;
         let positions = self.position..self.position + row_count as u64;
         self.position = positions.end;
-        let decoded = match self.reader.as_mut().map(|reader| reader.next().transpose()) {
-            None => Vec::new(),
-            Some(batch) => match batch? {
-                Some(batch) if batch.num_rows() == row_count => batch.into_parts().1,
-                _ => {
-                    let message = "the pages of a row group do not match its row count";
-                    return Err(ParquetError::General(message.into()));
-                }
-            },
-        };
+        let mut decoded = Vec::with_capacity(self.readers.len());
+        for reader in &mut self.readers {
+            reader.read_batch(context, row_count, &mut decoded)?;
+        }
         let converter = Converter { constants: &split.constants, defaults: &spec.defaults };
         let Projection { fields, sources, .. } = &*self.projection;
         let mut columns = converter.convert_fields(fields, sources, &decoded, row_count)?;

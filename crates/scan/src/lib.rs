@@ -7,8 +7,8 @@
 //!    (`projection`), drop the row groups that another split owns or that statistics exclude
 //!    (`pruning`), and read the column chunks of the rest (`chunks`), all through the node's
 //!    `cache`. Decode the delete files that apply to the splits (`deletes`).
-//! 2. **Compute** (`decoder`): decode one row group at a time, convert its columns to the
-//!    table's types (`conversion`), and remove the deleted rows.
+//! 2. **Compute** (`decoder`): decode one row group at a time, unless its columns are cached
+//!    (`decoded`), convert them to the table's types (`conversion`), and remove the deleted rows.
 //!
 //! Most splits are small, so whatever depends only on the predicate or on a file's schema is
 //! computed once per scan, not once per split.
@@ -18,6 +18,7 @@ mod chunks;
 mod constant;
 mod context;
 mod conversion;
+mod decoded;
 mod decoder;
 mod deletes;
 mod error;

@@ -15,8 +15,9 @@ pub(crate) struct Projection {
     pub(crate) file_schema: Arc<FileSchema>,
     /// The Parquet columns to decode, in ascending order.
     pub(crate) column_indices: Vec<usize>,
-    /// The nesting of those columns.
-    pub(crate) levels: FieldLevels,
+    /// The nesting of each top-level field that holds some of those columns, in file order. A
+    /// field without children comes with its column index, under which it may be cached.
+    pub(crate) levels: Vec<(Option<usize>, FieldLevels)>,
     /// The columns of the scan, followed by the key columns if equality deletes need them.
     pub(crate) fields: Fields,
     /// The source of each of `fields`.
@@ -45,8 +46,17 @@ impl Projection {
         let mut column_indices = matcher.column_indices;
         column_indices.sort_unstable();
         column_indices.dedup();
-        let mask = ProjectionMask::leaves(descriptor, column_indices.iter().copied());
-        let levels = parquet_to_arrow_field_levels(descriptor, mask, Some(fields))?;
+        let get_root = |&column_index: &usize| descriptor.get_column_root_idx(column_index);
+        let describe_field = |leaves: &[usize]| {
+            let mask = ProjectionMask::leaves(descriptor, leaves.iter().copied());
+            let is_flat = !fields[get_root(&leaves[0])].data_type().is_nested();
+            Ok((
+                is_flat.then_some(leaves[0]),
+                parquet_to_arrow_field_levels(descriptor, mask, Some(fields))?,
+            ))
+        };
+        let by_field = column_indices.chunk_by(|left, right| get_root(left) == get_root(right));
+        let levels = by_field.map(describe_field).collect::<Result<_>>()?;
         Ok(Self { file_schema, column_indices, levels, fields: targets, sources })
     }
 }

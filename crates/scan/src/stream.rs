@@ -59,7 +59,7 @@ impl Scanner {
         let Some((loaded, chunk_bytes)) = self.loader.take_row_group() else { return Ok(None) };
         self.context.counters.bytes.increment(chunk_bytes);
         let url = &self.loader.splits[loaded.row_group.split_index].url;
-        run_decoder(url, || RowGroupDecoder::new(&loaded, self.batch_size)).map(Some)
+        run_decoder(url, || RowGroupDecoder::new(&self.context, &loaded, self.batch_size)).map(Some)
     }
 
     fn decode_batch(&mut self, mut decoder: RowGroupDecoder) -> Result<RecordBatch> {

@@ -37,8 +37,9 @@ pub(super) async fn read_delete_files(
             if !are_all_stored(&loaded.row_group.projection.sources) {
                 return Err(create_corrupt_error(&split.url, "the delete file lacks a key column"));
             }
-            let mut decoder =
-                run_decoder(&split.url, || RowGroupDecoder::new(&loaded, BATCH_ROW_COUNT))?;
+            let mut decoder = run_decoder(&split.url, || {
+                RowGroupDecoder::new(context, &loaded, BATCH_ROW_COUNT)
+            })?;
             while !decoder.is_finished() {
                 let memory_bytes = run_decoder(&split.url, || {
                     Ok(add_batch(file_index, &decoder.decode_batch(context, spec, split)?)?)

@@ -75,7 +75,8 @@ fn shares_the_footer_request_and_coalesces_adjacent_chunks() {
     assert_eq!(fixture.read_splits(&spec, &splits).unwrap(), expected);
     // The footer, columns 0 and 1 together, and column 3.
     assert_eq!(fixture.get_counter("requests_total"), 3);
-    assert!(fixture.context.get_cached_bytes() < file.file_size * 4 / 5);
+    let decoded_bytes = 3 * 8 * 50_000;
+    assert!(fixture.context.get_cached_bytes() - decoded_bytes < file.file_size * 4 / 5);
 }
 
 #[test]
@@ -150,4 +151,16 @@ fn reads_every_codec() {
             fixture.write_file_with(&batch, WriterProperties::builder().set_compression(codec));
         assert_eq!(fixture.read_splits(&spec, &[split]).unwrap(), batch, "{name}");
     }
+}
+
+#[test]
+fn decodes_each_column_once_for_scans_with_different_projections() {
+    let fixture = Fixture::new();
+    let (batch, spec) = create_sequence(30_000, 3);
+    let splits = [fixture.write_row_groups(&batch, 20_000)];
+    let (expected, first_spec) = project_batch(&batch, &[2, 0]);
+    assert_eq!(fixture.read_splits(&first_spec, &splits).unwrap(), expected);
+    assert_eq!(fixture.read_splits(&spec, &splits).unwrap(), batch);
+    assert_eq!(fixture.get_counter("cache_misses_total{entry=\"column\"}"), 2 * 3);
+    assert_eq!(fixture.get_counter("cache_hits_total{entry=\"column\"}"), 2 * 2);
 }
