@@ -45,3 +45,9 @@ outage, and would add states.
 - Seeds 1104 and 5008: such a recreated record has a new modification time, so collection kept it
   for another period while every sweep looked it up. The first fix deleted it only when no manifest
   existed, and missed the case in which the manifest had been recreated too.
+
+## What the fault suite found
+
+The cap on lost drivers counted every takeover, so a pause, a wrong suspicion and two kills failed
+an innocent query 30 s before its deadline. After two losses it also waited 8 s for a driver whose
+connection had been reset. Epochs now count crashes apart, and a reset always takes over at once.

@@ -28,7 +28,9 @@ use shoal_core::NodeId;
 
 pub use members::REGISTRATION_INTERVAL;
 pub use queries::{Lookup, Orphan, RunningQuery, report_unknown_query};
-pub use records::{Epoch, Manifest, Outcome, QueryHeader, ResultFile, SavedResult, StoreTime};
+pub use records::{
+    Epoch, Manifest, Outcome, QueryHeader, ResultFile, SavedResult, StoreTime, TakeoverReason,
+};
 pub use retention::MIN_RETENTION;
 pub use store::{ListEntry, RecordStore};
 

@@ -73,22 +73,36 @@ pub struct Epoch {
     pub driver: NodeId,
     /// The number of takeovers, up to this one, from a driver that was presumed dead.
     pub loss_count: u32,
+    /// How many of those drivers were [`TakeoverReason::Crashed`].
+    pub crash_count: u32,
     /// The last epoch with a `loss_count` of zero. The takeover timeout runs from its last write.
     pub last_lossless: u32,
+}
+
+/// Why a driver is replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TakeoverReason {
+    /// It asked to be.
+    HandedOff,
+    /// It stopped answering, but may be paused or cut off.
+    Silent,
+    /// Its process appears to be gone, which its query may have caused.
+    Crashed,
 }
 
 impl Epoch {
     /// Returns the epoch of the node that accepts a query.
     pub fn create_first(driver: NodeId) -> Self {
-        Self { number: 0, driver, loss_count: 0, last_lossless: 0 }
+        Self { number: 0, driver, loss_count: 0, crash_count: 0, last_lossless: 0 }
     }
 
-    /// Returns the epoch of a node that takes over, after a loss or a voluntary hand-off.
-    pub fn create_next(self, driver: NodeId, is_loss: bool) -> Self {
+    /// Returns the epoch of a node that takes over.
+    pub fn create_next(self, driver: NodeId, reason: TakeoverReason) -> Self {
         let number = self.number + 1;
-        let loss_count = self.loss_count + u32::from(is_loss);
+        let loss_count = self.loss_count + u32::from(reason != TakeoverReason::HandedOff);
+        let crash_count = self.crash_count + u32::from(reason == TakeoverReason::Crashed);
         let last_lossless = if loss_count == 0 { number } else { self.last_lossless };
-        Self { number, driver, loss_count, last_lossless }
+        Self { number, driver, loss_count, crash_count, last_lossless }
     }
 }
 

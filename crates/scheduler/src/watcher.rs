@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use shoal_core::{Error, ErrorKind, NodeId, QueryId};
-use shoal_ledger::{Manifest, Outcome, RunningQuery};
+use shoal_ledger::{Manifest, Outcome, RunningQuery, TakeoverReason};
 
 use crate::context::Context;
 use crate::driver::STALE_DRIVER_SILENCE;
@@ -15,11 +15,11 @@ use crate::message::{ToDriver, ToWatcher};
 
 const PING_INTERVAL: Duration = Duration::from_millis(200);
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
-/// After this many losses only a driver's silence in the ledger justifies another takeover, so
+/// After this many losses, unanswered pings no longer justify a takeover by themselves, so
 /// that the two sides of a partition do not take a query from each other in turn.
 const MAX_FAST_TAKEOVERS: u32 = 2;
-/// A query that loses a driver once more than this is presumed to crash them, and fails.
-const MAX_DRIVER_LOSSES: u32 = 3;
+/// A query whose driver crashes once more than this is presumed to be the cause, and fails.
+const MAX_DRIVER_CRASHES: u32 = 3;
 
 pub(crate) struct Watcher {
     query_id: QueryId,
@@ -142,24 +142,35 @@ impl Watcher {
         let is_presumed_lost = match cause {
             Some(Cause::Gone) => true,
             // A node that is cut off sees few members, and judges the rest by their checkpoints.
-            Some(Cause::Silent) => context.peers.is_member(driver),
+            Some(Cause::Silent) => {
+                context.peers.is_member(driver) && query.epoch.loss_count < MAX_FAST_TAKEOVERS
+            }
             Some(Cause::HandOff) | None => false,
         };
-        let is_lost = query.driver_silence >= STALE_DRIVER_SILENCE
-            || (is_presumed_lost && is_runnable && query.epoch.loss_count < MAX_FAST_TAKEOVERS);
+        let is_lost =
+            query.driver_silence >= STALE_DRIVER_SILENCE || (is_presumed_lost && is_runnable);
         if !is_lost && cause != Some(Cause::HandOff) {
             return self.follow_driver(context, driver);
         }
 
-        let epoch = query.epoch.create_next(context.node_id, cause != Some(Cause::HandOff));
+        let reason = match cause {
+            Some(Cause::HandOff) => TakeoverReason::HandedOff,
+            Some(Cause::Silent) | None if context.peers.is_member(driver) => TakeoverReason::Silent,
+            Some(Cause::Gone | Cause::Silent) | None => TakeoverReason::Crashed,
+        };
+        let epoch = query.epoch.create_next(context.node_id, reason);
         if !is_runnable {
             let version = &query.header.engine_version;
             let reason = format!("version {version} planned it, and this is {engine_version}");
             self.fail_query(context, &query, &reason);
-        } else if epoch.loss_count > MAX_DRIVER_LOSSES
+        } else if epoch.crash_count > MAX_DRIVER_CRASHES
             && query.lossless_silence >= STALE_DRIVER_SILENCE
         {
-            self.fail_query(context, &query, &format!("it has lost {} drivers", epoch.loss_count));
+            self.fail_query(
+                context,
+                &query,
+                &format!("{} of its drivers have died", epoch.crash_count),
+            );
         } else {
             self.state = State::TakingOver;
             context.call_ledger(Request::TakeOver { query: Box::new(query), epoch });
