@@ -51,3 +51,10 @@ outage, and would add states.
 The cap on lost drivers counted every takeover, so a pause, a wrong suspicion and two kills failed
 an innocent query 30 s before its deadline. After two losses it also waited 8 s for a driver whose
 connection had been reset. Epochs now count crashes apart, and a reset always takes over at once.
+
+It also found a violation of P3 that 100,000 simulator seeds had passed. A standby looked a query up
+before its accept record was durable; a client then reattached at that node, joined the lookup in
+progress, and was told that its accepted query was unknown. The simulator's clients had treated that
+error as the end of their wait without judging it. They now do, yet 20,000 seeds still did not hit
+the race, so it has a unit test. "Unknown" is now given only to clients that were waiting before the
+lookup began. The first version of that fix let the driver of an expired query run on (seed 12154).

@@ -56,6 +56,10 @@ impl Context {
         self.emit(Action::CallLedger(LedgerRequest(request)));
     }
 
+    pub(crate) fn look_up_query(&mut self, query_id: QueryId) {
+        self.call_ledger(Request::LookUp(query_id, self.now));
+    }
+
     /// Returns an ID whose sequence number exceeds that of every earlier one.
     pub(crate) fn create_attempt_id(&mut self) -> AttemptId {
         self.attempt_count += 1;

@@ -23,6 +23,7 @@ pub(crate) const STALE_DRIVER_SILENCE: Duration = Duration::from_secs(8);
 const COMMIT_MARGIN: Duration = Duration::from_secs(4);
 
 pub(crate) struct Driver {
+    pub(crate) started_at: Instant,
     header: Arc<QueryHeader>,
     epoch: Epoch,
     table: LeaseTable,
@@ -83,6 +84,7 @@ impl Driver {
 
     fn new(context: &Context, header: Arc<QueryHeader>, epoch: Epoch, table: LeaseTable) -> Self {
         Self {
+            started_at: context.now,
             header,
             epoch,
             table,
@@ -209,7 +211,7 @@ impl Driver {
             return self.fail(context, Error::new(ErrorKind::Cancelled, message));
         }
         if self.takeover_deadline.take_if(|due| *due <= now).is_some() {
-            context.call_ledger(Request::LookUp(self.get_query_id()));
+            context.look_up_query(self.get_query_id());
         }
         if self.next_checkpoint_at.take_if(|due| *due <= now).is_some() {
             self.write_checkpoint(context);

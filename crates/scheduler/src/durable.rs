@@ -1,7 +1,7 @@
 //! The scheduler's calls to the ledger, as values.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use shoal_core::{QueryGraph, QueryId, Result};
 use shoal_ledger::{Epoch, Ledger, Lookup, Manifest, Orphan, RunningQuery};
@@ -20,19 +20,32 @@ pub struct LedgerResponse(pub(crate) Response);
 #[derive(Debug)]
 pub(crate) enum Request {
     Accept(Submission),
-    LookUp(QueryId),
-    TakeOver { query: Box<RunningQuery>, epoch: Epoch },
-    Checkpoint { query_id: QueryId, epoch_number: u32, checkpoint: Checkpoint },
+    /// Carries the time of the request.
+    LookUp(QueryId, Instant),
+    TakeOver {
+        query: Box<RunningQuery>,
+        epoch: Epoch,
+    },
+    Checkpoint {
+        query_id: QueryId,
+        epoch_number: u32,
+        checkpoint: Checkpoint,
+    },
     Commit(Box<Manifest>),
-    CleanUp { query_id: QueryId, has_progress: bool },
-    Sweep { min_silence: Duration },
+    CleanUp {
+        query_id: QueryId,
+        has_progress: bool,
+    },
+    Sweep {
+        min_silence: Duration,
+    },
 }
 
 #[derive(Debug)]
 pub(crate) enum Response {
     /// The value is the query that another submission defined under the same ID, if any.
     Accepted(Submission, Result<Option<Lookup>>),
-    LookedUp(QueryId, Result<Lookup>),
+    LookedUp(QueryId, Instant, Result<Lookup>),
     TookOver(QueryId, Result<Takeover>),
     /// The value is whether the query has a manifest.
     Checkpointed(QueryId, Result<bool>),
@@ -70,8 +83,8 @@ impl LedgerRequest {
                 };
                 Response::Accepted(submission, result)
             }
-            Request::LookUp(query_id) => {
-                Response::LookedUp(query_id, ledger.look_up(query_id).await)
+            Request::LookUp(query_id, started_at) => {
+                Response::LookedUp(query_id, started_at, ledger.look_up(query_id).await)
             }
             Request::TakeOver { query, epoch } => {
                 Response::TookOver(query.header.query_id, take_over(ledger, *query, epoch).await)
@@ -98,7 +111,7 @@ impl Response {
     pub(crate) fn is_store_failure(&self) -> bool {
         let error = match self {
             Self::Accepted(_, result) => result.as_ref().err(),
-            Self::LookedUp(_, result) => result.as_ref().err(),
+            Self::LookedUp(.., result) => result.as_ref().err(),
             Self::TookOver(_, result) => result.as_ref().err(),
             Self::Checkpointed(_, result) => result.as_ref().err(),
             Self::Committed(_, result) => result.as_ref().err(),

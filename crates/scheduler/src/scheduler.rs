@@ -198,8 +198,9 @@ impl Scheduler {
 
     fn watch_for_manifest(&mut self, query_id: QueryId) {
         if !self.drivers.contains_key(&query_id) {
+            let now = self.context.now;
             let discover = || Watcher::discover(&mut self.context, query_id);
-            self.watchers.entry(query_id).or_insert_with(discover).needs_manifest = true;
+            self.watchers.entry(query_id).or_insert_with(discover).requested_at = Some(now);
         }
     }
 
@@ -281,9 +282,9 @@ impl Scheduler {
     /// Reacts to word that a manifest exists. Clients are told only what the ledger then shows.
     fn handle_finished_hint(&mut self, query_id: QueryId) {
         let needs_manifest = self.drivers.contains_key(&query_id)
-            || self.watchers.get(&query_id).is_some_and(|watcher| watcher.needs_manifest);
+            || self.watchers.get(&query_id).is_some_and(|watcher| watcher.requested_at.is_some());
         if needs_manifest {
-            self.context.call_ledger(Request::LookUp(query_id));
+            self.context.look_up_query(query_id);
         } else {
             self.watchers.remove(&query_id);
             self.worker.release_query(&mut self.context, query_id);
@@ -294,7 +295,10 @@ impl Scheduler {
         self.is_store_unreachable = response.is_store_failure();
         match response {
             Response::Accepted(submission, result) => self.handle_accept_ended(submission, result),
-            Response::LookedUp(query_id, Ok(lookup)) => self.handle_lookup(query_id, lookup),
+            Response::LookedUp(query_id, started_at, Ok(Lookup::Unknown)) => {
+                self.handle_unknown_query(query_id, started_at)
+            }
+            Response::LookedUp(query_id, _, Ok(lookup)) => self.handle_lookup(query_id, lookup),
             Response::TookOver(query_id, Ok(Takeover::Won(inheritance))) => {
                 self.install_driver(query_id, |context| Driver::resume(context, *inheritance));
             }
@@ -307,7 +311,7 @@ impl Scheduler {
                 self.handle_checkpoint_ended(query_id, result)
             }
             Response::Committed(_, Ok(manifest)) => self.finish_query(manifest, true),
-            Response::LookedUp(query_id, Err(error))
+            Response::LookedUp(query_id, _, Err(error))
             | Response::TookOver(query_id, Err(error))
             | Response::Committed(query_id, Err(error)) => self.abandon_query(query_id, error),
             // The sweep finds whatever a failed clean-up leaves.
@@ -355,6 +359,21 @@ impl Scheduler {
         }
     }
 
+    /// A lookup may miss an accept record that is still being written, so its "unknown" holds only
+    /// for a driver or a client that was already here when it began.
+    fn handle_unknown_query(&mut self, query_id: QueryId, started_at: Instant) {
+        if self.drivers.get(&query_id).is_some_and(|driver| driver.started_at <= started_at) {
+            return self.abandon_query(query_id, report_unknown_query(query_id));
+        }
+        let Some(watcher) = self.watchers.get_mut(&query_id) else { return };
+        let has_later_client = watcher.requested_at.is_some_and(|time| time > started_at);
+        if has_later_client || self.pending_accepts.contains_key(&query_id) {
+            watcher.restart_lookup(&mut self.context);
+        } else {
+            self.abandon_query(query_id, report_unknown_query(query_id));
+        }
+    }
+
     fn handle_checkpoint_ended(&mut self, query_id: QueryId, result: Result<bool>) {
         let Some(driver) = self.drivers.get_mut(&query_id) else { return };
         driver.handle_checkpoint_ended(&self.context);
@@ -384,7 +403,7 @@ impl Scheduler {
         self.worker.release_query(&mut self.context, query_id);
 
         // A watcher without clients reads the manifest only if the driver may not have cleaned up.
-        let is_reader = watcher.is_none_or(|watcher| watcher.needs_manifest);
+        let is_reader = watcher.is_none_or(|watcher| watcher.requested_at.is_some());
         if is_own_commit || driver.is_some() || !is_reader {
             let has_progress = driver.is_none_or(|driver| driver.has_progress_records());
             let clean_up = Request::CleanUp { query_id, has_progress };
@@ -404,5 +423,37 @@ impl Scheduler {
             driver.hand_off(&mut self.context);
         }
         self.context.emit(Action::Notify(query_id, Err(error)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{LedgerRequest, LedgerResponse};
+
+    #[test]
+    #[expect(clippy::disallowed_methods, reason = "only differences from it are observed")]
+    fn client_is_not_answered_by_a_lookup_that_began_before_it_arrived() {
+        let (start, query_id) = (Instant::now(), QueryId(1));
+        let later = start + Duration::from_millis(1);
+        let local = Peer { id: NodeId(1), placement_key: 1, thread_count: 1 };
+        let mut scheduler = Scheduler::new(local, String::new(), start);
+        let mut apply_event = |now, event| {
+            scheduler.handle_event(now, event);
+            std::iter::from_fn(|| scheduler.poll_action()).collect::<Vec<_>>()
+        };
+        let report_unknown = |started_at| {
+            let response = Response::LookedUp(query_id, started_at, Ok(Lookup::Unknown));
+            Event::LedgerResponded(LedgerResponse(response))
+        };
+
+        let message = Message { query_id, slowdown: 1.0, body: ToWatcher::HandOff.into() };
+        apply_event(start, Event::MessageReceived { from: NodeId(2), message });
+        apply_event(later, Event::OutcomeRequested(query_id));
+
+        let actions = apply_event(later, report_unknown(start));
+        assert!(matches!(actions[..], [Action::CallLedger(LedgerRequest(Request::LookUp(..)))]));
+        let actions = apply_event(later, report_unknown(later));
+        assert!(matches!(actions[..], [Action::Notify(_, Err(_))]));
     }
 }

@@ -23,8 +23,8 @@ const MAX_DRIVER_CRASHES: u32 = 3;
 
 pub(crate) struct Watcher {
     query_id: QueryId,
-    /// Whether anything on this node needs the manifest, and not only a live driver.
-    pub(crate) needs_manifest: bool,
+    /// When the latest client began to wait here for the outcome, if any has.
+    pub(crate) requested_at: Option<Instant>,
     state: State,
 }
 
@@ -57,13 +57,13 @@ enum Cause {
 impl Watcher {
     /// Starts to watch a known driver.
     pub(crate) fn follow(context: &Context, query_id: QueryId, driver: NodeId) -> Self {
-        Self { query_id, needs_manifest: false, state: create_pinging_state(context, driver) }
+        Self { query_id, requested_at: None, state: create_pinging_state(context, driver) }
     }
 
     /// Starts to watch whichever driver the ledger names.
     pub(crate) fn discover(context: &mut Context, query_id: QueryId) -> Self {
-        context.call_ledger(Request::LookUp(query_id));
-        Self { query_id, needs_manifest: false, state: State::LookingUp { suspicion: None } }
+        context.look_up_query(query_id);
+        Self { query_id, requested_at: None, state: State::LookingUp { suspicion: None } }
     }
 
     pub(crate) fn is_taking_over(&self) -> bool {
@@ -117,9 +117,13 @@ impl Watcher {
         }
     }
 
+    pub(crate) fn restart_lookup(&mut self, context: &mut Context) {
+        self.look_up(context, None);
+    }
+
     fn look_up(&mut self, context: &mut Context, suspicion: Option<(NodeId, Cause)>) {
         self.state = State::LookingUp { suspicion };
-        context.call_ledger(Request::LookUp(self.query_id));
+        context.look_up_query(self.query_id);
     }
 
     /// Decides what to do about a query that the ledger shows without an outcome.

@@ -71,6 +71,7 @@ impl Query {
         timeline.schedule_at(start, Occurrence::Client(index, ClientStep::Submit));
         let mut later_steps = vec![ClientStep::Poll { is_cancel: query.is_cancel_planned }];
         later_steps.extend([ClientStep::Poll { is_cancel: false }; 3]);
+        later_steps.extend([ClientStep::Reattach; 2]);
         if query.is_keyed {
             later_steps.extend([ClientStep::Submit; 2]);
         }
@@ -106,6 +107,7 @@ impl World {
                 let submission = self.plan_submission(index, node_id);
                 self.run_step(node_id, Step::Event(Event::Submitted(submission)))
             }
+            ClientStep::Reattach if query.acknowledged.is_none() => Ok(()),
             ClientStep::Reattach => {
                 query.waiting_at.insert(node_id);
                 self.run_step(node_id, Step::Event(Event::OutcomeRequested(query_id)))
@@ -170,8 +172,11 @@ impl World {
                 self.receive_outcome(node_id, manifest)?;
             }
             Err(error) => {
-                if self.queries[index].waiting_at.remove(&node_id) && error.kind.is_transient() {
+                let was_waiting = self.queries[index].waiting_at.remove(&node_id);
+                if was_waiting && error.kind.is_transient() {
                     self.schedule_reattach(index);
+                } else if was_waiting && !self.may_have_expired(index) {
+                    return Err(format!("a client of query {query_id} was told: {error}"));
                 }
             }
         }
