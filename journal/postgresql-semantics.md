@@ -20,3 +20,12 @@ The first run of the files in `tests/sql/` showed wrong answers that we had not 
 - Row comparisons treated NULL as a value.
 - In `ORDER BY x / 2`, an alias `x` hid the input column `x`.
 - Our own mistake: a kernel's return type travels as a typed literal, and DataFusion's literals compare equal across time zones. `x::timestamp` and `x::timestamptz` were merged as one common subexpression.
+
+## Constructs that the binder's hooks don't reach
+
+A second comparison with PostgreSQL 18 found these. None of the fixes has been timed.
+
+- **`JOIN … USING` merged nothing.** `SELECT * FROM z LEFT JOIN b USING (k)` returned `b.k`, because `b` sorts before `z`, and a full join returned NULL keys. We had listed only its time zone as a difference. Rewriting names in the syntax tree cannot expand `*` or `NATURAL`, so a real merged column is projected. The first version still lost to an outer query's column of the same name, which DataFusion prefers to an ambiguous inner one.
+- **Sorts were removed below `array_agg`, and pushed into a union and then found insufficient.** One rule does both, and neither crosses a limit. A logical `LIMIT` of the largest value would turn the sort into a top-k, and dropping the plan's sanity check would only hide the second fault. So a physical limit without a bound is inserted before that rule and removed after it.
+- **Interval and float keys** are rewritten in a pass over the logical plan. Option 1's objection doesn't apply, because no type changes. Grouping by a normalised interval would print `36:00:00` as `1 day 12:00:00`, so a group returns one of its own values.
+- **A wrong guess:** we had listed "rows that aren't constructors compare NULLs as equal" as a difference. PostgreSQL does the same. The real fault was that `ROW(…)` was not treated as a constructor.

@@ -6,13 +6,16 @@ use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
 use datafusion::prelude::SessionConfig;
 
-use crate::kernels;
+use crate::kernels::{self, moving_sum::MOVING_SUM};
+use crate::sort_barriers::create_physical_rules;
 
 /// Built once per process. A clone shares the function registries and the rule lists.
 static SHARED_STATE: LazyLock<SessionState> = LazyLock::new(|| {
     let builder = SessionStateBuilder::new().with_config(create_session_config());
-    let mut builder = builder.with_default_features();
+    let mut builder =
+        builder.with_default_features().with_physical_optimizer_rules(create_physical_rules());
     builder.scalar_functions().get_or_insert_default().extend(kernels::create_functions());
+    builder.aggregate_functions().get_or_insert_default().push(Arc::clone(&MOVING_SUM));
     builder.build()
 });
 
@@ -30,6 +33,8 @@ pub fn create_session_config() -> SessionConfig {
     options.execution.target_partitions = 1;
     // A partition that is executed alone must not read its siblings' files.
     options.execution.enable_file_stream_work_stealing = false;
+    // The logical and the physical plan disagree on which expressions keep a column's field ID.
+    options.execution.skip_physical_aggregate_schema_check = true;
     // These share state between operators, which may end up in different stages.
     options.optimizer.enable_physical_uncorrelated_scalar_subquery = false;
     options.optimizer.enable_dynamic_filter_pushdown = false;

@@ -11,6 +11,7 @@ mod kernels;
 mod planner;
 mod provider;
 mod session;
+mod sort_barriers;
 mod statement;
 mod syntax;
 mod tables;

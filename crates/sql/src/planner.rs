@@ -153,7 +153,8 @@ impl SqlPlanner {
         binder: &Arc<Binder>,
     ) -> DataFusionResult<LogicalPlan> {
         let context = QueryContext::new(self.state, tables, binder);
-        SqlToRel::new(&context).sql_statement_to_plan(ast::Statement::Query(query.0.tree.clone()))
+        let statement = ast::Statement::Query(query.0.tree.clone());
+        binder.bind_keys(SqlToRel::new(&context).sql_statement_to_plan(statement)?)
     }
 }
 

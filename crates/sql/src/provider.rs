@@ -99,7 +99,8 @@ impl ContextProvider for QueryContext<'_> {
     }
 
     fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
-        self.state.aggregate_functions().get(name).cloned()
+        let function = self.state.aggregate_functions().get(name);
+        function.filter(|_| !name.starts_with(kernels::NAME_PREFIX)).cloned()
     }
 
     fn get_window_meta(&self, name: &str) -> Option<Arc<WindowUDF>> {

@@ -1,4 +1,4 @@
-//! Exact sums, averages and percentiles.
+//! Exact sums, averages and percentiles, and the extrema of intervals.
 //!
 //! Each is a scalar function of DataFusion's own aggregates, so it splits into partial and final
 //! aggregation, and works as a window function, exactly as they do.
@@ -8,14 +8,20 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result};
 use datafusion::functions_aggregate::count::count_udaf;
+use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
 use datafusion::functions_aggregate::sum::sum_udaf;
-use datafusion::logical_expr::{AggregateUDF, Expr, Operator, WindowFunctionDefinition, cast};
+use datafusion::logical_expr::{
+    AggregateUDF, Expr, Operator, WindowFunctionDefinition, cast, ident,
+};
 use itertools::Itertools;
 
 use super::comparisons::get_constant_elements;
-use super::types::{Category, Operand, create_decimal_type};
+use super::conversions::lift_conversion;
+use super::keys::{encode_interval, select_interval};
+use super::types::{Category, INTERVAL, Operand, create_decimal_type};
 use super::{Binder, call_builtin, create_signature_error};
-use crate::kernels::lists;
+use crate::kernels::moving_sum::MOVING_SUM;
+use crate::kernels::{interval, lists};
 
 /// DataFusion's `sum` wraps. With this many digits, 128 bits hold the sum of 10^13 values, and
 /// any wider decimal is summed in 256 bits.
@@ -23,7 +29,7 @@ const MAX_PRECISION_FOR_128_BITS: u8 = 25;
 
 impl Binder {
     /// Binds `call`, which is an aggregate or a window function.
-    pub(super) fn bind_sum_or_average(&self, call: Expr, schema: &DFSchema) -> Result<Expr> {
+    pub(super) fn bind_aggregate(&self, call: Expr, schema: &DFSchema) -> Result<Expr> {
         let (name, arguments) = match &call {
             Expr::AggregateFunction(aggregate) => {
                 (aggregate.func.name(), &aggregate.params.args[..])
@@ -31,15 +37,27 @@ impl Binder {
             Expr::WindowFunction(window) => (window.fun.name(), &window.params.args[..]),
             _ => return Ok(call),
         };
-        let ("sum" | "avg", [argument]) = (name, arguments) else { return Ok(call) };
+        let [argument] = arguments else { return Ok(call) };
         let argument = Operand::new(argument.clone(), schema)?;
-        if !matches!(
-            argument.get_category(),
-            Category::Integer | Category::Decimal | Category::Interval
-        ) {
-            return Ok(call);
+        if let "min" | "max" = name {
+            let function = if name == "min" { min_udaf() } else { max_udaf() };
+            return match argument.data_type {
+                INTERVAL => select_interval([argument.expr], |mut values| {
+                    replace_function(&call, function, values.remove(0))
+                }),
+                _ => Ok(call),
+            };
         }
-        let sum = self.create_sum(&call, argument.clone())?;
+        let sum = match argument.get_category() {
+            Category::Integer | Category::Decimal | Category::Interval => {
+                self.create_sum(&call, argument.clone())?
+            }
+            Category::Float if has_moving_frame(&call) => {
+                let values = self.convert(argument.clone(), &DataType::Float64)?;
+                replace_function(&call, Arc::clone(&MOVING_SUM), values)
+            }
+            _ => return Ok(call),
+        };
         if name == "sum" {
             return Ok(sum);
         }
@@ -85,7 +103,13 @@ impl Binder {
         let values = self.convert(values, &DataType::new_list(element_type.clone(), true))?;
         let bind_fraction = |fraction: Operand| {
             let fraction = self.convert(fraction, &DataType::Float64)?;
-            kernel.call([values.clone(), fraction, direction.clone()], &element_type)
+            if element_type != INTERVAL {
+                return kernel.call([values.clone(), fraction, direction.clone()], &element_type);
+            }
+            let values = lift_conversion(encode_interval(ident("element"))?, values.clone())?;
+            let encoded =
+                kernel.call([values, fraction, direction.clone()], &interval::ENCODED_TYPE)?;
+            interval::DECODE.call([encoded], &INTERVAL)
         };
         let fractions =
             if fraction.data_type.is_nested() { get_constant_elements(&fraction)? } else { None };
@@ -97,6 +121,10 @@ impl Binder {
             None => bind_fraction(fraction),
         }
     }
+}
+
+fn has_moving_frame(call: &Expr) -> bool {
+    matches!(call, Expr::WindowFunction(window) if !window.params.window_frame.is_ever_expanding() && !window.params.distinct)
 }
 
 /// Returns `call` with another function and argument, keeping its `DISTINCT`, `FILTER` and `OVER`.

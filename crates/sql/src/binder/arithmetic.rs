@@ -2,7 +2,7 @@
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, IntervalMonthDayNano};
 use datafusion::common::{Result, ScalarValue};
-use datafusion::logical_expr::Operator::{self, Divide, Minus, Modulo, Multiply, Plus};
+use datafusion::logical_expr::Operator::{self, Divide, Minus, Multiply, Plus};
 use datafusion::logical_expr::{Expr, binary_expr, cast, lit};
 
 use super::types::Category::{
@@ -13,7 +13,7 @@ use super::types::{
     normalize_type,
 };
 use super::{Binder, create_signature_error};
-use crate::kernels::{datetime, interval, numeric};
+use crate::kernels::{datetime, floats, interval, numeric};
 
 impl Binder {
     pub(super) fn bind_arithmetic(
@@ -138,22 +138,18 @@ impl Binder {
 
     fn bind_floats(&self, left: Operand, operator: Operator, right: Operand) -> Result<Expr> {
         let common = find_common_type([&left, &right]).unwrap_or(DataType::Float64);
-        match operator {
-            Modulo => Err(create_signature_error("operator %", [&left, &right])),
-            Divide => {
-                let operands = [
-                    self.convert(left, &DataType::Float64)?,
-                    self.convert(right, &DataType::Float64)?,
-                ];
-                let expr = numeric::DIVIDE_FLOATS.call(operands, &DataType::Float64)?;
-                self.convert(Operand { expr, data_type: DataType::Float64 }, &common)
-            }
-            _ => Ok(binary_expr(
-                self.convert(left, &common)?,
-                operator,
-                self.convert(right, &common)?,
-            )),
-        }
+        let kernel = match operator {
+            Plus => floats::ADD,
+            Minus => floats::SUBTRACT,
+            Multiply => floats::MULTIPLY,
+            Divide => floats::DIVIDE,
+            _ => return Err(create_signature_error("operator %", [&left, &right])),
+        };
+        // Rounding the `float8` result of one operation gives exactly the `real` result.
+        let operands =
+            [self.convert(left, &DataType::Float64)?, self.convert(right, &DataType::Float64)?];
+        let expr = kernel.call(operands, &DataType::Float64)?;
+        self.convert(Operand { expr, data_type: DataType::Float64 }, &common)
     }
 
     fn shift_timestamp(
@@ -176,7 +172,8 @@ impl Binder {
             Integer | Category::Null => {
                 self.bind_integers(Operand::from_value(0_i16.into()), Minus, operand)
             }
-            _ => Ok(-operand.expr),
+            Decimal | Float | Interval => Ok(-operand.expr),
+            _ => Err(create_signature_error("operator -", [&operand])),
         }
     }
 }

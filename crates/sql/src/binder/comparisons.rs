@@ -1,21 +1,24 @@
 //! Comparisons. Where a column meets a constant of a wider type, the constant is converted, so
 //! that the predicate can still be checked against a file's bounds.
 
+use std::mem;
 use std::sync::Arc;
 
 use arrow::array::Array;
 use arrow::datatypes::{DataType, IntervalMonthDayNano};
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::expr::InSubquery;
-use datafusion::logical_expr::{Between, Expr, LogicalPlanBuilder, Operator, binary_expr, lit};
+use datafusion::logical_expr::{
+    Between, Expr, LogicalPlanBuilder, Operator, Subquery, binary_expr, ident, lit,
+};
 use itertools::Itertools;
 
-use super::types::{
-    Category, INTERVAL, Operand, TEXT, TIMESTAMP, create_decimal_type, find_common_type,
-};
+use super::conversions::lift_conversion;
+use super::keys::measure_interval;
+use super::relations::rename_correlated_output;
+use super::types::{Category, INTERVAL, Operand, TEXT, TIMESTAMP, find_common_type};
 use super::{Binder, create_signature_error, evaluate_constant, is_constant};
 use crate::kernels::calendar::{MICROS_PER_DAY, NANOS_PER_MICRO};
-use crate::kernels::{interval, lists, text};
+use crate::kernels::{lists, text};
 use crate::session::TimeZone;
 
 impl Binder {
@@ -83,10 +86,7 @@ impl Binder {
         if !is_interval {
             return Ok(exprs);
         }
-        exprs
-            .into_iter()
-            .map(|expr| interval::TO_MICROS.call([expr], &create_decimal_type(0)))
-            .collect()
+        exprs.into_iter().map(measure_interval).collect()
     }
 
     pub(super) fn bind_between(&self, between: Between, schema: &DFSchema) -> Result<Expr> {
@@ -112,19 +112,29 @@ impl Binder {
         Ok(list.pop().unwrap_or_default().in_list(list, is_negated))
     }
 
-    pub(super) fn bind_in_subquery(&self, mut test: InSubquery, schema: &DFSchema) -> Result<Expr> {
-        let plan = Arc::clone(&test.subquery.subquery);
-        let [column] = &plan.schema().columns()[..] else { return Ok(Expr::InSubquery(test)) };
+    /// Converts `value` and the one column of `subquery` so that they can be compared.
+    pub(super) fn unify_with_subquery(
+        &self,
+        value: &mut Expr,
+        subquery: &mut Subquery,
+        schema: &DFSchema,
+    ) -> Result<()> {
+        rename_correlated_output(subquery)?;
+        let plan = Arc::clone(&subquery.subquery);
+        let [column] = &plan.schema().columns()[..] else { return Ok(()) };
         let column = Expr::Column(column.clone());
-        let operands =
-            vec![Operand::new(*test.expr, schema)?, Operand::new(column.clone(), plan.schema())?];
-        let (value, converted) =
+        let operands = vec![
+            Operand::new(mem::take(value), schema)?,
+            Operand::new(column.clone(), plan.schema())?,
+        ];
+        let converted;
+        (*value, converted) =
             self.unify_for_comparison(operands)?.into_iter().collect_tuple().unwrap_or_default();
         if converted != column {
-            test.subquery.subquery =
+            subquery.subquery =
                 Arc::new(LogicalPlanBuilder::from(plan).project([converted])?.build()?);
         }
-        Ok(Expr::InSubquery(InSubquery { expr: Box::new(value), ..test }))
+        Ok(())
     }
 
     /// Binds `value <operator> ANY (array)`. A constant array becomes a predicate that can prune.
@@ -156,11 +166,13 @@ impl Binder {
         };
         let common =
             common.ok_or_else(|| create_signature_error("ANY or ALL", [&value, &array]))?;
-        let array = self.convert(array, &DataType::new_list(common.clone(), true))?;
-        lists::COMPARE_ANY.call(
-            [self.convert(value, &common)?, array, lit(operator.to_string())],
-            &DataType::Boolean,
-        )
+        let mut array = self.convert(array, &DataType::new_list(common.clone(), true))?;
+        let mut value = self.convert(value, &common)?;
+        if common == INTERVAL {
+            array = lift_conversion(measure_interval(ident("element"))?, array)?;
+            value = measure_interval(value)?;
+        }
+        lists::COMPARE_ANY.call([value, array, lit(operator.to_string())], &DataType::Boolean)
     }
 }
 

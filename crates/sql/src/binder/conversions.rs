@@ -2,7 +2,8 @@
 
 use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::{Case, Expr, cast, lit};
+use datafusion::logical_expr::expr::ScalarFunction;
+use datafusion::logical_expr::{Case, Expr, ExprSchemable, cast, ident, lit};
 use itertools::Itertools;
 use shoal_core::ErrorKind;
 
@@ -12,7 +13,7 @@ use super::types::{
 };
 use super::{Binder, call_builtin, create_signature_error, is_constant};
 use crate::error::wrap_error;
-use crate::kernels::{datetime, numeric, text};
+use crate::kernels::{datetime, floats, lists, numeric, text};
 
 impl Binder {
     pub(super) fn bind_cast(&self, operand: Operand, target: &DataType) -> Result<Expr> {
@@ -54,6 +55,9 @@ impl Binder {
                 let value = cast_if_needed(expr, &source, &DataType::Float64);
                 numeric::FLOAT_TO_DECIMAL.call([value, lit(digit_count.to_string())], target)
             }
+            (Float, Float) if source == DataType::Float64 && *target == DataType::Float32 => {
+                floats::NARROW.call([expr], target)
+            }
             // Parsing the digits gives the nearest float, which dividing by the scale may miss.
             (Decimal, Float) if expr.as_literal().is_some() => {
                 Ok(cast(cast(expr, TEXT), target.clone()))
@@ -62,6 +66,7 @@ impl Binder {
                 Ok(cast_if_needed(text::FORMAT.call([expr, zone], &TEXT)?, &TEXT, target))
             }
             (Text, Timestamp | TimestampTz) => text::PARSE_TIMESTAMP.call([expr, zone], target),
+            (Text, Interval) => text::PARSE_INTERVAL.call([expr], target),
             (Text, Date) => {
                 Ok(cast(text::PARSE_TIMESTAMP.call([expr, zone], &TIMESTAMP)?, target.clone()))
             }
@@ -93,7 +98,7 @@ impl Binder {
         }
     }
 
-    /// Converts the elements of `ARRAY[…]` one by one. For other arrays Arrow's cast must do.
+    /// Converts each element of `array` as a value of its type would be converted.
     fn convert_array(&self, array: Operand, element_type: &DataType) -> Result<Expr> {
         let target = DataType::new_list(element_type.clone(), true);
         let DataType::List(field) = &array.data_type else { return Ok(cast(array.expr, target)) };
@@ -104,7 +109,16 @@ impl Binder {
                     call.args.into_iter().map(|it| self.convert(create_operand(it), element_type));
                 Ok(call_builtin("make_array", elements.try_collect()?))
             }
-            expr => Ok(cast(expr, target)),
+            expr if Category::from_type(field.data_type()) == Category::Text
+                && element_type.is_numeric() =>
+            {
+                Ok(cast(expr, target))
+            }
+            expr => {
+                let element =
+                    Operand { expr: ident("element"), data_type: field.data_type().clone() };
+                Ok(cast(lift_conversion(self.convert(element, element_type)?, expr)?, target))
+            }
         }
     }
 
@@ -124,6 +138,8 @@ impl Binder {
         } else if category == Category::TimestampTz {
             let micros = text::parse_timestamp(text, Some(&self.zone))?;
             Ok(ScalarValue::TimestampMicrosecond(Some(micros), Some("UTC".into())))
+        } else if category == Category::Interval {
+            Ok(ScalarValue::IntervalMonthDayNano(Some(text::parse_interval(text)?)))
         } else if category.is_datetime() {
             ScalarValue::TimestampMicrosecond(Some(text::parse_timestamp(text, None)?), None)
                 .cast_to(target)
@@ -215,6 +231,24 @@ impl Binder {
             self.unify(Operand::from_list(results, schema)?)?.into_iter().map(Box::new);
         let branches = conditions.into_iter().map(Box::new).zip(&mut results).collect();
         Ok(Expr::Case(Case::new(subject, branches, results.next())))
+    }
+}
+
+/// Applies `conversion`, a chain of casts and kernels around one column, to the elements of `array`.
+pub(super) fn lift_conversion(conversion: Expr, array: Expr) -> Result<Expr> {
+    let create_list_type = |element_type| DataType::new_list(element_type, true);
+    match conversion {
+        Expr::Cast(step) => Ok(cast(
+            lift_conversion(*step.expr, array)?,
+            create_list_type(step.field.data_type().clone()),
+        )),
+        Expr::ScalarFunction(ScalarFunction { func, mut args }) => {
+            let element_type = args.pop().unwrap_or_default().get_type(&DFSchema::empty())?;
+            args[0] = lift_conversion(std::mem::take(&mut args[0]), array)?;
+            args.push(lit(func.name()));
+            lists::MAP_ELEMENTS.call(args, &create_list_type(element_type))
+        }
+        _ => Ok(array),
     }
 }
 

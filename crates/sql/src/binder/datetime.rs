@@ -5,7 +5,9 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, Operator, cast, lit};
 use shoal_core::ErrorKind;
 
-use super::types::{Category, INTERVAL, Operand, TEXT, TIME, TIMESTAMP, create_timestamptz_type};
+use super::types::{
+    Category, INTERVAL, Operand, TEXT, TIME, TIMESTAMP, create_timestamptz_type, find_common_type,
+};
 use super::{Binder, create_signature_error, evaluate_constant};
 use crate::error::wrap_error;
 use crate::kernels::calendar::{Field, MICROS_PER_SECOND};
@@ -88,6 +90,63 @@ impl Binder {
     pub(super) fn bind_age(&self, end: Operand, start: Operand) -> Result<Expr> {
         datetime::AGE
             .call([self.convert(end, &TIMESTAMP)?, self.convert(start, &TIMESTAMP)?], &INTERVAL)
+    }
+
+    /// Gives the source and the origin of `date_bin` one type, converting in the session's zone.
+    pub(super) fn convert_date_bin_arguments(&self, operands: Vec<Operand>) -> Result<Vec<Expr>> {
+        let common = match find_common_type(operands.iter().skip(1)) {
+            None | Some(DataType::Date32) => create_timestamptz_type(),
+            Some(common) => common,
+        };
+        let types = std::iter::once(&INTERVAL).chain(std::iter::repeat(&common));
+        operands
+            .into_iter()
+            .zip(types)
+            .map(|(operand, target)| self.convert(operand, target))
+            .collect()
+    }
+
+    /// Binds Trino's `date_add(unit, count, value)`, which keeps a date a date.
+    pub(super) fn bind_date_add(
+        &self,
+        unit: Operand,
+        count: Operand,
+        value: Operand,
+    ) -> Result<Expr> {
+        let unit = self.expect_constant_text("the unit of date_add", unit)?.unwrap_or_default();
+        let step = Field::parse(&unit)?.get_interval("date_add")?;
+        let is_date = value.get_category() == Category::Date;
+        let is_count_valid = count.data_type.is_integer() || count.is_untyped();
+        if !is_count_valid || is_date && step.nanoseconds != 0 {
+            return Err(create_signature_error(&format!("date_add by {unit}"), [&count, &value]));
+        }
+        let value = if is_date { value } else { self.convert_to_timestamp("date_add", value)? };
+        let step = Operand::from_value(ScalarValue::IntervalMonthDayNano(Some(step)));
+        let count = self.convert_operand(count, DataType::Int64)?;
+        let expr = self.bind_arithmetic(step, Operator::Multiply, count)?;
+        let sum =
+            self.bind_arithmetic(value, Operator::Plus, Operand { expr, data_type: INTERVAL })?;
+        Ok(if is_date { cast(sum, DataType::Date32) } else { sum })
+    }
+
+    /// Binds Trino's `date_diff(unit, start, end)`, which counts whole units.
+    pub(super) fn bind_date_diff(
+        &self,
+        unit: Operand,
+        start: Operand,
+        end: Operand,
+    ) -> Result<Expr> {
+        let unit = self.expect_constant_text("the unit of date_diff", unit)?.unwrap_or_default();
+        let (data_type, zone) =
+            match find_common_type([&start, &end]).map(|it| Category::from_type(&it)) {
+                Some(Category::Date | Category::Timestamp) => (TIMESTAMP, lit("UTC")),
+                Some(Category::TimestampTz) | None => {
+                    (create_timestamptz_type(), self.get_zone_literal())
+                }
+                Some(_) => return Err(create_signature_error("date_diff", [&start, &end])),
+            };
+        let (start, end) = (self.convert(start, &data_type)?, self.convert(end, &data_type)?);
+        datetime::COUNT_UNITS.call([start, end, lit(unit), zone], &DataType::Int64)
     }
 
     pub(super) fn bind_to_char(&self, value: Operand, pattern: Operand) -> Result<Expr> {

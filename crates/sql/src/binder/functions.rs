@@ -5,22 +5,27 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, DataFusionError, Result, ScalarValue, internal_err};
 use datafusion::logical_expr::planner::{PlannerResult, RawScalarExpr};
-use datafusion::logical_expr::{Expr, Operator, ScalarUDF, cast, lit};
+use datafusion::logical_expr::{Expr, Operator, ScalarUDF, cast, ident, lit, when};
 use itertools::Itertools;
 use shoal_core::ErrorKind;
 
 use super::conversions::name_cast;
-use super::types::{Category, Operand, TIME, TIMESTAMP, create_timestamptz_type};
+use super::keys::{measure_interval, select_interval};
+use super::types::{
+    Category, INTERVAL, Operand, TEXT, TIME, TIMESTAMP, create_timestamptz_type, find_common_type,
+};
 use super::{Binder, call_builtin, create_signature_error, markers};
 use crate::SERVER_VERSION;
 use crate::error::wrap_error;
-use crate::kernels::{Kernel, lists, numeric};
+use crate::kernels::{Kernel, floats, lists, numeric, patterns, strings};
 
 /// The names that [`Binder::bind_own_function`] handles. They hide DataFusion's functions.
 const OWN_FUNCTIONS: &[&str] = &[
     markers::ALL,
     markers::ANY,
     markers::BIND,
+    markers::INPUT_OR_ALIAS,
+    markers::NEGATE,
     markers::NUMBER,
     markers::NUMERIC,
     markers::PERCENTILE_CONTINUOUS,
@@ -36,14 +41,23 @@ const OWN_FUNCTIONS: &[&str] = &[
     "current_timestamp",
     "current_user",
     "date",
+    "date_add",
+    "date_diff",
     "date_part",
     "date_trunc",
+    "exp",
     "extract",
+    "format",
     "localtime",
     "localtimestamp",
     "mod",
     "now",
     "pg_advisory_unlock_all",
+    "pow",
+    "power",
+    "quote_ident",
+    "quote_literal",
+    "quote_nullable",
     "session_user",
     "statement_timestamp",
     "substring",
@@ -75,6 +89,11 @@ impl Binder {
         {
             return self.bind_node(expr, schema).map(PlannerResult::Planned);
         }
+        if name == markers::INPUT_OR_ALIAS
+            && let [Expr::Literal(ScalarValue::Utf8(Some(name)), _)] = &args[..]
+        {
+            return Ok(PlannerResult::Planned(resolve_input_or_alias(name, schema)));
+        }
         if OWN_FUNCTIONS.contains(&name) {
             return self
                 .bind_own_function(name, Operand::from_list(args, schema)?)
@@ -84,18 +103,45 @@ impl Binder {
             Operand::from_list(args, schema)?.into_iter().map(convert).collect()
         };
         let args = match name {
-            "coalesce" | "greatest" | "least" | "nullif" => {
-                self.unify(Operand::from_list(args, schema)?)?
-            }
-            "concat" | "concat_ws" => convert_each(args, &|operand| match operand.data_type {
-                DataType::Boolean => {
-                    Ok(call_builtin("left", vec![self.convert_to_text(operand)?, lit(1_i64)]))
+            "greatest" | "least" => {
+                let operands = Operand::from_list(args, schema)?;
+                if find_common_type(&operands) == Some(INTERVAL) {
+                    return select_interval(self.unify(operands)?, |values| {
+                        call_builtin(name, values)
+                    })
+                    .map(PlannerResult::Planned);
                 }
-                _ => self.convert_to_text(operand),
-            })?,
+                self.unify(operands)?
+            }
+            "coalesce" => self.unify(Operand::from_list(args, schema)?)?,
+            "nullif" => {
+                let operands = Operand::from_list(args, schema)?;
+                let is_interval = find_common_type(&operands) == Some(INTERVAL);
+                match &self.unify(operands)?[..] {
+                    [value, other] if is_interval => {
+                        let is_equal =
+                            measure_interval(value.clone())?.eq(measure_interval(other.clone())?);
+                        let null = lit(ScalarValue::IntervalMonthDayNano(None));
+                        return when(is_equal, null)
+                            .otherwise(value.clone())
+                            .map(PlannerResult::Planned);
+                    }
+                    args => args.to_vec(),
+                }
+            }
+            "concat" | "concat_ws" => {
+                convert_each(args, &|operand| self.convert_to_output_text(operand))?
+            }
+            "date_bin" => self.convert_date_bin_arguments(Operand::from_list(args, schema)?)?,
             // DataFusion computes these in the argument's type, which truncates.
-            "power" | "log" | "exp" | "ln" | "log10" | "log2" | "sqrt" => {
-                convert_each(args, &|operand| self.convert(operand, &DataType::Float64))?
+            "log" | "ln" | "log10" | "log2" => convert_each(args, &|operand| {
+                self.call_on_floats(floats::EXPECT_POSITIVE, [operand])
+            })?,
+            "sqrt" => convert_each(args, &|operand| self.convert(operand, &DataType::Float64))?,
+            "regexp_replace" if args.len() >= 3 => {
+                let replacement = Operand::new(std::mem::take(&mut args[2]), schema)?;
+                args[2] = self.call_on_text(strings::TRANSLATE_REPLACEMENT, replacement)?;
+                self.type_parameters(&func, args, schema)?
             }
             "round" if args.len() == 1 => match Operand::new(args.remove(0), schema)? {
                 value if value.get_category() == Category::Float => {
@@ -112,6 +158,10 @@ impl Binder {
     }
 
     fn bind_own_function(&self, name: &str, operands: Vec<Operand>) -> Result<Expr> {
+        if name == "format" && !operands.is_empty() {
+            let arguments = operands.into_iter().map(|it| self.convert_to_output_text(it));
+            return strings::FORMAT.call(arguments.collect::<Result<Vec<_>>>()?, &TEXT);
+        }
         let error = create_signature_error(&format!("function {name}"), &operands);
         let mut operands = operands.into_iter();
         let bound = match [(); 4].map(|()| operands.next()) {
@@ -157,6 +207,7 @@ impl Binder {
 
     fn bind_unary(&self, name: &str, value: Operand) -> Option<Result<Expr>> {
         Some(match name {
+            markers::NEGATE => self.bind_negation(value),
             markers::NUMBER => bind_number(value.get_text()?),
             markers::NUMERIC => {
                 self.convert_to_decimal(value).map(|it| name_cast(it.expr, &it.data_type))
@@ -166,6 +217,12 @@ impl Binder {
             }),
             "current_setting" => self.bind_setting(value, false),
             "date" => self.bind_cast(value, &DataType::Date32),
+            "exp" => self.call_on_floats(floats::EXPONENTIAL, [value]),
+            "quote_ident" => self.call_on_text(strings::QUOTE_IDENTIFIER, value),
+            "quote_literal" => self.call_on_text(strings::QUOTE_LITERAL, value),
+            "quote_nullable" => self
+                .call_on_text(strings::QUOTE_LITERAL, value)
+                .map(|quoted| call_builtin("coalesce", vec![quoted, lit("NULL")])),
             "to_timestamp" => self.bind_from_epoch(value),
             _ => return None,
         })
@@ -181,12 +238,16 @@ impl Binder {
             "date_trunc" => self.bind_date_trunc(first, second, None),
             "extract" => self.bind_extract(first, second).map(|value| value.expr),
             "mod" => self.bind_arithmetic(first, Operator::Modulo, second),
+            "pow" | "power" => self.call_on_floats(floats::POWER, [first, second]),
             "substring" if second.get_category() == Category::Text => {
                 let groups = call_builtin("regexp_match", vec![first.expr, second.expr]);
                 Ok(call_builtin("array_element", vec![groups, lit(1_i64)]))
             }
             "substring" => self.bind_substring(first, [second]),
             "timezone" => self.bind_timezone(first, second),
+            "to_char" if first.get_category().is_number() => {
+                self.bind_number_to_char(first, second)
+            }
             "to_char" => self.bind_to_char(first, second),
             "to_date" => self
                 .bind_parse_pattern(first, second, &TIMESTAMP)
@@ -211,10 +272,40 @@ impl Binder {
             }),
             markers::PERCENTILE_CONTINUOUS => self.bind_percentile(true, first, second, third.expr),
             markers::PERCENTILE_DISCRETE => self.bind_percentile(false, first, second, third.expr),
+            "date_add" => self.bind_date_add(first, second, third),
+            "date_diff" => self.bind_date_diff(first, second, third),
             "date_trunc" => self.bind_date_trunc(first, second, Some(third)),
             "substring" => self.bind_substring(first, [second, third]),
             _ => return None,
         })
+    }
+
+    fn call_on_floats<const N: usize>(
+        &self,
+        kernel: Kernel,
+        operands: [Operand; N],
+    ) -> Result<Expr> {
+        let arguments = operands.into_iter().map(|it| self.convert(it, &DataType::Float64));
+        kernel.call(arguments.collect::<Result<Vec<_>>>()?, &DataType::Float64)
+    }
+
+    fn call_on_text(&self, kernel: Kernel, operand: Operand) -> Result<Expr> {
+        kernel.call([self.convert_to_text(operand)?], &TEXT)
+    }
+
+    /// A boolean is printed as `t` or `f`, although its cast to text is `true` or `false`.
+    fn convert_to_output_text(&self, operand: Operand) -> Result<Expr> {
+        let is_boolean = operand.data_type == DataType::Boolean;
+        let text = self.convert_to_text(operand)?;
+        Ok(if is_boolean { call_builtin("left", vec![text, lit(1_i64)]) } else { text })
+    }
+
+    fn bind_number_to_char(&self, value: Operand, pattern: Operand) -> Result<Expr> {
+        let value = match value.get_category() {
+            Category::Float => value,
+            _ => self.convert_to_decimal(value)?,
+        };
+        patterns::FORMAT_NUMBER.call([value.expr, self.expect_text("to_char", pattern)?], &TEXT)
     }
 
     fn bind_substring(
@@ -237,6 +328,15 @@ impl Binder {
             _ => None,
         };
         Ok(lit(ScalarValue::Utf8(value)))
+    }
+}
+
+/// A name that is only an alias is accepted as an extension, which TPC-DS uses.
+fn resolve_input_or_alias(name: &str, schema: &DFSchema) -> Expr {
+    match schema.qualified_field_with_unqualified_name(name) {
+        Ok(field) => Expr::Column(field.into()),
+        Err(_) if schema.has_column_with_unqualified_name(name) => ident(name),
+        Err(_) => ident(format!("{name}{}", markers::ALIAS_SUFFIX)),
     }
 }
 

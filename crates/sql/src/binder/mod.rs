@@ -11,6 +11,8 @@ mod comparisons;
 mod conversions;
 mod datetime;
 mod functions;
+mod joins;
+mod keys;
 mod parameters;
 mod relations;
 mod types;
@@ -22,10 +24,10 @@ use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, DataFusionError, Result, ScalarValue};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::planner::{
-    ExprPlanner, PlannerResult, RawBinaryExpr, RawScalarExpr, TypePlanner,
+    ExprPlanner, PlannerResult, RawBinaryExpr, RawFieldAccessExpr, RawScalarExpr, TypePlanner,
 };
 use datafusion::logical_expr::simplify::SimplifyContext;
-use datafusion::logical_expr::{Expr, Operator, lit};
+use datafusion::logical_expr::{Expr, ExprSchemable, GetFieldAccess, Operator, lit, when};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator};
 use itertools::Itertools;
@@ -43,6 +45,8 @@ use crate::session::TimeZone;
 pub(crate) mod markers {
     /// `(expression)`: bind the outermost node of the expression.
     pub(crate) const BIND: &str = "$bind";
+    /// `(value)`: unary minus.
+    pub(crate) const NEGATE: &str = "$negate";
     /// `(text)`: a numeric literal.
     pub(crate) const NUMBER: &str = "$number";
     /// `(value)`: a cast to `numeric` without a precision.
@@ -57,6 +61,16 @@ pub(crate) mod markers {
     pub(crate) const PERCENTILE_DISCRETE: &str = "$percentile_disc";
     /// The alias of a derived table that holds `VALUES` or a set operation.
     pub(crate) const UNIFY: &str = "$unify";
+    /// The alias of a derived table that holds an operand of a recursive `UNION`.
+    pub(crate) const RECURSIVE_TERM: &str = "$recursive_term";
+    /// Starts the alias of a parenthesised join with `USING` or `NATURAL`.
+    pub(crate) const USING: &str = "$using";
+    /// `(name)`: the input column of that name or, if there is none, the renamed alias.
+    pub(crate) const INPUT_OR_ALIAS: &str = "$input_or_alias";
+    /// Ends the name of an alias that was renamed so that it hides no input column.
+    pub(crate) const ALIAS_SUFFIX: &str = "#alias";
+    /// The alias of a derived table whose columns lose [`ALIAS_SUFFIX`].
+    pub(crate) const RESTORE_ALIASES: &str = "$restore_aliases";
 }
 
 /// Binds one query.
@@ -108,7 +122,9 @@ impl Binder {
             Expr::Cast(cast) => {
                 self.bind_cast(Operand::new(*cast.expr, schema)?, cast.field.data_type())
             }
-            Expr::Negative(operand) => self.bind_negation(Operand::new(*operand, schema)?),
+            Expr::OuterReferenceColumn(_, ref column) => {
+                Ok(joins::find_merged_column(&column.name, schema).unwrap_or(expr))
+            }
             Expr::Between(between) => self.bind_between(between, schema),
             Expr::Case(case) => self.bind_case(case, schema),
             Expr::InList(list) => {
@@ -116,7 +132,14 @@ impl Binder {
                 self.bind_in_list(Operand::new(*list.expr, schema)?, operands, list.negated)
             }
             Expr::ScalarSubquery(subquery) => relations::bind_scalar_subquery(subquery),
-            Expr::InSubquery(subquery) => self.bind_in_subquery(subquery, schema),
+            Expr::InSubquery(mut test) => {
+                self.unify_with_subquery(&mut test.expr, &mut test.subquery, schema)?;
+                Ok(Expr::InSubquery(test))
+            }
+            Expr::SetComparison(mut test) => {
+                self.unify_with_subquery(&mut test.expr, &mut test.subquery, schema)?;
+                Ok(Expr::SetComparison(test))
+            }
             Expr::BinaryExpr(binary)
                 if matches!(binary.op, Operator::IsDistinctFrom | Operator::IsNotDistinctFrom) =>
             {
@@ -126,8 +149,17 @@ impl Binder {
                     Operand::new(*binary.right, schema)?,
                 )
             }
+            Expr::WindowFunction(mut window) if matches!(window.fun.name(), "lag" | "lead") => {
+                if let [value, _, default] = &mut window.params.args[..] {
+                    let operands =
+                        Operand::from_list(vec![value.clone(), default.clone()], schema)?;
+                    (*value, *default) =
+                        self.unify(operands)?.into_iter().collect_tuple().unwrap_or_default();
+                }
+                Ok(Expr::WindowFunction(window))
+            }
             Expr::AggregateFunction(_) | Expr::WindowFunction(_) => {
-                self.bind_sum_or_average(expr, schema)
+                self.bind_aggregate(expr, schema)
             }
             _ => Ok(Operand::new(expr, schema)?.expr),
         }
@@ -178,6 +210,27 @@ impl ExprPlanner for Binder {
         schema: &DFSchema,
     ) -> Result<PlannerResult<Vec<Expr>>> {
         self.unify(Operand::from_list(elements, schema)?).map(PlannerResult::Original)
+    }
+
+    /// DataFusion counts a negative subscript from the end. In PostgreSQL it is out of bounds.
+    fn plan_field_access(
+        &self,
+        mut raw: RawFieldAccessExpr,
+        schema: &DFSchema,
+    ) -> Result<PlannerResult<RawFieldAccessExpr>> {
+        let bounds = match &mut raw.field_access {
+            GetFieldAccess::ListIndex { key } => vec![(key, 0_i64)],
+            GetFieldAccess::ListRange { start, stop, .. } => vec![(start, 1), (stop, 0)],
+            GetFieldAccess::NamedStructField { .. } => Vec::new(),
+        };
+        if !bounds.is_empty() && matches!(raw.expr.get_type(schema), Ok(DataType::List(_))) {
+            for (bound, minimum) in bounds {
+                let index =
+                    self.convert(Operand::new(std::mem::take(bound), schema)?, &DataType::Int64)?;
+                **bound = when(index.clone().lt(lit(minimum)), lit(minimum)).otherwise(index)?;
+            }
+        }
+        Ok(PlannerResult::Original(raw))
     }
 
     fn plan_scalar(

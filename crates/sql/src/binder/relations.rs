@@ -16,8 +16,8 @@ use datafusion::logical_expr::planner::{
     PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning,
 };
 use datafusion::logical_expr::{
-    Expr, ExprFunctionExt, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Subquery, TableSource,
-    Union, cast, col, lit,
+    Expr, ExprFunctionExt, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Projection, Subquery,
+    TableSource, Union, cast, col, lit,
 };
 use datafusion::sql::sqlparser::ast::{self, SetExpr, TableFactor};
 use itertools::Itertools;
@@ -30,7 +30,7 @@ use super::types::{
 use super::{Binder, call_builtin, create_signature_error, evaluate_constant, markers};
 use crate::TableVersion;
 use crate::error::wrap_error;
-use crate::kernels::lists;
+use crate::kernels::{IDENTITY, lists};
 use crate::tables::VersionClause;
 
 impl RelationPlanner for Binder {
@@ -54,6 +54,28 @@ impl RelationPlanner for Binder {
                     })?;
                     self.bind_unions(plan)?.data
                 }
+            }
+            TableFactor::Derived { subquery, alias: Some(alias), lateral, sample }
+                if [markers::RECURSIVE_TERM, markers::RESTORE_ALIASES]
+                    .contains(&alias.name.value.as_str()) =>
+            {
+                let plan = context.plan(TableFactor::Derived {
+                    subquery,
+                    alias: None,
+                    lateral,
+                    sample,
+                })?;
+                match alias.name.value.as_str() {
+                    markers::RECURSIVE_TERM => remove_field_metadata(plan)?,
+                    _ => restore_aliases(plan)?,
+                }
+            }
+            TableFactor::NestedJoin { table_with_joins, alias: Some(alias) }
+                if alias.name.value.starts_with(markers::USING) =>
+            {
+                let join =
+                    context.plan(TableFactor::NestedJoin { table_with_joins, alias: None })?;
+                self.merge_join_keys(join, &alias.name.value)?
             }
             _ => return Ok(RelationPlanning::Original(Box::new(relation))),
         };
@@ -232,6 +254,7 @@ impl Binder {
 /// DataFusion turns an uncorrelated scalar subquery into a join, which repeats the outer rows if
 /// the subquery has several. It refuses a correlated one that may have several.
 pub(super) fn bind_scalar_subquery(mut subquery: Subquery) -> Result<Expr> {
+    rename_correlated_output(&mut subquery)?;
     let plan = Arc::clone(&subquery.subquery);
     if subquery.outer_ref_columns.is_empty()
         && plan.max_rows().is_none_or(|row_count| row_count > 1)
@@ -247,12 +270,51 @@ pub(super) fn bind_scalar_subquery(mut subquery: Subquery) -> Result<Expr> {
     Ok(Expr::ScalarSubquery(subquery))
 }
 
+/// The operands of a recursive `UNION` must have equal metadata, which a table's field IDs prevent.
+/// An extension type, such as `uuid`, is kept.
+fn remove_field_metadata(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let columns = list_columns(&plan).into_iter().zip(plan.schema().iter());
+    let columns = columns.map(|(column, (qualifier, field))| {
+        if field.metadata().is_empty() || field.extension_type_name().is_some() {
+            return Ok(column);
+        }
+        let copy = IDENTITY.call([column], field.data_type())?;
+        Ok(copy.alias_qualified(qualifier.cloned(), field.name()))
+    });
+    let columns: Vec<_> = columns.collect::<Result<_>>()?;
+    LogicalPlanBuilder::from(plan).project(columns)?.build()
+}
+
+/// Decorrelation adds input columns to the select list of `subquery`, where its alias could
+/// collide with one of them. Nothing refers to that alias.
+pub(super) fn rename_correlated_output(subquery: &mut Subquery) -> Result<()> {
+    if !subquery.outer_ref_columns.is_empty()
+        && let LogicalPlan::Projection(Projection { expr, input, .. }) = &*subquery.subquery
+        && let [Expr::Alias(alias)] = &expr[..]
+    {
+        let output = alias.expr.clone().alias(format!("{}{}", alias.name, markers::ALIAS_SUFFIX));
+        let projection = Projection::try_new(vec![output], Arc::clone(input))?;
+        subquery.subquery = Arc::new(LogicalPlan::Projection(projection));
+    }
+    Ok(())
+}
+
+fn restore_aliases(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let columns = plan.schema().columns().into_iter().map(|column| {
+        match column.name.strip_suffix(markers::ALIAS_SUFFIX).map(str::to_owned) {
+            Some(name) => Expr::Column(column).alias(name),
+            None => Expr::Column(column),
+        }
+    });
+    LogicalPlanBuilder::from(plan).project(columns)?.build()
+}
+
 /// Appends a column that counts the occurrences of each distinct row.
 fn number_copies(plan: LogicalPlan) -> Result<LogicalPlan> {
     let copy_number = row_number().partition_by(list_columns(&plan)).build()?;
     LogicalPlanBuilder::from(plan).window([copy_number.alias("copy#")])?.build()
 }
 
-fn list_columns(plan: &LogicalPlan) -> Vec<Expr> {
+pub(super) fn list_columns(plan: &LogicalPlan) -> Vec<Expr> {
     plan.schema().columns().into_iter().map(Expr::Column).collect()
 }

@@ -7,6 +7,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, lit};
 use datafusion::sql::sqlparser::ast::{self, ExactNumberInfo, TimezoneInfo};
 use shoal_core::ErrorKind;
 
+use super::joins::qualify_merged_columns;
 use crate::error::wrap_error;
 
 pub(super) const TEXT: DataType = DataType::Utf8View;
@@ -85,6 +86,10 @@ impl Operand {
             }
             _ => expr,
         };
+        if let Ok(data_type) = expr.get_type(schema) {
+            return Ok(Self { data_type, expr });
+        }
+        let expr = qualify_merged_columns(expr, schema)?;
         Ok(Self { data_type: expr.get_type(schema)?, expr })
     }
 

@@ -90,6 +90,19 @@ impl Field {
         }
     }
 
+    /// Returns one unit as an interval that has exactly one non-zero field.
+    pub(crate) fn get_interval(self, operation: &str) -> Result<Interval> {
+        Ok(match (self, self.get_clock_micros()) {
+            (_, Some(micros)) => Interval::new(0, 0, micros * NANOS_PER_MICRO),
+            (Self::Day, _) => Interval::new(0, 1, 0),
+            (Self::Week, _) => Interval::new(0, 7, 0),
+            (Self::Month, _) => Interval::new(1, 0, 0),
+            (Self::Quarter, _) => Interval::new(3, 0, 0),
+            (Self::Year, _) => Interval::new(12, 0, 0),
+            _ => return Err(self.create_misuse_error(operation)),
+        })
+    }
+
     pub(super) fn create_misuse_error(self, operation: &str) -> DataFusionError {
         wrap_error(
             ErrorKind::InvalidParameter,
@@ -208,13 +221,38 @@ pub(super) fn add_interval(mut utc: i64, interval: Interval, zone: &TimeZone) ->
     add_micros(utc, interval.nanoseconds / NANOS_PER_MICRO)
 }
 
+/// Returns how many whole `unit`s can be added to the earlier timestamp without passing the later
+/// one. The count is negative if `end` is the earlier one.
+pub(super) fn count_units(start: i64, end: i64, unit: Interval, zone: &TimeZone) -> Result<i64> {
+    if end < start {
+        return count_units(end, start, unit, zone).map(|count| -count);
+    }
+    let subtract =
+        |end: i64, start| end.checked_sub(start).ok_or_else(|| create_range_error("interval"));
+    if unit.nanoseconds != 0 {
+        return Ok(subtract(end, start)? / (unit.nanoseconds / NANOS_PER_MICRO));
+    }
+    let (start, end) = (convert_to_local(start, zone)?, convert_to_local(end, zone)?);
+    if unit.days != 0 {
+        return Ok(subtract(end, start)? / (i64::from(unit.days) * MICROS_PER_DAY));
+    }
+    let months =
+        count_months(split_timestamp(end)?.date()) - count_months(split_timestamp(start)?.date());
+    let is_last_incomplete =
+        months > 0 && add_interval(start, Interval::new(months, 0, 0), &TimeZone::UTC)? > end;
+    Ok(((months - i32::from(is_last_incomplete)) / unit.months).into())
+}
+
+fn count_months(date: NaiveDate) -> i32 {
+    date.year() * 12 + date.month() as i32
+}
+
 /// Subtracts field by field, borrowing the days of the earlier timestamp's month.
 pub(super) fn compute_age(end: i64, start: i64) -> Result<Interval> {
     if end < start {
         return compute_age(start, end).map(Interval::wrapping_neg);
     }
     let (end_date, start_date) = (split_timestamp(end)?.date(), split_timestamp(start)?.date());
-    let count_months = |date: NaiveDate| date.year() * 12 + date.month() as i32;
     let mut months = count_months(end_date) - count_months(start_date);
     let mut days = end_date.day() as i32 - start_date.day() as i32;
     let mut micros = end.rem_euclid(MICROS_PER_DAY) - start.rem_euclid(MICROS_PER_DAY);

@@ -2,7 +2,8 @@
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::{
-    Decimal128Type, IntervalMonthDayNanoType as Intervals, TimestampMicrosecondType as Timestamps,
+    Decimal128Type, Int64Type, IntervalMonthDayNanoType as Intervals,
+    TimestampMicrosecondType as Timestamps,
 };
 use datafusion::common::{DataFusionError, Result};
 
@@ -36,6 +37,13 @@ pub(crate) const ADD_INTERVAL: Kernel = Kernel::new("pg.add_interval", |argument
 /// `(timestamp, timestamp) -> interval`.
 pub(crate) const AGE: Kernel = Kernel::new("pg.age", |arguments| {
     arguments.map_pairs::<Timestamps, Timestamps, Intervals>(calendar::compute_age)
+});
+/// `(timestamp[tz], timestamp[tz], literal unit, literal zone) -> bigint`.
+pub(crate) const COUNT_UNITS: Kernel = Kernel::new("pg.date_diff", |arguments| {
+    let unit = Field::parse(arguments.get_literal(2))?.get_interval("date_diff")?;
+    let zone = parse_zone(arguments.get_literal(3))?;
+    let count = |start, end| calendar::count_units(start, end, unit, &zone);
+    arguments.map_pairs::<Timestamps, Timestamps, Int64Type>(count)
 });
 
 pub(crate) fn parse_zone(name: &str) -> Result<TimeZone> {

@@ -1,8 +1,9 @@
 //! Kernels on intervals. Where units must be compared, a month is 30 days and a day is 24 hours.
 
 use arrow::datatypes::{
-    Decimal128Type, Float64Type, IntervalMonthDayNano as Interval,
-    IntervalMonthDayNanoType as Intervals, TimestampMicrosecondType as Timestamps,
+    DECIMAL256_MAX_PRECISION, DataType, Decimal128Type, Decimal256Type, Float64Type,
+    IntervalMonthDayNano as Interval, IntervalMonthDayNanoType as Intervals,
+    TimestampMicrosecondType as Timestamps, i256,
 };
 use datafusion::common::Result;
 
@@ -10,6 +11,8 @@ use super::calendar::{Field, MICROS_PER_DAY, MICROS_PER_HOUR, MICROS_PER_MINUTE,
 use super::{Kernel, create_division_error, create_range_error};
 
 const DAYS_PER_MONTH: i32 = 30;
+/// The return type of [`ENCODE`].
+pub(crate) const ENCODED_TYPE: DataType = DataType::Decimal256(DECIMAL256_MAX_PRECISION, 0);
 
 /// `(timestamp[tz], timestamp[tz]) -> interval` in days and time.
 pub(crate) const SUBTRACT_TIMESTAMPS: Kernel = Kernel::new("pg.subtract_timestamps", |arguments| {
@@ -40,6 +43,14 @@ pub(crate) const TO_MICROS: Kernel = Kernel::new("pg.interval_to_micros", |argum
     arguments
         .finish(arguments.get_primitives::<Intervals>(0)?.unary::<_, Decimal128Type>(count_micros))
 });
+/// `(interval) -> 256-bit decimal` that sorts by length, and from which [`DECODE`] restores the interval.
+pub(crate) const ENCODE: Kernel = Kernel::new("pg.encode_interval", |arguments| {
+    arguments.finish(arguments.get_primitives::<Intervals>(0)?.unary::<_, Decimal256Type>(encode))
+});
+/// The inverse of [`ENCODE`].
+pub(crate) const DECODE: Kernel = Kernel::new("pg.decode_interval", |arguments| {
+    arguments.finish(arguments.get_primitives::<Decimal256Type>(0)?.unary::<_, Intervals>(decode))
+});
 /// `(interval, literal field) -> numeric` with the field's scale.
 pub(crate) const EXTRACT: Kernel = Kernel::new("pg.extract_interval", |arguments| {
     arguments.map_with_compiled::<Intervals, Decimal128Type, _>(Field::parse, extract)
@@ -48,6 +59,19 @@ pub(crate) const EXTRACT: Kernel = Kernel::new("pg.extract_interval", |arguments
 fn count_micros(interval: Interval) -> i128 {
     let days = i128::from(interval.months) * i128::from(DAYS_PER_MONTH) + i128::from(interval.days);
     days * i128::from(MICROS_PER_DAY) + i128::from(interval.nanoseconds / NANOS_PER_MICRO)
+}
+
+/// The high half is the length, and the low half holds the three fields.
+fn encode(interval: Interval) -> i256 {
+    let fields = u128::from(interval.months as u32) << 96
+        | u128::from(interval.days as u32) << 64
+        | u128::from(interval.nanoseconds as u64);
+    i256::from_parts(fields, count_micros(interval))
+}
+
+fn decode(encoded: i256) -> Interval {
+    let (fields, _) = encoded.to_parts();
+    Interval::new((fields >> 96) as i32, (fields >> 64) as i32, fields as i64)
 }
 
 /// The fraction of a month spills into days, and the fraction of a day into time.

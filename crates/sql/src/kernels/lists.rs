@@ -1,16 +1,16 @@
-//! Kernels that reduce a list to one value.
+//! Kernels on lists.
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Float64Array, UInt64Array};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Float64Array, ListArray, UInt64Array};
 use arrow::compute::{SortOptions, sort_to_indices, take};
-use arrow::datatypes::Float64Type;
-use datafusion::common::Result;
+use arrow::datatypes::{DataType, Float64Type};
+use datafusion::common::{Result, internal_err};
 use datafusion::logical_expr::{ColumnarValue, Operator};
 use datafusion::physical_expr_common::datum::apply_cmp;
 use shoal_core::ErrorKind;
 
-use super::{Arguments, Kernel};
+use super::{Arguments, KERNELS, Kernel};
 use crate::error::wrap_error;
 
 /// `(T, T[], literal operator) -> boolean`: `value <operator> ANY (list)`.
@@ -36,6 +36,31 @@ pub(crate) const SINGLE_ELEMENT: Kernel = Kernel::new("pg.single_element", |argu
     });
     Ok(take(lists.values(), &indices.collect::<Result<UInt64Array>>()?, None)?)
 });
+
+/// `(T[], literals…, literal kernel name) -> U[]`: applies a kernel `(T, literals…) -> U` to each element.
+pub(crate) const MAP_ELEMENTS: Kernel = Kernel::new("pg.map_elements", map_elements);
+
+fn map_elements(arguments: &Arguments) -> Result<ArrayRef> {
+    let name_index = arguments.values.len() - 2;
+    let name = arguments.get_literal(name_index);
+    let (Some(kernel), DataType::List(field)) =
+        (KERNELS.iter().find(|kernel| kernel.name == name), arguments.return_type)
+    else {
+        return internal_err!("pg.map_elements cannot apply {name:?}");
+    };
+    // This drops the elements that belong to no row, which must not raise an error.
+    let lists = arguments.get_array(0)?;
+    let lists = take(&lists, &UInt64Array::from_iter_values(0..lists.len() as u64), None)?;
+    let (_, offsets, elements, nulls) = lists.as_list::<i32>().clone().into_parts();
+    let (row_count, mut values) = (elements.len(), arguments.values[..name_index].to_vec());
+    values[0] = ColumnarValue::Array(elements);
+    let elements = (kernel.evaluate)(&Arguments {
+        values: &values,
+        row_count,
+        return_type: field.data_type(),
+    })?;
+    Ok(Arc::new(ListArray::try_new(Arc::clone(field), offsets, elements, nulls)?))
+}
 
 pub(crate) fn parse_comparison(symbol: &str) -> Result<Operator> {
     use Operator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};

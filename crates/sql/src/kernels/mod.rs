@@ -6,16 +6,19 @@
 
 pub(crate) mod calendar;
 pub(crate) mod datetime;
+pub(crate) mod floats;
 pub(crate) mod interval;
 pub(crate) mod lists;
+pub(crate) mod moving_sum;
 pub(crate) mod numeric;
 pub(crate) mod patterns;
+pub(crate) mod strings;
 pub(crate) mod text;
 
 use std::hash::{Hash, Hasher};
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{Array, ArrayRef, AsArray, Datum, PrimitiveArray, Scalar};
+use arrow::array::{Array, ArrayRef, AsArray, Datum, PrimitiveArray, Scalar, StringViewArray};
 use arrow::compute::cast;
 use arrow::datatypes::{ArrowPrimitiveType, DataType};
 use datafusion::common::{DataFusionError, Result, ScalarValue};
@@ -30,33 +33,55 @@ use crate::error::wrap_error;
 /// Starts the name of every kernel, and of no function that SQL can call.
 pub(crate) const NAME_PREFIX: &str = "pg.";
 
+/// `(T) -> T`. The result is nullable and has no field metadata.
+pub(crate) const IDENTITY: Kernel = Kernel::new("pg.identity", |arguments| arguments.get_array(0));
+
 const KERNELS: &[Kernel] = &[
+    IDENTITY,
     datetime::ADD_INTERVAL,
     datetime::AGE,
+    datetime::COUNT_UNITS,
     datetime::EXTRACT,
     datetime::FROM_LOCAL,
     datetime::TO_LOCAL,
     datetime::TRUNCATE,
+    floats::ADD,
+    floats::DIVIDE,
+    floats::EXPECT_POSITIVE,
+    floats::EXPONENTIAL,
+    floats::MULTIPLY,
+    floats::NARROW,
+    floats::NORMALIZE,
+    floats::POWER,
+    floats::SUBTRACT,
+    interval::DECODE,
     interval::DIVIDE,
+    interval::ENCODE,
     interval::EXTRACT,
     interval::MULTIPLY,
     interval::SUBTRACT_TIMESTAMPS,
     interval::TO_MICROS,
     lists::COMPARE_ANY,
+    lists::MAP_ELEMENTS,
     lists::PERCENTILE_CONTINUOUS,
     lists::PERCENTILE_DISCRETE,
     lists::SINGLE_ELEMENT,
     numeric::ADD,
     numeric::DIVIDE_DECIMALS,
-    numeric::DIVIDE_FLOATS,
     numeric::FLOAT_TO_DECIMAL,
     numeric::MULTIPLY,
     numeric::MULTIPLY_DECIMALS,
     numeric::ROUND_TO_EVEN,
     numeric::SUBTRACT,
     patterns::FORMAT,
+    patterns::FORMAT_NUMBER,
     patterns::PARSE,
+    strings::FORMAT,
+    strings::QUOTE_IDENTIFIER,
+    strings::QUOTE_LITERAL,
+    strings::TRANSLATE_REPLACEMENT,
     text::FORMAT,
+    text::PARSE_INTERVAL,
     text::PARSE_TIMESTAMP,
 ];
 
@@ -84,13 +109,18 @@ impl Kernel {
     }
 
     /// Returns the expression that applies this kernel to `arguments`.
-    pub(crate) fn call<const N: usize>(
+    pub(crate) fn call(
         self,
-        arguments: [Expr; N],
+        arguments: impl IntoIterator<Item = Expr>,
         return_type: &DataType,
     ) -> Result<Expr> {
         // Literals compare equal whatever their time zones, so the values must tell these apart.
         let type_marker = match return_type {
+            DataType::List(field)
+                if matches!(field.data_type(), DataType::Timestamp(_, Some(_))) =>
+            {
+                ScalarValue::List(ScalarValue::new_list_nullable(&[], field.data_type()))
+            }
             DataType::Timestamp(_, Some(_)) => ScalarValue::new_zero(return_type)?,
             _ => ScalarValue::try_from(return_type)?,
         };
@@ -159,6 +189,10 @@ impl Arguments<'_> {
         Ok(self.get_array(index)?.as_primitive().clone())
     }
 
+    fn get_texts(&self, index: usize) -> Result<StringViewArray> {
+        Ok(cast(&self.get_array(index)?, &DataType::Utf8View)?.as_string_view().clone())
+    }
+
     /// Unlike [`Self::get_array`], doesn't repeat a constant for every row.
     fn get_datum(&self, index: usize) -> Result<Box<dyn Datum>> {
         Ok(match &self.values[index] {
@@ -187,9 +221,9 @@ impl Arguments<'_> {
             let compiled = value.try_as_str().flatten().map(compile).transpose()?;
             return (0..self.row_count).try_for_each(|row| visit(row, compiled.as_ref()));
         }
-        let texts = cast(&self.get_array(index)?, &DataType::Utf8View)?;
+        let texts = self.get_texts(index)?;
         let (mut previous, mut compiled) = (None, None);
-        for (row, text) in texts.as_string_view().iter().enumerate() {
+        for (row, text) in texts.iter().enumerate() {
             if text != previous {
                 (previous, compiled) = (text, text.map(&compile).transpose()?);
             }

@@ -24,8 +24,6 @@ pub(crate) const MULTIPLY: Kernel =
 pub(crate) const MULTIPLY_DECIMALS: Kernel = Kernel::new("pg.multiply_decimals", multiply_decimals);
 /// `(numeric, numeric)`, rounded to the return type's scale, which is at least the dividend's.
 pub(crate) const DIVIDE_DECIMALS: Kernel = Kernel::new("pg.divide_decimals", divide_decimals);
-/// `(float8, float8) -> float8`.
-pub(crate) const DIVIDE_FLOATS: Kernel = Kernel::new("pg.divide_floats", divide_floats);
 /// `(float8) -> float8`.
 pub(crate) const ROUND_TO_EVEN: Kernel = Kernel::new("pg.round_to_even", |arguments| {
     let values = arguments.get_primitives::<Float64Type>(0)?;
@@ -38,16 +36,6 @@ type CheckedOperator = fn(&dyn Datum, &dyn Datum) -> Result<ArrayRef, ArrowError
 
 fn apply_checked(arguments: &Arguments, operator: CheckedOperator) -> Result<ArrayRef> {
     Ok(operator(&*arguments.get_datum(0)?, &*arguments.get_datum(1)?)?)
-}
-
-fn divide_floats(arguments: &Arguments) -> Result<ArrayRef> {
-    arguments.map_pairs::<Float64Type, Float64Type, Float64Type>(|dividend, divisor| {
-        if divisor == 0.0 && !dividend.is_nan() {
-            Err(create_division_error())
-        } else {
-            Ok(dividend / divisor)
-        }
-    })
 }
 
 /// Returns the scale of a decimal type, and 0 for any other.
@@ -136,7 +124,7 @@ fn convert_floats(arguments: &Arguments) -> Result<ArrayRef> {
     arguments.finish(arrow::array::Decimal128Array::new(results.into(), values.nulls().cloned()))
 }
 
-fn rescale(digits: i128, exponent: i32) -> Option<i128> {
+pub(super) fn rescale(digits: i128, exponent: i32) -> Option<i128> {
     let power = 10_i128.checked_pow(exponent.unsigned_abs());
     if exponent >= 0 {
         digits.checked_mul(power?)

@@ -5,9 +5,12 @@ use std::sync::Arc;
 
 use arrow::array::ArrayIter;
 use arrow::array::{
-    ArrayAccessor, ArrayRef, AsArray, StringViewBuilder, TimestampMicrosecondArray,
+    ArrayAccessor, ArrayRef, AsArray, IntervalMonthDayNanoArray, StringViewBuilder,
+    TimestampMicrosecondArray,
 };
-use arrow::compute::cast;
+use arrow::compute::kernels::cast_utils::{
+    IntervalParseConfig, IntervalUnit, parse_interval_month_day_nano_config,
+};
 use arrow::datatypes::{
     DataType, Float32Type, Float64Type, IntervalMonthDayNano as Interval, IntervalMonthDayNanoType,
     TimestampMicrosecondType,
@@ -28,11 +31,15 @@ use crate::session::{TimeZone, parse_offset_seconds};
 pub(crate) const PARSE_TIMESTAMP: Kernel = Kernel::new("pg.parse_timestamp", |arguments| {
     let zone = parse_zone(arguments.get_literal(1))?;
     let zone = matches!(arguments.return_type, DataType::Timestamp(_, Some(_))).then_some(&zone);
-    let texts = cast(&arguments.get_array(0)?, &DataType::Utf8View)?;
+    let texts = arguments.get_texts(0)?;
     let parse = |text: Option<&str>| text.map(|text| parse_timestamp(text, zone)).transpose();
-    arguments.finish(
-        texts.as_string_view().iter().map(parse).collect::<Result<TimestampMicrosecondArray>>()?,
-    )
+    arguments.finish(texts.iter().map(parse).collect::<Result<TimestampMicrosecondArray>>()?)
+});
+/// `(text) -> interval`.
+pub(crate) const PARSE_INTERVAL: Kernel = Kernel::new("pg.parse_interval", |arguments| {
+    let texts = arguments.get_texts(0)?;
+    let intervals = texts.iter().map(|text| text.map(parse_interval).transpose());
+    arguments.finish(intervals.collect::<Result<IntervalMonthDayNanoArray>>()?)
 });
 /// `(float, timestamp[tz] or interval, literal zone) -> text`.
 pub(crate) const FORMAT: Kernel = Kernel::new("pg.to_text", format_values);
@@ -109,6 +116,28 @@ fn parse_time(text: &str) -> Option<i64> {
     (micros <= MICROS_PER_DAY).then_some(micros)
 }
 
+/// Parses amounts with units, then an optional `[-]H:MM[:SS]`. A number alone means seconds, or
+/// days before a time.
+pub(crate) fn parse_interval(text: &str) -> Result<Interval> {
+    let create_error = || create_input_error("interval", text);
+    let parse_amounts = |amounts, default_unit| {
+        parse_interval_month_day_nano_config(amounts, IntervalParseConfig::new(default_unit))
+            .map_err(|_| create_error())
+    };
+    if !text.contains(':') {
+        return parse_amounts(text, IntervalUnit::Second);
+    }
+    let (amounts, time) = text.trim().rsplit_once(' ').unwrap_or(("0", text.trim()));
+    let (hours, rest) = time.split_once(':').ok_or_else(create_error)?;
+    let sign = if hours.starts_with('-') { -1 } else { 1 };
+    let parts = hours.parse::<i32>().ok().zip(parse_time(&format!("0:{rest}")));
+    let nanos = parts.and_then(|(hours, micros)| {
+        (i64::from(hours) * MICROS_PER_HOUR + sign * micros).checked_mul(NANOS_PER_MICRO)
+    });
+    let time = Interval::new(0, 0, nanos.ok_or_else(create_error)?);
+    parse_amounts(amounts, IntervalUnit::Day)?.checked_add(time).ok_or_else(create_error)
+}
+
 /// Parses a one-dimensional array such as `{a,"b c",NULL}`.
 pub(crate) fn parse_array(text: &str) -> Result<Vec<Option<String>>> {
     let create_error = || create_input_error("array", text);
@@ -168,7 +197,7 @@ fn format_values(arguments: &Arguments) -> Result<ArrayRef> {
     }
 }
 
-fn format_each<A: ArrayAccessor>(
+pub(super) fn format_each<A: ArrayAccessor>(
     values: A,
     write_value: impl Fn(&mut String, A::Item) -> Result<()>,
 ) -> Result<ArrayRef> {

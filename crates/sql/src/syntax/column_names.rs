@@ -13,7 +13,7 @@ use datafusion::sql::sqlparser::ast::{
     TimezoneInfo, TrimWhereField, VisitMut, VisitorMut,
 };
 
-use super::{fold_identifier, fold_object_name, sort_keys};
+use super::{fold_identifier, fold_object_name, normalize, sort_keys};
 
 const ANONYMOUS_NAME: &str = "?column?";
 
@@ -35,29 +35,6 @@ impl ColumnNamer {
         let alias = format!("{name}#{}", self.client_names.len() + 1);
         self.client_names.insert(alias.clone(), name);
         alias
-    }
-
-    /// Renames the aliases that would hide `input_names`, and the bare sort keys that mean them.
-    fn rename_hiding_aliases(&mut self, query: &mut ast::Query, input_names: &HashSet<String>) {
-        let (
-            SetExpr::Select(select),
-            Some(ast::OrderBy { kind: OrderByKind::Expressions(keys), .. }),
-        ) = (&mut *query.body, &mut query.order_by)
-        else {
-            return;
-        };
-        for item in &mut select.projection {
-            let SelectItem::ExprWithAlias { alias, .. } = item else { continue };
-            let name = fold_identifier(alias);
-            if input_names.contains(&name) {
-                *alias = Ident::with_quote('"', self.create_alias(name.clone()));
-                for key in keys.iter_mut() {
-                    if matches!(&key.expr, Expr::Identifier(it) if fold_identifier(it) == name) {
-                        key.expr = Expr::Identifier(alias.clone());
-                    }
-                }
-            }
-        }
     }
 
     fn name_body(&mut self, body: &mut SetExpr, sort_names: &HashSet<String>) {
@@ -100,6 +77,7 @@ impl ColumnNamer {
                 set_alias(item, &name);
             }
         }
+        sort_keys::resolve_distinct_positions(select);
     }
 }
 
@@ -108,21 +86,22 @@ impl VisitorMut for ColumnNamer {
 
     fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Infallible> {
         self.query_depth += 1;
+        sort_keys::resolve_sort_keys(query);
         let sort_names = match query.order_by.as_ref().map(|order_by| &order_by.kind) {
             Some(OrderByKind::Expressions(keys)) => {
                 collect_bare_names(keys.iter().map(|key| &key.expr))
             }
             _ => HashSet::new(),
         };
-        let input_names = sort_keys::resolve_sort_keys(query);
         self.name_body(&mut query.body, &sort_names);
-        if self.query_depth == 1 && !input_names.is_empty() {
-            self.rename_hiding_aliases(query, &input_names);
-        }
         ControlFlow::Continue(())
     }
 
-    fn post_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<Infallible> {
+    fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Infallible> {
+        if self.query_depth == 1 {
+            normalize::pad_result_columns(query);
+        }
+        sort_keys::rename_hiding_aliases(query);
         self.query_depth -= 1;
         ControlFlow::Continue(())
     }

@@ -153,9 +153,16 @@ impl VisitorMut for TreeSize {
 /// Some constructs expand to copies of an operand, so nesting them grows the plan exponentially.
 fn count_levels(expr: &Expr) -> usize {
     let is_copying = match expr {
-        Expr::Between { .. } | Expr::AnyOp { .. } | Expr::AllOp { .. } | Expr::Tuple(_) => true,
+        Expr::Between { .. }
+        | Expr::AnyOp { .. }
+        | Expr::AllOp { .. }
+        | Expr::Tuple(_)
+        | Expr::CompoundFieldAccess { .. } => true,
         Expr::Function(call) => {
-            fold_object_name(&call.name).pop().is_some_and(|name| name == "avg")
+            matches!(
+                fold_object_name(&call.name).pop().as_deref(),
+                Some("avg" | "max_by" | "min_by" | "nullif" | "row")
+            )
         }
         _ => false,
     };

@@ -1,8 +1,10 @@
 //! From text to [`Statement`]s. Everything that can be decided without a table's schema is
 //! decided here, once per prepared statement.
 
+mod aggregates;
 mod column_names;
 mod commands;
+mod joins;
 mod limits;
 mod normalize;
 mod relations;

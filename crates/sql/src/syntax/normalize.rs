@@ -16,19 +16,30 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::parser::Parser;
 use shoal_core::{Error, Result};
 
+use super::joins::{has_marked_join, mark_merging_joins, mark_unqualified_names};
 use super::{
-    DIALECT, break_on_error, create_unsupported_error, fold_identifier, fold_object_name, rows,
+    DIALECT, aggregates, break_on_error, create_unsupported_error, fold_identifier,
+    fold_object_name, rows,
 };
 use crate::binder::markers;
 
 /// The collations that order text by code point, as Shoal does.
 const COLLATIONS: [&str; 4] = ["default", "C", "POSIX", "ucs_basic"];
 
+static MARKED_QUERY: LazyLock<ast::Query> = LazyLock::new(|| {
+    let sql = format!("SELECT * FROM (SELECT 1) AS \"{}\"", markers::UNIFY);
+    let query = Parser::new(&DIALECT).try_with_sql(&sql).and_then(|mut it| it.parse_query());
+    *query.expect("the template is valid SQL")
+});
+
 pub(super) fn normalize_tree(tree: &mut impl VisitMut) -> Result<()> {
-    tree.visit(&mut Normalizer).break_value().map_or(Ok(()), Err)
+    tree.visit(&mut Normalizer::default()).break_value().map_or(Ok(()), Err)
 }
 
-struct Normalizer;
+#[derive(Default)]
+struct Normalizer {
+    merging_join_count: usize,
+}
 
 impl VisitorMut for Normalizer {
     type Break = Error;
@@ -44,6 +55,10 @@ impl VisitorMut for Normalizer {
             if let Some(body) = get_marked_body(&mut cte.query.body) {
                 *cte.query.body = body.clone();
             }
+            if let SetExpr::SetOperation { left, right, .. } = &mut *cte.query.body {
+                mark_body(left, markers::RECURSIVE_TERM);
+                mark_body(right, markers::RECURSIVE_TERM);
+            }
         }
         mark_bodies(&mut query.body, true);
         break_on_error(convert_fetch(query))
@@ -55,6 +70,32 @@ impl VisitorMut for Normalizer {
                 *expr = create_call(markers::BIND, [take_expr(expr)]);
             }
         }
+        let mark = |from| mark_merging_joins(from, &mut self.merging_join_count);
+        select.from = mem::take(&mut select.from).into_iter().map(mark).collect();
+        mark_unqualified_names(select);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        if let TableFactor::NestedJoin { table_with_joins: from, alias } = factor {
+            **from = mark_merging_joins((**from).clone(), &mut self.merging_join_count);
+            if alias.is_some() && has_marked_join(from) {
+                return ControlFlow::Break(create_unsupported_error(
+                    "an alias for a join with USING or NATURAL",
+                ));
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        // In PostgreSQL a sign binds more tightly than `^`, and in the parser less tightly.
+        if let Expr::UnaryOp { op: UnaryOperator::Minus, expr: power } = expr
+            && let Expr::BinaryOp { left: base, op: BinaryOperator::PGExp, .. } = &mut **power
+        {
+            **base = Expr::UnaryOp { op: UnaryOperator::Minus, expr: Box::new(take_expr(base)) };
+            *expr = take_expr(power);
+        }
         ControlFlow::Continue(())
     }
 
@@ -65,11 +106,6 @@ impl VisitorMut for Normalizer {
 
 /// Wraps each `VALUES` and the outermost set operation in a derived table that the binder plans.
 fn mark_bodies(body: &mut SetExpr, is_outermost: bool) {
-    static TEMPLATE: LazyLock<SetExpr> = LazyLock::new(|| {
-        let sql = format!("SELECT * FROM (SELECT 1) AS \"{}\"", markers::UNIFY);
-        let query = Parser::new(&DIALECT).try_with_sql(&sql).and_then(|mut it| it.parse_query());
-        *query.expect("the template is valid SQL").body
-    });
     let is_marked = match body {
         SetExpr::SetOperation { left, right, .. } => {
             mark_bodies(left, false);
@@ -80,9 +116,26 @@ fn mark_bodies(body: &mut SetExpr, is_outermost: bool) {
         _ => false,
     };
     if is_marked {
-        let original = mem::replace(body, TEMPLATE.clone());
-        *get_marked_body(body).expect("the template is marked") = original;
+        mark_body(body, markers::UNIFY);
     }
+}
+
+fn mark_body(body: &mut SetExpr, marker: &str) {
+    let mut query = MARKED_QUERY.clone();
+    mem::swap(body, &mut query.body);
+    *body = *create_marked_query(marker, query).body;
+}
+
+/// Returns `SELECT * FROM (<query>) AS <marker>`.
+pub(super) fn create_marked_query(marker: &str, query: ast::Query) -> ast::Query {
+    let mut marked = MARKED_QUERY.clone();
+    if let SetExpr::Select(select) = &mut *marked.body
+        && let TableFactor::Derived { subquery, alias: Some(alias), .. } =
+            &mut select.from[0].relation
+    {
+        (**subquery, alias.name.value) = (query, marker.to_owned());
+    }
+    marked
 }
 
 fn get_marked_body(body: &mut SetExpr) -> Option<&mut SetExpr> {
@@ -135,6 +188,12 @@ fn normalize_expr(expr: Expr) -> Result<Expr> {
         {
             create_call("current_schema", [])
         }
+        // DataFusion doesn't parse a time of day in an interval.
+        Expr::Interval(ast::Interval { value, leading_field: None, .. })
+            if value.to_string().contains(':') =>
+        {
+            normalize_cast(*value, DataType::Interval { fields: None, precision: None })
+        }
         Expr::TypedString(literal) => normalize_cast(Expr::Value(literal.value), literal.data_type),
         Expr::Cast {
             kind: CastKind::Cast | CastKind::DoubleColon,
@@ -147,8 +206,8 @@ fn normalize_expr(expr: Expr) -> Result<Expr> {
         {
             expr
         }
-        Expr::UnaryOp { op: UnaryOperator::Minus, .. }
-        | Expr::Between { .. }
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr } => create_call(markers::NEGATE, [*expr]),
+        Expr::Between { .. }
         | Expr::Case { .. }
         | Expr::InList { .. }
         | Expr::InSubquery { .. }
@@ -156,11 +215,13 @@ fn normalize_expr(expr: Expr) -> Result<Expr> {
         | Expr::IsDistinctFrom(..)
         | Expr::IsNotDistinctFrom(..) => create_call(markers::BIND, [expr]),
         Expr::AnyOp { left, compare_op, right, is_some } => match get_marked_subquery(&right) {
-            Some(right) => Expr::AnyOp { left, compare_op, right, is_some },
+            Some(right) => {
+                create_call(markers::BIND, [Expr::AnyOp { left, compare_op, right, is_some }])
+            }
             None => create_call(markers::ANY, [*left, *right, create_string(compare_op)]),
         },
         Expr::AllOp { left, compare_op, right } => match get_marked_subquery(&right) {
-            Some(right) => Expr::AllOp { left, compare_op, right },
+            Some(right) => create_call(markers::BIND, [Expr::AllOp { left, compare_op, right }]),
             None => create_call(markers::ALL, [*left, *right, create_string(compare_op)]),
         },
         Expr::BinaryOp { left, op: BinaryOperator::PGExp, right } => {
@@ -204,24 +265,47 @@ fn get_marked_subquery(expr: &Expr) -> Option<Box<Expr>> {
 }
 
 fn normalize_cast(operand: Expr, data_type: DataType) -> Expr {
+    let fixed_length = get_fixed_length(&data_type);
     let max_length = match &data_type {
         DataType::Numeric(ExactNumberInfo::None) | DataType::Decimal(ExactNumberInfo::None) => {
             return create_call(markers::NUMERIC, [operand]);
         }
-        DataType::Char(None) | DataType::Character(None) => Some(1),
         DataType::Varchar(Some(CharacterLength::IntegerLength { length, .. }))
-        | DataType::CharacterVarying(Some(CharacterLength::IntegerLength { length, .. }))
-        | DataType::Char(Some(CharacterLength::IntegerLength { length, .. }))
-        | DataType::Character(Some(CharacterLength::IntegerLength { length, .. })) => Some(*length),
-        _ => None,
+        | DataType::CharacterVarying(Some(CharacterLength::IntegerLength { length, .. })) => {
+            Some(*length)
+        }
+        _ => fixed_length,
     };
     let data_type = if max_length.is_some() { DataType::Text } else { data_type };
     let cast =
         Expr::Cast { kind: CastKind::Cast, expr: Box::new(operand), data_type, format: None };
     let cast = create_call(markers::BIND, [cast]);
-    match max_length {
-        Some(length) => create_call("left", [cast, create_number(length)]),
-        None => cast,
+    let Some(max_length) = max_length else { return cast };
+    let text = create_call("left", [cast, create_number(max_length)]);
+    if fixed_length.is_some() { create_call("rtrim", [text]) } else { text }
+}
+
+/// Returns the `n` of `char(n)`.
+fn get_fixed_length(data_type: &DataType) -> Option<u64> {
+    match data_type {
+        DataType::Char(length) | DataType::Character(length) => match length {
+            Some(CharacterLength::IntegerLength { length, .. }) => Some(*length),
+            _ => Some(1),
+        },
+        _ => None,
+    }
+}
+
+/// Comparisons and most functions ignore the padding of `char(n)`, so only a result column has it.
+pub(super) fn pad_result_columns(query: &mut ast::Query) {
+    let SetExpr::Select(select) = &mut *query.body else { return };
+    for item in &mut select.projection {
+        if let SelectItem::ExprWithAlias { expr, .. } = item
+            && let Expr::Cast { data_type, .. } = expr
+            && let Some(length) = get_fixed_length(data_type)
+        {
+            *expr = create_call("rpad", [take_expr(expr), create_number(length)]);
+        }
     }
 }
 
@@ -232,54 +316,59 @@ fn normalize_function(mut function: Function) -> Result<Expr> {
         function.name.0.remove(0);
     }
     match parts.join(".").as_str() {
-        "sum" | "avg" => Ok(create_call(markers::BIND, [Expr::Function(function)])),
+        "avg" | "lag" | "lead" | "max" | "min" | "sum" => {
+            Ok(create_call(markers::BIND, [Expr::Function(function)]))
+        }
+        // DataFusion's own can't remove a row from a moving frame.
+        name @ ("bool_and" | "bool_or") if function.over.is_some() => {
+            let name = Ident::new(if name == "bool_and" { "min" } else { "max" }).into();
+            Ok(Expr::Function(Function { name, ..function }))
+        }
         "sign" => Ok(Expr::Function(Function { name: Ident::new("signum").into(), ..function })),
         "variance" => Ok(Expr::Function(Function { name: Ident::new("var").into(), ..function })),
-        "percentile_cont" => normalize_percentile(function, markers::PERCENTILE_CONTINUOUS),
-        "percentile_disc" => normalize_percentile(function, markers::PERCENTILE_DISCRETE),
+        "approx_percentile" => aggregates::normalize_approximate_percentile(function),
+        "max_by" => aggregates::normalize_extremum(function, OrderBySort::Desc),
+        "min_by" => aggregates::normalize_extremum(function, OrderBySort::Asc),
+        "percentile_cont" => {
+            aggregates::normalize_percentile(function, markers::PERCENTILE_CONTINUOUS)
+        }
+        "percentile_disc" => {
+            aggregates::normalize_percentile(function, markers::PERCENTILE_DISCRETE)
+        }
         _ => Ok(Expr::Function(function)),
     }
 }
 
-/// `percentile(f) WITHIN GROUP (ORDER BY x)` becomes `marker(array_agg(x), f, direction)`.
-fn normalize_percentile(function: Function, marker: &str) -> Result<Expr> {
-    let (FunctionArguments::List(list), [key], None) =
-        (&function.args, &function.within_group[..], &function.over)
-    else {
-        return Err(create_unsupported_error("a percentile with OVER or without WITHIN GROUP"));
-    };
-    let [FunctionArg::Unnamed(FunctionArgExpr::Expr(fraction))] = &list.args[..] else {
-        return Err(create_unsupported_error("a percentile without exactly one argument"));
-    };
-    let direction = match &key.options.sort {
-        None | Some(OrderBySort::Asc) => "ASC",
-        Some(OrderBySort::Desc) => "DESC",
-        Some(_) => return Err(create_unsupported_error("ORDER BY with USING")),
-    };
-    let values = Function {
-        filter: function.filter.clone(),
-        ..create_function("array_agg", [key.expr.clone()])
-    };
-    Ok(create_call(marker, [Expr::Function(values), fraction.clone(), create_string(direction)]))
+/// Returns `None` if the call has `DISTINCT`, `ORDER BY`, or a named or wildcard argument.
+pub(super) fn list_plain_arguments(function: &Function) -> Option<Vec<&Expr>> {
+    let FunctionArguments::List(list) = &function.args else { return None };
+    if list.duplicate_treatment.is_some() || !list.clauses.is_empty() {
+        return None;
+    }
+    let arguments = list.args.iter().map(|argument| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
+        _ => None,
+    });
+    arguments.collect()
 }
 
-fn take_expr(expr: &mut Expr) -> Expr {
+pub(super) fn take_expr(expr: &mut Expr) -> Expr {
     mem::replace(expr, Expr::value(Value::Null))
 }
 
-fn create_string(text: impl ToString) -> Expr {
+pub(super) fn create_string(text: impl ToString) -> Expr {
     Expr::value(Value::SingleQuotedString(text.to_string()))
 }
 
-fn create_number(number: u64) -> Expr {
+pub(super) fn create_number(number: u64) -> Expr {
     Expr::value(Value::Number(number.to_string(), false))
 }
 
-fn create_call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Expr {
+pub(super) fn create_call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Expr {
     Expr::Function(create_function(name, arguments))
 }
 
-fn create_function(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Function {
+pub(super) fn create_function(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Function {
     let args =
         arguments.into_iter().map(|it| FunctionArg::Unnamed(FunctionArgExpr::Expr(it))).collect();
     Function {

@@ -169,6 +169,6 @@ fn check_table_function(name: &mut ObjectName, alias: &mut Option<TableAlias>) -
     Ok(())
 }
 
-fn create_alias(name: &str) -> TableAlias {
+pub(super) fn create_alias(name: &str) -> TableAlias {
     TableAlias { explicit: true, name: Ident::with_quote('"', name), columns: Vec::new(), at: None }
 }

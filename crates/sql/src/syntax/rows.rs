@@ -9,10 +9,13 @@ use datafusion::sql::sqlparser::ast::BinaryOperator::{
 use datafusion::sql::sqlparser::ast::{Expr, UnaryOperator};
 use itertools::Itertools;
 
+use super::fold_object_name;
+use super::normalize::list_plain_arguments;
+
 /// The expansion of `<` is two levels deeper for each field.
 const MAX_FIELD_COUNT: usize = 32;
 
-/// Returns the expansion of `expr` if it compares rows of equal length.
+/// Returns the expansion of `expr` if it compares rows of equal length or tests a row for NULL.
 pub(super) fn expand_row_comparison(expr: &Expr) -> Option<Expr> {
     match expr {
         Expr::BinaryOp { left, op, right } => compare_rows(left, op, right),
@@ -26,12 +29,38 @@ pub(super) fn expand_row_comparison(expr: &Expr) -> Option<Expr> {
                 test
             })
         }
+        Expr::Between { expr, negated: false, low, high } => {
+            Some(combine(compare_rows(expr, &GtEq, low)?, And, compare_rows(expr, &LtEq, high)?))
+        }
+        Expr::Between { expr, negated: true, low, high } => {
+            Some(combine(compare_rows(expr, &Lt, low)?, Or, compare_rows(expr, &Gt, high)?))
+        }
+        Expr::IsNull(row) => test_fields(row, Expr::IsNull),
+        Expr::IsNotNull(row) => test_fields(row, Expr::IsNotNull),
         _ => None,
     }
 }
 
+/// Returns the fields of `(a, b)` or `ROW(a, b)`.
+fn list_fields(expr: &Expr) -> Option<Vec<&Expr>> {
+    match expr {
+        Expr::Tuple(fields) => Some(fields.iter().collect()),
+        Expr::Function(call) if fold_object_name(&call.name) == ["row"] => {
+            list_plain_arguments(call)
+        }
+        Expr::Nested(inner) => list_fields(inner),
+        _ => None,
+    }
+}
+
+/// A row is NULL, or not NULL, only if all of its fields are.
+fn test_fields(row: &Expr, create_test: fn(Box<Expr>) -> Expr) -> Option<Expr> {
+    let tests = list_fields(row)?.into_iter().map(|field| create_test(Box::new(field.clone())));
+    tests.tree_reduce(|left, right| combine(left, And, right))
+}
+
 fn compare_rows(left: &Expr, operator: &BinaryOperator, right: &Expr) -> Option<Expr> {
-    let (Expr::Tuple(left), Expr::Tuple(right)) = (left, right) else { return None };
+    let (left, right) = (list_fields(left)?, list_fields(right)?);
     if left.len() != right.len() || left.len() > MAX_FIELD_COUNT {
         return None;
     }

@@ -130,3 +130,16 @@ async fn values_that_cannot_be_exact_are_refused() {
         );
     }
 }
+
+#[tokio::test]
+async fn field_ids_do_not_prevent_unions() {
+    for sql in [
+        "WITH RECURSIVE r(n) AS (SELECT id FROM freight.shipments UNION ALL
+            SELECT n + 3 FROM r WHERE n < 9) SELECT count(*) + 1 FROM r",
+        "WITH RECURSIVE r(n) AS (SELECT 1::bigint UNION
+            SELECT s.id FROM r JOIN freight.shipments s ON s.id = n) SELECT * FROM r",
+        "SELECT coalesce(id, id) FROM freight.shipments UNION SELECT 1",
+    ] {
+        assert_eq!(run_query(&create_session(), sql, &[]).await.unwrap(), [["1"]], "{sql}");
+    }
+}

@@ -1,5 +1,6 @@
 //! An in-memory catalog, and execution of a plan after a round trip through its serialised form.
 
+use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
 use arrow::array::{ArrayRef, RecordBatch};
@@ -45,9 +46,13 @@ impl TableResolver for TestCatalog {
             ("local_at", DataType::Timestamp(TimeUnit::Microsecond, None)),
             ("created_at", DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()))),
         ];
-        let fields = columns.map(|(name, data_type)| Field::new(name, data_type, true));
+        let fields = columns.into_iter().zip(1..).map(|((name, data_type), id): (_, i32)| {
+            let metadata = HashMap::from([("PARQUET:field_id".to_owned(), id.to_string())]);
+            Field::new(name, data_type, true).with_metadata(metadata)
+        });
         Ok(Arc::new(
-            MemTable::try_new(Arc::new(Schema::new(fields.to_vec())), vec![vec![]]).unwrap(),
+            MemTable::try_new(Arc::new(Schema::new(fields.collect::<Vec<_>>())), vec![vec![]])
+                .unwrap(),
         ))
     }
 }

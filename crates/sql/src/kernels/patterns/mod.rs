@@ -1,6 +1,7 @@
 //! The template patterns of `to_char`, `to_timestamp` and `to_date`.
 
 mod format;
+mod numbers;
 mod parse;
 
 use datafusion::common::{DataFusionError, Result};
@@ -11,6 +12,8 @@ use crate::error::wrap_error;
 
 /// `(timestamp[tz], pattern, literal zone) -> text`.
 pub(crate) const FORMAT: Kernel = Kernel::new("pg.to_char", format::format_timestamps);
+/// `(numeric or float, pattern) -> text`.
+pub(crate) const FORMAT_NUMBER: Kernel = Kernel::new("pg.number_to_char", numbers::format_numbers);
 /// `(text, pattern, literal zone) -> timestamp[tz]`.
 pub(crate) const PARSE: Kernel = Kernel::new("pg.to_timestamp", parse::parse_timestamps);
 

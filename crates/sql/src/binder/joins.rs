@@ -1,0 +1,122 @@
+//! The merged columns of `JOIN … USING` and `NATURAL JOIN`.
+//!
+//! DataFusion merges nothing. It takes an unqualified key from the left table, or for `*` from the
+//! table whose name sorts first, although an outer join may have made that column NULL. So a real
+//! merged column is projected in front, under a qualifier that sorts first, and is listed among the
+//! join's keys while names are resolved. DataFusion then prefers it and hides the others from `*`.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{
+    Column, DFSchema, Dependency, FunctionalDependence, FunctionalDependencies, JoinConstraint,
+    JoinType, Result, TableReference,
+};
+use datafusion::logical_expr::{Expr, Join, LogicalPlan, Projection};
+use itertools::Itertools;
+use shoal_core::ErrorKind;
+
+use super::types::{INTERVAL, Operand};
+use super::{Binder, call_builtin, markers};
+use crate::error::wrap_error;
+
+impl Binder {
+    /// Projects the merged columns of the join `plan` under `qualifier`, before its other columns.
+    pub(super) fn merge_join_keys(
+        &self,
+        plan: LogicalPlan,
+        qualifier: &str,
+    ) -> Result<LogicalPlan> {
+        let mut join = match plan {
+            LogicalPlan::Join(join) if join.filter.is_none() && !join.on.is_empty() => join,
+            _ => {
+                let message =
+                    "USING or NATURAL without a common column of a hashable type is not supported";
+                return Err(wrap_error(ErrorKind::Unsupported, message));
+            }
+        };
+        let (mut exprs, mut columns) = (Vec::new(), join.schema.columns());
+        for (left, right) in join.on.clone() {
+            let name = left.qualified_name().1;
+            let mut keys = self.unify(Operand::from_list(vec![left, right], &join.schema)?)?;
+            let value = match join.join_type {
+                JoinType::Full => call_builtin("coalesce", keys),
+                JoinType::Right => keys.swap_remove(1),
+                _ => keys.swap_remove(0),
+            };
+            exprs.push(value.alias_qualified(Some(TableReference::bare(qualifier)), &name));
+            // A pair of equal columns only names a column. `bind_join_keys` removes it.
+            let namesakes = columns.iter().filter(|column| column.name == name).cloned();
+            let namesakes = namesakes
+                .chain([Column::new(Some(TableReference::bare(qualifier)), &name)])
+                .map(Expr::Column);
+            join.on.extend(namesakes.map(|column| (column.clone(), column)));
+            columns.retain(|column| !(column.name == name && is_merged(column)));
+        }
+        exprs.extend(columns.into_iter().map(Expr::Column));
+        let projection = Projection::try_new(exprs, Arc::new(LogicalPlan::Join(join)))?;
+        declare_copies(projection).map(LogicalPlan::Projection)
+    }
+
+    /// Converts the keys of `USING`, `NATURAL`, `INTERSECT` and `EXCEPT` as `=` would. At this
+    /// stage no other join has keys.
+    pub(super) fn bind_join_keys(&self, join: &mut Join) -> Result<()> {
+        if join.join_constraint == JoinConstraint::Using {
+            join.on.retain(|(left, right)| left != right);
+            join.join_constraint = JoinConstraint::On;
+        }
+        for (left, right) in &mut join.on {
+            let operands = vec![
+                Operand::new(left.clone(), join.left.schema())?,
+                Operand::new(right.clone(), join.right.schema())?,
+            ];
+            if operands[0].data_type != operands[1].data_type || operands[0].data_type == INTERVAL {
+                let keys = self.unify_for_comparison(operands)?;
+                (*left, *right) = keys.into_iter().collect_tuple().unwrap_or_default();
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Declares that a merged column and the column that it copies determine each other, so that a
+/// query may group by one and select the other.
+fn declare_copies(mut projection: Projection) -> Result<Projection> {
+    let mut dependencies = Vec::new();
+    for (index, expr) in projection.expr.iter().enumerate() {
+        let Expr::Alias(alias) = expr else { break };
+        if let Some(original) = projection.expr.iter().position(|other| *other == *alias.expr) {
+            dependencies.extend([(index, original), (original, index)].map(|(source, target)| {
+                FunctionalDependence::new(vec![source], vec![target], false)
+                    .with_mode(Dependency::Multi)
+            }));
+        }
+    }
+    let schema = Arc::unwrap_or_clone(projection.schema);
+    projection.schema =
+        Arc::new(schema.with_functional_dependencies(FunctionalDependencies::new(dependencies))?);
+    Ok(projection)
+}
+
+/// Qualifies each unqualified name that means a merged column. DataFusion does that only after
+/// the binder has needed its type.
+pub(super) fn qualify_merged_columns(expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    let qualify = |node: Expr| {
+        if let Expr::Column(Column { relation: None, name, .. }) = &node
+            && let Some(merged) = find_merged_column(name, schema)
+        {
+            return Ok(Transformed::yes(merged));
+        }
+        Ok(Transformed::no(node))
+    };
+    expr.transform_up(qualify).data()
+}
+
+pub(super) fn find_merged_column(name: &str, schema: &DFSchema) -> Option<Expr> {
+    let columns = schema.columns_with_unqualified_name(name).into_iter();
+    columns.filter(is_merged).exactly_one().ok().map(Expr::Column)
+}
+
+fn is_merged(column: &Column) -> bool {
+    column.relation.as_ref().is_some_and(|relation| relation.table().starts_with(markers::USING))
+}

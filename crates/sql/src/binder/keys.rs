@@ -1,0 +1,175 @@
+//! The keys of sorts, groups, windows and `JOIN … USING`, for which DataFusion's planner has no hook.
+//!
+//! Arrow compares intervals field by field, so an interval key is replaced by its length. It
+//! sorts floats by their bits, so a float key loses the sign of a zero or a NaN. Every operator
+//! keeps the names and types of its columns.
+
+use std::mem;
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{DFSchema, Result};
+use datafusion::functions_aggregate::expr_fn::min;
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::{
+    Aggregate, Distinct, DistinctOn, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, ident,
+};
+use itertools::Itertools;
+use shoal_core::ErrorKind;
+
+use super::Binder;
+use super::relations::list_columns;
+use super::types::{INTERVAL, create_decimal_type};
+use crate::error::wrap_error;
+use crate::kernels::{floats, interval};
+
+impl Binder {
+    /// Binds the keys of every operator in `plan` and in its subqueries.
+    pub(crate) fn bind_keys(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let bind_operator = |mut plan: LogicalPlan| {
+            match &mut plan {
+                LogicalPlan::Join(join) => self.bind_join_keys(join)?,
+                LogicalPlan::Sort(sort) => {
+                    let keys = sort.expr.iter_mut().map(|key| &mut key.expr);
+                    normalize_keys(keys, sort.input.schema())?;
+                }
+                LogicalPlan::Distinct(distinct) => bind_distinct_keys(distinct)?,
+                LogicalPlan::Aggregate(_) | LogicalPlan::Window(_) => plan = bind_calls(plan)?,
+                _ => return Ok(Transformed::no(plan)),
+            }
+            match plan {
+                LogicalPlan::Aggregate(aggregate) => bind_group_keys(aggregate),
+                _ => Ok(plan),
+            }
+            .map(Transformed::yes)
+        };
+        plan.transform_up_with_subqueries(bind_operator).data()
+    }
+}
+
+/// Returns the length by which an interval compares.
+pub(super) fn measure_interval(value: Expr) -> Result<Expr> {
+    interval::TO_MICROS.call([value], &create_decimal_type(0))
+}
+
+/// Applies `select`, which returns one of its arguments, to `values` in the order of their lengths.
+pub(super) fn select_interval(
+    values: impl IntoIterator<Item = Expr>,
+    select: impl FnOnce(Vec<Expr>) -> Expr,
+) -> Result<Expr> {
+    interval::DECODE
+        .call([select(values.into_iter().map(encode_interval).try_collect()?)], &INTERVAL)
+}
+
+pub(super) fn encode_interval(value: Expr) -> Result<Expr> {
+    interval::ENCODE.call([value], &interval::ENCODED_TYPE)
+}
+
+fn is_interval(expr: &Expr, schema: &DFSchema) -> bool {
+    expr.get_type(schema).is_ok_and(|data_type| data_type == INTERVAL)
+}
+
+fn normalize_keys<'a>(
+    keys: impl IntoIterator<Item = &'a mut Expr>,
+    schema: &DFSchema,
+) -> Result<()> {
+    for key in keys {
+        match key.get_type(schema) {
+            Ok(INTERVAL) => *key = measure_interval(mem::take(key))?,
+            Ok(data_type @ (DataType::Float32 | DataType::Float64)) => {
+                *key = floats::NORMALIZE.call([mem::take(key)], &data_type)?;
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+fn bind_distinct_keys(distinct: &mut Distinct) -> Result<()> {
+    if let Distinct::All(input) = distinct
+        && input.schema().fields().iter().any(|field| *field.data_type() == INTERVAL)
+    {
+        let columns = list_columns(input);
+        *distinct =
+            Distinct::On(DistinctOn::try_new(columns.clone(), columns, None, Arc::clone(input))?);
+    }
+    let Distinct::On(DistinctOn { on_expr, sort_expr, input, .. }) = distinct else {
+        return Ok(());
+    };
+    let sort_keys = sort_expr.iter_mut().flatten().map(|key| &mut key.expr);
+    normalize_keys(on_expr.iter_mut().chain(sort_keys), input.schema())
+}
+
+/// Binds the `ORDER BY`, `PARTITION BY` and `DISTINCT` of each aggregate or window function.
+fn bind_calls(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let (names, schema) = (NamePreserver::new(&plan), Arc::clone(plan.inputs()[0].schema()));
+    let bind_call = |mut call: Expr| {
+        let (name, is_distinct, arguments, partition_keys, sort_keys) = match &mut call {
+            Expr::AggregateFunction(aggregate) => {
+                let params = &mut aggregate.params;
+                (
+                    aggregate.func.name(),
+                    params.distinct,
+                    &mut params.args,
+                    &mut [][..],
+                    &mut params.order_by,
+                )
+            }
+            Expr::WindowFunction(window) => {
+                let params = &mut window.params;
+                (
+                    window.fun.name(),
+                    params.distinct,
+                    &mut params.args,
+                    &mut params.partition_by[..],
+                    &mut params.order_by,
+                )
+            }
+            _ => return Ok(Transformed::no(call)),
+        };
+        if is_distinct && arguments.iter().any(|argument| is_interval(argument, &schema)) {
+            if name != "count" {
+                let message = format!("{name}(DISTINCT interval) is not supported");
+                return Err(wrap_error(ErrorKind::Unsupported, message));
+            }
+            normalize_keys(arguments, &schema)?;
+        }
+        let sort_keys = sort_keys.iter_mut().map(|key| &mut key.expr);
+        normalize_keys(partition_keys.iter_mut().chain(sort_keys), &schema)?;
+        Ok(Transformed::yes(call))
+    };
+    let bind_expr = |expr: Expr| {
+        let name = names.save(&expr);
+        Ok(expr.transform_up(bind_call)?.update_data(|expr| name.restore(expr)))
+    };
+    plan.map_expressions(bind_expr).data()
+}
+
+/// Groups by the length of each interval key, and returns one of the group's intervals for it.
+fn bind_group_keys(aggregate: Aggregate) -> Result<LogicalPlan> {
+    let input_schema = aggregate.input.schema();
+    if let [Expr::GroupingSet(sets)] = &aggregate.group_expr[..]
+        && sets.distinct_expr().into_iter().any(|key| is_interval(key, input_schema))
+    {
+        let message = "an interval key in ROLLUP, CUBE or GROUPING SETS is not supported";
+        return Err(wrap_error(ErrorKind::Unsupported, message));
+    }
+    let indices =
+        aggregate.group_expr.iter().positions(|key| is_interval(key, input_schema)).collect_vec();
+    if indices.is_empty() {
+        return Ok(LogicalPlan::Aggregate(aggregate));
+    }
+    let Aggregate { input, mut group_expr, mut aggr_expr, schema, .. } = aggregate;
+    let mut columns = schema.columns().into_iter().map(Expr::Column).collect_vec();
+    for index in indices {
+        let (key, name) = (mem::take(&mut group_expr[index]), format!("interval#{index}"));
+        aggr_expr.push(min(encode_interval(key.clone())?).alias(&name));
+        group_expr[index] = measure_interval(key)?.alias(format!("length#{index}"));
+        let (qualifier, field) = schema.qualified_field(index);
+        let value = interval::DECODE.call([ident(name)], &INTERVAL)?;
+        columns[index] = value.alias_qualified(qualifier.cloned(), field.name());
+    }
+    let grouped = LogicalPlan::Aggregate(Aggregate::try_new(input, group_expr, aggr_expr)?);
+    LogicalPlanBuilder::from(grouped).project(columns)?.build()
+}

@@ -1,0 +1,167 @@
+//! `format`, the quoting functions, and the escapes of `regexp_replace`.
+
+use std::collections::HashSet;
+use std::fmt::Write;
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{Array, ArrayRef, StringViewArray, StringViewBuilder};
+use datafusion::common::{DataFusionError, Result};
+use shoal_core::ErrorKind;
+
+use super::text::format_each;
+use super::{Arguments, Kernel};
+use crate::error::wrap_error;
+
+/// `(pattern, text…) -> text`.
+pub(crate) const FORMAT: Kernel = Kernel::new("pg.format", format_rows);
+/// `(text) -> text`.
+pub(crate) const QUOTE_IDENTIFIER: Kernel =
+    Kernel::new("pg.quote_ident", |it| format_each(&it.get_texts(0)?, write_identifier));
+/// `(text) -> text`.
+pub(crate) const QUOTE_LITERAL: Kernel =
+    Kernel::new("pg.quote_literal", |it| format_each(&it.get_texts(0)?, write_literal));
+/// `(text) -> text`: from PostgreSQL's syntax for a replacement to that of the `regex` crate.
+pub(crate) const TRANSLATE_REPLACEMENT: Kernel =
+    Kernel::new("pg.translate_replacement", |it| format_each(&it.get_texts(0)?, write_replacement));
+
+/// The keywords that PostgreSQL doesn't accept as a name in every position.
+const KEYWORDS: &str = "\
+    all analyse analyze and any array as asc asymmetric authorization between bigint binary bit \
+    boolean both case cast char character check coalesce collate collation column concurrently \
+    constraint create cross current_catalog current_date current_role current_schema \
+    current_time current_timestamp current_user dec decimal default deferrable desc distinct do \
+    else end except exists extract false fetch float for foreign freeze from full grant greatest \
+    group grouping having ilike in initially inner inout int integer intersect interval into is \
+    isnull join json json_array json_arrayagg json_exists json_object json_objectagg json_query \
+    json_scalar json_serialize json_table json_value lateral leading least left like limit \
+    localtime localtimestamp merge_action national natural nchar none normalize not notnull null \
+    nullif numeric offset on only or order out outer overlaps overlay placing position precision \
+    primary real references returning right row select session_user setof similar smallint some \
+    substring symmetric system_user table tablesample then time timestamp to trailing treat trim \
+    true union unique user using values varchar variadic verbose when where window with \
+    xmlattributes xmlconcat xmlelement xmlexists xmlforest xmlnamespaces xmlparse xmlpi xmlroot \
+    xmlserialize xmltable";
+
+enum Item {
+    Literal(String),
+    Specifier { conversion: char, argument_index: usize, width: u16, is_left_aligned: bool },
+}
+
+fn write_identifier(output: &mut String, name: &str) -> Result<()> {
+    static KEYWORD_SET: LazyLock<HashSet<&str>> = LazyLock::new(|| KEYWORDS.split(' ').collect());
+    let is_plain = name.starts_with(|it: char| !it.is_ascii_digit())
+        && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
+        && !KEYWORD_SET.contains(name);
+    if is_plain {
+        output.push_str(name);
+        return Ok(());
+    }
+    Ok(write!(output, "\"{}\"", name.replace('"', "\"\""))?)
+}
+
+fn write_literal(output: &mut String, text: &str) -> Result<()> {
+    let prefix = if text.contains('\\') { "E" } else { "" };
+    Ok(write!(output, "{prefix}'{}'", text.replace('\\', "\\\\").replace('\'', "''"))?)
+}
+
+fn write_replacement(output: &mut String, text: &str) -> Result<()> {
+    let mut characters = text.chars().peekable();
+    while let Some(character) = characters.next() {
+        match character {
+            '$' => output.push_str("$$"),
+            '\\' => match characters.next_if(|next| matches!(next, '1'..='9' | '&' | '\\')) {
+                Some('&') => output.push_str("${0}"),
+                Some(digit @ '1'..='9') => write!(output, "${{{digit}}}")?,
+                // The empty reference keeps DataFusion from reading a following digit as a group.
+                _ => output.push_str("\\${none}"),
+            },
+            _ => output.push(character),
+        }
+    }
+    Ok(())
+}
+
+fn format_rows(arguments: &Arguments) -> Result<ArrayRef> {
+    let columns = (1..arguments.values.len() - 1).map(|index| arguments.get_texts(index));
+    let columns: Vec<_> = columns.collect::<Result<_>>()?;
+    let (mut results, mut text) = (StringViewBuilder::new(), String::new());
+    let compile = |pattern: &str| compile_pattern(pattern, columns.len());
+    arguments.for_each_compiled(0, compile, |row, items| {
+        text.clear();
+        for item in items.into_iter().flatten() {
+            write_item(&mut text, item, &columns, row)?;
+        }
+        results.append_option(items.map(|_| &text));
+        Ok(())
+    })?;
+    Ok(Arc::new(results.finish()))
+}
+
+fn write_item(
+    output: &mut String,
+    item: &Item,
+    columns: &[StringViewArray],
+    row: usize,
+) -> Result<()> {
+    match *item {
+        Item::Literal(ref text) => output.push_str(text),
+        Item::Specifier { conversion, argument_index, width, is_left_aligned } => {
+            let (column, start) = (&columns[argument_index], output.len());
+            match (conversion, column.is_valid(row).then(|| column.value(row))) {
+                ('I', Some(name)) => write_identifier(output, name)?,
+                ('I', None) => return Err(create_format_error("NULL cannot be an identifier")),
+                ('L', Some(text)) => write_literal(output, text)?,
+                ('L', None) => output.push_str("NULL"),
+                (_, text) => output.push_str(text.unwrap_or_default()),
+            }
+            let padding = usize::from(width).saturating_sub(output[start..].chars().count());
+            output.insert_str(
+                if is_left_aligned { output.len() } else { start },
+                &" ".repeat(padding),
+            );
+        }
+    }
+    Ok(())
+}
+
+/// A specifier is `%[position$][-][width]conversion`.
+fn compile_pattern(mut pattern: &str, argument_count: usize) -> Result<Vec<Item>> {
+    let (mut items, mut position) = (Vec::new(), 0);
+    while let Some((literal, rest)) = pattern.split_once('%') {
+        items.push(Item::Literal(literal.to_owned()));
+        if let Some(rest) = rest.strip_prefix('%') {
+            items.push(Item::Literal("%".to_owned()));
+            pattern = rest;
+            continue;
+        }
+        let create_error =
+            || create_format_error("a specifier must be %[position$][-][width] and s, I or L");
+        let end = rest.find(['s', 'I', 'L']).ok_or_else(create_error)?;
+        let options;
+        (position, options) = match rest[..end].split_once('$') {
+            Some((digits, options)) => (digits.parse().map_err(|_| create_error())?, options),
+            None => (position + 1, &rest[..end]),
+        };
+        if !(1..=argument_count).contains(&position) {
+            return Err(create_format_error(&format!("there is no argument {position}")));
+        }
+        let digits = options.trim_start_matches('-');
+        items.push(Item::Specifier {
+            conversion: char::from(rest.as_bytes()[end]),
+            argument_index: position - 1,
+            width: if digits.is_empty() {
+                0
+            } else {
+                digits.parse().map_err(|_| create_error())?
+            },
+            is_left_aligned: options.starts_with('-'),
+        });
+        pattern = &rest[end + 1..];
+    }
+    items.push(Item::Literal(pattern.to_owned()));
+    Ok(items)
+}
+
+fn create_format_error(reason: &str) -> DataFusionError {
+    wrap_error(ErrorKind::InvalidParameter, format!("invalid call of format: {reason}"))
+}
