@@ -6,14 +6,17 @@ use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
 use datafusion::prelude::SessionConfig;
 
+use crate::filter_pushdown::create_logical_rules;
 use crate::kernels::{self, moving_sum::MOVING_SUM};
 use crate::sort_barriers::create_physical_rules;
 
 /// Built once per process. A clone shares the function registries and the rule lists.
 static SHARED_STATE: LazyLock<SessionState> = LazyLock::new(|| {
     let builder = SessionStateBuilder::new().with_config(create_session_config());
-    let mut builder =
-        builder.with_default_features().with_physical_optimizer_rules(create_physical_rules());
+    let mut builder = builder
+        .with_default_features()
+        .with_optimizer_rules(create_logical_rules())
+        .with_physical_optimizer_rules(create_physical_rules());
     builder.scalar_functions().get_or_insert_default().extend(kernels::create_functions());
     builder.aggregate_functions().get_or_insert_default().push(Arc::clone(&MOVING_SUM));
     builder.build()

@@ -6,7 +6,9 @@
 
 mod binder;
 mod context;
+mod correlation;
 mod error;
+mod filter_pushdown;
 mod kernels;
 mod planner;
 mod provider;

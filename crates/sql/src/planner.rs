@@ -15,6 +15,7 @@ use shoal_core::{Error, ErrorKind, Result};
 
 use crate::binder::Binder;
 use crate::context::get_shared_state;
+use crate::correlation::rename_correlated_columns;
 use crate::provider::QueryContext;
 use crate::tables::{TableSources, VersionClause, resolve_tables};
 use crate::{Query, Session, TableResolver, TableVersion, convert_error};
@@ -106,6 +107,7 @@ impl SqlPlanner {
             let binder = Binder::for_values(session, parameters).map_err(convert_error)?;
             let sources = self.pin_tables(session, query, &binder, tables).await?;
             let plan = self.create_logical_plan(query, &sources, &binder).map_err(convert_error)?;
+            let plan = rename_correlated_columns(plan).map_err(convert_error)?;
             let mut state = self.state.clone();
             state.mark_start_execution();
             let plan = state.create_physical_plan(&plan).await.map_err(convert_error)?;

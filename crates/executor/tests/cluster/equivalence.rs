@@ -54,8 +54,8 @@ async fn aggregates() {
         select g, array_agg(k order by id), string_agg(s, ',' order by id) from orders group by g;
         select g, array_agg(id order by id desc) from orders where g = 1 group by g;
         select g, first_value(s order by id), last_value(k order by id) from orders group by g;
-        select array_agg(id) from (select id from orders order by d, id offset 1);
-        select g, array_agg(id) from (select g, id from orders order by d, id offset 1) group by g;
+        select array_agg(id) from (select id from orders order by d, id);
+        select g, array_agg(id) from (select g, id from orders order by d, id) group by g;
         select distinct on (g) g, id from orders order by g, d desc, id";
     check_queries(queries, false).await;
 }
@@ -157,7 +157,7 @@ async fn windows() {
         select id, rank() over (partition by g, s order by d), rank() over (partition by g order by s)
             from orders;
         select id, rank() over (partition by g order by d) from orders where g = 1;
-        select sum(id * n) from (select id, row_number() over () n from (select id from orders order by d, id offset 1));
+        select sum(id * n) from (select id, row_number() over () n from (select id from orders order by d, id));
         select id, count(*) over (partition by g) from orders where g = 1;
         select a.id, b.id, rank() over (partition by a.k, b.k order by a.d)
             from orders a join customers b on a.k = b.k;

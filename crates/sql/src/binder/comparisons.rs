@@ -14,7 +14,6 @@ use itertools::Itertools;
 
 use super::conversions::lift_conversion;
 use super::keys::measure_interval;
-use super::relations::rename_correlated_output;
 use super::types::{Category, INTERVAL, Operand, TEXT, TIMESTAMP, find_common_type};
 use super::{Binder, create_signature_error, evaluate_constant, is_constant};
 use crate::kernels::calendar::{MICROS_PER_DAY, NANOS_PER_MICRO};
@@ -119,7 +118,6 @@ impl Binder {
         subquery: &mut Subquery,
         schema: &DFSchema,
     ) -> Result<()> {
-        rename_correlated_output(subquery)?;
         let plan = Arc::clone(&subquery.subquery);
         let [column] = &plan.schema().columns()[..] else { return Ok(()) };
         let column = Expr::Column(column.clone());

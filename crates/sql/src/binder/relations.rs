@@ -16,7 +16,7 @@ use datafusion::logical_expr::planner::{
     PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning,
 };
 use datafusion::logical_expr::{
-    Expr, ExprFunctionExt, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Projection, Subquery,
+    Distinct, Expr, ExprFunctionExt, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Subquery,
     TableSource, Union, cast, col, lit,
 };
 use datafusion::sql::sqlparser::ast::{self, SetExpr, TableFactor};
@@ -114,7 +114,9 @@ impl Binder {
 
     fn bind_unions(&self, plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         match plan {
-            LogicalPlan::Union(_) | LogicalPlan::Distinct(_) | LogicalPlan::Join(_) => plan
+            LogicalPlan::Union(_)
+            | LogicalPlan::Distinct(Distinct::All(_))
+            | LogicalPlan::Join(_) => plan
                 .map_children(|input| self.bind_unions(input))?
                 .transform_data(|plan| match plan {
                     LogicalPlan::Union(union) => {
@@ -254,7 +256,6 @@ impl Binder {
 /// DataFusion turns an uncorrelated scalar subquery into a join, which repeats the outer rows if
 /// the subquery has several. It refuses a correlated one that may have several.
 pub(super) fn bind_scalar_subquery(mut subquery: Subquery) -> Result<Expr> {
-    rename_correlated_output(&mut subquery)?;
     let plan = Arc::clone(&subquery.subquery);
     if subquery.outer_ref_columns.is_empty()
         && plan.max_rows().is_none_or(|row_count| row_count > 1)
@@ -283,20 +284,6 @@ fn remove_field_metadata(plan: LogicalPlan) -> Result<LogicalPlan> {
     });
     let columns: Vec<_> = columns.collect::<Result<_>>()?;
     LogicalPlanBuilder::from(plan).project(columns)?.build()
-}
-
-/// Decorrelation adds input columns to the select list of `subquery`, where its alias could
-/// collide with one of them. Nothing refers to that alias.
-pub(super) fn rename_correlated_output(subquery: &mut Subquery) -> Result<()> {
-    if !subquery.outer_ref_columns.is_empty()
-        && let LogicalPlan::Projection(Projection { expr, input, .. }) = &*subquery.subquery
-        && let [Expr::Alias(alias)] = &expr[..]
-    {
-        let output = alias.expr.clone().alias(format!("{}{}", alias.name, markers::ALIAS_SUFFIX));
-        let projection = Projection::try_new(vec![output], Arc::clone(input))?;
-        subquery.subquery = Arc::new(LogicalPlan::Projection(projection));
-    }
-    Ok(())
 }
 
 fn restore_aliases(plan: LogicalPlan) -> Result<LogicalPlan> {
