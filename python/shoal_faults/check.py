@@ -70,7 +70,7 @@ def _check_nodes(record: Record) -> Iterator[Violation]:
 def _check_success_share(histories: list[QueryHistory]) -> Iterator[Violation]:
     if not any(history.driver_losses for history in histories):
         yield Violation("coverage", "no query lost its driver")
-    reachable = [history for history in histories if not history.has_store_outage()]
+    reachable = [history for history in histories if not history.is_failed_by_outage()]
     groups = {
         "accepted queries": reachable,
         "queries that lost a driver": [history for history in reachable if history.driver_losses],

@@ -25,11 +25,7 @@ def compute_figures(record: Record) -> dict[str, Any]:
         for history in orphaned
         if history.first_outcome
     ]
-    groups = {
-        "all": histories,
-        "lost_a_driver": orphaned,
-        "lost_a_driver_without_outage": [one for one in orphaned if not one.has_store_outage()],
-    }
+    groups = {"all": histories, "lost_a_driver": orphaned}
     return {
         "query_count": len(record.queries),
         "accepted_count": len(histories),

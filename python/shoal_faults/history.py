@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
 
-from shoal_faults.record import MICROS_PER_SECOND, Exchange, Fault, Query, Record
+from shoal_faults.record import MICROS_PER_SECOND, UNAVAILABLE, Exchange, Fault, Query, Record
 
 
 @dataclass(frozen=True)
@@ -55,8 +55,10 @@ class QueryHistory:
     def driver_losses(self) -> list[DriverLoss]:
         return list(filter(None, map(self._find_driver_loss, self.concurrent_faults)))
 
-    def has_store_outage(self) -> bool:
-        return any(fault.kind == "store_outage" for fault in self.concurrent_faults)
+    def is_failed_by_outage(self) -> bool:
+        has_outage = any(fault.kind == "store_outage" for fault in self.concurrent_faults)
+        status = self.final_status
+        return has_outage and status is not None and status.error_code == UNAVAILABLE
 
     def _find_driver_loss(self, fault: Fault) -> DriverLoss | None:
         statuses = [exchange for exchange in self.exchanges if exchange.driver]

@@ -105,7 +105,7 @@ def check_failure_cause(history: QueryHistory, _audit: Audit) -> Iterator[str]:
     elif status.error_code == DRIVER_LOST:
         has_cause = bool(history.concurrent_faults)
     elif status.error_code == UNAVAILABLE:
-        has_cause = history.has_store_outage()
+        has_cause = history.is_failed_by_outage()
     else:
         has_cause = status.error_code == query.expected_error_code
     if not has_cause:

@@ -185,6 +185,14 @@ def test_unexplained_failure_is_reported(lake_directory, code, state, expected):
     assert find_promises(record, lake_directory) - {"coverage"} == expected
 
 
+@pytest.mark.parametrize(("code", "expected"), [("58030", set()), ("57P02", {"success_share"})])
+def test_store_outage_excuses_only_its_own_error(lake_directory, code, expected):
+    record = create_record()
+    record.faults.append(Fault("store_outage", [], 13 * SECOND, 14 * SECOND, "hang"))
+    fail_query(record, code)
+    assert find_promises(record, lake_directory) - {"coverage"} == expected
+
+
 def test_query_without_an_outcome_is_reported(lake_directory):
     record = create_record()
     del record.exchanges[READ:]

@@ -12,7 +12,7 @@ TIMEOUT_SECONDS = 600
 
 
 def test_promises_hold_under_every_kind_of_fault(binary_directory, tmp_path):
-    core_count = os.cpu_count() or 1
+    core_count = len(os.sched_getaffinity(0))
     node_count = min(8, max(4, core_count // 2))
     options = {
         "nodes": node_count,

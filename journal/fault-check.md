@@ -1,0 +1,97 @@
+# Checking P1 to P3 from outside
+
+The simulator models the executor and gossip, and its author wrote the protocol. This check was
+written by a model that wrote none of the scheduler, ledger or node, and it runs real processes.
+`docs/fault-suite.md` has the command, the faults and the exact checks.
+
+## The promises
+
+From the design, the interface, `docs/guarantees.md` and `docs/clients.md`:
+
+| Promise | Check |
+|---|---|
+| P1: a result equals a single-machine run; no row is doubled or dropped; none is partial | `rows` |
+| Outputs of different attempts of a nondeterministic task are never mixed | `rows`, on `random_shuffle` |
+| P2: one snapshot per table, current during the accept; a takeover never replans | `snapshot`, `single_identity` |
+| One idempotency key gives one query, at any node and after a restart | `single_identity` |
+| P3: no client sees an outcome before the manifest is stored; no false success in an outage | `durability` |
+| One outcome, the same at every node, also with two live drivers or a racing cancel | `single_outcome` |
+| Any node serves an accepted query by ID; 404 only if the ledger has no such query | `replies` |
+| An outcome within 60 s of losing the driver, even if no client reattaches or knows the ID | `deadline` |
+| Saved results outlive all nodes and their disks | `durability` |
+| A disconnect does not cancel; a node cut off from the store fails nobody's query | `failure_cause` |
+| 99% of the queries that lose a driver succeed | `success_share` |
+| SIGTERM drains and exits; no fault crashes another node | `no_crash` |
+| Goal: a new driver within 2 s | Reported, not enforced |
+
+## Method
+
+- The rows check is `shoal_check`, fed with every distinct result of every query. The lake is two
+  pyiceberg tables, because the freight lake commits only from inside `shoal-bench load`.
+- Two drivers of a deterministic query produce the same rows, so an overwritten manifest would be
+  invisible. One template therefore has a column that depends on `random()`, and the manifest's
+  modification time must precede the first reply with an outcome.
+- A fault near the end of a query proves nothing, so a loss counts only if a later reply shows the
+  query still running or under a new driver. One fault can cause several losses.
+- The checker is tested on 35 records: correct ones, and copies doctored in one way each.
+
+## Runs
+
+Measured on real processes: 20 single-threaded release nodes, the `s3` profile, 1.5 million rows,
+6 queries a second (`--nodes 20 --rate 6`). The 32-core machine was also compiling, with load
+averages from 23 to 116, so the times are upper bounds. Each run was made once.
+
+| | First: `baseline` | Second: after the fixes |
+|---|---|---|
+| Duration, seed | 900 s, 1 | 360 s, 2 |
+| Commits to the lake | 240 | 109 |
+| Accepted queries; reads of rows | 4,582; 11,883 | 1,972; 5,231 |
+| Kills, pauses, drains | 207, 79, 41 | 83, 33, 18 |
+| Store partitions, peer partitions | 49, 48 | 20, 19 |
+| Cluster restarts, store outages | 9, 9 | 4, 4 |
+| Driver losses; the faults that caused them | 483; 369 | 143; 132 |
+| Wrong, stale, conflicting or unreadable results | 0 | 0 |
+| Succeeded, of all that should have | 4,308 of 4,312 | 1,881 of 1,881 |
+| Succeeded, of those that lost a driver | 336 of 340 | 120 of 120 |
+| From the loss to the outcome: median, maximum | 2.2 s, 55.5 s | 1.1 s, 19.1 s |
+| Violations | 2 | 0 |
+
+Seconds from the fault to the first reply that names a new driver, as median and maximum. The
+machine was busier in the first run, so the columns do not measure the fixes.
+
+| Fault | First | Second |
+|---|---|---|
+| SIGKILL | 0.50, 23.73 | 0.39, 0.57 |
+| SIGTERM | 0.48, 1.90 | 0.33, 0.54 |
+| SIGSTOP | 1.37, 21.76 | 1.25, 1.53 |
+| Peer partition | 1.23, 4.65 | 1.16, 4.30 |
+| Store partition | 8.75, 25.76 | 8.61, 8.98 |
+| Restart of the cluster | 7.21, 18.17 | 3.30, 14.45 |
+
+## Findings
+
+1. **An accepted query was reported as unknown** (first run, once in 4,582 queries). A reattach sent
+   0.6 ms after the 202 got `42704`, while the driver's peer port was cut. The cause, from reading
+   the code: the standby could not reach the driver, began a lookup before the accept record was
+   durable, and gave its stale answer to a client that arrived later. Fixed in `c86cb85`. At that
+   frequency, a six-minute run without it does not show that the fix works.
+2. **The cap on lost drivers failed innocent queries** (first run, 4 queries, `57P02`). Pauses and
+   store outages counted as crashes, which made the share 98.8%. Fixed in `6da459d`. The checker
+   passed this at first: it excused every query that overlapped an outage, as all four did. It now
+   excuses only `58030`, and reports the first record.
+3. **The 2 s goal is missed** for a driver that is cut off from the store, which hands over only
+   after its 8 s request timeout, and after a restart of the whole cluster, where a query without a
+   waiting client needs the sweep. Both remain.
+
+One wrong guess: reading a run in progress, I took a takeover for a wrong suspicion. The driver was
+in a 70 s pause, and a fault enters the record only when it ends.
+
+## Not covered
+
+- Thirty minutes in one run; separate machines, power loss and clock skew.
+- Two-way partitions between peers, and groups of nodes. The proxy cuts only traffic to one node.
+- Full or corrupt disks, snapshot expiry during a query, and the expiry of results.
+- Queries with more than a few seconds of work, so the takeover timeout never expired.
+- That a statement timeout always fires: the check rejects only early and unexplained ones.
+- PostgreSQL's cancel request, authentication, delete files, and the promises P4 and P5.
+- Bugs planted in the engine. Only doctored records show that the checks can fail.
