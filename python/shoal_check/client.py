@@ -9,6 +9,7 @@ import psycopg
 from shoal_check.compare import ExpectedResult, TextRow, find_difference
 
 STATEMENT_TIMEOUT = "2min"
+CONNECTION_FAILURE = "08006"
 WRONG_ANSWER = "wrong answer"
 
 
@@ -42,13 +43,11 @@ def connect_shoal(dsn: str, namespace: str) -> psycopg.Connection[Any]:
 def check_query(
     connection: psycopg.Connection[Any], sql: str, expected: ExpectedResult, *, is_ordered: bool
 ) -> Failure | None:
-    """Return how the outcome of `sql` differs from `expected`. A lost connection raises."""
+    """Return how the outcome of `sql` differs from `expected`."""
     try:
         result = connection.execute(sql).pgresult
     except psycopg.Error as error:
-        if error.sqlstate is None:
-            raise
-        return Failure(error.sqlstate, str(error))
+        return Failure(error.sqlstate or CONNECTION_FAILURE, str(error))
     assert result is not None
     rows: list[TextRow] = [
         [_decode_value(result.get_value(row, column)) for column in range(result.nfields)]

@@ -119,6 +119,9 @@ class _QueryGenerator:
             grouping, scope = self._generate_grouping(scope, inner_budget)
             clauses += grouping
             expressions = self._create_generator(scope, inner_budget, outer=())
+        if kind == "first":
+            # Shoal refuses a subquery in the select list of `DISTINCT ON`.
+            expressions = ExpressionGenerator(self._chooser, scope)
         if kind == "window" or (kind == "grouped" and self._chooser.choose_bool(0.15)):
             scope = self._generate_windows(scope)
             expressions = ExpressionGenerator(self._chooser, scope)

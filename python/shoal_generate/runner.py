@@ -42,7 +42,7 @@ class Runner:
 
     def __init__(self, dsns: Sequence[str], seed: int) -> None:
         self._seed = seed
-        self._connections = [connect_shoal(dsn, NAMESPACE) for dsn in dsns]
+        self._connections = {dsn: connect_shoal(dsn, NAMESPACE) for dsn in dsns}
         self._reference = connect_reference()
         self._reference.execute("SET threads = 1")
         for table in TABLES:
@@ -50,7 +50,7 @@ class Runner:
 
     def close(self) -> None:
         self._reference.close()
-        for connection in self._connections:
+        for connection in self._connections.values():
             connection.close()
 
     def check_index(self, query_index: int) -> Outcome:
@@ -61,11 +61,13 @@ class Runner:
             expected = fetch_expected_result(self._reference, query.sql)
         except duckdb.Error:
             return Outcome(query, None, None)
-        failures = (
-            check_query(connection, query.sql, expected, is_ordered=query.is_ordered)
-            for connection in self._connections
-        )
-        return Outcome(query, len(expected.rows), next(filter(None, failures), None))
+        for dsn, connection in self._connections.items():
+            failure = check_query(connection, query.sql, expected, is_ordered=query.is_ordered)
+            if connection.closed:
+                self._connections[dsn] = connect_shoal(dsn, NAMESPACE)
+            if failure:
+                return Outcome(query, len(expected.rows), failure)
+        return Outcome(query, len(expected.rows), None)
 
     def minimise_failure(self, outcome: Outcome) -> Outcome:
         """Return the outcome of the shortest query found that fails with the same code."""
