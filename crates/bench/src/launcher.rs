@@ -19,7 +19,8 @@ use crate::process::{Process, get_core_count, get_memory_bytes, raise_file_descr
 /// Limits each of the two phases of start-up: listening, then becoming ready.
 const START_TIMEOUT: Duration = Duration::from_secs(300);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
-const LISTEN_FLAGS: [&str; 3] = ["--pg-listen", "--http-listen", "--peer-listen"];
+const LISTEN_FLAGS: [&str; 4] =
+    ["--pg-listen", "--flight-listen", "--http-listen", "--peer-listen"];
 /// The share of the machine's memory that the nodes divide among them by default.
 const MEMORY_PERCENT: u64 = 60;
 const MIN_DEFAULT_MEMORY_BYTES: u64 = 128 << 20;

@@ -14,7 +14,7 @@ use shoal_executor::{Executor, ExecutorOptions};
 use shoal_ledger::Ledger;
 use shoal_scan::ScanContext;
 use shoal_scheduler::Event;
-use shoal_server::{ServerOptions, serve_http, serve_postgres};
+use shoal_server::{ServerOptions, serve_flight, serve_http, serve_postgres};
 use shoal_storage::Storage;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -55,6 +55,8 @@ pub struct NodeAddresses {
     pub id: NodeId,
     /// The port for the PostgreSQL protocol.
     pub pg: SocketAddr,
+    /// The port for Arrow Flight SQL.
+    pub flight: SocketAddr,
     /// The port for the HTTP API.
     pub http: SocketAddr,
     /// The address that peers connect to.
@@ -71,6 +73,8 @@ impl Node {
         let id = NodeId(rand::random());
         let (postgres_listener, pg) =
             bind_listener("--pg-listen", options.postgres_listen, &options)?;
+        let (flight_listener, flight) =
+            bind_listener("--flight-listen", options.flight_listen, &options)?;
         let (http_listener, http) = bind_listener("--http-listen", options.http_listen, &options)?;
         if options.peer_secret.is_none() {
             require_loopback("--peer-listen", options.peer_listen, "peer_secret")?;
@@ -111,9 +115,14 @@ impl Node {
             serve_postgres(postgres_listener, service.clone(), server_options.clone())
                 .map_err(report_failure),
         );
+        tasks.spawn(
+            serve_flight(flight_listener, service.clone(), server_options.clone())
+                .map_err(report_failure),
+        );
         tasks.spawn(serve_http(http_listener, service, server_options).map_err(report_failure));
 
-        let addresses = NodeAddresses { id, pg, http, peer: cluster.get_local_member().address };
+        let addresses =
+            NodeAddresses { id, pg, flight, http, peer: cluster.get_local_member().address };
         Ok(Self { addresses, cluster, ledger, control, tasks, _control_thread: control_thread })
     }
 

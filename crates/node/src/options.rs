@@ -16,6 +16,8 @@ pub struct NodeOptions {
     pub ledger_url: String,
     /// The port for the PostgreSQL protocol.
     pub postgres_listen: SocketAddr,
+    /// The port for Arrow Flight SQL.
+    pub flight_listen: SocketAddr,
     /// The port for the HTTP API.
     pub http_listen: SocketAddr,
     /// The port for gossip and peer traffic.

@@ -1,9 +1,10 @@
-//! The client protocols: PostgreSQL's and HTTP.
+//! The client protocols: PostgreSQL's, Arrow Flight SQL and HTTP.
 //!
-//! Both translate requests into calls of a [`QueryService`] and encode its results. They know
+//! All translate requests into calls of a [`QueryService`] and encode its results. They know
 //! nothing of how a query runs, and a client's disconnect never cancels one.
 
 mod encoding;
+mod flight;
 mod http;
 mod listener;
 mod postgres;
@@ -11,6 +12,7 @@ mod service;
 mod types;
 mod users;
 
+pub use flight::serve_flight;
 pub use http::serve_http;
 pub use listener::ServerOptions;
 pub use postgres::serve_postgres;

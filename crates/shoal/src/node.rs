@@ -34,6 +34,9 @@ pub(crate) struct NodeArguments {
     /// Port for the PostgreSQL protocol
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:5432", value_parser = resolve_address)]
     pg_listen: SocketAddr,
+    /// Port for Arrow Flight SQL; port 0 picks a free one
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:0", value_parser = resolve_address)]
+    flight_listen: SocketAddr,
     /// Port for the HTTP API
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:8080", value_parser = resolve_address)]
     http_listen: SocketAddr,
@@ -79,6 +82,7 @@ pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
         catalog_url: arguments.catalog,
         ledger_url: arguments.ledger,
         postgres_listen: arguments.pg_listen,
+        flight_listen: arguments.flight_listen,
         http_listen: arguments.http_listen,
         peer_listen: arguments.peer_listen,
         advertise_host: arguments.advertise,

@@ -1,6 +1,7 @@
-//! Drives both protocols with real clients, against an in-process query service.
+//! Drives the protocols with real clients, against an in-process query service.
 
 mod authentication;
+mod flight;
 mod formats;
 mod http;
 mod messages;

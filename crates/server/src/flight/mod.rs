@@ -1,0 +1,71 @@
+//! Arrow Flight SQL.
+//!
+//! A node keeps no state between calls: a ticket is a query ID, a prepared statement's handle holds
+//! its text and parameters, and every call carries its credentials. Any call may go to any node.
+
+mod access;
+mod error;
+mod handlers;
+mod prepared;
+mod results;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow_flight::flight_service_server::FlightServiceServer;
+use hyper::server::conn::http2;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use shoal_core::Result;
+use tokio::net::{TcpListener, TcpStream};
+use tonic::Request;
+use tonic::service::interceptor::InterceptedService;
+
+use self::error::convert_error;
+use self::handlers::FlightHandlers;
+use crate::listener::accept_connections;
+use crate::{QueryService, ServerOptions};
+
+/// Fits a handle with the longest SQL text and the largest parameters.
+const MAX_MESSAGE_BYTES: usize = 4 << 20;
+
+/// A connection whose client does not answer an HTTP/2 ping is closed.
+const PING_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Serves Flight SQL clients. Dropping the future closes the listener and every connection.
+pub async fn serve_flight(
+    listener: TcpListener,
+    service: Arc<dyn QueryService>,
+    options: ServerOptions,
+) -> io::Result<()> {
+    let server = FlightServiceServer::new(FlightHandlers::new(service))
+        .max_decoding_message_size(MAX_MESSAGE_BYTES);
+    accept_connections(listener, &options, |stream, admission| {
+        serve_connection(stream, admission, server.clone(), options.clone())
+    })
+    .await
+}
+
+async fn serve_connection(
+    stream: TcpStream,
+    admission: Result<()>,
+    server: FlightServiceServer<FlightHandlers>,
+    options: ServerOptions,
+) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    // It runs before any message is decoded, so no handler can be reached without a session.
+    let attach_session = move |mut request: Request<()>| {
+        let session =
+            admission.clone().and_then(|()| access::create_session(request.metadata(), &options));
+        request.extensions_mut().insert(session.map_err(convert_error)?);
+        Ok(request)
+    };
+    let service = TowerToHyperService::new(InterceptedService::new(server, attach_session));
+    http2::Builder::new(TokioExecutor::new())
+        .timer(TokioTimer::new())
+        .keep_alive_interval(PING_INTERVAL)
+        .serve_connection(TokioIo::new(stream), service)
+        .await
+        .map_err(io::Error::other)
+}

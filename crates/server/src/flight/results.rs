@@ -1,0 +1,90 @@
+//! Tickets, and the streams of batches that they name.
+
+use std::sync::Arc;
+
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{DataType, FieldRef, Fields, Schema, SchemaRef};
+use arrow::error::ArrowError;
+use arrow::record_batch::{RecordBatch, RecordBatchOptions};
+use arrow_flight::encode::FlightDataEncoderBuilder;
+use arrow_flight::error::FlightError;
+use arrow_flight::sql::{Any, ProstMessageExt, TicketStatementQuery};
+use arrow_flight::{FlightData, FlightDescriptor, FlightEndpoint, FlightInfo, Ticket};
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use prost::Message;
+use shoal_core::{QueryId, Result};
+use tonic::Status;
+
+use super::error::{convert_error, report_malformed};
+use crate::QueryResult;
+
+pub(super) type FlightDataStream = BoxStream<'static, Result<FlightData, Status>>;
+
+/// Describes a flight of one endpoint. It has no location, which means the node that answered. It
+/// has no schema either: the stream's is the saved one, and describing would plan the query twice.
+pub(super) fn create_flight_info(
+    descriptor: FlightDescriptor,
+    ticket: &impl ProstMessageExt,
+) -> FlightInfo {
+    let endpoint = FlightEndpoint::new().with_ticket(Ticket::new(ticket.as_any().encode_to_vec()));
+    FlightInfo::new().with_descriptor(descriptor).with_endpoint(endpoint).with_ordered(true)
+}
+
+pub(super) fn create_ticket(query_id: QueryId) -> TicketStatementQuery {
+    TicketStatementQuery { statement_handle: query_id.to_string().into() }
+}
+
+pub(super) fn parse_ticket(ticket: &TicketStatementQuery) -> Result<QueryId> {
+    String::from_utf8_lossy(&ticket.statement_handle).parse()
+}
+
+/// Returns the query that the first endpoint of `info` names.
+pub(super) fn find_query_id(info: &FlightInfo) -> Result<QueryId> {
+    let ticket = info.endpoint.first().and_then(|endpoint| {
+        Any::decode(endpoint.ticket.as_ref()?.ticket.clone()).ok()?.unpack().ok()?
+    });
+    parse_ticket(&ticket.ok_or_else(|| report_malformed("FlightInfo", "no ticket of a query"))?)
+}
+
+/// A failure ends the stream with an error status, so no client can take it for complete.
+pub(super) fn stream_result(result: QueryResult) -> FlightDataStream {
+    let schema = convert_schema(&result.schema);
+    let encoder = FlightDataEncoderBuilder::new().with_schema(schema.clone());
+    let batches = result.batches.map(move |batch| -> Result<_, FlightError> {
+        Ok(convert_batch(&batch.map_err(convert_error)?, &schema)?)
+    });
+    encoder.build(batches).map_err(Status::from).boxed()
+}
+
+/// Replaces view types with plain ones. The encoder slices a batch to fit gRPC's message limit, and
+/// each slice of a view array would carry all its data buffers. Older clients also lack the types.
+pub(super) fn convert_schema(schema: &Schema) -> SchemaRef {
+    Arc::new(Schema::new(convert_fields(schema.fields())))
+}
+
+fn convert_fields(fields: &Fields) -> Fields {
+    fields.iter().map(convert_field).collect()
+}
+
+fn convert_field(field: &FieldRef) -> FieldRef {
+    let data_type = match field.data_type() {
+        DataType::Utf8View => DataType::Utf8,
+        DataType::BinaryView => DataType::Binary,
+        DataType::List(item) => DataType::List(convert_field(item)),
+        DataType::LargeList(item) => DataType::LargeList(convert_field(item)),
+        DataType::Map(entries, is_sorted) => DataType::Map(convert_field(entries), *is_sorted),
+        DataType::Struct(fields) => DataType::Struct(convert_fields(fields)),
+        _ => return field.clone(),
+    };
+    Arc::new(field.as_ref().clone().with_data_type(data_type))
+}
+
+fn convert_batch(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, ArrowError> {
+    let cast_options = CastOptions { safe: false, ..CastOptions::default() };
+    let columns = (batch.columns().iter().zip(schema.fields()))
+        .map(|(column, field)| cast_with_options(column, field.data_type(), &cast_options))
+        .collect::<Result<_, _>>()?;
+    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+    RecordBatch::try_new_with_options(schema.clone(), columns, &options)
+}
