@@ -4,10 +4,12 @@ mod attempt;
 mod error;
 mod graph;
 mod ids;
+mod profile;
 mod query;
 
 pub use attempt::{Assignment, AttemptError, InputOutputs, OutputLocation, OutputSummary};
 pub use error::{Error, ErrorKind, Result};
 pub use graph::{InputMode, QueryGraph, ScanTask, Stage, StageIndex, StageInput, TaskIndex, Tasks};
 pub use ids::{AttemptId, Fingerprint, NodeId, QueryId};
+pub use profile::{AttemptKind, AttemptOutcome, AttemptProfile, QueryProfile, StageProfile};
 pub use query::{Priority, QueryState, QueryStatus, Snapshots, WorkloadClass};

@@ -268,6 +268,7 @@ impl ControlLoop {
                     async move { Event::LedgerResponded(request.execute(&ledger).await) },
                 );
             }
+            Action::RecordProfile(..) => {}
             Action::Notify(query_id, progress) => self.waiters.notify(query_id, progress),
         }
     }

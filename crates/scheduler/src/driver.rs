@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shoal_core::{AttemptError, Error, ErrorKind, NodeId, QueryGraph, QueryId};
+use shoal_core::{AttemptError, Error, ErrorKind, NodeId, QueryGraph, QueryId, QueryProfile};
 use shoal_ledger::{Epoch, Manifest, Outcome, QueryHeader, RunningQuery, SavedResult};
 
 use crate::Action;
@@ -135,6 +135,14 @@ impl Driver {
 
     fn get_query_id(&self) -> QueryId {
         self.header.query_id
+    }
+
+    pub(crate) fn get_header(&self) -> &Arc<QueryHeader> {
+        &self.header
+    }
+
+    pub(crate) fn create_profile(&self, now: Instant) -> QueryProfile {
+        self.table.create_profile(now, self.epoch.number)
     }
 
     /// Returns whether the query has epoch or checkpoint records.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shoal_core::{
     Assignment, AttemptError, AttemptId, NodeId, OutputLocation, OutputSummary, QueryGraph,
-    QueryId, Result,
+    QueryId, QueryProfile, Result,
 };
 use shoal_ledger::{Manifest, QueryHeader, SavedResult};
 
@@ -110,6 +110,9 @@ pub enum Action {
     ProbeSlowdown,
     /// Run [`LedgerRequest::execute`] and report [`Event::LedgerResponded`].
     CallLedger(LedgerRequest),
+    /// Keep the profile of a finished query that this node drove. It precedes the
+    /// [`Action::Notify`] of the same manifest.
+    RecordProfile(Arc<Manifest>, QueryProfile),
     /// Tell the clients that wait for the query on this node. An error ends their wait but is not
     /// the query's outcome.
     Notify(QueryId, Result<Progress>),

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shoal_core::{AttemptError, Error, ErrorKind, NodeId, QueryId, Result, WorkloadClass};
+use shoal_core::{
+    AttemptError, Error, ErrorKind, NodeId, QueryId, QueryProfile, Result, WorkloadClass,
+};
 use shoal_ledger::{Lookup, Manifest, Outcome, QueryHeader, SavedResult, report_unknown_query};
 
 use crate::context::Context;
@@ -69,6 +71,19 @@ impl Scheduler {
     /// Returns whether this node neither drives a query nor runs an attempt.
     pub fn is_idle(&self) -> bool {
         self.drivers.is_empty() && !self.worker.has_attempts()
+    }
+
+    /// Returns the queries that this node drives, each with its profile up to `now`.
+    pub fn list_driven_queries(&self, now: Instant) -> Vec<(Arc<QueryHeader>, QueryProfile)> {
+        let drivers = self.drivers.values();
+        drivers
+            .map(|driver| (Arc::clone(driver.get_header()), driver.create_profile(now)))
+            .collect()
+    }
+
+    /// Returns whether this node judges itself much slower than its peers.
+    pub fn is_slow(&self) -> bool {
+        self.context.health.is_slow()
     }
 
     /// Returns the next action to perform.
@@ -389,6 +404,10 @@ impl Scheduler {
         let query_id = manifest.header.query_id;
         let driver = self.drivers.remove(&query_id);
         let watcher = self.watchers.remove(&query_id);
+        if let Some(driver) = &driver {
+            let profile = driver.create_profile(self.context.now);
+            self.context.emit(Action::RecordProfile(Arc::clone(&manifest), profile));
+        }
         self.context.emit(Action::Notify(query_id, Ok(Progress::Finished(Arc::clone(&manifest)))));
 
         let mut participants: BTreeSet<_> =

@@ -127,6 +127,7 @@ impl LeaseTable {
             renewed_at: context.now,
         });
         self.leased_batches.insert(attempt_id, key);
+        self.profile.record_grant(key.0, batch);
         let tasks = batch.tasks.clone();
         kind.count_tasks("shoal_tasks_leased_total", tasks.len());
         if kind != LeaseKind::Speculative {

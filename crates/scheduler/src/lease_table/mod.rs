@@ -15,6 +15,7 @@ mod claims;
 mod estimator;
 mod help;
 mod placement;
+mod profile;
 mod reports;
 mod stage;
 
@@ -23,13 +24,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use shoal_core::{
-    AttemptId, Error, Fingerprint, NodeId, OutputLocation, Priority, QueryGraph, QueryId,
-    StageIndex, TaskIndex,
+    AttemptId, AttemptOutcome, Error, Fingerprint, NodeId, OutputLocation, Priority, QueryGraph,
+    QueryId, StageIndex, TaskIndex,
 };
 use xxhash_rust::xxh3::Xxh3;
 
 pub(crate) use self::checkpoint::Checkpoint;
 pub(crate) use self::help::CopyBudget;
+use self::profile::ProfileRecorder;
 use self::stage::StageState;
 use crate::context::Context;
 use crate::message::{OfferKind, ToWorker};
@@ -63,6 +65,7 @@ pub(crate) struct LeaseTable {
     /// `None` once the table is closed.
     next_tick_at: Option<Instant>,
     failure: Option<Error>,
+    profile: ProfileRecorder,
 }
 
 /// A batch's stage and first task.
@@ -128,6 +131,7 @@ impl LeaseTable {
             progressed_at: context.now,
             next_tick_at: Some(context.now + MIN_TICK_INTERVAL),
             failure: None,
+            profile: ProfileRecorder::new(context.now),
         }
     }
 
@@ -246,6 +250,7 @@ impl LeaseTable {
     fn revoke_leases(&mut self, context: &mut Context, leases: &[Lease]) {
         for lease in leases {
             self.leased_batches.remove(&lease.attempt_id);
+            self.profile.record_end(context.now, lease.attempt_id, AttemptOutcome::Revoked);
             context.send(lease.worker, self.query_id, ToWorker::Revoke(vec![lease.attempt_id]));
         }
     }

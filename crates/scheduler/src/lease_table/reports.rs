@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use shoal_core::{AttemptError, AttemptId, Error, ErrorKind, NodeId, OutputLocation};
+use shoal_core::{
+    AttemptError, AttemptId, AttemptOutcome, Error, ErrorKind, NodeId, OutputLocation,
+};
 
 use super::stage::{FailureCounts, Output};
 use super::{BatchKey, Lease, LeaseTable, MIN_TICK_INTERVAL};
@@ -59,7 +61,7 @@ impl LeaseTable {
         match result {
             Ok(finished) => self.accept_winner(context, key, attempt_id, finished),
             Err(AttemptError::InputsLost(locations)) => {
-                let lease = self.end_lease(key, attempt_id);
+                let lease = self.end_lease(context.now, key, attempt_id);
                 self.handle_inputs_lost(context, lease.worker, &locations);
             }
             Err(AttemptError::Failed(error)) => {
@@ -69,7 +71,7 @@ impl LeaseTable {
                     self.failure.get_or_insert(error);
                     return;
                 }
-                let lease = self.end_lease(key, attempt_id);
+                let lease = self.end_lease(context.now, key, attempt_id);
                 context.peers.avoid(lease.worker, context.now);
                 self.update_stages(context);
             }
@@ -90,6 +92,7 @@ impl LeaseTable {
         winner.kind.count_tasks("shoal_tasks_won_total", batch.tasks.len());
 
         let FinishedAttempt { summary, inline_output } = finished;
+        self.profile.record_win(context.now, attempt_id, &summary);
         let mut holder = winner.worker;
         if let Some(encoded) = inline_output {
             self.inline_budget_bytes =
@@ -119,7 +122,8 @@ impl LeaseTable {
     }
 
     /// Removes a lease. If no other attempt runs its batch, the tasks become unplaced.
-    fn end_lease(&mut self, key: BatchKey, attempt_id: AttemptId) -> Lease {
+    fn end_lease(&mut self, now: Instant, key: BatchKey, attempt_id: AttemptId) -> Lease {
+        self.profile.record_end(now, attempt_id, AttemptOutcome::Failed);
         self.leased_batches.remove(&attempt_id);
         let batch = self.batches.get_mut(&key).expect("a lease has a batch");
         let lease = remove_lease(&mut batch.leases, attempt_id);
@@ -153,7 +157,7 @@ impl LeaseTable {
     pub(super) fn expire_leases(&mut self, context: &mut Context) {
         for (key, lease) in self.find_leases(|lease| context.now >= lease.renewed_at + LEASE_TERM) {
             metrics::counter!("shoal_leases_expired_total").increment(1);
-            self.end_lease(key, lease.attempt_id);
+            self.end_lease(context.now, key, lease.attempt_id);
             context.send(lease.worker, self.query_id, ToWorker::Revoke(vec![lease.attempt_id]));
             context.peers.avoid(lease.worker, context.now);
         }
@@ -175,7 +179,7 @@ impl LeaseTable {
                 );
                 self.failure.get_or_insert(Error::new(ErrorKind::DriverLost, message));
             }
-            self.end_lease(key, lease.attempt_id);
+            self.end_lease(context.now, key, lease.attempt_id);
         }
         self.discard_outputs(context, |_, output| output.holder == node_id);
     }

@@ -1,0 +1,80 @@
+//! What a driver observed while it ran a query. No decision depends on it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, StageIndex};
+
+/// One driver's work on a query. Times are microseconds since it started, by its own clock.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QueryProfile {
+    /// The number of earlier drivers. Their attempts are not included.
+    pub takeover_count: u32,
+    /// In the order of [`QueryGraph::stages`](crate::QueryGraph::stages).
+    pub stages: Vec<StageProfile>,
+    /// In the order of their leases.
+    pub attempts: Vec<AttemptProfile>,
+    /// When the profile was taken. For a finished query, that is when its manifest was durable.
+    pub elapsed_micros: u64,
+}
+
+/// The shape of a stage.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StageProfile {
+    /// The number of tasks.
+    pub task_count: u32,
+    /// The stages whose outputs it reads.
+    pub inputs: Vec<StageIndex>,
+}
+
+/// One run of a batch of tasks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttemptProfile {
+    /// The stage.
+    pub stage: StageIndex,
+    /// The worker.
+    pub node: NodeId,
+    /// How the worker got the lease.
+    pub kind: AttemptKind,
+    /// How the lease ended.
+    pub outcome: AttemptOutcome,
+    /// When the lease was granted.
+    pub start_micros: u64,
+    /// When the lease ended, or [`QueryProfile::elapsed_micros`] while it runs.
+    pub end_micros: u64,
+    /// The number of tasks in the batch.
+    pub task_count: u32,
+    /// The scheduler's estimate of the batch's input.
+    pub input_bytes: u64,
+    /// Zero unless the attempt won, like the two fields below.
+    pub output_bytes: u64,
+    /// The number of rows in the output.
+    pub output_row_count: u64,
+    /// The time that the attempt occupied a compute thread.
+    pub compute_micros: u64,
+}
+
+/// How a worker got a lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum AttemptKind {
+    /// The tasks were queued for it.
+    Claimed,
+    /// The tasks were queued for another node.
+    Stolen,
+    /// Another node was already running the batch.
+    Speculative,
+}
+
+/// How a lease ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum AttemptOutcome {
+    /// It has not ended.
+    Running,
+    /// Its output was the first of its batch.
+    Won,
+    /// Another attempt won, or the output was no longer needed.
+    Revoked,
+    /// It reported an error, its lease expired or its node was lost.
+    Failed,
+}

@@ -1,0 +1,92 @@
+//! Records each lease for `EXPLAIN ANALYZE` and the web UI. The scheduler never reads the record.
+
+use std::time::Instant;
+
+use shoal_core::{
+    AttemptId, AttemptKind, AttemptOutcome, AttemptProfile, OutputSummary, QueryProfile,
+    StageIndex, StageProfile,
+};
+
+use super::{Batch, Lease, LeaseKind, LeaseTable};
+
+pub(super) struct ProfileRecorder {
+    started_at: Instant,
+    /// Sorted, because attempt IDs increase.
+    attempts: Vec<(AttemptId, AttemptProfile)>,
+}
+
+impl ProfileRecorder {
+    pub(super) fn new(started_at: Instant) -> Self {
+        Self { started_at, attempts: Vec::new() }
+    }
+
+    /// Records the newest lease of `batch`.
+    pub(super) fn record_grant(&mut self, stage: StageIndex, batch: &Batch) {
+        let Some(&Lease { attempt_id, worker, kind, granted_at, .. }) = batch.leases.last() else {
+            return;
+        };
+        let attempt = AttemptProfile {
+            stage,
+            node: worker,
+            kind: match kind {
+                LeaseKind::Home => AttemptKind::Claimed,
+                LeaseKind::Stolen => AttemptKind::Stolen,
+                LeaseKind::Speculative => AttemptKind::Speculative,
+            },
+            outcome: AttemptOutcome::Running,
+            start_micros: self.measure_micros(granted_at),
+            end_micros: 0,
+            task_count: batch.tasks.len() as u32,
+            input_bytes: batch.cost,
+            output_bytes: 0,
+            output_row_count: 0,
+            compute_micros: 0,
+        };
+        self.attempts.push((attempt_id, attempt));
+    }
+
+    pub(super) fn record_win(&mut self, now: Instant, id: AttemptId, summary: &OutputSummary) {
+        if let Some(attempt) = self.record_end(now, id, AttemptOutcome::Won) {
+            attempt.output_bytes = summary.bucket_bytes.iter().sum();
+            attempt.output_row_count = summary.row_count;
+            attempt.compute_micros = summary.compute_time.as_micros() as u64;
+        }
+    }
+
+    pub(super) fn record_end(
+        &mut self,
+        now: Instant,
+        id: AttemptId,
+        outcome: AttemptOutcome,
+    ) -> Option<&mut AttemptProfile> {
+        let end_micros = self.measure_micros(now);
+        let index = self.attempts.binary_search_by_key(&id, |&(id, _)| id).ok()?;
+        let attempt = &mut self.attempts[index].1;
+        (attempt.end_micros, attempt.outcome) = (end_micros, outcome);
+        Some(attempt)
+    }
+
+    fn measure_micros(&self, time: Instant) -> u64 {
+        (time - self.started_at).as_micros() as u64
+    }
+}
+
+impl LeaseTable {
+    pub(crate) fn create_profile(&self, now: Instant, takeover_count: u32) -> QueryProfile {
+        let elapsed_micros = self.profile.measure_micros(now);
+        let stages = self.graph.stages.iter().map(|stage| StageProfile {
+            task_count: stage.tasks.get_count(),
+            inputs: stage.inputs.iter().map(|input| input.stage).collect(),
+        });
+        let attempts = self.profile.attempts.iter().map(|&(_, attempt)| match attempt.outcome {
+            AttemptOutcome::Running => AttemptProfile { end_micros: elapsed_micros, ..attempt },
+            _ => attempt,
+        });
+        QueryProfile {
+            takeover_count,
+            stages: stages.collect(),
+            attempts: attempts.collect(),
+            elapsed_micros,
+        }
+    }
+}
