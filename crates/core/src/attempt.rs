@@ -41,6 +41,8 @@ pub struct InputOutputs {
     pub mode: InputMode,
     /// The winning outputs, less those that have no rows for this batch.
     pub outputs: Vec<OutputLocation>,
+    /// The size of the rows that this batch reads from them.
+    pub size_bytes: u64,
 }
 
 /// Where an output can be fetched.
@@ -53,7 +55,7 @@ pub struct OutputLocation {
 }
 
 /// The size and cost of a finished attempt's output.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OutputSummary {
     /// The size in bytes of each bucket. It is zero if and only if the bucket has no rows.
     pub bucket_bytes: Vec<u64>,
@@ -61,6 +63,15 @@ pub struct OutputSummary {
     pub row_count: u64,
     /// The time that the attempt occupied a compute thread.
     pub compute_time: Duration,
+    /// Set if the consumer reads any this many rows of the stage, as for `LIMIT` without an order.
+    /// Once the winning outputs have that many, the other tasks need not run.
+    pub row_limit: Option<u64>,
+    /// The bytes that the attempt wrote to disk for its output and its joins.
+    pub spilled_bytes: u64,
+    /// The number of keys whose rows the stage divides among buckets. All attempts agree on it.
+    pub hot_key_count: u32,
+    /// The number of this attempt's rows that have such a key.
+    pub hot_row_count: u64,
 }
 
 /// Why an attempt produced no output.

@@ -67,6 +67,7 @@ impl Attempt<'_> {
             bucket_bytes: output.estimate_bucket_bytes(*bucket_count),
             row_count: output.get_row_count(),
             compute_time,
+            ..OutputSummary::default()
         };
         query.insert_output(self.assignment.attempt_id, StoredOutput::new(output, reservation));
         Ok(summary)

@@ -185,15 +185,19 @@ pub(crate) fn create_assignment(
 ) -> Assignment {
     let stage = &graph.stages[outputs.len()];
     let inputs = stage.inputs.iter().map(|input| {
-        let has_rows = |summary: &OutputSummary| match input.mode {
-            InputMode::Broadcast => summary.row_count > 0,
-            InputMode::Partitioned => {
-                tasks.iter().any(|&task| summary.bucket_bytes[task as usize] > 0)
+        let measure_output = |summary: &OutputSummary| -> u64 {
+            match input.mode {
+                InputMode::Broadcast => summary.bucket_bytes.iter().sum(),
+                InputMode::Partitioned => {
+                    tasks.iter().map(|&task| summary.bucket_bytes[task as usize]).sum()
+                }
             }
         };
-        let outputs = outputs[input.stage as usize].iter().filter(|(_, summary)| has_rows(summary));
+        let outputs = outputs[input.stage as usize].iter();
+        let size_bytes = outputs.clone().map(|(_, summary)| measure_output(summary)).sum();
+        let outputs = outputs.filter(|(_, summary)| measure_output(summary) > 0);
         let outputs = outputs.map(|(location, _)| *location).collect();
-        InputOutputs { stage: input.stage, mode: input.mode, outputs }
+        InputOutputs { stage: input.stage, mode: input.mode, outputs, size_bytes }
     });
     let descriptors = match &stage.tasks {
         Tasks::Scan(all) => {

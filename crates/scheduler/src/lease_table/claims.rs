@@ -168,6 +168,15 @@ impl LeaseTable {
             InputMode::Partitioned => tasks.iter().any(|&bucket| bucket_bytes[bucket as usize] > 0),
             InputMode::Broadcast => bucket_bytes.iter().any(|&bytes| bytes > 0),
         });
-        InputOutputs { stage, mode, outputs }
+        let measure_output = |bucket_bytes: &[u64]| -> u64 {
+            match mode {
+                InputMode::Partitioned => {
+                    tasks.iter().map(|&bucket| bucket_bytes[bucket as usize]).sum()
+                }
+                InputMode::Broadcast => bucket_bytes.iter().sum(),
+            }
+        };
+        let sizes = producer.outputs.values().map(|output| measure_output(&output.bucket_bytes));
+        InputOutputs { stage, mode, outputs, size_bytes: sizes.sum() }
     }
 }
