@@ -142,6 +142,11 @@ impl Cluster {
         self.state.local.clone()
     }
 
+    /// Returns the live members, the local one included, sorted by ID.
+    pub fn list_members(&self) -> Vec<Arc<Member>> {
+        self.state.members.borrow().clone()
+    }
+
     /// Contacts those of `seeds` that are not known to be alive. Call it at start-up and then
     /// periodically, which also heals partitions. A dead seed costs one datagram per call.
     pub fn announce(&self, seeds: Vec<Member>) {

@@ -1,5 +1,6 @@
 //! What a driver observed while it ran a query. No decision depends on it.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{NodeId, StageIndex};
@@ -20,6 +21,10 @@ pub struct QueryProfile {
 /// The shape of a stage.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StageProfile {
+    /// The stage's [`fragment`](crate::Stage::fragment).
+    pub fragment: Bytes,
+    /// Whether its tasks read files, and not buckets.
+    pub is_scan: bool,
     /// The number of tasks.
     pub task_count: u32,
     /// The stages whose outputs it reads.
@@ -45,12 +50,18 @@ pub struct AttemptProfile {
     pub task_count: u32,
     /// The scheduler's estimate of the batch's input.
     pub input_bytes: u64,
-    /// Zero unless the attempt won, like the two fields below.
+    /// Zero unless the attempt won, like all fields below.
     pub output_bytes: u64,
     /// The number of rows in the output.
     pub output_row_count: u64,
     /// The time that the attempt occupied a compute thread.
     pub compute_micros: u64,
+    /// The bytes that it wrote to disk.
+    pub spilled_bytes: u64,
+    /// The number of keys whose rows the stage divides among buckets.
+    pub hot_key_count: u32,
+    /// The number of its rows that have such a key.
+    pub hot_row_count: u64,
 }
 
 /// How a worker got a lease.

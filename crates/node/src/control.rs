@@ -16,6 +16,7 @@ use shoal_core::{
 };
 use shoal_executor::Executor;
 use shoal_ledger::{Ledger, Manifest, QueryHeader};
+use shoal_monitor::History;
 use shoal_scheduler::{Action, Event, FinishedAttempt, Progress, Scheduler, Submission};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -41,6 +42,7 @@ enum Command {
     Submit(Submission, AcceptSender),
     WaitForOutcome(QueryId, OutcomeSender),
     Cancel(Arc<QueryHeader>, NodeId, OutcomeSender),
+    Inspect(Box<dyn FnOnce(&Scheduler) + Send>),
 }
 
 /// The other threads' access to the control loop.
@@ -78,6 +80,15 @@ impl ControlHandle {
         self.call(|sender| Command::Cancel(header, driver, sender)).await
     }
 
+    /// Runs `inspect` on the control thread, so it must be short.
+    pub(crate) async fn inspect_scheduler<T: Send + 'static>(
+        &self,
+        inspect: impl FnOnce(&Scheduler) -> T + Send + 'static,
+    ) -> Result<T> {
+        self.call(|sender| Command::Inspect(Box::new(|it| drop(sender.send(Ok(inspect(it)))))))
+            .await
+    }
+
     /// Does nothing once the loop has stopped.
     pub(crate) fn send_event(&self, event: Event) {
         let _ = self.commands.send(Command::Event(event));
@@ -101,6 +112,7 @@ pub(crate) struct ControlLoop {
     cluster: Cluster,
     executor: Arc<Executor>,
     ledger: Arc<Ledger>,
+    history: Arc<History>,
     runtime: Handle,
     handle: ControlHandle,
     commands: mpsc::UnboundedReceiver<Command>,
@@ -113,7 +125,12 @@ pub(crate) struct ControlLoop {
 
 impl ControlLoop {
     /// Call it on the main runtime, which will run the loop's tasks.
-    pub(crate) fn new(cluster: Cluster, executor: Arc<Executor>, ledger: Arc<Ledger>) -> Self {
+    pub(crate) fn new(
+        cluster: Cluster,
+        executor: Arc<Executor>,
+        ledger: Arc<Ledger>,
+        history: Arc<History>,
+    ) -> Self {
         let local = convert_member(&cluster.get_local_member());
         let thread_count = local.thread_count as usize;
         let (state, state_receiver) = watch::channel(NodeState {
@@ -128,6 +145,7 @@ impl ControlLoop {
             cluster,
             executor,
             ledger,
+            history,
             runtime: Handle::current(),
             handle: ControlHandle { commands: command_sender, state: state_receiver },
             commands,
@@ -192,6 +210,7 @@ impl ControlLoop {
                 self.waiters.add_outcome_waiter(header.query_id, sender);
                 self.handle_event(Event::Cancelled { header, driver });
             }
+            Command::Inspect(inspect) => inspect(&self.scheduler),
         }
     }
 
@@ -268,7 +287,9 @@ impl ControlLoop {
                     async move { Event::LedgerResponded(request.execute(&ledger).await) },
                 );
             }
-            Action::RecordProfile(..) => {}
+            Action::RecordProfile(manifest, profile) => {
+                self.history.record_outcome(&manifest, profile)
+            }
             Action::Notify(query_id, progress) => self.waiters.notify(query_id, progress),
         }
     }

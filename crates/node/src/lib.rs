@@ -11,16 +11,19 @@
 mod control;
 mod ledger_store;
 mod membership;
+mod monitoring;
 mod node;
 mod options;
 mod owners;
 mod peer_fetch;
+mod peer_requests;
 mod planning;
+mod process;
+mod profiles;
 mod service;
+mod version;
 mod waiters;
 
 pub use node::{Node, NodeAddresses};
 pub use options::NodeOptions;
-
-/// Graphs, checkpoints and peer messages are valid only between nodes of one version.
-const ENGINE_VERSION: &str = env!("CARGO_PKG_VERSION");
+pub use version::ENGINE_VERSION;

@@ -14,6 +14,7 @@ use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::control::NodeState;
+use crate::version::format_version_suffix;
 
 /// Nodes that start together may miss each other's first registration.
 const FIRST_REGISTRATION_DELAY: Duration = Duration::from_millis(500);
@@ -26,6 +27,7 @@ const COLLECTIONS_PER_RETENTION: u32 = 12;
 pub(crate) async fn join_cluster(ledger: &Ledger, cluster: &Cluster) -> Result<Vec<Member>> {
     let names = ledger.register_member(&format_member_name(&cluster.get_local_member())).await?;
     let seeds: Vec<_> = names.iter().filter_map(|name| parse_member_name(name)).collect();
+    metrics::gauge!("shoal_cluster_other_version_members").set((names.len() - seeds.len()) as f64);
     cluster.announce(seeds.clone());
     Ok(seeds)
 }
@@ -91,10 +93,13 @@ pub(crate) fn convert_member(member: &Member) -> Peer {
 /// Uses only characters that no object store escapes.
 fn format_member_name(member: &Member) -> String {
     let host = member.address.ip().to_string().replace(':', "-");
-    format!("{}_{host}_{}_{}", member.id, member.address.port(), member.thread_count)
+    let version = format_version_suffix();
+    format!("{}_{host}_{}_{}{version}", member.id, member.address.port(), member.thread_count)
 }
 
+/// Returns `None` for a node of another version.
 fn parse_member_name(name: &str) -> Option<Member> {
+    let name = name.strip_suffix(&format_version_suffix())?;
     let [id, host, port, thread_count] = name.split('_').collect::<Vec<_>>()[..] else {
         return None;
     };

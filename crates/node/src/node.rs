@@ -12,6 +12,7 @@ use shoal_cluster::{Cluster, ClusterEvent, ClusterOptions};
 use shoal_core::{Error, ErrorKind, NodeId, Result};
 use shoal_executor::{Executor, ExecutorOptions};
 use shoal_ledger::Ledger;
+use shoal_monitor::{History, Monitor, QueryLog};
 use shoal_scan::ScanContext;
 use shoal_scheduler::Event;
 use shoal_server::{ServerOptions, serve_flight, serve_http, serve_postgres};
@@ -25,10 +26,14 @@ use crate::NodeOptions;
 use crate::control::{ControlHandle, ControlLoop};
 use crate::ledger_store::LedgerStore;
 use crate::membership::{collect_garbage, join_cluster, leave_cluster, maintain_registration};
+use crate::monitoring::NodeInspector;
 use crate::owners::QueryOwners;
-use crate::peer_fetch::{FetchClient, FetchServer};
+use crate::peer_fetch::FetchClient;
+use crate::peer_requests::RequestRouter;
 use crate::planning::QueryPlanner;
+use crate::process::update_metrics;
 use crate::service::NodeService;
+use crate::version::derive_peer_cluster_id;
 
 /// Dashboards that open a connection for each query connect in bursts.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -43,6 +48,7 @@ pub struct Node {
     cluster: Cluster,
     ledger: Arc<Ledger>,
     control: ControlHandle,
+    query_log: Arc<QueryLog>,
     /// None of these ends while the node is healthy.
     tasks: JoinSet<Result<()>>,
     _control_thread: ControlThread,
@@ -85,25 +91,41 @@ impl Node {
         let ledger =
             Arc::new(Ledger::new(id, Arc::new(LedgerStore::open(&storage, &options.ledger_url)?)));
 
+        let query_log_directory = storage.resolve(&options.get_query_log_url())?;
+
         let control_thread = ControlThread::start()?;
         let (cluster, cluster_events) =
             bind_cluster(id, &options, &ledger, control_thread.get_handle()).await?;
         let executor = create_executor(id, &options, storage, &cluster)?;
         let seeds = join_cluster(&ledger, &cluster).await?;
-        let control_loop = ControlLoop::new(cluster.clone(), executor, Arc::clone(&ledger));
+        let history = Arc::new(History::new(id, options.get_history_bytes()));
+        let control_loop =
+            ControlLoop::new(cluster.clone(), executor.clone(), ledger.clone(), history.clone());
         let control = control_loop.get_handle();
+        let inspector = NodeInspector::new(cluster.clone(), control.clone(), &options);
+        let monitor = Arc::new(Monitor::new(history, Box::new(inspector)));
+        let query_log =
+            Arc::new(QueryLog::new(monitor.clone(), query_log_directory, options.query_log_days));
+        cluster.set_request_handler(Arc::new(RequestRouter {
+            executor: Arc::downgrade(&executor),
+            monitor: Arc::downgrade(&monitor),
+            runtime: Handle::current(),
+        }));
         let service = Arc::new(NodeService {
             node_id: id,
             planner: QueryPlanner::new(catalog),
             ledger: Arc::clone(&ledger),
             owners: QueryOwners::new(!options.users.is_empty()),
             control: control.clone(),
-            metrics,
+            monitor,
+            metrics: metrics.clone(),
             planning_permits: Default::default(),
         });
 
         let mut tasks = JoinSet::new();
         tasks.spawn_on(control_loop.run(cluster_events).map(Ok), control_thread.get_handle());
+        tasks.spawn(update_metrics(metrics).map(Ok));
+        tasks.spawn(Arc::clone(&query_log).run_writer().map(Ok));
         tasks.spawn(maintain_registration(Arc::clone(&ledger), cluster.clone(), seeds).map(Ok));
         tasks.spawn(
             collect_garbage(Arc::clone(&ledger), options.result_retention, control.state.clone())
@@ -123,7 +145,15 @@ impl Node {
 
         let addresses =
             NodeAddresses { id, pg, flight, http, peer: cluster.get_local_member().address };
-        Ok(Self { addresses, cluster, ledger, control, tasks, _control_thread: control_thread })
+        Ok(Self {
+            addresses,
+            cluster,
+            ledger,
+            control,
+            query_log,
+            tasks,
+            _control_thread: control_thread,
+        })
     }
 
     /// Returns the node's ID and addresses.
@@ -156,7 +186,10 @@ impl Node {
         if tokio::time::timeout(DRAIN_TIMEOUT, wait_until_idle).await.is_err() {
             tracing::info!("other nodes finish the queries that are still running");
         }
-        leave_cluster(&self.ledger, &self.cluster).await;
+        tokio::join!(
+            leave_cluster(&self.ledger, &self.cluster),
+            self.query_log.write_last_records()
+        );
     }
 }
 
@@ -195,7 +228,7 @@ async fn bind_cluster(
         advertise_host: options.advertise_host.clone(),
         thread_count: options.thread_count as u32,
         metadata: Default::default(),
-        cluster_id: ledger.get_cluster_id().await?,
+        cluster_id: derive_peer_cluster_id(ledger.get_cluster_id().await?),
         secret: options.peer_secret.clone(),
     };
     control_thread.spawn(Cluster::bind(cluster_options)).await.map_err(report_failure)?
@@ -219,7 +252,6 @@ fn create_executor(
         scan,
         Arc::new(FetchClient(cluster.clone())),
     )?);
-    cluster.set_request_handler(Arc::new(FetchServer::new(&executor)));
     Ok(executor)
 }
 

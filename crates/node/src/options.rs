@@ -36,6 +36,8 @@ pub struct NodeOptions {
     pub cache_directory: Option<PathBuf>,
     /// How long after its accept a query's result stays readable.
     pub result_retention: Duration,
+    /// How many days after its end a day of the query log is deleted. With 0, there is no log.
+    pub query_log_days: u32,
 }
 
 impl NodeOptions {
@@ -45,6 +47,15 @@ impl NodeOptions {
 
     pub(crate) fn get_query_memory_bytes(&self) -> u64 {
         self.memory_limit_bytes / 100 * 40
+    }
+
+    /// The ledger is a warehouse too, in which this directory is the table `system.query_log`.
+    pub(crate) fn get_query_log_url(&self) -> String {
+        format!("{}/system/query_log", self.ledger_url.trim_end_matches('/'))
+    }
+
+    pub(crate) fn get_history_bytes(&self) -> u64 {
+        self.memory_limit_bytes / 200
     }
 
     /// The last 15% of the limit is left for buffers in flight and for the allocator.

@@ -1,6 +1,7 @@
 //! From a client's statement to a query graph on pinned snapshots.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use arrow::datatypes::{DataType, SchemaRef};
 use async_trait::async_trait;
@@ -18,6 +19,8 @@ pub(crate) struct PinnedPlan {
     pub(crate) stages: StagedPlan,
     /// The result's columns under their client-facing names.
     pub(crate) schema: SchemaRef,
+    /// The longest time that a table took to pin. Tables are pinned concurrently.
+    pub(crate) catalog_time: Duration,
     pub(crate) snapshots: Snapshots,
 }
 
@@ -53,6 +56,7 @@ impl QueryPlanner {
         Ok(PinnedPlan {
             stages: plan_stages(plan, options)?,
             schema,
+            catalog_time: tables.catalog_time.into_inner(),
             snapshots: tables.snapshots.into_inner(),
         })
     }
@@ -61,12 +65,13 @@ impl QueryPlanner {
 /// Resolves the tables of one query, and records the snapshot that each was pinned to.
 struct SnapshotRecorder<'a> {
     catalog: &'a Catalog,
+    catalog_time: Mutex<Duration>,
     snapshots: Mutex<Snapshots>,
 }
 
 impl<'a> SnapshotRecorder<'a> {
     fn new(catalog: &'a Catalog) -> Self {
-        Self { catalog, snapshots: Mutex::default() }
+        Self { catalog, catalog_time: Mutex::default(), snapshots: Mutex::default() }
     }
 }
 
@@ -78,7 +83,10 @@ impl TableResolver for SnapshotRecorder<'_> {
             TableVersion::Snapshot(id) => shoal_catalog::TableVersion::Snapshot(id),
             TableVersion::AsOf { micros } => shoal_catalog::TableVersion::AsOf { micros },
         };
+        let started_at = Instant::now();
         let table = self.catalog.load_table(&name.namespace, &name.name, version).await?;
+        let mut catalog_time = self.catalog_time.lock();
+        *catalog_time = started_at.elapsed().max(*catalog_time);
         if let Some(snapshot_id) = table.get_snapshot_id() {
             // If a query reads several versions of a table, its status shows the current one.
             let mut snapshots = self.snapshots.lock();

@@ -2,7 +2,7 @@
 
 use std::io::Cursor;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 
 use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
@@ -18,6 +18,7 @@ use shoal_core::{
 use shoal_ledger::{
     Ledger, Lookup, Manifest, Outcome, QueryHeader, SavedResult, report_unknown_query,
 };
+use shoal_monitor::{Monitor, PlanningTimes, QueryRecord, QueryReport};
 use shoal_planner::SplitOptions;
 use shoal_scheduler::{Progress, Submission};
 use shoal_server::{QueryRequest, QueryResult, QueryService};
@@ -34,6 +35,7 @@ pub(crate) struct NodeService {
     pub(crate) ledger: Arc<Ledger>,
     pub(crate) owners: QueryOwners,
     pub(crate) control: ControlHandle,
+    pub(crate) monitor: Arc<Monitor>,
     pub(crate) metrics: PrometheusHandle,
     /// For each class, a value of which every query that is being planned holds a clone.
     pub(crate) planning_permits: [Arc<()>; 2],
@@ -95,6 +97,14 @@ impl QueryService for NodeService {
         Ok(self.describe_manifest(&manifest))
     }
 
+    async fn get_progress(&self, user: &str, query_id: QueryId) -> Result<QueryRecord> {
+        self.monitor.fetch_record(self.locate_profile(user, query_id).await?, query_id).await
+    }
+
+    async fn get_report(&self, user: &str, query_id: QueryId) -> Result<QueryReport> {
+        self.monitor.fetch_report(self.locate_profile(user, query_id).await?, query_id).await
+    }
+
     fn is_ready(&self) -> bool {
         self.control.state.borrow().is_available
     }
@@ -128,7 +138,9 @@ impl NodeService {
         let accepted_at_micros =
             SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         let accepted_at = self.ledger.get_store_time();
-        let PinnedPlan { stages, schema, snapshots } = self.plan_query(&request).await?;
+        let started_at = Instant::now();
+        let PinnedPlan { stages, schema, catalog_time, snapshots } =
+            self.plan_query(&request).await?;
         let graph = stages.encode_graph(&schema)?;
         let QueryRequest { session, query, parameters, .. } = request;
         let header = QueryHeader {
@@ -145,6 +157,8 @@ impl NodeService {
             statement_timeout: session.get_statement_timeout(),
             takeover_timeout: session.get_takeover_timeout(),
         };
+        let times = PlanningTimes::new(catalog_time, started_at.elapsed());
+        self.monitor.get_history().record_planning(header.query_id, times);
         Ok(Submission {
             header: Arc::new(header),
             graph: Arc::new(graph),

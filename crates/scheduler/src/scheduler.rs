@@ -81,6 +81,11 @@ impl Scheduler {
             .collect()
     }
 
+    /// Returns whether [`Event::DrainStarted`] has happened.
+    pub fn is_draining(&self) -> bool {
+        self.is_draining
+    }
+
     /// Returns whether this node judges itself much slower than its peers.
     pub fn is_slow(&self) -> bool {
         self.context.health.is_slow()

@@ -6,6 +6,7 @@ use async_trait::async_trait;
 use datafusion::scalar::ScalarValue;
 use futures::stream::BoxStream;
 use shoal_core::{Error, ErrorKind, QueryId, QueryStatus, Result};
+use shoal_monitor::{QueryRecord, QueryReport};
 use shoal_sql::{Description, Query, Session};
 
 /// A query to accept.
@@ -61,9 +62,23 @@ pub trait QueryService: Send + Sync + 'static {
     /// Cancels a query, unless it already has an outcome.
     async fn cancel(&self, user: &str, id: QueryId) -> Result<QueryStatus>;
 
+    /// Returns the summary of a running or recent query.
+    async fn get_progress(&self, _user: &str, _id: QueryId) -> Result<QueryRecord> {
+        Err(report_missing_monitor())
+    }
+
+    /// Returns where the time of a running or recent query went.
+    async fn get_report(&self, _user: &str, _id: QueryId) -> Result<QueryReport> {
+        Err(report_missing_monitor())
+    }
+
     /// Returns whether a load balancer should send clients to this node.
     fn is_ready(&self) -> bool;
 
     /// Returns the metrics in Prometheus's text format.
     fn render_metrics(&self) -> String;
+}
+
+fn report_missing_monitor() -> Error {
+    Error::new(ErrorKind::Unsupported, "this service does not monitor queries")
 }

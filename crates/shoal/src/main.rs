@@ -4,6 +4,7 @@ mod cluster;
 mod demo;
 mod node;
 mod sql;
+mod telemetry;
 
 use clap::Parser;
 
@@ -12,7 +13,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A leaderless distributed SQL engine for Iceberg tables
 #[derive(Parser)]
-#[command(version)]
+#[command(version = shoal_node::ENGINE_VERSION.as_str())]
 enum Command {
     /// Serve dashboards from a generated lake on a local cluster, while nodes slow down and die
     Demo(demo::DemoArguments),

@@ -9,16 +9,15 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytesize::ByteSize;
-use metrics_exporter_prometheus::PrometheusBuilder;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use serde::Serialize;
 use shoal_node::{Node, NodeAddresses, NodeOptions};
 use shoal_storage::Storage;
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
-use tracing_subscriber::EnvFilter;
 
 use self::config::read_config;
+use crate::telemetry::{LogFormat, install_logger, install_metrics_recorder};
 
 /// One runtime thread serves the clients and the store requests of this many compute threads.
 const COMPUTE_THREADS_PER_RUNTIME_THREAD: usize = 4;
@@ -61,6 +60,12 @@ pub(crate) struct NodeArguments {
     /// How long after its accept a query's result stays readable; at least one minute
     #[arg(long, value_name = "DURATION", default_value = "24h", value_parser = humantime::parse_duration)]
     result_retention: Duration,
+    /// How many days the query log keeps; 0 turns it off
+    #[arg(long, value_name = "N", default_value_t = 7)]
+    query_log_days: u32,
+    /// The format of the log on standard error; SHOAL_LOG sets its level
+    #[arg(long, value_name = "FORMAT", value_enum, default_value_t = LogFormat::Text)]
+    log_format: LogFormat,
 }
 
 /// The line that a node prints once it listens, for whatever launched it.
@@ -72,8 +77,7 @@ struct Announcement {
 }
 
 pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
-    let filter = EnvFilter::try_from_env("SHOAL_LOG").unwrap_or_else(|_| "warn,shoal=info".into());
-    tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
+    install_logger(arguments.log_format)?;
     let (_, file_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, file_limit, file_limit)?;
 
@@ -92,6 +96,7 @@ pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
         memory_limit_bytes: arguments.memory_limit.as_u64(),
         cache_directory: arguments.cache_dir,
         result_retention: arguments.result_retention,
+        query_log_days: arguments.query_log_days,
     };
     let runtime = Builder::new_multi_thread()
         .worker_threads(1 + options.thread_count.div_ceil(COMPUTE_THREADS_PER_RUNTIME_THREAD))
@@ -104,7 +109,7 @@ pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
 }
 
 async fn serve_until_signal(options: NodeOptions) -> anyhow::Result<()> {
-    let metrics = PrometheusBuilder::new().install_recorder()?;
+    let metrics = install_metrics_recorder()?;
     let mut node = Node::start(options, Storage::new(Handle::current()), metrics).await?;
     let mut interrupts = signal(SignalKind::interrupt())?;
     let mut terminations = signal(SignalKind::terminate())?;

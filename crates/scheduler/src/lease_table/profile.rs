@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use shoal_core::{
     AttemptId, AttemptKind, AttemptOutcome, AttemptProfile, OutputSummary, QueryProfile,
-    StageIndex, StageProfile,
+    StageIndex, StageProfile, Tasks,
 };
 
 use super::{Batch, Lease, LeaseKind, LeaseTable};
@@ -41,6 +41,9 @@ impl ProfileRecorder {
             output_bytes: 0,
             output_row_count: 0,
             compute_micros: 0,
+            spilled_bytes: 0,
+            hot_key_count: 0,
+            hot_row_count: 0,
         };
         self.attempts.push((attempt_id, attempt));
     }
@@ -50,6 +53,9 @@ impl ProfileRecorder {
             attempt.output_bytes = summary.bucket_bytes.iter().sum();
             attempt.output_row_count = summary.row_count;
             attempt.compute_micros = summary.compute_time.as_micros() as u64;
+            attempt.spilled_bytes = summary.spilled_bytes;
+            attempt.hot_key_count = summary.hot_key_count;
+            attempt.hot_row_count = summary.hot_row_count;
         }
     }
 
@@ -75,6 +81,8 @@ impl LeaseTable {
     pub(crate) fn create_profile(&self, now: Instant, takeover_count: u32) -> QueryProfile {
         let elapsed_micros = self.profile.measure_micros(now);
         let stages = self.graph.stages.iter().map(|stage| StageProfile {
+            fragment: stage.fragment.clone(),
+            is_scan: matches!(stage.tasks, Tasks::Scan(_)),
             task_count: stage.tasks.get_count(),
             inputs: stage.inputs.iter().map(|input| input.stage).collect(),
         });

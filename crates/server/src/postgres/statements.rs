@@ -61,24 +61,23 @@ impl Connection {
         self.check_transaction(statement)?;
         let tag = match statement {
             Statement::Query(query) => {
-                let status = self.service.submit(self.create_request(query, parameters)).await?;
-                // The client needs the ID to reattach if this node dies before the result.
-                self.wire.write_notice(&format!("query_id={}", status.query_id))?;
-                return Ok(Outcome::Rows(self.wait_for_result(status.query_id).await?));
+                let id = self.submit_query(query, parameters).await?;
+                return Ok(Outcome::Rows(self.wait_for_result(id).await?));
             }
             Statement::Reattach(reattach) => {
                 let id = reattach.get_query_id(&parameters)?;
                 return Ok(Outcome::Rows(self.wait_for_result(id).await?));
             }
-            Statement::Explain { analyze: true, .. } => {
-                let message = "EXPLAIN ANALYZE is not supported";
-                return Err(Error::new(ErrorKind::Unsupported, message).into());
+            Statement::Explain { query, analyze: true, .. } => {
+                let id = self.submit_query(query, parameters).await?;
+                self.wait_for_result(id).await?;
+                let user = self.transaction.get_session().get_user();
+                return Ok(create_plan_rows(&self.service.get_report(user, id).await?.to_string()));
             }
             Statement::Explain { query, verbose, .. } => {
                 let plan =
                     self.service.explain(self.create_request(query, parameters), *verbose).await?;
-                let schema = create_text_schema(EXPLAIN_COLUMNS);
-                return Ok(Outcome::Rows(create_text_result(schema, &[plan.lines().collect()])));
+                return Ok(create_plan_rows(&plan));
             }
             Statement::Show { name } => {
                 return Ok(Outcome::Rows(self.show_settings(name.as_deref())?));
@@ -138,6 +137,17 @@ impl Connection {
         QueryRequest { session, query: query.clone(), parameters, idempotency_key: None }
     }
 
+    async fn submit_query(
+        &mut self,
+        query: &Query,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<QueryId, Failure> {
+        let status = self.service.submit(self.create_request(query, parameters)).await?;
+        // The client needs the ID to reattach if this node dies before the result.
+        self.wire.write_notice(&format!("query_id={}", status.query_id))?;
+        Ok(status.query_id)
+    }
+
     /// A cancellation goes to the ledger and the wait continues, so that the client sees the
     /// query's one outcome even if the query finished first.
     async fn wait_for_result(&mut self, id: QueryId) -> Result<QueryResult, Failure> {
@@ -164,4 +174,9 @@ impl Connection {
         let (names, values) = settings.iter().map(|entry| (entry.name, &*entry.value)).unzip();
         Ok(create_text_result(create_text_schema(&["name", "setting"]), &[names, values]))
     }
+}
+
+fn create_plan_rows(plan: &str) -> Outcome {
+    let schema = create_text_schema(EXPLAIN_COLUMNS);
+    Outcome::Rows(create_text_result(schema, &[plan.lines().collect()]))
 }

@@ -1,0 +1,25 @@
+//! What operators see of a cluster: its nodes, its queries and where their time went.
+//!
+//! Each node keeps a [`History`] of the queries that it drove, and sends nothing until it is asked.
+//! A [`Monitor`] answers for the whole cluster with one request to each member, and a
+//! [`QueryLog`] writes all members' histories to one file for each interval. No query waits for
+//! any of this, and no answer depends on it.
+
+mod analysis;
+mod explain;
+mod history;
+mod latency;
+mod monitor;
+mod nodes;
+mod query_log;
+mod record;
+mod tables;
+
+pub use analysis::QueryReport;
+pub use history::{History, PlanningTimes};
+pub use latency::{LATENCY_BUCKETS_SECONDS, LATENCY_METRIC};
+pub use monitor::{Monitor, MonitoredNode, Overview};
+pub use nodes::{NodeCondition, NodeRecord, NodeStatus};
+pub use query_log::QueryLog;
+pub use record::{DrivenQuery, QueryRecord};
+pub use tables::{create_node_batch, create_query_batch};

@@ -1,0 +1,162 @@
+//! One row of `system.queries` and of the query log.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use shoal_core::{
+    AttemptKind, AttemptOutcome, AttemptProfile, Error, NodeId, QueryId, QueryProfile,
+    WorkloadClass,
+};
+use shoal_ledger::{Outcome, QueryHeader};
+
+use crate::PlanningTimes;
+
+/// Longer SQL and error messages are truncated. The query's manifest has the full text.
+const MAX_TEXT_BYTES: usize = 8 << 10;
+
+/// A query that a node drives, with its profile so far.
+pub type DrivenQuery = (Arc<QueryHeader>, QueryProfile);
+
+/// The summary of a query. Task figures cover only the work under `driver`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct QueryRecord {
+    pub(crate) query_id: QueryId,
+    pub(crate) user: String,
+    pub(crate) workload_class: WorkloadClass,
+    pub(crate) state: RecordState,
+    pub(crate) sql: String,
+    pub(crate) tables: Vec<String>,
+    pub(crate) driver: NodeId,
+    /// Unix time, by the clock of the node that planned the query.
+    pub(crate) started_at_micros: u64,
+    /// From the start of planning to the durable manifest, or to the present.
+    pub(crate) elapsed_micros: u64,
+    /// `None` if another node planned the query.
+    pub(crate) planning: Option<PlanningTimes>,
+    /// From the end of the last attempt to the durable manifest. `None` unless it succeeded.
+    pub(crate) commit_micros: Option<u64>,
+    /// Like `input_bytes`, it counts only the attempts that won.
+    pub(crate) compute_micros: u64,
+    /// The estimated input of the stages that read tables.
+    pub(crate) input_bytes: u64,
+    pub(crate) row_count: Option<u64>,
+    pub(crate) task_count: u64,
+    pub(crate) finished_task_count: u64,
+    pub(crate) stolen_task_count: u64,
+    pub(crate) copied_task_count: u64,
+    pub(crate) node_count: u32,
+    pub(crate) takeover_count: u32,
+    pub(crate) error: Option<Error>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum RecordState {
+    Running,
+    Succeeded,
+    Failed,
+    Cancelled,
+}
+
+impl RecordState {
+    pub(crate) fn get_name(self) -> &'static str {
+        match self {
+            Self::Running => "running",
+            Self::Succeeded => "succeeded",
+            Self::Failed => "failed",
+            Self::Cancelled => "cancelled",
+        }
+    }
+}
+
+impl QueryRecord {
+    /// Summarises a running query.
+    pub(crate) fn new(
+        header: &QueryHeader,
+        driver: NodeId,
+        planning: Option<PlanningTimes>,
+        profile: &QueryProfile,
+    ) -> Self {
+        let attempts = &profile.attempts;
+        let winners = || attempts.iter().filter(|attempt| attempt.outcome == AttemptOutcome::Won);
+        let scans = winners().filter(|attempt| profile.stages[attempt.stage as usize].is_scan);
+        let task_count = profile.stages.iter().map(|stage| u64::from(stage.task_count)).sum();
+        let started_at_micros = header.priority.accepted_at_micros;
+        // After a takeover the two wall clocks may disagree.
+        let elapsed_micros = get_unix_micros().saturating_sub(started_at_micros);
+        Self {
+            query_id: header.query_id,
+            user: header.user.clone(),
+            workload_class: header.priority.class,
+            state: RecordState::Running,
+            sql: truncate_text(&header.sql, MAX_TEXT_BYTES),
+            tables: header.snapshots.keys().cloned().collect(),
+            driver,
+            started_at_micros,
+            elapsed_micros: elapsed_micros.max(profile.elapsed_micros),
+            planning,
+            commit_micros: None,
+            compute_micros: winners().map(|attempt| attempt.compute_micros).sum(),
+            input_bytes: scans.map(|attempt| attempt.input_bytes).sum(),
+            row_count: None,
+            task_count,
+            // A task whose output was lost wins more than once.
+            finished_task_count: count_tasks(winners()).min(task_count),
+            stolen_task_count: count_tasks(select_kind(attempts, AttemptKind::Stolen)),
+            copied_task_count: count_tasks(select_kind(attempts, AttemptKind::Speculative)),
+            node_count: attempts.iter().map(|attempt| attempt.node).unique().count() as u32,
+            takeover_count: profile.takeover_count,
+            error: None,
+        }
+    }
+
+    pub(crate) fn set_outcome(&mut self, outcome: &Outcome, profile: &QueryProfile) {
+        let (state, error) = match outcome {
+            Outcome::Succeeded(result) => {
+                let last_end = profile.attempts.iter().map(|attempt| attempt.end_micros).max();
+                self.commit_micros = Some(profile.elapsed_micros - last_end.unwrap_or(0));
+                self.row_count = Some(result.row_count);
+                self.finished_task_count = self.task_count;
+                (RecordState::Succeeded, None)
+            }
+            Outcome::Failed(error) => (RecordState::Failed, Some(error)),
+            Outcome::Cancelled(error) => (RecordState::Cancelled, Some(error)),
+        };
+        self.state = state;
+        self.error =
+            error.map(|it| Error::new(it.kind, truncate_text(&it.message, MAX_TEXT_BYTES)));
+    }
+
+    /// `owner` is `None` for a viewer who may see every user's queries.
+    pub(crate) fn is_visible(&self, owner: Option<&str>) -> bool {
+        owner.is_none_or(|owner| owner == self.user)
+    }
+
+    pub(crate) fn measure_bytes(&self) -> usize {
+        let error_bytes = self.error.as_ref().map_or(0, |error| error.message.len());
+        let table_bytes: usize = self.tables.iter().map(String::len).sum();
+        size_of::<Self>() + self.user.len() + self.sql.len() + table_bytes + error_bytes
+    }
+}
+
+pub(crate) fn select_kind(
+    attempts: &[AttemptProfile],
+    kind: AttemptKind,
+) -> impl Iterator<Item = &AttemptProfile> {
+    attempts.iter().filter(move |attempt| attempt.kind == kind)
+}
+
+pub(crate) fn count_tasks<'a>(attempts: impl Iterator<Item = &'a AttemptProfile>) -> u64 {
+    attempts.map(|attempt| u64::from(attempt.task_count)).sum()
+}
+
+pub(crate) fn truncate_text(text: &str, max_bytes: usize) -> String {
+    let prefix = &text[..text.floor_char_boundary(max_bytes)];
+    if prefix.len() == text.len() { text.to_owned() } else { format!("{prefix}…") }
+}
+
+pub(crate) fn get_unix_micros() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
+}

@@ -1,0 +1,88 @@
+//! The columns of the system tables and of the query log's files.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray,
+};
+
+use crate::{NodeRecord, NodeStatus, QueryRecord};
+
+/// Returns the rows of `system.queries`. The schema does not depend on `records`.
+pub fn create_query_batch(records: &[QueryRecord]) -> RecordBatch {
+    let table = Columns(records);
+    create_batch([
+        ("query_id", table.collect_text(|it| Some(it.query_id))),
+        ("state", table.collect_text(|it| Some(it.state.get_name()))),
+        ("user_name", table.collect_text(|it| Some(&it.user))),
+        ("workload_class", table.collect_text(|it| Some(it.workload_class))),
+        ("query", table.collect_text(|it| Some(&it.sql))),
+        ("tables", table.collect_text(|it| Some(it.tables.join(", ")))),
+        ("driver", table.collect_text(|it| Some(it.driver))),
+        ("started_at", table.collect_times(|it| Some(it.started_at_micros))),
+        ("elapsed_ms", table.collect_millis(|it| Some(it.elapsed_micros))),
+        ("catalog_ms", table.collect_millis(|it| Some(it.planning?.catalog_micros))),
+        ("planning_ms", table.collect_millis(|it| Some(it.planning?.planning_micros))),
+        ("commit_ms", table.collect_millis(|it| it.commit_micros)),
+        ("compute_ms", table.collect_millis(|it| Some(it.compute_micros))),
+        ("input_bytes", table.collect_counts(|it| Some(it.input_bytes))),
+        ("row_count", table.collect_counts(|it| it.row_count)),
+        ("task_count", table.collect_counts(|it| Some(it.task_count))),
+        ("finished_task_count", table.collect_counts(|it| Some(it.finished_task_count))),
+        ("stolen_task_count", table.collect_counts(|it| Some(it.stolen_task_count))),
+        ("copied_task_count", table.collect_counts(|it| Some(it.copied_task_count))),
+        ("node_count", table.collect_counts(|it| Some(it.node_count.into()))),
+        ("takeover_count", table.collect_counts(|it| Some(it.takeover_count.into()))),
+        ("error_code", table.collect_text(|it| Some(it.error.as_ref()?.kind.get_sqlstate()))),
+        ("error_message", table.collect_text(|it| it.error.as_ref())),
+    ])
+}
+
+/// Returns the rows of `system.nodes`. The schema does not depend on `records`.
+pub fn create_node_batch(records: &[NodeRecord]) -> RecordBatch {
+    let table = Columns(records);
+    let collect_counts = |get_count: fn(&NodeStatus) -> u64| {
+        table.collect_counts(|it| it.status.as_ref().map(get_count))
+    };
+    let cpu_seconds = records.iter().map(|it| Some(it.status.as_ref()?.cpu_seconds));
+    create_batch([
+        ("node_id", table.collect_text(|it| Some(it.node_id))),
+        ("state", table.collect_text(|it| Some(it.get_state_name()))),
+        ("peer_address", table.collect_text(|it| Some(it.peer_address))),
+        ("version", table.collect_text(|it| Some(&it.status.as_ref()?.version))),
+        ("started_at", table.collect_times(|it| Some(it.status.as_ref()?.started_at_micros))),
+        ("thread_count", collect_counts(|status| status.thread_count.into())),
+        ("running_query_count", collect_counts(|status| status.running_query_count.into())),
+        ("cpu_seconds", Arc::new(Float64Array::from_iter(cpu_seconds))),
+        ("memory_bytes", collect_counts(|status| status.memory_bytes)),
+        ("memory_limit_bytes", collect_counts(|status| status.memory_limit_bytes)),
+    ])
+}
+
+fn create_batch<const N: usize>(columns: [(&str, ArrayRef); N]) -> RecordBatch {
+    RecordBatch::try_from_iter_with_nullable(columns.map(|(name, array)| (name, array, true)))
+        .expect("each column has one value for each record")
+}
+
+struct Columns<'a, T>(&'a [T]);
+
+impl<'a, T> Columns<'a, T> {
+    fn collect_text<V: ToString>(&self, get_value: impl Fn(&'a T) -> Option<V>) -> ArrayRef {
+        let values = self.0.iter().map(|row| Some(get_value(row)?.to_string()));
+        Arc::new(StringArray::from_iter(values))
+    }
+
+    fn collect_counts(&self, get_count: impl Fn(&T) -> Option<u64>) -> ArrayRef {
+        Arc::new(Int64Array::from_iter(self.0.iter().map(|row| Some(get_count(row)? as i64))))
+    }
+
+    fn collect_millis(&self, get_micros: impl Fn(&T) -> Option<u64>) -> ArrayRef {
+        let values = self.0.iter().map(|row| Some(get_micros(row)? as f64 / 1e3));
+        Arc::new(Float64Array::from_iter(values))
+    }
+
+    fn collect_times(&self, get_unix_micros: impl Fn(&T) -> Option<u64>) -> ArrayRef {
+        let values = self.0.iter().map(|row| Some(get_unix_micros(row)? as i64));
+        Arc::new(TimestampMicrosecondArray::from_iter(values).with_timezone("UTC"))
+    }
+}

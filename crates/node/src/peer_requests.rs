@@ -1,0 +1,69 @@
+//! Routes requests between peers by their first byte.
+
+use std::sync::{Arc, Weak};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shoal_cluster::{Cluster, RequestHandler};
+use shoal_core::{Error, ErrorKind, NodeId, Result};
+use shoal_executor::Executor;
+use shoal_monitor::Monitor;
+use tokio::runtime::Handle;
+use tokio_util::task::AbortOnDropHandle;
+
+/// The part of the receiving node that answers.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum RequestKind {
+    Fetch,
+    Monitor,
+}
+
+pub(crate) async fn send_request(
+    cluster: &Cluster,
+    to: NodeId,
+    kind: RequestKind,
+    body: &[u8],
+) -> Result<Bytes> {
+    let mut request = postcard::to_stdvec(&kind).expect("a kind has a known length");
+    request.extend_from_slice(body);
+    cluster.request(to, request.into()).await
+}
+
+/// The references are weak, because their targets own the cluster handle that owns this.
+#[derive(Clone)]
+pub(crate) struct RequestRouter {
+    pub(crate) executor: Weak<Executor>,
+    pub(crate) monitor: Weak<Monitor>,
+    /// Encoding a response must not occupy the control thread, on which requests arrive.
+    pub(crate) runtime: Handle,
+}
+
+impl RequestRouter {
+    async fn route_request(self, request: Bytes) -> Result<Bytes> {
+        let (kind, body) = postcard::take_from_bytes(&request).map_err(|error| {
+            Error::new(ErrorKind::ProtocolViolation, format!("malformed peer request: {error}"))
+        })?;
+        let body = request.slice_ref(body);
+        match kind {
+            RequestKind::Fetch => upgrade_target(&self.executor)?.serve_fetch(body).await,
+            RequestKind::Monitor => upgrade_target(&self.monitor)?.serve_request(&body).await,
+        }
+    }
+}
+
+#[async_trait]
+impl RequestHandler for RequestRouter {
+    async fn handle_request(&self, request: Bytes) -> Result<Bytes> {
+        let task = self.runtime.spawn(self.clone().route_request(request));
+        AbortOnDropHandle::new(task).await.map_err(|_| report_shutdown())?
+    }
+}
+
+fn upgrade_target<T>(target: &Weak<T>) -> Result<Arc<T>> {
+    target.upgrade().ok_or_else(report_shutdown)
+}
+
+fn report_shutdown() -> Error {
+    Error::new(ErrorKind::Unavailable, "the node is shutting down")
+}

@@ -1,0 +1,27 @@
+//! Keeps nodes from running the plans of another build.
+//!
+//! Nodes of two versions may share a ledger, as during an upgrade. They then form two groups that
+//! exchange no message, and each reads the other's results from the ledger.
+
+use std::sync::LazyLock;
+
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// Graphs, checkpoints and peer messages are valid only between nodes of one version.
+///
+/// It is the package version and a hash of the engine's sources, so nobody has to remember to
+/// increase it. The libraries' own versions cover a build that ignored `Cargo.lock`.
+pub static ENGINE_VERSION: LazyLock<String> = LazyLock::new(|| {
+    let parts = [env!("SHOAL_SOURCE_HASH"), datafusion::DATAFUSION_VERSION, arrow::ARROW_VERSION];
+    format!("{}+{:016x}", env!("CARGO_PKG_VERSION"), xxh3_64(parts.join(" ").as_bytes()))
+});
+
+/// Returns the ID that the peer transport requires of this node's peers.
+pub(crate) fn derive_peer_cluster_id(ledger_cluster_id: u64) -> u64 {
+    xxh3_64_with_seed(ENGINE_VERSION.as_bytes(), ledger_cluster_id)
+}
+
+/// Returns what ends the registrations of this version in the ledger.
+pub(crate) fn format_version_suffix() -> String {
+    format!("_{}", ENGINE_VERSION.replace('+', "-"))
+}

@@ -1,0 +1,39 @@
+//! The log and the metrics recorder of a node's process.
+
+use std::io::{IsTerminal, stderr};
+
+use anyhow::{Context, Result};
+use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
+use shoal_monitor::{LATENCY_BUCKETS_SECONDS, LATENCY_METRIC};
+use tracing_subscriber::EnvFilter;
+
+const FILTER_VARIABLE: &str = "SHOAL_LOG";
+const DEFAULT_FILTER: &str = "warn,shoal=info";
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub(crate) enum LogFormat {
+    /// One line for each event, with its fields as name=value
+    Text,
+    /// One JSON object on each line
+    Json,
+}
+
+pub(crate) fn install_logger(format: LogFormat) -> Result<()> {
+    let filter = std::env::var(FILTER_VARIABLE).unwrap_or_else(|_| DEFAULT_FILTER.to_owned());
+    let filter = EnvFilter::try_new(&filter)
+        .with_context(|| format!("{FILTER_VARIABLE}={filter:?} is not a log filter"))?;
+    let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+    match format {
+        LogFormat::Text if stderr().is_terminal() => builder.init(),
+        LogFormat::Text => builder.with_ansi(false).init(),
+        LogFormat::Json => builder.json().flatten_event(true).init(),
+    }
+    Ok(())
+}
+
+/// Latency is exported in buckets, because quantiles cannot be combined across nodes.
+pub(crate) fn install_metrics_recorder() -> Result<PrometheusHandle> {
+    let latency = Matcher::Full(LATENCY_METRIC.to_owned());
+    let builder = PrometheusBuilder::new().set_buckets_for_metric(latency, LATENCY_BUCKETS_SECONDS);
+    Ok(builder?.install_recorder()?)
+}
