@@ -19,7 +19,7 @@ class Snapshot:
     superseded_micros: int | None = None
 
 
-@dataclass
+@dataclass(slots=True)
 class DataFile:
     """A file that belongs to the snapshots whose index is in [added_index, removed_index)."""
 

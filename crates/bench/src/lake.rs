@@ -2,12 +2,15 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use shoal_lake::{KeyDistribution, Lake, LakeSpec, LakeWriter};
+use shoal_lake::{Aliases, KeyDistribution, Lake, LakeSpec, LakeWriter};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::output::recreate_directory;
 
 /// Which lake to generate.
 #[derive(Clone, Debug, clap::Args)]
@@ -31,29 +34,60 @@ pub struct LakeOptions {
     /// Make all shippers equally large, as a control for skew
     #[arg(long)]
     uniform_keys: bool,
+    /// List each file of freight.shipments this many times, under different names
+    #[arg(long, value_name = "N")]
+    aliases: Option<u32>,
+    /// Older partitions for analysts, each with as many files as a recent one
+    #[arg(long, value_name = "N", default_value_t = 0, requires = "aliases")]
+    history_days: u32,
+    /// Rows per file in those partitions
+    #[arg(long, value_name = "ROWS", default_value_t = 1000, requires = "aliases")]
+    history_file_rows: u32,
 }
 
 impl LakeOptions {
+    pub(crate) fn get_spec(&self) -> LakeSpec {
+        let Self { history_days, history_file_rows, .. } = *self;
+        LakeSpec {
+            seed: self.lake_seed,
+            shipment_rows: self.shipments,
+            days: self.days,
+            files_per_day: self.files_per_day,
+            key_distribution: match self.uniform_keys {
+                true => KeyDistribution::Uniform,
+                false => KeyDistribution::Skewed,
+            },
+            aliases: self.aliases.map(|count| Aliases { count, history_days, history_file_rows }),
+        }
+    }
+
+    fn get_directory(&self) -> PathBuf {
+        let Self { shipments, days, files_per_day, lake_seed, .. } = *self;
+        let keys = if self.uniform_keys { "uniform" } else { "skewed" };
+        let mut name = format!("lake-{shipments}-{days}x{files_per_day}-{keys}-{lake_seed}");
+        if let Some(count) = self.aliases {
+            name += &format!("-{count}-{}x{}", self.history_days, self.history_file_rows);
+        }
+        self.lake.clone().unwrap_or_else(|| Path::new("target/bench").join(name))
+    }
+
+    /// Returns a directory with only the lake's data files. Blocks while generating them.
+    pub(crate) fn generate_data_files(&self) -> Result<PathBuf> {
+        let directory = self.get_directory().with_added_extension("data");
+        if !directory.exists() {
+            eprintln!("Generating data files in {}", directory.display());
+            let staging_directory = recreate_directory(&directory.with_added_extension("partial"))?;
+            Lake::generate_data_files(&self.get_spec(), &staging_directory)?;
+            fs::rename(staging_directory, &directory)?;
+        }
+        Ok(directory)
+    }
+
     /// Returns the lake, whose metadata refers to it as `location`. Blocks while generating it.
     pub fn open_or_generate(&self, location: &str) -> Result<Lake> {
-        let Self { shipments, days, files_per_day, lake_seed, .. } = *self;
-        let (key_distribution, keys) = match self.uniform_keys {
-            true => (KeyDistribution::Uniform, "uniform"),
-            false => (KeyDistribution::Skewed, "skewed"),
-        };
-        let spec = LakeSpec {
-            seed: lake_seed,
-            shipment_rows: shipments,
-            days,
-            files_per_day,
-            key_distribution,
-        };
-        let directory = self.lake.clone().unwrap_or_else(|| {
-            format!("target/bench/lake-{shipments}-{days}x{files_per_day}-{keys}-{lake_seed}")
-                .into()
-        });
+        let (spec, directory) = (self.get_spec(), self.get_directory());
         if !directory.join("lake.json").exists() {
-            eprintln!("Generating {shipments} shipments in {}", directory.display());
+            eprintln!("Generating {} shipments in {}", spec.shipment_rows, directory.display());
             return Lake::generate(&spec, &directory, location);
         }
         let lake = Lake::open(&directory)?;
@@ -68,23 +102,23 @@ impl LakeOptions {
     }
 }
 
-/// Copies `lake` to `directory`, so that every run starts from the same snapshots. Data files are
-/// immutable, so they are hard links where the file system allows.
+/// Copies `lake` to `directory`, so that every run starts from the same snapshots. Data files and
+/// manifests are immutable, so they are hard links where the file system allows.
 pub fn copy_lake(lake: &Lake, directory: &Path) -> Result<Lake> {
     copy_directory(&lake.directory, directory)
         .with_context(|| format!("cannot copy the lake to {}", directory.display()))?;
     Lake::open(directory)
 }
 
-fn copy_directory(source: &Path, target: &Path) -> std::io::Result<()> {
+pub(crate) fn copy_directory(source: &Path, target: &Path) -> std::io::Result<()> {
     fs::create_dir_all(target)?;
     for entry in fs::read_dir(source)? {
         let entry = entry?;
         let (source, target) = (entry.path(), target.join(entry.file_name()));
-        let is_data_file = source.extension().is_some_and(|extension| extension == "parquet");
+        let is_immutable = source.extension().is_some_and(|it| it == "parquet" || it == "avro");
         if entry.file_type()?.is_dir() {
             copy_directory(&source, &target)?;
-        } else if !is_data_file || fs::hard_link(&source, &target).is_err() {
+        } else if !is_immutable || fs::hard_link(&source, &target).is_err() {
             fs::copy(&source, &target)?;
         }
     }
@@ -94,17 +128,39 @@ fn copy_directory(source: &Path, target: &Path) -> std::io::Result<()> {
 /// Commits one change every `interval` for `duration`, and returns the number of snapshots.
 /// An `interval` of zero commits nothing.
 pub async fn commit_changes(lake: &Lake, interval: Duration, duration: Duration) -> Result<usize> {
+    commit_changes_until(lake, interval, 0, sleep(duration)).await
+}
+
+/// Commits until `end` completes, with a compaction after every `compaction_period` changes unless
+/// that is zero.
+pub(crate) async fn commit_changes_until(
+    lake: &Lake,
+    interval: Duration,
+    compaction_period: u32,
+    end: impl Future<Output = ()>,
+) -> Result<usize> {
     if interval.is_zero() {
         return Ok(0);
     }
-    let start = Instant::now();
+    let (start, mut end) = (Instant::now(), pin!(end));
     let mut writer = LakeWriter::open(lake)?;
     let mut snapshot_count = 0;
-    for time in (1..).map(|index| interval * index).take_while(|time| *time < duration) {
-        sleep_until(start + time).await;
-        let commits;
-        (commits, writer) = spawn_blocking(move || (writer.commit_next_change(), writer)).await?;
-        snapshot_count += commits.context("cannot commit to the lake")?.len();
+    for change_count in 1_u32.. {
+        tokio::select! {
+            biased;
+            () = &mut end => break,
+            () = sleep_until(start + interval * change_count) => {}
+        }
+        let commit = move || {
+            let mut count = writer.commit_next_change()?.len();
+            if change_count.is_multiple_of(compaction_period) {
+                count += writer.compact_files()?.len();
+            }
+            anyhow::Ok((count, writer))
+        };
+        let count;
+        (count, writer) = spawn_blocking(commit).await?.context("cannot commit to the lake")?;
+        snapshot_count += count;
     }
     Ok(snapshot_count)
 }

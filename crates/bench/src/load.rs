@@ -1,20 +1,21 @@
-//! Measures a running cluster: traffic, snapshots landing, and the nodes' usage meanwhile.
+//! Offers load to a running cluster, in steps of constant rate, while snapshots land.
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use humantime::parse_duration;
 use shoal_lake::{Lake, WorkloadMode};
-use tokio::sync::mpsc::unbounded_channel;
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::time::sleep_until;
+use tokio_util::sync::CancellationToken;
 
-use crate::driver::{StartTime, Traffic, drive_traffic};
-use crate::lake::commit_changes;
-use crate::monitor::Monitor;
+use crate::capacity::{CapacitySearch, is_sustained};
+use crate::driver::{ClientOptions, RateStep, StartTime, Traffic, drive_traffic};
+use crate::lake::commit_changes_until;
 use crate::nodes::NodeDirectory;
-use crate::output::{OutputDirectory, RunSummary};
+use crate::output::{OutputDirectory, RunSummary, Step};
 use crate::process::{measure_cpu_seconds, raise_file_descriptor_limit};
-use crate::record::write_records;
+use crate::record::{RequestRecord, write_records};
 
 /// The load of a benchmark.
 #[derive(Clone, Debug, clap::Args)]
@@ -29,15 +30,27 @@ pub struct LoadOptions {
     /// Whether only the time range of a dashboard changes, or its other predicates too
     #[arg(long, value_name = "repeating|never-repeating", default_value = "never-repeating", value_parser = parse_mode)]
     workload: WorkloadMode,
-    /// Load before the measurement, checked but not measured. 0s measures cold caches
+    /// Load at --rate before the measurement, checked but not measured. 0s measures cold caches
     #[arg(long, value_name = "TIME", default_value = "20s", value_parser = parse_duration)]
     pub warm_up: Duration,
-    /// The length of the measurement
+    /// The length of the measurement, or of each step of --search-capacity
     #[arg(long, value_name = "TIME", default_value = "2m", value_parser = parse_duration)]
-    pub duration: Duration,
+    duration: Duration,
+    /// Measure these steps instead, each a length and a multiple of --rate: 60s@0.7,5s@10,60s@0.7
+    #[arg(long, value_name = "STEPS", value_delimiter = ',', value_parser = parse_step, conflicts_with = "duration")]
+    steps: Vec<(Duration, f64)>,
+    /// Find the highest rate with a dashboard p99 under 3 s, starting from --rate
+    #[arg(long, conflicts_with = "steps")]
+    search_capacity: bool,
+    /// Resubmit a refused query at once, at the next node, up to this many times
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    refusal_retries: usize,
     /// The interval between changes to the lake. 0s makes none
     #[arg(long, value_name = "TIME", default_value = "3s", value_parser = parse_duration)]
     commit_every: Duration,
+    /// Compact the newest partition after every so many changes. 0 never does
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    compact_every: u32,
     /// When a client gives up on a query
     #[arg(long, value_name = "TIME", default_value = "90s", value_parser = parse_duration)]
     timeout: Duration,
@@ -50,58 +63,162 @@ fn parse_mode(text: &str) -> serde_json::Result<WorkloadMode> {
     serde_json::from_value(text.into())
 }
 
+fn parse_step(text: &str) -> Result<(Duration, f64)> {
+    let (duration, factor) = text.split_once('@').context("expected TIME@FACTOR")?;
+    let factor = factor.parse().ok().filter(|factor: &f64| factor.is_finite() && *factor >= 0.0);
+    Ok((parse_duration(duration)?, factor.context("FACTOR must be a number of at least 0")?))
+}
+
+impl LoadOptions {
+    /// Returns the length of the measurement, or of the first step of a capacity search.
+    pub fn get_duration(&self) -> Duration {
+        self.list_steps().iter().map(|step| step.duration).sum()
+    }
+
+    fn list_steps(&self) -> Vec<RateStep> {
+        if self.steps.is_empty() {
+            return vec![RateStep { duration: self.duration, dashboard_rate: self.rate }];
+        }
+        let create_step = |&(duration, factor): &(Duration, f64)| RateStep {
+            duration,
+            dashboard_rate: (f64::from(self.rate) * factor).round() as u32,
+        };
+        self.steps.iter().map(create_step).collect()
+    }
+}
+
 /// Runs the warm-up and the measurement from `start` on, and writes the record to `output`.
+/// Both users log in with `password`.
 pub async fn measure_load(
     options: &LoadOptions,
     lake: &Lake,
     directory: NodeDirectory,
-    mut monitor: Monitor<'_>,
+    password: Option<String>,
     start: StartTime,
     output: &OutputDirectory,
 ) -> Result<RunSummary> {
     raise_file_descriptor_limit()?;
-    eprintln!("Warming up for {:?}, then measuring for {:?}", options.warm_up, options.duration);
-    let traffic = Traffic {
-        dashboard_rate: options.rate,
-        analyst_rate: options.analyst_rate,
-        mode: options.workload,
-        seed: options.seed,
-        duration: options.warm_up + options.duration,
-        request_timeout: options.timeout,
-        is_checked: true,
-    };
+    eprintln!("Warming up for {:?}, then measuring", options.warm_up);
     let (sender, receiver) = unbounded_channel();
-    let record_path = output.get_record_path();
-    let run_load = async {
-        tokio::try_join!(
-            drive_traffic(&traffic, &lake.spec, directory, start, sender),
-            write_records(&record_path, receiver),
-            commit_changes(lake, options.commit_every, traffic.duration),
-        )
+    let load = Load { options, lake, directory, password, records: sender, steps: Vec::new() };
+    let end = CancellationToken::new();
+    let offer_load = async {
+        let _end = end.drop_guard_ref();
+        load.offer_all_steps(start).await
     };
-
     let measurement_start = start.instant + options.warm_up;
-    let mut baseline_cpu_seconds = 0.0;
-    let observe = async {
-        sleep_until(measurement_start).await;
-        baseline_cpu_seconds = measure_cpu_seconds(std::process::id());
-        monitor.sample_forever().await
-    };
-    let ((), (), snapshot_count) = tokio::select! {
-        outcome = run_load => outcome?,
-        never = observe => never,
-    };
+    let record_path = output.get_record_path();
+    let ((steps, capacity), (), snapshot_count, baseline_cpu_seconds) = tokio::try_join!(
+        offer_load,
+        write_records(&record_path, receiver),
+        commit_changes_until(lake, options.commit_every, options.compact_every, end.cancelled()),
+        async {
+            sleep_until(measurement_start).await;
+            Ok(measure_cpu_seconds(std::process::id()))
+        },
+    )?;
 
     let driver_cpu_seconds = measure_cpu_seconds(std::process::id()) - baseline_cpu_seconds;
     Ok(RunSummary {
-        arguments: std::env::args().skip(1).collect(),
+        arguments: list_public_arguments(),
         lake_directory: std::path::absolute(&lake.directory)?,
         snapshot_count,
         start_micros: start.get_micros_after(options.warm_up),
-        end_micros: start.get_micros_after(traffic.duration),
+        end_micros: steps.last().context("the load has no steps")?.end_micros,
         elapsed_seconds: measurement_start.elapsed().as_secs_f64(),
-        nodes: monitor.finish().await,
+        steps,
+        capacity,
         harness_cpu_seconds: [("driver and lake writer".to_owned(), driver_cpu_seconds)].into(),
         ..Default::default()
     })
+}
+
+/// Returns this program's arguments without `--secret`, because reports get published.
+fn list_public_arguments() -> Vec<String> {
+    let (mut arguments, mut public_arguments) = (std::env::args().skip(1), Vec::new());
+    while let Some(argument) = arguments.next() {
+        if argument == "--secret" {
+            arguments.next();
+        } else if !argument.starts_with("--secret=") {
+            public_arguments.push(argument);
+        }
+    }
+    public_arguments
+}
+
+struct Load<'a> {
+    options: &'a LoadOptions,
+    lake: &'a Lake,
+    directory: NodeDirectory,
+    password: Option<String>,
+    records: UnboundedSender<RequestRecord>,
+    /// The steps that have been measured.
+    steps: Vec<Step>,
+}
+
+impl Load<'_> {
+    /// Returns the measured steps, and the capacity if it was searched for.
+    async fn offer_all_steps(mut self, start: StartTime) -> Result<(Vec<Step>, Option<u32>)> {
+        let LoadOptions { rate, warm_up, duration, search_capacity, .. } = *self.options;
+        let mut latencies = self.offer_steps(start, warm_up, self.options.list_steps()).await?;
+        if !search_capacity {
+            return Ok((self.steps, None));
+        }
+        let mut search = CapacitySearch::new(rate);
+        while let Some(dashboard_rate) = search.choose_next_rate(is_sustained(latencies)) {
+            eprintln!("Trying {dashboard_rate} dashboard queries a minute");
+            let steps = vec![RateStep { duration, dashboard_rate }];
+            latencies = self.offer_steps(StartTime::now(), Duration::ZERO, steps).await?;
+        }
+        Ok((self.steps, Some(search.get_capacity())))
+    }
+
+    /// Waits for the last reply, and returns the dashboards' latencies after the warm-up.
+    async fn offer_steps(
+        &mut self,
+        start: StartTime,
+        warm_up: Duration,
+        mut steps: Vec<RateStep>,
+    ) -> Result<Vec<f64>> {
+        let options = self.options;
+        // A new seed keeps a later call from repeating queries.
+        let seed = options.seed.wrapping_add(self.steps.len() as u64);
+        let mut elapsed = warm_up;
+        for &RateStep { duration, dashboard_rate } in &steps {
+            let start_micros = start.get_micros_after(elapsed);
+            elapsed += duration;
+            let end_micros = start.get_micros_after(elapsed);
+            self.steps.push(Step { start_micros, end_micros, dashboard_rate });
+        }
+        steps.insert(0, RateStep { duration: warm_up, dashboard_rate: options.rate });
+        let traffic = Traffic {
+            steps,
+            analyst_rate: options.analyst_rate,
+            mode: options.workload,
+            seed,
+            client: ClientOptions {
+                password: self.password.clone(),
+                request_timeout: options.timeout,
+                max_refusal_retries: options.refusal_retries,
+            },
+            is_checked: true,
+        };
+
+        let (sender, mut receiver) = unbounded_channel::<RequestRecord>();
+        let collect_latencies = async {
+            let mut latencies = Vec::new();
+            while let Some(record) = receiver.recv().await {
+                if record.refresh_id.is_some()
+                    && record.scheduled_micros >= start.get_micros_after(warm_up)
+                {
+                    latencies.push(record.get_latency_millis());
+                }
+                self.records.send(record)?;
+            }
+            Ok(latencies)
+        };
+        let traffic =
+            drive_traffic(&traffic, &self.lake.spec, self.directory.clone(), start, sender);
+        Ok(tokio::try_join!(traffic, collect_latencies)?.1)
+    }
 }

@@ -8,14 +8,16 @@ use anyhow::{Context, Result, bail};
 use clap::Parser;
 use shoal_bench::check::Checker;
 use shoal_bench::driver::StartTime;
+use shoal_bench::host::{HostOptions, run_host};
 use shoal_bench::lake::LakeOptions;
 use shoal_bench::load::{LoadOptions, measure_load};
 use shoal_bench::monitor::Monitor;
 use shoal_bench::nodes::{NodeDirectory, StateFile};
-use shoal_bench::output::OutputDirectory;
+use shoal_bench::options::RunOptions;
+use shoal_bench::output::{OutputDirectory, RunSummary};
 use shoal_bench::process::listen_for_shutdown;
 use shoal_bench::report::Report;
-use shoal_bench::run::{RunOptions, run_benchmark};
+use shoal_bench::run::run_benchmark;
 use shoal_bench::stand_in::CATALOG_URL;
 use shoal_lake::Lake;
 
@@ -29,6 +31,15 @@ enum Command {
         output: OutputDirectory,
         #[command(flatten)]
         checker: Checker,
+        #[command(flatten)]
+        options: Box<RunOptions>,
+    },
+    /// Run one machine's nodes and faults for a `run --machines`, given the same options
+    Host {
+        #[command(flatten)]
+        output: OutputDirectory,
+        #[command(flatten)]
+        host: HostOptions,
         #[command(flatten)]
         options: Box<RunOptions>,
     },
@@ -48,6 +59,9 @@ enum Command {
         /// The directory of the lake that the nodes read
         #[arg(long, value_name = "DIR")]
         lake: PathBuf,
+        /// The password of the users dashboard and analyst
+        #[arg(long, value_name = "TEXT", env = "SHOAL_BENCH_SECRET", hide_env_values = true)]
+        secret: Option<String>,
         #[command(flatten)]
         output: OutputDirectory,
         #[command(flatten)]
@@ -81,21 +95,26 @@ async fn main() -> Result<ExitCode> {
                 () = listen_for_shutdown()? => bail!("interrupted by a signal"),
             }
         }
+        Command::Host { output, host, options } => tokio::select! {
+            outcome = run_host(&options, &host, &output) => outcome.map(|()| true)?,
+            () = listen_for_shutdown()? => bail!("interrupted by a signal"),
+        },
         Command::Generate { location, lake } => {
             println!("{}", lake.open_or_generate(&location)?.directory.display());
             true
         }
-        Command::Load { state_file, lake, output, options } => {
+        Command::Load { state_file, lake, secret, output, options } => {
             let bytes = std::fs::read(&state_file)
                 .with_context(|| format!("cannot read {}", state_file.display()))?;
             let state: StateFile = serde_json::from_slice(&bytes)?;
-            let directory: NodeDirectory = Arc::new(state.nodes.into());
-            let (lake, monitor) = (Lake::open(&lake)?, Monitor::new(directory.clone(), None)?);
+            let directory: NodeDirectory = Arc::new(state.nodes.clone().into());
+            let (lake, start) = (Lake::open(&lake)?, StartTime::now());
             output.prepare()?;
-            let summary =
-                measure_load(&options, &lake, directory, monitor, StartTime::now(), &output)
-                    .await?;
-            output.write_summary(&summary)?;
+            let load = measure_load(&options, &lake, directory, secret, start, &output);
+            let monitor = Monitor::watch_nodes(&state.nodes)?;
+            let (summary, nodes) =
+                monitor.measure_during(start.instant + options.warm_up, load).await?;
+            output.write_summary(&RunSummary { nodes, ..summary })?;
             report_run(&output)?
         }
         Command::Check { output, checker } => check_run(&output, &checker).await?,

@@ -9,12 +9,13 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use parking_lot::RwLock;
 use prometheus_parse::{Scrape, Value};
+use reqwest::{Method, RequestBuilder};
 use serde::{Deserialize, Serialize};
 
 const HTTP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The line that a node prints once it listens, and one entry of the state file.
-#[derive(Clone, Debug, Deserialize, Serialize)]
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub struct NodeInfo {
     /// The ID that status documents give as `driver`.
     pub id: String,
@@ -116,7 +117,16 @@ impl HttpClient {
 
     /// Sends a GET to `address` (`HOST:PORT`), and fails unless the status is a success.
     pub async fn get(&self, address: &str, path: &str) -> Result<reqwest::Response> {
-        Ok(self.0.get(format!("http://{address}{path}")).send().await?.error_for_status()?)
+        Ok(self.create_request(Method::GET, address, path).send().await?.error_for_status()?)
+    }
+
+    pub(crate) fn create_request(
+        &self,
+        method: Method,
+        address: &str,
+        path: &str,
+    ) -> RequestBuilder {
+        self.0.request(method, format!("http://{address}{path}"))
     }
 
     /// Reads `/metrics`.
@@ -124,9 +134,18 @@ impl HttpClient {
         Metrics::parse(&self.get(&node.http, "/metrics").await?.text().await?)
     }
 
-    /// Reads the status document of `query_id`.
-    pub async fn get_query_status(&self, node: &NodeInfo, query_id: &str) -> Result<QueryStatus> {
-        Ok(self.get(&node.http, &format!("/v1/queries/{query_id}")).await?.json().await?)
+    /// Reads the status document of `query_id`, as the user who submitted it.
+    pub async fn get_query_status(
+        &self,
+        node: &NodeInfo,
+        query_id: &str,
+        user: &str,
+        password: Option<&str>,
+    ) -> Result<QueryStatus> {
+        let request =
+            self.create_request(Method::GET, &node.http, &format!("/v1/queries/{query_id}"));
+        let response = request.basic_auth(user, password).send().await?;
+        Ok(response.error_for_status()?.json().await?)
     }
 }
 

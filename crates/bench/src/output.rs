@@ -2,13 +2,29 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::faults::FaultEvent;
+use crate::host::HostUsage;
 use crate::monitor::NodeUsage;
+use crate::stand_in::StoreUsage;
+
+/// Events of one action that are this close in time are one fault on several machines.
+const FAULT_SPREAD_MICROS: i64 = 200_000;
+
+/// A period of constant offered load.
+#[derive(Debug, Deserialize, Serialize)]
+pub struct Step {
+    /// The wall clock at its start.
+    pub start_micros: i64,
+    /// The wall clock at its end.
+    pub end_micros: i64,
+    /// The mean rate of the schedule, in dashboard queries a minute.
+    pub dashboard_rate: u32,
+}
 
 /// Everything that was observed about a run, other than its requests.
 #[derive(Debug, Default, Deserialize, Serialize)]
@@ -25,6 +41,14 @@ pub struct RunSummary {
     pub end_micros: i64,
     /// The time over which CPU and counters were measured: until the last reply.
     pub elapsed_seconds: f64,
+    /// The periods from `start_micros` to `end_micros`.
+    pub steps: Vec<Step>,
+    /// The outcome of a capacity search, in dashboard queries a minute.
+    pub capacity: Option<u32>,
+    /// The machines that ran nodes, if known.
+    pub machine_count: usize,
+    /// The longest time from a machine's start of its nodes until they knew all members.
+    pub start_up_seconds: f64,
     /// The cores that the nodes had in total, if known.
     pub provisioned_core_count: Option<usize>,
     /// The faults, in order.
@@ -37,6 +61,45 @@ pub struct RunSummary {
     pub store_counters: BTreeMap<String, f64>,
     /// The checker's verdict, once it has run.
     pub is_correct: Option<bool>,
+}
+
+impl RunSummary {
+    pub(crate) fn add_store(&mut self, name: &str, usage: StoreUsage) {
+        *self.harness_cpu_seconds.entry(name.to_owned()).or_default() += usage.cpu_seconds;
+        for (name, value) in usage.counters {
+            *self.store_counters.entry(name).or_default() += value;
+        }
+    }
+
+    pub(crate) fn add_hosts(&mut self, hosts: Vec<HostUsage>) {
+        self.machine_count = hosts.len();
+        self.provisioned_core_count = Some(hosts.iter().map(|host| host.core_count).sum());
+        for host in hosts {
+            self.start_up_seconds = self.start_up_seconds.max(host.start_up_seconds);
+            self.nodes.extend(host.nodes);
+            self.faults.extend(host.faults);
+            if let Some(replica) = host.replica {
+                self.add_store("stand-in replicas", replica);
+            }
+        }
+        self.faults.sort_by_key(|fault| fault.time_micros);
+        self.faults.dedup_by(|next, first| {
+            let is_same_fault = next.action == first.action
+                && next.time_micros - first.time_micros < FAULT_SPREAD_MICROS;
+            if is_same_fault {
+                first.node_indexes.append(&mut next.node_indexes);
+            }
+            is_same_fault
+        });
+    }
+}
+
+pub(crate) fn recreate_directory(path: &Path) -> Result<PathBuf> {
+    if path.exists() {
+        fs::remove_dir_all(path)?;
+    }
+    fs::create_dir_all(path)?;
+    Ok(path.to_owned())
 }
 
 /// The directory of one run's files.

@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncWriteExt, BufWriter};
 use tokio::sync::mpsc::UnboundedReceiver;
 
+/// The SQLSTATE of a refusal.
+pub(crate) const BUSY_CODE: &str = "53000";
+
 /// Returns the wall clock in microseconds since the epoch, the time base of every record.
 pub fn get_wall_clock_micros() -> i64 {
     chrono::Utc::now().timestamp_micros()
@@ -67,6 +70,8 @@ pub struct RequestRecord {
     pub rows: Vec<Vec<Option<String>>>,
     /// Why there is no answer.
     pub error: Option<RequestError>,
+    /// The duration of each attempt that ended in the busy error.
+    pub refusal_micros: Vec<i64>,
     /// The ID of the node of each attempt.
     pub nodes_tried: Vec<String>,
     /// Whether the last attempt went through `query_result`.
@@ -76,6 +81,11 @@ pub struct RequestRecord {
 }
 
 impl RequestRecord {
+    /// Returns whether the request ended in the busy error without having been accepted.
+    pub fn is_refused(&self) -> bool {
+        self.query_id.is_none() && self.error.as_ref().is_some_and(|error| error.code == BUSY_CODE)
+    }
+
     /// Returns the time from the scheduled arrival to the last row, or infinity without an answer.
     pub fn get_latency_millis(&self) -> f64 {
         match self.error {

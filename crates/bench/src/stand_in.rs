@@ -2,17 +2,23 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
 
-use crate::launcher::LaunchOptions;
+use crate::exchange;
+use crate::host::resolve_address;
+use crate::lake::copy_directory;
+use crate::launcher::{LaunchOptions, get_listen_ip};
 use crate::nodes::HttpClient;
+use crate::options::RunOptions;
+use crate::output::{OutputDirectory, recreate_directory};
 use crate::process::Process;
 
 /// Where nodes read the lake.
@@ -20,10 +26,32 @@ pub const CATALOG_URL: &str = "s3://lake/warehouse";
 /// In its own bucket, so that throttled scans do not throttle the ledger.
 const LEDGER_URL: &str = "s3://ledger/shoal";
 
-/// Creates both buckets under the stand-in's `root`, and returns the directory of [`CATALOG_URL`].
+/// The stand-in of a benchmark.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Stand-in")]
+pub(crate) struct StandInOptions {
+    /// The shoal-store binary [default: the one beside this program]
+    #[arg(long, value_name = "PATH")]
+    store: Option<PathBuf>,
+    /// The stand-in's profile
+    #[arg(long, default_value = "s3", value_parser = ["s3", "s3-cold", "express", "instant"])]
+    profile: String,
+    /// The share of store requests that take 10 times as long, such as 0.01
+    #[arg(long, value_name = "P", default_value_t = 0.0)]
+    store_stragglers: f64,
+    /// Where other machines reach the stand-in. It accepts any client, so use a private network
+    #[arg(long, value_name = "HOST:PORT", requires = "machines")]
+    pub(crate) stand_in: Option<String>,
+    /// Serve the generated data files from a replica on each machine
+    #[arg(long, requires = "machines")]
+    pub(crate) replicas: bool,
+}
+
+/// Creates the buckets under the stand-in's `root`, and returns the directory of [`CATALOG_URL`].
 pub fn create_buckets(root: &Path) -> Result<PathBuf> {
     fs::create_dir_all(root.join("lake"))?;
     fs::create_dir_all(root.join("ledger"))?;
+    fs::create_dir_all(root.join(exchange::BUCKET))?;
     Ok(root.join("lake/warehouse"))
 }
 
@@ -33,6 +61,7 @@ pub fn create_buckets(root: &Path) -> Result<PathBuf> {
 /// real store.
 pub fn create_launch_options(address: SocketAddr) -> LaunchOptions {
     let endpoint = format!("http://{address}");
+    let direct_hosts = format!("127.0.0.1,{}", address.ip());
     let environment = [
         ("AWS_ENDPOINT", endpoint.as_str()),
         ("AWS_ENDPOINT_URL", &endpoint),
@@ -42,7 +71,7 @@ pub fn create_launch_options(address: SocketAddr) -> LaunchOptions {
         ("AWS_ACCESS_KEY_ID", "stand-in"),
         ("AWS_SECRET_ACCESS_KEY", "stand-in"),
         ("AWS_EC2_METADATA_DISABLED", "true"),
-        ("NO_PROXY", "127.0.0.1"),
+        ("NO_PROXY", &direct_hosts),
     ];
     LaunchOptions {
         catalog_url: CATALOG_URL.to_owned(),
@@ -59,6 +88,7 @@ pub(crate) struct StandInProcess {
 }
 
 /// What the stand-in has done.
+#[derive(Clone, Deserialize, Serialize)]
 pub(crate) struct StoreUsage {
     pub(crate) cpu_seconds: f64,
     /// Keyed by the path in the stand-in's JSON document, joined with dots.
@@ -66,9 +96,48 @@ pub(crate) struct StoreUsage {
 }
 
 impl StandInProcess {
-    pub(crate) async fn start(program: &Path, root: &Path, profile: &str) -> Result<Self> {
-        let mut command = Command::new(program);
-        command.args(["--listen", "127.0.0.1:0", "--profile", profile, "--root"]).arg(root);
+    /// Starts the stand-in that holds all objects.
+    pub(crate) async fn start(options: &RunOptions, root: &Path) -> Result<Self> {
+        let address = match &options.stand_in.stand_in {
+            Some(text) => resolve_address(text)?,
+            None => (Ipv4Addr::LOCALHOST, 0).into(),
+        };
+        let listen = SocketAddr::new(get_listen_ip(address.ip()), address.port());
+        let mut store = Self::spawn(options, root, &[format!("--listen={listen}")]).await?;
+        store.address.set_ip(address.ip());
+        Ok(store)
+    }
+
+    /// Generates the lake's data files, whose names are hashes of their content, and starts one of
+    /// `replica_count` replicas that serve them.
+    pub(crate) async fn start_replica(
+        options: &RunOptions,
+        upstream: &str,
+        replica_count: usize,
+        output: &OutputDirectory,
+    ) -> Result<Self> {
+        let root = recreate_directory(&output.path.join("replica"))?;
+        copy_directory(&options.lake.generate_data_files()?, &create_buckets(&root)?)?;
+        let arguments = [
+            "--listen=127.0.0.1:0".to_owned(),
+            format!("--upstream={upstream}"),
+            format!("--replica-count={replica_count}"),
+            format!("--seed={}", rand::random::<u64>()),
+        ];
+        Self::spawn(options, &root, &arguments).await
+    }
+
+    async fn spawn(options: &RunOptions, root: &Path, arguments: &[String]) -> Result<Self> {
+        let StandInOptions { store, profile, store_stragglers, .. } = &options.stand_in;
+        let default_program = std::env::current_exe()?.with_file_name("shoal-store");
+        let mut command = Command::new(store.as_ref().unwrap_or(&default_program));
+        command.args(arguments).args(["--profile", profile, "--root"]).arg(root);
+        if *store_stragglers != 0.0 {
+            command.arg(format!("--straggler-probability={store_stragglers}"));
+        }
+        if options.lake.get_spec().aliases.is_some() {
+            command.arg("--aliases");
+        }
         command.stdout(Stdio::piped());
         let (process, stdout) = Process::spawn(command, &[])?;
         let stdout = BufReader::new(stdout.context("the stand-in's stdout is not piped")?);
@@ -80,10 +149,21 @@ impl StandInProcess {
         self.address
     }
 
+    /// Runs `task`, and returns what the stand-in did meanwhile.
+    pub(crate) async fn measure_during<T>(
+        &self,
+        task: impl Future<Output = Result<T>>,
+    ) -> Result<StoreUsage> {
+        let baseline = self.measure_usage().await?;
+        task.await?;
+        Ok(self.measure_usage().await?.subtract(&baseline))
+    }
+
     pub(crate) async fn measure_usage(&self) -> Result<StoreUsage> {
         let response = HttpClient::new()?.get(&self.address.to_string(), "/_shoal/counters").await;
         let document = response.context("cannot read the stand-in's counters")?.json().await?;
-        let counters = flatten_numbers("", &document).into_iter().collect();
+        let mut counters = BTreeMap::from_iter(flatten_numbers("", &document));
+        counters.retain(|name, _| !name.starts_with(&format!("buckets.{}.", exchange::BUCKET)));
         Ok(StoreUsage { cpu_seconds: self.process.measure_cpu_seconds(), counters })
     }
 }

@@ -59,7 +59,9 @@ pub(crate) async fn resolve_advertised_address(
         }
         return Ok(bound);
     };
-    lookup_host((host, bound.port()))
+    // A port of its own is for a node behind a port mapping. An IPv6 address has several colons.
+    let mapping = host.split_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
+    lookup_host(mapping.unwrap_or((host, bound.port())))
         .await
         .map_err(|error| create_error(format!("cannot resolve advertised host {host:?}: {error}")))?
         .find(|address| address.is_ipv4() == bound.is_ipv4())

@@ -15,6 +15,8 @@ use crate::spec::{END_MICROS, LakeSpec, MICROS_PER_DAY, NEWEST_DAY, Random, conv
 
 /// Files of `shipments` per file of each derived fact table.
 const SHIPMENT_FILES_PER_GROUP: usize = 4;
+/// Bounds the memory for the manifest entries of one commit.
+const MAX_ALIASES_PER_COMMIT: usize = 100_000;
 
 /// The three fact tables, which are written together so that their keys match.
 #[derive(Debug)]
@@ -24,11 +26,12 @@ pub(crate) struct FactTables {
     pub(crate) invoices: Table,
 }
 
-/// The files written for one group of shipment ranges.
-struct FileGroup {
+/// Files that have been written and not yet committed.
+#[derive(Default)]
+struct FactFiles {
     shipments: Vec<DataFile>,
-    tracking_events: Option<DataFile>,
-    invoices: Option<DataFile>,
+    tracking_events: Vec<DataFile>,
+    invoices: Vec<DataFile>,
 }
 
 impl FactTables {
@@ -64,28 +67,42 @@ impl FactTables {
         })
     }
 
-    /// Generates `groups` in parallel and commits one snapshot to each table. The ranges of one
-    /// group must lie in one day.
-    pub(crate) fn append_groups(
+    /// Generates the shipments of `range` and commits one snapshot to each table.
+    pub(crate) fn append_range(
         &mut self,
         spec: &LakeSpec,
-        groups: &[&[ShipmentRange]],
+        range: ShipmentRange,
     ) -> Result<Vec<CommitRecord>> {
-        let groups = groups.par_iter().map(|ranges| self.write_group(spec, ranges));
-        let (mut shipments, mut events, mut invoices) = (Vec::new(), Vec::new(), Vec::new());
-        for group in groups.collect::<Result<Vec<_>>>()? {
-            shipments.extend(group.shipments);
-            events.extend(group.tracking_events);
-            invoices.extend(group.invoices);
-        }
+        let files = self.write_group(spec, &[range])?;
+        self.commit_files(&files)
+    }
+
+    fn commit_files(&mut self, files: &FactFiles) -> Result<Vec<CommitRecord>> {
         Ok(vec![
-            self.shipments.commit_snapshot(Operation::Append, &shipments, &[])?,
-            self.tracking_events.commit_snapshot(Operation::Append, &events, &[])?,
-            self.invoices.commit_snapshot(Operation::Append, &invoices, &[])?,
+            self.shipments.commit_snapshot(Operation::Append, &files.shipments, &[])?,
+            self.tracking_events.commit_snapshot(Operation::Append, &files.tracking_events, &[])?,
+            self.invoices.commit_snapshot(Operation::Append, &files.invoices, &[])?,
         ])
     }
 
-    fn write_group(&self, spec: &LakeSpec, ranges: &[ShipmentRange]) -> Result<FileGroup> {
+    /// Writes the files that the lake starts with, in parallel.
+    fn write_initial_files(&self, spec: &LakeSpec) -> Result<FactFiles> {
+        let (history, ranges) = (plan_history_files(spec), plan_shipment_files(spec));
+        let days = ranges.chunks(spec.files_per_day as usize);
+        let recent_groups = days.flat_map(|day| day.chunks(SHIPMENT_FILES_PER_GROUP));
+        let groups: Vec<_> = history.chunks(1).chain(recent_groups).collect();
+        let groups = groups.par_iter().with_max_len(1).map(|it| self.write_group(spec, it));
+        let mut files = FactFiles::default();
+        for group in groups.collect::<Result<Vec<_>>>()? {
+            files.shipments.extend(group.shipments);
+            files.tracking_events.extend(group.tracking_events);
+            files.invoices.extend(group.invoices);
+        }
+        Ok(files)
+    }
+
+    /// The ranges must lie in one day.
+    fn write_group(&self, spec: &LakeSpec, ranges: &[ShipmentRange]) -> Result<FactFiles> {
         let day = Some(convert_to_day(ranges[0].created_micros.start));
         let keys = ForeignKeys::new(spec);
         let random = &mut spec.create_random(&format!("facts {}", ranges[0].ids.start));
@@ -97,10 +114,12 @@ impl FactTables {
             rows.extend(file_rows);
         }
         let events = tracking_events::generate_batch(&rows, &keys, random);
-        Ok(FileGroup {
+        Ok(FactFiles {
             shipments: shipment_files,
-            tracking_events: self.tracking_events.write_file(day, &events)?,
-            invoices: self.invoices.write_file(day, &invoices::generate_batch(&rows, random))?,
+            tracking_events: Vec::from_iter(self.tracking_events.write_file(day, &events)?),
+            invoices: Vec::from_iter(
+                self.invoices.write_file(day, &invoices::generate_batch(&rows, random))?,
+            ),
         })
     }
 }
@@ -111,11 +130,36 @@ pub(crate) fn generate_tables(lake: &Lake) -> Result<()> {
         let file = table.write_file(None, &batch)?;
         table.commit_snapshot(Operation::Append, file.as_slice(), &[])?;
     }
-    let ranges = plan_shipment_files(&lake.spec);
-    let days = ranges.chunks(lake.spec.files_per_day as usize);
-    let groups: Vec<_> = days.flat_map(|day| day.chunks(SHIPMENT_FILES_PER_GROUP)).collect();
-    FactTables::create(lake)?.append_groups(&lake.spec, &groups)?;
-    Ok(())
+    let mut tables = FactTables::create(lake)?;
+    let mut files = tables.write_initial_files(&lake.spec)?;
+    if lake.spec.aliases.is_some() {
+        for object in std::mem::take(&mut files.shipments) {
+            if files.shipments.len() >= MAX_ALIASES_PER_COMMIT {
+                tables.shipments.commit_snapshot(Operation::Append, &files.shipments, &[])?;
+                files.shipments.clear();
+            }
+            let count = object.partition.day.and_then(|day| lake.spec.get_alias_count(day));
+            files.shipments.extend((0..count.unwrap_or(1)).map(|it| object.create_alias(it)));
+        }
+    }
+    tables.commit_files(&files).map(drop)
+}
+
+pub(crate) fn generate_fact_files(lake: &Lake) -> Result<()> {
+    FactTables::create(lake)?.write_initial_files(&lake.spec).map(drop)
+}
+
+/// Returns one range for each day of the history. Their IDs are negative, and so lower than those
+/// of later shipments.
+fn plan_history_files(spec: &LakeSpec) -> Vec<ShipmentRange> {
+    let row_count = spec.get_typical_file_rows() as i64;
+    let first_recent_day = i64::from(NEWEST_DAY) + 1 - i64::from(spec.days);
+    let create_range = |offset: i64| {
+        let start = (first_recent_day + offset) * MICROS_PER_DAY;
+        let ids = offset * row_count..(offset + 1) * row_count;
+        ShipmentRange { ids, created_micros: start..start + MICROS_PER_DAY }
+    };
+    (-i64::from(spec.get_history_days())..0).map(create_range).collect()
 }
 
 /// Divides each day into equal time slices, one per file, and the rows unevenly among the files.

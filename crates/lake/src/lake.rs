@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::generator::generate_tables;
+use crate::generator::{generate_fact_files, generate_tables};
 use crate::spec::LakeSpec;
 
 const DESCRIPTOR_FILE: &str = "lake.json";
@@ -32,19 +32,29 @@ impl Lake {
     /// `location` is the URL that the metadata records for `directory`, such as
     /// `s3://lake/warehouse` or `file:///data/warehouse`.
     pub fn generate(spec: &LakeSpec, directory: &Path, location: &str) -> Result<Self> {
+        let lake = Self::create(spec, directory, location)?;
+        generate_tables(&lake)?;
+        lake.publish_file(DESCRIPTOR_FILE, &serde_json::to_vec_pretty(&lake)?)?;
+        Ok(lake)
+    }
+
+    /// Writes only the fact tables' data files, with the paths and content that
+    /// [`Lake::generate`] gives them.
+    pub fn generate_data_files(spec: &LakeSpec, directory: &Path) -> Result<()> {
+        generate_fact_files(&Self::create(spec, directory, "")?)
+    }
+
+    fn create(spec: &LakeSpec, directory: &Path, location: &str) -> Result<Self> {
         spec.validate()?;
         fs::create_dir_all(directory)
             .with_context(|| format!("cannot create {}", directory.display()))?;
         let is_empty = fs::read_dir(directory)?.next().is_none();
         ensure!(is_empty, "directory {} is not empty", directory.display());
-        let lake = Self {
+        Ok(Self {
             spec: spec.clone(),
             location: location.trim_end_matches('/').to_owned(),
             directory: directory.to_owned(),
-        };
-        generate_tables(&lake)?;
-        lake.publish_file(DESCRIPTOR_FILE, &serde_json::to_vec_pretty(&lake)?)?;
-        Ok(lake)
+        })
     }
 
     /// Opens the lake in `directory`. Fails unless [`Lake::generate`] completed there.

@@ -22,6 +22,6 @@ mod writer;
 
 pub use commit_log::{CommitRecord, Operation};
 pub use lake::Lake;
-pub use spec::{KeyDistribution, LakeSpec};
+pub use spec::{Aliases, KeyDistribution, LakeSpec};
 pub use workload::{DASHBOARD_COUNT, PANEL_COUNT, Workload, WorkloadMode, WorkloadQuery};
 pub use writer::LakeWriter;

@@ -29,6 +29,18 @@ pub enum KeyDistribution {
     Uniform,
 }
 
+/// Enlarges `shipments` by listing each generated file under many names, which the stand-in serves
+/// from one object. Dashboards then read the recent days, and analysts the history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Aliases {
+    /// The names of each file in the lake's recent `days`.
+    pub count: u32,
+    /// Older partitions. Each has one object, under as many names as a recent partition has.
+    pub history_days: u32,
+    /// The rows of each of those objects.
+    pub history_file_rows: u32,
+}
+
 /// Everything that determines the data files of a generated lake.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LakeSpec {
@@ -42,6 +54,8 @@ pub struct LakeSpec {
     pub files_per_day: u32,
     /// The distribution of `shipper_id`.
     pub key_distribution: KeyDistribution,
+    /// The other fields describe the objects behind the aliases.
+    pub aliases: Option<Aliases>,
 }
 
 impl Default for LakeSpec {
@@ -53,12 +67,13 @@ impl Default for LakeSpec {
             days: 100,
             files_per_day: 20,
             key_distribution: KeyDistribution::Skewed,
+            aliases: None,
         }
     }
 }
 
 impl LakeSpec {
-    /// Returns the number of files in the first snapshot of `shipments`.
+    /// Returns the number of generated files of `shipments`, without aliases and history.
     pub fn get_shipment_file_count(&self) -> u64 {
         u64::from(self.days) * u64::from(self.files_per_day)
     }
@@ -72,7 +87,34 @@ impl LakeSpec {
             *shipment_rows >= file_count,
             "shipment_rows is {shipment_rows}, expected at least days * files_per_day = {file_count}"
         );
+        if let Some(Aliases { count, history_days, history_file_rows }) = self.aliases {
+            ensure!(count > 0, "the alias count is 0, expected at least 1");
+            ensure!(history_file_rows > 0, "history_file_rows is 0, expected at least 1");
+            ensure!(
+                history_days <= MAX_DAYS,
+                "history_days is {history_days}, expected at most {MAX_DAYS}"
+            );
+        }
         Ok(())
+    }
+
+    pub(crate) fn get_history_days(&self) -> u32 {
+        self.aliases.map_or(0, |aliases| aliases.history_days)
+    }
+
+    /// Returns the size that live commits are proportional to. They write real objects, so in an
+    /// aliased lake they are as small as its history.
+    pub(crate) fn get_typical_file_rows(&self) -> u64 {
+        match self.aliases {
+            Some(aliases) => aliases.history_file_rows.into(),
+            None => self.shipment_rows / self.get_shipment_file_count(),
+        }
+    }
+
+    /// Returns the number of names of each generated file of `shipments` in the partition `day`.
+    pub(crate) fn get_alias_count(&self, day: i32) -> Option<u32> {
+        let is_history = day <= NEWEST_DAY - self.days as i32;
+        Some(self.aliases?.count * if is_history { self.files_per_day } else { 1 })
     }
 
     /// Returns the row group size at which a mean-sized file has one row group and the largest

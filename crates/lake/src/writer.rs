@@ -43,9 +43,8 @@ impl LakeWriter {
         if self.tables.shipments.get_next_sequence_number() % OVERWRITE_PERIOD == 0 {
             return Ok(self.overwrite_shipments()?.into_iter().collect());
         }
-        let mean_file_rows =
-            self.lake.spec.shipment_rows / self.lake.spec.get_shipment_file_count();
-        let row_count = self.create_random().random_range(0..=mean_file_rows / 5);
+        let max_row_count = self.lake.spec.get_typical_file_rows() / 5;
+        let row_count = self.create_random().random_range(0..=max_row_count);
         self.append_shipments(row_count + 20)
     }
 
@@ -56,17 +55,20 @@ impl LakeWriter {
         let ids = self.next_shipment_id..self.next_shipment_id + i64::try_from(row_count)?;
         self.next_shipment_id = ids.end;
         let range = ShipmentRange { ids, created_micros: END_MICROS - MICROS_PER_HOUR..END_MICROS };
-        self.tables.append_groups(&self.lake.spec, &[&[range]])
+        self.tables.append_range(&self.lake.spec, range)
     }
 
     /// Updates and deletes rows in one recent file of `shipments` by copy-on-write. Returns
-    /// `None` if the chosen partition has no files.
+    /// `None` if the chosen partition has no files other than aliases.
     pub fn overwrite_shipments(&mut self) -> Result<Option<CommitRecord>> {
         let random = &mut self.create_random();
         let age_days = random.random_range(0..OVERWRITTEN_DAYS.min(self.lake.spec.days));
-        let day = NEWEST_DAY - age_days as i32;
+        // Only appends write files that are not aliases.
+        let day = NEWEST_DAY - if self.lake.spec.aliases.is_some() { 0 } else { age_days as i32 };
         let table = &mut self.tables.shipments;
-        let Some(file) = table.list_files(day)?.choose(random).cloned() else {
+        let mut files = table.list_files(day)?;
+        files.retain(|file| !file.is_alias());
+        let Some(file) = files.choose(random).cloned() else {
             return Ok(None);
         };
         let batch = shipments::update_statuses(&read_data_file(&self.lake, &file)?)?;
@@ -74,7 +76,7 @@ impl LakeWriter {
         table.commit_snapshot(Operation::Overwrite, added.as_slice(), &[file]).map(Some)
     }
 
-    /// In each fact table, merges the newest partition's files that are smaller than a row group.
+    /// In each fact table, merges the newest partition's files that are below twice the typical size.
     pub fn compact_files(&mut self) -> Result<Vec<CommitRecord>> {
         let lake = self.lake.clone();
         let tables = self.get_tables().into_iter();
@@ -100,7 +102,11 @@ impl LakeWriter {
 
 fn compact_table(lake: &Lake, table: &mut Table) -> Result<Option<CommitRecord>> {
     let mut files: Vec<DataFile> = table.list_files(NEWEST_DAY)?;
-    files.retain(|file| file.record_count < lake.spec.get_row_group_size() as i64);
+    let max_row_count = match lake.spec.aliases {
+        Some(_) => 2 * lake.spec.get_typical_file_rows() as i64,
+        None => lake.spec.get_row_group_size() as i64,
+    };
+    files.retain(|file| file.record_count < max_row_count && !file.is_alias());
     if files.len() < 2 {
         return Ok(None);
     }

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::Result;
-use shoal_bench::driver::{StartTime, Traffic, drive_traffic};
+use shoal_bench::driver::{ClientOptions, RateStep, StartTime, Traffic, drive_traffic};
 use shoal_bench::faults::{Fault, FaultEvent, inject_faults};
 use shoal_bench::lake::commit_changes;
 use shoal_bench::launcher::{LaunchOptions, LocalCluster};
@@ -82,12 +82,11 @@ async fn run_in_directory(directory: &Path, duration: Duration) -> Result<()> {
     };
 
     let traffic = Traffic {
-        dashboard_rate: 60 * core_count.max(4) as u32,
+        steps: vec![RateStep { duration, dashboard_rate: 60 * core_count.max(4) as u32 }],
         analyst_rate: 0,
         mode: WorkloadMode::Repeating,
         seed: 1,
-        duration,
-        request_timeout: Duration::from_secs(60),
+        client: ClientOptions::default(),
         is_checked: false,
     };
     let mut latencies = Vec::new();
@@ -110,10 +109,10 @@ async fn serve_dashboards(
     print_connection_help(&nodes[0]);
     println!(
         "Dashboards now send {} queries a minute while new snapshots land. Ctrl-C stops the demo.\n",
-        traffic.dashboard_rate
+        traffic.steps[0].dashboard_rate
     );
 
-    let phase = (traffic.duration / 4).min(MAX_PHASE_DURATION);
+    let phase = (traffic.get_duration() / 4).min(MAX_PHASE_DURATION);
     let slow = Fault::Slow {
         node_count: 1,
         factor: 10,
@@ -135,7 +134,7 @@ async fn serve_dashboards(
     let (sender, receiver) = unbounded_channel();
     tokio::try_join!(
         drive_traffic(traffic, &lake.spec, cluster.get_directory(), start, sender),
-        commit_changes(lake, COMMIT_INTERVAL, traffic.duration.min(MAX_COMMIT_DURATION)),
+        commit_changes(lake, COMMIT_INTERVAL, traffic.get_duration().min(MAX_COMMIT_DURATION)),
         inject_faults(cluster, &faults, start.instant, traffic.seed, announce_fault),
         print_latencies(receiver, start, latencies),
     )?;

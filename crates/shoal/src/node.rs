@@ -42,7 +42,7 @@ pub(crate) struct NodeArguments {
     /// Port for other nodes, over TCP and UDP
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:0", value_parser = resolve_address)]
     peer_listen: SocketAddr,
-    /// Host that other nodes connect to [default: the host of --peer-listen]
+    /// Host that other nodes connect to, or HOST:PORT behind a port mapping [default: the host of --peer-listen]
     #[arg(long, value_name = "HOST")]
     advertise: Option<String>,
     /// TOML file with the users and the peer secret; required to listen beyond loopback

@@ -20,6 +20,7 @@ mod payload;
 mod server;
 mod service;
 mod simulation;
+mod upstream;
 
 pub use operation::Operation;
 pub use server::{StoreOptions, StoreServer};

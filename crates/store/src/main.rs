@@ -1,6 +1,7 @@
 //! The `shoal-store` program.
 
 use std::net::ToSocketAddrs;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
 
 use anyhow::Context;
@@ -31,13 +32,33 @@ struct Arguments {
     seed: u64,
     /// The number of threads that serve requests [default: the number of cores, at most 8]
     #[arg(long, value_name = "N")]
-    threads: Option<std::num::NonZeroUsize>,
+    threads: Option<NonZeroUsize>,
+    /// The share of requests whose latency is multiplied by 10.
+    #[arg(long, value_name = "P", default_value_t = 0.0)]
+    straggler_probability: f64,
+    /// Serve the object NAME.EXT under every key NAME~NUMBER.EXT too.
+    #[arg(long)]
+    aliases: bool,
+    /// Be a read replica: serve the objects in --root, which must be immutable, and forward every
+    /// other request to this stand-in.
+    #[arg(long, value_name = "HOST:PORT")]
+    upstream: Option<String>,
+    /// The number of replicas, which share each partition's read rate equally.
+    #[arg(long, value_name = "N", default_value = "1", requires = "upstream")]
+    replica_count: NonZeroU32,
 }
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> anyhow::Result<()> {
-    let Arguments { root, listen, profile, seed, threads } = Arguments::parse();
-    let mut options = StoreOptions { seed, ..StoreOptions::new(&root, profile) };
+    let arguments = Arguments::parse();
+    let Arguments { root, listen, mut profile, seed, threads, upstream, .. } = arguments;
+    profile.straggler_probability = arguments.straggler_probability;
+    if let Some(rate) = &mut profile.partition_reads_per_second {
+        *rate /= f64::from(arguments.replica_count.get());
+    }
+    let has_aliases = arguments.aliases;
+    let mut options =
+        StoreOptions { seed, has_aliases, upstream, ..StoreOptions::new(&root, profile) };
     options.thread_count = threads.unwrap_or(options.thread_count);
     options.listen = (listen.to_socket_addrs().ok().and_then(|mut addresses| addresses.next()))
         .with_context(|| format!("--listen {listen} does not resolve to HOST:PORT"))?;

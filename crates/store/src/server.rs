@@ -17,6 +17,7 @@ use tokio::runtime::Runtime;
 use crate::backend::Backend;
 use crate::service::Service;
 use crate::simulation::{Counters, Profile, Simulator};
+use crate::upstream::Upstream;
 
 const MAX_DEFAULT_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 /// A cluster that starts a scan opens thousands of connections at once.
@@ -36,6 +37,12 @@ pub struct StoreOptions {
     pub seed: u64,
     /// The number of threads that serve requests.
     pub thread_count: NonZeroUsize,
+    /// Whether a read of `NAME~NUMBER.EXT` returns the object `NAME.EXT`, so that a table can have
+    /// more data files than the disk could hold.
+    pub has_aliases: bool,
+    /// The `HOST:PORT` of another stand-in. If set, this one is a read replica: it serves reads of
+    /// the objects in `root`, which must be immutable, and forwards every other request.
+    pub upstream: Option<String>,
 }
 
 impl StoreOptions {
@@ -48,6 +55,8 @@ impl StoreOptions {
             profile,
             seed: 0,
             thread_count: core_count.min(MAX_DEFAULT_THREAD_COUNT),
+            has_aliases: false,
+            upstream: None,
         }
     }
 }
@@ -66,10 +75,11 @@ impl StoreServer {
     /// Starts serving, and raises the process's file descriptor limit.
     pub fn start(options: StoreOptions) -> io::Result<Self> {
         raise_file_descriptor_limit();
-        let backend = Backend::open(options.root)?;
+        let backend = Backend::open(options.root, options.has_aliases)?;
+        let upstream = options.upstream.as_deref().map(Upstream::new).transpose()?;
         let simulator = Arc::new(Simulator::new(options.seed));
         simulator.set_profile(options.profile)?;
-        let service = Arc::new(Service::new(backend, simulator.clone()));
+        let service = Arc::new(Service::new(backend, simulator.clone(), upstream));
 
         let socket =
             if options.listen.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;

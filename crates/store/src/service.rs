@@ -19,6 +19,7 @@ use tracing::instrument::WithSubscriber;
 use crate::backend::{Backend, BucketNameValidation};
 use crate::operation::{Operation, RequestSummary};
 use crate::simulation::{Fault, Outage, Plan, Simulator, get_transfer_time};
+use crate::upstream::Upstream;
 use crate::{admin, payload};
 
 /// S3's limit for one PUT or part.
@@ -32,14 +33,20 @@ type Reply = io::Result<Response<Body>>;
 
 pub(crate) struct Service {
     s3: S3Service,
+    backend: Backend,
     simulator: Arc<Simulator>,
+    upstream: Option<Upstream>,
 }
 
 impl Service {
-    pub(crate) fn new(backend: Backend, simulator: Arc<Simulator>) -> Self {
-        let mut builder = S3ServiceBuilder::new(backend);
+    pub(crate) fn new(
+        backend: Backend,
+        simulator: Arc<Simulator>,
+        upstream: Option<Upstream>,
+    ) -> Self {
+        let mut builder = S3ServiceBuilder::new(backend.clone());
         builder.set_validation(BucketNameValidation);
-        Self { s3: builder.build(), simulator }
+        Self { s3: builder.build(), backend, simulator, upstream }
     }
 
     pub(crate) async fn handle_request(&self, request: Request<Incoming>) -> Reply {
@@ -58,6 +65,11 @@ impl Service {
 
         let arrival = Instant::now();
         let summary = RequestSummary::new(&head);
+        if let Some(upstream) = &self.upstream
+            && !self.backend.is_read_of_existing_object(&summary)
+        {
+            return upstream.forward_request(head, body).await;
+        }
         let (operation, bucket) = (summary.operation, summary.bucket.to_owned());
         let plan = self.simulator.plan_request(&summary, body.len() as u64, arrival);
         let execution = execute_request(self.s3.clone(), operation, head, body);

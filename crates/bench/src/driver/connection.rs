@@ -30,9 +30,12 @@ pub(super) struct Connection {
 }
 
 impl Connection {
-    async fn open(address: &str, class: Class) -> Result<Self, Error> {
-        let config: Config =
+    async fn open(address: &str, class: Class, password: Option<&str>) -> Result<Self, Error> {
+        let mut config: Config =
             format!("postgresql://{}@{address}/shoal", class.get_user()).parse()?;
+        if let Some(password) = password {
+            config.password(password);
+        }
         let (client, mut connection) = config.connect(NoTls).await?;
         let current_slot = Arc::<Mutex<QueryIdSlot>>::default();
         let slot = current_slot.clone();
@@ -86,12 +89,16 @@ impl Connection {
 
 /// Idle connections by address and user. It has no size limit: an open-loop request never waits
 /// for another.
-#[derive(Default)]
 pub(super) struct ConnectionPool {
+    password: Option<String>,
     idle: Mutex<HashMap<(String, Class), Vec<Connection>>>,
 }
 
 impl ConnectionPool {
+    pub(super) fn new(password: Option<String>) -> Self {
+        Self { password, idle: Mutex::default() }
+    }
+
     pub(super) async fn acquire(&self, address: &str, class: Class) -> Result<Connection, Error> {
         let idle = self.idle.lock().get_mut(&(address.to_owned(), class)).and_then(|connections| {
             connections.retain(|connection| !connection.client.is_closed());
@@ -99,7 +106,7 @@ impl ConnectionPool {
         });
         match idle {
             Some(connection) => Ok(connection),
-            None => Connection::open(address, class).await,
+            None => Connection::open(address, class, self.password.as_deref()).await,
         }
     }
 

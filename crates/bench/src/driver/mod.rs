@@ -19,27 +19,42 @@ use tokio::sync::mpsc::UnboundedSender;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
+pub use self::request::ClientOptions;
 use self::request::ClusterClient;
 use crate::nodes::NodeDirectory;
 use crate::record::{Class, RequestRecord, get_wall_clock_micros};
 
+/// A period in which dashboards arrive at one mean rate.
+#[derive(Clone, Copy, Debug)]
+pub struct RateStep {
+    /// The period's length.
+    pub duration: Duration,
+    /// Dashboard queries a minute. They arrive in bursts of one refresh.
+    pub dashboard_rate: u32,
+}
+
 /// The load to offer.
 #[derive(Clone, Debug)]
 pub struct Traffic {
-    /// Dashboard queries a minute. They arrive in bursts of one refresh.
-    pub dashboard_rate: u32,
+    /// The consecutive periods of the schedule.
+    pub steps: Vec<RateStep>,
     /// Analysts' queries a minute.
     pub analyst_rate: u32,
     /// Whether dashboards repeat their predicates.
     pub mode: WorkloadMode,
     /// Determines the arrival times and the SQL.
     pub seed: u64,
-    /// The length of the schedule.
-    pub duration: Duration,
-    /// How long a request may take, retries included.
-    pub request_timeout: Duration,
+    /// How clients log in and retry.
+    pub client: ClientOptions,
     /// Whether to look up what the checker needs, after each answer.
     pub is_checked: bool,
+}
+
+impl Traffic {
+    /// Returns the length of the schedule.
+    pub fn get_duration(&self) -> Duration {
+        self.steps.iter().map(|step| step.duration).sum()
+    }
 }
 
 /// One moment on both clocks: timers use the monotonic one, and records the wall clock.
@@ -54,6 +69,14 @@ impl StartTime {
     /// Reads both clocks.
     pub fn now() -> Self {
         Self { micros: get_wall_clock_micros(), instant: Instant::now() }
+    }
+
+    /// Returns the moment at which this machine's wall clock shows `micros`.
+    pub fn from_wall_clock(micros: i64) -> Self {
+        let now = Self::now();
+        let offset = Duration::from_micros(micros.abs_diff(now.micros));
+        let instant = if micros < now.micros { now.instant - offset } else { now.instant + offset };
+        Self { instant, micros }
     }
 
     /// Returns the wall clock at `elapsed` after the start.
@@ -72,17 +95,14 @@ pub async fn drive_traffic(
     records: UnboundedSender<RequestRecord>,
 ) -> Result<()> {
     ensure!(!directory.read().is_empty(), "the list of nodes is empty");
-    let client = Arc::new(ClusterClient::new(directory, traffic.request_timeout)?);
+    let client = Arc::new(ClusterClient::new(directory, traffic.client.clone())?);
     let mut workload = Workload::new(spec, traffic.seed, traffic.mode);
     let mut random = StdRng::seed_from_u64(traffic.seed);
-    let refresh_rate = f64::from(traffic.dashboard_rate) / shoal_lake::PANEL_COUNT as f64;
     let arrivals =
-        schedule::list_arrivals(refresh_rate, traffic.analyst_rate.into(), random.random());
+        schedule::list_arrivals(&traffic.steps, traffic.analyst_rate.into(), random.random());
 
     let mut requests = JoinSet::new();
-    for (index, (time, class)) in
-        (0..).zip(arrivals.take_while(|(time, _)| *time < traffic.duration))
-    {
+    for (time, class) in arrivals {
         let mut queries = match class {
             Class::Dashboard => {
                 workload.generate_refresh(random.random_range(0..DASHBOARD_COUNT), time)
@@ -92,14 +112,15 @@ pub async fn drive_traffic(
         // Nodes take turns, so a fixed order would tie each template to the same few nodes.
         queries.shuffle(&mut random);
         sleep_until(start.instant + time).await;
+        let scheduled_micros = start.get_micros_after(time);
         for query in queries {
             let record = RequestRecord {
                 class,
                 template: query.template.to_owned(),
                 sql: query.sql,
                 is_ordered: query.is_ordered,
-                refresh_id: (class == Class::Dashboard).then_some(index),
-                scheduled_micros: start.get_micros_after(time),
+                refresh_id: (class == Class::Dashboard).then_some(scheduled_micros as u64),
+                scheduled_micros,
                 ..Default::default()
             };
             requests.spawn(run_request(
@@ -113,7 +134,7 @@ pub async fn drive_traffic(
             outcome??;
         }
     }
-    sleep_until(start.instant + traffic.duration).await;
+    sleep_until(start.instant + traffic.get_duration()).await;
     requests.join_all().await.into_iter().collect()
 }
 

@@ -9,11 +9,11 @@ use anyhow::{Result, anyhow};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::{sleep, timeout};
-use tokio_postgres::error::Severity;
+use tokio_postgres::error::{DbError, Severity, SqlState};
 
 use super::connection::{Answer, ConnectionPool, QueryIdSlot};
 use crate::nodes::{HttpClient, NodeDirectory, NodeInfo};
-use crate::record::{Column, RequestError, RequestRecord, get_wall_clock_micros};
+use crate::record::{BUSY_CODE, Column, RequestError, RequestRecord, get_wall_clock_micros};
 
 /// The delay before a retry once as many attempts as there are nodes have failed.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -21,10 +21,27 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_LOOKUP_ATTEMPTS: usize = 10;
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// How clients log in and retry.
+#[derive(Clone, Debug)]
+pub struct ClientOptions {
+    /// The password of both users, if the nodes have users.
+    pub password: Option<String>,
+    /// How long a request may take, retries included.
+    pub request_timeout: Duration,
+    /// How often a refused query is resubmitted, without a delay.
+    pub max_refusal_retries: usize,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self { password: None, request_timeout: Duration::from_secs(60), max_refusal_retries: 0 }
+    }
+}
+
 /// Sends requests to a cluster as an application would.
 pub(super) struct ClusterClient {
     directory: NodeDirectory,
-    request_timeout: Duration,
+    options: ClientOptions,
     pool: ConnectionPool,
     http: HttpClient,
     /// Separate rotations, so that lookups do not skew the spread of queries over the nodes.
@@ -36,12 +53,11 @@ pub(super) struct ClusterClient {
 }
 
 impl ClusterClient {
-    /// Creates a client that gives up on a request `request_timeout` after submitting it.
-    pub(super) fn new(directory: NodeDirectory, request_timeout: Duration) -> Result<Self> {
+    pub(super) fn new(directory: NodeDirectory, options: ClientOptions) -> Result<Self> {
         Ok(Self {
             directory,
-            request_timeout,
-            pool: ConnectionPool::default(),
+            pool: ConnectionPool::new(options.password.clone()),
+            options,
             http: HttpClient::new()?,
             query_rotation: AtomicUsize::new(0),
             lookup_rotation: AtomicUsize::new(0),
@@ -53,7 +69,8 @@ impl ClusterClient {
     pub(super) async fn execute_request(&self, record: &mut RequestRecord) {
         let slot = QueryIdSlot::default();
         record.submitted_micros = get_wall_clock_micros();
-        let outcome = timeout(self.request_timeout, self.retry_until_reply(record, &slot)).await;
+        let outcome =
+            timeout(self.options.request_timeout, self.retry_until_reply(record, &slot)).await;
         record.finished_micros = get_wall_clock_micros();
         record.query_id = slot.lock().take();
         match outcome {
@@ -65,7 +82,7 @@ impl ClusterClient {
             }
             Ok(Err(error)) => record.error = Some(error),
             Err(_) => {
-                let message = format!("no reply within {:?}", self.request_timeout);
+                let message = format!("no reply within {:?}", self.options.request_timeout);
                 record.error = Some(RequestError { code: "timeout".to_owned(), message });
             }
         }
@@ -99,6 +116,7 @@ impl ClusterClient {
             record.is_reattached = reattach_sql.is_some();
             let sql = reattach_sql.as_ref().unwrap_or(&record.sql);
 
+            let start_micros = get_wall_clock_micros();
             let outcome = match self.pool.acquire(&node.pg, record.class).await {
                 Ok(connection) => {
                     let outcome = connection.run_query(sql, slot).await;
@@ -111,14 +129,19 @@ impl ClusterClient {
                 }
                 Err(error) => Err(error),
             };
-            match outcome {
+            let error = match outcome {
                 Ok(answer) => return Ok(answer),
-                Err(error) => {
-                    if let Some(reply) = error.as_db_error() {
-                        let code = reply.code().code().to_owned();
-                        return Err(RequestError { code, message: reply.message().to_owned() });
+                Err(error) => error,
+            };
+            if let Some(reply) = error.as_db_error().filter(|reply| !is_shutdown_notice(reply)) {
+                let code = reply.code().code().to_owned();
+                if code == BUSY_CODE && slot.lock().is_none() {
+                    record.refusal_micros.push(get_wall_clock_micros() - start_micros);
+                    if record.refusal_micros.len() <= self.options.max_refusal_retries {
+                        continue;
                     }
                 }
+                return Err(RequestError { code, message: reply.message().to_owned() });
             }
             if record.nodes_tried.len() >= self.directory.read().len() {
                 sleep(RETRY_DELAY).await;
@@ -127,7 +150,10 @@ impl ClusterClient {
     }
 
     async fn look_up(&self, node: &NodeInfo, id: &str, record: &mut RequestRecord) -> Result<()> {
-        let status = self.http.get_query_status(node, id).await?;
+        let status = self
+            .http
+            .get_query_status(node, id, record.class.get_user(), self.options.password.as_deref())
+            .await?;
         (record.snapshots, record.driver) = (status.snapshots, status.driver);
 
         let cell =
@@ -153,6 +179,12 @@ impl ClusterClient {
         let skip_count = usize::from(Some(&nodes[index].id) == failed_id);
         nodes[(index + skip_count) % nodes.len()].clone()
     }
+}
+
+/// Whether `reply` is how a server that shuts down breaks a connection.
+fn is_shutdown_notice(reply: &DbError) -> bool {
+    reply.parsed_severity() == Some(Severity::Fatal)
+        && [SqlState::ADMIN_SHUTDOWN, SqlState::CANNOT_CONNECT_NOW].contains(reply.code())
 }
 
 /// Whether the connection is unusable after `error`.

@@ -1,5 +1,6 @@
 //! When requests arrive. The schedule depends only on its seed, never on replies.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -7,29 +8,45 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Exp1;
 
+use super::RateStep;
 use crate::record::Class;
 
-/// Returns the endless, ordered merge of two Poisson processes: refreshes and analysts' queries.
+/// Returns the ordered merge of two Poisson processes: refreshes and analysts' queries.
 pub(super) fn list_arrivals(
-    refreshes_per_minute: f64,
+    steps: &[RateStep],
     analyst_queries_per_minute: f64,
     seed: u64,
-) -> impl Iterator<Item = (Duration, Class)> {
+) -> impl Iterator<Item = (Duration, Class)> + use<> {
     let mut seeds = StdRng::seed_from_u64(seed);
-    let refreshes = list_poisson_times(refreshes_per_minute, seeds.random());
-    let analysts = list_poisson_times(analyst_queries_per_minute, seeds.random());
+    let refresh_rates = steps.iter().map(|step| {
+        (step.duration, f64::from(step.dashboard_rate) / shoal_lake::PANEL_COUNT as f64)
+    });
+    let analyst_rates = steps.iter().map(|step| (step.duration, analyst_queries_per_minute));
+    let refreshes = list_poisson_times(refresh_rates.collect(), seeds.random());
+    let analysts = list_poisson_times(analyst_rates.collect(), seeds.random());
     refreshes
         .map(|time| (time, Class::Dashboard))
         .merge_by(analysts.map(|time| (time, Class::Analyst)), |left, right| left.0 <= right.0)
 }
 
-/// A rate of zero makes the first interval infinite, which ends the sequence.
-fn list_poisson_times(events_per_minute: f64, seed: u64) -> impl Iterator<Item = Duration> {
+/// Takes consecutive periods, each with its length and its events per minute.
+fn list_poisson_times(
+    mut periods: VecDeque<(Duration, f64)>,
+    seed: u64,
+) -> impl Iterator<Item = Duration> {
     let mut random = StdRng::seed_from_u64(seed);
-    let mut seconds = 0.0;
+    let (mut period_start, mut seconds) = (Duration::ZERO, 0.0);
     std::iter::from_fn(move || {
-        seconds += random.sample::<f64, _>(Exp1) * 60.0 / events_per_minute;
-        Duration::try_from_secs_f64(seconds).ok()
+        while let Some(&(duration, events_per_minute)) = periods.front() {
+            seconds += random.sample::<f64, _>(Exp1) * 60.0 / events_per_minute;
+            if seconds < duration.as_secs_f64() {
+                return Some(period_start + Duration::from_secs_f64(seconds));
+            }
+            // The process has no memory, so it may restart at the boundary.
+            (period_start, seconds) = (period_start + duration, 0.0);
+            periods.pop_front();
+        }
+        None
     })
 }
 
@@ -38,8 +55,10 @@ mod tests {
     use super::*;
 
     fn list_first_hour(refresh_rate: f64, analyst_rate: f64) -> Vec<(Duration, Class)> {
-        let arrivals = list_arrivals(refresh_rate, analyst_rate, 7);
-        arrivals.take_while(|(time, _)| time.as_secs() < 3600).collect()
+        let create_step =
+            |dashboard_rate| RateStep { duration: Duration::from_mins(20), dashboard_rate };
+        let steps = [8.0, 0.0, 16.0].map(|factor| create_step((factor * refresh_rate) as u32));
+        list_arrivals(&steps, analyst_rate, 7).collect()
     }
 
     #[test]

@@ -1,14 +1,13 @@
 //! The retry rules, against nodes that follow a script on the PostgreSQL protocol.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 
-use super::request::ClusterClient;
+use super::request::{ClientOptions, ClusterClient};
 use crate::nodes::{NodeDirectory, NodeInfo};
 use crate::record::RequestRecord;
 
@@ -38,7 +37,10 @@ async fn write_messages(stream: &mut TcpStream, messages: &[Message]) {
 
 /// Sends one request to nodes that each write their reply and then close the connection.
 /// Returns its record and the statements that the nodes received.
-async fn execute_request(replies: [&'static [Message]; 2]) -> (RequestRecord, Vec<String>) {
+async fn execute_request(
+    replies: [&'static [Message]; 2],
+    max_refusal_retries: usize,
+) -> (RequestRecord, Vec<String>) {
     let statements = Arc::new(Mutex::new(Vec::new()));
     let directory = NodeDirectory::default();
     let mut nodes = JoinSet::new();
@@ -59,14 +61,15 @@ async fn execute_request(replies: [&'static [Message]; 2]) -> (RequestRecord, Ve
         });
     }
     let mut record = RequestRecord { sql: "SELECT 7".to_owned(), ..Default::default() };
-    let client = ClusterClient::new(directory, Duration::from_secs(30)).unwrap();
+    let options = ClientOptions { max_refusal_retries, ..Default::default() };
+    let client = ClusterClient::new(directory, options).unwrap();
     client.execute_request(&mut record).await;
     (record, statements.lock().clone())
 }
 
 #[tokio::test]
 async fn resubmits_a_query_that_was_not_accepted() {
-    let (record, statements) = execute_request([&[], ANSWER]).await;
+    let (record, statements) = execute_request([&[], ANSWER], 0).await;
     assert_eq!(statements, ["SELECT 7", "SELECT 7"]);
     assert_eq!(record.query_id.as_deref(), Some("q1"));
     assert!(record.error.is_none() && !record.is_reattached);
@@ -74,7 +77,7 @@ async fn resubmits_a_query_that_was_not_accepted() {
 
 #[tokio::test]
 async fn reattaches_to_an_accepted_query_and_discards_partial_rows() {
-    let (record, statements) = execute_request([&[ACCEPTED, COLUMNS, ROW], ANSWER]).await;
+    let (record, statements) = execute_request([&[ACCEPTED, COLUMNS, ROW], ANSWER], 0).await;
     assert_eq!(statements, ["SELECT 7", "SELECT * FROM query_result('q1')"]);
     assert_eq!(record.rows, [[Some("7".to_owned())]]);
     assert!(record.is_reattached);
@@ -82,8 +85,15 @@ async fn reattaches_to_an_accepted_query_and_discards_partial_rows() {
 
 #[tokio::test]
 async fn does_not_retry_a_refusal() {
-    let (record, statements) = execute_request([&[BUSY, READY], ANSWER]).await;
+    let (record, statements) = execute_request([&[BUSY, READY], ANSWER], 0).await;
     assert_eq!(statements, ["SELECT 7"]);
     assert_eq!(record.get_latency_millis(), f64::INFINITY);
     assert_eq!(record.error.unwrap().code, "53000");
+}
+
+#[tokio::test]
+async fn retries_a_refusal_at_the_next_node_on_request() {
+    let (record, statements) = execute_request([&[BUSY, READY], ANSWER], 1).await;
+    assert_eq!(statements, ["SELECT 7", "SELECT 7"]);
+    assert!(record.error.is_none() && record.refusal_micros.len() == 1);
 }

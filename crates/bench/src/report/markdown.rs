@@ -33,6 +33,7 @@ impl Display for Report {
         self.format_headline().lines().try_for_each(|line| writeln!(output, "- {line}"))?;
         writeln!(output, "\n![Dashboard p99 over time](p99.svg)")?;
         self.write_latency(output)?;
+        self.write_steps(output)?;
         self.write_incidents(output)?;
         self.write_cpu(output)?;
         self.write_nodes(output)?;
@@ -75,6 +76,27 @@ impl Report {
         )
     }
 
+    fn write_steps(&self, output: &mut Formatter) -> Result {
+        let rows = self.steps.iter().map(|step| {
+            format!(
+                "{:.0} s | {:.0} | {:.0} | {} | {} | {} | {} | {} | {} | {}",
+                step.seconds,
+                step.offered_per_minute,
+                step.goodput_per_minute,
+                step.admitted.count,
+                format_millis(step.admitted.p50_millis),
+                format_millis(step.admitted.p99_millis),
+                step.failed_count,
+                step.refused_count,
+                step.refusals.count,
+                format_millis(step.refusals.p99_millis),
+            )
+        });
+        let header = "Length | Offered a minute | Answered a minute | Admitted | p50 | p99 | \
+                      Admitted and failed | Never admitted | Refusals | Refusal p99";
+        write_table(output, "Dashboards by step", header, rows)
+    }
+
     fn write_incidents(&self, output: &mut Formatter) -> Result {
         let faults = self.run.faults.iter().map(|fault| {
             let seconds = (fault.time_micros - self.run.start_micros) as f64 / 1e6;
@@ -97,7 +119,12 @@ impl Report {
         write_table(output, "CPU", "Program | CPU-seconds | Cores in use", rows)?;
         if let Some((seconds, cores)) = self.node_cpu_seconds.zip(self.run.provisioned_core_count) {
             let percent = 100.0 * seconds / self.run.elapsed_seconds / cores as f64;
-            writeln!(output, "\nThe nodes used {percent:.0}% of {cores} provisioned cores.")?;
+            writeln!(
+                output,
+                "\nThe nodes used {percent:.0}% of {cores} provisioned cores on {} machines. \
+                 They formed a cluster in {:.1} s.",
+                self.run.machine_count, self.run.start_up_seconds
+            )?;
         }
         Ok(())
     }

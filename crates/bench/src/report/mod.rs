@@ -3,6 +3,7 @@
 mod latency;
 mod markdown;
 mod plot;
+mod steps;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -13,6 +14,7 @@ use serde::Serialize;
 
 use self::latency::Timeline;
 pub use self::latency::{Quantiles, format_millis};
+use self::steps::StepReport;
 use crate::nodes::Metrics;
 use crate::output::{OutputDirectory, RunSummary};
 use crate::record::{Class, RequestRecord, read_records_without_rows};
@@ -25,6 +27,9 @@ pub struct Report {
     /// The dashboard window with the highest p99, and the second at which it starts.
     worst_window: Quantiles,
     worst_window_start_second: usize,
+    /// The dashboards before the first fault, if that is at least a window.
+    healthy: Option<Quantiles>,
+    steps: Vec<StepReport>,
     dashboard: Quantiles,
     /// The slowest panel of each refresh.
     whole_refresh: Quantiles,
@@ -67,11 +72,24 @@ impl Report {
     /// Returns the closing lines of a run. The two figures that matter most come last.
     pub fn format_headline(&self) -> String {
         let cpu = self.cpu_seconds_per_query.map_or("unknown".into(), |cpu| format!("{cpu:.4}"));
+        let capacity = self.run.capacity.map(|rate| {
+            let cores = self.run.provisioned_core_count.unwrap_or(0);
+            format!("Capacity: {rate} dashboard queries a minute on {cores} cores\n")
+        });
+        let ratio = self.healthy.map(|healthy| {
+            let ratio = self.worst_window.p99_millis / healthy.p99_millis;
+            let p99 = format_millis(healthy.p99_millis);
+            format!(
+                "Before the first fault: p99 {p99}; the worst window has {ratio:.2} times that\n"
+            )
+        });
         format!(
-            "Queries: {} offered, {} answered; {}\n\
+            "{}{}Queries: {} offered, {} answered; {}\n\
              Dashboards: p50 {}, p99 {}; windows of {} s\n\
              Worst-window p99: {}\n\
              CPU-seconds per query: {cpu}",
+            capacity.unwrap_or_default(),
+            ratio.unwrap_or_default(),
             self.dispatch_lag.count,
             self.answer_count,
             self.describe_verdict(),
@@ -96,6 +114,7 @@ impl Report {
     }
 
     fn compute(run: RunSummary, mut records: Vec<RequestRecord>) -> Self {
+        let steps = run.steps.iter().map(|step| StepReport::compute(step, &records)).collect();
         records.retain(|record| record.scheduled_micros >= run.start_micros);
         let select = |class| records.iter().filter(move |record| record.class == class);
         let samples = select(Class::Dashboard).map(|record| {
@@ -109,6 +128,13 @@ impl Report {
             .position_max_by(|left, right| left.p99_millis.total_cmp(&right.p99_millis))
             .expect("a timeline has at least one window");
 
+        let first_fault_micros = run.faults.first().map(|fault| fault.time_micros);
+        let healthy = first_fault_micros
+            .filter(|micros| (micros - run.start_micros) / 1_000_000 >= window_seconds as i64 - 1)
+            .map(|micros| {
+                summarize_latency(select(Class::Dashboard).filter(|it| it.finished_micros < micros))
+            });
+
         let refreshes = select(Class::Dashboard).into_group_map_by(|record| record.refresh_id);
         let templates = records.iter().into_group_map_by(|record| record.template.clone());
         let answer_count = records.iter().filter(|record| record.error.is_none()).count();
@@ -117,6 +143,8 @@ impl Report {
             window_seconds,
             worst_window: windows[worst_window_start_second],
             worst_window_start_second,
+            healthy,
+            steps,
             dashboard: summarize_latency(select(Class::Dashboard)),
             whole_refresh: Quantiles::compute(
                 refreshes.into_values().map(|panels| summarize_latency(panels).max_millis),
@@ -133,7 +161,9 @@ impl Report {
                 .collect(),
             errors: group_errors(&records),
             answer_count,
-            retried_count: records.iter().filter(|record| record.nodes_tried.len() > 1).count(),
+            retried_count: (records.iter())
+                .filter(|record| record.nodes_tried.len() > 1 + record.refusal_micros.len())
+                .count(),
             reattached_count: records.iter().filter(|record| record.is_reattached).count(),
             node_cpu_seconds,
             cpu_seconds_per_query: node_cpu_seconds.map(|seconds| seconds / answer_count as f64),

@@ -20,6 +20,8 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::lake::Lake;
 use crate::spec::{MICROS_PER_DAY, convert_to_timestamp};
 
+const ALIAS_SEPARATOR: char = '~';
+
 /// A manifest's `data_file` record.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct DataFile {
@@ -85,6 +87,16 @@ impl DataFile {
             file.add_column_metrics(index, column, &metadata)?;
         }
         Ok(file)
+    }
+
+    /// Returns this file under the name `NAME~INDEX.parquet`.
+    pub(crate) fn create_alias(&self, index: u32) -> Self {
+        let name = self.file_path.trim_end_matches(".parquet");
+        Self { file_path: format!("{name}{ALIAS_SEPARATOR}{index}.parquet"), ..self.clone() }
+    }
+
+    pub(crate) fn is_alias(&self) -> bool {
+        self.file_path.rsplit('/').next().is_some_and(|name| name.contains(ALIAS_SEPARATOR))
     }
 
     /// Returns the upper bound of the `long` column `field_id`.

@@ -4,7 +4,7 @@
 use rand::RngExt;
 
 use super::{WorkloadQuery, format_time_filter, sample_charge_filter};
-use crate::spec::{MICROS_PER_DAY, NEWEST_DAY, Random, convert_to_timestamp};
+use crate::spec::{LakeSpec, MICROS_PER_DAY, NEWEST_DAY, Random, convert_to_timestamp};
 
 pub(super) const TEMPLATES: [fn(&Filters) -> WorkloadQuery; 8] = [
     generate_fact_join,
@@ -26,13 +26,18 @@ pub(super) struct Filters {
 }
 
 impl Filters {
-    /// Samples a range of 4% to 8% of the lake's days. Half of the ranges end at the newest day.
-    pub(super) fn sample_filters(lake_days: u32, random: &mut Random) -> Self {
-        let min_days = lake_days.div_ceil(25);
+    /// Samples a range of 4% to 8% of the lake's days, or one or two days of its history if it has
+    /// one. Half of the ranges end at the newest such day.
+    pub(super) fn sample_filters(spec: &LakeSpec, random: &mut Random) -> Self {
+        let (lake_days, min_days, min_age_days) = match spec.get_history_days() {
+            0 => (spec.days, spec.days.div_ceil(25), 0),
+            history_days => (history_days, 1, spec.days),
+        };
         let day_count = random.random_range(min_days..=2 * min_days).min(lake_days);
         let is_recent = random.random_bool(0.5);
         let age_days = if is_recent { 0 } else { random.random_range(0..=lake_days - day_count) };
-        let end_micros = (i64::from(NEWEST_DAY) + 1 - i64::from(age_days)) * MICROS_PER_DAY;
+        let end_micros =
+            (i64::from(NEWEST_DAY) + 1 - i64::from(min_age_days + age_days)) * MICROS_PER_DAY;
         let start_micros = end_micros - i64::from(day_count) * MICROS_PER_DAY;
         let [first_date, last_date] =
             [start_micros, end_micros - 1].map(|micros| convert_to_timestamp(micros).date());
@@ -86,7 +91,8 @@ fn generate_top_per_key(Filters { shipments, .. }: &Filters) -> WorkloadQuery {
              row_number() OVER (PARTITION BY s.shipper_id \
                ORDER BY s.freight_charge DESC NULLS LAST, s.shipment_id) AS charge_rank \
            FROM freight.shipments s WHERE {shipments}) t \
-         WHERE charge_rank <= 3 ORDER BY freight_charge DESC NULLS LAST, shipment_id LIMIT 200"
+         WHERE charge_rank <= 3 \
+         ORDER BY freight_charge DESC NULLS LAST, shipment_id, charge_rank LIMIT 200"
     );
     WorkloadQuery::new_ordered("top_per_key", sql)
 }

@@ -51,7 +51,7 @@ pub struct WorkloadQuery {
 #[derive(Clone, Debug)]
 pub struct Workload {
     mode: WorkloadMode,
-    lake_days: u32,
+    spec: LakeSpec,
     keys: ForeignKeys,
     dashboards: Vec<DashboardParameters>,
     /// Separate streams, so that the analyst rate does not change the dashboards' queries.
@@ -67,7 +67,7 @@ impl Workload {
         let mut random = Random::seed_from_u64(seed);
         Self {
             mode,
-            lake_days: spec.days,
+            spec: spec.clone(),
             keys,
             dashboards: (0..DASHBOARD_COUNT)
                 .map(|_| DashboardParameters::sample_parameters(&keys, &mut random))
@@ -87,7 +87,7 @@ impl Workload {
         elapsed: Duration,
     ) -> Vec<WorkloadQuery> {
         let end_micros = END_MICROS + elapsed.as_secs() as i64 * 1_000_000;
-        let start_micros = end_micros - i64::from(self.lake_days / 4 + 1) * MICROS_PER_DAY;
+        let start_micros = end_micros - i64::from(self.spec.days / 4 + 1) * MICROS_PER_DAY;
         let time_filter = format_time_filter(start_micros, end_micros);
         let queries = dashboard::PANELS.iter().map(|generate_panel| {
             let parameters = match self.mode {
@@ -106,7 +106,7 @@ impl Workload {
         let generate_query =
             analyst::TEMPLATES[self.analyst_query_count % analyst::TEMPLATES.len()];
         self.analyst_query_count += 1;
-        generate_query(&analyst::Filters::sample_filters(self.lake_days, &mut self.analyst_random))
+        generate_query(&analyst::Filters::sample_filters(&self.spec, &mut self.analyst_random))
     }
 }
 

@@ -43,6 +43,7 @@ pub(super) struct WriteCondition {
 
 pub(super) struct Files {
     root: PathBuf,
+    has_aliases: bool,
     /// Inside `root`, because a rename cannot cross file systems.
     staging_directory: TempDir,
     /// Each makes the check of a condition and the following change atomic for some of the keys.
@@ -51,11 +52,12 @@ pub(super) struct Files {
 }
 
 impl Files {
-    pub(super) fn open(root: PathBuf) -> io::Result<Self> {
+    pub(super) fn open(root: PathBuf, has_aliases: bool) -> io::Result<Self> {
         fs::create_dir_all(&root)?;
         Ok(Self {
             staging_directory: TempDir::with_prefix_in(".staging-", &root)?,
             root,
+            has_aliases,
             locks: [const { Mutex::new(()) }; LOCK_COUNT],
             last_write_nanoseconds: AtomicU64::new(0),
         })
@@ -73,6 +75,8 @@ impl Files {
     }
 
     pub(super) fn open_object(&self, bucket: &str, key: &str) -> S3Result<(File, Metadata)> {
+        let target = self.has_aliases.then(|| resolve_alias(key)).flatten();
+        let key = target.as_deref().unwrap_or(key);
         let open = |path| File::open(path).and_then(|file| Ok((file.metadata()?, file)));
         match ignore_missing(open(self.get_object_path(bucket, key)?))? {
             Some((metadata, file)) if metadata.is_file() => Ok((file, metadata)),
@@ -174,6 +178,13 @@ impl WriteCondition {
         }
         Ok(())
     }
+}
+
+/// Returns `NAME.EXT` if `key` is `NAME~NUMBER.EXT`.
+fn resolve_alias(key: &str) -> Option<String> {
+    let (name, suffix) = key.rsplit_once('~')?;
+    let (number, extension) = suffix.split_once('.')?;
+    number.parse::<u32>().is_ok().then(|| format!("{name}.{extension}"))
 }
 
 /// Derives an ETag without reading the file. The multipart suffix tells clients that it is not

@@ -21,20 +21,29 @@ pub(crate) use self::files::BucketNameValidation;
 use self::files::{Files, WriteCondition, compute_etag, convert_io_error, is_match};
 use self::listing::{ListQuery, encode_key};
 use self::multipart::{UploadName, Uploads};
+use crate::operation::{Operation, RequestSummary};
 
 /// The unit in which an object is read and paced.
 const CHUNK_BYTES: u64 = 256 * 1024;
 
 type Reply<T> = S3Result<S3Response<T>>;
 
+#[derive(Clone)]
 pub(crate) struct Backend {
     files: Arc<Files>,
     uploads: Arc<Uploads>,
 }
 
 impl Backend {
-    pub(crate) fn open(root: PathBuf) -> io::Result<Self> {
-        Ok(Self { files: Arc::new(Files::open(root)?), uploads: Arc::default() })
+    pub(crate) fn open(root: PathBuf, has_aliases: bool) -> io::Result<Self> {
+        Ok(Self { files: Arc::new(Files::open(root, has_aliases)?), uploads: Arc::default() })
+    }
+
+    pub(crate) fn is_read_of_existing_object(&self, request: &RequestSummary<'_>) -> bool {
+        let key = percent_decode_str(request.key).decode_utf8_lossy();
+        matches!(request.operation, Operation::GetObject | Operation::HeadObject)
+            && BucketNameValidation.validate_bucket_name(request.bucket)
+            && self.files.open_object(request.bucket, &key).is_ok()
     }
 
     /// Runs `operation` on the blocking pool.

@@ -23,6 +23,7 @@ use crate::operation::{Operation, RequestSummary};
 
 /// A partition that was idle accepts this much of its rate at once.
 const THROTTLE_BURST: Duration = Duration::from_secs(1);
+const STRAGGLER_FACTOR: f64 = 10.0;
 
 /// A failure of one request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -176,7 +177,10 @@ impl State {
             (profile.read_median_ms, profile.read_sigma)
         };
         let deviate: f64 = self.rng.sample(StandardNormal);
-        Duration::from_secs_f64(median_ms * (sigma * deviate).exp() / 1e3)
+        let is_straggler = profile.straggler_probability > 0.0
+            && self.rng.random_bool(profile.straggler_probability);
+        let factor = if is_straggler { STRAGGLER_FACTOR } else { 1.0 };
+        Duration::from_secs_f64(factor * median_ms * (sigma * deviate).exp() / 1e3)
     }
 
     fn sample_stall(&mut self, profile: &Profile) -> Duration {

@@ -20,6 +20,8 @@ pub struct Profile {
     pub write_median_ms: f64,
     /// The standard deviation of that latency's logarithm.
     pub write_sigma: f64,
+    /// The probability that the latency is multiplied by 10.
+    pub straggler_probability: f64,
     /// The probability that a stall is added to the latency.
     pub stall_probability: f64,
     /// The shortest stall, or delay of a late write. Both are uniformly distributed.
@@ -67,6 +69,7 @@ impl Profile {
         read_sigma: 0.0,
         write_median_ms: 0.0,
         write_sigma: 0.0,
+        straggler_probability: 0.0,
         stall_probability: 0.0,
         stall_min_ms: 1_000.0,
         stall_max_ms: 10_000.0,
@@ -125,6 +128,7 @@ impl Profile {
             ("read_sigma", self.read_sigma, 0.0..=MAX_SIGMA),
             ("write_median_ms", self.write_median_ms, 0.0..=MAX_MILLISECONDS),
             ("write_sigma", self.write_sigma, 0.0..=MAX_SIGMA),
+            ("straggler_probability", self.straggler_probability, 0.0..=1.0),
             ("stall_probability", self.stall_probability, 0.0..=1.0),
             ("stall_min_ms", self.stall_min_ms, 0.0..=MAX_MILLISECONDS),
             ("stall_max_ms", self.stall_max_ms, self.stall_min_ms..=MAX_MILLISECONDS),

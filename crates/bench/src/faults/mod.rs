@@ -1,6 +1,7 @@
-//! Faults injected with signals, from outside the nodes, which are never told about them.
+//! Faults injected with signals and relays, from outside the nodes, which are never told about them.
 
-use std::collections::HashMap;
+mod victims;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -10,14 +11,11 @@ use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use humantime::parse_duration;
 use nix::sys::signal::Signal;
-use parking_lot::Mutex;
-use rand::SeedableRng;
-use rand::rngs::StdRng;
-use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::launcher::{LocalCluster, Node};
+use self::victims::choose_victims;
+use crate::launcher::{Link, LocalCluster, Node};
 use crate::record::get_wall_clock_micros;
 
 /// Which faults to inject. Times count from the end of the warm-up.
@@ -30,12 +28,24 @@ pub struct FaultOptions {
     /// Kill one node in the middle of every interval of this length, such as 60s
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     pub kill_every: Option<Duration>,
+    /// When the first interval of --kill-every starts
+    #[arg(long, value_name = "TIME", default_value = "0s", value_parser = parse_duration)]
+    pub kill_from: Duration,
+    /// Kill this many nodes at once, instead of one
+    #[arg(long, value_name = "COUNT", default_value_t = 1)]
+    pub kill_count: usize,
     /// Start a new node for each killed one
     #[arg(long)]
     pub replace_killed: bool,
-    /// Slow this many nodes with a SIGSTOP/SIGCONT duty cycle
+    /// Slow this many nodes
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     pub slow_nodes: usize,
+    /// What is slow about a slow node
+    #[arg(long, value_enum, default_value = "cpu")]
+    pub slow_kind: SlowKind,
+    /// The delay of a slow link, in each direction
+    #[arg(long, value_name = "TIME", default_value = "200ms", value_parser = parse_duration)]
+    pub slow_link_delay: Duration,
     /// A slow node runs for one part in this many
     #[arg(long, value_name = "N", default_value_t = 10, value_parser = clap::value_parser!(u32).range(2..))]
     pub slow_factor: u32,
@@ -54,12 +64,46 @@ pub struct FaultOptions {
     /// The length of each pause
     #[arg(long, value_name = "TIME", default_value = "5s", value_parser = parse_duration)]
     pub pause_for: Duration,
+    /// Restart every node in turn with SIGTERM, one in each interval of this length
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    pub restart_every: Option<Duration>,
+    /// When the first node restarts
+    #[arg(long, value_name = "TIME", default_value = "10s", value_parser = parse_duration)]
+    pub restart_from: Duration,
+}
+
+/// What is slow about a slow node.
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum SlowKind {
+    /// A SIGSTOP/SIGCONT duty cycle
+    Cpu,
+    /// The link from its peers. All nodes are then behind relays, even if none is slow
+    PeerLink,
+    /// The link to the store. All nodes are then behind relays, even if none is slow
+    StoreLink,
 }
 
 impl FaultOptions {
+    /// Returns the link that needs a relay.
+    pub fn get_slow_link(&self) -> Option<Link> {
+        match self.slow_kind {
+            SlowKind::Cpu => None,
+            SlowKind::PeerLink => Some(Link::Peers),
+            SlowKind::StoreLink => Some(Link::Store),
+        }
+    }
+
     /// Returns each fault of a run of length `duration`, with its start time.
-    pub fn plan_faults(&self, duration: Duration) -> Result<Vec<(Duration, Fault)>> {
-        for time in self.kill_at.iter().chain(&self.pause_at) {
+    pub fn plan_faults(
+        &self,
+        duration: Duration,
+        node_count: usize,
+    ) -> Result<Vec<(Duration, Fault)>> {
+        let restart_times = self.restart_every.iter().flat_map(|&interval| {
+            (0..node_count as u32).map(move |index| self.restart_from + interval * index)
+        });
+        let restart_times: Vec<_> = restart_times.collect();
+        for time in self.kill_at.iter().chain(&self.pause_at).chain(&restart_times) {
             ensure!(*time < duration, "a fault at {time:?} is past the duration of {duration:?}");
         }
         let list_times = |first: Duration, interval: Duration| {
@@ -69,23 +113,33 @@ impl FaultOptions {
         };
 
         let kill = Fault::Kill { is_replaced: self.replace_killed };
-        let mut plan: Vec<_> = self.kill_at.iter().map(|&time| (time, kill)).collect();
+        let mut kill_times = self.kill_at.clone();
         if let Some(interval) = self.kill_every {
-            plan.extend(list_times(interval / 2, interval)?.map(|time| (time, kill)));
+            kill_times.extend(list_times(self.kill_from + interval / 2, interval)?);
         }
+        let kills = kill_times.into_iter().flat_map(|time| vec![(time, kill); self.kill_count]);
+        let mut plan: Vec<_> = kills.collect();
         plan.extend(self.pause_at.iter().map(|&time| (time, Fault::Pause(self.pause_for))));
+        let restarts = restart_times.into_iter().enumerate();
+        plan.extend(restarts.map(|(node_index, time)| (time, Fault::Restart { node_index })));
         if self.slow_nodes > 0 {
-            plan.extend(list_times(self.slow_from, self.slow_move_every)?.map(|time| {
-                let slow = Fault::Slow {
-                    node_count: self.slow_nodes,
-                    factor: self.slow_factor,
-                    period: self.slow_period,
-                    duration: self.slow_move_every.min(duration - time),
-                };
-                (time, slow)
-            }));
+            let times = list_times(self.slow_from, self.slow_move_every)?;
+            plan.extend(times.map(|time| (time, self.create_slow_fault(duration - time))));
         }
+        // Whether there are enough nodes does not depend on the seed.
+        choose_victims(&plan, node_count, 0)?;
         Ok(plan)
+    }
+
+    fn create_slow_fault(&self, max_duration: Duration) -> Fault {
+        let (node_count, duration) = (self.slow_nodes, self.slow_move_every.min(max_duration));
+        match self.get_slow_link() {
+            Some(_) => Fault::SlowLink { node_count, delay: self.slow_link_delay, duration },
+            None => {
+                let (factor, period) = (self.slow_factor, self.slow_period);
+                Fault::Slow { node_count, factor, period, duration }
+            }
+        }
     }
 }
 
@@ -110,6 +164,20 @@ pub enum Fault {
         /// How long the nodes stay slow.
         duration: Duration,
     },
+    /// A delay in the relays of [`LaunchOptions::relayed_link`](crate::launcher::LaunchOptions).
+    SlowLink {
+        /// How many nodes are slowed.
+        node_count: usize,
+        /// The delay in each direction.
+        delay: Duration,
+        /// How long the links stay slow.
+        duration: Duration,
+    },
+    /// SIGTERM, and a new node after the exit.
+    Restart {
+        /// The node to restart.
+        node_index: usize,
+    },
 }
 
 /// Something that was done to nodes, for the report.
@@ -117,13 +185,14 @@ pub enum Fault {
 pub struct FaultEvent {
     /// The wall clock at its start.
     pub time_micros: i64,
-    /// `kill`, `replace`, `pause` or `slow`.
+    /// `kill`, `restart`, `replace`, `pause` or `slow`.
     pub action: String,
     /// The indexes of the nodes.
     pub node_indexes: Vec<usize>,
 }
 
 /// Injects `plan`, whose times count from `start`, and returns when the last fault has ended.
+/// Faults of other machines' nodes are left to those machines.
 pub async fn inject_faults(
     cluster: &LocalCluster,
     plan: &[(Duration, Fault)],
@@ -131,15 +200,15 @@ pub async fn inject_faults(
     seed: u64,
     on_event: impl Fn(FaultEvent),
 ) -> Result<()> {
-    let injector = Injector {
-        cluster,
-        on_event,
-        random: Mutex::new(StdRng::seed_from_u64(seed)),
-        last_fault_times: Mutex::default(),
-    };
-    try_join_all(plan.iter().map(async |&(time, fault)| {
+    let victims = choose_victims(plan, cluster.get_node_count(), seed)?;
+    let injector = Injector { cluster, on_event };
+    try_join_all(plan.iter().zip(victims).map(async |(&(time, fault), indexes)| {
         sleep_until(start + time).await;
-        injector.inject_fault(fault, start + time).await
+        let nodes: Vec<_> = indexes.into_iter().filter_map(|it| cluster.find_node(it)).collect();
+        match nodes.is_empty() {
+            true => Ok(()),
+            false => injector.inject_fault(fault, nodes, start + time).await,
+        }
     }))
     .await?;
     Ok(())
@@ -148,57 +217,53 @@ pub async fn inject_faults(
 struct Injector<'a, F> {
     cluster: &'a LocalCluster,
     on_event: F,
-    random: Mutex<StdRng>,
-    /// When each node's latest fault ends, by node ID.
-    last_fault_times: Mutex<HashMap<String, Instant>>,
 }
 
 impl<F: Fn(FaultEvent)> Injector<'_, F> {
-    async fn inject_fault(&self, fault: Fault, start: Instant) -> Result<()> {
+    async fn inject_fault(
+        &self,
+        fault: Fault,
+        victims: Vec<Arc<Node>>,
+        start: Instant,
+    ) -> Result<()> {
         match fault {
             Fault::Kill { is_replaced } => {
-                let victims = self.choose_victims(1, start, Duration::ZERO)?;
                 victims[0].process.kill();
                 self.report_event("kill", &victims);
+                victims[0].wait_for_exit().await?;
                 if is_replaced {
-                    let replacement = self.cluster.replace_node(victims[0].index).await?;
-                    self.report_event("replace", &[replacement]);
+                    self.replace_node(&victims[0]).await?;
                 }
             }
+            Fault::Restart { .. } => {
+                send_signals(&victims, Signal::SIGTERM);
+                self.report_event("restart", &victims);
+                self.replace_node(&victims[0]).await?;
+            }
             Fault::Pause(duration) => {
-                let victims = self.choose_victims(1, start, duration)?;
                 send_signals(&victims, Signal::SIGSTOP);
                 self.report_event("pause", &victims);
                 sleep(duration).await;
                 send_signals(&victims, Signal::SIGCONT);
             }
-            Fault::Slow { node_count, factor, period, duration } => {
-                let victims = self.choose_victims(node_count, start, duration)?;
+            Fault::Slow { factor, period, duration, .. } => {
                 self.report_event("slow", &victims);
                 let _duty_cycle = DutyCycle::start(victims, period, period / factor);
                 sleep_until(start + duration).await;
+            }
+            Fault::SlowLink { delay, duration, .. } => {
+                self.report_event("slow", &victims);
+                set_link_delays(&victims, delay);
+                sleep_until(start + duration).await;
+                set_link_delays(&victims, Duration::ZERO);
             }
         }
         Ok(())
     }
 
-    /// Draws running nodes, preferably ones without a fault at `start`. That keeps faults from
-    /// masking each other, and makes the slow set move.
-    fn choose_victims(
-        &self,
-        count: usize,
-        start: Instant,
-        duration: Duration,
-    ) -> Result<Vec<Arc<Node>>> {
-        let mut nodes = self.cluster.list_nodes();
-        nodes.retain(|node| node.process.is_running());
-        ensure!(nodes.len() >= count, "a fault needs {count} nodes, but {} run", nodes.len());
-        nodes.shuffle(&mut *self.random.lock());
-        let mut fault_times = self.last_fault_times.lock();
-        nodes.sort_by_key(|node| fault_times.get(&node.info.id).is_some_and(|end| *end >= start));
-        nodes.truncate(count);
-        fault_times.extend(nodes.iter().map(|node| (node.info.id.clone(), start + duration)));
-        Ok(nodes)
+    async fn replace_node(&self, node: &Node) -> Result<()> {
+        self.report_event("replace", &[self.cluster.replace_node(node).await?]);
+        Ok(())
     }
 
     fn report_event(&self, action: &str, nodes: &[Arc<Node>]) {
@@ -207,6 +272,12 @@ impl<F: Fn(FaultEvent)> Injector<'_, F> {
             action: action.to_owned(),
             node_indexes: nodes.iter().map(|node| node.index).collect(),
         });
+    }
+}
+
+fn set_link_delays(nodes: &[Arc<Node>], delay: Duration) {
+    for node in nodes {
+        node.relay.lock().iter().for_each(|relay| relay.set_delay(delay));
     }
 }
 
@@ -256,7 +327,7 @@ mod tests {
 
     fn plan_faults(arguments: &str, duration_seconds: u64) -> Result<Vec<(u64, Fault)>> {
         let options = Arguments::parse_from(["test"].into_iter().chain(arguments.split(' ')));
-        let plan = options.faults.plan_faults(Duration::from_secs(duration_seconds))?;
+        let plan = options.faults.plan_faults(Duration::from_secs(duration_seconds), 4)?;
         Ok(plan.into_iter().map(|(time, fault)| (time.as_secs(), fault)).collect())
     }
 
@@ -283,5 +354,7 @@ mod tests {
     fn refuses_faults_that_cannot_happen() {
         assert!(plan_faults("--kill-at 10s,70s", 60).is_err());
         assert!(plan_faults("--kill-every 0s", 60).is_err());
+        assert!(plan_faults("--kill-at 10s --kill-count 5", 60).is_err());
+        assert!(plan_faults("--restart-every 20s", 60).is_err());
     }
 }

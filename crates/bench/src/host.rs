@@ -1,0 +1,263 @@
+//! One machine's part of a benchmark: its nodes, their faults and their usage.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::Write;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+use tokio::time::{sleep, sleep_until};
+
+use crate::driver::StartTime;
+use crate::exchange::{Exchange, MachineState};
+use crate::faults::{Fault, FaultEvent, inject_faults};
+use crate::launcher::{LaunchOptions, LocalCluster, Machine};
+use crate::monitor::{Monitor, NodeUsage};
+use crate::options::RunOptions;
+use crate::output::{OutputDirectory, recreate_directory};
+use crate::process::{get_core_count, list_allowed_cpus};
+use crate::record::Class;
+use crate::stand_in::{StandInProcess, StoreUsage, create_launch_options};
+
+/// How soon a replaced node is announced to the load driver.
+const PUBLISH_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What one machine measured, from the end of the warm-up to the last reply.
+#[derive(Clone, Default, Deserialize, Serialize)]
+pub(crate) struct HostUsage {
+    pub(crate) core_count: usize,
+    pub(crate) start_up_seconds: f64,
+    pub(crate) nodes: BTreeMap<String, NodeUsage>,
+    pub(crate) faults: Vec<FaultEvent>,
+    pub(crate) replica: Option<StoreUsage>,
+}
+
+/// The nodes of one machine.
+pub(crate) struct Host<'a> {
+    options: &'a RunOptions,
+    pub(crate) cluster: LocalCluster,
+    fault_plan: Vec<(Duration, Fault)>,
+    core_count: usize,
+    start_up_seconds: f64,
+    _config: Option<NamedTempFile>,
+}
+
+impl<'a> Host<'a> {
+    /// Starts the nodes of `machine`, and waits until they know all nodes of the cluster.
+    pub(crate) async fn start(
+        options: &'a RunOptions,
+        machine: Machine,
+        store_address: SocketAddr,
+        cpu_sets: Vec<Vec<usize>>,
+        output: &OutputDirectory,
+    ) -> Result<Self> {
+        let fault_plan =
+            options.faults.plan_faults(options.load.get_duration(), options.nodes.get())?;
+        let config = write_node_config(options)?;
+        let mut node_arguments = options.node_arguments.clone();
+        node_arguments
+            .extend(config.iter().map(|file| format!("--config={}", file.path().display())));
+        let core_count = if options.pin { cpu_sets.concat().len() } else { get_core_count() };
+        eprintln!("Starting {} nodes", machine.list_node_indexes(options.nodes.get()).len());
+        let start = StartTime::now();
+        let cluster = LocalCluster::start(LaunchOptions {
+            shoal_path: options.shoal.clone(),
+            node_count: options.nodes.get(),
+            machine,
+            relayed_link: options.faults.get_slow_link(),
+            thread_count: options.threads.map(usize::from),
+            memory_limit_bytes: options.memory_limit.map(|size| size.as_u64()),
+            node_arguments,
+            cpu_sets,
+            log_directory: Some(recreate_directory(&output.path.join("node-logs"))?),
+            ..create_launch_options(store_address)
+        })
+        .await?;
+        let start_up_seconds = start.instant.elapsed().as_secs_f64();
+        Ok(Self { options, cluster, fault_plan, core_count, start_up_seconds, _config: config })
+    }
+
+    /// Follows the fault schedule from `start` on, and measures the nodes until `load` completes.
+    pub(crate) async fn measure_during<T>(
+        &self,
+        start: StartTime,
+        load: impl Future<Output = Result<T>>,
+    ) -> Result<(T, HostUsage)> {
+        let measurement_start = start.instant + self.options.load.warm_up;
+        let events = Mutex::new(Vec::new());
+        let record_event = |event: FaultEvent| {
+            eprintln!("Fault: {} nodes {:?}", event.action, event.node_indexes);
+            events.lock().push(event);
+        };
+        let seed = self.options.load.seed;
+        let faults =
+            inject_faults(&self.cluster, &self.fault_plan, measurement_start, seed, record_event);
+        let monitor = Monitor::watch_cluster(&self.cluster)?;
+        let run = async { tokio::try_join!(load, faults) };
+        let ((outcome, ()), nodes) = monitor.measure_during(measurement_start, run).await?;
+        let Self { core_count, start_up_seconds, .. } = *self;
+        let faults = events.into_inner();
+        Ok((outcome, HostUsage { core_count, start_up_seconds, nodes, faults, replica: None }))
+    }
+}
+
+/// Returns the CPUs of each of `node_count` nodes under `--pin`, and the CPUs that remain.
+pub(crate) fn assign_cpus(
+    options: &RunOptions,
+    node_count: usize,
+) -> Result<(Vec<Vec<usize>>, Vec<usize>)> {
+    match options.threads.filter(|_| options.pin) {
+        Some(thread_count) => divide_cpus(&list_allowed_cpus()?, node_count, thread_count.get()),
+        None => Ok(Default::default()),
+    }
+}
+
+fn divide_cpus(
+    cpus: &[usize],
+    node_count: usize,
+    thread_count: usize,
+) -> Result<(Vec<Vec<usize>>, Vec<usize>)> {
+    let cpu_count = node_count * thread_count;
+    let (nodes, remainder) = cpus.split_at_checked(cpu_count).with_context(|| {
+        format!("--pin needs {cpu_count} CPUs for the nodes, but {} are available", cpus.len())
+    })?;
+    Ok((nodes.chunks(thread_count).map(Vec::from).collect(), remainder.into()))
+}
+
+/// Writes the nodes' `--config`, readable only by this user, if they need one.
+fn write_node_config(options: &RunOptions) -> Result<Option<NamedTempFile>> {
+    let read = |path| fs::read_to_string(path).context("cannot read --node-config");
+    let mut text = options.node_config.as_ref().map(read).transpose()?.unwrap_or_default();
+    if let Some(secret) = &options.secret {
+        // A JSON string is also a TOML string.
+        let secret = serde_json::to_string(secret)?;
+        text = format!("peer_secret = {secret}\n{text}");
+        for class in [Class::Dashboard, Class::Analyst] {
+            text += &format!("\n[users.{}]\npassword = {secret}\n", class.get_user());
+        }
+    }
+    if text.is_empty() {
+        return Ok(None);
+    }
+    let mut file = NamedTempFile::new()?;
+    file.write_all(text.as_bytes())?;
+    Ok(Some(file))
+}
+
+/// What distinguishes the machines of a run.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "This machine")]
+pub struct HostOptions {
+    /// This machine's index, from 0. Node I runs on machine I modulo --machines
+    #[arg(long, value_name = "N", requires = "machines")]
+    machine_index: usize,
+    /// The host name or address at which other machines reach this one
+    #[arg(long, value_name = "HOST")]
+    advertise: String,
+    /// The first of the consecutive ports for nodes, four for each [default: free ports]
+    #[arg(long, value_name = "PORT")]
+    first_port: Option<u16>,
+}
+
+/// Runs this machine's nodes for one `shoal-bench run --machines`.
+pub async fn run_host(
+    options: &RunOptions,
+    host: &HostOptions,
+    output: &OutputDirectory,
+) -> Result<()> {
+    let count = options.machines.context("--machines is required")?.get();
+    let index = host.machine_index;
+    ensure!(index < count, "--machine-index is {index}, expected less than --machines {count}");
+    let address = resolve_address(&format!("{}:0", host.advertise))?.ip();
+    let machine = Machine { index, count, address, first_port: host.first_port };
+    let upstream = options.stand_in.stand_in.as_deref().context("--stand-in is required")?;
+
+    output.prepare()?;
+    let replica = match options.stand_in.replicas {
+        true => Some(StandInProcess::start_replica(options, upstream, count, output).await?),
+        false => None,
+    };
+    let exchange = Exchange::connect(upstream).await?;
+    let outcome = serve_run(options, machine, upstream, replica, &exchange, output).await;
+    if let Err(error) = &outcome {
+        let state = MachineState { error: Some(format!("{error:#}")), ..Default::default() };
+        // The first error is the one to report.
+        let _ = exchange.publish_machine(index, &state).await;
+    }
+    outcome
+}
+
+async fn serve_run(
+    options: &RunOptions,
+    machine: Machine,
+    upstream: &str,
+    replica: Option<StandInProcess>,
+    exchange: &Exchange,
+    output: &OutputDirectory,
+) -> Result<()> {
+    let store_address = match &replica {
+        Some(replica) => replica.get_address(),
+        None => resolve_address(upstream)?,
+    };
+    let node_indexes = machine.list_node_indexes(options.nodes.get());
+    let (cpu_sets, _) = assign_cpus(options, node_indexes.len())?;
+    let host = Host::start(options, machine, store_address, cpu_sets, output).await?;
+    let directory = host.cluster.get_directory();
+    let get_state = || MachineState {
+        shared_options: options.describe_shared_options(),
+        nodes: node_indexes.iter().copied().zip(directory.read().clone()).collect(),
+        ..Default::default()
+    };
+    let publish_changes = async {
+        let mut published_nodes = Vec::new();
+        loop {
+            let state = get_state();
+            if state.nodes != published_nodes {
+                exchange.publish_machine(machine.index, &state).await?;
+                published_nodes = state.nodes;
+            }
+            sleep(PUBLISH_INTERVAL).await;
+        }
+    };
+    let follow_schedule = async {
+        let start = StartTime::from_wall_clock(exchange.wait_for_run(|_| true).await?.start_micros);
+        let wait_for_end = async {
+            sleep_until(start.instant + options.load.warm_up).await;
+            let wait = exchange.wait_for_run(|run| run.has_ended);
+            match &replica {
+                Some(replica) => Ok(Some(replica.measure_during(wait).await?)),
+                None => wait.await.map(|_| None),
+            }
+        };
+        let (replica, usage) = host.measure_during(start, wait_for_end).await?;
+        anyhow::Ok(HostUsage { replica, ..usage })
+    };
+    let usage = tokio::select! {
+        outcome = publish_changes => return outcome,
+        usage = follow_schedule => usage?,
+    };
+    exchange
+        .publish_machine(machine.index, &MachineState { usage: Some(usage), ..get_state() })
+        .await
+}
+
+pub(crate) fn resolve_address(text: &str) -> Result<SocketAddr> {
+    let address = text.to_socket_addrs().ok().and_then(|mut all| all.find(SocketAddr::is_ipv4));
+    address.with_context(|| format!("{text} does not resolve to an IPv4 address and a port"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn gives_each_node_its_own_cpus() {
+        let expected = (vec![vec![2, 3], vec![6, 7]], vec![9]);
+        assert_eq!(divide_cpus(&[2, 3, 6, 7, 9], 2, 2).unwrap(), expected);
+        assert!(divide_cpus(&[2, 3, 6], 2, 2).is_err());
+    }
+}
