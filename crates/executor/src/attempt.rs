@@ -3,110 +3,131 @@
 use std::any::Any;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
+use datafusion::common::{DataFusionError, Result, internal_datafusion_err};
 use datafusion::execution::TaskContext;
-use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::execution::memory_pool::MemoryReservation;
 use futures::future::try_join_all;
-use futures::{FutureExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use itertools::Itertools;
-use shoal_core::{Assignment, AttemptError, Error, InputMode, OutputSummary, TaskIndex};
-use shoal_planner::{ExchangeExec, Fragment, PlanRef, TaskDescriptor, cast_batch};
+use shoal_core::{
+    Assignment, AttemptError, ErrorKind, InputMode, InputOutputs, OutputSummary, TaskIndex,
+};
+use shoal_planner::{BucketRule, ExchangeExec, Fragment, PlanRef, TaskDescriptor, cast_batch};
 use shoal_scan::{Split, TableScanExec};
 use tokio::sync::OnceCell;
 
-use crate::output::{ALL_BUCKETS, BucketRange, Output, OutputWriter};
+use crate::memory::create_reservation;
+use crate::output::{ALL_BUCKETS, BucketRange};
+use crate::resources::AttemptResources;
 use crate::stage::{LeafScope, PreparedStage, Template, list_leaves};
 use crate::store::{QueryEntry, StoredOutput};
-use crate::yielding::add_yield_points;
+use crate::writer::{OutputWriter, Partitioner, WrittenOutput};
+use crate::yielding::yield_between_batches;
 use crate::{Executor, convert_failure};
-
-type Result<T> = std::result::Result<T, AttemptError>;
 
 pub(crate) async fn run_attempt(
     executor: &Executor,
+    query: &QueryEntry,
     assignment: &Assignment,
     on_loaded: impl FnOnce() + Send,
-) -> Result<OutputSummary> {
-    let query = executor.store.open_query(assignment.query_id);
-    let attempt = Attempt { executor, assignment };
-    let outcome = (AssertUnwindSafe(attempt.run(&query, on_loaded)).catch_unwind().await)
-        .unwrap_or_else(|panic| Err(describe_panic(&*panic).into()));
-    if let Err(AttemptError::Failed(_)) = outcome {
-        // A shared join build remembers its error, and would repeat it to every retry.
-        query.remove_stage((assignment.stage, assignment.fingerprint));
+) -> Result<OutputSummary, AttemptError> {
+    let attempt = Attempt { executor, query, assignment };
+    let can_share = !query.has_exhausted_memory.load(Relaxed);
+    match attempt.run_guarded(can_share, on_loaded).await {
+        // A shared hash table cannot spill, so the query continues without any.
+        Err(AttemptError::Failed(error)) if error.kind == ErrorKind::OutOfMemory && can_share => {
+            query.has_exhausted_memory.store(true, Relaxed);
+            attempt.run_guarded(false, || ()).await
+        }
+        outcome => outcome,
     }
-    outcome
 }
 
 struct Attempt<'a> {
     executor: &'a Executor,
+    query: &'a QueryEntry,
     assignment: &'a Assignment,
 }
 
+/// What one pipeline reads, and where its rows go.
+struct PipelineInput {
+    leaves: Vec<PlanRef>,
+    partitioner: Partitioner,
+}
+
 impl Attempt<'_> {
-    async fn run(&self, query: &QueryEntry, on_loaded: impl FnOnce()) -> Result<OutputSummary> {
-        let shared = query.open_stage((self.assignment.stage, self.assignment.fingerprint));
-        let stage = shared.get_or_try_init(|| self.decode_stage()).await?;
+    async fn run_guarded(
+        &self,
+        can_share_builds: bool,
+        on_loaded: impl FnOnce(),
+    ) -> Result<OutputSummary, AttemptError> {
+        (AssertUnwindSafe(self.run(can_share_builds, on_loaded)).catch_unwind().await)
+            .unwrap_or_else(|panic| Err(describe_panic(&*panic)))
+            .map_err(convert_failure)
+    }
+
+    async fn run(&self, can_share_builds: bool, on_loaded: impl FnOnce()) -> Result<OutputSummary> {
+        let Self { executor, query, assignment } = self;
+        let stage_key = (assignment.stage, assignment.fingerprint);
+        let shared = query.open_stage(stage_key);
+        let PreparedStage { fragment, template } =
+            shared.get_or_try_init(|| self.decode_stage()).await?;
+        let leaves = self.assign_splits(list_leaves(&fragment.plan, LeafScope::Attempt))?;
+        let memory = &executor.store.memory;
+        let _permit =
+            memory.acquire_permit(assignment.priority.class, self.estimate_memory(&leaves)).await;
         // The attempt's own reads do not wait for those that the stage shares.
-        let input_reservation = self.create_reservation("shuffle input");
-        let (template, leaves) = futures::try_join!(
-            stage.template.get_or_try_init(|| self.load_template(&stage.fragment)),
-            self.load_leaves(&stage.fragment.plan, LeafScope::Attempt, &input_reservation),
+        let (template, inputs) = futures::try_join!(
+            template.get_or_try_init(|| self.load_template(fragment)),
+            self.load_inputs(fragment, &leaves),
         )?;
-        let pipeline = template.create_pipeline(leaves).map_err(convert_failure)?;
+        let pipelines = (inputs.into_iter())
+            .map(|input| {
+                Ok((template.create_pipeline(input.leaves, can_share_builds)?, input.partitioner))
+            })
+            .collect::<Result<_>>()?;
         on_loaded();
 
-        let Fragment { keys, bucket_count, .. } = &stage.fragment;
-        let reservation = self.create_reservation("stored output");
-        let writer = OutputWriter::new(keys.clone(), *bucket_count, reservation);
-        let compute = run_pipeline(pipeline, Arc::clone(&self.executor.context), writer);
-        let (result, compute_time) =
-            self.executor.pool.spawn(self.assignment.priority, compute).await;
-        let (output, reservation) = result.map_err(convert_failure)?;
+        let resources = AttemptResources::new(executor, &query.memory);
+        let writer = OutputWriter::new(
+            fragment.bucket_count,
+            memory.limits.chunk_bytes,
+            Some(create_reservation("a stored output", &query.memory.outputs)),
+            Arc::clone(&query.spill_file),
+        );
+        let context = resources.create_context(&executor.context, &query.memory);
+        let compute = AssertUnwindSafe(run_pipelines(pipelines, context, writer)).catch_unwind();
+        let (outcome, compute_time) = executor.pool.spawn(assignment.priority, compute).await;
+        let written = outcome
+            .unwrap_or_else(|panic| Err(describe_panic(&*panic)))
+            // The template would repeat the error of a shared build or a lost input to every retry.
+            .inspect_err(|_| query.remove_stage(stage_key))?;
         let summary = OutputSummary {
-            bucket_bytes: output.estimate_bucket_bytes(*bucket_count),
-            row_count: output.get_row_count(),
+            bucket_bytes: written.output.estimate_bucket_bytes(fragment.bucket_count),
+            row_count: written.output.get_row_count(),
             compute_time,
-            ..OutputSummary::default()
+            row_limit: fragment.row_limit,
+            spilled_bytes: written.spilled_bytes + resources.spilled_bytes.load(Relaxed),
+            hot_key_count: resources.hot_keys.key_count.load(Relaxed),
+            hot_row_count: resources.hot_keys.row_count.load(Relaxed),
         };
-        query.insert_output(self.assignment.attempt_id, StoredOutput::new(output, reservation));
+        query.insert_output(assignment.attempt_id, StoredOutput::new(written));
         Ok(summary)
     }
 
     async fn decode_stage(&self) -> Result<PreparedStage> {
-        let fragment = Fragment::decode(&self.assignment.fragment, &self.executor.context);
-        Ok(PreparedStage {
-            fragment: fragment.map_err(convert_failure)?,
-            template: OnceCell::new(),
-        })
-    }
-
-    async fn load_template(&self, fragment: &Fragment) -> Result<Template> {
-        let reservation = self.create_reservation("broadcast input");
-        let leaves = self.load_leaves(&fragment.plan, LeafScope::Stage, &reservation).await?;
-        Template::new(&fragment.plan, leaves, reservation).map_err(convert_failure)
-    }
-
-    /// Loads the leaves of `scope` concurrently, and returns them in pre-order.
-    async fn load_leaves(
-        &self,
-        plan: &PlanRef,
-        scope: LeafScope,
-        reservation: &MemoryReservation,
-    ) -> Result<Vec<PlanRef>> {
-        let mut leaves = list_leaves(plan, scope);
-        if scope == LeafScope::Attempt {
-            self.assign_splits(&mut leaves)?;
-        }
-        try_join_all(leaves.into_iter().map(|leaf| self.load_leaf(leaf, reservation))).await
+        let fragment = Fragment::decode(&self.assignment.fragment, &self.executor.context)?;
+        Ok(PreparedStage { fragment, template: OnceCell::new() })
     }
 
     /// Gives each scan among `leaves` the splits of this attempt's tasks.
-    fn assign_splits(&self, leaves: &mut [PlanRef]) -> Result<()> {
+    fn assign_splits(&self, mut leaves: Vec<PlanRef>) -> Result<Vec<PlanRef>> {
         let scans = leaves.iter_mut().filter(|leaf| leaf.is::<TableScanExec>()).collect_vec();
         let mut splits: Vec<Vec<Split>> = vec![Vec::new(); scans.len()];
         for descriptor in &self.assignment.descriptors {
-            let task = TaskDescriptor::decode(descriptor).map_err(convert_failure)?;
+            let task = TaskDescriptor::decode(descriptor)?;
             splits[task.scan_index].push(task.split);
         }
         for (leaf, splits) in std::iter::zip(scans, splits) {
@@ -114,56 +135,124 @@ impl Attempt<'_> {
                 *leaf = Arc::new(scan.with_splits(splits));
             }
         }
-        Ok(())
+        Ok(leaves)
     }
 
-    async fn load_leaf(&self, leaf: PlanRef, reservation: &MemoryReservation) -> Result<PlanRef> {
-        if let Some(scan) = leaf.downcast_ref::<TableScanExec>() {
-            Ok(Arc::new(scan.prefetch(&self.executor.scan).await?))
-        } else if let Some(exchange) = leaf.downcast_ref::<ExchangeExec>() {
-            Ok(Arc::new(self.load_exchange(exchange, reservation).await?))
-        } else {
-            Ok(leaf)
-        }
+    /// A scan holds compressed columns and a few decoded batches. Shuffled rows are held as they
+    /// arrive, in a sort or a hash table, and as output.
+    fn estimate_memory(&self, leaves: &[PlanRef]) -> u64 {
+        let scans = leaves.iter().filter_map(|leaf| leaf.downcast_ref::<TableScanExec>());
+        let scanned_bytes: u64 = scans
+            .flat_map(|scan| scan.get_splits().iter().map(|split| scan.estimate_cost_bytes(split)))
+            .sum();
+        let broadcast_limit_bytes = self.executor.store.memory.limits.broadcast_bytes as u64;
+        let broadcast_bytes = self.measure_inputs(InputMode::Broadcast);
+        let unshared_bytes =
+            if broadcast_bytes > broadcast_limit_bytes { broadcast_bytes } else { 0 };
+        scanned_bytes / 2 + 3 * (self.measure_inputs(InputMode::Partitioned) + unshared_bytes)
+    }
+
+    fn measure_inputs(&self, mode: InputMode) -> u64 {
+        let inputs = self.assignment.inputs.iter().filter(|input| input.mode == mode);
+        inputs.map(|input| input.size_bytes).sum()
+    }
+
+    async fn load_template(&self, fragment: &Fragment) -> Result<Template> {
+        let reservation = create_reservation("a broadcast input", &self.query.memory.operators);
+        let leaves = list_leaves(&fragment.plan, LeafScope::Stage);
+        let leaves = self.load_leaves(&leaves, &[ALL_BUCKETS], Some(&reservation)).await?;
+        Template::new(&fragment.plan, leaves, reservation)
+    }
+
+    async fn load_inputs(
+        &self,
+        fragment: &Fragment,
+        leaves: &[PlanRef],
+    ) -> Result<Vec<PipelineInput>> {
+        let load_input = async |buckets: Vec<BucketRange>, partitioner| {
+            Ok(PipelineInput {
+                leaves: self.load_leaves(leaves, &buckets, None).await?,
+                partitioner,
+            })
+        };
+        let runs = merge_consecutive_buckets(&self.assignment.tasks);
+        let partitioner = match fragment.bucket_rule {
+            BucketRule::Hash if fragment.bucket_count == 1 => Partitioner::Fixed(0),
+            BucketRule::Hash => Partitioner::Hash { keys: fragment.keys.clone(), seed: 0 },
+            BucketRule::LastColumn => Partitioner::LastColumn,
+            BucketRule::Task => {
+                let load_run = |run: BucketRange| load_input(vec![run], Partitioner::Fixed(run.0));
+                return try_join_all(runs.into_iter().map(load_run)).await;
+            }
+        };
+        Ok(vec![load_input(runs, partitioner).await?])
+    }
+
+    /// Loads `leaves` concurrently. Those that the stage shares have a `shared_reservation`. The
+    /// others are covered by the attempt's permit.
+    async fn load_leaves(
+        &self,
+        leaves: &[PlanRef],
+        buckets: &[BucketRange],
+        shared_reservation: Option<&MemoryReservation>,
+    ) -> Result<Vec<PlanRef>> {
+        let load_leaf = async |leaf: &PlanRef| -> Result<PlanRef> {
+            if let Some(scan) = leaf.downcast_ref::<TableScanExec>() {
+                let loaded = scan.prefetch(&self.executor.scan).await;
+                Ok(Arc::new(loaded.map_err(|error| DataFusionError::External(error.into()))?) as _)
+            } else if let Some(exchange) = leaf.downcast_ref::<ExchangeExec>() {
+                Ok(Arc::new(self.load_exchange(exchange, buckets, shared_reservation).await?) as _)
+            } else {
+                Ok(Arc::clone(leaf))
+            }
+        };
+        try_join_all(leaves.iter().map(load_leaf)).await
     }
 
     async fn load_exchange(
         &self,
         exchange: &ExchangeExec,
-        reservation: &MemoryReservation,
+        buckets: &[BucketRange],
+        shared_reservation: Option<&MemoryReservation>,
     ) -> Result<ExchangeExec> {
-        let Assignment { query_id, tasks, inputs, .. } = self.assignment;
         let stage = exchange.get_input().stage;
-        let input = (inputs.iter().find(|input| input.stage == stage))
-            .ok_or_else(|| Error::internal(format!("the assignment lacks input stage {stage}")))?;
-        let buckets = match input.mode {
-            InputMode::Partitioned => merge_consecutive_buckets(tasks),
-            InputMode::Broadcast => vec![ALL_BUCKETS],
+        let InputOutputs { outputs, size_bytes, .. } =
+            (self.assignment.inputs.iter().find(|input| input.stage == stage)).ok_or_else(
+                || internal_datafusion_err!("the assignment lacks input stage {stage}"),
+            )?;
+        let (size_bytes, limits) = (*size_bytes as usize, self.executor.store.memory.limits);
+        let has_memory = match shared_reservation {
+            Some(reservation) => {
+                size_bytes <= limits.broadcast_bytes && reservation.try_grow(size_bytes).is_ok()
+            }
+            None => self.measure_inputs(InputMode::Partitioned) <= limits.input_bytes as u64,
         };
-        let fetcher = &self.executor.fetcher;
-        let batches = fetcher.fetch_rows(*query_id, &input.outputs, &buckets, reservation).await?;
-        Ok(exchange.with_batches(batches.into()))
-    }
-
-    fn create_reservation(&self, name: &str) -> MemoryReservation {
-        MemoryConsumer::new(name).register(self.executor.context.memory_pool())
+        let fetcher = self.executor.create_fetcher(self.assignment.query_id);
+        Ok(exchange.with_rows(if has_memory {
+            fetcher.load_rows(outputs, buckets).await?
+        } else {
+            fetcher.stream_rows(outputs.clone(), buckets.to_vec())
+        }))
     }
 }
 
-async fn run_pipeline(
-    pipeline: PlanRef,
+async fn run_pipelines(
+    pipelines: Vec<(PlanRef, Partitioner)>,
     context: Arc<TaskContext>,
     mut writer: OutputWriter,
-) -> datafusion::common::Result<(Output, MemoryReservation)> {
-    let schema = pipeline.schema();
-    let mut batches = add_yield_points(pipeline.execute(0, context)?);
-    // The stream holds what it needs. The plan would keep inputs that it has already consumed.
-    drop(pipeline);
-    while let Some(batch) = batches.try_next().await? {
-        writer.write_batch(cast_batch(batch, &schema)?)?;
+) -> Result<WrittenOutput> {
+    for (pipeline, partitioner) in pipelines {
+        let schema = pipeline.schema();
+        let mut batches = yield_between_batches(pipeline.execute(0, Arc::clone(&context))?.boxed());
+        // The stream holds what it needs. The plan would keep inputs that it has already consumed.
+        drop(pipeline);
+        while let Some(batch) = batches.try_next().await? {
+            writer.write_batch(cast_batch(batch, &schema)?, &partitioner)?;
+        }
+        drop(batches);
+        writer.flush_chunk(&partitioner)?;
     }
-    drop(batches);
-    writer.finish()
+    Ok(writer.finish())
 }
 
 fn merge_consecutive_buckets(buckets: &[TaskIndex]) -> Vec<BucketRange> {
@@ -171,8 +260,9 @@ fn merge_consecutive_buckets(buckets: &[TaskIndex]) -> Vec<BucketRange> {
     runs.map(|run| (run[0], run[0] + run.len() as u32)).collect()
 }
 
-fn describe_panic(panic: &(dyn Any + Send)) -> Error {
+fn describe_panic(panic: &(dyn Any + Send)) -> DataFusionError {
     let message = (panic.downcast_ref::<&str>().copied())
         .or_else(|| panic.downcast_ref::<String>().map(String::as_str));
-    Error::internal(format!("a task panicked: {}", message.unwrap_or("no message")))
+    let message = format!("a task panicked: {}", message.unwrap_or("no message"));
+    DataFusionError::External(shoal_core::Error::internal(message).into())
 }

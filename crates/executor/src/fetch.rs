@@ -6,167 +6,199 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use bytes::Bytes;
-use datafusion::execution::memory_pool::{MemoryPool, MemoryReservation};
-use futures::{StreamExt, stream};
+use datafusion::common::{DataFusionError, Result};
+use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
-use shoal_core::{AttemptError, AttemptId, Error, NodeId, OutputLocation, QueryId, Result};
-use shoal_sql::convert_error;
+use shoal_core::{AttemptId, NodeId, OutputLocation, QueryId};
+use shoal_planner::{BatchStream, RowSource};
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
 
-use crate::message::{create_format_error, decode_message, encode_message};
-use crate::output::{BatchGroup, BucketRange, CHUNK_BYTES, Slice, compact_batch};
+use crate::PeerFetcher;
+use crate::message::{create_format_error, decode_message};
+use crate::output::BucketRange;
+use crate::serve::{Page, Request, Selection, Trailer, read_page};
 use crate::store::QueryStore;
-use crate::{PeerFetcher, convert_failure};
 
-/// The most holders that one read waits for at a time.
-const MAX_CONCURRENT_REQUESTS: usize = 64;
-/// A larger page is encoded on a blocking thread, so that it does not delay control traffic.
-const MAX_INLINE_PAGE_BYTES: usize = 256 << 10;
+/// For an input that fits in memory.
+const LOADING: Pacing = Pacing { holder_count: 64, page_bytes: 4 << 20 };
+/// For an input that is consumed as it arrives.
+const STREAMING: Pacing = Pacing { holder_count: 4, page_bytes: 1 << 20 };
 
-#[derive(Serialize, Deserialize)]
-struct Request {
-    query_id: QueryId,
-    attempt_ids: Vec<AttemptId>,
-    buckets: Vec<BucketRange>,
-    /// The number of slices that earlier pages returned.
-    first_slice: usize,
+#[derive(Clone, Copy)]
+struct Pacing {
+    /// The most holders that one read waits for at a time.
+    holder_count: usize,
+    page_bytes: usize,
 }
 
-#[derive(Serialize, Deserialize)]
-enum Trailer {
-    LastPage,
-    NextPage { first_slice: usize },
-    Missing(Vec<AttemptId>),
-}
+/// Carries [`shoal_core::AttemptError::InputsLost`] through the operators of a pipeline.
+#[derive(Debug, thiserror::Error)]
+#[error("{} inputs are lost", .0.len())]
+pub(crate) struct LostInputs(pub(crate) Vec<OutputLocation>);
 
-/// The consumer's end.
+/// The consumer's end, for one query.
 #[derive(Clone)]
 pub(crate) struct Fetcher {
     pub(crate) node_id: NodeId,
+    pub(crate) query_id: QueryId,
     pub(crate) store: Arc<QueryStore>,
     pub(crate) peers: Arc<dyn PeerFetcher>,
-    pub(crate) memory: Arc<dyn MemoryPool>,
 }
 
 impl Fetcher {
-    /// Returns the rows in `buckets` of `outputs`. Those of one output keep their order. Rows from
-    /// other nodes are charged to `reservation`.
-    pub(crate) async fn fetch_rows(
+    /// Returns the rows in `buckets` of `outputs`, once all are in memory.
+    pub(crate) async fn load_rows(
         &self,
-        query_id: QueryId,
         outputs: &[OutputLocation],
         buckets: &[BucketRange],
-        reservation: &MemoryReservation,
-    ) -> Result<Vec<RecordBatch>, AttemptError> {
-        let by_holder = outputs.iter().map(|output| (output.holder, output.attempt_id));
-        let mut responses = stream::iter(by_holder.into_group_map())
-            .map(|(holder, attempt_ids)| {
-                let buckets = buckets.to_vec();
-                let request = Request { query_id, attempt_ids, buckets, first_slice: 0 };
-                self.fetch_from_holder(holder, request, reservation)
-            })
-            .buffer_unordered(MAX_CONCURRENT_REQUESTS);
-        let mut batches = Vec::new();
-        // The first failure is reported at once: another holder might take a timeout to fail.
-        while let Some(response) = responses.next().await {
-            batches.extend(response?);
-        }
-        Ok(batches)
+    ) -> Result<RowSource> {
+        let batches: Vec<_> = self.read_outputs(outputs, buckets, LOADING).try_collect().await?;
+        Ok(RowSource::Loaded(batches.into()))
     }
 
-    async fn fetch_from_holder(
+    /// Returns the same rows as a stream that compute threads may poll. Its requests run on the
+    /// caller's runtime, a few pages ahead.
+    pub(crate) fn stream_rows(
+        self,
+        outputs: Vec<OutputLocation>,
+        buckets: Vec<BucketRange>,
+    ) -> RowSource {
+        let runtime = Handle::current();
+        RowSource::Streamed(Arc::new(move || {
+            read_ahead(self.read_outputs(&outputs, &buckets, STREAMING), &runtime)
+        }))
+    }
+
+    /// Returns the rows in `buckets` of `output` in their stored order, and starts to fetch them.
+    pub(crate) fn stream_output(
         &self,
-        holder: NodeId,
-        mut request: Request,
-        reservation: &MemoryReservation,
-    ) -> Result<Vec<RecordBatch>, AttemptError> {
-        let report_lost = |attempt_ids: Vec<AttemptId>| {
-            let lost =
-                attempt_ids.into_iter().map(|attempt_id| OutputLocation { holder, attempt_id });
-            AttemptError::InputsLost(lost.collect())
-        };
-        if holder == self.node_id {
-            let slices = slice_outputs(&self.store, &request).map_err(report_lost)?;
-            return Ok(slices.into_iter().map(|slice| slice.rows).collect());
-        }
-        let mut batches = Vec::new();
-        loop {
-            let (page, trailer, size_bytes) = match self.fetch_page(holder, &request).await {
-                Ok(response) => response,
-                Err(error) => {
-                    tracing::debug!(%holder, %error, "cannot fetch outputs");
-                    return Err(report_lost(request.attempt_ids));
-                }
+        output: OutputLocation,
+        buckets: BucketRange,
+    ) -> BatchStream {
+        let batches = self.read_outputs(&[output], &[buckets], STREAMING);
+        read_ahead(batches, &Handle::current())
+    }
+
+    /// Returns each bucket of each of `outputs` that has rows.
+    pub(crate) async fn list_buckets(
+        &self,
+        outputs: &[OutputLocation],
+    ) -> Result<Vec<(OutputLocation, u32)>> {
+        let list_at_holder = async |(holder, request): (NodeId, Request)| {
+            let (_, Trailer::BucketLists(lists)) = self.fetch_page(holder, &request).await? else {
+                return Err(create_format_error("the reply has no bucket lists"));
             };
-            reservation.try_grow(size_bytes).map_err(convert_failure)?;
-            batches.extend(page);
-            match trailer {
-                Trailer::LastPage => return Ok(batches),
-                Trailer::NextPage { first_slice } => request.first_slice = first_slice,
-                Trailer::Missing(attempt_ids) => return Err(report_lost(attempt_ids)),
+            let mut buckets = Vec::new();
+            for (attempt_id, list) in std::iter::zip(request.attempt_ids, lists) {
+                let output = OutputLocation { holder, attempt_id };
+                buckets.extend(list.into_iter().map(|bucket| (output, bucket)));
+            }
+            Ok(buckets)
+        };
+        let requests = self.create_requests(outputs, &Selection::BucketLists);
+        Ok(futures::future::try_join_all(requests.into_iter().map(list_at_holder)).await?.concat())
+    }
+
+    fn create_requests(
+        &self,
+        outputs: &[OutputLocation],
+        selection: &Selection,
+    ) -> Vec<(NodeId, Request)> {
+        let by_holder = outputs.iter().map(|output| (output.holder, output.attempt_id));
+        let create_request = |(holder, attempt_ids)| {
+            (holder, Request { query_id: self.query_id, attempt_ids, selection: selection.clone() })
+        };
+        by_holder.into_group_map().into_iter().map(create_request).collect()
+    }
+
+    /// The rows of one output keep their order. The first failure is reported at once, because
+    /// another holder might take a timeout to fail.
+    fn read_outputs(
+        &self,
+        outputs: &[OutputLocation],
+        buckets: &[BucketRange],
+        Pacing { holder_count, page_bytes }: Pacing,
+    ) -> BatchStream {
+        let selection = Selection::Rows { buckets: buckets.to_vec(), first_slice: 0, page_bytes };
+        let fetcher = self.clone();
+        stream::iter(self.create_requests(outputs, &selection))
+            .flat_map_unordered(holder_count, move |(holder, request)| {
+                fetcher.clone().read_pages(holder, request)
+            })
+            .map_ok(|batches| stream::iter(batches).map(Ok))
+            .try_flatten()
+            .boxed()
+    }
+
+    fn read_pages(
+        self,
+        holder: NodeId,
+        request: Request,
+    ) -> stream::BoxStream<'static, Result<Vec<RecordBatch>>> {
+        let pages = stream::try_unfold(Some((self, request)), move |state| async move {
+            let Some((fetcher, mut request)) = state else { return Ok(None) };
+            let (batches, trailer) = fetcher.fetch_page(holder, &request).await?;
+            match (trailer, &mut request.selection) {
+                (Trailer::LastPage, _) => Ok(Some((batches, None))),
+                (Trailer::NextPage { first_slice: next }, Selection::Rows { first_slice, .. }) => {
+                    *first_slice = next;
+                    Ok(Some((batches, Some((fetcher, request)))))
+                }
+                _ => Err(create_format_error("the reply has no rows")),
+            }
+        });
+        pages.boxed()
+    }
+
+    /// Any failure, even of this node's disk, means that the outputs must be computed again.
+    async fn fetch_page(&self, holder: NodeId, request: &Request) -> Result<Page> {
+        let page = if holder == self.node_id {
+            read_page(&self.store, request.clone()).await
+        } else {
+            self.fetch_remote_page(holder, request).await
+        };
+        match page {
+            Ok((_, Trailer::Missing(attempt_ids))) => Err(report_lost(holder, &attempt_ids)),
+            Ok(page) => Ok(page),
+            Err(error) => {
+                tracing::debug!(%holder, %error, "cannot fetch outputs");
+                Err(report_lost(holder, &request.attempt_ids))
             }
         }
     }
 
-    async fn fetch_page(
-        &self,
-        holder: NodeId,
-        request: &Request,
-    ) -> Result<(Vec<RecordBatch>, Trailer, usize)> {
-        let request = postcard::to_stdvec(request).map_err(convert_format_error)?;
-        let response = self.peers.fetch(holder, request.into()).await?;
-        let size_bytes = response.len();
-        metrics::counter!("shoal_executor_fetched_bytes_total").increment(size_bytes as u64);
-        let (page, trailer) = decode_message(response).map_err(convert_error)?;
-        Ok((page, trailer, size_bytes))
+    async fn fetch_remote_page(&self, holder: NodeId, request: &Request) -> Result<Page> {
+        let request = postcard::to_stdvec(request).map_err(create_format_error)?;
+        let response = (self.peers.fetch(holder, request.into()).await)
+            .map_err(|error| DataFusionError::External(error.into()))?;
+        metrics::counter!("shoal_executor_fetched_bytes_total").increment(response.len() as u64);
+        decode_message(response)
     }
 }
 
-/// The holder's end.
-pub(crate) async fn serve_fetch(store: &QueryStore, request: &[u8]) -> Result<Bytes> {
-    let request: Request = postcard::from_bytes(request).map_err(convert_format_error)?;
-    let slices = match slice_outputs(store, &request) {
-        Ok(slices) => slices,
-        Err(missing) => return encode_page(BatchGroup::default(), &Trailer::Missing(missing)),
-    };
-    let mut page = BatchGroup::default();
-    let mut trailer = Trailer::LastPage;
-    for (index, slice) in slices.into_iter().enumerate().skip(request.first_slice) {
-        if page.get_size_bytes() >= CHUNK_BYTES {
-            trailer = Trailer::NextPage { first_slice: index };
-            break;
+fn report_lost(holder: NodeId, attempt_ids: &[AttemptId]) -> DataFusionError {
+    let lost = attempt_ids.iter().map(|&attempt_id| OutputLocation { holder, attempt_id });
+    DataFusionError::External(Box::new(LostInputs(lost.collect())))
+}
+
+/// Polls `batches` on `runtime`, one batch ahead of the returned stream, until that is dropped.
+fn read_ahead(mut batches: BatchStream, runtime: &Handle) -> BatchStream {
+    let (sender, receiver) = mpsc::channel(1);
+    let task = AbortOnDropHandle::new(runtime.spawn(async move {
+        while let Some(batch) = batches.next().await
+            && sender.send(batch).await.is_ok()
+        {}
+    }));
+    let batches = stream::try_unfold((receiver, task), |(mut receiver, task)| async move {
+        match receiver.recv().await {
+            Some(batch) => Ok(Some((batch?, (receiver, task)))),
+            // A task that panicked or was cancelled must not look like the end of the rows.
+            None => {
+                task.await.map(|()| None).map_err(|error| DataFusionError::External(error.into()))
+            }
         }
-        page.push(slice);
-    }
-    if page.get_size_bytes() <= MAX_INLINE_PAGE_BYTES {
-        return encode_page(page, &trailer);
-    }
-    (tokio::task::spawn_blocking(move || encode_page(page, &trailer)).await)
-        .map_err(|error| Error::internal(format!("cannot encode a shuffle page: {error}")))?
-}
-
-fn encode_page(mut page: BatchGroup, trailer: &Trailer) -> Result<Bytes> {
-    page.take_concatenated()
-        .and_then(|rows| rows.as_ref().map(compact_batch).transpose())
-        .and_then(|rows| encode_message(&rows, trailer))
-        .map_err(convert_error)
-}
-
-/// Returns the requested rows, or the attempts whose output this node lacks.
-fn slice_outputs(store: &QueryStore, request: &Request) -> Result<Vec<Slice>, Vec<AttemptId>> {
-    let mut slices = Vec::new();
-    let mut missing = Vec::new();
-    for &attempt_id in &request.attempt_ids {
-        let stored = store.get_output(request.query_id, attempt_id);
-        match stored.as_ref().and_then(|stored| stored.get_rows()) {
-            Some(output) => slices.extend(output.slice_buckets(&request.buckets)),
-            None => missing.push(attempt_id),
-        }
-    }
-    if missing.is_empty() { Ok(slices) } else { Err(missing) }
-}
-
-fn convert_format_error(error: postcard::Error) -> Error {
-    convert_error(create_format_error(error))
+    });
+    batches.fuse().boxed()
 }

@@ -3,17 +3,25 @@
 //! An attempt has two phases. The load phase fetches its splits and inputs and holds no compute
 //! thread. The compute phase runs one pipeline on the priority `pool`, and stores its rows ordered
 //! by bucket. Consumers `fetch` their buckets from the nodes that hold them.
+//!
+//! What exceeds `memory` is streamed or goes to a `spill` file.
 
 mod attempt;
+mod batches;
 mod fetch;
-mod hash;
+mod join;
+mod memory;
 mod message;
 mod output;
 mod pool;
+mod resources;
 mod result;
+mod serve;
 mod slowdown;
+mod spill;
 mod stage;
 mod store;
+mod writer;
 mod yielding;
 
 use std::path::PathBuf;
@@ -21,17 +29,18 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use datafusion::error::DataFusionError;
 use datafusion::execution::TaskContext;
-use datafusion::execution::memory_pool::GreedyMemoryPool;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
 use shoal_core::{
     Assignment, AttemptError, AttemptId, NodeId, OutputLocation, OutputSummary, QueryId, Result,
 };
 use shoal_scan::ScanContext;
 use shoal_sql::{convert_error, create_session_config, create_task_context};
 
-use crate::fetch::Fetcher;
+use crate::fetch::{Fetcher, LostInputs};
 use crate::pool::ComputePool;
 pub use crate::result::ResultChunk;
 use crate::store::{QueryStore, StoredOutput};
@@ -39,6 +48,8 @@ use crate::store::{QueryStore, StoredOutput};
 /// The memory that each sort sets aside for merging. DataFusion's 10 MiB would let a few hundred
 /// small sorts exhaust a node.
 const SORT_RESERVATION_BYTES: usize = 1 << 20;
+/// The most spilled runs that a sort or an aggregate merges at once. Each costs a few batches.
+const MAX_MERGE_RUN_COUNT: usize = 8;
 
 /// Carries a request to another node's [`Executor::serve_fetch`].
 #[async_trait]
@@ -54,17 +65,21 @@ pub struct ExecutorOptions {
     pub thread_count: usize,
     /// The limit for operators, fetched inputs and stored outputs together.
     pub memory_limit_bytes: u64,
-    /// Where sorts and aggregates write what exceeds the limit.
+    /// Where outputs, joins, sorts and aggregates write what exceeds that limit.
     pub spill_directory: PathBuf,
+    /// The limit for the files of outputs and joins, and again for those of sorts and aggregates.
+    /// The default is half of the free space in `spill_directory`.
+    pub spill_limit_bytes: Option<u64>,
 }
 
 /// One node's compute threads and stored outputs.
 pub struct Executor {
+    node_id: NodeId,
     pool: ComputePool,
     context: Arc<TaskContext>,
     scan: Arc<ScanContext>,
     store: Arc<QueryStore>,
-    fetcher: Fetcher,
+    peers: Arc<dyn PeerFetcher>,
 }
 
 impl Executor {
@@ -75,36 +90,42 @@ impl Executor {
         scan: Arc<ScanContext>,
         peers: Arc<dyn PeerFetcher>,
     ) -> Result<Self> {
+        let spill_limit_bytes = match options.spill_limit_bytes {
+            Some(limit_bytes) => limit_bytes,
+            None => spill::measure_free_space(&options.spill_directory)? / 2,
+        };
         let runtime = RuntimeEnvBuilder::new()
-            .with_memory_pool(Arc::new(GreedyMemoryPool::new(options.memory_limit_bytes as usize)))
-            .with_temp_file_path(options.spill_directory)
+            .with_temp_file_path(&options.spill_directory)
+            .with_max_temp_directory_size(spill_limit_bytes)
+            .with_max_spill_merge_fan_in(MAX_MERGE_RUN_COUNT)
             .build_arc()
             .map_err(convert_error)?;
         let config = create_session_config()
             .with_sort_spill_reservation_bytes(SORT_RESERVATION_BYTES)
             .with_extension(Arc::clone(&scan));
-        let memory = Arc::clone(&runtime.memory_pool);
-        let store = Arc::new(QueryStore::default());
         Ok(Self {
+            node_id,
             pool: ComputePool::start(options.thread_count)?,
             context: Arc::new(create_task_context(config, runtime)),
             scan,
-            fetcher: Fetcher { node_id, store: Arc::clone(&store), peers, memory },
-            store,
+            store: Arc::new(QueryStore::new(&options, spill_limit_bytes)),
+            peers,
         })
     }
 
     /// Runs a batch of tasks and stores its output. `on_loaded` is called between the load phase
     /// and the compute phase.
     ///
-    /// Dropping the future stops the work at the next record batch. A panic fails only this
-    /// attempt.
-    pub async fn run_attempt(
-        &self,
+    /// The attempt belongs to its query from this call on, so a later [`Self::release_query`]
+    /// frees its output even if the future has not been polled. Dropping the future stops the work
+    /// at the next record batch. A panic fails only this attempt.
+    pub fn run_attempt<F: FnOnce() + Send>(
+        self: &Arc<Self>,
         assignment: Assignment,
-        on_loaded: impl FnOnce() + Send,
-    ) -> Result<OutputSummary, AttemptError> {
-        attempt::run_attempt(self, &assignment, on_loaded).await
+        on_loaded: F,
+    ) -> impl Future<Output = Result<OutputSummary, AttemptError>> + use<F> {
+        let (executor, query) = (Arc::clone(self), self.store.open_query(assignment.query_id));
+        async move { attempt::run_attempt(&executor, &query, &assignment, on_loaded).await }
     }
 
     /// Encodes a stored output for [`Self::import_output`]. It is meant for small outputs.
@@ -114,13 +135,13 @@ impl Executor {
 
     /// Makes this node a holder of an exported output. It is decoded when it is first read.
     pub fn import_output(&self, query_id: QueryId, attempt_id: AttemptId, encoded: Bytes) {
-        let output = StoredOutput::from_encoded(encoded, &self.fetcher.memory);
-        self.store.open_query(query_id).insert_output(attempt_id, output);
+        let query = self.store.open_query(query_id);
+        query.insert_output(attempt_id, StoredOutput::from_encoded(encoded, &query.memory));
     }
 
     /// Answers another node's [`PeerFetcher::fetch`].
     pub async fn serve_fetch(&self, request: Bytes) -> Result<Bytes> {
-        fetch::serve_fetch(&self.store, &request).await
+        serve::serve_fetch(&self.store, &request).await.map_err(convert_error)
     }
 
     /// Returns the rows of the last stage's `outputs`, in order, in at least one chunk. `schema`
@@ -131,7 +152,9 @@ impl Executor {
         schema: Bytes,
         outputs: Vec<OutputLocation>,
     ) -> BoxStream<'static, Result<ResultChunk, AttemptError>> {
-        result::read_result(self.fetcher.clone(), query_id, &schema, outputs)
+        result::read_result(self.create_fetcher(query_id), schema, outputs)
+            .map_err(convert_failure)
+            .boxed()
     }
 
     /// Returns the time that the compute threads held work, divided by the CPU time that they got,
@@ -157,11 +180,26 @@ impl Executor {
 
     /// Returns how much of [`ExecutorOptions::memory_limit_bytes`] is in use.
     pub fn get_reserved_bytes(&self) -> u64 {
-        self.fetcher.memory.reserved() as u64
+        self.store.memory.get_reserved_bytes() as u64
+    }
+
+    /// Returns the size of the spill files of outputs and joins.
+    pub fn get_spilled_bytes(&self) -> u64 {
+        self.store.memory.get_spilled_bytes() as u64
+    }
+
+    fn create_fetcher(&self, query_id: QueryId) -> Fetcher {
+        let (store, peers) = (Arc::clone(&self.store), Arc::clone(&self.peers));
+        Fetcher { node_id: self.node_id, query_id, store, peers }
     }
 }
 
-/// Classifies an error of DataFusion or Arrow as the failure of an attempt.
-fn convert_failure(error: impl Into<datafusion::error::DataFusionError>) -> AttemptError {
-    AttemptError::Failed(convert_error(error.into()))
+/// Classifies an error of DataFusion as the failure of an attempt.
+fn convert_failure(error: DataFusionError) -> AttemptError {
+    let root: &dyn std::error::Error = &error;
+    let mut causes = std::iter::successors(Some(root), |cause| cause.source());
+    match causes.find_map(|cause| cause.downcast_ref()) {
+        Some(LostInputs(outputs)) => AttemptError::InputsLost(outputs.clone()),
+        None => AttemptError::Failed(convert_error(error)),
+    }
 }

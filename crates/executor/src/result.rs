@@ -1,92 +1,83 @@
 //! Turns the outputs of the last stage into the chunks that the ledger saves.
 
+use std::collections::VecDeque;
+
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
-use datafusion::execution::memory_pool::MemoryConsumer;
+use datafusion::common::Result;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
-use shoal_core::{AttemptError, OutputLocation, QueryId};
-use shoal_planner::{cast_batch, decode_schema};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use rustc_hash::FxHashMap;
+use shoal_core::OutputLocation;
+use shoal_planner::{BatchStream, cast_batch, decode_schema};
 
-use crate::convert_failure;
+use crate::batches::BatchGroup;
 use crate::fetch::Fetcher;
-use crate::output::{ALL_BUCKETS, BatchGroup, CHUNK_BYTES, Slice, measure_batch};
+use crate::output::ALL_BUCKETS;
 
-/// The most outputs that are fetched ahead of the one being encoded.
-const READ_AHEAD_OUTPUT_COUNT: usize = 8;
+/// The most buckets whose first page is fetched ahead of the one being encoded.
+const READ_AHEAD_BUCKET_COUNT: usize = 8;
+const MIN_CHUNK_BYTES: usize = 4 << 20;
 
 /// A part of a query's result.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ResultChunk {
-    /// A self-contained Arrow IPC stream of about 8 MiB at most.
+    /// A self-contained Arrow IPC stream of a few MiB at most.
     pub ipc: Bytes,
     /// The number of rows in `ipc`.
     pub row_count: u64,
 }
 
-type BatchStream = BoxStream<'static, Result<RecordBatch, AttemptError>>;
-
 pub(crate) fn read_result(
     fetcher: Fetcher,
-    query_id: QueryId,
-    schema: &[u8],
+    schema: Bytes,
     outputs: Vec<OutputLocation>,
-) -> BoxStream<'static, Result<ResultChunk, AttemptError>> {
-    let schema = match decode_schema(schema) {
-        Ok(schema) => schema,
-        Err(error) => return stream::iter([Err(convert_failure(error))]).boxed(),
+) -> BoxStream<'static, Result<ResultChunk>> {
+    let open_chunks = async move {
+        let state = (read_rows(fetcher, &outputs).await?, decode_schema(&schema)?, true);
+        Ok(stream::try_unfold(state, |(mut batches, schema, is_first)| async move {
+            Ok(match read_chunk_rows(&mut batches).await? {
+                None if !is_first => None,
+                rows => Some((encode_chunk(rows, &schema)?, (batches, schema, false))),
+            })
+        }))
     };
-    let batches = stream::iter(outputs)
-        .map(move |output| read_output(fetcher.clone(), query_id, output))
-        .buffered(READ_AHEAD_OUTPUT_COUNT)
-        .try_flatten()
-        .fuse()
-        .boxed();
-    stream::try_unfold((batches, true), move |(mut batches, is_first)| {
-        let schema = schema.clone();
-        async move {
-            let rows = read_group(&mut batches).await?.take_concatenated();
-            let chunk = match rows.map_err(convert_failure)? {
-                None if !is_first => return Ok(None),
-                rows => encode_chunk(rows, &schema).map_err(convert_failure)?,
-            };
-            Ok(Some((chunk, (batches, false))))
-        }
-    })
-    .boxed()
+    open_chunks.try_flatten_stream().boxed()
 }
 
-async fn read_output(
-    fetcher: Fetcher,
-    query_id: QueryId,
-    output: OutputLocation,
-) -> Result<BatchStream, AttemptError> {
-    let reservation = MemoryConsumer::new("query result").register(&fetcher.memory);
-    let batches = fetcher.fetch_rows(query_id, &[output], &[ALL_BUCKETS], &reservation).await?;
-    let batches = stream::iter(batches).map(move |batch| {
-        let _held_until_read = &reservation;
-        Ok(batch)
+/// Returns the rows in the order of their buckets, which is the order of a sorted result.
+async fn read_rows(fetcher: Fetcher, outputs: &[OutputLocation]) -> Result<BatchStream> {
+    if let [output] = outputs {
+        // Listing the buckets would cost a round trip, and one output has them in order.
+        return Ok(fetcher.stream_output(*output, ALL_BUCKETS));
+    }
+    let mut buckets = fetcher.list_buckets(outputs).await?;
+    let indexes: FxHashMap<_, _> =
+        outputs.iter().map(|output| output.attempt_id).zip(0..).collect();
+    buckets.sort_by_key(|(output, bucket)| (*bucket, indexes[&output.attempt_id]));
+    let mut unopened = (buckets.into_iter())
+        .map(move |(output, bucket)| fetcher.stream_output(output, (bucket, bucket + 1)));
+    let mut opened: VecDeque<_> = unopened.by_ref().take(READ_AHEAD_BUCKET_COUNT).collect();
+    let streams = std::iter::from_fn(move || {
+        opened.extend(unopened.next());
+        opened.pop_front()
     });
-    Ok(batches.boxed())
+    Ok(stream::iter(streams).flatten().fuse().boxed())
 }
 
-/// Reads half a chunk or more, since the last batch may itself be as large as a chunk.
-async fn read_group(batches: &mut BatchStream) -> Result<BatchGroup, AttemptError> {
+async fn read_chunk_rows(batches: &mut BatchStream) -> Result<Option<RecordBatch>> {
     let mut group = BatchGroup::default();
-    while group.get_size_bytes() < CHUNK_BYTES / 2
+    while group.get_size_bytes() < MIN_CHUNK_BYTES
         && let Some(rows) = batches.try_next().await?
     {
-        group.push(Slice { size_bytes: measure_batch(&rows), rows });
+        group.push(rows);
     }
-    Ok(group)
+    group.take_concatenated()
 }
 
-fn encode_chunk(
-    rows: Option<RecordBatch>,
-    schema: &SchemaRef,
-) -> datafusion::common::Result<ResultChunk> {
+fn encode_chunk(rows: Option<RecordBatch>, schema: &SchemaRef) -> Result<ResultChunk> {
     let row_count = rows.as_ref().map_or(0, RecordBatch::num_rows) as u64;
     let mut writer = StreamWriter::try_new(Vec::new(), schema)?;
     if let Some(rows) = rows {

@@ -18,6 +18,7 @@ use shoal_planner::{ExchangeExec, Fragment, PlanRef};
 use shoal_scan::TableScanExec;
 use tokio::sync::OnceCell;
 
+use crate::join::SpillingJoin;
 use crate::yielding::YieldExec;
 
 /// Which attempts read the same rows from a leaf.
@@ -66,13 +67,17 @@ impl Template {
         leaves: Vec<PlanRef>,
         reservation: MemoryReservation,
     ) -> Result<Self> {
-        let plan = copy_plan(plan, LeafScope::Stage, &mut leaves.into_iter())?;
+        let plan = copy_plan(plan, LeafScope::Stage, false, &mut leaves.into_iter())?;
         Ok(Self { plan, _broadcast_reservation: reservation })
     }
 
     /// `leaves` are the loaded forms of the leaves that have [`LeafScope::Attempt`].
-    pub(crate) fn create_pipeline(&self, leaves: Vec<PlanRef>) -> Result<PlanRef> {
-        copy_plan(&self.plan, LeafScope::Attempt, &mut leaves.into_iter())
+    pub(crate) fn create_pipeline(
+        &self,
+        leaves: Vec<PlanRef>,
+        can_share_builds: bool,
+    ) -> Result<PlanRef> {
+        copy_plan(&self.plan, LeafScope::Attempt, can_share_builds, &mut leaves.into_iter())
     }
 }
 
@@ -80,6 +85,7 @@ impl Template {
 fn copy_plan(
     plan: &PlanRef,
     scope: LeafScope,
+    can_share_builds: bool,
     leaves: &mut impl Iterator<Item = PlanRef>,
 ) -> Result<PlanRef> {
     let children = plan.children();
@@ -90,12 +96,13 @@ fn copy_plan(
         let loaded = leaves.next().expect("list_leaves returned one entry for each leaf");
         return Ok(YieldExec::replace_operator(plan, loaded));
     }
-    let copy = if scope == LeafScope::Attempt && has_shared_build(plan) {
-        let probe = copy_plan(children[1], scope, leaves)?;
+    let copy = if can_share_builds && has_shared_build(plan) {
+        let probe = copy_plan(children[1], scope, can_share_builds, leaves)?;
         replace_children(plan, vec![Arc::clone(children[0]), probe])?
     } else {
-        let copies = children.iter().map(|child| copy_plan(child, scope, leaves));
-        copy_operator(plan, copies.collect::<Result<_>>()?)?
+        let copies = children.iter().map(|child| copy_plan(child, scope, can_share_builds, leaves));
+        let copy = copy_operator(plan, copies.collect::<Result<_>>()?)?;
+        if scope == LeafScope::Attempt { SpillingJoin::wrap_join(copy)? } else { copy }
     };
     // A join can produce many batches without polling a leaf.
     let is_join = scope == LeafScope::Stage && children.len() == 2;
@@ -112,7 +119,7 @@ fn copy_operator(operator: &PlanRef, mut children: Vec<PlanRef>) -> Result<PlanR
     replace_children(operator, children)?.reset_state()
 }
 
-fn replace_children(operator: &PlanRef, children: Vec<PlanRef>) -> Result<PlanRef> {
+pub(crate) fn replace_children(operator: &PlanRef, children: Vec<PlanRef>) -> Result<PlanRef> {
     let options = ReplaceChildrenOptions::new(ChildrenPropertiesMode::Keep);
     Arc::clone(operator).replace_children(children, options)
 }
@@ -124,5 +131,11 @@ fn has_shared_build(plan: &PlanRef) -> bool {
         matches!(join.join_type, Inner | Right | RightSemi | RightAnti | RightMark)
             && !join.null_aware
             && list_leaves(join.left(), LeafScope::Attempt).is_empty()
+            && !list_leaves(join.left(), LeafScope::Stage).iter().any(is_streamed)
     })
+}
+
+/// A broadcast input that is too large to load may also be too large for a table that cannot spill.
+fn is_streamed(leaf: &PlanRef) -> bool {
+    leaf.downcast_ref().is_some_and(ExchangeExec::is_streamed)
 }

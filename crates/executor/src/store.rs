@@ -1,28 +1,54 @@
 //! What a node keeps for each query until the query is released.
 
+use std::path::Path;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use datafusion::common::Result;
-use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
+use datafusion::execution::memory_pool::MemoryReservation;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use shoal_core::{AttemptId, Fingerprint, QueryId, StageIndex};
 use tokio::sync::OnceCell;
 
+use crate::ExecutorOptions;
+use crate::memory::{NodeMemory, QueryMemory, create_reservation};
 use crate::output::Output;
+use crate::spill::SpillFile;
 use crate::stage::PreparedStage;
+use crate::writer::WrittenOutput;
 
-#[derive(Default)]
 pub(crate) struct QueryStore {
+    pub(crate) memory: NodeMemory,
+    pub(crate) spill_directory: Arc<Path>,
     queries: Mutex<FxHashMap<QueryId, Arc<QueryEntry>>>,
 }
 
 impl QueryStore {
+    pub(crate) fn new(options: &ExecutorOptions, spill_limit_bytes: u64) -> Self {
+        let spill_directory = options.spill_directory.as_path().into();
+        Self {
+            memory: NodeMemory::new(
+                options.thread_count,
+                options.memory_limit_bytes,
+                spill_limit_bytes,
+            ),
+            spill_directory,
+            queries: Mutex::default(),
+        }
+    }
+
     /// An attempt keeps the entry that it started with. If the query is released meanwhile, the
     /// attempt's output is therefore freed with it.
     pub(crate) fn open_query(&self, query_id: QueryId) -> Arc<QueryEntry> {
-        Arc::clone(self.queries.lock().entry(query_id).or_default())
+        let create_entry = || {
+            let memory = self.memory.create_query_memory();
+            let spill_file = SpillFile::new(Arc::clone(&self.spill_directory), &memory.spill_files);
+            let (has_exhausted_memory, outputs, stages) = Default::default();
+            Arc::new(QueryEntry { memory, spill_file, has_exhausted_memory, outputs, stages })
+        };
+        Arc::clone(self.queries.lock().entry(query_id).or_insert_with(create_entry))
     }
 
     pub(crate) fn remove_query(&self, query_id: QueryId) {
@@ -51,8 +77,12 @@ impl QueryStore {
 /// Attempts with the same key share their broadcast inputs and join builds.
 pub(crate) type StageKey = (StageIndex, Fingerprint);
 
-#[derive(Default)]
 pub(crate) struct QueryEntry {
+    pub(crate) memory: QueryMemory,
+    /// All outputs share one file, because there may be more of them than file descriptors.
+    pub(crate) spill_file: Arc<SpillFile>,
+    /// Whether an attempt of the query has been refused memory that it could not do without.
+    pub(crate) has_exhausted_memory: AtomicBool,
     outputs: Mutex<FxHashMap<AttemptId, Arc<StoredOutput>>>,
     stages: Mutex<FxHashMap<StageKey, Arc<OnceCell<PreparedStage>>>>,
 }
@@ -74,36 +104,36 @@ impl QueryEntry {
 /// An output that this node computed or imported, with the memory that it occupies.
 pub(crate) struct StoredOutput {
     encoded: Option<Bytes>,
-    decoded: OnceLock<Option<Output>>,
-    _reservation: MemoryReservation,
+    decoded: OnceLock<Option<Arc<Output>>>,
+    _reservation: Option<MemoryReservation>,
 }
 
 impl StoredOutput {
-    pub(crate) fn new(output: Output, reservation: MemoryReservation) -> Self {
-        Self { encoded: None, decoded: Some(output).into(), _reservation: reservation }
+    pub(crate) fn new(WrittenOutput { output, reservation, .. }: WrittenOutput) -> Self {
+        Self { encoded: None, decoded: Some(Arc::new(output)).into(), _reservation: reservation }
     }
 
     /// Imported outputs are small and cannot be refused, so they may exceed the limit of `memory`.
-    pub(crate) fn from_encoded(encoded: Bytes, memory: &Arc<dyn MemoryPool>) -> Self {
-        let reservation = MemoryConsumer::new("imported output").register(memory);
+    pub(crate) fn from_encoded(encoded: Bytes, memory: &QueryMemory) -> Self {
+        let reservation = create_reservation("an imported output", &memory.outputs);
         reservation.grow(encoded.len());
-        Self { encoded: Some(encoded), decoded: OnceLock::new(), _reservation: reservation }
+        Self { encoded: Some(encoded), decoded: OnceLock::new(), _reservation: Some(reservation) }
     }
 
     /// Returns `None` if the imported bytes are invalid. The output then counts as lost.
-    pub(crate) fn get_rows(&self) -> Option<&Output> {
+    pub(crate) fn get_rows(&self) -> Option<Arc<Output>> {
         let decode = || {
             Output::decode(self.encoded.clone()?)
                 .inspect_err(|error| tracing::warn!(%error, "cannot decode an imported output"))
                 .ok()
         };
-        self.decoded.get_or_init(decode).as_ref()
+        self.decoded.get_or_init(|| decode().map(Arc::new)).clone()
     }
 
     pub(crate) fn encode(&self) -> Result<Bytes> {
-        match (&self.encoded, self.decoded.get()) {
-            (Some(encoded), _) => Ok(encoded.clone()),
-            (None, rows) => rows.and_then(Option::as_ref).expect("set by new()").encode(),
+        match &self.encoded {
+            Some(encoded) => Ok(encoded.clone()),
+            None => self.get_rows().expect("set by new()").encode(),
         }
     }
 }

@@ -11,7 +11,7 @@ use datafusion::physical_expr::PhysicalExprRef;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use futures::{StreamExt, stream};
-use shoal_planner::PlanRef;
+use shoal_planner::{BatchStream, PlanRef};
 
 use crate::pool::is_time_slice_over;
 
@@ -31,8 +31,7 @@ impl YieldExec {
 }
 
 /// Returns `input` with a preemption point before each batch.
-pub(crate) fn add_yield_points(mut input: SendableRecordBatchStream) -> SendableRecordBatchStream {
-    let schema = input.schema();
+pub(crate) fn yield_between_batches(mut input: BatchStream) -> BatchStream {
     // At most one yield for each batch, so that the pipeline advances however late it is polled.
     let mut has_yielded = false;
     let batches = stream::poll_fn(move |context| {
@@ -45,7 +44,7 @@ pub(crate) fn add_yield_points(mut input: SendableRecordBatchStream) -> Sendable
         has_yielded = false;
         Poll::Ready(batch)
     });
-    Box::pin(RecordBatchStreamAdapter::new(schema, batches))
+    batches.boxed()
 }
 
 impl DisplayAs for YieldExec {
@@ -67,6 +66,10 @@ impl ExecutionPlan for YieldExec {
         vec![&self.input]
     }
 
+    fn maintains_input_order(&self) -> Vec<bool> {
+        vec![true]
+    }
+
     fn apply_expressions(
         &self,
         _: &mut dyn FnMut(&PhysicalExprRef) -> Result<TreeNodeRecursion>,
@@ -79,6 +82,7 @@ impl ExecutionPlan for YieldExec {
     }
 
     fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        self.input.execute(0, context).map(add_yield_points)
+        let batches = yield_between_batches(self.input.execute(0, context)?.boxed());
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }
 }

@@ -296,13 +296,10 @@ impl ControlLoop {
 
     fn start_attempt(&mut self, assignment: Assignment, inline_limit_bytes: Option<u64>) {
         let attempt_id = assignment.attempt_id;
-        let (executor, handle) = (Arc::clone(&self.executor), self.handle.clone());
-        let task = self.spawn_task(async move {
-            Event::AttemptFinished(
-                attempt_id,
-                run_attempt(&executor, &handle, assignment, inline_limit_bytes).await,
-            )
-        });
+        let attempt =
+            run_attempt(&self.executor, self.handle.clone(), assignment, inline_limit_bytes);
+        let task =
+            self.spawn_task(async move { Event::AttemptFinished(attempt_id, attempt.await) });
         self.attempts.insert(attempt_id, task);
     }
 
@@ -320,18 +317,24 @@ impl ControlLoop {
     }
 }
 
-async fn run_attempt(
-    executor: &Executor,
-    control: &ControlHandle,
+/// The executor learns of the attempt before this returns, and so before any later release.
+fn run_attempt(
+    executor: &Arc<Executor>,
+    control: ControlHandle,
     assignment: Assignment,
     inline_limit_bytes: Option<u64>,
-) -> Result<FinishedAttempt, AttemptError> {
+) -> impl Future<Output = Result<FinishedAttempt, AttemptError>> + use<> {
     let (query_id, attempt_id) = (assignment.query_id, assignment.attempt_id);
-    let summary = executor
-        .run_attempt(assignment, || control.send_event(Event::AttemptLoaded(attempt_id)))
-        .await?;
-    let byte_count: u64 = summary.bucket_bytes.iter().sum();
-    let is_inline = byte_count > 0 && inline_limit_bytes.is_some_and(|limit| byte_count <= limit);
-    let inline_output = is_inline.then(|| executor.export_output(query_id, attempt_id)).flatten();
-    Ok(FinishedAttempt { summary, inline_output })
+    let attempt = executor
+        .run_attempt(assignment, move || control.send_event(Event::AttemptLoaded(attempt_id)));
+    let executor = Arc::clone(executor);
+    async move {
+        let summary = attempt.await?;
+        let byte_count: u64 = summary.bucket_bytes.iter().sum();
+        let is_inline =
+            byte_count > 0 && inline_limit_bytes.is_some_and(|limit| byte_count <= limit);
+        let inline_output =
+            is_inline.then(|| executor.export_output(query_id, attempt_id)).flatten();
+        Ok(FinishedAttempt { summary, inline_output })
+    }
 }

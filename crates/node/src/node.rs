@@ -245,6 +245,7 @@ fn create_executor(
         thread_count: options.thread_count,
         memory_limit_bytes: options.get_query_memory_bytes(),
         spill_directory: options.cache_directory.clone().unwrap_or_else(std::env::temp_dir),
+        spill_limit_bytes: None,
     };
     let executor = Arc::new(Executor::new(
         id,

@@ -178,6 +178,6 @@ pub(crate) fn decode_value<'a, T: Deserialize<'a>>(encoded: &'a [u8]) -> Result<
     postcard::from_bytes(encoded).map_err(create_format_error)
 }
 
-fn create_format_error(cause: impl std::fmt::Display) -> DataFusionError {
+pub(crate) fn create_format_error(cause: impl std::fmt::Display) -> DataFusionError {
     DataFusionError::Internal(format!("invalid plan fragment: {cause}"))
 }

@@ -12,7 +12,8 @@ use shoal_scan::Split;
 
 use crate::PlanRef;
 use crate::codec::{
-    decode_expression, decode_plan, decode_value, encode_expression, encode_plan, encode_value,
+    create_format_error, decode_expression, decode_plan, decode_value, encode_expression,
+    encode_plan, encode_value,
 };
 
 /// What every task of a stage runs.
@@ -27,6 +28,23 @@ pub struct Fragment {
     pub keys: Vec<PhysicalExprRef>,
     /// The number of buckets in each output.
     pub bucket_count: u32,
+    /// How the bucket of an output row is found.
+    pub bucket_rule: BucketRule,
+    /// See [`shoal_core::OutputSummary::row_limit`].
+    pub row_limit: Option<u64>,
+}
+
+/// How the bucket of an output row is found.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BucketRule {
+    /// By the hash of [`Fragment::keys`].
+    #[default]
+    Hash,
+    /// The plan computes it as its last column, which is not stored.
+    LastColumn,
+    /// Each run of consecutive tasks is one pipeline, whose rows keep their order and go to the
+    /// bucket of its first task. A sorted result is the concatenation of the buckets.
+    Task,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -37,20 +55,30 @@ struct EncodedFragment<'a> {
 }
 
 impl Fragment {
+    /// Returns a fragment whose output has one bucket.
+    pub(crate) fn new(plan: PlanRef) -> Self {
+        Self { plan, keys: vec![], bucket_count: 1, bucket_rule: BucketRule::Hash, row_limit: None }
+    }
+
     pub(crate) fn encode(&self) -> Result<Bytes> {
         let plan = encode_plan(&self.plan)?;
         let keys = self.keys.iter().map(encode_expression).collect::<Result<_>>()?;
-        encode_value(&EncodedFragment { plan: &plan, keys, bucket_count: self.bucket_count })
+        let head = EncodedFragment { plan: &plan, keys, bucket_count: self.bucket_count };
+        encode_value(&(head, (self.bucket_rule, self.row_limit)))
     }
 
     /// Decodes a [`shoal_core::Stage::fragment`]. `context` supplies the functions that it names.
     pub fn decode(encoded: &[u8], context: &TaskContext) -> Result<Self> {
-        let EncodedFragment { plan, keys, bucket_count } = decode_value(encoded)?;
+        let (EncodedFragment { plan, keys, bucket_count }, tail) =
+            postcard::take_from_bytes(encoded).map_err(create_format_error)?;
+        // The first version of the format ends after the head.
+        let (bucket_rule, row_limit) =
+            if tail.is_empty() { Default::default() } else { decode_value(tail)? };
         let plan = decode_plan(plan, context)?;
         let keys = (keys.iter())
             .map(|key| decode_expression(key, &plan.schema(), context))
             .collect::<Result<_>>()?;
-        Ok(Self { plan, keys, bucket_count })
+        Ok(Self { plan, keys, bucket_count, bucket_rule, row_limit })
     }
 }
 

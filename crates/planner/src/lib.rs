@@ -9,6 +9,7 @@
 mod analysis;
 mod codec;
 mod fragment;
+mod hash;
 mod nesting;
 mod normalize;
 mod operators;
@@ -23,8 +24,12 @@ use datafusion::physical_plan::ExecutionPlan;
 use shoal_core::{QueryGraph, Result};
 use shoal_sql::convert_error;
 
-pub use fragment::{Fragment, TaskDescriptor, decode_schema};
-pub use operators::{ExchangeExec, cast_batch};
+pub use fragment::{BucketRule, Fragment, TaskDescriptor, decode_schema};
+pub use hash::assign_buckets;
+pub use operators::{
+    BatchStream, ExchangeExec, OperatorExec, RowSource, StreamOperator, cast_batch,
+};
+pub use ordering::has_order;
 pub use stages::StagedPlan;
 
 /// A shared plan node.
@@ -68,4 +73,13 @@ pub fn split_plan(
     options: &SplitOptions,
 ) -> Result<QueryGraph> {
     plan_stages(plan, options)?.encode_graph(result_schema)
+}
+
+/// What an attempt's operators did about skew. They find it as an extension of the `SessionConfig`.
+#[derive(Debug, Default)]
+pub struct HotKeyCounters {
+    /// See [`shoal_core::OutputSummary::hot_key_count`].
+    pub key_count: std::sync::atomic::AtomicU32,
+    /// See [`shoal_core::OutputSummary::hot_row_count`].
+    pub row_count: std::sync::atomic::AtomicU64,
 }

@@ -17,7 +17,7 @@ use crate::PlanRef;
 use crate::analysis::{has_limit, is_order_independent};
 
 /// Returns whether `plan` produces its rows in a defined order, even by columns that it drops.
-pub(crate) fn has_order(plan: &PlanRef) -> bool {
+pub fn has_order(plan: &PlanRef) -> bool {
     plan.output_ordering().is_some()
         || std::iter::zip(plan.children(), plan.maintains_input_order())
             .any(|(child, is_maintained)| is_maintained && has_order(child))

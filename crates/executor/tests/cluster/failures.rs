@@ -1,4 +1,4 @@
-//! Lost inputs, errors, cancellation and the memory limit.
+//! Lost inputs, errors and cancellation.
 
 use std::time::Duration;
 
@@ -9,12 +9,12 @@ use tokio::sync::oneshot;
 use crate::harness::{Cluster, QUERY_ID, StageOutputs, create_assignment};
 use crate::tables::Tables;
 
-async fn create_graph(tables: &Tables, sql: &str) -> QueryGraph {
+pub(crate) async fn create_graph(tables: &Tables, sql: &str) -> QueryGraph {
     let query = tables.plan_query(sql).await;
     split_plan(query.plan, &query.schema, &SplitOptions::default()).unwrap()
 }
 
-fn get_error_kind<T: std::fmt::Debug>(outcome: Result<T, AttemptError>) -> ErrorKind {
+pub(crate) fn get_error_kind<T: std::fmt::Debug>(outcome: Result<T, AttemptError>) -> ErrorKind {
     match outcome {
         Err(AttemptError::Failed(error)) => error.kind,
         other => panic!("expected a failure, got {other:?}"),
@@ -93,19 +93,12 @@ async fn dashboard_preempts_an_endless_query_which_stops_when_dropped() {
 }
 
 #[tokio::test]
-async fn exceeding_the_memory_limit_fails_only_that_query() {
-    let (tables, mut cluster) =
-        (Tables::create_sample(), Cluster::start_with_memory_limit(8 << 20));
-    let graph = create_graph(&tables, "select * from generate_series(1, 100000000)").await;
-    assert_eq!(get_error_kind(cluster.run_graph(&graph).await), ErrorKind::OutOfMemory);
+async fn attempt_that_runs_after_its_release_leaves_nothing_behind() {
+    let (tables, cluster) = (Tables::create_sample(), Cluster::start());
+    let graph = create_graph(&tables, "select * from orders").await;
+    let executor = &cluster.executors[0];
+    let attempt = executor.run_attempt(create_assignment(&graph, &vec![], vec![0]), || ());
     cluster.release_query();
-    cluster.check_query(&tables, "select g, count(*) from orders group by g", false).await;
-}
-
-#[tokio::test]
-async fn aggregate_spills_instead_of_failing() {
-    let (tables, mut cluster) =
-        (Tables::create_sample(), Cluster::start_with_memory_limit(8 << 20));
-    let sql = "select count(*) from (select distinct value * 7 % 600000 from generate_series(1, 700000) t (value))";
-    assert_eq!(cluster.run_graph(&create_graph(&tables, sql).await).await.unwrap(), ["600000"]);
+    assert!(attempt.await.unwrap().row_count > 0);
+    assert_eq!(executor.get_reserved_bytes(), 0);
 }

@@ -50,6 +50,8 @@ impl PeerFetcher for Network {
 
 pub(crate) struct Cluster {
     pub(crate) executors: Vec<Arc<Executor>>,
+    /// The attempts of the last graph that ran.
+    pub(crate) summaries: Vec<OutputSummary>,
     /// For running unsplit plans, outside the executors.
     context: Arc<TaskContext>,
     random: StdRng,
@@ -67,7 +69,12 @@ impl Cluster {
         let network = Arc::new(Network::default());
         let directory = TempDir::new().unwrap();
         let spill_directory = directory.path().to_owned();
-        let options = ExecutorOptions { thread_count: 1, memory_limit_bytes, spill_directory };
+        let options = ExecutorOptions {
+            thread_count: 1,
+            memory_limit_bytes,
+            spill_directory,
+            spill_limit_bytes: Some(8 * memory_limit_bytes),
+        };
         let executors = (0..NODE_COUNT as u64)
             .map(|id| Executor::new(NodeId(id), options.clone(), scan.clone(), network.clone()))
             .map(|executor| Arc::new(executor.unwrap()))
@@ -75,7 +82,13 @@ impl Cluster {
         network.executors.set(executors.iter().map(Arc::downgrade).collect()).unwrap();
         let config = shoal_sql::create_session_config().with_extension(scan);
         let context = Arc::new(shoal_sql::create_task_context(config, Arc::default()));
-        Self { executors, context, random: StdRng::seed_from_u64(7), _spill_directory: directory }
+        Self {
+            executors,
+            summaries: Vec::new(),
+            context,
+            random: StdRng::seed_from_u64(7),
+            _spill_directory: directory,
+        }
     }
 
     /// Asserts that `sql` gives the rows of its unsplit plan under every join strategy, and that
@@ -117,6 +130,7 @@ impl Cluster {
         while outputs.len() < graph.stages.len() {
             self.run_next_stage(graph, &mut outputs).await?;
         }
+        self.summaries = outputs.concat().into_iter().map(|(_, summary)| summary).collect();
         let locations = outputs.pop().unwrap().into_iter().map(|(location, _)| location).collect();
         let chunks =
             self.executors[0].read_result(QUERY_ID, graph.result_schema.clone(), locations);
@@ -130,7 +144,9 @@ impl Cluster {
             rows.extend(chunk_rows);
         }
         self.release_query();
-        assert!(self.executors.iter().all(|executor| executor.get_reserved_bytes() == 0));
+        for executor in &self.executors {
+            assert_eq!((executor.get_reserved_bytes(), executor.get_spilled_bytes()), (0, 0));
+        }
         Ok(rows)
     }
 

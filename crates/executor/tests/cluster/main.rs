@@ -3,6 +3,7 @@
 mod equivalence;
 mod failures;
 mod harness;
+mod memory;
 mod random_queries;
 mod stages;
 mod tables;

@@ -70,12 +70,17 @@ impl Tables {
     /// a unique `id`, a skewed key `k`, a small group `g`, text `s`, a decimal `d` and a float
     /// `f`. All but `id` have NULLs. Sums of `f` are exact in any order.
     pub(crate) fn create_sample() -> Self {
+        Self::create_scaled_sample(1)
+    }
+
+    /// Like [`Self::create_sample`], with `scale` times the rows.
+    pub(crate) fn create_scaled_sample(scale: i64) -> Self {
         let mut tables = Self::new();
         let mut random = StdRng::seed_from_u64(1);
         for (name, row_count, file_count) in
             [("orders", 600, 7), ("items", 400, 5), ("customers", 40, 2), ("nothing", 0, 1)]
         {
-            tables.add_table(name, &generate_rows(row_count, &mut random), file_count);
+            tables.add_table(name, &generate_rows(row_count * scale, &mut random), file_count);
         }
         tables
     }

@@ -12,26 +12,84 @@ use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::{EquivalenceProperties, PhysicalExprRef};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
+use futures::{StreamExt, TryStreamExt, stream};
 use shoal_core::StageInput;
 
-use super::{cast_batch, create_properties};
+use super::{BatchStream, StreamOperator, cast_batch, create_properties};
 use crate::PlanRef;
 
 /// Returns the rows of a producer stage, once the executor has supplied them.
-///
-/// The rows are copied into batches of the configured size. They arrive as slices of larger
-/// buffers, and joins and sorts would charge each slice to the memory pool at its buffer's size.
 #[derive(Debug)]
 pub struct ExchangeExec {
     input: StageInput,
-    batches: Option<Arc<[RecordBatch]>>,
+    rows: Option<RowSource>,
     properties: Arc<PlanProperties>,
+}
+
+/// Rows that can be read any number of times, as a recursive query does.
+#[derive(Clone)]
+pub enum RowSource {
+    /// The rows are in memory.
+    Loaded(Arc<[RecordBatch]>),
+    /// The rows are too many for memory. The function starts to read them.
+    Streamed(Arc<dyn Fn() -> BatchStream + Send + Sync>),
+}
+
+impl RowSource {
+    /// Returns the rows, copied into batches of at most `batch_size` rows. They arrive as slices of
+    /// larger buffers, which joins and sorts would charge to the memory pool at their full size.
+    fn read_batches(&self, schema: SchemaRef, mut batch_size: usize) -> BatchStream {
+        let slices = match self {
+            Self::Streamed(open_stream) => open_stream(),
+            Self::Loaded(batches) => {
+                batch_size = batch_size.min(batches.iter().map(RecordBatch::num_rows).sum());
+                let batches = Arc::clone(batches);
+                stream::iter((0..batches.len()).map(move |index| Ok(batches[index].clone())))
+                    .boxed()
+            }
+        };
+        let state = (BatchCoalescer::new(schema, batch_size.max(1)), slices.fuse());
+        let batches = stream::try_unfold(state, |(mut coalescer, mut slices)| async move {
+            while !coalescer.has_completed_batch() {
+                let Some(slice) = slices.try_next().await? else {
+                    coalescer.finish_buffered_batch()?;
+                    break;
+                };
+                coalescer.push_batch(cast_batch(slice, &coalescer.schema())?)?;
+            }
+            Ok(coalescer.next_completed_batch().map(|batch| (batch, (coalescer, slices))))
+        });
+        batches.boxed()
+    }
+}
+
+impl fmt::Debug for RowSource {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("RowSource")
+    }
+}
+
+impl fmt::Display for RowSource {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        fmt::Debug::fmt(self, formatter)
+    }
+}
+
+impl StreamOperator for RowSource {
+    fn execute(
+        &self,
+        _: &[PlanRef],
+        schema: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<BatchStream> {
+        Ok(self.read_batches(schema, context.session_config().batch_size()))
+    }
 }
 
 impl ExchangeExec {
     pub(crate) fn new(input: StageInput, schema: SchemaRef) -> Self {
         let properties = create_properties(EquivalenceProperties::new(schema));
-        Self { input, batches: None, properties }
+        Self { input, rows: None, properties }
     }
 
     /// Returns the edge that this leaf reads.
@@ -39,9 +97,14 @@ impl ExchangeExec {
         self.input
     }
 
-    /// Returns a copy that produces `batches` each time that it is executed.
-    pub fn with_batches(&self, batches: Arc<[RecordBatch]>) -> Self {
-        Self { input: self.input, batches: Some(batches), properties: Arc::clone(&self.properties) }
+    /// Returns whether the rows are fetched during each execution.
+    pub fn is_streamed(&self) -> bool {
+        matches!(self.rows, Some(RowSource::Streamed(_)))
+    }
+
+    /// Returns a copy that produces `rows` each time that it is executed.
+    pub fn with_rows(&self, rows: RowSource) -> Self {
+        Self { input: self.input, rows: Some(rows), properties: Arc::clone(&self.properties) }
     }
 }
 
@@ -76,29 +139,10 @@ impl ExecutionPlan for ExchangeExec {
     }
 
     fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let Some(batches) = self.batches.clone() else {
+        let Some(rows) = &self.rows else {
             return internal_err!("the rows of stage {} were not supplied", self.input.stage);
         };
-        let row_count = batches.iter().map(RecordBatch::num_rows).sum::<usize>();
-        let batch_size = context.session_config().batch_size().min(row_count).max(1);
-        let mut coalescer = BatchCoalescer::new(self.schema(), batch_size);
-        let mut pending = (0..batches.len()).map(move |index| batches[index].clone());
-        let coalesced =
-            std::iter::from_fn(move || read_next_batch(&mut coalescer, &mut pending).transpose());
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), futures::stream::iter(coalesced))))
+        let batches = rows.execute(&[], self.schema(), context)?;
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }
-}
-
-fn read_next_batch(
-    coalescer: &mut BatchCoalescer,
-    pending: &mut impl Iterator<Item = RecordBatch>,
-) -> Result<Option<RecordBatch>> {
-    while !coalescer.has_completed_batch() {
-        let Some(batch) = pending.next() else {
-            coalescer.finish_buffered_batch()?;
-            break;
-        };
-        coalescer.push_batch(cast_batch(batch, &coalescer.schema())?)?;
-    }
-    Ok(coalescer.next_completed_batch())
 }

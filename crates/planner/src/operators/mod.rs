@@ -1,5 +1,6 @@
 //! The operators that the planner adds to DataFusion's.
 
+mod adapter;
 mod concat;
 mod exchange;
 
@@ -13,8 +14,9 @@ use datafusion::physical_expr::EquivalenceProperties;
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
 use datafusion::physical_plan::{Partitioning, PlanProperties};
 
+pub use adapter::{BatchStream, OperatorExec, StreamOperator};
 pub(crate) use concat::ConcatExec;
-pub use exchange::ExchangeExec;
+pub use exchange::{ExchangeExec, RowSource};
 
 /// Returns `batch` with the names and types of `schema`. Columns of equal type are not copied.
 pub fn cast_batch(batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {

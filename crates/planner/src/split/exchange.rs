@@ -23,6 +23,17 @@ impl Splitter<'_> {
         self.add_exchange(input, Vec::new(), 1, InputMode::Partitioned)
     }
 
+    /// Like [`Self::gather`], for a consumer that needs any `row_limit` rows.
+    pub(super) fn gather_limited(&mut self, input: Subplan, row_limit: usize) -> PlanRef {
+        let exchange = self.add_exchange(input, Vec::new(), 1, InputMode::Partitioned);
+        self.get_last_fragment().row_limit = Some(row_limit as u64);
+        exchange
+    }
+
+    pub(super) fn get_last_fragment(&mut self) -> &mut Fragment {
+        &mut self.stages.last_mut().expect("the caller has added a stage").fragment
+    }
+
     /// Like [`Self::gather`], in the order of `original`, from which `input` was split.
     pub(super) fn gather_in_order(&mut self, input: Subplan, original: &PlanRef) -> PlanRef {
         if input.is_single() {
@@ -74,7 +85,8 @@ impl Splitter<'_> {
             Distribution::Scan(scans) => PlannedTasks::Scan(scans),
             Distribution::Buckets(_) => PlannedTasks::Buckets(self.bucket_count),
         };
-        self.stages.push(PlannedStage { fragment: Fragment { plan, keys, bucket_count }, tasks });
+        let fragment = Fragment { keys, bucket_count, ..Fragment::new(plan) };
+        self.stages.push(PlannedStage { fragment, tasks });
         (self.stages.len() - 1) as StageIndex
     }
 }

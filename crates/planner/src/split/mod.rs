@@ -44,8 +44,8 @@ const MIN_BUCKET_COUNT: u64 = 16;
 const MAX_BUCKET_COUNT: u64 = 1024;
 /// The scanned bytes for each bucket below which more parallelism does not pay.
 const MIN_BUCKET_BYTES: u64 = 4 << 20;
-/// The scanned bytes for each bucket above which a hash table may not fit in memory.
-const MAX_BUCKET_BYTES: u64 = 128 << 20;
+/// The scanned bytes for each bucket above which the smallest nodes spill hash tables and sorts.
+const MAX_BUCKET_BYTES: u64 = 16 << 20;
 
 /// Splits a normalised plan.
 pub(crate) fn split_into_stages(plan: &PlanRef, options: &SplitOptions) -> Result<StagedPlan> {
@@ -189,16 +189,16 @@ impl Splitter<'_> {
         {
             let row_count = fetch.saturating_add(limit.skip());
             input.plan = Arc::new(LocalLimitExec::new(input.plan, row_count));
+            input = Subplan::in_single_task(self.gather_limited(input, row_count));
         }
         Subplan::in_single_task(self.gather(input)).append(plan)
     }
 
     /// Repeats in one task a limit that an operator has applied in each of several.
     fn apply_global_limit(&mut self, input: Subplan, fetch: Option<usize>) -> Subplan {
-        if fetch.is_none() || input.is_single() {
-            return input;
-        }
-        Subplan::in_single_task(Arc::new(GlobalLimitExec::new(self.gather(input), 0, fetch)))
+        let Some(row_limit) = fetch.filter(|_| !input.is_single()) else { return input };
+        let rows = self.gather_limited(input, row_limit);
+        Subplan::in_single_task(Arc::new(GlobalLimitExec::new(rows, 0, fetch)))
     }
 
     /// Branches of one kind share their tasks. Otherwise all of them are spread over the buckets,

@@ -13,10 +13,22 @@ const NULL_HASH: u64 = 0x6a09_e667_f3bc_c908;
 /// 2^64 divided by the golden ratio.
 const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 
-/// Returns the bucket of each of the `row_count` rows of `keys`.
-pub(crate) fn assign_buckets(keys: &[ArrayRef], row_count: usize, bucket_count: u32) -> Vec<u32> {
-    let scale = |hash: u64| (((mix(hash, 0) >> 32) * u64::from(bucket_count)) >> 32) as u32;
-    hash_rows(keys, row_count).into_iter().map(scale).collect()
+/// Returns the bucket of each of the `row_count` rows of `keys`. Shuffles use the `seed` 0, and
+/// another seed divides the rows of one of their buckets.
+pub fn assign_buckets(
+    keys: &[ArrayRef],
+    row_count: usize,
+    bucket_count: u32,
+    seed: u64,
+) -> Vec<u32> {
+    let hashes = hash_rows(keys, row_count).into_iter();
+    let reseed = |hash| if seed == 0 { hash } else { mix(hash, seed) };
+    hashes.map(|hash| select_bucket(reseed(hash), bucket_count)).collect()
+}
+
+/// Returns the bucket of a result of [`hash_rows`].
+pub(crate) fn select_bucket(hash: u64, bucket_count: u32) -> u32 {
+    (((mix(hash, 0) >> 32) * u64::from(bucket_count)) >> 32) as u32
 }
 
 fn mix(hash: u64, value: u64) -> u64 {
@@ -24,7 +36,7 @@ fn mix(hash: u64, value: u64) -> u64 {
     (product >> 64) as u64 ^ product as u64
 }
 
-fn hash_rows(columns: &[ArrayRef], row_count: usize) -> Vec<u64> {
+pub(crate) fn hash_rows(columns: &[ArrayRef], row_count: usize) -> Vec<u64> {
     let mut hashes = vec![0; row_count];
     for column in columns {
         for (hash, value) in hashes.iter_mut().zip(encode_column(column)) {
@@ -130,7 +142,7 @@ mod tests {
     use super::*;
 
     fn hash_column(column: &dyn Array) -> Vec<u32> {
-        assign_buckets(&[column.slice(0, column.len())], column.len(), u32::MAX)
+        assign_buckets(&[column.slice(0, column.len())], column.len(), u32::MAX, 0)
     }
 
     #[test]
@@ -166,7 +178,7 @@ mod tests {
     fn regular_keys_fill_buckets_evenly() {
         for stride in [1, 64, 1000, 1 << 32] {
             let keys = Int64Array::from_iter_values((0..64_000).map(|index| index * stride));
-            let counts = assign_buckets(&[Arc::new(keys)], 64_000, 64).into_iter().counts();
+            let counts = assign_buckets(&[Arc::new(keys)], 64_000, 64, 0).into_iter().counts();
             assert!((0..64).all(|bucket| (850..1150).contains(&counts[&bucket])), "{counts:?}");
         }
     }
@@ -177,6 +189,6 @@ mod tests {
             Arc::new(Int64Array::from(vec![Some(1), Some(-1), None])),
             Arc::new(StringArray::from(vec!["a", "b", "c"])),
         ];
-        assert_eq!(assign_buckets(&keys, 3, 1024), [512, 510, 281]);
+        assert_eq!(assign_buckets(&keys, 3, 1024, 0), [512, 510, 281]);
     }
 }

@@ -1,0 +1,109 @@
+//! Measuring, concatenating and compacting record batches.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions, make_array};
+use arrow::compute::concat_batches;
+use arrow::datatypes::DataType;
+use datafusion::common::Result;
+
+/// More rows would take too long to process between two preemption points.
+const MAX_GROUP_ROW_COUNT: usize = 64 << 10;
+
+/// Consecutive batches that will become one.
+#[derive(Default)]
+pub(crate) struct BatchGroup {
+    batches: Vec<RecordBatch>,
+    row_count: usize,
+    size_bytes: usize,
+}
+
+impl BatchGroup {
+    pub(crate) fn push(&mut self, rows: RecordBatch) {
+        if rows.num_rows() > 0 {
+            self.row_count += rows.num_rows();
+            self.size_bytes += measure_batch(&rows);
+            self.batches.push(rows);
+        }
+    }
+
+    pub(crate) fn get_size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    pub(crate) fn has_maximum_rows(&self) -> bool {
+        self.row_count >= MAX_GROUP_ROW_COUNT
+    }
+
+    /// Empties the group, and returns its rows if it had any.
+    pub(crate) fn take_concatenated(&mut self) -> Result<Option<RecordBatch>> {
+        concatenate_batches(&std::mem::take(self).batches)
+    }
+}
+
+/// Returns `None` if there are no `batches`.
+pub(crate) fn concatenate_batches(batches: &[RecordBatch]) -> Result<Option<RecordBatch>> {
+    Ok(batches.first().map(|first| concat_batches(first.schema_ref(), batches)).transpose()?)
+}
+
+/// Returns the size of the values in `batch`, without the unused parts of shared buffers.
+pub(crate) fn measure_batch(batch: &RecordBatch) -> usize {
+    let measure_column = |column: &ArrayRef| match column.data_type() {
+        DataType::Utf8View => {
+            column.len() * size_of::<u128>() + column.as_string_view().total_buffer_bytes_used()
+        }
+        DataType::BinaryView => {
+            column.len() * size_of::<u128>() + column.as_binary_view().total_buffer_bytes_used()
+        }
+        _ => column.to_data().get_slice_memory_size().unwrap_or(column.get_buffer_memory_size()),
+    };
+    batch.columns().iter().map(measure_column).sum()
+}
+
+/// Copies the strings that `batch` refers to. A view array otherwise keeps whole Parquet pages in
+/// memory, and IPC would send them.
+pub(crate) fn compact_batch(batch: &RecordBatch) -> Result<RecordBatch> {
+    map_columns(batch, compact_column)
+}
+
+fn compact_column(column: &ArrayRef) -> Result<ArrayRef> {
+    Ok(match column.data_type() {
+        DataType::Utf8View => Arc::new(column.as_string_view().gc()),
+        DataType::BinaryView => Arc::new(column.as_binary_view().gc()),
+        data_type if data_type.is_nested() => {
+            let data = column.to_data();
+            let children = (data.child_data().iter())
+                .map(|child| Ok(compact_column(&make_array(child.clone()))?.to_data()))
+                .collect::<Result<_>>()?;
+            make_array(data.into_builder().child_data(children).build()?)
+        }
+        _ => Arc::clone(column),
+    })
+}
+
+pub(crate) fn map_columns(
+    batch: &RecordBatch,
+    map_column: impl Fn(&ArrayRef) -> Result<ArrayRef>,
+) -> Result<RecordBatch> {
+    let columns = batch.columns().iter().map(map_column).collect::<Result<_>>()?;
+    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+    Ok(RecordBatch::try_new_with_options(batch.schema(), columns, &options)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{StringViewArray, StructArray};
+
+    use super::*;
+
+    #[test]
+    fn compaction_releases_unreferenced_strings_at_any_depth() {
+        let text = (0..10_000).map(|index| format!("longer than an inline view {index}"));
+        let text: ArrayRef = Arc::new(StringViewArray::from_iter_values(text));
+        let nested = Arc::new(StructArray::try_from(vec![("text", Arc::clone(&text))]).unwrap());
+        let batch = RecordBatch::try_from_iter([("text", text), ("nested", nested)]).unwrap();
+        let compacted = compact_batch(&batch.slice(5, 2)).unwrap();
+        assert_eq!(compacted, batch.slice(5, 2));
+        assert!(compacted.get_array_memory_size() < 2_000);
+    }
+}

@@ -1,0 +1,233 @@
+//! A hash join that partitions both inputs on disk if its build side exceeds memory.
+
+use std::collections::VecDeque;
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use arrow::datatypes::SchemaRef;
+use datafusion::common::Result;
+use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::physical_expr::PhysicalExprRef;
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::joins::{HashJoinExec, PartitionMode};
+use datafusion::physical_plan::limit::LocalLimitExec;
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use shoal_planner::{BatchStream, OperatorExec, PlanRef, RowSource, StreamOperator, has_order};
+
+use crate::batches::measure_batch;
+use crate::output::Output;
+use crate::resources::AttemptResources;
+use crate::stage::replace_children;
+use crate::writer::Partitioner;
+use crate::yielding::{YieldExec, yield_between_batches};
+
+const PARTITION_COUNT: u32 = 32;
+/// A partition that is still too large after this many passes consists of a few keys.
+const MAX_PASS_COUNT: u64 = 3;
+/// What a hash table needs for each row, besides two copies of its values.
+const TABLE_ROW_BYTES: usize = 32;
+
+/// Runs `join` on other inputs than its own.
+#[derive(Clone)]
+pub(crate) struct SpillingJoin {
+    join: Arc<HashJoinExec>,
+}
+
+impl SpillingJoin {
+    /// Returns `plan`, made able to spill if it is a hash join whose partitions are independent.
+    pub(crate) fn wrap_join(plan: PlanRef) -> Result<PlanRef> {
+        let Some(join) = plan.downcast_ref::<HashJoinExec>() else { return Ok(plan) };
+        if join.null_aware || has_order(&plan) {
+            return Ok(plan);
+        }
+        let inputs = vec![Arc::clone(join.left()), Arc::clone(join.right())];
+        let operator = Self { join: Arc::new(join.builder().build()?) };
+        let wrapped = OperatorExec::create_plan(operator, inputs, plan.schema());
+        Ok(match plan.fetch() {
+            Some(row_limit) => Arc::new(LocalLimitExec::new(wrapped, row_limit)),
+            None => wrapped,
+        })
+    }
+
+    /// `pass` is the number of times that the inputs have been partitioned.
+    fn join_streams(
+        self,
+        [mut build, probe]: [BatchStream; 2],
+        pass: u64,
+        context: Arc<TaskContext>,
+    ) -> BoxFuture<'static, Result<BatchStream>> {
+        let join_streams = async move {
+            let consumer = MemoryConsumer::new("a hash join").with_can_spill(pass < MAX_PASS_COUNT);
+            let reservation = consumer.register(context.memory_pool());
+            let mut buffered = VecDeque::new();
+            let mut outcome = Ok(());
+            while outcome.is_ok()
+                && let Some(batch) = build.try_next().await?
+            {
+                let size_bytes = batch.get_array_memory_size().min(2 * measure_batch(&batch));
+                outcome = reservation.try_grow(2 * size_bytes + TABLE_ROW_BYTES * batch.num_rows());
+                buffered.push_back(Ok(batch));
+            }
+            let buffered = release_when_read(stream::iter(buffered).boxed(), reservation);
+            match outcome {
+                Ok(()) => self.join_in_memory([buffered, probe], context),
+                Err(error) if pass == MAX_PASS_COUNT => Err(error),
+                Err(_) => {
+                    self.join_partitions([buffered.chain(build).boxed(), probe], pass, context)
+                        .await
+                }
+            }
+        };
+        join_streams.boxed()
+    }
+
+    fn join_in_memory(
+        &self,
+        inputs: [BatchStream; 2],
+        context: Arc<TaskContext>,
+    ) -> Result<BatchStream> {
+        let leaves = std::iter::zip(inputs, self.join.children())
+            .map(|(batches, original)| SingleUse::create_leaf(batches, original));
+        let join =
+            self.join.builder().reset_state().with_new_children(leaves.collect())?.build()?;
+        Ok(join.execute(0, context)?.boxed())
+    }
+
+    async fn join_partitions(
+        self,
+        [build, probe]: [BatchStream; 2],
+        pass: u64,
+        context: Arc<TaskContext>,
+    ) -> Result<BatchStream> {
+        let (build_keys, probe_keys) = self.join.on().iter().cloned().unzip();
+        let build = partition_rows(build, build_keys, pass + 1, &context).await?;
+        let probe = partition_rows(probe, probe_keys, pass + 1, &context).await?;
+        let sizes = [&build, &probe].map(|output| output.estimate_bucket_bytes(PARTITION_COUNT));
+        let join_partition = move |partition: u32| {
+            let read = |output, input| read_partition(output, partition, input, &context);
+            let inputs = [read(&build, self.join.left())?, read(&probe, self.join.right())?];
+            let [build_bytes, probe_bytes] =
+                sizes.each_ref().map(|sizes| sizes[partition as usize]);
+            if build_bytes <= probe_bytes {
+                let joined = self.clone().join_streams(inputs, pass + 1, Arc::clone(&context));
+                Ok(joined.try_flatten_stream().boxed())
+            } else {
+                self.join_swapped(inputs, pass + 1, Arc::clone(&context))
+            }
+        };
+        Ok(stream::iter(0..PARTITION_COUNT).map(join_partition).try_flatten().boxed())
+    }
+
+    /// Builds the table from the probe side. No partitioning can divide a hot key of the build side.
+    fn join_swapped(
+        &self,
+        [build, probe]: [BatchStream; 2],
+        pass: u64,
+        context: Arc<TaskContext>,
+    ) -> Result<BatchStream> {
+        let swapped = self.join.swap_inputs(PartitionMode::CollectLeft)?;
+        // A projection above the swapped join may restore the order of the columns.
+        let (projection, inner) = match swapped.is::<HashJoinExec>() {
+            true => (None, &swapped),
+            false => (Some(&swapped), swapped.children()[0]),
+        };
+        let join = inner.downcast_ref::<HashJoinExec>().expect("a swapped hash join is one");
+        let join = Self { join: Arc::new(join.builder().build()?) };
+        let joined = join.join_streams([probe, build], pass, Arc::clone(&context));
+        let joined = joined.try_flatten_stream().boxed();
+        let Some(projection) = projection else { return Ok(joined) };
+        let leaf = SingleUse::create_leaf(joined, inner);
+        Ok(replace_children(projection, vec![leaf])?.execute(0, context)?.boxed())
+    }
+}
+
+impl StreamOperator for SpillingJoin {
+    fn execute(
+        &self,
+        inputs: &[PlanRef],
+        _: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<BatchStream> {
+        let open_input = |index: usize| {
+            let (input, context) = (Arc::clone(&inputs[index]), Arc::clone(&context));
+            async move { input.execute(0, context) }.try_flatten_stream().boxed()
+        };
+        let inputs = [open_input(0), open_input(1)];
+        Ok(self.clone().join_streams(inputs, 0, context).try_flatten_stream().boxed())
+    }
+}
+
+impl fmt::Display for SpillingJoin {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("SpillingJoin")
+    }
+}
+
+/// Writes `batches` to a spill file of their own, which lasts as long as the result.
+async fn partition_rows(
+    batches: BatchStream,
+    keys: Vec<PhysicalExprRef>,
+    seed: u64,
+    context: &TaskContext,
+) -> Result<Arc<Output>> {
+    let resources = AttemptResources::find(context)?;
+    let partitioner = Partitioner::Hash { keys, seed };
+    let mut writer = resources.create_disk_writer(PARTITION_COUNT);
+    let mut batches = yield_between_batches(batches);
+    while let Some(batch) = batches.try_next().await? {
+        writer.write_batch(batch, &partitioner)?;
+    }
+    writer.flush_chunk(&partitioner)?;
+    let written = writer.finish();
+    resources.spilled_bytes.fetch_add(written.spilled_bytes, Relaxed);
+    Ok(Arc::new(written.output))
+}
+
+fn read_partition(
+    output: &Arc<Output>,
+    partition: u32,
+    input: &PlanRef,
+    context: &Arc<TaskContext>,
+) -> Result<BatchStream> {
+    let output = Arc::clone(output);
+    let source = RowSource::Streamed(Arc::new(move || {
+        let output = Arc::clone(&output);
+        stream::iter(0..output.chunks.len())
+            .map(move |index| output.chunks[index].read_bucket(partition))
+            .map_ok(|batches| stream::iter(batches).map(Ok))
+            .try_flatten()
+            .boxed()
+    }));
+    Ok(yield_between_batches(source.execute(&[], input.schema(), Arc::clone(context))?))
+}
+
+/// Releases `reservation` as soon as `batches` is read, because the reader then reserves the rows.
+fn release_when_read(batches: BatchStream, reservation: MemoryReservation) -> BatchStream {
+    batches.inspect(move |_| _ = reservation.free()).boxed()
+}
+
+/// A leaf that returns a stream that is already open.
+struct SingleUse(Mutex<Option<BatchStream>>);
+
+impl SingleUse {
+    fn create_leaf(batches: BatchStream, original: &PlanRef) -> PlanRef {
+        let leaf = OperatorExec::create_plan(Self(Some(batches).into()), vec![], original.schema());
+        YieldExec::replace_operator(original, leaf)
+    }
+}
+
+impl StreamOperator for SingleUse {
+    fn execute(&self, _: &[PlanRef], _: SchemaRef, _: Arc<TaskContext>) -> Result<BatchStream> {
+        Ok(self.0.lock().take().expect("a hash join executes each input once"))
+    }
+}
+
+impl fmt::Display for SingleUse {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("SingleUse")
+    }
+}

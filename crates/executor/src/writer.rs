@@ -1,0 +1,148 @@
+//! Builds an [`Output`] from the batches of a pipeline.
+
+use std::sync::Arc;
+
+use arrow::array::{AsArray, RecordBatch, UInt32Array};
+use arrow::compute::take;
+use arrow::datatypes::UInt32Type;
+use datafusion::common::Result;
+use datafusion::execution::memory_pool::MemoryReservation;
+use datafusion::physical_expr::PhysicalExprRef;
+use shoal_planner::assign_buckets;
+
+use crate::batches::{BatchGroup, compact_batch, map_columns};
+use crate::output::{Chunk, Output};
+use crate::spill::SpillFile;
+
+/// Rows that all go to one bucket gain nothing from large chunks, and a chunk is the smallest page.
+const SINGLE_BUCKET_CHUNK_BYTES: usize = 1 << 20;
+
+/// Finds the bucket of each row.
+#[derive(Clone)]
+pub(crate) enum Partitioner {
+    Hash {
+        keys: Vec<PhysicalExprRef>,
+        seed: u64,
+    },
+    /// The last column is the bucket. It is not stored.
+    LastColumn,
+    Fixed(u32),
+}
+
+pub(crate) struct OutputWriter {
+    bucket_count: u32,
+    chunk_bytes: usize,
+    /// Chunks stay in memory while it can grow. Without it, all go to disk.
+    reservation: Option<MemoryReservation>,
+    spill_file: Arc<SpillFile>,
+    pending: BatchGroup,
+    output: Output,
+    spilled_bytes: u64,
+}
+
+pub(crate) struct WrittenOutput {
+    pub(crate) output: Output,
+    pub(crate) reservation: Option<MemoryReservation>,
+    pub(crate) spilled_bytes: u64,
+}
+
+impl OutputWriter {
+    pub(crate) fn new(
+        bucket_count: u32,
+        chunk_bytes: usize,
+        reservation: Option<MemoryReservation>,
+        spill_file: Arc<SpillFile>,
+    ) -> Self {
+        let (pending, output, spilled_bytes) = Default::default();
+        Self { bucket_count, chunk_bytes, reservation, spill_file, pending, output, spilled_bytes }
+    }
+
+    /// `partitioner` must be the same in all calls until the next [`Self::flush_chunk`].
+    pub(crate) fn write_batch(
+        &mut self,
+        batch: RecordBatch,
+        partitioner: &Partitioner,
+    ) -> Result<()> {
+        let chunk_bytes = match partitioner {
+            Partitioner::Fixed(_) => self.chunk_bytes.min(SINGLE_BUCKET_CHUNK_BYTES),
+            Partitioner::Hash { .. } | Partitioner::LastColumn => self.chunk_bytes,
+        };
+        self.pending.push(batch);
+        if self.pending.get_size_bytes() >= chunk_bytes || self.pending.has_maximum_rows() {
+            self.flush_chunk(partitioner)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn flush_chunk(&mut self, partitioner: &Partitioner) -> Result<()> {
+        let Some(rows) = self.pending.take_concatenated()? else { return Ok(()) };
+        let (rows, offsets) = partitioner.order_rows(rows, self.bucket_count)?;
+        let rows = compact_batch(&rows)?;
+        let has_memory = (self.reservation.as_ref())
+            .is_some_and(|reservation| reservation.try_grow(rows.get_array_memory_size()).is_ok());
+        let mut chunk = Chunk::new(rows, offsets);
+        if !has_memory {
+            self.spilled_bytes += chunk.spill_rows(&self.spill_file)?;
+        }
+        self.output.chunks.push(chunk);
+        Ok(())
+    }
+
+    /// Returns the chunks that have been flushed.
+    pub(crate) fn finish(self) -> WrittenOutput {
+        let Self { output, reservation, spilled_bytes, .. } = self;
+        WrittenOutput { output, reservation, spilled_bytes }
+    }
+}
+
+impl Partitioner {
+    /// Returns `rows` in the order of their buckets, and the offset of each bucket.
+    fn order_rows(
+        &self,
+        mut rows: RecordBatch,
+        bucket_count: u32,
+    ) -> Result<(RecordBatch, Vec<u32>)> {
+        let row_count = rows.num_rows();
+        match self {
+            Self::Hash { keys, seed } => {
+                let keys = (keys.iter())
+                    .map(|key| key.evaluate(&rows)?.into_array(row_count))
+                    .collect::<Result<Vec<_>>>()?;
+                let buckets = assign_buckets(&keys, row_count, bucket_count, *seed);
+                sort_by_bucket(&rows, &buckets, bucket_count)
+            }
+            Self::LastColumn => {
+                let buckets = rows.remove_column(rows.num_columns() - 1);
+                sort_by_bucket(&rows, buckets.as_primitive::<UInt32Type>().values(), bucket_count)
+            }
+            Self::Fixed(bucket) => {
+                let get_offset = |index| if index > *bucket { row_count as u32 } else { 0 };
+                Ok((rows, (0..=bucket_count).map(get_offset).collect()))
+            }
+        }
+    }
+}
+
+/// A counting sort.
+fn sort_by_bucket(
+    rows: &RecordBatch,
+    buckets: &[u32],
+    bucket_count: u32,
+) -> Result<(RecordBatch, Vec<u32>)> {
+    let mut offsets = vec![0; bucket_count as usize + 1];
+    for &bucket in buckets {
+        offsets[bucket as usize + 1] += 1;
+    }
+    for index in 1..offsets.len() {
+        offsets[index] += offsets[index - 1];
+    }
+    let mut cursors = offsets.clone();
+    let mut indexes = vec![0; buckets.len()];
+    for (row, &bucket) in buckets.iter().enumerate() {
+        let cursor = &mut cursors[bucket as usize];
+        indexes[*cursor as usize] = row as u32;
+        *cursor += 1;
+    }
+    let indexes = UInt32Array::from(indexes);
+    Ok((map_columns(rows, |column| Ok(take(column, &indexes, None)?))?, offsets))
+}

@@ -1,0 +1,92 @@
+//! Queries that exceed the memory of their nodes.
+
+use shoal_core::{AttemptError, ErrorKind};
+use shoal_planner::split_plan;
+
+use crate::failures::{create_graph, get_error_kind};
+use crate::harness::{Cluster, QUERY_ID, StageOutputs, create_assignment, list_strategies};
+use crate::tables::Tables;
+
+const MEMORY_LIMIT_BYTES: u64 = 8 << 20;
+
+/// Returns 120,000 orders and 80,000 items. Padded, each table is larger than a node's memory.
+fn start_cluster() -> (Tables, Cluster) {
+    (Tables::create_scaled_sample(200), Cluster::start_with_memory_limit(MEMORY_LIMIT_BYTES))
+}
+
+/// Returns `table` with `key` as the column `x`, and a wide column `p`.
+fn pad_table(table: &str, key: &str) -> String {
+    format!("(select {key} x, max(rpad(id::text, 90, 'p')) p from {table} group by id, k)")
+}
+
+#[tokio::test]
+async fn joins_of_every_type_spill() {
+    let (tables, mut cluster) = start_cluster();
+    let (left, right) = (pad_table("orders", "nullif(id, 7)"), pad_table("items", "id * 2"));
+    for join in [
+        "a join $r b on a.x = b.x and a.p >= b.p",
+        "a full join $r b on a.x = b.x and a.p > b.p",
+        "a where not exists (select 1 from $r b where a.x = b.x and a.p > b.p)",
+    ] {
+        let sql = format!(
+            "select count(*), sum(a.x), max(a.p) from {left} {}",
+            join.replace("$r", &right)
+        );
+        cluster.check_query(&tables, &sql, false).await;
+        assert!(cluster.summaries.iter().any(|summary| summary.spilled_bytes > 0));
+    }
+}
+
+#[tokio::test]
+async fn join_whose_build_side_is_one_key_swaps_its_inputs() {
+    let (tables, mut cluster) = start_cluster();
+    let (hot, unique) = (pad_table("items", "id - id"), pad_table("orders", "id"));
+    let sql =
+        format!("select count(*), max(a.p), max(b.p) from {hot} a full join {unique} b using (x)");
+    cluster.check_query(&tables, &sql, false).await;
+}
+
+#[tokio::test]
+async fn sorted_result_spills() {
+    let (tables, mut cluster) = start_cluster();
+    let sql = "select id, rpad(s, 60, 'p') from orders order by 2, d desc, id";
+    assert_eq!(cluster.check_query(&tables, sql, true).await, 120_000);
+    assert!(cluster.summaries.iter().any(|summary| summary.spilled_bytes > 0));
+}
+
+#[tokio::test]
+async fn aggregate_spills() {
+    let (tables, mut cluster) = start_cluster();
+    let sql = "select count(*) from (select distinct value * 7 % 600000 from generate_series(1, 700000) t (value))";
+    assert_eq!(cluster.run_graph(&create_graph(&tables, sql).await).await.unwrap(), ["600000"]);
+}
+
+#[tokio::test]
+async fn input_that_is_lost_while_it_streams_is_reported_as_lost() {
+    let (tables, mut cluster) = start_cluster();
+    let query = tables.plan_query("select count(*) from (select max(rpad(id::text, 90, 'p')) p from orders group by id) where p > ''").await;
+    let graph = split_plan(query.plan, &query.schema, &list_strategies()[0]).unwrap();
+    let mut outputs = StageOutputs::new();
+    cluster.run_next_stage(&graph, &mut outputs).await.unwrap();
+    let lost = outputs[0][0].0;
+    let assignment =
+        create_assignment(&graph, &outputs, (0..graph.stages[1].tasks.get_count()).collect());
+    let remove_output =
+        || cluster.executors[lost.holder.0 as usize].remove_output(QUERY_ID, lost.attempt_id);
+    let outcome = cluster.executors[0].run_attempt(assignment, remove_output).await;
+    assert_eq!(outcome, Err(AttemptError::InputsLost(vec![lost])));
+}
+
+#[tokio::test]
+async fn exceeding_a_limit_fails_only_that_query() {
+    let (tables, mut cluster) = start_cluster();
+    for sql in [
+        "select cardinality(array_agg(value)) from generate_series(1, 100000000) t (value)",
+        "select random(), random(), random() from generate_series(1, 100000000)",
+    ] {
+        let graph = create_graph(&tables, sql).await;
+        assert_eq!(get_error_kind(cluster.run_graph(&graph).await), ErrorKind::OutOfMemory);
+        cluster.release_query();
+        cluster.check_query(&tables, "select g, count(*) from orders group by g", false).await;
+    }
+}
