@@ -23,7 +23,7 @@ const PLANTED_BUGS: [PlantedBug; 6] = [
         original: "self.revoke_leases(context, &batch.leases);",
         replacement: "if !batch.leases.is_empty() {
             let (tasks, leases) = (batch.tasks.clone(), batch.leases.clone());
-            self.batches.insert(key, super::Batch { tasks, cost: batch.cost, leases });
+            self.batches.insert(key, super::Batch { tasks, cost: batch.cost, home: batch.home, leases });
         }",
     },
     PlantedBug {

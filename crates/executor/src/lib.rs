@@ -163,7 +163,7 @@ impl Executor {
         self.pool.get_meter().take_sample()
     }
 
-    /// Measures the slowdown of a node that has no work. It blocks for 150 ms.
+    /// Measures the slowdown of a node that has no work. It blocks for 60 ms.
     pub fn probe_slowdown(&self) -> f32 {
         slowdown::run_probe()
     }

@@ -1,62 +1,63 @@
-//! Measures how much CPU time the compute threads get while they hold work.
+//! Measures how much CPU time the process gets while its compute threads hold work.
+//!
+//! The time of its other threads counts as received, because they have priority over the compute
+//! threads: a node that reads or plans a lot is busy, not slow.
 
 use std::time::{Duration, Instant};
 
 use nix::time::{ClockId, clock_gettime};
 use parking_lot::Mutex;
 
-/// Spans several periods of a CPU quota, so that a sample includes the throttled time.
-const MIN_SAMPLE_TIME: Duration = Duration::from_millis(150);
-
-/// Totals over the compute threads since the last sample.
-#[derive(Default)]
-pub(crate) struct SlowdownMeter(Mutex<Usage>);
+/// Spans a period of a typical CPU quota, so that a sample includes the throttled time.
+const MIN_SAMPLE_TIME: Duration = Duration::from_millis(60);
 
 #[derive(Default)]
-struct Usage {
-    elapsed: Duration,
-    cpu_time: Duration,
+pub(crate) struct SlowdownMeter(Mutex<Sample>);
+
+#[derive(Default)]
+struct Sample {
+    /// The total over the compute threads.
+    busy_time: Duration,
+    cpu_time_at_start: Duration,
 }
 
-impl Usage {
-    fn measure(work: impl FnOnce()) -> Self {
-        let (start, cpu_start) = (Instant::now(), read_thread_cpu_time());
-        work();
-        Self { cpu_time: read_thread_cpu_time() - cpu_start, elapsed: start.elapsed() }
+impl Sample {
+    fn start() -> Self {
+        Self { busy_time: Duration::ZERO, cpu_time_at_start: read_process_cpu_time() }
     }
 
     fn compute_slowdown(&self) -> f32 {
-        self.elapsed.div_duration_f32(self.cpu_time.max(Duration::from_micros(1))).max(1.0)
+        let cpu_time = read_process_cpu_time() - self.cpu_time_at_start;
+        self.busy_time.div_duration_f32(cpu_time.max(Duration::from_micros(1))).max(1.0)
     }
 }
 
 impl SlowdownMeter {
     /// Runs one time slice, and returns its length.
     pub(crate) fn measure_slice(&self, work: impl FnOnce()) -> Duration {
-        let slice = Usage::measure(work);
-        let mut total = self.0.lock();
-        total.elapsed += slice.elapsed;
-        total.cpu_time += slice.cpu_time;
-        slice.elapsed
+        let start = Instant::now();
+        work();
+        let elapsed = start.elapsed();
+        self.0.lock().busy_time += elapsed;
+        elapsed
     }
 
     pub(crate) fn take_sample(&self) -> Option<f32> {
-        let mut total = self.0.lock();
-        (total.elapsed >= MIN_SAMPLE_TIME).then(|| std::mem::take(&mut *total).compute_slowdown())
+        let mut sample = self.0.lock();
+        (sample.busy_time >= MIN_SAMPLE_TIME)
+            .then(|| std::mem::replace(&mut *sample, Sample::start()).compute_slowdown())
     }
 }
 
 /// Occupies the calling thread for the length of one sample, and returns its slowdown.
 pub(crate) fn run_probe() -> f32 {
-    let start = Instant::now();
-    let spin = || {
-        while start.elapsed() < MIN_SAMPLE_TIME {
-            std::hint::spin_loop();
-        }
-    };
-    Usage::measure(spin).compute_slowdown()
+    let (sample, start) = (Sample::start(), Instant::now());
+    while start.elapsed() < MIN_SAMPLE_TIME {
+        std::hint::spin_loop();
+    }
+    Sample { busy_time: start.elapsed(), ..sample }.compute_slowdown()
 }
 
-fn read_thread_cpu_time() -> Duration {
-    clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).expect("POSIX defines this clock").into()
+fn read_process_cpu_time() -> Duration {
+    clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID).expect("POSIX defines this clock").into()
 }

@@ -57,6 +57,12 @@ impl Ledger {
         }
     }
 
+    /// Sets whether a late request is sent again. It is by default.
+    pub fn with_hedging(mut self, is_enabled: bool) -> Self {
+        self.store.is_hedging_enabled = is_enabled;
+        self
+    }
+
     /// Returns the time by the object store's clock, to within a second or two.
     ///
     /// Deadlines and retention use this time, so a node's own wall clock may be arbitrarily wrong.

@@ -67,6 +67,12 @@ impl Ledger {
         Ok(recent.map(|entry| keys::get_file_name(&entry.key).to_owned()).collect())
     }
 
+    /// Returns the latency of one small read, or `timeout` if it fails or takes longer.
+    pub async fn measure_latency(&self, timeout: Duration) -> Duration {
+        // No such object exists. A key for each node spreads the probes over the store.
+        self.store.measure_read(&format!("{}/{}", keys::MEMBERS, self.node_id), timeout).await
+    }
+
     /// Removes the registration of a node that shuts down.
     pub async fn deregister_member(&self, name: &str) -> Result<()> {
         self.store.delete(&[format!("{}/{name}", keys::MEMBERS)]).await

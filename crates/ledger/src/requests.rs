@@ -28,11 +28,17 @@ pub(crate) struct HedgedStore {
     store: Arc<dyn RecordStore>,
     read_latency: MeanLatency,
     write_latency: MeanLatency,
+    pub(crate) is_hedging_enabled: bool,
 }
 
 impl HedgedStore {
     pub(crate) fn new(store: Arc<dyn RecordStore>) -> Self {
-        Self { store, read_latency: MeanLatency::new(), write_latency: MeanLatency::new() }
+        Self {
+            store,
+            read_latency: MeanLatency::new(),
+            write_latency: MeanLatency::new(),
+            is_hedging_enabled: true,
+        }
     }
 
     pub(crate) fn get_uptime(&self) -> Duration {
@@ -46,6 +52,18 @@ impl HedgedStore {
     /// Reads an object whose size is about `expected_bytes`, or small.
     pub(crate) async fn get(&self, key: &str, expected_bytes: usize) -> Result<Option<Bytes>> {
         self.run_measured(&self.read_latency, key, expected_bytes, || self.store.get(key)).await
+    }
+
+    /// Returns the latency of one read, or `timeout` if it fails or takes longer.
+    pub(crate) async fn measure_read(&self, key: &str, timeout: Duration) -> Duration {
+        let started_at = self.get_uptime();
+        match select(self.store.get(key), self.store.sleep(timeout)).await {
+            Either::Left((Ok(_), _)) => return timeout.min(self.get_uptime() - started_at),
+            // Waiting keeps a caller from repeating a request that fails at once.
+            Either::Left((Err(_), remaining_time)) => remaining_time.await,
+            Either::Right(_) => {}
+        }
+        timeout
     }
 
     pub(crate) async fn put(&self, key: &str, value: Bytes) -> Result<()> {
@@ -121,7 +139,8 @@ impl HedgedStore {
         let mut cause = String::from("no reply");
         while !remaining.is_zero() {
             requests.push(send_request());
-            let delay = hedge_delay.min(remaining);
+            let delay =
+                if self.is_hedging_enabled { hedge_delay.min(remaining) } else { remaining };
             let started_at = self.get_uptime();
             let reply = match select(requests.next(), pin!(self.store.sleep(delay))).await {
                 Either::Left((reply, _)) => reply,

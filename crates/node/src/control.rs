@@ -12,12 +12,14 @@ use futures::TryStreamExt;
 use shoal_cluster::{Cluster, ClusterEvent, Member};
 use shoal_core::{
     Assignment, AttemptError, AttemptId, Error, ErrorKind, NodeId, OutputLocation, QueryId, Result,
-    WorkloadClass,
 };
 use shoal_executor::Executor;
 use shoal_ledger::{Ledger, Manifest, QueryHeader};
 use shoal_monitor::History;
-use shoal_scheduler::{Action, Event, FinishedAttempt, Progress, Scheduler, Submission};
+use shoal_scheduler::{
+    Action, AdmissionPhase, AdmissionRequest, Event, FinishedAttempt, Progress, Scheduler,
+    SchedulerOptions, Submission,
+};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{AbortHandle, JoinSet};
@@ -38,7 +40,7 @@ pub(crate) struct NodeState {
 
 enum Command {
     Event(Event),
-    CheckAdmission(WorkloadClass, usize, oneshot::Sender<Result<()>>),
+    CheckAdmission(AdmissionRequest, oneshot::Sender<Result<()>>),
     Submit(Submission, AcceptSender),
     WaitForOutcome(QueryId, OutcomeSender),
     Cancel(Arc<QueryHeader>, NodeId, OutcomeSender),
@@ -54,15 +56,11 @@ pub(crate) struct ControlHandle {
 
 impl ControlHandle {
     /// See [`Scheduler::check_admission`].
-    pub(crate) async fn check_admission(
-        &self,
-        class: WorkloadClass,
-        planning_count: usize,
-    ) -> Result<()> {
-        self.call(|sender| Command::CheckAdmission(class, planning_count, sender)).await
+    pub(crate) async fn check_admission(&self, request: AdmissionRequest) -> Result<()> {
+        self.call(|sender| Command::CheckAdmission(request, sender)).await
     }
 
-    /// Returns once the ledger has a durable record of the query.
+    /// Returns once the ledger has a durable record of the query, or with the busy error.
     pub(crate) async fn submit_query(&self, submission: Submission) -> Result<Progress> {
         self.call(|sender| Command::Submit(submission, sender)).await
     }
@@ -130,6 +128,7 @@ impl ControlLoop {
         executor: Arc<Executor>,
         ledger: Arc<Ledger>,
         history: Arc<History>,
+        options: SchedulerOptions,
     ) -> Self {
         let local = convert_member(&cluster.get_local_member());
         let thread_count = local.thread_count as usize;
@@ -141,7 +140,7 @@ impl ControlLoop {
         });
         let (command_sender, commands) = mpsc::unbounded_channel();
         Self {
-            scheduler: Scheduler::new(local, ENGINE_VERSION.to_owned(), Instant::now()),
+            scheduler: Scheduler::new(local, ENGINE_VERSION.to_owned(), options, Instant::now()),
             cluster,
             executor,
             ledger,
@@ -190,13 +189,10 @@ impl ControlLoop {
     fn handle_command(&mut self, command: Command) {
         match command {
             Command::Event(event) => self.handle_event(event),
-            Command::CheckAdmission(class, planning_count, sender) => {
-                drop(sender.send(self.scheduler.check_admission(class, planning_count)));
+            Command::CheckAdmission(request, sender) => {
+                drop(sender.send(self.scheduler.check_admission(Instant::now(), &request)));
             }
-            Command::Submit(submission, sender) => {
-                self.waiters.add_accept_waiter(submission.header.query_id, sender);
-                self.handle_event(Event::Submitted(submission));
-            }
+            Command::Submit(submission, sender) => self.submit_query(submission, sender),
             Command::WaitForOutcome(query_id, sender) => {
                 match self.waiters.get_recent_manifest(query_id) {
                     Some(manifest) => drop(sender.send(Ok(manifest))),
@@ -212,6 +208,17 @@ impl ControlLoop {
             }
             Command::Inspect(inspect) => inspect(&self.scheduler),
         }
+    }
+
+    fn submit_query(&mut self, submission: Submission, sender: AcceptSender) {
+        let QueryHeader { query_id, priority, user, .. } = &*submission.header;
+        let phase = AdmissionPhase::AfterPlanning;
+        let request = AdmissionRequest { class: priority.class, user: user.clone(), phase };
+        if let Err(error) = self.scheduler.check_admission(Instant::now(), &request) {
+            return drop(sender.send(Err(error)));
+        }
+        self.waiters.add_accept_waiter(*query_id, sender);
+        self.handle_event(Event::Submitted(submission));
     }
 
     fn handle_cluster_event(&mut self, event: ClusterEvent) {

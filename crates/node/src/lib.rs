@@ -26,4 +26,5 @@ mod waiters;
 
 pub use node::{Node, NodeAddresses};
 pub use options::NodeOptions;
+pub use shoal_scheduler::{Mechanism, SchedulerOptions};
 pub use version::ENGINE_VERSION;

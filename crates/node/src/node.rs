@@ -14,7 +14,7 @@ use shoal_executor::{Executor, ExecutorOptions};
 use shoal_ledger::Ledger;
 use shoal_monitor::{History, Monitor, QueryLog};
 use shoal_scan::ScanContext;
-use shoal_scheduler::Event;
+use shoal_scheduler::{Event, Mechanism};
 use shoal_server::{ServerOptions, serve_flight, serve_http, serve_postgres};
 use shoal_storage::Storage;
 use tokio::net::{TcpListener, TcpSocket};
@@ -85,11 +85,13 @@ impl Node {
         if options.peer_secret.is_none() {
             require_loopback("--peer-listen", options.peer_listen, "peer_secret")?;
         }
+        let is_hedging_enabled = options.scheduler.is_enabled(Mechanism::Hedging);
+        storage.set_hedging(is_hedging_enabled);
         let catalog =
             Catalog::open(&options.catalog_url, storage.clone(), options.get_file_index_bytes())
                 .await?;
-        let ledger =
-            Arc::new(Ledger::new(id, Arc::new(LedgerStore::open(&storage, &options.ledger_url)?)));
+        let ledger_store = Arc::new(LedgerStore::open(&storage, &options.ledger_url)?);
+        let ledger = Arc::new(Ledger::new(id, ledger_store).with_hedging(is_hedging_enabled));
 
         let query_log_directory = storage.resolve(&options.get_query_log_url())?;
 
@@ -99,8 +101,13 @@ impl Node {
         let executor = create_executor(id, &options, storage, &cluster)?;
         let seeds = join_cluster(&ledger, &cluster).await?;
         let history = Arc::new(History::new(id, options.get_history_bytes()));
-        let control_loop =
-            ControlLoop::new(cluster.clone(), executor.clone(), ledger.clone(), history.clone());
+        let control_loop = ControlLoop::new(
+            cluster.clone(),
+            executor.clone(),
+            ledger.clone(),
+            history.clone(),
+            options.scheduler.clone(),
+        );
         let control = control_loop.get_handle();
         let inspector = NodeInspector::new(cluster.clone(), control.clone(), &options);
         let monitor = Arc::new(Monitor::new(history, Box::new(inspector)));

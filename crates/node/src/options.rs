@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use shoal_cluster::PeerSecret;
+use shoal_scheduler::SchedulerOptions;
 use shoal_server::Users;
 
 /// The configuration of a node.
@@ -38,6 +39,8 @@ pub struct NodeOptions {
     pub result_retention: Duration,
     /// How many days after its end a day of the query log is deleted. With 0, there is no log.
     pub query_log_days: u32,
+    /// The limits of users, and the mechanisms that are switched off.
+    pub scheduler: SchedulerOptions,
 }
 
 impl NodeOptions {

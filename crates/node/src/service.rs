@@ -12,15 +12,13 @@ use bytes::Bytes;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use metrics_exporter_prometheus::PrometheusHandle;
 use sha2::{Digest, Sha256};
-use shoal_core::{
-    Error, ErrorKind, NodeId, Priority, QueryId, QueryState, QueryStatus, Result, WorkloadClass,
-};
+use shoal_core::{Error, ErrorKind, NodeId, Priority, QueryId, QueryState, QueryStatus, Result};
 use shoal_ledger::{
     Ledger, Lookup, Manifest, Outcome, QueryHeader, SavedResult, report_unknown_query,
 };
 use shoal_monitor::{Monitor, PlanningTimes, QueryRecord, QueryReport};
 use shoal_planner::SplitOptions;
-use shoal_scheduler::{Progress, Submission};
+use shoal_scheduler::{AdmissionPhase, AdmissionRequest, Progress, Submission};
 use shoal_server::{QueryRequest, QueryResult, QueryService};
 use shoal_sql::{Description, Query, Session};
 
@@ -66,7 +64,7 @@ impl QueryService for NodeService {
         {
             return Ok(self.describe_progress(&progress));
         }
-        let permit = self.admit_query(request.session.get_workload_class()).await?;
+        let permit = self.admit_query(&request.session).await?;
         let submission = self.plan_submission(request, keyed_id).await?;
         self.owners.record_owner(&submission.header);
         drop(permit);
@@ -117,9 +115,12 @@ impl QueryService for NodeService {
 impl NodeService {
     /// Refuses the query if the cluster is busy. The returned value counts it as waiting until it
     /// is dropped, because the scheduler does not see a query that is still being planned.
-    async fn admit_query(&self, class: WorkloadClass) -> Result<Arc<()>> {
+    async fn admit_query(&self, session: &Session) -> Result<Arc<()>> {
+        let (class, user) = (session.get_workload_class(), session.get_user().to_owned());
         let permits = &self.planning_permits[class as usize];
-        self.control.check_admission(class, Arc::strong_count(permits) - 1).await?;
+        let phase =
+            AdmissionPhase::BeforePlanning { planning_count: Arc::strong_count(permits) - 1 };
+        self.control.check_admission(AdmissionRequest { class, user, phase }).await?;
         Ok(Arc::clone(permits))
     }
 

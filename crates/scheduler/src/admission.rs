@@ -1,63 +1,231 @@
-//! Decides whether this node accepts another query, from the work that already waits for it.
+//! Decides whether this node accepts another query, from the queries that are unfinished.
 //!
-//! Tasks are homed by hash, so a worker's backlog is a sample of the cluster's. It grows as soon as
-//! any driver offers a query's tasks, which keeps all nodes from admitting into the same capacity.
+//! A query is offered to most nodes of its group, and they all hear when it finishes. So each of
+//! them can count the group's queue without asking anyone, and the count rises within a round trip
+//! of an admission anywhere. That keeps the nodes from all admitting into the same free capacity.
 
-use std::collections::VecDeque;
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
-use shoal_core::{Error, ErrorKind, Result, WorkloadClass};
+use shoal_core::{Error, ErrorKind, NodeId, QueryId, Result, WorkloadClass};
+use xxhash_rust::xxh3::xxh3_64;
 
-/// Leaves a third of a dashboard's 3 s for later stages and for the ledger.
-const MAX_DASHBOARD_BACKLOG: Duration = Duration::from_secs(2);
-const MAX_ANALYST_BACKLOG: Duration = Duration::from_secs(30);
+use crate::window::{Window, find_median, find_percentile};
+use crate::{Mechanism, SchedulerOptions};
+
+/// Leaves a third of a dashboard's 3 s for the catalog, the ledger and the error of the estimate.
+const MAX_DASHBOARD_WAIT: Duration = Duration::from_secs(2);
+const MAX_ANALYST_WAIT: Duration = Duration::from_secs(30);
+/// A queue that stays long is not a burst, and a short one keeps the cluster as busy. The limit
+/// then falls to this share.
+const SUSTAINED_OVERLOAD_SHARE: f64 = 0.3;
 /// So few queries are never an overload, however heavy the recent ones were.
-const MIN_QUERY_LIMIT: usize = 16;
+const MIN_QUERY_LIMIT: usize = 24;
 /// Bounds the memory of waiting queries, however light the recent ones were.
 const MAX_QUERY_LIMIT: usize = 2048;
-const SAMPLE_COUNT: usize = 63;
 
-/// The compute time that this node spent on each recent query of one class.
-#[derive(Default)]
-pub(crate) struct QueryCosts {
-    samples: VecDeque<Duration>,
-    median: Duration,
+/// The compute time of a query on one node, until some have been measured.
+const INITIAL_COMPUTE_TIME: Duration = Duration::from_millis(4);
+const PLANNING_TIME: Duration = Duration::from_millis(4);
+/// Covers messages, planning and the other class's share, until a long queue has been timed.
+const OVERHEAD_FACTOR: f64 = 1.25;
+/// The part of a query's duration that is spent on the store, whatever the queue.
+const UNQUEUED_DURATION: Duration = Duration::from_millis(300);
+/// A live driver sends each worker a message more often.
+const MAX_DRIVER_SILENCE: Duration = Duration::from_secs(4);
+
+/// Identifies a user among the nodes.
+pub(crate) type UserKey = u64;
+
+pub(crate) fn derive_user_key(user: &str) -> UserKey {
+    xxh3_64(user.as_bytes())
 }
 
-impl QueryCosts {
-    pub(crate) fn record_query(&mut self, compute_time: Duration) {
-        if self.samples.len() == SAMPLE_COUNT {
-            self.samples.pop_front();
+/// A query that asks to be admitted.
+#[derive(Clone, Debug)]
+pub struct AdmissionRequest {
+    /// Its class.
+    pub class: WorkloadClass,
+    /// Its user.
+    pub user: String,
+    /// When it asks.
+    pub phase: AdmissionPhase,
+}
+
+/// A query asks twice. The first check saves the work of planning it. The second sees the queries
+/// that other nodes admitted meanwhile.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AdmissionPhase {
+    /// It has just arrived.
+    BeforePlanning {
+        /// The queries of its class that this node is planning.
+        planning_count: usize,
+    },
+    /// Its accept record is about to be written.
+    AfterPlanning,
+}
+
+/// The unfinished queries of one class, as far as this node takes part in them.
+pub(crate) struct QueryQueue {
+    class: WorkloadClass,
+    thread_count: u32,
+    entries: BTreeMap<QueryId, Entry>,
+    compute_times: Window<Duration, 63>,
+    mean_compute_time: Duration,
+    /// For queries that met a long queue: when each finished, and its wait for each query ahead.
+    observed_intervals: Window<(Instant, Duration), 15>,
+    /// The time that each unfinished query adds to the wait of a new one.
+    service_interval: Duration,
+    is_overloaded: bool,
+    /// Since when the wait has contradicted `is_overloaded`.
+    contradicted_since: Option<Instant>,
+}
+
+struct Entry {
+    user: UserKey,
+    driver: NodeId,
+    arrived_at: Instant,
+    heard_at: Instant,
+    /// The number of unfinished queries at its arrival.
+    position: usize,
+}
+
+impl QueryQueue {
+    pub(crate) fn new(class: WorkloadClass, thread_count: u32) -> Self {
+        Self {
+            class,
+            thread_count,
+            entries: BTreeMap::new(),
+            compute_times: Window::default(),
+            mean_compute_time: INITIAL_COMPUTE_TIME,
+            observed_intervals: Window::default(),
+            service_interval: INITIAL_COMPUTE_TIME / thread_count,
+            is_overloaded: false,
+            contradicted_since: None,
         }
-        self.samples.push_back(compute_time);
-        let mut samples = Vec::from(self.samples.clone());
-        self.median = *samples.select_nth_unstable((self.samples.len() - 1) / 2).1;
     }
 
-    /// Returns the busy error unless `thread_count` threads finish `waiting_count` queries in time.
-    pub(crate) fn check_backlog(
-        &self,
-        class: WorkloadClass,
-        waiting_count: usize,
-        thread_count: u32,
-    ) -> Result<()> {
-        let backlog = self.median * waiting_count as u32 / thread_count;
-        let max_backlog = match class {
-            WorkloadClass::Dashboard => MAX_DASHBOARD_BACKLOG,
-            WorkloadClass::Analyst => MAX_ANALYST_BACKLOG,
+    /// Returns how long this node computes for `query_count` typical queries.
+    pub(crate) fn estimate_compute_time(&self, query_count: usize) -> Duration {
+        self.mean_compute_time * query_count as u32 / self.thread_count
+    }
+
+    /// Adds a query, or notes that its driver is alive.
+    pub(crate) fn add_query(&mut self, now: Instant, id: QueryId, user: UserKey, driver: NodeId) {
+        let position = self.entries.len();
+        let entry = Entry { user, driver, arrived_at: now, heard_at: now, position };
+        let entry = self.entries.entry(id).or_insert(entry);
+        (entry.driver, entry.heard_at) = (driver, now);
+    }
+
+    pub(crate) fn remove_driver(&mut self, driver: NodeId) {
+        self.entries.retain(|_, entry| entry.driver != driver);
+    }
+
+    /// Removes a query on which this node spent `compute_time`.
+    pub(crate) fn finish_query(&mut self, now: Instant, id: QueryId, compute_time: Duration) {
+        let Some(entry) = self.entries.remove(&id) else { return };
+        if entry.position >= MIN_QUERY_LIMIT && now < entry.heard_at + MAX_DRIVER_SILENCE {
+            let wait = (now - entry.arrived_at).saturating_sub(UNQUEUED_DURATION);
+            self.observed_intervals.push((now, wait / entry.position as u32));
+        }
+        // The cap keeps one heavy or cold query from refusing the next hundred.
+        self.compute_times.push(compute_time);
+        let cap = 2 * find_percentile(self.compute_times.iter(), 90).unwrap_or_default();
+        let total: Duration = self.compute_times.iter().map(|time| time.min(cap)).sum();
+        self.mean_compute_time = total / self.compute_times.iter().len() as u32;
+        self.update_estimates(now);
+    }
+
+    fn get_max_wait(&self) -> Duration {
+        match self.class {
+            WorkloadClass::Dashboard => MAX_DASHBOARD_WAIT,
+            WorkloadClass::Analyst => MAX_ANALYST_WAIT,
+        }
+    }
+
+    /// Compute time is known before a queue forms. The waits of a long queue also reflect whatever
+    /// else limits the cluster, such as a busier node or the store.
+    fn update_estimates(&mut self, now: Instant) {
+        let max_wait = self.get_max_wait();
+        self.observed_intervals.retain(|&(finished_at, _)| now < finished_at + 2 * max_wait);
+        let observed = find_median(self.observed_intervals.iter().map(|(_, interval)| interval));
+        let computed = self.estimate_compute_time(1).mul_f64(OVERHEAD_FACTOR);
+        self.service_interval = computed.max(observed.unwrap_or_default());
+
+        let wait = self.service_interval * self.entries.len() as u32;
+        let is_contradicted = if self.is_overloaded {
+            wait < max_wait.mul_f64(SUSTAINED_OVERLOAD_SHARE / 2.0)
+        } else {
+            wait > max_wait * 2 / 3
         };
-        if waiting_count < MIN_QUERY_LIMIT
-            || (waiting_count < MAX_QUERY_LIMIT && backlog < max_backlog)
-        {
+        let period = if self.is_overloaded { max_wait / 2 } else { max_wait };
+        if !is_contradicted {
+            self.contradicted_since = None;
+        } else if now >= *self.contradicted_since.get_or_insert(now) + period {
+            self.is_overloaded = !self.is_overloaded;
+            self.contradicted_since = None;
+        }
+    }
+
+    /// Returns the busy error unless the query would finish in time, within its user's limit.
+    pub(crate) fn check_admission(
+        &mut self,
+        now: Instant,
+        request: &AdmissionRequest,
+        options: &SchedulerOptions,
+    ) -> Result<()> {
+        self.entries.retain(|_, entry| now < entry.heard_at + MAX_DRIVER_SILENCE);
+        self.update_estimates(now);
+        let (planning_count, limit_share) = match request.phase {
+            AdmissionPhase::BeforePlanning { planning_count } if self.is_overloaded => {
+                (planning_count, SUSTAINED_OVERLOAD_SHARE)
+            }
+            AdmissionPhase::BeforePlanning { planning_count } => (planning_count, 1.0),
+            AdmissionPhase::AfterPlanning if self.is_overloaded => {
+                (0, 1.5 * SUSTAINED_OVERLOAD_SHARE)
+            }
+            AdmissionPhase::AfterPlanning => (0, 1.0),
+        };
+        let query_count = self.entries.len() + planning_count;
+        let wait =
+            self.service_interval * query_count as u32 + PLANNING_TIME * planning_count as u32;
+        let max_wait = self.get_max_wait().mul_f64(limit_share);
+        let has_room = query_count < MIN_QUERY_LIMIT
+            || (query_count < MAX_QUERY_LIMIT && wait < max_wait)
+            || (wait < 2 * max_wait && self.is_below_fair_share(derive_user_key(&request.user)));
+        if has_room || !options.is_enabled(Mechanism::Admission) {
             return Ok(());
         }
-        metrics::counter!("shoal_queries_refused_total", "class" => class.get_name()).increment(1);
-        let message = format!(
-            "the cluster is busy: {waiting_count} {class} queries are waiting, with about {:.1} s of work",
-            backlog.as_secs_f64()
-        );
-        Err(Error::new(ErrorKind::Busy, message))
+        let (class, seconds) = (self.class, wait.as_secs_f64());
+        Err(refuse_query(
+            class,
+            format!(
+                "the cluster is busy: {query_count} {class} queries are waiting, with about {seconds:.1} s of work"
+            ),
+        ))
     }
+
+    pub(crate) fn count_user_queries(&self, user: UserKey) -> usize {
+        self.entries.values().filter(|entry| entry.user == user).count()
+    }
+
+    /// Analysts take turns, so one with few queries does not wait for another's queue.
+    fn is_below_fair_share(&self, user: UserKey) -> bool {
+        if self.class != WorkloadClass::Analyst {
+            return false;
+        }
+        let mut query_counts = BTreeMap::from([(user, 0)]);
+        for entry in self.entries.values() {
+            *query_counts.entry(entry.user).or_default() += 1;
+        }
+        2 * query_counts[&user] * query_counts.len() < self.entries.len()
+    }
+}
+
+pub(crate) fn refuse_query(class: WorkloadClass, message: String) -> Error {
+    metrics::counter!("shoal_queries_refused_total", "class" => class.get_name()).increment(1);
+    Error::new(ErrorKind::Busy, message)
 }
 
 #[cfg(test)]
@@ -65,30 +233,109 @@ mod tests {
     use WorkloadClass::{Analyst, Dashboard};
 
     use super::*;
+    use crate::testing::get_start_time;
 
-    fn create_costs(sample_millis: &[u64]) -> QueryCosts {
-        let mut costs = QueryCosts::default();
-        sample_millis.iter().for_each(|&millis| costs.record_query(Duration::from_millis(millis)));
-        costs
+    struct Fixture {
+        queue: QueryQueue,
+        now: Instant,
+        query_count: u128,
+    }
+
+    impl Fixture {
+        fn new(class: WorkloadClass, thread_count: u32, compute_millis: &[u64]) -> Self {
+            let queue = QueryQueue::new(class, thread_count);
+            let mut fixture = Self { queue, now: get_start_time(), query_count: 0 };
+            for &millis in compute_millis {
+                fixture.admit_query("maria");
+                fixture.finish_oldest(millis);
+            }
+            fixture
+        }
+
+        fn admit_query(&mut self, user: &str) -> bool {
+            let phase = AdmissionPhase::BeforePlanning { planning_count: 0 };
+            let request = AdmissionRequest { class: self.queue.class, user: user.into(), phase };
+            if let Err(error) = self.queue.check_admission(self.now, &request, &Default::default())
+            {
+                assert_eq!(error.kind, ErrorKind::Busy);
+                return false;
+            }
+            self.query_count += 1;
+            let query_id = QueryId(self.query_count);
+            self.queue.add_query(self.now, query_id, derive_user_key(user), NodeId(1));
+            true
+        }
+
+        /// Returns the length of the full queue.
+        fn fill_queue(&mut self) -> usize {
+            while self.admit_query("maria") {}
+            self.queue.entries.len()
+        }
+
+        fn finish_oldest(&mut self, compute_millis: u64) {
+            let query_id = *self.queue.entries.keys().next().unwrap();
+            self.queue.finish_query(self.now, query_id, Duration::from_millis(compute_millis));
+        }
+
+        /// Finishes a query every `interval_millis` for 10 s, and refills the queue after each.
+        fn sustain_overload(&mut self, interval_millis: u64, compute_millis: u64) -> usize {
+            for _ in 0..10_000 / interval_millis {
+                self.fill_queue();
+                self.now += Duration::from_millis(interval_millis);
+                self.queue.entries.values_mut().for_each(|entry| entry.heard_at = self.now);
+                self.finish_oldest(compute_millis);
+            }
+            self.fill_queue()
+        }
     }
 
     #[test]
-    fn backlog_is_limited_by_class_and_threads() {
-        let costs = create_costs(&[50]);
-        assert!(costs.check_backlog(Dashboard, 39, 1).is_ok());
-        assert_eq!(costs.check_backlog(Dashboard, 40, 1).unwrap_err().kind, ErrorKind::Busy);
-        assert!(costs.check_backlog(Dashboard, 40, 2).is_ok());
-        assert!(costs.check_backlog(Analyst, 40, 1).is_ok());
+    fn burst_is_limited_by_class_and_threads() {
+        assert_eq!(Fixture::new(Dashboard, 1, &[40]).fill_queue(), 40);
+        assert_eq!(Fixture::new(Dashboard, 2, &[40]).fill_queue(), 80);
+        assert_eq!(Fixture::new(Analyst, 1, &[40]).fill_queue(), 600);
     }
 
     #[test]
     fn one_heavy_query_refuses_nothing() {
-        assert!(create_costs(&[10, 600_000, 10]).check_backlog(Dashboard, 100, 1).is_ok());
+        assert!(Fixture::new(Dashboard, 1, &[10, 600_000, 10]).fill_queue() > 100);
     }
 
     #[test]
-    fn new_node_admits_a_burst_up_to_the_limit() {
-        assert!(create_costs(&[]).check_backlog(Dashboard, MAX_QUERY_LIMIT - 1, 1).is_ok());
-        assert!(create_costs(&[]).check_backlog(Dashboard, MAX_QUERY_LIMIT, 1).is_err());
+    fn new_node_admits_a_refresh_of_forty_dashboards() {
+        assert!(Fixture::new(Dashboard, 1, &[]).fill_queue() > 40 * 8);
+    }
+
+    #[test]
+    fn sustained_overload_shortens_the_queue_until_it_ends() {
+        let mut fixture = Fixture::new(Dashboard, 1, &[8]);
+        assert_eq!(fixture.sustain_overload(10, 8), 60);
+        while !fixture.queue.entries.is_empty() {
+            fixture.finish_oldest(8);
+        }
+        fixture.now += Duration::from_secs(1);
+        assert_eq!(fixture.fill_queue(), 200);
+    }
+
+    #[test]
+    fn queue_follows_a_bottleneck_other_than_compute_time() {
+        let query_count = Fixture::new(Dashboard, 1, &[2]).sustain_overload(10, 2);
+        assert!((60..=100).contains(&query_count), "{query_count}");
+    }
+
+    #[test]
+    fn analyst_with_few_queries_is_admitted_to_a_full_queue() {
+        let mut fixture = Fixture::new(Analyst, 1, &[400]);
+        fixture.fill_queue();
+        assert!(fixture.admit_query("omar"));
+        assert!(!fixture.admit_query("maria"));
+    }
+
+    #[test]
+    fn queries_of_a_silent_driver_stop_counting() {
+        let mut fixture = Fixture::new(Dashboard, 1, &[40]);
+        fixture.fill_queue();
+        fixture.now += MAX_DRIVER_SILENCE;
+        assert!(fixture.admit_query("maria"));
     }
 }

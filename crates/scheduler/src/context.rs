@@ -6,18 +6,20 @@ use std::time::Instant;
 use shoal_core::{AttemptId, NodeId, QueryId};
 
 use crate::durable::Request;
-use crate::health::Health;
-use crate::lease_table::CopyBudget;
-use crate::message::Body;
+use crate::lease_table::{CopyBudget, ScanRates};
+use crate::message::{Body, Subject, ToMonitor};
 use crate::peers::Peers;
-use crate::{Action, LedgerRequest, Message};
+use crate::{Action, LedgerRequest, Message, SchedulerOptions};
 
 pub(crate) struct Context {
     pub(crate) node_id: NodeId,
     /// The time of the event that is being handled.
     pub(crate) now: Instant,
     pub(crate) peers: Peers,
-    pub(crate) health: Health,
+    pub(crate) options: SchedulerOptions,
+    /// The number of queries that this node drives.
+    pub(crate) driver_count: usize,
+    pub(crate) scan_rates: ScanRates,
     pub(crate) copy_budget: CopyBudget,
     pub(crate) actions: VecDeque<Action>,
     /// Messages between the roles of this node.
@@ -26,12 +28,14 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    pub(crate) fn new(peers: Peers, now: Instant) -> Self {
+    pub(crate) fn new(peers: Peers, options: SchedulerOptions, now: Instant) -> Self {
         Self {
             node_id: peers.get_local().id,
             now,
             peers,
-            health: Health::new(),
+            options,
+            driver_count: 0,
+            scan_rates: ScanRates::default(),
             copy_budget: CopyBudget::new(),
             actions: VecDeque::new(),
             loopback: VecDeque::new(),
@@ -40,7 +44,20 @@ impl Context {
     }
 
     pub(crate) fn send(&mut self, to: NodeId, query_id: QueryId, body: impl Into<Body>) {
-        let message = Message { query_id, slowdown: self.health.get_slowdown(), body: body.into() };
+        self.send_message(to, Message(Subject::Query(query_id, body.into())));
+    }
+
+    pub(crate) fn send_to_monitor(&mut self, to: NodeId, message: ToMonitor) {
+        self.send_message(to, Message(Subject::Health(message)));
+    }
+
+    pub(crate) fn send_to_neighbours(&mut self, message: ToMonitor) {
+        for neighbour in self.peers.list_neighbours() {
+            self.send_to_monitor(neighbour, message);
+        }
+    }
+
+    fn send_message(&mut self, to: NodeId, message: Message) {
         if to == self.node_id {
             self.loopback.push_back(message);
         } else {

@@ -14,7 +14,7 @@ use crate::lease_table::LeaseTable;
 use crate::message::{ToDriver, ToWatcher, ToWorker};
 
 /// Most dashboard queries end before their first checkpoint.
-const FIRST_CHECKPOINT_DELAY: Duration = Duration::from_millis(500);
+const FIRST_CHECKPOINT_DELAY: Duration = Duration::from_secs(1);
 /// Checkpoints are also the driver's heartbeat in the ledger, so they never stop.
 const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(3);
 /// A driver that has written nothing for this long is presumed dead.
@@ -55,7 +55,7 @@ impl Driver {
     ) -> Self {
         let class = header.priority.class.get_name();
         metrics::counter!("shoal_queries_driven_total", "class" => class).increment(1);
-        let table = LeaseTable::new(context, header.query_id, header.priority, graph);
+        let table = LeaseTable::new(context, &header, graph);
         let mut driver = Self::new(context, header, Epoch::create_first(context.node_id), table);
         driver.set_statement_deadline(context, Duration::ZERO);
         driver.begin_driving(context);
@@ -70,7 +70,7 @@ impl Driver {
         metrics::counter!("shoal_takeovers_total").increment(1);
         context.peers.avoid(query.epoch.driver, context.now);
 
-        let mut table = LeaseTable::new(context, header.query_id, header.priority, graph);
+        let mut table = LeaseTable::new(context, &header, graph);
         if let Some(checkpoint) = checkpoint {
             table.restore_checkpoint(context, checkpoint);
         }
@@ -162,7 +162,7 @@ impl Driver {
 
     fn message_standby(&mut self, context: &mut Context, message: ToWatcher) {
         let query_id = self.get_query_id();
-        if let Some(standby) = context.peers.find_other_home(query_id.0 as u64, context.node_id) {
+        if let Some(standby) = context.peers.find_substitute(query_id.0 as u64) {
             self.watchers.insert(standby);
             context.send(standby, query_id, message);
         }
@@ -177,7 +177,8 @@ impl Driver {
         match message {
             ToDriver::Claim(claim) => self.table.handle_claim(context, from, claim),
             ToDriver::Decline => self.table.handle_decline(context, from),
-            ToDriver::Renew(attempts) => self.table.handle_renewal(context, from, attempts),
+            ToDriver::Defer(wait) => self.table.handle_deferral(context.now, from, wait),
+            ToDriver::Renew(renewals) => self.table.handle_renewals(context, from, renewals),
             ToDriver::Report(attempt_id, result) => {
                 self.table.handle_report(context, attempt_id, result)
             }
@@ -238,7 +239,7 @@ impl Driver {
             checkpoint,
         });
         for worker in self.table.list_workers() {
-            context.send(worker, query_id, ToWorker::Retain);
+            context.send(worker, query_id, ToWorker::Retain(self.table.get_label()));
         }
         self.message_standby(context, ToWatcher::StandBy);
     }

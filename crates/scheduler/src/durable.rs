@@ -39,6 +39,9 @@ pub(crate) enum Request {
     Sweep {
         min_silence: Duration,
     },
+    Probe {
+        timeout: Duration,
+    },
 }
 
 #[derive(Debug)]
@@ -52,6 +55,7 @@ pub(crate) enum Response {
     Committed(QueryId, Result<Arc<Manifest>>),
     CleanedUp(Result<()>),
     Swept(Result<Vec<Orphan>>),
+    Probed(Duration),
 }
 
 #[derive(Debug)]
@@ -102,13 +106,15 @@ impl LedgerRequest {
             Request::Sweep { min_silence } => {
                 Response::Swept(ledger.find_orphans(min_silence).await)
             }
+            Request::Probe { timeout } => Response::Probed(ledger.measure_latency(timeout).await),
         })
     }
 }
 
 impl Response {
-    /// Returns whether the store failed to answer, as opposed to answering with an error.
-    pub(crate) fn is_store_failure(&self) -> bool {
+    /// Returns whether the store failed to answer, as opposed to answering with an error. A
+    /// probe shows neither.
+    pub(crate) fn is_store_failure(&self) -> Option<bool> {
         let error = match self {
             Self::Accepted(_, result) => result.as_ref().err(),
             Self::LookedUp(.., result) => result.as_ref().err(),
@@ -117,8 +123,9 @@ impl Response {
             Self::Committed(_, result) => result.as_ref().err(),
             Self::CleanedUp(result) => result.as_ref().err(),
             Self::Swept(result) => result.as_ref().err(),
+            Self::Probed(_) => return None,
         };
-        error.is_some_and(|error| error.kind.is_transient())
+        Some(error.is_some_and(|error| error.kind.is_transient()))
     }
 }
 

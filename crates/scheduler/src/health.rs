@@ -1,115 +1,208 @@
-//! Judges whether this node computes much more slowly than its peers.
+//! Judges whether this node is much slower than its peers.
 //!
-//! A node's *slowdown* is the time that its compute threads hold work, divided by the CPU time that
-//! they get for it. That does not depend on the queries, so any two nodes can be compared. Every
-//! message carries it. The verdict is relative: if every node is starved, none is slow.
+//! A node measures three resources in ways that do not depend on its queries, so that any two nodes
+//! can be compared. The verdict is relative: if every node is slow, none is.
 
-use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use serde::{Deserialize, Serialize};
 use shoal_core::NodeId;
 
-use crate::Action;
-use crate::context::Context;
+use crate::window::{Window, find_median, find_percentile};
 
-/// A node is slow above this multiple of the median slowdown.
-const SLOW_RATIO: f32 = 3.0;
-/// A slow node recovers below this multiple. The gap keeps it from alternating.
-const RECOVERED_RATIO: f32 = 2.0;
-/// One measurement may be a pause that has already ended.
-const SLOW_MEASUREMENT_COUNT: u32 = 2;
-/// A slow node gets no work that would show its recovery, so it measures itself.
-const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// A measurement is the median of this many samples, so one pause or one stall changes nothing.
+const SAMPLE_COUNT: usize = 5;
+const PEER_COUNT: usize = 9;
+/// A slow node recovers below this share of each limit. The gap keeps it from alternating.
+const RECOVERY_SHARE: f32 = 0.7;
+/// Long enough for the probes of a slow node to replace its samples.
+const MIN_SLOW_PERIOD: Duration = Duration::from_secs(2);
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Resource {
+    /// The time that compute threads hold work, divided by the CPU time that they get for it.
+    Cpu,
+    /// The seconds from when a probe of a peer is due until its echo is handled.
+    PeerLink,
+    /// The seconds that a small read takes.
+    StoreLink,
+}
+
+impl Resource {
+    const ALL: [Self; 3] = [Self::Cpu, Self::PeerLink, Self::StoreLink];
+
+    /// Returns the highest healthy measurement, given that of a typical peer. A latency below the
+    /// minimum costs a query less than avoiding the node would.
+    fn compute_limit(self, typical: f32) -> f32 {
+        match self {
+            Self::Cpu => 3.0 * typical.max(1.0),
+            Self::PeerLink => (5.0 * typical).max(0.010),
+            Self::StoreLink => (4.0 * typical).max(0.150),
+        }
+    }
+}
+
+/// One node's measurement of each [`Resource`].
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Measurements([f32; 3]);
+
+#[derive(Clone, Copy)]
+struct Echo {
+    peer: NodeId,
+    round_trip_seconds: f32,
+    measurements: Measurements,
+}
+
+#[derive(Default)]
 pub(crate) struct Health {
-    slowdown: f32,
-    peer_slowdowns: BTreeMap<NodeId, f32>,
-    consecutive_slow_count: u32,
-    /// `None` unless the node is slow and no probe is running.
-    next_probe_at: Option<Instant>,
+    slowdowns: Window<f32, SAMPLE_COUNT>,
+    store_latencies: Window<f32, SAMPLE_COUNT>,
+    /// At most one of each peer, so that a slow peer does not look like a slow link.
+    echoes: Window<Echo, PEER_COUNT>,
+    measurements: Measurements,
+    slow_since: Option<Instant>,
 }
 
 impl Health {
-    pub(crate) fn new() -> Self {
-        Self {
-            slowdown: 1.0,
-            peer_slowdowns: BTreeMap::new(),
-            consecutive_slow_count: 0,
-            next_probe_at: None,
-        }
-    }
-
-    pub(crate) fn get_slowdown(&self) -> f32 {
-        self.slowdown
+    pub(crate) fn get_measurements(&self) -> Measurements {
+        self.measurements
     }
 
     pub(crate) fn is_slow(&self) -> bool {
-        self.consecutive_slow_count >= SLOW_MEASUREMENT_COUNT
+        self.slow_since.is_some()
     }
 
-    pub(crate) fn record_peer(&mut self, node_id: NodeId, slowdown: f32) {
-        self.peer_slowdowns.insert(node_id, slowdown);
+    pub(crate) fn record_slowdown(&mut self, now: Instant, slowdown: f32) {
+        self.slowdowns.push(slowdown);
+        self.update_verdict(now);
     }
 
-    pub(crate) fn forget_peer(&mut self, node_id: NodeId) {
-        self.peer_slowdowns.remove(&node_id);
+    pub(crate) fn record_store_latency(&mut self, now: Instant, latency: Duration) {
+        self.store_latencies.push(latency.as_secs_f32());
+        self.update_verdict(now);
     }
 
-    pub(crate) fn record_local(&mut self, now: Instant, slowdown: f32) {
-        self.slowdown = slowdown;
-        let mut slowdowns: Vec<_> =
-            self.peer_slowdowns.values().copied().chain([slowdown]).collect();
-        let middle = slowdowns.len() / 2;
-        let median = *slowdowns.select_nth_unstable_by(middle, f32::total_cmp).1;
-        let ratio = if self.is_slow() { RECOVERED_RATIO } else { SLOW_RATIO };
-        self.consecutive_slow_count = if slowdown > ratio * median {
-            self.consecutive_slow_count.saturating_add(1)
-        } else {
-            0
-        };
-        self.next_probe_at = self.is_slow().then(|| now + PROBE_INTERVAL);
+    pub(crate) fn record_echo(
+        &mut self,
+        now: Instant,
+        peer: NodeId,
+        round_trip: Duration,
+        measurements: Measurements,
+    ) {
+        self.echoes.retain(|echo| echo.peer != peer);
+        self.echoes.push(Echo { peer, round_trip_seconds: round_trip.as_secs_f32(), measurements });
+        self.update_verdict(now);
+    }
+
+    pub(crate) fn forget_peer(&mut self, now: Instant, peer: NodeId) {
+        self.echoes.retain(|echo| echo.peer != peer);
+        self.update_verdict(now);
+    }
+
+    /// Returns the highest healthy latency of a small read.
+    pub(crate) fn compute_store_limit(&self) -> Duration {
+        let resource = Resource::StoreLink;
+        let typical = self.find_typical(resource).unwrap_or_default();
+        Duration::from_secs_f32(resource.compute_limit(typical))
+    }
+
+    fn find_typical(&self, resource: Resource) -> Option<f32> {
+        // Above the median, so that a slowdown of the whole cluster is recognised early.
+        find_percentile(self.echoes.iter().map(|echo| echo.measurements.0[resource as usize]), 67)
+    }
+
+    fn update_verdict(&mut self, now: Instant) {
+        self.measurements = Measurements([
+            measure_resource(self.slowdowns.iter()),
+            measure_resource(self.echoes.iter().map(|echo| echo.round_trip_seconds)),
+            measure_resource(self.store_latencies.iter()),
+        ]);
+        let share = if self.is_slow() { RECOVERY_SHARE } else { 1.0 };
+        let slow_resource = Resource::ALL.into_iter().find(|&resource| {
+            self.find_typical(resource).is_some_and(|typical| {
+                self.measurements.0[resource as usize] > share * resource.compute_limit(typical)
+            })
+        });
+        match (slow_resource, self.slow_since) {
+            (Some(resource), None) => {
+                let measurement = self.measurements.0[resource as usize];
+                tracing::warn!(?resource, measurement, "this node is much slower than its peers");
+                metrics::counter!("shoal_node_slow_periods_total").increment(1);
+                self.slow_since = Some(now);
+            }
+            (None, Some(since)) if now >= since + MIN_SLOW_PERIOD => {
+                tracing::info!("this node is no longer slow");
+                self.slow_since = None;
+            }
+            _ => return,
+        }
         metrics::gauge!("shoal_node_slow").set(u8::from(self.is_slow()));
-    }
-
-    pub(crate) fn poll_timeout(&self) -> Option<Instant> {
-        self.next_probe_at
     }
 }
 
-impl Context {
-    pub(crate) fn start_probe_if_due(&mut self) {
-        if self.health.next_probe_at.take_if(|due| *due <= self.now).is_some() {
-            self.emit(Action::ProbeSlowdown);
-        }
-    }
+/// Returns the median of the newest samples. Missing samples count as healthy.
+fn measure_resource(samples: impl Iterator<Item = f32>) -> f32 {
+    find_median(samples.chain(std::iter::repeat(0.0)).take(SAMPLE_COUNT)).unwrap_or_default()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::testing::get_start_time;
 
-    #[expect(clippy::disallowed_methods, reason = "the verdict does not depend on the time")]
-    fn judge_node(peer_slowdown: f32, local_slowdowns: &[f32]) -> bool {
-        let mut health = Health::new();
-        (0..4).for_each(|index| health.record_peer(NodeId(index), peer_slowdown));
-        local_slowdowns.iter().for_each(|&slowdown| health.record_local(Instant::now(), slowdown));
+    const HEALTHY: Measurements = Measurements([1.0, 0.001, 0.030]);
+    const FAST: Duration = Duration::from_millis(1);
+    const SLOW: Duration = Duration::from_millis(300);
+
+    fn create_health(peer_measurements: Measurements) -> Health {
+        let mut health = Health::default();
+        for index in 0..6 {
+            health.record_echo(get_start_time(), NodeId(index), FAST, peer_measurements);
+        }
+        health
+    }
+
+    /// The samples are a second apart.
+    fn judge_cpu(peer_slowdown: f32, slowdowns: &[f32]) -> bool {
+        let mut health = create_health(Measurements([peer_slowdown, 0.001, 0.030]));
+        for (&slowdown, seconds) in slowdowns.iter().zip(0..) {
+            health.record_slowdown(get_start_time() + Duration::from_secs(seconds), slowdown);
+        }
         health.is_slow()
     }
 
     #[test]
     fn node_is_slow_only_against_faster_peers() {
-        assert!(judge_node(1.0, &[10.0, 10.0]));
-        assert!(!judge_node(8.0, &[10.0, 10.0]));
+        assert!(judge_cpu(1.0, &[10.0; 3]));
+        assert!(!judge_cpu(8.0, &[10.0; 3]));
     }
 
     #[test]
-    fn one_pause_does_not_make_a_node_slow() {
-        assert!(!judge_node(1.0, &[50.0, 1.0, 50.0]));
+    fn two_pauses_do_not_make_a_node_slow() {
+        assert!(!judge_cpu(1.0, &[50.0, 1.0, 50.0, 1.0]));
     }
 
     #[test]
     fn slow_node_recovers_below_a_lower_threshold() {
-        assert!(judge_node(1.0, &[10.0, 10.0, 2.5]));
-        assert!(!judge_node(1.0, &[10.0, 10.0, 1.5]));
+        assert!(judge_cpu(1.0, &[10.0, 10.0, 10.0, 2.5, 2.5, 2.5]));
+        assert!(!judge_cpu(1.0, &[10.0, 10.0, 10.0, 1.5, 1.5, 1.5]));
+    }
+
+    #[test]
+    fn peer_link_is_slow_only_if_several_peers_answer_late() {
+        let mut health = create_health(HEALTHY);
+        (0..5).for_each(|_| health.record_echo(get_start_time(), NodeId(0), SLOW, HEALTHY));
+        assert!(!health.is_slow());
+        (1..3).for_each(|index| health.record_echo(get_start_time(), NodeId(index), SLOW, HEALTHY));
+        assert!(health.is_slow());
+    }
+
+    #[test]
+    fn store_link_is_not_slow_if_the_store_is() {
+        for (peer_latency, expected) in [(0.030, true), (0.250, false)] {
+            let mut health = create_health(Measurements([1.0, 0.001, peer_latency]));
+            (0..3).for_each(|_| health.record_store_latency(get_start_time(), SLOW));
+            assert_eq!(health.is_slow(), expected);
+        }
     }
 }

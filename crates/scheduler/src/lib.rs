@@ -1,11 +1,12 @@
 //! One node's part in running queries, as a state machine without sockets, threads or a clock.
 //!
-//! Every node plays four roles at once:
+//! Every node plays five roles at once:
 //!
 //! - The **driver** of a query keeps its lease table, checkpoints it and commits the outcome.
 //! - The **worker** claims batches of tasks from any driver when it has a free thread.
 //! - A **watcher** follows another node's query, and takes it over if its driver is lost.
 //! - The **sweeper** looks in the ledger for queries that have neither a driver nor a watcher.
+//! - The **monitor** compares the node with its peers, and withdraws it while it is slow.
 //!
 //! Pass each [`Event`] to [`Scheduler::handle_event`], then perform every [`Action`] from
 //! [`Scheduler::poll_action`], then arrange for an [`Event::Timeout`] at
@@ -23,14 +24,21 @@ mod health;
 mod interface;
 mod lease_table;
 mod message;
+mod monitor;
+mod options;
 mod peers;
 mod scheduler;
 mod sweeper;
+#[cfg(test)]
+mod testing;
 mod watcher;
+mod window;
 mod worker;
 
+pub use admission::{AdmissionPhase, AdmissionRequest};
 pub use durable::{LedgerRequest, LedgerResponse};
 pub use interface::{Action, Event, FinishedAttempt, Progress, Submission};
 pub use message::Message;
+pub use options::{Mechanism, SchedulerOptions};
 pub use peers::Peer;
 pub use scheduler::Scheduler;

@@ -1,20 +1,48 @@
 //! The messages between schedulers.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shoal_core::{
-    AttemptError, AttemptId, Fingerprint, InputOutputs, Priority, QueryId, StageIndex, TaskIndex,
+    AttemptError, AttemptId, Fingerprint, InputOutputs, NodeId, Priority, QueryId, StageIndex,
+    TaskIndex,
 };
+use shoal_ledger::QueryHeader;
 
 use crate::FinishedAttempt;
+use crate::admission::{UserKey, derive_user_key};
+use crate::health::Measurements;
 
-/// A message about one query. Only nodes of the same build exchange them.
+/// A message. Only nodes of the same build exchange them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Message {
-    pub(crate) query_id: QueryId,
-    /// The sender's latest [`Event::SlowdownMeasured`](crate::Event::SlowdownMeasured).
-    pub(crate) slowdown: f32,
-    pub(crate) body: Body,
+pub struct Message(pub(crate) Subject);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Subject {
+    Query(QueryId, Body),
+    Health(ToMonitor),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum ToMonitor {
+    /// Carries the time at which it was due, by the sender's uptime.
+    Probe { due_after: Duration },
+    /// The reply to a probe.
+    Echo { due_after: Duration, measurements: Measurements },
+    /// The sender is slow, draining or cut off from the store.
+    Unavailable,
+    /// The sender takes work, whatever was said before.
+    Available,
+    /// The node did not answer an offer of the sender.
+    Suspect(NodeId),
+}
+
+/// What a worker knows of a query, other than its work.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct QueryLabel {
+    pub(crate) priority: Priority,
+    pub(crate) user: UserKey,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,13 +57,13 @@ pub(crate) enum Body {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToWorker {
     /// A hint that a claim would succeed.
-    Offer { priority: Priority, kind: OfferKind },
+    Offer(QueryLabel, OfferKind),
     /// The reply to a claim.
     Grant(Grant),
     /// The attempts have lost their leases, or their outputs are no longer needed.
     Revoke(Vec<AttemptId>),
     /// The query still runs, so its outputs must be kept.
-    Retain,
+    Retain(QueryLabel),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,8 +71,10 @@ pub(crate) enum ToDriver {
     Claim(Claim),
     /// The reply to an offer from a worker that takes no work at present.
     Decline,
+    /// The reply to an offer from a busy worker, which expects to claim after this time.
+    Defer(Duration),
     /// The attempts are still running.
-    Renew(Vec<AttemptId>),
+    Renew(Vec<Renewal>),
     /// The attempt ended.
     Report(AttemptId, Result<FinishedAttempt, AttemptError>),
     /// A watcher asks whether the receiver still drives the query.
@@ -82,9 +112,15 @@ pub(crate) struct Claim {
     pub(crate) known_stages: Vec<StageIndex>,
 }
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Renewal {
+    pub(crate) attempt_id: AttemptId,
+    /// Whether the attempt still waits for the store or for the holders of its inputs.
+    pub(crate) is_loading: bool,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Grant {
-    pub(crate) priority: Priority,
     pub(crate) leases: Vec<GrantedLease>,
     /// The fragments that `leases` need and that the worker lacked.
     pub(crate) fragments: Vec<(StageIndex, Bytes)>,
@@ -102,6 +138,12 @@ pub(crate) struct GrantedLease {
     pub(crate) descriptors: Vec<Bytes>,
     pub(crate) inputs: Vec<InputOutputs>,
     pub(crate) inline_limit_bytes: Option<u64>,
+}
+
+impl From<&QueryHeader> for QueryLabel {
+    fn from(header: &QueryHeader) -> Self {
+        Self { priority: header.priority, user: derive_user_key(&header.user) }
+    }
 }
 
 impl From<ToWorker> for Body {

@@ -1,4 +1,4 @@
-//! This node's view of the cluster: who is alive, whom to avoid, and where tasks are homed.
+//! This node's view of the cluster: who is alive, whom to avoid, and which nodes form a group.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -6,10 +6,14 @@ use std::time::{Duration, Instant};
 
 use shoal_core::NodeId;
 
-/// A node that failed this node gets no work from it for this long.
-const AVOIDANCE_PERIOD: Duration = Duration::from_secs(5);
+/// A node that failed this node, or is said to be slow, gets no work from it for this long.
+const AVOIDANCE_PERIOD: Duration = Duration::from_secs(3);
 /// A refused connection counts as evidence of death for this long, unless the node is heard from.
 const UNREACHABLE_PERIOD: Duration = Duration::from_secs(60);
+/// Suspicions are ignored once one member in this many is avoided: the fault is then elsewhere.
+const MEMBERS_PER_SUSPECT: usize = 4;
+/// The smallest groups have between this many nodes and twice as many, on average.
+const MIN_GROUP_SIZE: usize = 32;
 
 /// A member of the cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,11 +26,54 @@ pub struct Peer {
     pub thread_count: u32,
 }
 
+impl Peer {
+    fn get_group_key(&self) -> u64 {
+        mix_bits(!self.placement_key)
+    }
+}
+
+/// The nodes whose group keys share a prefix. Groups nest, so a file's home in a group is also its
+/// home in one half of that group, and queries of all widths share cached data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Group {
+    key: u64,
+    prefix_bits: u32,
+}
+
+impl Group {
+    pub(crate) const CLUSTER: Self = Self { key: 0, prefix_bits: 0 };
+
+    /// Returns the group of twice the size that contains this one.
+    pub(crate) fn widen(self) -> Option<Self> {
+        Some(Self { prefix_bits: self.prefix_bits.checked_sub(1)?, ..self })
+    }
+
+    /// Returns the group of the same size that lies `distance` groups further on.
+    pub(crate) fn advance(self, distance: u64) -> Self {
+        let offset = distance.unbounded_shl(u64::BITS - self.prefix_bits);
+        Self { key: self.key.wrapping_add(offset), ..self }
+    }
+
+    fn get_prefix(self, key: u64) -> u64 {
+        key.unbounded_shr(u64::BITS - self.prefix_bits)
+    }
+
+    /// `peers` must be sorted by group key.
+    fn select_peers(self, peers: &[Peer]) -> &[Peer] {
+        let prefix = self.get_prefix(self.key);
+        let start = peers.partition_point(|peer| self.get_prefix(peer.get_group_key()) < prefix);
+        let end = peers.partition_point(|peer| self.get_prefix(peer.get_group_key()) <= prefix);
+        &peers[start..end]
+    }
+}
+
 pub(crate) struct Peers {
     local: Peer,
     members: BTreeMap<NodeId, Peer>,
-    /// The members that are not avoided, by ID. It holds an unavailable `local` only if it would
-    /// otherwise be empty.
+    /// `members`, by group key.
+    ordered_members: Vec<Peer>,
+    /// Those of `ordered_members` that are not avoided. It holds an unavailable `local` only if it
+    /// would otherwise be empty.
     eligible: Vec<Peer>,
     is_local_available: bool,
     avoided_until: BTreeMap<NodeId, Instant>,
@@ -38,6 +85,7 @@ impl Peers {
         Self {
             local,
             members: BTreeMap::from([(local.id, local)]),
+            ordered_members: vec![local],
             eligible: vec![local],
             is_local_available: true,
             avoided_until: BTreeMap::new(),
@@ -53,12 +101,30 @@ impl Peers {
     pub(crate) fn set_members(&mut self, members: Vec<Peer>) -> Vec<NodeId> {
         let members = members.into_iter().chain([self.local]).map(|peer| (peer.id, peer)).collect();
         let previous = std::mem::replace(&mut self.members, members);
+        self.ordered_members = self.members.values().copied().collect();
+        self.ordered_members.sort_by_key(Peer::get_group_key);
         self.update_eligible();
         previous.into_keys().filter(|&id| !self.is_member(id)).collect()
     }
 
     pub(crate) fn avoid(&mut self, id: NodeId, now: Instant) {
         if id != self.local.id && self.avoided_until.insert(id, now + AVOIDANCE_PERIOD).is_none() {
+            self.update_eligible();
+        }
+    }
+
+    /// Avoids a node on weak evidence, unless many are avoided already. Returns whether it did.
+    pub(crate) fn suspect(&mut self, id: NodeId, now: Instant) -> bool {
+        let avoided_count = self.members.len() - self.eligible.len();
+        let is_plausible = avoided_count < self.members.len().div_ceil(MEMBERS_PER_SUSPECT);
+        if is_plausible {
+            self.avoid(id, now);
+        }
+        is_plausible
+    }
+
+    pub(crate) fn stop_avoiding(&mut self, id: NodeId) {
+        if self.avoided_until.remove(&id).is_some() {
             self.update_eligible();
         }
     }
@@ -89,7 +155,7 @@ impl Peers {
 
     fn update_eligible(&mut self) {
         self.eligible =
-            self.members.values().filter(|peer| !self.is_avoided(peer.id)).copied().collect();
+            self.ordered_members.iter().filter(|peer| !self.is_avoided(peer.id)).copied().collect();
         if !self.is_local_available && self.eligible.len() > 1 {
             self.eligible.retain(|peer| peer.id != self.local.id);
         }
@@ -104,7 +170,11 @@ impl Peers {
     }
 
     pub(crate) fn is_eligible(&self, id: NodeId) -> bool {
-        self.eligible.binary_search_by_key(&id, |peer| peer.id).is_ok()
+        if id == self.local.id {
+            self.is_local_available || self.eligible == [self.local]
+        } else {
+            self.is_member(id) && !self.is_avoided(id)
+        }
     }
 
     pub(crate) fn is_unreachable(&self, id: NodeId) -> bool {
@@ -115,12 +185,27 @@ impl Peers {
         self.members.len()
     }
 
-    pub(crate) fn get_eligible(&self) -> &[Peer] {
-        &self.eligible
-    }
-
     pub(crate) fn get_thread_count(&self, id: NodeId) -> u32 {
         self.members.get(&id).map_or(1, |peer| peer.thread_count.max(1))
+    }
+
+    /// Returns the smallest group of this node. Most of its traffic stays within that group.
+    pub(crate) fn get_local_group(&self) -> Group {
+        let prefix_bits = (self.members.len() / MIN_GROUP_SIZE).checked_ilog2().unwrap_or(0);
+        Group { key: self.local.get_group_key(), prefix_bits }
+    }
+
+    /// Returns the other members of the local group, avoided ones included.
+    pub(crate) fn list_neighbours(&self) -> Vec<NodeId> {
+        let group = self.get_local_group().select_peers(&self.ordered_members);
+        group.iter().map(|peer| peer.id).filter(|&id| id != self.local.id).collect()
+    }
+
+    /// Returns the eligible nodes of `group`, or of the cluster if the group has fewer than two.
+    /// The list is never empty.
+    pub(crate) fn get_eligible(&self, group: Group) -> &[Peer] {
+        let peers = group.select_peers(&self.eligible);
+        if peers.len() < 2 { &self.eligible } else { peers }
     }
 
     /// Returns the eligible node with the highest rendezvous score for `key`. A change of
@@ -129,20 +214,29 @@ impl Peers {
         find_highest(self.eligible.iter(), key).unwrap_or(self.local.id)
     }
 
-    /// Like [`Self::find_home`], but never returns `excluded`.
-    pub(crate) fn find_other_home(&self, key: u64, excluded: NodeId) -> Option<NodeId> {
-        find_highest(self.eligible.iter().filter(|peer| peer.id != excluded), key)
+    /// Returns a nearby node that can drive a query in this node's stead.
+    pub(crate) fn find_substitute(&self, key: u64) -> Option<NodeId> {
+        self.find_other_home(self.get_local_group(), key, self.local.id)
+    }
+
+    /// Like [`Self::find_home`], but within `group` and never `excluded`.
+    fn find_other_home(&self, group: Group, key: u64, excluded: NodeId) -> Option<NodeId> {
+        find_highest(self.get_eligible(group).iter().filter(|peer| peer.id != excluded), key)
     }
 
     /// Returns the node that is asked first to help `id`. It is the same at every driver, so its
     /// cache comes to hold the files of `id` as well.
-    pub(crate) fn find_backup(&self, id: NodeId) -> Option<NodeId> {
-        self.find_other_home(mix_bits(self.members.get(&id)?.placement_key), id)
+    pub(crate) fn find_backup(&self, group: Group, id: NodeId) -> Option<NodeId> {
+        self.find_other_home(group, mix_bits(self.members.get(&id)?.placement_key), id)
     }
 
-    /// Returns the `count` eligible nodes with the highest scores for `key`, or all of them.
-    pub(crate) fn rank_homes(&self, key: u64, count: usize) -> Vec<NodeId> {
-        let mut ranked = self.eligible.clone();
+    /// Returns `count` eligible nodes, or all of them: those with the highest scores for `key` in
+    /// the smallest group that contains `group` and has enough.
+    pub(crate) fn rank_homes(&self, mut group: Group, key: u64, count: usize) -> Vec<NodeId> {
+        while let Some(wider) = group.widen().filter(|_| self.get_eligible(group).len() < count) {
+            group = wider;
+        }
+        let mut ranked = self.get_eligible(group).to_vec();
         ranked.sort_by_cached_key(|peer| Reverse(compute_score(peer, key)));
         ranked.iter().take(count).map(|peer| peer.id).collect()
     }
@@ -152,7 +246,8 @@ fn find_highest<'a>(peers: impl Iterator<Item = &'a Peer>, key: u64) -> Option<N
     peers.max_by_key(|peer| compute_score(peer, key)).map(|peer| peer.id)
 }
 
-fn compute_score(peer: &Peer, key: u64) -> u64 {
+/// Returns the rendezvous score. The node with the highest one for a key is that key's home.
+pub(crate) fn compute_score(peer: &Peer, key: u64) -> u64 {
     mix_bits(peer.placement_key ^ key)
 }
 
@@ -166,12 +261,11 @@ pub(crate) fn mix_bits(value: u64) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::testing::{create_peer, get_start_time};
 
     fn create_peers(count: u64) -> Peers {
-        let create =
-            |index| Peer { id: NodeId(index), placement_key: mix_bits(index), thread_count: 1 };
-        let mut peers = Peers::new(create(1));
-        peers.set_members((1..=count).map(create).collect());
+        let mut peers = Peers::new(create_peer(1));
+        peers.set_members((1..=count).map(create_peer).collect());
         peers
     }
 
@@ -192,5 +286,23 @@ mod tests {
         for key in (0..1_000).filter(|&key| before.find_home(key) != NodeId(10)) {
             assert_eq!(before.find_home(key), after.find_home(key));
         }
+    }
+
+    #[test]
+    fn groups_partition_a_large_cluster() {
+        assert_eq!(create_peers(63).list_neighbours().len(), 62);
+        let peers = create_peers(400);
+        let groups = (0..8).map(|index| peers.get_eligible(peers.get_local_group().advance(index)));
+        let groups = groups.inspect(|group| assert!((32..=70).contains(&group.len())));
+        let mut ids: Vec<_> = groups.flatten().map(|peer| peer.id.0).collect();
+        ids.sort_unstable();
+        assert_eq!(ids, Vec::from_iter(1..=400));
+    }
+
+    #[test]
+    fn suspicions_exclude_at_most_a_quarter_of_the_nodes() {
+        let mut peers = create_peers(20);
+        (2..=20).for_each(|index| _ = peers.suspect(NodeId(index), get_start_time()));
+        assert_eq!(peers.get_eligible(Group::CLUSTER).len(), 15);
     }
 }

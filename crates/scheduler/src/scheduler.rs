@@ -5,20 +5,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shoal_core::{
-    AttemptError, Error, ErrorKind, NodeId, QueryId, QueryProfile, Result, WorkloadClass,
-};
+use shoal_core::{AttemptError, Error, ErrorKind, NodeId, QueryId, QueryProfile, Result};
 use shoal_ledger::{Lookup, Manifest, Outcome, QueryHeader, SavedResult, report_unknown_query};
 
 use crate::context::Context;
 use crate::driver::Driver;
 use crate::durable::{Request, Response, Takeover};
-use crate::message::{Body, ToDriver, ToWatcher, ToWorker};
+use crate::message::{Body, QueryLabel, Subject, ToDriver, ToWatcher, ToWorker};
+use crate::monitor::Monitor;
 use crate::peers::Peers;
 use crate::sweeper::Sweeper;
 use crate::watcher::Watcher;
 use crate::worker::Worker;
-use crate::{Action, Event, Message, Peer, Progress, Submission};
+use crate::{
+    Action, AdmissionRequest, Event, Message, Peer, Progress, SchedulerOptions, Submission,
+};
 
 /// An event that comes this long after a timeout was due shows that the process was stopped.
 const LOCAL_PAUSE_THRESHOLD: Duration = Duration::from_millis(200);
@@ -32,6 +33,7 @@ pub struct Scheduler {
     watchers: BTreeMap<QueryId, Watcher>,
     worker: Worker,
     sweeper: Sweeper,
+    monitor: Monitor,
     /// The queries whose accept record is being written, each with its deferred clean-up.
     pending_accepts: BTreeMap<QueryId, Option<Request>>,
     next_timeout: Option<Instant>,
@@ -41,14 +43,20 @@ pub struct Scheduler {
 
 impl Scheduler {
     /// Creates the scheduler of `local`. It runs only graphs that `engine_version` planned.
-    pub fn new(local: Peer, engine_version: String, now: Instant) -> Self {
-        let context = Context::new(Peers::new(local), now);
+    pub fn new(
+        local: Peer,
+        engine_version: String,
+        options: SchedulerOptions,
+        now: Instant,
+    ) -> Self {
+        let context = Context::new(Peers::new(local), options, now);
         Self {
             engine_version,
             drivers: BTreeMap::new(),
             watchers: BTreeMap::new(),
             worker: Worker::new(local.thread_count),
             sweeper: Sweeper::new(&context),
+            monitor: Monitor::new(now),
             pending_accepts: BTreeMap::new(),
             next_timeout: Some(now),
             is_store_unreachable: false,
@@ -59,13 +67,17 @@ impl Scheduler {
 
     /// Returns whether this node takes work from other nodes, and should take new queries.
     pub fn is_available(&self) -> bool {
-        !self.is_store_unreachable && !self.is_draining && !self.context.health.is_slow()
+        !self.is_store_unreachable && !self.is_draining && !self.is_slow()
     }
 
-    /// Returns the busy error if a new query of `class` would make the admitted ones late.
-    /// `planning_count` queries of that class were admitted here and are not yet submitted.
-    pub fn check_admission(&self, class: WorkloadClass, planning_count: usize) -> Result<()> {
-        self.worker.check_admission(class, planning_count)
+    /// Returns the busy error if a new query would be late, or would make the admitted ones late.
+    pub fn check_admission(&mut self, now: Instant, request: &AdmissionRequest) -> Result<()> {
+        self.worker.check_admission(now, request, &self.context.options)
+    }
+
+    /// Returns a node to which an unavailable node should pass a new query, chosen by `key`.
+    pub fn find_substitute(&self, key: u64) -> Option<NodeId> {
+        self.context.peers.find_substitute(key)
     }
 
     /// Returns whether this node neither drives a query nor runs an attempt.
@@ -88,7 +100,7 @@ impl Scheduler {
 
     /// Returns whether this node judges itself much slower than its peers.
     pub fn is_slow(&self) -> bool {
-        self.context.health.is_slow()
+        self.monitor.is_slow()
     }
 
     /// Returns the next action to perform.
@@ -104,16 +116,22 @@ impl Scheduler {
     /// Applies an event that happened at `now`, which never decreases.
     pub fn handle_event(&mut self, now: Instant, event: Event) {
         self.advance_clock(now);
+        let was_slow = self.is_slow();
         self.dispatch_event(event);
         self.context.peers.set_local_available(self.is_available());
+        let is_available = self.is_available();
+        self.monitor.publish_availability(&mut self.context, is_available);
+        if self.is_slow() && !was_slow {
+            self.drivers.values_mut().for_each(|driver| driver.hand_off(&mut self.context));
+        }
         loop {
             while let Some(message) = self.context.loopback.pop_front() {
                 self.handle_message(self.context.node_id, message);
             }
-            if !self.is_available() {
+            if !is_available {
                 self.worker.decline_offers(&mut self.context);
             }
-            self.worker.send_claims(&mut self.context);
+            self.worker.answer_offers(&mut self.context);
             if self.context.loopback.is_empty() {
                 break;
             }
@@ -139,7 +157,7 @@ impl Scheduler {
         let sweeper = self.sweeper.poll_timeout(&self.context, self.is_store_unreachable);
         let due = drivers
             .chain(watchers)
-            .chain([sweeper, self.worker.poll_timeout(now), self.context.health.poll_timeout()])
+            .chain([sweeper, self.worker.poll_timeout(now), self.monitor.poll_timeout(now)])
             .flatten()
             .min();
         due.map(|due| due.max(now))
@@ -169,21 +187,22 @@ impl Scheduler {
             }
             Event::MessageReceived { from, message } => {
                 context.peers.mark_heard(from);
-                context.health.record_peer(from, message.slowdown);
                 self.handle_message(from, message);
             }
             Event::AttemptLoaded(attempt_id) => self.worker.handle_attempt_loaded(attempt_id),
             Event::AttemptFinished(attempt_id, result) => {
                 self.worker.handle_attempt_finished(context, attempt_id, result);
             }
-            Event::SlowdownMeasured(slowdown) => context.health.record_local(context.now, slowdown),
+            Event::SlowdownMeasured(slowdown) => {
+                self.monitor.handle_slowdown(context.now, slowdown)
+            }
             Event::ResultSaved(query_id, result) => self.handle_result_saved(query_id, result),
             Event::LedgerResponded(response) => self.handle_ledger_response(response.0),
             Event::Timeout => {
                 self.drivers.values_mut().for_each(|driver| driver.handle_timeout(context));
                 self.watchers.values_mut().for_each(|watcher| watcher.handle_timeout(context));
                 self.worker.handle_timeout(context);
-                context.start_probe_if_due();
+                self.monitor.handle_timeout(context);
                 self.sweeper.handle_timeout(context, self.is_store_unreachable);
             }
         }
@@ -212,8 +231,12 @@ impl Scheduler {
         create_driver: impl FnOnce(&mut Context) -> Driver,
     ) {
         self.watchers.remove(&query_id);
-        self.worker.retain_query(&self.context, query_id);
-        self.drivers.entry(query_id).or_insert_with(|| create_driver(&mut self.context));
+        self.monitor.mark_active(&self.context);
+        self.context.driver_count = self.drivers.len();
+        let driver =
+            self.drivers.entry(query_id).or_insert_with(|| create_driver(&mut self.context));
+        let label = QueryLabel::from(&**driver.get_header());
+        self.worker.retain_query(self.context.now, query_id, label, self.context.node_id);
     }
 
     fn watch_for_manifest(&mut self, query_id: QueryId) {
@@ -232,7 +255,7 @@ impl Scheduler {
     }
 
     fn handle_node_lost(&mut self, node_id: NodeId) {
-        self.context.health.forget_peer(node_id);
+        self.monitor.handle_node_lost(self.context.now, node_id);
         self.worker.handle_node_lost(&mut self.context, node_id);
         for driver in self.drivers.values_mut() {
             driver.handle_node_lost(&mut self.context, node_id);
@@ -254,10 +277,17 @@ impl Scheduler {
         }
     }
 
-    fn handle_message(&mut self, from: NodeId, Message { query_id, body, .. }: Message) {
+    fn handle_message(&mut self, from: NodeId, Message(subject): Message) {
         let context = &mut self.context;
+        let (query_id, body) = match subject {
+            Subject::Query(query_id, body) => (query_id, body),
+            Subject::Health(message) => return self.monitor.handle_message(context, from, message),
+        };
         match body {
-            Body::ToWorker(message) => self.worker.handle_message(context, from, query_id, message),
+            Body::ToWorker(message) => {
+                self.monitor.mark_active(context);
+                self.worker.handle_message(context, from, query_id, message);
+            }
             Body::ToDriver(message) => match self.drivers.get_mut(&query_id) {
                 Some(driver) => driver.handle_message(context, from, message),
                 None => self.reply_without_driver(from, query_id, message),
@@ -269,13 +299,17 @@ impl Scheduler {
 
     fn reply_without_driver(&mut self, from: NodeId, query_id: QueryId, message: ToDriver) {
         let reply: Body = match message {
-            ToDriver::Renew(attempts) => ToWorker::Revoke(attempts).into(),
+            ToDriver::Renew(renewals) => {
+                ToWorker::Revoke(renewals.iter().map(|renewal| renewal.attempt_id).collect()).into()
+            }
             ToDriver::Ping => {
                 let is_driving = self.pending_accepts.contains_key(&query_id)
                     || self.watchers.get(&query_id).is_some_and(Watcher::is_taking_over);
                 ToWatcher::Pong { is_driving }.into()
             }
-            ToDriver::Claim(_) | ToDriver::Decline | ToDriver::Report(..) => return,
+            ToDriver::Claim(_) | ToDriver::Decline | ToDriver::Defer(_) | ToDriver::Report(..) => {
+                return;
+            }
         };
         self.context.send(from, query_id, reply);
     }
@@ -312,7 +346,8 @@ impl Scheduler {
     }
 
     fn handle_ledger_response(&mut self, response: Response) {
-        self.is_store_unreachable = response.is_store_failure();
+        self.is_store_unreachable =
+            response.is_store_failure().unwrap_or(self.is_store_unreachable);
         match response {
             Response::Accepted(submission, result) => self.handle_accept_ended(submission, result),
             Response::LookedUp(query_id, started_at, Ok(Lookup::Unknown)) => {
@@ -336,6 +371,9 @@ impl Scheduler {
             | Response::Committed(query_id, Err(error)) => self.abandon_query(query_id, error),
             // The sweep finds whatever a failed clean-up leaves.
             Response::CleanedUp(_) => {}
+            Response::Probed(latency) => {
+                self.monitor.handle_store_latency(self.context.now, latency)
+            }
             Response::Swept(orphans) => {
                 self.sweeper.handle_orphans(&mut self.context, orphans.unwrap_or_default());
             }
@@ -453,15 +491,15 @@ impl Scheduler {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::testing::{create_peer, get_start_time};
     use crate::{LedgerRequest, LedgerResponse};
 
     #[test]
-    #[expect(clippy::disallowed_methods, reason = "only differences from it are observed")]
     fn client_is_not_answered_by_a_lookup_that_began_before_it_arrived() {
-        let (start, query_id) = (Instant::now(), QueryId(1));
+        let (start, query_id) = (get_start_time(), QueryId(1));
         let later = start + Duration::from_millis(1);
-        let local = Peer { id: NodeId(1), placement_key: 1, thread_count: 1 };
-        let mut scheduler = Scheduler::new(local, String::new(), start);
+        let mut scheduler =
+            Scheduler::new(create_peer(1), String::new(), Default::default(), start);
         let mut apply_event = |now, event| {
             scheduler.handle_event(now, event);
             std::iter::from_fn(|| scheduler.poll_action()).collect::<Vec<_>>()
@@ -471,7 +509,7 @@ mod tests {
             Event::LedgerResponded(LedgerResponse(response))
         };
 
-        let message = Message { query_id, slowdown: 1.0, body: ToWatcher::HandOff.into() };
+        let message = Message(Subject::Query(query_id, ToWatcher::HandOff.into()));
         apply_event(start, Event::MessageReceived { from: NodeId(2), message });
         apply_event(later, Event::OutcomeRequested(query_id));
 

@@ -1,6 +1,6 @@
 //! Claims work from drivers when this node has room for it, and runs it under leases.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -8,10 +8,12 @@ use shoal_core::{
     Assignment, AttemptError, AttemptId, NodeId, Priority, QueryId, StageIndex, WorkloadClass,
 };
 
-use crate::admission::QueryCosts;
+use crate::admission::{QueryQueue, UserKey, derive_user_key, refuse_query};
 use crate::context::Context;
-use crate::message::{Claim, Grant, GrantedLease, OfferKind, ToDriver, ToWorker};
-use crate::{Action, FinishedAttempt};
+use crate::message::{
+    Claim, Grant, GrantedLease, OfferKind, QueryLabel, Renewal, ToDriver, ToWorker,
+};
+use crate::{Action, AdmissionRequest, FinishedAttempt, SchedulerOptions};
 
 pub(crate) const RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
 /// Outputs outlive their driver by this long, so that the next driver can use them.
@@ -22,6 +24,9 @@ const IO_WAIT_THRESHOLD: Duration = Duration::from_millis(8);
 const CLAIM_TIMEOUT: Duration = Duration::from_millis(400);
 /// Bounds the memory of batches that are loading or loaded, for each class.
 const MAX_ATTEMPTS_PER_THREAD: u32 = 8;
+/// An analyst's query ranks as if it had arrived later by this multiple of its compute time. So a
+/// short query overtakes a heavy one, but not for ever.
+const SERVICE_PENALTY_FACTOR: u64 = 8;
 
 pub(crate) struct Worker {
     thread_count: u32,
@@ -31,14 +36,20 @@ pub(crate) struct Worker {
     /// The highest sequence number granted by each driver. An attempt ID must never run twice,
     /// because the two outputs could differ, so a repeated grant is ignored.
     granted_sequences: BTreeMap<NodeId, u64>,
-    query_costs: BTreeMap<WorkloadClass, QueryCosts>,
+    /// The offers of home tasks that were received during this event.
+    unanswered_offers: Vec<OfferKey>,
+    /// Indexed by class.
+    queues: [QueryQueue; 2],
+    /// The compute time that each user with an analyst's query has received, from a common origin.
+    user_service: BTreeMap<UserKey, Duration>,
 }
 
 struct QueryState {
     fragments: BTreeMap<StageIndex, Bytes>,
     retained_until: Instant,
-    /// The query's class, and the compute time of its attempts here, once one has finished.
-    usage: Option<(WorkloadClass, Duration)>,
+    label: QueryLabel,
+    /// The total of its finished attempts on this node.
+    compute_time: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -83,7 +94,10 @@ impl Worker {
             offers: BTreeMap::new(),
             attempts: BTreeMap::new(),
             granted_sequences: BTreeMap::new(),
-            query_costs: BTreeMap::new(),
+            unanswered_offers: Vec::new(),
+            queues: [WorkloadClass::Dashboard, WorkloadClass::Analyst]
+                .map(|class| QueryQueue::new(class, thread_count.max(1))),
+            user_service: BTreeMap::new(),
         }
     }
 
@@ -92,18 +106,21 @@ impl Worker {
     }
 
     pub(crate) fn check_admission(
-        &self,
-        class: WorkloadClass,
-        planning_count: usize,
+        &mut self,
+        now: Instant,
+        request: &AdmissionRequest,
+        options: &SchedulerOptions,
     ) -> shoal_core::Result<()> {
-        let offered = self.offers.iter().filter(|(_, offer)| offer.kind == OfferKind::Home);
-        let offered = offered.map(|(key, _)| (key.priority, key.query_id));
-        let running = self.attempts.values().map(|attempt| (attempt.priority, attempt.query_id));
-        let waiting: BTreeSet<_> =
-            offered.chain(running).filter(|(priority, _)| priority.class == class).collect();
-        let unmeasured = QueryCosts::default();
-        let costs = self.query_costs.get(&class).unwrap_or(&unmeasured);
-        costs.check_backlog(class, waiting.len() + planning_count, self.thread_count)
+        let AdmissionRequest { class, user, .. } = request;
+        self.queues[*class as usize].check_admission(now, request, options)?;
+        let Some(&limit) = options.user_query_limits.get(user) else { return Ok(()) };
+        let counts =
+            self.queues.iter().map(|queue| queue.count_user_queries(derive_user_key(user)));
+        if counts.sum::<usize>() < limit {
+            return Ok(());
+        }
+        let message = format!("user {user:?} already has max_queries ({limit}) unfinished queries");
+        Err(refuse_query(*class, message))
     }
 
     pub(crate) fn handle_message(
@@ -114,11 +131,13 @@ impl Worker {
         message: ToWorker,
     ) {
         match message {
-            ToWorker::Offer { priority, kind } => {
-                self.retain_query(context, query_id);
-                let offer = Offer { kind, pending_claim: None };
-                self.offers.entry(OfferKey { priority, query_id, driver }).or_insert(offer).kind =
-                    kind;
+            ToWorker::Offer(label, kind) => {
+                self.retain_query(context.now, query_id, label, driver);
+                let key = OfferKey { priority: label.priority, query_id, driver };
+                self.offers.entry(key).or_insert(Offer { kind, pending_claim: None }).kind = kind;
+                if kind == OfferKind::Home {
+                    self.unanswered_offers.push(key);
+                }
             }
             ToWorker::Grant(grant) => self.handle_grant(context, driver, query_id, grant),
             ToWorker::Revoke(attempts) => {
@@ -127,14 +146,28 @@ impl Worker {
                     context.emit(Action::AbortAttempt(query_id, attempt_id));
                 }
             }
-            ToWorker::Retain => self.retain_query(context, query_id),
+            ToWorker::Retain(label) => self.retain_query(context.now, query_id, label, driver),
         }
     }
 
-    pub(crate) fn retain_query(&mut self, context: &Context, query_id: QueryId) {
-        let retained_until = context.now + RETENTION_PERIOD;
-        let state = QueryState { fragments: BTreeMap::new(), retained_until, usage: None };
-        self.queries.entry(query_id).or_insert(state).retained_until = retained_until;
+    pub(crate) fn retain_query(
+        &mut self,
+        now: Instant,
+        query_id: QueryId,
+        label: QueryLabel,
+        driver: NodeId,
+    ) {
+        let (retained_until, class) = (now + RETENTION_PERIOD, label.priority.class);
+        let (fragments, compute_time) = Default::default();
+        let state = QueryState { fragments, retained_until, label, compute_time };
+        let state = self.queries.entry(query_id).or_insert(state);
+        (state.retained_until, state.label) = (retained_until, label);
+        self.queues[class as usize].add_query(now, query_id, label.user, driver);
+        if class == WorkloadClass::Analyst {
+            // A user gets no credit for the time in which they had no query.
+            let least_service = self.user_service.values().min().copied().unwrap_or_default();
+            self.user_service.entry(label.user).or_insert(least_service);
+        }
     }
 
     fn handle_grant(
@@ -147,7 +180,7 @@ impl Worker {
         let Some(query) = self.queries.get_mut(&query_id) else { return };
         query.retained_until = context.now + RETENTION_PERIOD;
         query.fragments.extend(grant.fragments);
-        let key = OfferKey { priority: grant.priority, query_id, driver };
+        let key = OfferKey { priority: query.label.priority, query_id, driver };
         match grant.next_offer {
             Some(kind) => self.offers.insert(key, Offer { kind, pending_claim: None }),
             None => self.offers.remove(&key),
@@ -158,7 +191,11 @@ impl Worker {
     }
 
     fn start_attempt(&mut self, context: &mut Context, key: OfferKey, lease: GrantedLease) {
-        let OfferKey { priority, query_id, driver } = key;
+        let OfferKey { mut priority, query_id, driver } = key;
+        if priority.class == WorkloadClass::Analyst {
+            // The order of the claims decides among analysts, so their batches run in that order.
+            priority.accepted_at_micros = 0;
+        }
         let GrantedLease {
             attempt_id,
             stage,
@@ -212,8 +249,12 @@ impl Worker {
         let Some(attempt) = self.attempts.remove(&attempt_id) else { return };
         metrics::counter!("shoal_tasks_executed_total").increment(attempt.task_count as u64);
         if let (Ok(finished), Some(query)) = (&result, self.queries.get_mut(&attempt.query_id)) {
-            query.usage.get_or_insert((attempt.priority.class, Duration::ZERO)).1 +=
-                finished.summary.compute_time;
+            query.compute_time += finished.summary.compute_time;
+            if attempt.priority.class == WorkloadClass::Analyst
+                && let Some(service) = self.user_service.get_mut(&query.label.user)
+            {
+                *service += finished.summary.compute_time;
+            }
         }
         context.send(attempt_id.driver, attempt.query_id, ToDriver::Report(attempt_id, result));
     }
@@ -221,13 +262,22 @@ impl Worker {
     /// Stops the work of a lost driver. Finished outputs stay for its successor.
     pub(crate) fn handle_node_lost(&mut self, context: &mut Context, node_id: NodeId) {
         self.offers.retain(|key, _| key.driver != node_id);
+        self.queues.iter_mut().for_each(|queue| queue.remove_driver(node_id));
         self.abort_attempts(context, |attempt_id, _| attempt_id.driver == node_id);
     }
 
     pub(crate) fn release_query(&mut self, context: &mut Context, query_id: QueryId) {
         if let Some(query) = self.queries.remove(&query_id) {
-            if let Some((class, compute_time)) = query.usage {
-                self.query_costs.entry(class).or_default().record_query(compute_time);
+            let QueryLabel { priority, user } = query.label;
+            self.queues[priority.class as usize].finish_query(
+                context.now,
+                query_id,
+                query.compute_time,
+            );
+            if priority.class == WorkloadClass::Analyst
+                && self.queries.values().all(|other| other.label.user != user)
+            {
+                self.user_service.remove(&user);
             }
             self.offers.retain(|key, _| key.query_id != query_id);
             self.abort_attempts(context, |_, attempt| attempt.query_id == query_id);
@@ -255,27 +305,36 @@ impl Worker {
         }
     }
 
-    /// Claims as much as fits: dashboards before analysts, and within a class home tasks before
-    /// help, and older queries before newer.
-    pub(crate) fn send_claims(&mut self, context: &mut Context) {
-        if self.offers.values().all(|offer| offer.pending_claim.is_some()) {
-            return;
+    /// Claims as much as fits, and tells the drivers of the other new offers how long they wait.
+    pub(crate) fn answer_offers(&mut self, context: &mut Context) {
+        if self.offers.values().any(|offer| offer.pending_claim.is_none()) {
+            self.send_claims(context);
         }
+        for key in std::mem::take(&mut self.unanswered_offers) {
+            if self.offers.get(&key).is_some_and(|offer| offer.pending_claim.is_none()) {
+                let ahead = self.offers.range(..key).filter(|(other, offer)| {
+                    other.priority.class == key.priority.class && offer.kind == OfferKind::Home
+                });
+                let wait = self.queues[key.priority.class as usize]
+                    .estimate_compute_time(1 + ahead.count());
+                context.send(key.driver, key.query_id, ToDriver::Defer(wait));
+            }
+        }
+    }
+
+    /// Claims for dashboards before analysts, and within a class home tasks before help.
+    fn send_claims(&mut self, context: &mut Context) {
         let mut occupancy = self.measure_occupancy(context.now);
         for class in [WorkloadClass::Dashboard, WorkloadClass::Analyst] {
             for kind in [OfferKind::Home, OfferKind::Help] {
-                let open_offers = self.offers.iter_mut().filter(|(key, offer)| {
-                    key.priority.class == class
-                        && offer.kind == kind
-                        && offer.pending_claim.is_none()
-                });
-                for (key, offer) in open_offers {
+                while let Some(key) = self.choose_offer(class, kind) {
                     let (batch_count, idle_thread_count) =
                         compute_room(self.thread_count, &occupancy, key.priority, kind);
                     if batch_count == 0 {
                         break;
                     }
-                    offer.pending_claim = Some(PendingClaim { batch_count, sent_at: context.now });
+                    let pending_claim = Some(PendingClaim { batch_count, sent_at: context.now });
+                    self.offers.insert(key, Offer { kind, pending_claim });
                     occupancy.push(Occupancy {
                         priority: key.priority,
                         batch_count,
@@ -287,6 +346,23 @@ impl Worker {
                     context.send(key.driver, key.query_id, ToDriver::Claim(claim));
                 }
             }
+        }
+    }
+
+    /// Returns the oldest dashboard, or a query of the analyst who has received the least.
+    fn choose_offer(&self, class: WorkloadClass, kind: OfferKind) -> Option<OfferKey> {
+        let is_open = |offer: &Offer| offer.kind == kind && offer.pending_claim.is_none();
+        let offers =
+            self.offers.iter().filter(|(key, offer)| key.priority.class == class && is_open(offer));
+        let mut keys = offers.map(|(&key, _)| key);
+        match class {
+            WorkloadClass::Dashboard => keys.next(),
+            WorkloadClass::Analyst => keys.min_by_key(|key| {
+                let query = &self.queries[&key.query_id];
+                let penalty = SERVICE_PENALTY_FACTOR * query.compute_time.as_micros() as u64;
+                let arrival = key.priority.accepted_at_micros.saturating_add(penalty);
+                (self.user_service.get(&query.label.user), arrival)
+            }),
         }
     }
 
@@ -339,7 +415,8 @@ impl Worker {
         for (&attempt_id, attempt) in &mut self.attempts {
             if now >= attempt.renewed_at + RENEWAL_INTERVAL * 3 / 4 {
                 attempt.renewed_at = now;
-                renewals.entry((attempt_id.driver, attempt.query_id)).or_default().push(attempt_id);
+                let renewal = Renewal { attempt_id, is_loading: attempt.loading_since.is_some() };
+                renewals.entry((attempt_id.driver, attempt.query_id)).or_default().push(renewal);
             }
         }
         for ((driver, query_id), attempts) in renewals {
@@ -352,7 +429,7 @@ impl Worker {
 ///
 /// Home tasks wait only for work of a higher priority, because the executor preempts the rest, and
 /// a few are claimed ahead so that no thread waits for a round trip. Help needs a thread that no
-/// work of the same or a higher class wants.
+/// work of the same or a higher class will want, even after loading.
 fn compute_room(
     thread_count: u32,
     occupancy: &[Occupancy],
@@ -363,9 +440,11 @@ fn compute_room(
         occupancy.iter().filter(|entry| is_counted(entry)).map(|entry| entry.batch_count).sum()
     };
     let in_class = count_batches(&|entry| entry.priority.class == priority.class);
-    let ahead = count_batches(&|entry| entry.needs_thread && entry.priority <= priority);
-    let competing =
-        count_batches(&|entry| entry.needs_thread && entry.priority.class <= priority.class);
+    let ahead = count_batches(&|entry| {
+        entry.needs_thread
+            && (priority.class == WorkloadClass::Analyst || entry.priority <= priority)
+    });
+    let competing = count_batches(&|entry| entry.priority.class <= priority.class);
 
     let memory_room = (thread_count * MAX_ATTEMPTS_PER_THREAD).saturating_sub(in_class);
     let idle_thread_count = thread_count.saturating_sub(competing).min(memory_room);

@@ -11,7 +11,7 @@ use anyhow::Context;
 use bytesize::ByteSize;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use serde::Serialize;
-use shoal_node::{Node, NodeAddresses, NodeOptions};
+use shoal_node::{Mechanism, Node, NodeAddresses, NodeOptions, SchedulerOptions};
 use shoal_storage::Storage;
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
@@ -66,6 +66,10 @@ pub(crate) struct NodeArguments {
     /// The format of the log on standard error; SHOAL_LOG sets its level
     #[arg(long, value_name = "FORMAT", value_enum, default_value_t = LogFormat::Text)]
     log_format: LogFormat,
+    /// Mechanisms to switch off, in order to measure them: stealing, speculation, avoidance,
+    /// hedging, balancing, grouping, admission
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    disable: Vec<Mechanism>,
 }
 
 /// The line that a node prints once it listens, for whatever launched it.
@@ -97,6 +101,10 @@ pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
         cache_directory: arguments.cache_dir,
         result_retention: arguments.result_retention,
         query_log_days: arguments.query_log_days,
+        scheduler: SchedulerOptions {
+            disabled_mechanisms: arguments.disable.into_iter().collect(),
+            ..SchedulerOptions::default()
+        },
     };
     let runtime = Builder::new_multi_thread()
         .worker_threads(1 + options.thread_count.div_ceil(COMPUTE_THREADS_PER_RUNTIME_THREAD))

@@ -71,7 +71,12 @@ impl Node {
         Self {
             peer,
             machine,
-            scheduler: Scheduler::new(peer, ENGINE_VERSION.to_owned(), *CLOCK_ORIGIN),
+            scheduler: Scheduler::new(
+                peer,
+                ENGINE_VERSION.to_owned(),
+                Default::default(),
+                *CLOCK_ORIGIN,
+            ),
             ledger: Arc::new(Ledger::new(peer.id, store.clone())),
             store,
             attempts: BTreeMap::new(),

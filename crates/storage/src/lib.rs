@@ -8,6 +8,7 @@ mod request;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use object_store::aws::AmazonS3ConfigKey;
@@ -33,6 +34,7 @@ pub struct Storage {
 }
 
 struct Inner {
+    is_hedging_enabled: AtomicBool,
     runtime: Handle,
     s3_options: Vec<(AmazonS3ConfigKey, String)>,
     /// Searched linearly: a process uses a handful of buckets.
@@ -67,7 +69,19 @@ impl Storage {
     }
 
     fn with_s3_options(runtime: Handle, s3_options: Vec<(AmazonS3ConfigKey, String)>) -> Self {
-        Self { inner: Arc::new(Inner { runtime, s3_options, buckets: RwLock::default() }) }
+        Self {
+            inner: Arc::new(Inner {
+                is_hedging_enabled: true.into(),
+                runtime,
+                s3_options,
+                buckets: RwLock::default(),
+            }),
+        }
+    }
+
+    /// Sets whether a late read is sent again, which it is by default. Call it before any request.
+    pub fn set_hedging(&self, is_enabled: bool) {
+        self.inner.is_hedging_enabled.store(is_enabled, Ordering::Relaxed);
     }
 
     /// Returns the client and key for `url`. The client sends one request per call, without
@@ -251,7 +265,10 @@ impl Storage {
             authority: location.authority.to_owned(),
             store: client::create_client(location, &self.inner.s3_options, &self.inner.runtime)?,
             // A second read of a slow disk only makes it slower.
-            policy: Policy::new(location.provider != Provider::Local),
+            policy: Policy::new(
+                location.provider != Provider::Local
+                    && self.inner.is_hedging_enabled.load(Ordering::Relaxed),
+            ),
         });
         buckets.push(bucket.clone());
         Ok(bucket)

@@ -36,8 +36,10 @@ impl LeaseTable {
             stage.fingerprint = saved.fingerprint;
             stage.result_fingerprint = saved.result_fingerprint;
             let mut is_covered = vec![false; stage.costs.len()];
+            let has_survived = |output: &Output| context.peers.is_eligible(output.producer);
+            let have_all_survived = saved.outputs.iter().all(|(_, output)| has_survived(output));
             for (attempt_id, output) in saved.outputs {
-                if context.peers.is_eligible(output.producer) {
+                if has_survived(&output) && (have_all_survived || !output.has_skipped_tasks) {
                     output.tasks.iter().for_each(|&task| is_covered[task as usize] = true);
                     metrics::counter!("shoal_tasks_inherited_total")
                         .increment(output.tasks.len() as u64);

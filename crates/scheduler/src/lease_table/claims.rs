@@ -22,6 +22,7 @@ const MAX_INLINE_OUTPUT_BYTES: u64 = 512 << 10;
 
 impl LeaseTable {
     pub(crate) fn handle_claim(&mut self, context: &mut Context, worker: NodeId, claim: Claim) {
+        self.answers.record_answer(context.now, worker);
         let mut leases = Vec::new();
         let is_welcome = !context.peers.is_avoided(worker) && !self.is_closed();
         while is_welcome && leases.len() < claim.batch_count as usize {
@@ -30,7 +31,8 @@ impl LeaseTable {
             leases.push(self.grant_lease(context, worker, key, kind));
         }
 
-        let has_home_tasks = self.stages.iter().any(|stage| stage.queues.contains_key(&worker));
+        let has_home_tasks = self.stages.iter().any(|stage| stage.queues.contains_key(&worker))
+            || self.find_stolen_batch(worker).is_some();
         let has_unused_idle_thread = leases.len() < claim.idle_thread_count as usize;
         let next_offer = if is_welcome && has_home_tasks {
             Some(OfferKind::Home)
@@ -49,11 +51,12 @@ impl LeaseTable {
             .filter(|stage| !claim.known_stages.contains(stage))
             .map(|stage| (stage, self.graph.stages[stage as usize].fragment.clone()))
             .collect();
-        let grant = Grant { priority: self.priority, leases, fragments, next_offer };
+        let grant = Grant { leases, fragments, next_offer };
         context.send(worker, self.query_id, ToWorker::Grant(grant));
     }
 
     pub(crate) fn handle_decline(&mut self, context: &mut Context, worker: NodeId) {
+        self.answers.record_answer(context.now, worker);
         context.peers.avoid(worker, context.now);
         self.open_offers.remove(&worker);
         self.update_stages(context);
@@ -67,12 +70,15 @@ impl LeaseTable {
     ) -> Option<(BatchKey, LeaseKind)> {
         if let Some(index) = self.stages.iter().position(|stage| stage.queues.contains_key(&worker))
         {
-            self.stages[index].queues.get_mut(&worker)?.served_at = context.now;
+            self.stages[index].queues.get_mut(&worker)?.claim_expected_at = context.now;
             let thread_count = context.peers.get_thread_count(worker);
             return Some((
                 self.create_batch(index, worker, QueueEnd::Front, thread_count),
                 LeaseKind::Home,
             ));
+        }
+        if let Some(key) = self.find_stolen_batch(worker) {
+            return Some((key, LeaseKind::Speculative));
         }
         if !is_idle || !self.needs_help {
             return None;
@@ -88,6 +94,26 @@ impl LeaseTable {
         Some((self.choose_batch_to_copy(context, worker)?, LeaseKind::Speculative))
     }
 
+    /// Returns a dashboard's scan batch that was stolen from `home` and is unfinished. The home
+    /// has its data in memory, so it races the thief, and a wrong steal costs no latency.
+    fn find_stolen_batch(&self, home: NodeId) -> Option<BatchKey> {
+        let is_raced = |&(&(stage, _), batch): &(&BatchKey, &Batch)| {
+            batch.home == home
+                && matches!(batch.leases[..], [Lease { kind: LeaseKind::Stolen, worker, .. }] if worker != home)
+                && matches!(self.graph.stages[stage as usize].tasks, Tasks::Scan(_))
+                && self.stages[stage as usize].is_runnable
+        };
+        let is_dashboard = self.priority.class == WorkloadClass::Dashboard;
+        is_dashboard.then(|| self.batches.iter().find(is_raced).map(|(&key, _)| key))?
+    }
+
+    pub(super) fn get_max_batch_time(&self) -> Duration {
+        match self.priority.class {
+            WorkloadClass::Dashboard => MAX_DASHBOARD_BATCH_TIME,
+            WorkloadClass::Analyst => MAX_ANALYST_BATCH_TIME,
+        }
+    }
+
     /// Forms a batch of about one in `share_count` of a queue. The caller must lease it.
     fn create_batch(
         &mut self,
@@ -96,17 +122,14 @@ impl LeaseTable {
         end: QueueEnd,
         share_count: u32,
     ) -> BatchKey {
-        let max_time = match self.priority.class {
-            WorkloadClass::Dashboard => MAX_DASHBOARD_BATCH_TIME,
-            WorkloadClass::Analyst => MAX_ANALYST_BATCH_TIME,
-        };
+        let max_time = self.get_max_batch_time();
         let stage = &mut self.stages[index];
         let share = stage.estimator.estimate_time(stage.queues[&home].cost) / share_count;
         // The slack keeps rounding from leaving the last task of a queue to a batch of its own.
         let (tasks, cost) =
             stage.take_tasks(home, end, (share + share / 64).clamp(MIN_BATCH_TIME, max_time));
         let key = (index as StageIndex, tasks[0]);
-        self.batches.insert(key, Batch { tasks, cost, leases: Vec::new() });
+        self.batches.insert(key, Batch { tasks, cost, home, leases: Vec::new() });
         key
     }
 
@@ -125,6 +148,8 @@ impl LeaseTable {
             kind,
             granted_at: context.now,
             renewed_at: context.now,
+            is_loading: false,
+            is_cold: false,
         });
         self.leased_batches.insert(attempt_id, key);
         self.profile.record_grant(key.0, batch);

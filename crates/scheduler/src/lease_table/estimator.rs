@@ -1,50 +1,55 @@
 //! Predicts how long a batch takes, from the batches of its stage that have finished.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use shoal_core::Tasks;
 
-/// Assumed until a batch finishes: a filter and a partial aggregate over decoded bytes.
+use crate::window::{Window, find_median};
+
+/// Assumed until a scan has finished: a filter and a partial aggregate over decoded bytes.
 const SCAN_NANOS_PER_BYTE: f64 = 1.0;
 /// Assumed until a batch finishes: a hash aggregate or a join over shuffled bytes.
 const BUCKET_NANOS_PER_BYTE: f64 = 4.0;
-const SAMPLE_COUNT: usize = 31;
+
+/// The nanoseconds per byte of the scan stages that this node drove last. Most stages lease all
+/// their tasks before any finishes, so they have nothing else to go by.
+#[derive(Default)]
+pub(crate) struct ScanRates(Window<f64, 15>);
 
 /// Medians over recent batches, so that a few slow nodes do not move the estimates.
 pub(super) struct Estimator {
-    samples: VecDeque<Sample>,
+    samples: Window<Sample, 31>,
     nanos_per_byte: f64,
     latency: Option<Duration>,
 }
 
+#[derive(Clone, Copy)]
 struct Sample {
     nanos_per_byte: f64,
     latency: Duration,
 }
 
 impl Estimator {
-    pub(super) fn new(tasks: &Tasks) -> Self {
+    pub(super) fn new(tasks: &Tasks, scan_rates: &ScanRates) -> Self {
         let nanos_per_byte = match tasks {
-            Tasks::Scan(_) => SCAN_NANOS_PER_BYTE,
+            Tasks::Scan(_) => find_median(scan_rates.0.iter()).unwrap_or(SCAN_NANOS_PER_BYTE),
             Tasks::Buckets(_) => BUCKET_NANOS_PER_BYTE,
         };
-        Self { samples: VecDeque::new(), nanos_per_byte, latency: None }
+        Self { samples: Window::default(), nanos_per_byte, latency: None }
     }
 
     /// Records a batch. `latency` runs from its grant to its report.
     pub(super) fn record_batch(&mut self, cost: u64, compute_time: Duration, latency: Duration) {
-        if self.samples.len() == SAMPLE_COUNT {
-            self.samples.pop_front();
-        }
         let nanos_per_byte = compute_time.as_nanos().max(1) as f64 / cost.max(1) as f64;
-        self.samples.push_back(Sample { nanos_per_byte, latency });
+        self.samples.push(Sample { nanos_per_byte, latency });
+        let rates = self.samples.iter().map(|sample| sample.nanos_per_byte);
+        self.nanos_per_byte = find_median(rates).unwrap_or(nanos_per_byte);
+        self.latency = find_median(self.samples.iter().map(|sample| sample.latency));
+    }
 
-        let middle = (self.samples.len() - 1) / 2;
-        let mut rates: Vec<_> = self.samples.iter().map(|sample| sample.nanos_per_byte).collect();
-        self.nanos_per_byte = *rates.select_nth_unstable_by(middle, f64::total_cmp).1;
-        let mut latencies: Vec<_> = self.samples.iter().map(|sample| sample.latency).collect();
-        self.latency = Some(*latencies.select_nth_unstable(middle).1);
+    /// Call it when a scan stage is complete.
+    pub(super) fn publish_rate(&self, scan_rates: &mut ScanRates) {
+        scan_rates.0.push(self.nanos_per_byte);
     }
 
     /// Returns the compute time of a batch that costs `cost` bytes.

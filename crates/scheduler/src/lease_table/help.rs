@@ -8,23 +8,26 @@ use std::time::{Duration, Instant};
 use shoal_core::{NodeId, Tasks, WorkloadClass};
 
 use super::stage::HomeQueue;
-use super::{Batch, BatchKey, LeaseTable};
+use super::{Batch, BatchKey, Lease, LeaseTable};
+use crate::Mechanism;
 use crate::context::Context;
 use crate::message::OfferKind;
 use crate::worker::RENEWAL_INTERVAL;
 
-/// What a thief loses by reading a scan task's file from the store instead of the home's cache.
-const COLD_READ_PENALTY: Duration = Duration::from_millis(60);
-/// A bucket's inputs are as near to a thief as to its home, so a steal costs only its messages.
-const BUCKET_STEAL_PENALTY: Duration = Duration::from_millis(20);
+/// What a node waits for a scan task that is not in its cache: the footer, then the columns.
+const COLD_READ_PENALTY: Duration = Duration::from_millis(120);
+/// Decoding a file multiplies the compute time of a scan by about this much.
+const COLD_COMPUTE_FACTOR: u32 = 5;
+/// A bucket's inputs are as near to a helper as to its home, so help costs only its messages.
+const BUCKET_PENALTY: Duration = Duration::from_millis(30);
 
-/// An attempt is late after this multiple of its expected time, plus the slack of its class.
+/// An attempt is late after this multiple of its expected time, plus what a copy would lose.
 const LATENESS_FACTOR: u32 = 3;
 /// The multiple that applies while no batch of the stage has finished.
 const UNCALIBRATED_LATENESS_FACTOR: u32 = 20;
-const DASHBOARD_SLACK: Duration = Duration::from_millis(50);
-/// Also the slack of an uncalibrated stage, whose first batches may all be reading cold files.
-const ANALYST_SLACK: Duration = Duration::from_millis(300);
+/// Applies to analysts, and to batches that may be reading the store. Those reads are hedged
+/// already, and a copy would have to repeat them.
+const LONG_SLACK: Duration = Duration::from_millis(400);
 /// A worker that has missed two renewals is probably stopped. Copies of its attempts are free.
 const SILENCE_THRESHOLD: Duration = RENEWAL_INTERVAL.saturating_mul(3);
 const MAX_LEASES_PER_BATCH: usize = 3;
@@ -67,25 +70,29 @@ impl LeaseTable {
     pub(super) fn request_help(&mut self, context: &mut Context) {
         let now = context.now;
         self.open_offers.retain(|_, (_, confirmed_at)| now < *confirmed_at + OFFER_TIMEOUT);
-        let waiting_homes: Vec<_> =
-            self.list_stealable_queues(context).map(|(_, home, _)| home).collect();
-        for &home in &waiting_homes {
+        let homes = self.stages.iter().flat_map(|stage| stage.queues.keys().copied());
+        for home in homes.collect::<Vec<_>>() {
             if !self.open_offers.contains_key(&home) {
                 self.send_offer(context, home, OfferKind::Home);
             }
         }
 
+        let waiting_homes = self.list_stealable_queues(context).map(|(_, home, _)| home);
         let late_workers =
             self.list_late_batches(context).map(|(_, batch, _)| batch.leases[0].worker);
         let victims: Vec<_> = late_workers.chain(waiting_homes).collect();
         self.needs_help = !victims.is_empty();
+        if !self.needs_help {
+            return;
+        }
         let open_count =
             self.open_offers.values().filter(|(kind, _)| *kind == OfferKind::Help).count();
         let offer_count =
             (victims.len() * OFFERS_PER_VICTIM).min(MAX_HELP_OFFERS).saturating_sub(open_count);
 
-        let eligible = context.peers.get_eligible();
-        let backups = victims.iter().filter_map(|&victim| context.peers.find_backup(victim));
+        let eligible = context.peers.get_eligible(self.group);
+        let backups =
+            victims.iter().filter_map(|&victim| context.peers.find_backup(self.group, victim));
         let others =
             eligible.iter().cycle().skip(self.help_cursor % eligible.len()).take(eligible.len());
         let mut helpers = Vec::new();
@@ -99,7 +106,7 @@ impl LeaseTable {
         }
         self.help_cursor += helpers.len();
         // An unavailable driver is the last resort of its own query, in case no peer can reach it.
-        let is_stalled = self.needs_help && now > self.progressed_at + 2 * OFFER_TIMEOUT;
+        let is_stalled = now > self.progressed_at + 2 * OFFER_TIMEOUT;
         if is_stalled
             && !self.open_offers.contains_key(&context.node_id)
             && !context.peers.is_eligible(context.node_id)
@@ -123,19 +130,28 @@ impl LeaseTable {
         &self,
         context: &Context,
     ) -> impl Iterator<Item = (usize, NodeId, Duration)> {
-        self.stages.iter().enumerate().flat_map(move |(index, stage)| {
-            let penalty = match self.graph.stages[index].tasks {
-                Tasks::Scan(_) => COLD_READ_PENALTY,
-                Tasks::Buckets(_) => BUCKET_STEAL_PENALTY,
-            };
-            stage.queues.iter().filter_map(move |(&home, HomeQueue { cost, served_at, .. })| {
-                let backlog =
-                    stage.estimator.estimate_time(*cost) / context.peers.get_thread_count(home);
-                // A home that has not claimed for some time is expected to take as long again.
-                let wait = backlog.max(context.now - *served_at);
-                (wait > penalty).then_some((index, home, wait))
+        let is_enabled = context.options.is_enabled(Mechanism::Stealing);
+        let stages = self.stages.iter().enumerate().filter(move |_| is_enabled);
+        stages.flat_map(move |(index, stage)| {
+            stage.queues.iter().filter_map(move |(&home, queue)| {
+                let HomeQueue { cost, claim_expected_at, .. } = *queue;
+                let compute_time = stage.estimator.estimate_time(cost);
+                // A home that is overdue is expected to take as long again.
+                let claim_delay =
+                    (claim_expected_at - context.now).max(context.now - claim_expected_at);
+                let wait = claim_delay + compute_time / context.peers.get_thread_count(home);
+                let stolen_time = compute_time.min(self.get_max_batch_time()) / 2;
+                (wait > self.estimate_help_time(index, stolen_time)).then_some((index, home, wait))
             })
         })
+    }
+
+    /// Returns how long another node takes for work that its home computes in `compute_time`.
+    fn estimate_help_time(&self, index: usize, compute_time: Duration) -> Duration {
+        match self.graph.stages[index].tasks {
+            Tasks::Scan(_) => COLD_READ_PENALTY + COLD_COMPUTE_FACTOR * compute_time,
+            Tasks::Buckets(_) => BUCKET_PENALTY + compute_time,
+        }
     }
 
     /// Returns the batch that has been late longest among those that `worker` is not running.
@@ -160,24 +176,33 @@ impl LeaseTable {
         context: &Context,
     ) -> impl Iterator<Item = (BatchKey, &Batch, Instant)> + use<'_> {
         let (now, can_spend) = (context.now, context.copy_budget.can_spend());
-        self.batches.iter().filter_map(move |(&key, batch)| {
-            let stage = &self.stages[key.0 as usize];
-            let estimate = stage.estimator.estimate_time(batch.cost);
-            let allowed = match (stage.estimator.get_latency(), self.priority.class) {
-                (None, _) => UNCALIBRATED_LATENESS_FACTOR * estimate + ANALYST_SLACK,
-                (Some(latency), WorkloadClass::Analyst) => {
-                    LATENESS_FACTOR * estimate.max(latency) + ANALYST_SLACK
-                }
-                (Some(latency), WorkloadClass::Dashboard) => {
-                    LATENESS_FACTOR * estimate.max(latency) + DASHBOARD_SLACK
-                }
-            };
-            let overdue_at = batch.leases.last()?.granted_at + allowed * batch.leases.len() as u32;
+        let is_enabled = context.options.is_enabled(Mechanism::Speculation);
+        self.batches.iter().filter(move |_| is_enabled).filter_map(move |(&key, batch)| {
+            let (index, lease) = (key.0 as usize, batch.leases.last()?);
+            let allowed = self.compute_allowed_time(index, batch.cost, lease);
+            let overdue_at = lease.granted_at + allowed * batch.leases.len() as u32;
             let silent_at = compute_silent_at(batch);
             let late_at = if can_spend { silent_at.min(overdue_at) } else { silent_at };
-            let can_copy = stage.is_runnable && batch.leases.len() < MAX_LEASES_PER_BATCH;
+            let can_copy =
+                self.stages[index].is_runnable && batch.leases.len() < MAX_LEASES_PER_BATCH;
             (can_copy && late_at <= now).then_some((key, batch, late_at))
         })
+    }
+
+    /// Returns the time after which an attempt is slow, rather than large or cold.
+    fn compute_allowed_time(&self, index: usize, cost: u64, lease: &Lease) -> Duration {
+        let estimator = &self.stages[index].estimator;
+        let estimate = estimator.estimate_time(cost);
+        let Some(latency) = estimator.get_latency() else {
+            return UNCALIBRATED_LATENESS_FACTOR * estimate + LONG_SLACK;
+        };
+        if lease.is_cold {
+            LATENESS_FACTOR * latency.max(COLD_COMPUTE_FACTOR * estimate) + LONG_SLACK
+        } else if self.priority.class == WorkloadClass::Analyst {
+            LATENESS_FACTOR * latency.max(estimate) + LONG_SLACK
+        } else {
+            LATENESS_FACTOR * latency.max(estimate) + self.estimate_help_time(index, Duration::ZERO)
+        }
     }
 }
 

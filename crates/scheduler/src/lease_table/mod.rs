@@ -17,6 +17,7 @@ mod help;
 mod placement;
 mod profile;
 mod reports;
+mod responses;
 mod stage;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,17 +28,22 @@ use shoal_core::{
     AttemptId, AttemptOutcome, Error, Fingerprint, NodeId, OutputLocation, Priority, QueryGraph,
     QueryId, StageIndex, TaskIndex,
 };
+use shoal_ledger::QueryHeader;
 use xxhash_rust::xxh3::Xxh3;
 
 pub(crate) use self::checkpoint::Checkpoint;
+pub(crate) use self::estimator::ScanRates;
 pub(crate) use self::help::CopyBudget;
 use self::profile::ProfileRecorder;
+use self::responses::OfferAnswers;
 use self::stage::StageState;
+use crate::admission::UserKey;
 use crate::context::Context;
-use crate::message::{OfferKind, ToWorker};
+use crate::message::{OfferKind, QueryLabel, ToWorker};
+use crate::peers::Group;
 
 /// The table looks for late work at an interval that grows with the time since its last progress.
-const MIN_TICK_INTERVAL: Duration = Duration::from_millis(5);
+const MIN_TICK_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// The most output that a query's workers send to its driver with their reports.
 const INLINE_BUDGET_BYTES: u64 = 32 << 20;
@@ -45,7 +51,10 @@ const INLINE_BUDGET_BYTES: u64 = 32 << 20;
 pub(crate) struct LeaseTable {
     query_id: QueryId,
     priority: Priority,
+    user: UserKey,
     graph: Arc<QueryGraph>,
+    /// The nodes among which scan tasks are homed.
+    group: Group,
     stages: Vec<StageState>,
     batches: BTreeMap<BatchKey, Batch>,
     /// The batch of each lease in `batches`.
@@ -54,6 +63,7 @@ pub(crate) struct LeaseTable {
     workers: BTreeSet<NodeId>,
     /// The offers that their workers are believed to hold, and when each was last confirmed.
     open_offers: BTreeMap<NodeId, (OfferKind, Instant)>,
+    answers: OfferAnswers,
     /// Whether the last look found something to steal or to copy.
     needs_help: bool,
     /// The index, among the eligible nodes, of the next one to ask for help.
@@ -76,6 +86,8 @@ struct Batch {
     /// In ascending order.
     tasks: Vec<TaskIndex>,
     cost: u64,
+    /// The node whose queue held the tasks.
+    home: NodeId,
     /// Never empty, and oldest first.
     leases: Vec<Lease>,
 }
@@ -87,6 +99,10 @@ struct Lease {
     kind: LeaseKind,
     granted_at: Instant,
     renewed_at: Instant,
+    /// Whether the latest renewal said that the attempt was loading.
+    is_loading: bool,
+    /// Whether any renewal said so.
+    is_cold: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -109,21 +125,21 @@ impl LeaseKind {
 
 impl LeaseTable {
     /// Creates a table that offers nothing until [`Self::update_stages`] is called.
-    pub(crate) fn new(
-        context: &Context,
-        query_id: QueryId,
-        priority: Priority,
-        graph: Arc<QueryGraph>,
-    ) -> Self {
+    pub(crate) fn new(context: &Context, header: &QueryHeader, graph: Arc<QueryGraph>) -> Self {
+        let (query_id, QueryLabel { priority, user }) = (header.query_id, header.into());
+        let create_stage = |stage| StageState::new(stage, &context.scan_rates);
         Self {
             query_id,
             priority,
-            stages: graph.stages.iter().map(StageState::new).collect(),
+            user,
+            group: placement::choose_group(context, &graph),
+            stages: graph.stages.iter().map(create_stage).collect(),
             graph,
             batches: BTreeMap::new(),
             leased_batches: BTreeMap::new(),
             workers: BTreeSet::from([context.node_id]),
             open_offers: BTreeMap::new(),
+            answers: OfferAnswers::default(),
             needs_help: false,
             help_cursor: query_id.0 as u16 as usize,
             blamed_holders: BTreeMap::new(),
@@ -137,6 +153,10 @@ impl LeaseTable {
 
     pub(crate) fn get_graph(&self) -> &QueryGraph {
         &self.graph
+    }
+
+    pub(crate) fn get_label(&self) -> QueryLabel {
+        QueryLabel { priority: self.priority, user: self.user }
     }
 
     pub(crate) fn get_failure(&self) -> Option<&Error> {
@@ -171,13 +191,16 @@ impl LeaseTable {
     }
 
     pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
-        if self.next_tick_at.is_none_or(|due| due > context.now) {
-            return;
-        }
+        let Some(due) = self.next_tick_at.filter(|&due| due <= context.now) else { return };
         let stalled_for = context.now - self.progressed_at;
         self.next_tick_at =
             Some(context.now + (stalled_for / 8).clamp(MIN_TICK_INTERVAL, MAX_TICK_INTERVAL));
+        // After a pause of this process, the answers may be waiting in its sockets.
+        if context.now < due + MIN_TICK_INTERVAL {
+            self.suspect_silent_workers(context);
+        }
         self.expire_leases(context);
+        self.evacuate_avoided_workers(context);
         self.update_stages(context);
         self.request_help(context);
     }
@@ -258,6 +281,9 @@ impl LeaseTable {
     fn send_offer(&mut self, context: &mut Context, worker: NodeId, kind: OfferKind) {
         self.workers.insert(worker);
         self.open_offers.insert(worker, (kind, context.now));
-        context.send(worker, self.query_id, ToWorker::Offer { priority: self.priority, kind });
+        if kind == OfferKind::Home && worker != context.node_id {
+            self.answers.record_offer(context.now, worker);
+        }
+        context.send(worker, self.query_id, ToWorker::Offer(self.get_label(), kind));
     }
 }

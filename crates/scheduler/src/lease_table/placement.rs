@@ -1,19 +1,32 @@
 //! Chooses the home of each task. A home is only a preference: nothing runs until a node claims.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_core::{InputMode, NodeId, TaskIndex, Tasks};
+use shoal_core::{InputMode, NodeId, QueryGraph, ScanTask, TaskIndex, Tasks};
 
 use super::LeaseTable;
 use crate::context::Context;
 use crate::message::OfferKind;
+use crate::peers::{Group, compute_score};
+use crate::{Mechanism, Peer};
 
 /// The fixed cost of opening a range of a file, expressed as bytes of scanning.
 const SCAN_OVERHEAD_BYTES: u64 = 32 << 10;
 /// A stage of buckets gets one more node for each this much of compute time.
 const MIN_WORK_PER_NODE: Duration = Duration::from_millis(15);
+/// A query gets a larger group while each thread would scan more than this. Below it, the fixed
+/// costs on more nodes, their messages and the merge of their outputs outweigh the gain.
+const MAX_BYTES_PER_THREAD: u64 = 256 << 20;
+/// A node that drives many queries has more than its share of the clients, so it sends each further
+/// this many to another group.
+const QUERIES_PER_GROUP: usize = 8;
+/// A node takes this percentage of an even share of a scan before tasks overflow from it.
+const MAX_LOAD_PERCENT: u64 = 110;
+/// An imbalance below this is cheaper than caching a task on a second node.
+const LOAD_TOLERANCE_BYTES: u64 = 256 << 10;
 
 impl LeaseTable {
     /// Queues the stage's unplaced tasks at their homes, and tells each of those homes.
@@ -27,12 +40,16 @@ impl LeaseTable {
         let homes: Vec<NodeId> = match &graph.stages[index].tasks {
             Tasks::Scan(scan_tasks) => {
                 let costs = &mut self.stages[index].costs;
-                let find_home = |&task: &TaskIndex| {
-                    let scan_task = &scan_tasks[task as usize];
-                    costs[task as usize] = scan_task.cost_bytes + SCAN_OVERHEAD_BYTES;
-                    context.peers.find_home(scan_task.locality_key)
-                };
-                tasks.iter().map(find_home).collect()
+                let selected: Vec<_> =
+                    tasks.iter().map(|&task| &scan_tasks[task as usize]).collect();
+                for (&task, scan_task) in tasks.iter().zip(&selected) {
+                    costs[task as usize] = measure_task(scan_task);
+                }
+                let peers = context.peers.get_eligible(self.group);
+                // Tasks that are placed again go where the next query will place most of them.
+                let is_balanced = tasks.len() == scan_tasks.len()
+                    && context.options.is_enabled(Mechanism::Balancing);
+                choose_homes(peers, &selected, is_balanced)
             }
             Tasks::Buckets(_) => {
                 self.measure_buckets(index, &tasks);
@@ -85,6 +102,7 @@ impl LeaseTable {
             return vec![context.node_id; buckets.len()];
         }
         let homes = context.peers.rank_homes(
+            self.group,
             self.query_id.0 as u64 ^ stage.fragment_hash,
             width.clamp(1, buckets.len()),
         );
@@ -96,5 +114,102 @@ impl LeaseTable {
             homes[(midpoint * homes.len() as u128 / u128::from(total_cost + 1)) as usize]
         };
         buckets.iter().map(choose_home).collect()
+    }
+}
+
+fn measure_task(task: &ScanTask) -> u64 {
+    task.cost_bytes + SCAN_OVERHEAD_BYTES
+}
+
+/// Returns the nodes that will scan for a query.
+pub(super) fn choose_group(context: &Context, graph: &QueryGraph) -> Group {
+    if !context.options.is_enabled(Mechanism::Grouping) {
+        return Group::CLUSTER;
+    }
+    let scan_tasks = graph.stages.iter().flat_map(|stage| match &stage.tasks {
+        Tasks::Scan(tasks) => &tasks[..],
+        Tasks::Buckets(_) => &[],
+    });
+    let total_bytes: u64 = scan_tasks.map(measure_task).sum();
+    let distance = context.driver_count / QUERIES_PER_GROUP;
+    let smallest = context.peers.get_local_group().advance(distance as u64);
+    let is_sufficient = |&group: &Group| {
+        total_bytes <= MAX_BYTES_PER_THREAD * count_threads(context.peers.get_eligible(group))
+    };
+    let mut groups = std::iter::successors(Some(smallest), |group| group.widen());
+    groups.find(is_sufficient).unwrap_or(Group::CLUSTER)
+}
+
+fn count_threads(peers: &[Peer]) -> u64 {
+    peers.iter().map(|peer| u64::from(peer.thread_count.max(1))).sum()
+}
+
+/// Rendezvous hashing, with bounded loads if `is_balanced`: each task goes to the node with the
+/// highest score that has room for it.
+///
+/// Hashing alone overloads the same nodes in every query, because dashboards read the same files.
+/// Large tasks are placed first, so that what overflows is small and much the same each time.
+fn choose_homes(peers: &[Peer], tasks: &[&ScanTask], is_balanced: bool) -> Vec<NodeId> {
+    let total_bytes: u64 = tasks.iter().map(|task| measure_task(task)).sum();
+    let thread_bytes = total_bytes / count_threads(peers) * MAX_LOAD_PERCENT / 100;
+    let compute_capacity =
+        |peer: &Peer| thread_bytes * u64::from(peer.thread_count.max(1)) + LOAD_TOLERANCE_BYTES;
+    let mut loads = vec![0; peers.len()];
+    let mut homes = vec![peers[0].id; tasks.len()];
+    let mut order = Vec::from_iter(0..tasks.len());
+    order.sort_unstable_by_key(|&index| {
+        (Reverse(tasks[index].cost_bytes), tasks[index].locality_key)
+    });
+    for index in order {
+        let (bytes, key) = (measure_task(tasks[index]), tasks[index].locality_key);
+        let rank_peer = |&peer_index: &usize| {
+            let (peer, load) = (&peers[peer_index], loads[peer_index]);
+            let has_room = !is_balanced || load == 0 || load + bytes <= compute_capacity(peer);
+            (has_room, compute_score(peer, key))
+        };
+        let chosen = (0..peers.len()).max_by_key(rank_peer).expect("a group is never empty");
+        loads[chosen] += bytes;
+        homes[index] = peers[chosen].id;
+    }
+    homes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::peers::mix_bits;
+    use crate::testing::create_peer;
+
+    /// One task in twenty is five times as large as the others.
+    fn place_tasks(keys: std::ops::Range<u64>, is_balanced: bool) -> Vec<(NodeId, u64)> {
+        let create_task = |key| ScanTask {
+            descriptor: Default::default(),
+            locality_key: mix_bits(key + 1000),
+            cost_bytes: if key % 20 == 0 { 20_000_000 } else { 4_000_000 }
+                + mix_bits(key) % 100_000,
+        };
+        let tasks: Vec<_> = keys.map(create_task).collect();
+        let peers: Vec<_> = (0..40).map(create_peer).collect();
+        let homes = choose_homes(&peers, &Vec::from_iter(&tasks), is_balanced);
+        homes.into_iter().zip(tasks.iter().map(measure_task)).collect()
+    }
+
+    fn measure_imbalance(placed: &[(NodeId, u64)]) -> f64 {
+        let mut loads = [0; 40];
+        placed.iter().for_each(|&(home, bytes)| loads[home.0 as usize] += bytes);
+        40.0 * *loads.iter().max().unwrap() as f64 / loads.iter().sum::<u64>() as f64
+    }
+
+    #[test]
+    fn bounded_loads_remove_the_imbalance_of_hashing() {
+        assert!(measure_imbalance(&place_tasks(0..520, false)) > 1.5);
+        assert!(measure_imbalance(&place_tasks(0..520, true)) < 1.12);
+    }
+
+    #[test]
+    fn sliding_time_range_moves_few_tasks() {
+        let (before, after) = (place_tasks(0..520, true), place_tasks(5..525, true));
+        let moved_count = before[5..].iter().zip(&after).filter(|(old, new)| old != new).count();
+        assert!(moved_count < 26, "{moved_count}");
     }
 }

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use shoal_core::{
-    AttemptError, AttemptId, AttemptOutcome, Error, ErrorKind, NodeId, OutputLocation,
+    AttemptError, AttemptId, AttemptOutcome, Error, ErrorKind, NodeId, OutputLocation, Tasks,
 };
 
 use super::stage::{FailureCounts, Output};
 use super::{BatchKey, Lease, LeaseTable, MIN_TICK_INTERVAL};
 use crate::context::Context;
-use crate::message::ToWorker;
+use crate::message::{Renewal, ToWorker};
 use crate::{Action, FinishedAttempt};
 
 /// Speculation masks a dead worker long before this. Expiry only frees the lease.
@@ -21,26 +21,27 @@ const MAX_TASK_CRASHES: u32 = 3;
 const MAX_TASK_ERRORS: u32 = 4;
 
 impl LeaseTable {
-    pub(crate) fn handle_renewal(
+    pub(crate) fn handle_renewals(
         &mut self,
         context: &mut Context,
         worker: NodeId,
-        mut attempts: Vec<AttemptId>,
+        renewals: Vec<Renewal>,
     ) {
-        attempts.retain(|attempt_id| {
+        let mut revoked = Vec::new();
+        for Renewal { attempt_id, is_loading } in renewals {
             let batch =
-                self.leased_batches.get(attempt_id).and_then(|key| self.batches.get_mut(key));
+                self.leased_batches.get(&attempt_id).and_then(|key| self.batches.get_mut(key));
             let mut leases = batch.into_iter().flat_map(|batch| &mut batch.leases);
-            match leases.find(|lease| lease.attempt_id == *attempt_id) {
-                Some(lease) => {
-                    lease.renewed_at = context.now;
-                    false
-                }
-                None => !self.stages.iter().any(|stage| stage.outputs.contains_key(attempt_id)),
+            if let Some(lease) = leases.find(|lease| lease.attempt_id == attempt_id) {
+                lease.renewed_at = context.now;
+                lease.is_loading = is_loading;
+                lease.is_cold |= is_loading;
+            } else if !self.stages.iter().any(|stage| stage.outputs.contains_key(&attempt_id)) {
+                revoked.push(attempt_id);
             }
-        });
-        if !attempts.is_empty() {
-            context.send(worker, self.query_id, ToWorker::Revoke(attempts));
+        }
+        if !revoked.is_empty() {
+            context.send(worker, self.query_id, ToWorker::Revoke(revoked));
         }
     }
 
@@ -61,7 +62,7 @@ impl LeaseTable {
         match result {
             Ok(finished) => self.accept_winner(context, key, attempt_id, finished),
             Err(AttemptError::InputsLost(locations)) => {
-                let lease = self.end_lease(context.now, key, attempt_id);
+                let lease = self.end_lease(context.now, key, attempt_id, AttemptOutcome::Failed);
                 self.handle_inputs_lost(context, lease.worker, &locations);
             }
             Err(AttemptError::Failed(error)) => {
@@ -71,7 +72,7 @@ impl LeaseTable {
                     self.failure.get_or_insert(error);
                     return;
                 }
-                let lease = self.end_lease(context.now, key, attempt_id);
+                let lease = self.end_lease(context.now, key, attempt_id, AttemptOutcome::Failed);
                 context.peers.avoid(lease.worker, context.now);
                 self.update_stages(context);
             }
@@ -100,7 +101,17 @@ impl LeaseTable {
             context.emit(Action::ImportOutput(self.query_id, attempt_id, encoded));
             holder = context.node_id;
         }
-        let stage = &mut self.stages[key.0 as usize];
+        let index = key.0 as usize;
+        let earlier_rows = self.stages[index].outputs.values().map(|output| output.row_count);
+        let has_enough_rows = summary
+            .row_limit
+            .is_some_and(|limit| summary.row_count + earlier_rows.sum::<u64>() >= limit);
+        if has_enough_rows {
+            self.revoke_stage(context, index);
+            self.stages[index].unplace_queues(|_| true);
+            batch.tasks.append(&mut self.stages[index].unplaced);
+        }
+        let stage = &mut self.stages[index];
         stage.estimator.record_batch(
             batch.cost,
             summary.compute_time,
@@ -111,19 +122,30 @@ impl LeaseTable {
             holder,
             tasks: batch.tasks,
             bucket_bytes: summary.bucket_bytes,
+            row_count: summary.row_count,
+            has_skipped_tasks: has_enough_rows,
         };
         stage.add_output(attempt_id, output);
 
         self.progressed_at = context.now;
         self.next_tick_at = self.next_tick_at.min(Some(context.now + MIN_TICK_INTERVAL));
         if stage.is_complete() {
+            if let Tasks::Scan(_) = self.graph.stages[index].tasks {
+                stage.estimator.publish_rate(&mut context.scan_rates);
+            }
             self.update_stages(context);
         }
     }
 
     /// Removes a lease. If no other attempt runs its batch, the tasks become unplaced.
-    fn end_lease(&mut self, now: Instant, key: BatchKey, attempt_id: AttemptId) -> Lease {
-        self.profile.record_end(now, attempt_id, AttemptOutcome::Failed);
+    pub(super) fn end_lease(
+        &mut self,
+        now: Instant,
+        key: BatchKey,
+        attempt_id: AttemptId,
+        outcome: AttemptOutcome,
+    ) -> Lease {
+        self.profile.record_end(now, attempt_id, outcome);
         self.leased_batches.remove(&attempt_id);
         let batch = self.batches.get_mut(&key).expect("a lease has a batch");
         let lease = remove_lease(&mut batch.leases, attempt_id);
@@ -145,7 +167,10 @@ impl LeaseTable {
         self.batches[&key].tasks.iter().map(increment).max().unwrap_or(0)
     }
 
-    fn find_leases(&self, is_selected: impl Fn(&Lease) -> bool) -> Vec<(BatchKey, Lease)> {
+    pub(super) fn find_leases(
+        &self,
+        is_selected: impl Fn(&Lease) -> bool,
+    ) -> Vec<(BatchKey, Lease)> {
         let leases = self
             .batches
             .iter()
@@ -157,7 +182,7 @@ impl LeaseTable {
     pub(super) fn expire_leases(&mut self, context: &mut Context) {
         for (key, lease) in self.find_leases(|lease| context.now >= lease.renewed_at + LEASE_TERM) {
             metrics::counter!("shoal_leases_expired_total").increment(1);
-            self.end_lease(context.now, key, lease.attempt_id);
+            self.end_lease(context.now, key, lease.attempt_id, AttemptOutcome::Failed);
             context.send(lease.worker, self.query_id, ToWorker::Revoke(vec![lease.attempt_id]));
             context.peers.avoid(lease.worker, context.now);
         }
@@ -179,7 +204,7 @@ impl LeaseTable {
                 );
                 self.failure.get_or_insert(Error::new(ErrorKind::DriverLost, message));
             }
-            self.end_lease(context.now, key, lease.attempt_id);
+            self.end_lease(context.now, key, lease.attempt_id, AttemptOutcome::Failed);
         }
         self.discard_outputs(context, |_, output| output.holder == node_id);
     }
@@ -209,7 +234,7 @@ impl LeaseTable {
         self.discard_outputs(context, |attempt_id, _| lost.contains(&attempt_id));
     }
 
-    fn discard_outputs(
+    pub(super) fn discard_outputs(
         &mut self,
         context: &mut Context,
         is_lost: impl Fn(AttemptId, &Output) -> bool,

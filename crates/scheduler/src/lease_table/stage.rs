@@ -7,10 +7,10 @@ use serde::{Deserialize, Serialize};
 use shoal_core::{AttemptId, Fingerprint, NodeId, OutputLocation, Stage, TaskIndex};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use super::estimator::Estimator;
+use super::estimator::{Estimator, ScanRates};
 
 /// Bounds a batch of tiny files, whose cost is mostly requests.
-const MAX_BATCH_TASKS: usize = 256;
+const MAX_BATCH_TASKS: usize = 1024;
 
 pub(super) struct StageState {
     pub(super) fragment_hash: u64,
@@ -38,8 +38,8 @@ pub(super) struct StageState {
 pub(super) struct HomeQueue {
     tasks: VecDeque<TaskIndex>,
     pub(super) cost: u64,
-    /// When the home last claimed from the queue, or when the queue was created.
-    pub(super) served_at: Instant,
+    /// When the home said that it would claim, or else when it last did or the queue was created.
+    pub(super) claim_expected_at: Instant,
 }
 
 /// The output of a winning attempt.
@@ -51,6 +51,10 @@ pub(super) struct Output {
     pub(super) holder: NodeId,
     pub(super) tasks: Vec<TaskIndex>,
     pub(super) bucket_bytes: Vec<u64>,
+    pub(super) row_count: u64,
+    /// Whether `tasks` includes tasks that never ran, because the stage's outputs had enough rows
+    /// for a `LIMIT`. Such an output is valid only together with all the others.
+    pub(super) has_skipped_tasks: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -67,7 +71,7 @@ pub(super) enum QueueEnd {
 }
 
 impl StageState {
-    pub(super) fn new(stage: &Stage) -> Self {
+    pub(super) fn new(stage: &Stage, scan_rates: &ScanRates) -> Self {
         let task_count = stage.tasks.get_count();
         Self {
             fragment_hash: xxh3_64(&stage.fragment),
@@ -78,7 +82,7 @@ impl StageState {
             queues: BTreeMap::new(),
             outputs: BTreeMap::new(),
             costs: vec![0; task_count as usize],
-            estimator: Estimator::new(&stage.tasks),
+            estimator: Estimator::new(&stage.tasks, scan_rates),
             failures: BTreeMap::new(),
             covered_count: 0,
             is_sealed: false,
@@ -101,8 +105,11 @@ impl StageState {
         &mut self,
         is_selected: impl Fn(AttemptId, &Output) -> bool,
     ) -> Vec<(AttemptId, Output)> {
-        let removed: Vec<_> =
+        let mut removed: Vec<_> =
             self.outputs.extract_if(.., |&id, output| is_selected(id, output)).collect();
+        if !removed.is_empty() {
+            removed.extend(self.outputs.extract_if(.., |_, output| output.has_skipped_tasks));
+        }
         for (_, output) in &removed {
             self.covered_count -= output.tasks.len();
             self.unplaced.extend(&output.tasks);
@@ -148,7 +155,7 @@ impl StageState {
     }
 
     pub(super) fn enqueue_task(&mut self, home: NodeId, task: TaskIndex, now: Instant) {
-        let empty = HomeQueue { tasks: VecDeque::new(), cost: 0, served_at: now };
+        let empty = HomeQueue { tasks: VecDeque::new(), cost: 0, claim_expected_at: now };
         let queue = self.queues.entry(home).or_insert(empty);
         queue.tasks.push_back(task);
         queue.cost += self.costs[task as usize];

@@ -1,0 +1,177 @@
+//! Takes the samples that [`Health`] judges, and tells the node's group which nodes to avoid.
+//!
+//! Each driver could find a slow node by itself, but only by making one query late. In a large
+//! cluster that is more queries than p99 allows, so the verdict is sent to all of them.
+
+use std::time::{Duration, Instant};
+
+use shoal_core::NodeId;
+
+use crate::context::Context;
+use crate::durable::Request;
+use crate::health::Health;
+use crate::message::ToMonitor;
+use crate::peers::mix_bits;
+use crate::{Action, Mechanism};
+
+/// A healthy node stops probing this long after its last query, so an idle cluster is silent.
+const ACTIVE_PERIOD: Duration = Duration::from_secs(10);
+const MEAN_PEER_PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// After a slow read the next probe starts at once.
+const STORE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_STORE_PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A slow node gets no work that would show its recovery, so it occupies a thread this often.
+const CPU_PROBE_INTERVAL: Duration = Duration::from_millis(300);
+/// An unavailable node repeats its notice well within the period for which it is avoided.
+const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
+/// Several drivers may suspect a node at once, and one reply answers them all.
+const MIN_REFUTATION_INTERVAL: Duration = Duration::from_millis(50);
+
+pub(crate) struct Monitor {
+    health: Health,
+    started_at: Instant,
+    active_until: Instant,
+    next_peer_probe_at: Instant,
+    /// `None` while a probe is running, like the next field.
+    next_store_probe_at: Option<Instant>,
+    next_cpu_probe_at: Option<Instant>,
+    /// `None` while the group knows this node as available.
+    next_notice_at: Option<Instant>,
+    next_refutation_at: Instant,
+    probe_count: u64,
+}
+
+impl Monitor {
+    pub(crate) fn new(now: Instant) -> Self {
+        Self {
+            health: Health::default(),
+            started_at: now,
+            active_until: now,
+            next_peer_probe_at: now,
+            next_store_probe_at: Some(now),
+            next_cpu_probe_at: Some(now),
+            next_notice_at: None,
+            next_refutation_at: now,
+            probe_count: 0,
+        }
+    }
+
+    pub(crate) fn is_slow(&self) -> bool {
+        self.health.is_slow()
+    }
+
+    /// Starts or prolongs probing, because the node has a query.
+    pub(crate) fn mark_active(&mut self, context: &Context) {
+        if !self.is_probing(context.now) {
+            self.next_peer_probe_at = context.now;
+        }
+        if context.options.is_enabled(Mechanism::Avoidance) && context.peers.get_member_count() > 1
+        {
+            self.active_until = context.now + ACTIVE_PERIOD;
+        }
+    }
+
+    fn is_probing(&self, now: Instant) -> bool {
+        now < self.active_until || self.is_slow()
+    }
+
+    pub(crate) fn poll_timeout(&self, now: Instant) -> Option<Instant> {
+        let probe_times = [
+            Some(self.next_peer_probe_at),
+            self.next_store_probe_at,
+            self.next_cpu_probe_at.filter(|_| self.is_slow()),
+        ];
+        let next_probe_at = probe_times.into_iter().flatten().filter(|_| self.is_probing(now));
+        next_probe_at.chain(self.next_notice_at).min()
+    }
+
+    pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
+        let now = context.now;
+        if !self.is_probing(now) {
+            return;
+        }
+        if self.next_peer_probe_at <= now {
+            self.probe_peer(context);
+        }
+        if self.next_store_probe_at.take_if(|due| *due <= now).is_some() {
+            let timeout = self.health.compute_store_limit().mul_f32(1.2);
+            context.call_ledger(Request::Probe { timeout: timeout.min(MAX_STORE_PROBE_TIMEOUT) });
+        }
+        if self.is_slow() && self.next_cpu_probe_at.take_if(|due| *due <= now).is_some() {
+            context.emit(Action::ProbeSlowdown);
+        }
+    }
+
+    /// The round trip counts from when the probe was due, which includes any time in which the
+    /// process was not running. The interval is random so that it matches no CPU quota's period.
+    fn probe_peer(&mut self, context: &mut Context) {
+        self.probe_count += 1;
+        let neighbours = context.peers.list_neighbours();
+        let index = (context.node_id.0 >> 1) + self.probe_count;
+        if let Some(index) = index.checked_rem(neighbours.len() as u64) {
+            let due_after = self.next_peer_probe_at - self.started_at;
+            context.send_to_monitor(neighbours[index as usize], ToMonitor::Probe { due_after });
+        }
+        let jitter = 0.5 + mix_bits(index) as f64 / u64::MAX as f64;
+        self.next_peer_probe_at = context.now + MEAN_PEER_PROBE_INTERVAL.mul_f64(jitter);
+    }
+
+    pub(crate) fn handle_slowdown(&mut self, now: Instant, slowdown: f32) {
+        self.health.record_slowdown(now, slowdown);
+        self.next_cpu_probe_at = Some(now + CPU_PROBE_INTERVAL);
+    }
+
+    pub(crate) fn handle_store_latency(&mut self, now: Instant, latency: Duration) {
+        let is_suspicious = latency > self.health.compute_store_limit();
+        self.health.record_store_latency(now, latency);
+        let is_urgent = is_suspicious && !self.is_slow();
+        self.next_store_probe_at = Some(if is_urgent { now } else { now + STORE_PROBE_INTERVAL });
+    }
+
+    pub(crate) fn handle_node_lost(&mut self, now: Instant, node_id: NodeId) {
+        self.health.forget_peer(now, node_id);
+    }
+
+    pub(crate) fn handle_message(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        message: ToMonitor,
+    ) {
+        let now = context.now;
+        match message {
+            ToMonitor::Probe { due_after } => {
+                let measurements = self.health.get_measurements();
+                context.send_to_monitor(from, ToMonitor::Echo { due_after, measurements });
+            }
+            ToMonitor::Echo { due_after, measurements } => {
+                let round_trip = (now - self.started_at).saturating_sub(due_after);
+                self.health.record_echo(now, from, round_trip, measurements);
+            }
+            ToMonitor::Unavailable => context.peers.avoid(from, now),
+            ToMonitor::Available => context.peers.stop_avoiding(from),
+            ToMonitor::Suspect(suspect) if suspect != context.node_id => {
+                context.peers.suspect(suspect, now);
+            }
+            ToMonitor::Suspect(_) => {
+                if self.next_notice_at.is_none() && self.next_refutation_at <= now {
+                    self.next_refutation_at = now + MIN_REFUTATION_INTERVAL;
+                    context.send_to_neighbours(ToMonitor::Available);
+                    context.send_to_monitor(from, ToMonitor::Available);
+                }
+            }
+        }
+    }
+
+    /// Tells the group when this node stops or resumes taking work.
+    pub(crate) fn publish_availability(&mut self, context: &mut Context, is_available: bool) {
+        if is_available {
+            if self.next_notice_at.take().is_some() {
+                context.send_to_neighbours(ToMonitor::Available);
+            }
+        } else if self.next_notice_at.is_none_or(|due| due <= context.now) {
+            self.next_notice_at = Some(context.now + NOTICE_INTERVAL);
+            context.send_to_neighbours(ToMonitor::Unavailable);
+        }
+    }
+}
