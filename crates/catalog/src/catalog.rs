@@ -1,67 +1,55 @@
-//! Resolves table names in a warehouse.
+//! Resolves table names, in any kind of catalog.
 
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use quick_cache::sync::Cache;
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_storage::Storage;
 use tokio::runtime::Handle;
 
-use crate::directory::DirectoryLoader;
-use crate::hadoop::MetadataDirectory;
-use crate::iceberg::{ManifestCache, PinnedSnapshot, TableMetadata};
+use crate::backend::{Backend, TableState, is_valid_name, open_backend};
+use crate::iceberg::{ManifestCache, PinnedSnapshot};
 use crate::table::Contents;
-use crate::tracker::TableTracker;
-use crate::{Table, TableVersion, create_unsupported_error};
+use crate::{CatalogOptions, Table, TableVersion, create_unsupported_error};
 
-/// The number of tables whose latest metadata stays in memory.
-const MAX_TRACKED_TABLES: usize = 1024;
-
-/// The longest name that common file systems allow for a directory.
-const MAX_NAME_BYTES: usize = 255;
-
-const MAX_CONCURRENT_LISTINGS: usize = 32;
+const MAX_CONCURRENT_LISTINGS: usize = 8;
 
 /// Listings of Parquet directories get one part in this many of the index's memory.
 const DIRECTORY_MEMORY_DIVISOR: u64 = 8;
 
-/// The Iceberg tables and Parquet directories of a warehouse in the Hadoop layout. Dropping it
-/// stops its background tasks.
+/// The tables of a warehouse, or of an Iceberg REST, Glue or SQL catalog. It knows no users.
+/// Dropping it stops its background tasks.
 pub struct Catalog {
-    /// Has no trailing slash.
-    url: String,
-    storage: Storage,
-    runtime: Handle,
+    backend: Box<dyn Backend>,
     manifests: Arc<ManifestCache>,
-    directories: DirectoryLoader,
-    /// The key is the table's URL.
-    trackers: Cache<String, Arc<TableTracker>>,
 }
 
 impl Catalog {
-    /// Opens the warehouse at `url` without reading it.
+    /// Like [`Self::open_with_options`], for a catalog that needs none.
+    pub async fn open(url: &str, storage: Storage, index_memory_bytes: u64) -> Result<Self> {
+        Self::open_with_options(url, &CatalogOptions::default(), storage, index_memory_bytes).await
+    }
+
+    /// Opens the catalog at `url`. Fails if it refuses access, but not if it is unavailable.
     ///
     /// Decoded manifests and listings use at most `index_memory_bytes`, apart from those that a
-    /// query is planning with. Background tasks run on the calling runtime.
-    pub async fn open(url: &str, storage: Storage, index_memory_bytes: u64) -> Result<Self> {
-        storage.resolve(url)?;
-        let runtime = Handle::current();
+    /// query is planning with. Background tasks run on the calling runtime. A catalog that vends
+    /// credentials does so for every clone of `storage`.
+    pub async fn open_with_options(
+        url: &str,
+        options: &CatalogOptions,
+        storage: Storage,
+        index_memory_bytes: u64,
+    ) -> Result<Self> {
         let directory_bytes = index_memory_bytes / DIRECTORY_MEMORY_DIVISOR;
-        let directories = DirectoryLoader::new(storage.clone(), runtime.clone(), directory_bytes)?;
-        let manifests = ManifestCache::new(
+        let manifests = Arc::new(ManifestCache::new(
             storage.clone(),
-            runtime.clone(),
+            Handle::current(),
             index_memory_bytes - directory_bytes,
-        )?;
-        Ok(Self {
-            url: url.strip_suffix('/').unwrap_or(url).to_owned(),
-            storage,
-            runtime,
-            manifests: Arc::new(manifests),
-            directories,
-            trackers: Cache::new(MAX_TRACKED_TABLES),
-        })
+        )?);
+        let backend =
+            open_backend(url, options, storage, manifests.clone(), directory_bytes).await?;
+        Ok(Self { backend, manifests })
     }
 
     /// Pins a snapshot of a table. For [`TableVersion::Current`] it is one that was current at some
@@ -76,97 +64,54 @@ impl Catalog {
         version: TableVersion,
     ) -> Result<Arc<Table>> {
         let table_name = format!("{namespace}.{name}");
-        let create_undefined_error = || {
-            Error::new(ErrorKind::UndefinedTable, format!("table \"{table_name}\" does not exist"))
+        let state = match is_valid_name(namespace) && is_valid_name(name) {
+            true => self.backend.pin_table(namespace, name).await?,
+            false => None,
         };
-        if !is_valid_name(namespace) || !is_valid_name(name) {
-            return Err(create_undefined_error());
-        }
-        let url = self.format_table_url(namespace, name);
-        let contents =
-            self.pin_contents(&url, version).await?.ok_or_else(create_undefined_error)?;
-        if matches!(contents, Contents::Directory(_)) && version != TableVersion::Current {
-            return Err(create_unsupported_error(
-                &table_name,
-                "time travel in a Parquet directory",
-            ));
-        }
+        let contents = match state {
+            Some(TableState::Iceberg(metadata)) => Contents::Iceberg(
+                PinnedSnapshot::load(metadata, version, self.manifests.clone()).await?,
+            ),
+            Some(TableState::Directory(directory)) if version == TableVersion::Current => {
+                Contents::Directory(directory)
+            }
+            Some(TableState::Directory(_)) => {
+                let feature = "time travel in a Parquet directory";
+                return Err(create_unsupported_error(&table_name, feature));
+            }
+            None => {
+                let message = format!("table \"{table_name}\" does not exist");
+                return Err(Error::new(ErrorKind::UndefinedTable, message));
+            }
+        };
         Ok(Arc::new(Table::new(table_name, contents)))
     }
 
-    async fn pin_contents(&self, url: &str, version: TableVersion) -> Result<Option<Contents>> {
-        // This saves a round trip. It fails if the directory has become an Iceberg table.
-        if self.directories.is_known(url)
-            && let Ok(directory) = self.directories.load_directory(url).await
-        {
-            return Ok(directory.map(Contents::Directory));
-        }
-        let Some(metadata) = self.pin_metadata(url).await? else {
-            return Ok(self.directories.load_directory(url).await?.map(Contents::Directory));
-        };
-        let snapshot = PinnedSnapshot::load(metadata, version, self.manifests.clone()).await?;
-        Ok(Some(Contents::Iceberg(snapshot)))
-    }
-
-    async fn pin_metadata(&self, url: &str) -> Result<Option<Arc<TableMetadata>>> {
-        let tracker = self.trackers.get_or_insert_with(url, || {
-            let directory = MetadataDirectory::new(self.storage.clone(), url);
-            let tracker =
-                TableTracker::new(directory, self.manifests.clone(), self.runtime.clone());
-            Result::<_>::Ok(Arc::new(tracker))
-        })?;
-        let metadata = tracker.pin_metadata().await?;
-        if metadata.is_none() {
-            self.trackers.remove(url);
-        }
-        Ok(metadata)
+    /// Returns every namespace, in order. The levels of a nested one are joined by dots.
+    pub async fn list_namespaces(&self) -> Result<Vec<String>> {
+        self.backend.list_namespaces().await.map(normalize_listing)
     }
 
     /// Returns the namespace and name of every table, in order.
     pub async fn list_tables(&self) -> Result<Vec<(String, String)>> {
-        let namespaces = self.list_directories(&self.url).await?;
         let list_namespace = |namespace: String| async move {
-            let names = self.list_directories(&format!("{}/{namespace}", self.url)).await?;
-            let candidates: Vec<_> =
-                names.into_iter().map(|name| (namespace.clone(), name)).collect();
-            Result::<_>::Ok(candidates)
+            let names = normalize_listing(self.backend.list_tables(&namespace).await?);
+            Result::<Vec<_>>::Ok(names.into_iter().map(|name| (namespace.clone(), name)).collect())
         };
-        let listings = stream::iter(namespaces).map(list_namespace);
-        let candidates = listings.buffered(MAX_CONCURRENT_LISTINGS).try_concat().await?;
-        let check_table = |(namespace, name): (String, String)| async move {
-            let url = self.format_table_url(&namespace, &name);
-            let is_table = MetadataDirectory::new(self.storage.clone(), &url).has_table().await?
-                || self.directories.has_table(&url).await?;
-            Result::<_>::Ok(Vec::from_iter(is_table.then_some((namespace, name))))
-        };
-        let checks = stream::iter(candidates).map(check_table);
-        checks.buffered(MAX_CONCURRENT_LISTINGS).try_concat().await
-    }
-
-    async fn list_directories(&self, url: &str) -> Result<Vec<String>> {
-        let prefixes = self.storage.list_children(url).await?.common_prefixes;
-        let names = prefixes.iter().filter_map(|prefix| prefix.filename());
-        let mut names: Vec<_> =
-            names.filter(|name| is_valid_name(name)).map(String::from).collect();
-        names.sort_unstable();
-        Ok(names)
-    }
-
-    fn format_table_url(&self, namespace: &str, name: &str) -> String {
-        format!("{}/{namespace}/{name}", self.url)
+        let listings = stream::iter(self.list_namespaces().await?).map(list_namespace);
+        listings.buffered(MAX_CONCURRENT_LISTINGS).try_concat().await
     }
 }
 
 impl std::fmt::Debug for Catalog {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.debug_struct("Catalog").field("url", &self.url).finish_non_exhaustive()
+        formatter.debug_struct("Catalog").finish_non_exhaustive()
     }
 }
 
-/// Returns whether `name` is exactly one path segment, so that it cannot leave the warehouse.
-fn is_valid_name(name: &str) -> bool {
-    !matches!(name, "" | "." | "..")
-        && name.len() <= MAX_NAME_BYTES
-        && !name
-            .contains(|character: char| matches!(character, '/' | '\\') || character.is_control())
+fn normalize_listing(mut names: Vec<String>) -> Vec<String> {
+    names.retain(|name| is_valid_name(name));
+    names.sort_unstable();
+    names.dedup();
+    names
 }

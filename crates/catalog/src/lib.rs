@@ -1,29 +1,38 @@
 //! Turns a table name into a pinned snapshot, and a filter into the splits that may match it.
 //!
-//! - [`Catalog`] resolves names. `hadoop` finds a table's current metadata file, and `tracker`
-//!   keeps it, and the manifests that it adds, warm.
+//! - [`Catalog`] resolves names through a `backend`. In a `warehouse`, `hadoop` finds a table's
+//!   current metadata file, and `tracker` keeps it, and the manifests that it adds, warm. A
+//!   `metastore` asks an Iceberg REST, Glue or SQL catalog instead.
 //! - `iceberg` decodes metadata files, manifest lists and manifests, and matches deletes to data
 //!   files. `directory` turns a listing of plain Parquet files into a table.
 //! - `pruning` compares filters with column bounds. It does not depend on the table format.
 //! - [`Table`] joins them as a DataFusion table provider.
 
+mod backend;
 mod catalog;
 mod directory;
 mod hadoop;
 mod iceberg;
 mod memory;
+mod metastore;
+mod options;
 mod pruning;
 mod scan_plan;
 mod splits;
 mod statistics;
 mod table;
 mod tracker;
+mod warehouse;
 
 pub use catalog::Catalog;
 pub use iceberg::TableVersion;
+pub use options::CatalogOptions;
 pub use table::Table;
 
 use shoal_core::{Error, ErrorKind};
+
+/// The number of tables whose latest metadata stays in memory.
+const MAX_TRACKED_TABLES: usize = 1024;
 
 /// Creates the error for a file at `url` that violates its format.
 fn create_corrupt_error(url: &str, cause: impl std::fmt::Display) -> Error {

@@ -3,15 +3,8 @@
 //! The rest of the transport sees only a [`PeerStream`] and a verified [`Hello`], so
 //! authentication and encryption of connections belong here alone.
 //!
-//! | Sender | Record |
-//! |---|---|
-//! | Connector | [`VERSION`] and [`Hello`], which holds a nonce |
-//! | Acceptor | A nonce |
-//! | Connector | A tag over the first record and the acceptor's nonce |
-//! | Acceptor | A tag over the same bytes |
-//!
-//! Each tag covers a nonce that its verifier chose, so it cannot be replayed, and both node IDs,
-//! so it cannot be relayed to another node. The acceptor gives no tag to an unverified connector.
+//! With a peer secret, TLS comes first and is not negotiable. The connector then sends [`VERSION`]
+//! and [`Hello`], and the acceptor a [`Reply`].
 
 use std::io;
 use std::net::SocketAddr;
@@ -23,22 +16,21 @@ use shoal_core::NodeId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
+use tokio_rustls::TlsStream;
+use tokio_util::either::Either;
 
 use crate::frame::create_protocol_error;
-use crate::secret::{Purpose, Tag};
 use crate::state::State;
 use crate::{Member, sockets};
 
 /// Nodes exchange serialised plans, so they connect only if their builds agree. The number after
 /// the slash is the version of this crate's wire format.
-const VERSION: &str = concat!("shoal ", env!("CARGO_PKG_VERSION"), "/2");
+const VERSION: &str = concat!("shoal ", env!("CARGO_PKG_VERSION"), "/3");
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_RECORD_BYTES: u16 = 2048;
 
-pub(crate) type PeerStream = TcpStream;
-
-type Nonce = [u8; 16];
+pub(crate) type PeerStream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
 /// Each channel to a peer has its own connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -58,11 +50,10 @@ pub(crate) struct Hello {
     pub(crate) channel: Channel,
     /// Orders the connections of one sender.
     pub(crate) sequence: u64,
-    nonce: Nonce,
 }
 
-/// A record of the accepting node: the reason if it refuses.
-type Reply<T> = Result<T, String>;
+/// The accepting node's record: the reason if it refuses.
+type Reply = Result<(), String>;
 
 pub(crate) async fn connect(
     state: &State,
@@ -76,42 +67,32 @@ pub(crate) async fn connect(
         sender: state.local.clone(),
         channel,
         sequence: state.allocate_sequence(),
-        nonce: rand::random(),
     };
     let exchange = async {
-        let mut stream = sockets::connect(address).await?;
-        let mut transcript = encode(&(VERSION, hello))?;
-        write_record(&mut stream, &transcript).await?;
-        transcript.extend(read_reply::<Nonce>(&mut stream).await?);
-        let proof = state.authenticator.compute_tag(Purpose::ConnectorProof, &transcript);
-        write_record(&mut stream, &proof).await?;
-        let peer_proof = read_reply(&mut stream).await?;
-        verify_proof(state, Purpose::AcceptorProof, &transcript, &peer_proof)?;
+        let stream = sockets::connect(address).await?;
+        let mut stream = match &state.tls {
+            Some(tls) => Either::Right(Box::new(tls.connect(stream).await?)),
+            None => Either::Left(stream),
+        };
+        write_record(&mut stream, &(VERSION, hello)).await?;
+        decode::<Reply>(&read_record(&mut stream).await?)?.map_err(create_protocol_error)?;
         Ok(stream)
     };
     timeout(HANDSHAKE_TIMEOUT, exchange).await?
 }
 
-pub(crate) async fn accept(
-    state: &State,
-    mut stream: TcpStream,
-) -> io::Result<(PeerStream, Hello)> {
+pub(crate) async fn accept(state: &State, stream: TcpStream) -> io::Result<(PeerStream, Hello)> {
     let exchange = async {
-        let mut transcript = read_record(&mut stream).await?;
-        let hello = report_refusal(&mut stream, verify_hello(state, &transcript)).await?;
-        let nonce: Nonce = rand::random();
-        write_reply(&mut stream, Ok(nonce)).await?;
-        transcript.extend(nonce);
-
-        let peer_proof = decode(&read_record(&mut stream).await?)?;
-        let check = verify_proof(state, Purpose::ConnectorProof, &transcript, &peer_proof);
-        report_refusal(&mut stream, check).await?;
-        let proof = state.authenticator.compute_tag(Purpose::AcceptorProof, &transcript);
-        write_reply(&mut stream, Ok(proof)).await?;
-        io::Result::Ok(hello)
+        let mut stream = match &state.tls {
+            Some(tls) => Either::Right(Box::new(tls.accept(stream).await?)),
+            None => Either::Left(stream),
+        };
+        let hello = verify_hello(state, &read_record(&mut stream).await?);
+        let reply: Reply = hello.as_ref().map(drop).map_err(ToString::to_string);
+        write_record(&mut stream, &reply).await?;
+        Ok((stream, hello?))
     };
-    let hello = timeout(HANDSHAKE_TIMEOUT, exchange).await??;
-    Ok((stream, hello))
+    timeout(HANDSHAKE_TIMEOUT, exchange).await?
 }
 
 fn verify_hello(state: &State, record: &[u8]) -> io::Result<Hello> {
@@ -131,46 +112,24 @@ fn verify_hello(state: &State, record: &[u8]) -> io::Result<Hello> {
     Ok(hello)
 }
 
-fn verify_proof(state: &State, purpose: Purpose, transcript: &[u8], proof: &Tag) -> io::Result<()> {
-    if state.authenticator.is_tag_valid(purpose, transcript, proof) {
-        return Ok(());
-    }
-    Err(create_protocol_error("the nodes do not have the same peer secret"))
-}
-
-/// Tells the connecting node why `check` failed, if it did.
-async fn report_refusal<T>(stream: &mut PeerStream, check: io::Result<T>) -> io::Result<T> {
-    if let Err(error) = &check {
-        write_reply::<()>(stream, Err(error.to_string())).await?;
-    }
-    check
-}
-
-async fn write_reply<T: Serialize>(stream: &mut PeerStream, reply: Reply<T>) -> io::Result<()> {
-    write_record(stream, &encode(&reply)?).await
-}
-
-async fn read_reply<T: DeserializeOwned>(stream: &mut PeerStream) -> io::Result<T> {
-    decode::<Reply<T>>(&read_record(stream).await?)?.map_err(create_protocol_error)
-}
-
-fn encode(value: &impl Serialize) -> io::Result<Vec<u8>> {
-    postcard::to_stdvec(value).map_err(create_protocol_error)
-}
-
 fn decode<T: DeserializeOwned>(record: &[u8]) -> io::Result<T> {
     postcard::from_bytes(record).map_err(create_protocol_error)
 }
 
-async fn write_record(stream: &mut PeerStream, record: &[u8]) -> io::Result<()> {
-    stream.write_all(&[&(record.len() as u16).to_be_bytes()[..], record].concat()).await
+async fn write_record(stream: &mut PeerStream, value: &impl Serialize) -> io::Result<()> {
+    let record = postcard::to_stdvec(value).map_err(create_protocol_error)?;
+    stream.write_all(&[&(record.len() as u16).to_be_bytes()[..], &record].concat()).await?;
+    stream.flush().await
 }
 
 async fn read_record(stream: &mut PeerStream) -> io::Result<Vec<u8>> {
     let length = stream.read_u16().await?;
     if length > MAX_RECORD_BYTES {
-        let message = format!("handshake has {length} bytes; the limit is {MAX_RECORD_BYTES}");
-        return Err(create_protocol_error(message));
+        // The first bytes of any TLS record read as such a length.
+        return Err(create_protocol_error(format!(
+            "handshake has {length} bytes and the limit is {MAX_RECORD_BYTES}; \
+             both nodes need the same peer secret"
+        )));
     }
     let mut record = vec![0; length.into()];
     stream.read_exact(&mut record).await?;

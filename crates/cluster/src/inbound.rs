@@ -99,9 +99,9 @@ fn register_connection(state: &State, hello: &Hello) -> Option<CancellationToken
 async fn exchange_frames(
     state: &Arc<State>,
     peer: NodeId,
-    mut stream: PeerStream,
+    stream: PeerStream,
 ) -> io::Result<Infallible> {
-    let (reader, writer) = stream.split();
+    let (reader, writer) = tokio::io::split(stream);
     let (replies, reply_queue) = mpsc::channel(REPLY_QUEUE_LENGTH);
     let connection = Arc::new(Connection {
         state: state.clone(),

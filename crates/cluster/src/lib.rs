@@ -12,6 +12,7 @@ mod outbound;
 mod secret;
 mod sockets;
 mod state;
+mod tls;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -26,9 +27,10 @@ use tokio_util::sync::DropGuard;
 
 pub use frame::MAX_PAYLOAD_BYTES;
 use membership::Command;
-use secret::Authenticator;
+use secret::DatagramCipher;
 pub use secret::PeerSecret;
 use state::State;
+use tls::PeerTls;
 
 /// A full event queue stops the reading of messages. It never delays gossip or requests.
 const EVENT_QUEUE_LENGTH: usize = 16_384;
@@ -88,8 +90,8 @@ pub struct ClusterOptions {
     pub metadata: BTreeMap<String, String>,
     /// Peers with another value are rejected.
     pub cluster_id: u64,
-    /// Peers that do not prove the same value are rejected. Without one, anything that reaches
-    /// `listen` can act as a peer.
+    /// Encrypts all traffic, and rejects peers that do not prove the same value. Without one,
+    /// anything that reaches `listen` can act as a peer.
     pub secret: Option<PeerSecret>,
 }
 
@@ -124,8 +126,10 @@ impl Cluster {
 
         let (event_sender, events) = mpsc::channel(EVENT_QUEUE_LENGTH);
         let local = Member { id, address, thread_count, metadata };
-        let authenticator = Authenticator::new(secret.as_ref(), cluster_id);
-        let state = Arc::new(State::new(local, cluster_id, authenticator, event_sender));
+        let cipher = DatagramCipher::new(secret.as_ref(), cluster_id);
+        let tls = (secret.as_ref().map(PeerTls::new).transpose())
+            .map_err(|error| Error::internal(format!("cannot set up TLS for peers: {error}")))?;
+        let state = Arc::new(State::new(local, cluster_id, cipher, tls, event_sender));
         state.spawn(inbound::accept_connections(state.clone(), listener));
         let commands = membership::start(&state, gossip_socket);
         let shutdown = Arc::new(state.shutdown.clone().drop_guard());

@@ -16,7 +16,6 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 use tokio_util::time::DelayQueue;
 
-use crate::secret::Purpose;
 use crate::state::State;
 use crate::{ClusterEvent, Member};
 
@@ -30,7 +29,7 @@ const PUBLISH_DELAY: Duration = Duration::from_millis(25);
 /// A dead member is remembered for this long, so that late gossip does not revive it.
 const DOWN_MEMBER_RETENTION: Duration = Duration::from_secs(600);
 
-/// Exceeds foca's packet size plus the tag that precedes each packet.
+/// Exceeds foca's packet size plus the nonce and tag of its encryption.
 const RECEIVE_BUFFER_BYTES: usize = 2048;
 
 pub(crate) enum Command {
@@ -164,9 +163,7 @@ impl Membership {
     }
 
     fn handle_datagram(&mut self, datagram: &[u8], source: SocketAddr) -> Result<(), foca::Error> {
-        if let Some((tag, packet)) = datagram.split_first_chunk()
-            && self.state.authenticator.is_tag_valid(Purpose::Gossip, packet, tag)
-        {
+        if let Some(packet) = &self.state.cipher.open_datagram(datagram) {
             return self.swim.handle_data(packet, &mut self.effects);
         }
         metrics::counter!("shoal_cluster_gossip_rejections_total").increment(1);
@@ -256,8 +253,7 @@ impl Membership {
 
     async fn apply_effects(&mut self) {
         while let Some((receiver, packet)) = self.effects.to_send() {
-            let tag = self.state.authenticator.compute_tag(Purpose::Gossip, &packet);
-            let datagram = [&tag[..], &packet].concat();
+            let datagram = self.state.cipher.seal_packet(&packet);
             metrics::counter!("shoal_cluster_gossip_datagrams_total").increment(1);
             if let Err(error) = self.socket.send_to(&datagram, receiver.member.address).await {
                 tracing::debug!(%error, address = %receiver.member.address, "cannot send gossip");

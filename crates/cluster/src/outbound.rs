@@ -183,9 +183,9 @@ impl Connection {
         queue: &mut Queue,
     ) -> io::Result<Infallible> {
         let address = address.ok_or_else(|| io::Error::other("its address is unknown"))?;
-        let mut stream = handshake::connect(state, peer, address, channel).await?;
+        let stream = handshake::connect(state, peer, address, channel).await?;
         metrics::counter!("shoal_cluster_connections_opened_total").increment(1);
-        let (reader, writer) = stream.split();
+        let (reader, writer) = tokio::io::split(stream);
         tokio::select! {
             result = self.write_operations(FrameWriter::new(writer), queue) => result,
             result = self.read_responses(FrameReader::new(reader)) => result,

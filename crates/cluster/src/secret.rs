@@ -1,19 +1,13 @@
-//! Message authentication codes, which prove knowledge of the peer secret.
-//!
-//! A node without a secret runs the same protocol with the empty key. There is therefore no
-//! unauthenticated mode that a peer could negotiate.
+//! The peer secret, and the keys that are derived from it.
 
 use std::fmt;
 
-use hmac::{Hmac, KeyInit, Mac};
-use sha2::Sha256;
+use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use aws_lc_rs::hmac;
 use shoal_core::{Error, ErrorKind, Result};
 
-/// One captured datagram lets an eavesdropper test guesses offline.
+/// A certificate or one captured datagram lets an outsider test guesses offline.
 const MIN_SECRET_BYTES: usize = 16;
-
-/// An HMAC-SHA-256 value.
-pub(crate) type Tag = [u8; 32];
 
 /// The secret that all nodes of a cluster share. `Debug` does not print it.
 #[derive(Clone)]
@@ -28,6 +22,11 @@ impl PeerSecret {
         }
         Ok(Self(secret.into()))
     }
+
+    /// Returns 32 bytes. Keys for different purposes are independent.
+    pub(crate) fn derive_key(&self, purpose: &str) -> hmac::Tag {
+        hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.0), purpose.as_bytes())
+    }
 }
 
 impl fmt::Debug for PeerSecret {
@@ -36,35 +35,40 @@ impl fmt::Debug for PeerSecret {
     }
 }
 
-/// Part of every tag's input, so that a tag made for one purpose is invalid for the others.
-#[derive(Clone, Copy)]
-pub(crate) enum Purpose {
-    Gossip,
-    ConnectorProof,
-    AcceptorProof,
-}
+/// Encrypts and authenticates the gossip of one cluster.
+///
+/// All nodes share the key and so cannot count nonces. GCM-SIV stays safe if a random one repeats.
+pub(crate) struct DatagramCipher(LessSafeKey);
 
-/// Makes and verifies the tags of one cluster.
-pub(crate) struct Authenticator(Hmac<Sha256>);
-
-impl Authenticator {
+impl DatagramCipher {
+    /// Without a secret, the key is public and only tells clusters apart.
     pub(crate) fn new(secret: Option<&PeerSecret>, cluster_id: u64) -> Self {
-        let key = secret.map_or(&[][..], |secret| &secret.0);
-        let mac = Hmac::<Sha256>::new_from_slice(key).expect("HMAC accepts a key of any length");
-        Self(mac.chain_update(cluster_id.to_be_bytes()))
+        let purpose = format!("shoal gossip {cluster_id}");
+        let key = secret.unwrap_or(&PeerSecret(Vec::new())).derive_key(&purpose);
+        let key = UnboundKey::new(&AES_256_GCM_SIV, key.as_ref()).expect("the key has 32 bytes");
+        Self(LessSafeKey::new(key))
     }
 
-    pub(crate) fn compute_tag(&self, purpose: Purpose, message: &[u8]) -> Tag {
-        self.create_mac(purpose, message).finalize().into_bytes().into()
+    /// Returns a nonce, the ciphertext and a tag: 28 bytes more than `packet`.
+    pub(crate) fn seal_packet(&self, packet: &[u8]) -> Vec<u8> {
+        let (nonce, mut sealed): ([u8; NONCE_LEN], _) = (rand::random(), packet.to_vec());
+        self.0
+            .seal_in_place_append_tag(
+                Nonce::assume_unique_for_key(nonce),
+                Aad::empty(),
+                &mut sealed,
+            )
+            .expect("a packet is far shorter than the cipher's limit");
+        [&nonce[..], &sealed].concat()
     }
 
-    /// Compares in constant time.
-    pub(crate) fn is_tag_valid(&self, purpose: Purpose, message: &[u8], tag: &Tag) -> bool {
-        self.create_mac(purpose, message).verify_slice(tag).is_ok()
-    }
-
-    fn create_mac(&self, purpose: Purpose, message: &[u8]) -> Hmac<Sha256> {
-        self.0.clone().chain_update([purpose as u8]).chain_update(message)
+    /// Returns `None` unless a node of this cluster sealed `datagram`.
+    pub(crate) fn open_datagram(&self, datagram: &[u8]) -> Option<Vec<u8>> {
+        let (nonce, sealed) = datagram.split_first_chunk()?;
+        let (nonce, mut packet) = (Nonce::assume_unique_for_key(*nonce), sealed.to_vec());
+        let length = self.0.open_in_place(nonce, Aad::empty(), &mut packet).ok()?.len();
+        packet.truncate(length);
+        Some(packet)
     }
 }
 
@@ -73,15 +77,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn tag_depends_on_secret_cluster_purpose_and_message() {
+    fn datagram_opens_only_unchanged_and_with_the_same_secret_and_cluster() {
         let secret = PeerSecret::new("0123456789abcdef").unwrap();
-        let authenticator = Authenticator::new(Some(&secret), 1);
-        let tag = authenticator.compute_tag(Purpose::ConnectorProof, b"message");
-        assert!(authenticator.is_tag_valid(Purpose::ConnectorProof, b"message", &tag));
-        assert!(!authenticator.is_tag_valid(Purpose::ConnectorProof, b"massage", &tag));
-        assert!(!authenticator.is_tag_valid(Purpose::AcceptorProof, b"message", &tag));
-        for other in [Authenticator::new(Some(&secret), 2), Authenticator::new(None, 1)] {
-            assert!(!other.is_tag_valid(Purpose::ConnectorProof, b"message", &tag));
+        let cipher = DatagramCipher::new(Some(&secret), 1);
+        let datagram = cipher.seal_packet(b"packet");
+        assert!(!datagram.windows(6).any(|window| window == b"packet"));
+        assert_eq!(cipher.open_datagram(&datagram).unwrap(), b"packet");
+        for index in 0..datagram.len() {
+            let mut changed = datagram.clone();
+            changed[index] ^= 1;
+            assert!(cipher.open_datagram(&changed).is_none());
+            assert!(cipher.open_datagram(&datagram[..index]).is_none());
+        }
+        for other in [DatagramCipher::new(Some(&secret), 2), DatagramCipher::new(None, 1)] {
+            assert!(other.open_datagram(&datagram).is_none());
         }
         assert_eq!(format!("{secret:?}"), "PeerSecret { .. }");
     }

@@ -14,14 +14,17 @@ use tokio_util::sync::CancellationToken;
 use crate::handshake::Channel;
 use crate::inbound::InboundConnection;
 use crate::outbound::Link;
-use crate::secret::Authenticator;
+use crate::secret::DatagramCipher;
+use crate::tls::PeerTls;
 use crate::{ClusterEvent, Member, RequestHandler};
 
 /// Lock order: `links` before any other lock.
 pub(crate) struct State {
     pub(crate) local: Member,
     pub(crate) cluster_id: u64,
-    pub(crate) authenticator: Authenticator,
+    pub(crate) cipher: DatagramCipher,
+    /// `None` without a peer secret.
+    pub(crate) tls: Option<PeerTls>,
     pub(crate) events: mpsc::Sender<ClusterEvent>,
     pub(crate) handler: RwLock<Option<Arc<dyn RequestHandler>>>,
     /// The live members, sorted by ID.
@@ -38,14 +41,16 @@ impl State {
     pub(crate) fn new(
         local: Member,
         cluster_id: u64,
-        authenticator: Authenticator,
+        cipher: DatagramCipher,
+        tls: Option<PeerTls>,
         events: mpsc::Sender<ClusterEvent>,
     ) -> Self {
         Self {
             members: watch::Sender::new(vec![Arc::new(local.clone())]),
             local,
             cluster_id,
-            authenticator,
+            cipher,
+            tls,
             events,
             handler: RwLock::default(),
             seed_addresses: RwLock::default(),

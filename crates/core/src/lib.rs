@@ -2,6 +2,7 @@
 
 mod attempt;
 mod error;
+mod grants;
 mod graph;
 mod ids;
 mod profile;
@@ -9,6 +10,7 @@ mod query;
 
 pub use attempt::{Assignment, AttemptError, InputOutputs, OutputLocation, OutputSummary};
 pub use error::{Error, ErrorKind, Result};
+pub use grants::{Grants, TablePattern};
 pub use graph::{InputMode, QueryGraph, ScanTask, Stage, StageIndex, StageInput, TaskIndex, Tasks};
 pub use ids::{AttemptId, Fingerprint, NodeId, QueryId};
 pub use profile::{AttemptKind, AttemptOutcome, AttemptProfile, QueryProfile, StageProfile};

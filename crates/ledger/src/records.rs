@@ -1,6 +1,6 @@
 //! The contents of the ledger's records.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
@@ -50,6 +50,10 @@ pub struct QueryHeader {
     pub settings: BTreeMap<String, String>,
     /// The pinned snapshots.
     pub snapshots: Snapshots,
+    /// The namespace and name of each table that it reads, which a reader of the result needs a
+    /// grant for.
+    #[serde(default)]
+    pub tables: BTreeSet<(String, String)>,
     /// The class and the position in its queue.
     pub priority: Priority,
     /// The first driver.

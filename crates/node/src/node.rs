@@ -15,7 +15,7 @@ use shoal_ledger::Ledger;
 use shoal_monitor::{History, Monitor, QueryLog};
 use shoal_scan::ScanContext;
 use shoal_scheduler::{Event, Mechanism};
-use shoal_server::{ServerOptions, serve_flight, serve_http, serve_postgres};
+use shoal_server::{serve_flight, serve_http, serve_postgres};
 use shoal_storage::Storage;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -87,9 +87,13 @@ impl Node {
         }
         let is_hedging_enabled = options.scheduler.is_enabled(Mechanism::Hedging);
         storage.set_hedging(is_hedging_enabled);
-        let catalog =
-            Catalog::open(&options.catalog_url, storage.clone(), options.get_file_index_bytes())
-                .await?;
+        let catalog = Catalog::open_with_options(
+            &options.catalog_url,
+            &options.catalog,
+            storage.clone(),
+            options.get_file_index_bytes(),
+        )
+        .await?;
         let ledger_store = Arc::new(LedgerStore::open(&storage, &options.ledger_url)?);
         let ledger = Arc::new(Ledger::new(id, ledger_store).with_hedging(is_hedging_enabled));
 
@@ -122,7 +126,7 @@ impl Node {
             node_id: id,
             planner: QueryPlanner::new(catalog),
             ledger: Arc::clone(&ledger),
-            owners: QueryOwners::new(!options.users.is_empty()),
+            owners: QueryOwners::new(options.server.users.clone()),
             control: control.clone(),
             monitor,
             metrics: metrics.clone(),
@@ -138,8 +142,7 @@ impl Node {
             collect_garbage(Arc::clone(&ledger), options.result_retention, control.state.clone())
                 .map(Ok),
         );
-        let server_options =
-            ServerOptions { users: options.users.clone(), ..ServerOptions::default() };
+        let server_options = options.server;
         tasks.spawn(
             serve_postgres(postgres_listener, service.clone(), server_options.clone())
                 .map_err(report_failure),
@@ -268,7 +271,7 @@ fn bind_listener(
     address: SocketAddr,
     options: &NodeOptions,
 ) -> Result<(TcpListener, SocketAddr)> {
-    if options.users.is_empty() {
+    if options.server.users.is_empty() {
         require_loopback(flag, address, "users")?;
     }
     let bind = || {

@@ -4,15 +4,18 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use shoal_catalog::CatalogOptions;
 use shoal_cluster::PeerSecret;
 use shoal_scheduler::SchedulerOptions;
-use shoal_server::Users;
+use shoal_server::ServerOptions;
 
-/// The configuration of a node.
-#[derive(Clone, Debug)]
+/// The configuration of a node. It has no `Debug`, because `catalog_url` may hold a password.
+#[derive(Clone)]
 pub struct NodeOptions {
     /// Where tables are found.
     pub catalog_url: String,
+    /// The credentials and settings of that catalog.
+    pub catalog: CatalogOptions,
     /// Where queries and results are recorded. Nodes with the same ledger form one cluster.
     pub ledger_url: String,
     /// The port for the PostgreSQL protocol.
@@ -25,9 +28,10 @@ pub struct NodeOptions {
     pub peer_listen: SocketAddr,
     /// The host that peers connect to, if it is not the address of `peer_listen`.
     pub advertise_host: Option<String>,
-    /// Who may log in. If there are none, anyone may, and client ports must be on loopback.
-    pub users: Users,
-    /// Authenticates other nodes. Without it, `peer_listen` must be on loopback.
+    /// The users, certificate and limits of the client ports. Without users, anyone may log in,
+    /// and those ports must be on loopback.
+    pub server: ServerOptions,
+    /// Authenticates and encrypts peer traffic. Without it, `peer_listen` must be on loopback.
     pub peer_secret: Option<PeerSecret>,
     /// The number of compute threads.
     pub thread_count: usize,

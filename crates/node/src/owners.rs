@@ -1,8 +1,11 @@
-//! Restricts each query to the user who submitted it.
+//! Restricts each query to the user who submitted it, and to administrators.
+
+use std::sync::Arc;
 
 use quick_cache::sync::Cache;
 use shoal_core::{QueryId, Result};
 use shoal_ledger::{Ledger, Lookup, QueryHeader, report_unknown_query};
+use shoal_server::Users;
 
 /// A miss costs one ledger lookup.
 const CACHED_OWNER_COUNT: usize = 65_536;
@@ -10,18 +13,18 @@ const CACHED_OWNER_COUNT: usize = 65_536;
 /// A query's owner never changes, so it is cached: a client that submits a query and waits for it
 /// on the same node causes no ledger read.
 pub(crate) struct QueryOwners {
-    /// `None` if clients are not authenticated, since a user's name then proves nothing.
-    users: Option<Cache<QueryId, String>>,
+    users: Users,
+    owners: Cache<QueryId, Arc<str>>,
 }
 
 impl QueryOwners {
-    pub(crate) fn new(is_enforced: bool) -> Self {
-        Self { users: is_enforced.then(|| Cache::new(CACHED_OWNER_COUNT)) }
+    pub(crate) fn new(users: Users) -> Self {
+        Self { users, owners: Cache::new(CACHED_OWNER_COUNT) }
     }
 
     pub(crate) fn record_owner(&self, header: &QueryHeader) {
-        if let Some(users) = &self.users {
-            users.insert(header.query_id, header.user.clone());
+        if !self.users.is_empty() {
+            self.owners.insert(header.query_id, header.user.as_str().into());
         }
     }
 
@@ -33,16 +36,27 @@ impl QueryOwners {
         user: &str,
         query_id: QueryId,
     ) -> Result<()> {
-        let Some(users) = &self.users else { return Ok(()) };
-        let owner = users.get_or_insert_async(&query_id, read_owner(ledger, query_id)).await?;
-        if owner == user { Ok(()) } else { Err(report_unknown_query(query_id)) }
+        // Without authentication, a user's name proves nothing.
+        if self.users.is_empty() {
+            return Ok(());
+        }
+        let owner =
+            self.owners.get_or_insert_async(&query_id, read_owner(ledger, query_id)).await?;
+        let is_allowed = self.users.get_grants(user).can_manage_query(&owner);
+        if is_allowed { Ok(()) } else { Err(report_unknown_query(query_id)) }
+    }
+
+    /// Keeps a saved result from `user` once the grant for one of its tables is withdrawn.
+    pub(crate) fn check_tables(&self, user: &str, header: &QueryHeader) -> Result<()> {
+        let grants = self.users.get_grants(user);
+        header.tables.iter().try_for_each(|(namespace, name)| grants.check_table(namespace, name))
     }
 }
 
-async fn read_owner(ledger: &Ledger, query_id: QueryId) -> Result<String> {
+async fn read_owner(ledger: &Ledger, query_id: QueryId) -> Result<Arc<str>> {
     match ledger.look_up(query_id).await? {
         Lookup::Unknown => Err(report_unknown_query(query_id)),
-        Lookup::Running(query) => Ok(query.header.user.clone()),
-        Lookup::Finished(manifest) => Ok(manifest.header.user.clone()),
+        Lookup::Running(query) => Ok(query.header.user.as_str().into()),
+        Lookup::Finished(manifest) => Ok(manifest.header.user.as_str().into()),
     }
 }

@@ -1,5 +1,6 @@
 //! From a client's statement to a query graph on pinned snapshots.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -8,7 +9,7 @@ use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
 use parking_lot::Mutex;
 use shoal_catalog::Catalog;
-use shoal_core::{Result, Snapshots};
+use shoal_core::{Grants, Result, Snapshots};
 use shoal_planner::{SplitOptions, StagedPlan, plan_stages};
 use shoal_server::QueryRequest;
 use shoal_sql::{
@@ -22,6 +23,8 @@ pub(crate) struct PinnedPlan {
     /// The longest time that a table took to pin. Tables are pinned concurrently.
     pub(crate) catalog_time: Duration,
     pub(crate) snapshots: Snapshots,
+    /// The namespace and name of each table, with or without snapshots.
+    pub(crate) tables: BTreeSet<(String, String)>,
 }
 
 pub(crate) struct QueryPlanner {
@@ -41,7 +44,12 @@ impl QueryPlanner {
         declared_types: &[Option<DataType>],
     ) -> Result<Description> {
         self.sql
-            .describe(session, query, declared_types, &SnapshotRecorder::new(&self.catalog))
+            .describe(
+                session,
+                query,
+                declared_types,
+                &SnapshotRecorder::new(&self.catalog, session),
+            )
             .await
     }
 
@@ -50,7 +58,7 @@ impl QueryPlanner {
         QueryRequest { session, query, parameters, .. }: &QueryRequest,
         options: &SplitOptions,
     ) -> Result<PinnedPlan> {
-        let tables = SnapshotRecorder::new(&self.catalog);
+        let tables = SnapshotRecorder::new(&self.catalog, session);
         let PlannedQuery { plan, schema } =
             self.sql.plan(session, query, parameters, &tables).await?;
         Ok(PinnedPlan {
@@ -58,6 +66,7 @@ impl QueryPlanner {
             schema,
             catalog_time: tables.catalog_time.into_inner(),
             snapshots: tables.snapshots.into_inner(),
+            tables: tables.names.into_inner(),
         })
     }
 }
@@ -65,13 +74,16 @@ impl QueryPlanner {
 /// Resolves the tables of one query, and records the snapshot that each was pinned to.
 struct SnapshotRecorder<'a> {
     catalog: &'a Catalog,
+    grants: &'a Grants,
     catalog_time: Mutex<Duration>,
     snapshots: Mutex<Snapshots>,
+    names: Mutex<BTreeSet<(String, String)>>,
 }
 
 impl<'a> SnapshotRecorder<'a> {
-    fn new(catalog: &'a Catalog) -> Self {
-        Self { catalog, catalog_time: Mutex::default(), snapshots: Mutex::default() }
+    fn new(catalog: &'a Catalog, session: &'a Session) -> Self {
+        let (catalog_time, snapshots, names) = Default::default();
+        Self { catalog, grants: session.get_grants(), catalog_time, snapshots, names }
     }
 }
 
@@ -83,8 +95,10 @@ impl TableResolver for SnapshotRecorder<'_> {
             TableVersion::Snapshot(id) => shoal_catalog::TableVersion::Snapshot(id),
             TableVersion::AsOf { micros } => shoal_catalog::TableVersion::AsOf { micros },
         };
+        self.grants.check_table(&name.namespace, &name.name)?;
         let started_at = Instant::now();
         let table = self.catalog.load_table(&name.namespace, &name.name, version).await?;
+        self.names.lock().insert((name.namespace.clone(), name.name.clone()));
         let mut catalog_time = self.catalog_time.lock();
         *catalog_time = started_at.elapsed().max(*catalog_time);
         if let Some(snapshot_id) = table.get_snapshot_id() {
@@ -95,5 +109,9 @@ impl TableResolver for SnapshotRecorder<'_> {
             }
         }
         Ok(table)
+    }
+
+    fn is_hidden(&self, name: &TableName) -> bool {
+        !self.grants.can_read_table(&name.namespace, &name.name)
     }
 }

@@ -55,6 +55,7 @@ impl QueryService for NodeService {
     }
 
     async fn submit(&self, request: QueryRequest) -> Result<QueryStatus> {
+        request.session.get_grants().check_workload_class(request.session.get_workload_class())?;
         let keyed_id = request
             .idempotency_key
             .as_ref()
@@ -78,7 +79,9 @@ impl QueryService for NodeService {
 
     async fn wait_for_result(&self, user: &str, query_id: QueryId) -> Result<QueryResult> {
         self.owners.check_owner(&self.ledger, user, query_id).await?;
-        match &self.control.wait_for_outcome(query_id).await?.outcome {
+        let manifest = self.control.wait_for_outcome(query_id).await?;
+        self.owners.check_tables(user, &manifest.header)?;
+        match &manifest.outcome {
             Outcome::Succeeded(result) => self.read_result(result.clone()).await,
             Outcome::Failed(error) | Outcome::Cancelled(error) => Err(error.clone()),
         }
@@ -140,7 +143,7 @@ impl NodeService {
             SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         let accepted_at = self.ledger.get_store_time();
         let started_at = Instant::now();
-        let PinnedPlan { stages, schema, catalog_time, snapshots } =
+        let PinnedPlan { stages, schema, catalog_time, snapshots, tables } =
             self.plan_query(&request).await?;
         let graph = stages.encode_graph(&schema)?;
         let QueryRequest { session, query, parameters, .. } = request;
@@ -151,6 +154,7 @@ impl NodeService {
             parameters: parameters.iter().map(ToString::to_string).collect(),
             settings: session.get_settings(),
             snapshots,
+            tables,
             priority: Priority { class: session.get_workload_class(), accepted_at_micros },
             accepted_by: self.node_id,
             accepted_at,

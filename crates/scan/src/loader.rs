@@ -131,6 +131,9 @@ impl Loader {
         let first_index = self.opened_split_count;
         self.opened_split_count = self.splits.len().min(first_index + MAX_CONCURRENT_REQUESTS);
         let splits = &self.splits[first_index..self.opened_split_count];
+        if let Some(split) = splits.first() {
+            context.storage.authorize_table(&self.scan.spec.table_name, &split.url).await?;
+        }
         let (files, row_filters) =
             try_join(open_files(context, splits), load_row_filters(context, &self.scan, splits))
                 .await?;

@@ -3,12 +3,14 @@
 //! All translate requests into calls of a [`QueryService`] and encode its results. They know
 //! nothing of how a query runs, and a client's disconnect never cancels one.
 
+mod authorization;
 mod encoding;
 mod flight;
 mod http;
 mod listener;
 mod postgres;
 mod service;
+mod tls;
 mod types;
 mod users;
 
@@ -17,4 +19,5 @@ pub use http::serve_http;
 pub use listener::ServerOptions;
 pub use postgres::serve_postgres;
 pub use service::{QueryRequest, QueryResult, QueryService};
-pub use users::Users;
+pub use tls::Tls;
+pub use users::{UserOptions, Users};

@@ -11,7 +11,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::users::{Users, report_failed_login};
+use crate::{Tls, Users};
 
 const DEFAULT_MAX_CONNECTIONS: usize = 4096;
 
@@ -28,26 +28,20 @@ pub struct ServerOptions {
     pub max_connections: usize,
     /// Who may log in. If there are none, anyone may, and the listener must be on loopback.
     pub users: Users,
+    /// If set, clients must use TLS.
+    pub tls: Option<Tls>,
 }
 
 impl Default for ServerOptions {
     fn default() -> Self {
-        Self { max_connections: DEFAULT_MAX_CONNECTIONS, users: Users::default() }
+        Self { max_connections: DEFAULT_MAX_CONNECTIONS, users: Users::default(), tls: None }
     }
 }
 
 impl ServerOptions {
-    /// Checks a plaintext password in constant time. Always succeeds if there are no users.
-    pub fn authenticate(&self, user: &str, password: &str) -> Result<()> {
-        if self.users.is_empty() || self.users.is_password_valid(user, password) {
-            return Ok(());
-        }
-        Err(report_failed_login(user))
-    }
-
-    /// Creates the session of an authenticated user, in the user's configured workload class.
+    /// Creates the session of an authenticated user, with the user's grants and workload class.
     pub fn create_session(&self, user: &str, database: &str) -> Session {
-        let mut session = Session::new(user, database);
+        let mut session = Session::new(user, database).with_grants(self.users.get_grants(user));
         if let Some(class) = self.users.get_workload_class(user) {
             session
                 .set_default("shoal.workload_class", class.get_name())

@@ -1,6 +1,7 @@
 //! `shoal node`: runs one node until SIGINT or SIGTERM.
 
 mod config;
+mod document;
 
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::num::NonZeroUsize;
@@ -24,7 +25,7 @@ const COMPUTE_THREADS_PER_RUNTIME_THREAD: usize = 4;
 
 #[derive(clap::Args)]
 pub(crate) struct NodeArguments {
-    /// Warehouse in the Hadoop layout: s3://bucket/prefix or file:///directory
+    /// Where tables are found: s3://bucket/prefix, file:///directory, https://rest-catalog, glue://, sqlite:///file or postgres://host/database
     #[arg(long, value_name = "URL")]
     catalog: String,
     /// Where queries and results are recorded; nodes with the same ledger form one cluster
@@ -45,7 +46,7 @@ pub(crate) struct NodeArguments {
     /// Host that other nodes connect to, or HOST:PORT behind a port mapping [default: the host of --peer-listen]
     #[arg(long, value_name = "HOST")]
     advertise: Option<String>,
-    /// TOML file with the users and the peer secret; required to listen beyond loopback
+    /// TOML file with users, TLS, the peer secret and catalog credentials; required to listen beyond loopback
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     /// Compute threads [default: the available cores]
@@ -88,13 +89,14 @@ pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     let config = arguments.config.as_deref().map(read_config).transpose()?.unwrap_or_default();
     let options = NodeOptions {
         catalog_url: arguments.catalog,
+        catalog: config.catalog,
         ledger_url: arguments.ledger,
         postgres_listen: arguments.pg_listen,
         flight_listen: arguments.flight_listen,
         http_listen: arguments.http_listen,
         peer_listen: arguments.peer_listen,
         advertise_host: arguments.advertise,
-        users: config.users,
+        server: config.server,
         peer_secret: config.peer_secret,
         thread_count: arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?.get(),
         memory_limit_bytes: arguments.memory_limit.as_u64(),

@@ -132,6 +132,7 @@ impl World {
         query.submitted_at.get_or_insert(now);
         query.waiting_at.insert(node_id);
         let header = QueryHeader {
+            tables: Default::default(),
             query_id: query.id,
             user: String::new(),
             sql: String::new(),

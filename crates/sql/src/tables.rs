@@ -54,6 +54,11 @@ pub trait TableResolver: Send + Sync {
     /// A table that does not exist must be [`ErrorKind::UndefinedTable`], so that the next
     /// namespace in `search_path` is tried.
     async fn resolve_table(&self, name: &TableName) -> Result<Arc<dyn TableProvider>>;
+
+    /// Returns whether the user may not read `name`, in which case `search_path` skips it.
+    fn is_hidden(&self, _name: &TableName) -> bool {
+        false
+    }
 }
 
 /// A table as a query names it.
@@ -104,7 +109,9 @@ pub(crate) async fn resolve_tables(
                     sources.insert(mention.reference.clone(), provider_as_source(table.clone()));
                 }
                 Err(error)
-                    if error.kind == ErrorKind::UndefinedTable && mention.namespace.is_none() =>
+                    if mention.namespace.is_none()
+                        && (error.kind == ErrorKind::UndefinedTable
+                            || resolver.is_hidden(name)) =>
                 {
                     unresolved.push((mention, version));
                 }

@@ -5,6 +5,7 @@ mod client;
 mod location;
 mod policy;
 mod request;
+mod vending;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -22,6 +23,8 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::location::{Location, Provider};
 use crate::policy::{Policy, RequestClass};
 pub use crate::request::{classify_error, get_e_tag};
+use crate::vending::Vending;
+pub use crate::vending::{CredentialVendor, Credentials, VendedCredentials};
 
 /// The object stores that a process reads. Clones share connections and limits.
 ///
@@ -39,6 +42,7 @@ struct Inner {
     s3_options: Vec<(AmazonS3ConfigKey, String)>,
     /// Searched linearly: a process uses a handful of buckets.
     buckets: RwLock<Vec<Arc<Bucket>>>,
+    vending: Vending,
 }
 
 struct Bucket {
@@ -46,6 +50,12 @@ struct Bucket {
     authority: String,
     store: Arc<dyn ObjectStore>,
     policy: Policy,
+}
+
+impl Bucket {
+    fn is_match(&self, location: &Location<'_>) -> bool {
+        self.provider == location.provider && self.authority == location.authority
+    }
 }
 
 impl Storage {
@@ -75,6 +85,7 @@ impl Storage {
                 runtime,
                 s3_options,
                 buckets: RwLock::default(),
+                vending: Vending::default(),
             }),
         }
     }
@@ -247,12 +258,11 @@ impl Storage {
     }
 
     fn get_bucket(&self, location: &Location<'_>) -> Result<Arc<Bucket>> {
-        let find_bucket = |buckets: &[Arc<Bucket>]| {
-            let is_match = |bucket: &&Arc<Bucket>| {
-                bucket.provider == location.provider && bucket.authority == location.authority
-            };
-            buckets.iter().find(is_match).cloned()
-        };
+        if let Some(bucket) = self.inner.vending.find_bucket(location) {
+            return Ok(bucket);
+        }
+        let find_bucket =
+            |buckets: &[Arc<Bucket>]| buckets.iter().find(|it| it.is_match(location)).cloned();
         if let Some(bucket) = find_bucket(&self.inner.buckets.read()) {
             return Ok(bucket);
         }
@@ -260,18 +270,27 @@ impl Storage {
         if let Some(bucket) = find_bucket(&buckets) {
             return Ok(bucket);
         }
-        let bucket = Arc::new(Bucket {
+        let bucket = self.create_bucket(location, None)?;
+        buckets.push(bucket.clone());
+        Ok(bucket)
+    }
+
+    fn create_bucket(
+        &self,
+        location: &Location<'_>,
+        credentials: Option<&Credentials>,
+    ) -> Result<Arc<Bucket>> {
+        let Inner { s3_options, runtime, .. } = &*self.inner;
+        Ok(Arc::new(Bucket {
             provider: location.provider,
             authority: location.authority.to_owned(),
-            store: client::create_client(location, &self.inner.s3_options, &self.inner.runtime)?,
+            store: client::create_client(location, s3_options, credentials, runtime)?,
             // A second read of a slow disk only makes it slower.
             policy: Policy::new(
                 location.provider != Provider::Local
                     && self.inner.is_hedging_enabled.load(Ordering::Relaxed),
             ),
-        });
-        buckets.push(bucket.clone());
-        Ok(bucket)
+        }))
     }
 }
 

@@ -98,7 +98,9 @@ fn report_timeout(timeout: Duration) -> Error {
 /// Maps an error to its kind. Only [`ErrorKind::Unavailable`] is worth retrying.
 pub fn classify_error(error: object_store::Error) -> Error {
     use object_store::Error as Source;
-    let message = error.to_string();
+    let mut message = error.to_string();
+    // The rest of S3's error document may repeat the request's session token.
+    message.truncate(message.find("</Message>").unwrap_or(message.len()));
     let kind = match &error {
         Source::NotFound { .. } => ErrorKind::MissingFile,
         Source::PermissionDenied { .. } | Source::Unauthenticated { .. } => {

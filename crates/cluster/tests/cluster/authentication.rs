@@ -1,5 +1,5 @@
 use shoal_cluster::{ClusterEvent, ClusterOptions, Member, PeerSecret};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::node::{Node, create_options};
@@ -9,17 +9,6 @@ const SECRET: Option<&str> = Some("the secret of this cluster");
 async fn start_node(id: u64, secret: Option<&str>) -> Node {
     let secret = secret.map(|secret| PeerSecret::new(secret).unwrap());
     Node::start_with_options(ClusterOptions { secret, ..create_options(id) }).await
-}
-
-async fn read_record(stream: &mut TcpStream) -> Vec<u8> {
-    let mut record = vec![0; stream.read_u16().await.unwrap().into()];
-    stream.read_exact(&mut record).await.unwrap();
-    record
-}
-
-async fn write_record(stream: &mut TcpStream, record: &[u8]) {
-    stream.write_u16(record.len() as u16).await.unwrap();
-    stream.write_all(record).await.unwrap();
 }
 
 #[tokio::test]
@@ -47,26 +36,38 @@ async fn only_a_node_with_the_same_secret_joins_and_connects() {
     }
 }
 
-/// The mock acceptor skips its own check, and returns the connector's proof as its own.
+/// The test relays the connection, and records what the connector sends.
 #[tokio::test]
-async fn connector_refuses_an_acceptor_without_the_secret() {
-    let node = start_node(1, SECRET).await;
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = listener.local_addr().unwrap();
-    let mock = Member { id: shoal_core::NodeId(2), address, ..node.member.clone() };
-    // A node that has left sends no gossip to the mock's port number.
-    node.cluster.leave().await;
-    node.cluster.announce(vec![mock.clone()]);
-    let run_mock = async {
-        const OK_VARIANT: &[u8] = &[0];
-        let (mut stream, _) = listener.accept().await.unwrap();
-        read_record(&mut stream).await;
-        write_record(&mut stream, &[OK_VARIANT, &[0; 16]].concat()).await;
-        let proof = read_record(&mut stream).await;
-        write_record(&mut stream, &[OK_VARIANT, &proof].concat()).await;
-        stream
-    };
-    let (response, _stream) = tokio::join!(node.cluster.request(mock.id, "echo".into()), run_mock);
-    let error = response.unwrap_err();
-    assert!(error.message.contains("same peer secret"), "{error}");
+async fn requests_are_encrypted_exactly_if_there_is_a_secret() {
+    for secret in [SECRET, None] {
+        let (sender, receiver) = (start_node(1, secret).await, start_node(2, secret).await);
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        // A node that has left sends no gossip to the relay's port number.
+        sender.cluster.leave().await;
+        sender.cluster.announce(vec![Member { address, ..receiver.member.clone() }]);
+        let mut recorded = Vec::new();
+        let relay = async {
+            let (mut from_sender, mut to_sender) = listener.accept().await?.0.into_split();
+            let upstream = TcpStream::connect(receiver.member.address).await?;
+            let (mut from_receiver, mut to_receiver) = upstream.into_split();
+            let record = async {
+                let mut relayed_length = 0;
+                while from_sender.read_buf(&mut recorded).await? > 0 {
+                    to_receiver.write_all(&recorded[relayed_length..]).await?;
+                    relayed_length = recorded.len();
+                }
+                Ok(())
+            };
+            tokio::try_join!(record, copy(&mut from_receiver, &mut to_sender))
+        };
+        let payload = "echo of a readable payload";
+        tokio::select! {
+            response = sender.cluster.request(receiver.member.id, payload.into()) => {
+                assert_eq!(response.unwrap(), payload);
+            }
+            result = relay => panic!("the relay ended: {result:?}"),
+        }
+        assert_eq!(String::from_utf8_lossy(&recorded).contains(payload), secret.is_none());
+    }
 }

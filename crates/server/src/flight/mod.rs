@@ -25,6 +25,7 @@ use tonic::service::interceptor::InterceptedService;
 use self::error::convert_error;
 use self::handlers::FlightHandlers;
 use crate::listener::accept_connections;
+use crate::tls::accept_stream;
 use crate::{QueryService, ServerOptions};
 
 /// Fits a handle with the longest SQL text and the largest parameters.
@@ -53,7 +54,9 @@ async fn serve_connection(
     server: FlightServiceServer<FlightHandlers>,
     options: ServerOptions,
 ) -> io::Result<()> {
-    stream.set_nodelay(true)?;
+    let (stream, encryption) =
+        accept_stream(stream, options.tls.as_ref().map(|tls| &tls.flight)).await?;
+    let admission = admission.and(encryption);
     // It runs before any message is decoded, so no handler can be reached without a session.
     let attach_session = move |mut request: Request<()>| {
         let session =

@@ -12,15 +12,15 @@ use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, header};
 use axum::middleware::Next;
 use axum::response::Response;
-use base64::Engine;
-use base64::prelude::BASE64_STANDARD;
 use shoal_core::{Error, ErrorKind, Result};
 
 use super::error::ApiError;
 use crate::ServerOptions;
+use crate::authorization::authenticate_header;
+use crate::tls::report_missing_tls;
 
-/// The user of a request without credentials, if no users are configured.
-const DEFAULT_USER: &str = "analyst";
+/// These need no credentials, so load balancers and scrapers may read them without TLS.
+const PLAINTEXT_PATHS: [&str; 2] = ["/health/ready", "/metrics"];
 
 /// A request extension.
 #[derive(Clone)]
@@ -31,22 +31,18 @@ pub(super) async fn identify_user(
     mut request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    let user = match request.headers().get(header::AUTHORIZATION) {
-        None if options.users.is_empty() => DEFAULT_USER.to_owned(),
-        authorization => {
-            let (user, password) =
-                authorization.and_then(parse_basic_credentials).ok_or_else(|| {
-                    Error::new(
-                        ErrorKind::InvalidPassword,
-                        "Authorization must hold Basic credentials",
-                    )
-                })?;
-            options.authenticate(&user, &password)?;
-            user
-        }
-    };
+    let header = request.headers().get(header::AUTHORIZATION).map(HeaderValue::as_bytes);
+    let user = authenticate_header(&options.users, header)?;
     request.extensions_mut().insert(User(user));
     request.extensions_mut().insert(options);
+    Ok(next.run(request).await)
+}
+
+/// Guards the connections without TLS to a node that has a certificate.
+pub(super) async fn refuse_plaintext(request: Request, next: Next) -> Result<Response, ApiError> {
+    if !PLAINTEXT_PATHS.contains(&request.uri().path()) {
+        return Err(report_missing_tls().into());
+    }
     Ok(next.run(request).await)
 }
 
@@ -78,7 +74,7 @@ fn check_host_and_origin(headers: &HeaderMap, options: &ServerOptions) -> Result
     Err(Error::new(ErrorKind::PermissionDenied, message))
 }
 
-/// The scheme is `https` behind a proxy that terminates TLS.
+/// Either scheme is accepted, because a proxy may terminate TLS.
 fn is_same_origin(origin: &[u8], host: &[u8]) -> bool {
     matches!(origin.strip_suffix(host), Some(b"http://" | b"https://"))
 }
@@ -87,13 +83,4 @@ fn is_loopback(host: &[u8]) -> bool {
     let Ok(authority) = Authority::try_from(host) else { return false };
     let name = authority.host().trim_matches(['[', ']']);
     name.eq_ignore_ascii_case("localhost") || name.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
-}
-
-/// Returns the user and the password.
-fn parse_basic_credentials(credentials: &HeaderValue) -> Option<(String, String)> {
-    let (scheme, encoded) = credentials.to_str().ok()?.split_once(' ')?;
-    let decoded = String::from_utf8(BASE64_STANDARD.decode(encoded.trim()).ok()?).ok()?;
-    let (user, password) = decoded.split_once(':')?;
-    (scheme.eq_ignore_ascii_case("basic") && !user.is_empty())
-        .then(|| (user.to_owned(), password.to_owned()))
 }

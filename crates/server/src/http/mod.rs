@@ -12,17 +12,18 @@ use std::time::Duration;
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::http::{StatusCode, header};
-use axum::middleware::from_fn_with_state;
+use axum::middleware::{from_fn, from_fn_with_state};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use shoal_core::Result;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 
 use self::error::ApiError;
 use crate::listener::accept_connections;
+use crate::tls::{ClientStream, accept_stream};
 use crate::{QueryService, ServerOptions};
 
 /// Leaves room for the longest SQL text after JSON escaping.
@@ -40,8 +41,15 @@ pub async fn serve_http(
     options: ServerOptions,
 ) -> io::Result<()> {
     let router = create_router(service, &options);
+    let probe_router = router.clone().layer(from_fn(access::refuse_plaintext));
     accept_connections(listener, &options, |stream, admission| {
-        serve_connection(stream, admission, router.clone())
+        let (router, probe_router, tls) =
+            (router.clone(), probe_router.clone(), options.tls.clone());
+        async move {
+            let (stream, encryption) =
+                accept_stream(stream, tls.map(|tls| tls.http).as_ref()).await?;
+            serve_connection(stream, admission, encryption.map_or(probe_router, |()| router)).await
+        }
     })
     .await
 }
@@ -61,8 +69,11 @@ fn create_router(service: Arc<dyn QueryService>, options: &ServerOptions) -> Rou
         .with_state(service)
 }
 
-async fn serve_connection(stream: TcpStream, admission: Result<()>, api: Router) -> io::Result<()> {
-    stream.set_nodelay(true)?;
+async fn serve_connection(
+    stream: ClientStream,
+    admission: Result<()>,
+    api: Router,
+) -> io::Result<()> {
     let mut builder = http1::Builder::new();
     builder
         .timer(TokioTimer::new())

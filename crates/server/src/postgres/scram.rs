@@ -1,14 +1,15 @@
 //! The SCRAM-SHA-256 exchange. pgwire parses its messages and verifies the proof.
 
-use pgwire::api::auth::sasl::SCRAM_SHA_256_METHOD;
 use pgwire::api::auth::sasl::scram::ScramServerAuth;
+use pgwire::api::auth::sasl::{SCRAM_SHA_256_METHOD, SCRAM_SHA_256_PLUS_METHOD};
 use pgwire::error::PgWireError;
 use pgwire::messages::PgWireFrontendMessage;
 use pgwire::messages::startup::{Authentication, PasswordMessageFamily};
 use shoal_core::Error;
 
 use super::wire::{Failure, Wire, create_protocol_error};
-use crate::users::{Users, report_failed_login};
+use crate::ServerOptions;
+use crate::users::report_failed_login;
 
 /// Bounds what an unauthenticated client can make the node buffer.
 const MAX_RESPONSE_BYTES: usize = 4 << 10;
@@ -17,20 +18,24 @@ const MAX_RESPONSE_BYTES: usize = 4 << 10;
 /// inside the SCRAM messages is ignored.
 pub(super) async fn authenticate_client(
     wire: &mut Wire,
-    users: &Users,
+    options: &ServerOptions,
     user: &str,
 ) -> Result<(), Failure> {
     let convert_error = |error| match error {
         PgWireError::InvalidPassword(_) => report_failed_login(user),
         _ => report_malformed_exchange(),
     };
-    wire.write_message(Authentication::SASL(vec![SCRAM_SHA_256_METHOD.to_owned()]))?;
+    let bound_scram = options.tls.as_ref().and_then(|tls| tls.bound_scram.as_deref());
+    let methods = bound_scram.map(|_| SCRAM_SHA_256_PLUS_METHOD).into_iter();
+    let methods: Vec<_> = methods.chain([SCRAM_SHA_256_METHOD]).map(String::from).collect();
+    wire.write_message(Authentication::SASL(methods.clone()))?;
     let initial = read_response(wire).await?.into_sasl_initial_response().map_err(convert_error)?;
     let client_first = (initial.data)
-        .filter(|_| initial.auth_method == SCRAM_SHA_256_METHOD)
+        .filter(|_| methods.contains(&initial.auth_method))
         .ok_or_else(report_malformed_exchange)?;
-    let (server_first, exchange) = ScramServerAuth::new()
-        .on_client_first_message_with_secret(&client_first, users.create_scram_secret(user))
+    let (server_first, exchange) = bound_scram
+        .unwrap_or(&ScramServerAuth::new())
+        .on_client_first_message_with_secret(&client_first, options.users.create_scram_secret(user))
         .map_err(convert_error)?;
 
     wire.write_message(Authentication::SASLContinue(server_first.into()))?;
@@ -50,5 +55,5 @@ async fn read_response(wire: &mut Wire) -> Result<PasswordMessageFamily, Failure
 
 /// Quotes nothing that the client sent, which could be a plaintext password.
 fn report_malformed_exchange() -> Error {
-    create_protocol_error("expected a valid SCRAM-SHA-256 message without channel binding")
+    create_protocol_error("expected a valid SCRAM-SHA-256 message")
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use pgwire::api::auth::protocol_negotiation;
 use pgwire::messages::PgWireFrontendMessage;
-use pgwire::tokio::server::negotiate_tls;
+use pgwire::tokio::server::{MaybeTls, negotiate_tls};
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_sql::Session;
 use tokio::net::TcpStream;
@@ -17,11 +17,12 @@ use super::cancellation::CancelRegistry;
 use super::scram::authenticate_client;
 use super::wire::{Failure, Wire, create_protocol_error};
 use crate::ServerOptions;
+use crate::tls::report_missing_tls;
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Returns `None` if the connection was refused or carried a `CancelRequest`, which is served
-/// even when `admission` is an error.
+/// even when `admission` is an error, and without TLS because older drivers send it so.
 pub(super) async fn start_session(
     stream: TcpStream,
     admission: Result<()>,
@@ -29,7 +30,12 @@ pub(super) async fn start_session(
     options: &ServerOptions,
 ) -> io::Result<Option<(Wire, Session)>> {
     let negotiate = async {
-        let Some(mut socket) = negotiate_tls::<()>(stream, None).await? else { return Ok(None) };
+        let acceptor = options.tls.as_ref().map(|tls| tls.postgres.clone());
+        let Some(mut socket) = negotiate_tls::<()>(stream, acceptor).await? else {
+            return Ok(None);
+        };
+        let is_tls_missing = options.tls.is_some() && !matches!(socket.get_ref(), MaybeTls::Tls(_));
+        let admission = if is_tls_missing { Err(report_missing_tls()) } else { admission };
         let parameters = match socket.next().await {
             Some(Ok(PgWireFrontendMessage::Startup(startup))) => {
                 protocol_negotiation(&mut socket, &startup).await?;
@@ -62,7 +68,7 @@ async fn log_in(
     let user = (parameters.get("user"))
         .ok_or_else(|| create_protocol_error("the start-up message has no user"))?;
     if !server_options.users.is_empty() {
-        authenticate_client(wire, &server_options.users, user).await?;
+        authenticate_client(wire, server_options, user).await?;
     }
     let mut session =
         server_options.create_session(user, parameters.get("database").unwrap_or(user));

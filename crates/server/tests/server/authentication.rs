@@ -2,7 +2,7 @@
 
 use serde_json::json;
 use shoal_core::WorkloadClass;
-use shoal_server::{ServerOptions, Users};
+use shoal_server::{ServerOptions, UserOptions, Users};
 
 use crate::http::{create_client, create_submission};
 use crate::service::TestServer;
@@ -12,8 +12,14 @@ const PASSWORD: &str = "pa:ss\u{2168}";
 
 pub(crate) async fn start_server_with_users() -> TestServer {
     let mut users = Users::default();
-    users.add_user("maria", PASSWORD, Some(WorkloadClass::Dashboard)).unwrap();
-    users.add_user("analyst", "other", None).unwrap();
+    let maria = UserOptions {
+        password: Some(PASSWORD),
+        workload_class: Some(WorkloadClass::Dashboard),
+        ..UserOptions::default()
+    };
+    users.add_user("maria", maria).unwrap();
+    let analyst = UserOptions { password: Some("other"), ..UserOptions::default() };
+    users.add_user("analyst", analyst).unwrap();
     TestServer::start_with_options(ServerOptions { users, ..ServerOptions::default() }).await
 }
 

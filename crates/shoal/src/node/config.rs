@@ -1,98 +1,125 @@
 //! The file of `shoal node --config`.
-//!
-//! Its values are secrets, so errors name only keys and line numbers. That rules out serde and the
-//! `Display` of a TOML error, which both quote the input.
 
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, bail};
+use shoal_catalog::CatalogOptions;
 use shoal_cluster::PeerSecret;
-use shoal_core::WorkloadClass;
-use shoal_server::Users;
-use toml::de::{DeTable, DeValue};
+use shoal_core::{Grants, TablePattern, WorkloadClass};
+use shoal_server::{ServerOptions, Tls, UserOptions, Users};
+
+use super::document::{Entry, parse_document};
 
 #[derive(Debug, Default)]
 pub(super) struct Config {
-    pub(super) users: Users,
+    pub(super) server: ServerOptions,
     pub(super) peer_secret: Option<PeerSecret>,
+    pub(super) catalog: CatalogOptions,
 }
 
 pub(super) fn read_config(path: &Path) -> Result<Config> {
-    let read = || parse_config(&std::fs::read_to_string(path)?);
+    let directory = path.parent().unwrap_or(path);
+    let read = || parse_config(&std::fs::read_to_string(path)?, directory);
     read().with_context(|| format!("cannot load --config {}", path.display()))
 }
 
-fn parse_config(text: &str) -> Result<Config> {
-    let document = DeTable::parse(text).map_err(|error| {
-        let offset = error.span().map_or(0, |span| span.start);
-        let line_number = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
-        anyhow!("invalid TOML at line {line_number}: {}", error.message())
-    })?;
-    let mut config = Config::default();
-    for (key, value) in list_entries(document.get_ref()) {
-        match key {
-            "peer_secret" => {
-                let secret = PeerSecret::new(get_string(key, value)?);
-                config.peer_secret = Some(secret.map_err(|error| anyhow!("{key}: {error}"))?);
-            }
-            "users" => {
-                for (name, user) in list_entries(get_table(key, value)?) {
-                    add_user(&mut config.users, name, user)?;
-                }
-            }
-            _ => bail!("{key}: unknown key; expected peer_secret or users"),
-        }
+/// File names in `text` are relative to `directory`.
+fn parse_config(text: &str, directory: &Path) -> Result<Config> {
+    let document = parse_document(text)?;
+    let [peer_secret, max_connections, tls, catalog, users] = Entry::new(&document)
+        .get_fields(["peer_secret", "max_connections", "tls", "catalog", "users"])?;
+    let defaults = ServerOptions::default();
+    let server = ServerOptions {
+        max_connections: max_connections.get_count()?.unwrap_or(defaults.max_connections),
+        users: parse_users(&users)?,
+        tls: tls.is_present().then(|| parse_tls(&tls, directory)).transpose()?,
+    };
+    let peer_secret = peer_secret.parse_string(PeerSecret::new)?;
+    Ok(Config { server, peer_secret, catalog: parse_catalog(&catalog)? })
+}
+
+fn parse_tls(tls: &Entry, directory: &Path) -> Result<Tls> {
+    // The name is left out of the error, because it may be a key that was pasted instead.
+    let read_file = |entry: Entry| {
+        let content = entry.parse_string(|name| {
+            std::fs::read(directory.join(name)).map_err(|it| format!("cannot read the file: {it}"))
+        })?;
+        content.ok_or_else(|| entry.create_error("missing key"))
+    };
+    let [certificate, private_key] = tls.get_fields(["certificate", "private_key"])?;
+    Tls::parse(&read_file(certificate)?, &read_file(private_key)?)
+        .map_err(|error| tls.create_error(error))
+}
+
+fn parse_catalog(catalog: &Entry) -> Result<CatalogOptions> {
+    let mut options = CatalogOptions::default();
+    for (key, entry) in catalog.list_entries()? {
+        options.set_option(key, entry.parse_string(anyhow::Ok)?.unwrap_or_default());
     }
-    Ok(config)
+    Ok(options)
 }
 
-fn add_user(users: &mut Users, name: &str, user: &DeValue) -> Result<()> {
-    let user_path = format!("users.{name}");
-    let (mut password, mut workload_class) = (None, None);
-    for (key, value) in list_entries(get_table(&user_path, user)?) {
-        let path = format!("{user_path}.{key}");
-        match key {
-            "password" => password = Some(get_string(&path, value)?),
-            "workload_class" => {
-                let class = get_string(&path, value)?.parse::<WorkloadClass>();
-                workload_class =
-                    Some(class.map_err(|_| anyhow!("{path}: expected dashboard or analyst"))?);
+fn parse_users(table: &Entry) -> Result<Users> {
+    let mut users = Users::default();
+    let (mut has_grants, mut unrestricted) = (false, None);
+    for (name, user) in table.list_entries()? {
+        let [password, tokens, admin, tables, workload_class] =
+            user.get_fields(["password", "tokens", "admin", "tables", "workload_class"])?;
+        let parse_class = |name: &str| name.parse().map_err(|_| "expected dashboard or analyst");
+        let workload_class = workload_class.parse_string(parse_class)?;
+        let highest_class = workload_class.unwrap_or(WorkloadClass::Dashboard);
+        has_grants |= tables.is_present();
+        let grants = match (admin.get_bool()?, tables.parse_strings(str::parse)?) {
+            (Some(true), None) => Grants::default(),
+            (Some(true), Some(_)) => bail!(tables.create_error("an admin reads every table")),
+            (_, Some(patterns)) => Grants::new(name, patterns, highest_class),
+            (_, None) => {
+                unrestricted.get_or_insert(tables);
+                Grants::new(name, vec![TablePattern::ALL], highest_class)
             }
-            _ => bail!("{path}: unknown key; expected password or workload_class"),
-        }
+        };
+        let tokens = tokens.parse_strings(anyhow::Ok)?.unwrap_or_default();
+        let password = password.parse_string(anyhow::Ok)?;
+        let options = UserOptions { password, tokens, workload_class, grants };
+        users.add_user(name, options).map_err(|error| user.create_error(error))?;
     }
-    let password = password.with_context(|| format!("{user_path}.password: missing key"))?;
-    users.add_user(name, password, workload_class).map_err(|error| anyhow!("{user_path}: {error}"))
-}
-
-fn list_entries<'a, 'i>(
-    table: &'a DeTable<'i>,
-) -> impl Iterator<Item = (&'a str, &'a DeValue<'i>)> {
-    table.iter().map(|(key, value)| (&**key.get_ref(), value.get_ref()))
-}
-
-fn get_string<'a>(path: &str, value: &'a DeValue) -> Result<&'a str> {
-    value.as_str().with_context(|| format!("{path}: expected a string, found {}", value.type_str()))
-}
-
-fn get_table<'a, 'i>(path: &str, value: &'a DeValue<'i>) -> Result<&'a DeTable<'i>> {
-    (value.as_table())
-        .with_context(|| format!("{path}: expected a table, found {}", value.type_str()))
+    // Where grants are in use, a forgotten key must not open every table.
+    match unrestricted.filter(|_| has_grants) {
+        Some(tables) => {
+            Err(tables.create_error("missing key, which another user has; [\"*\"] is every table"))
+        }
+        None => Ok(users),
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn parse(text: &str) -> Result<Config> {
+        parse_config(text, Path::new(env!("CARGO_MANIFEST_DIR")))
+    }
+
+    const EXAMPLE: &str = "
+        peer_secret = 'p31415-0123456789'
+        max_connections = 100
+        catalog = { warehouse = 'lake', client_id = 'shoal', client_secret = 'p31415' }
+        users.root = { password = 'p31415', admin = true }
+        [users.maria]
+        tokens = ['p31415-abcdefghij']
+        tables = ['freight.*']
+        workload_class = 'analyst'";
+
     #[test]
-    fn debug_output_has_names_and_no_secret() {
-        let text = "peer_secret = '0123456789abcdef'\n\
-                    [users.maria]\npassword = 'p31415'\nworkload_class = 'dashboard'";
-        assert_eq!(
-            format!("{:?}", parse_config(text).unwrap()),
-            r#"Config { users: {"maria"}, peer_secret: Some(PeerSecret { .. }) }"#
-        );
-        assert!(parse_config("").unwrap().users.is_empty());
+    fn config_has_the_grants_and_prints_no_secret() {
+        let config = parse(EXAMPLE).unwrap();
+        let [maria, root] = ["maria", "root"].map(|name| config.server.users.get_grants(name));
+        assert!(maria.can_read_table("freight", "shipments") && !maria.can_read_table("hr", "pay"));
+        assert!(maria.check_workload_class(WorkloadClass::Dashboard).is_err());
+        assert!(root.can_manage_query("maria") && !maria.can_manage_query("root"));
+        assert_eq!(config.server.max_connections, 100);
+        assert!(!format!("{config:?}").contains("31415"));
+        assert!(parse("").unwrap().server.users.is_empty());
     }
 
     #[test]
@@ -101,18 +128,39 @@ mod tests {
             ("peer_secert = 'p31415'", "peer_secert: unknown key"),
             ("peer_secret = 'p31415'", "peer_secret: the secret must have at least 16 bytes"),
             ("peer_secret = 3141592653589793238462643", "peer_secret: expected a string"),
+            ("max_connections = -31415", "max_connections: expected a positive integer"),
+            ("tls.private_key = 'p31415'", "tls.certificate: missing key"),
+            ("tls.certificate = 'p31415'", "tls.certificate: cannot read the file"),
+            (
+                "tls = { certificate = 'Cargo.toml', private_key = 'Cargo.toml' }",
+                "tls: certificate has no valid PEM",
+            ),
+            ("catalog.token = 31415", "catalog.token: expected a string"),
             ("users = 'p31415'", "users: expected a table"),
             ("users.maria = 'p31415'", "users.maria: expected a table"),
             ("users.maria.pasword = 'p31415'", "users.maria.pasword: unknown key"),
             ("users.maria.password = 31415", "users.maria.password: expected a string"),
             ("users.maria.password = ''", "users.maria: the password must not be empty"),
-            ("users.maria.workload_class = 'analyst'", "users.maria.password: missing key"),
+            ("users.maria.workload_class = 'analyst'", "users.maria: a password or tokens"),
             ("users.maria.workload_class = 'p31415'", "users.maria.workload_class: expected"),
+            ("users.maria.tokens = 'p31415'", "users.maria.tokens: expected an array"),
+            ("users.maria.tokens = ['p31415']", "users.maria: each of tokens must have"),
+            ("users.maria.tables = ['a.b', 'p31415']", "users.maria.tables[1]: expected <namesp"),
+            ("users.maria.admin = 'p31415'", "users.maria.admin: expected true or false"),
+            ("users.a = { admin = true, tables = [] }", "users.a.tables: an admin reads every"),
+            (
+                "users.a.password = 'p31415'\nusers.b = { password = 'p31415', tables = [] }",
+                "users.a.tables: missing key",
+            ),
+            (
+                "users.a.tokens = ['p31415-0123456789']\nusers.b.tokens = ['p31415-0123456789']",
+                "users.b: one of tokens already belongs to \"a\"",
+            ),
             ("users.'a:b'.password = 'p31415'", "users.a:b: the name must not"),
             ("[users.maria]\npassword = p31415", "invalid TOML at line 2"),
             ("[users.maria]\n\npassword = \"p31415", "invalid TOML at line 3"),
         ] {
-            let message = format!("{:#}", parse_config(text).unwrap_err());
+            let message = format!("{:#}", parse(text).unwrap_err());
             assert!(message.starts_with(expected) && !message.contains("31415"), "{message}");
         }
     }

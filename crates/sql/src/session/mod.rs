@@ -6,7 +6,7 @@ mod time_zone;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use shoal_core::{Error, ErrorKind, Result, WorkloadClass};
+use shoal_core::{Error, ErrorKind, Grants, Result, WorkloadClass};
 
 use self::settings::{DEFINITIONS, find_definition, parse_name_list, parse_timeout};
 pub(crate) use self::time_zone::{TimeZone, parse_offset_seconds};
@@ -30,6 +30,7 @@ pub struct Setting {
 pub struct Session {
     user: String,
     database: String,
+    grants: Grants,
     /// What `RESET` restores, where it differs from the built-in default.
     defaults: BTreeMap<&'static str, String>,
     overrides: BTreeMap<&'static str, String>,
@@ -43,7 +44,18 @@ impl Session {
         if user == WorkloadClass::Dashboard.get_name() {
             defaults.insert("shoal.workload_class", user.clone());
         }
-        Self { user, database: database.into(), defaults, overrides: BTreeMap::new() }
+        let (database, grants) = (database.into(), Grants::default());
+        Self { user, database, grants, defaults, overrides: BTreeMap::new() }
+    }
+
+    /// Restricts the session, which otherwise may do everything.
+    pub fn with_grants(self, grants: Grants) -> Self {
+        Self { grants, ..self }
+    }
+
+    /// Returns what the user may read and manage.
+    pub fn get_grants(&self) -> &Grants {
+        &self.grants
     }
 
     /// Returns the user's name.

@@ -1,0 +1,75 @@
+//! What every kind of catalog provides, and the choice of one by URL.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use shoal_core::Result;
+use shoal_storage::Storage;
+
+use crate::CatalogOptions;
+use crate::directory::Directory;
+use crate::iceberg::{ManifestCache, TableMetadata};
+use crate::metastore::{GlueCatalog, MetastoreBackend, RestCatalog, SqlCatalog};
+use crate::warehouse::Warehouse;
+
+/// The longest name that common file systems allow for a directory.
+const MAX_NAME_BYTES: usize = 255;
+
+/// What a table's name refers to at one moment.
+pub(crate) enum TableState {
+    Iceberg(Arc<TableMetadata>),
+    Directory(Arc<Directory>),
+}
+
+/// Arguments satisfy [`is_valid_name`]. Listings may have any order, duplicates and invalid names.
+#[async_trait]
+pub(crate) trait Backend: Send + Sync {
+    /// Returns a state that was current at some moment during this call, or `None` if there is no
+    /// such table.
+    async fn pin_table(&self, namespace: &str, name: &str) -> Result<Option<TableState>>;
+
+    /// The levels of a nested namespace are joined by dots.
+    async fn list_namespaces(&self) -> Result<Vec<String>>;
+
+    /// A namespace that does not exist has no tables.
+    async fn list_tables(&self, namespace: &str) -> Result<Vec<String>>;
+}
+
+/// `directory_bytes` limits the memory for listings of Parquet directories.
+pub(crate) async fn open_backend(
+    url: &str,
+    options: &CatalogOptions,
+    storage: Storage,
+    manifests: Arc<ManifestCache>,
+    directory_bytes: u64,
+) -> Result<Box<dyn Backend>> {
+    let (scheme, address) = url.split_once("://").unwrap_or_default();
+    // SQLAlchemy's URLs may name a driver, as in `postgresql+psycopg2`.
+    let backend = match scheme.split('+').next().unwrap_or_default() {
+        "http" | "https" => {
+            MetastoreBackend::new(RestCatalog::open(url, options, &storage)?, storage)
+        }
+        "glue" => MetastoreBackend::new(Arc::new(GlueCatalog::open(address, options)?), storage),
+        "sqlite" => {
+            MetastoreBackend::new(Arc::new(SqlCatalog::open_sqlite(address, options)?), storage)
+        }
+        "postgres" | "postgresql" => {
+            MetastoreBackend::new(Arc::new(SqlCatalog::open_postgres(address, options)?), storage)
+        }
+        _ => {
+            options.get_options("a warehouse in the Hadoop layout", [])?;
+            return Ok(Box::new(Warehouse::open(url, storage, manifests, directory_bytes)?));
+        }
+    };
+    backend.check_access().await?;
+    Ok(Box::new(backend))
+}
+
+/// Returns whether `name` is exactly one segment of a path or URL, so that it cannot refer to
+/// another table than the one that a grant was checked for.
+pub(crate) fn is_valid_name(name: &str) -> bool {
+    !matches!(name, "" | "." | "..")
+        && name.len() <= MAX_NAME_BYTES
+        && !name
+            .contains(|character: char| matches!(character, '/' | '\\') || character.is_control())
+}

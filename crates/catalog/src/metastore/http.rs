@@ -1,0 +1,93 @@
+//! JSON over HTTP, for the REST and Glue catalogs. No error quotes a URL or a successful response,
+//! which may hold credentials.
+
+use std::collections::HashSet;
+
+use bytes::{Bytes, BytesMut};
+use reqwest::header::ETAG;
+use reqwest::redirect::Policy;
+use reqwest::{Client, RequestBuilder, StatusCode};
+use serde::Deserialize;
+use shoal_core::{Error, ErrorKind, Result};
+
+use super::{create_service_error, describe_error};
+
+/// Fits the metadata of a table with a hundred thousand snapshots.
+const MAX_RESPONSE_BYTES: usize = 256 << 20;
+
+const MAX_QUOTED_CHARACTERS: usize = 300;
+
+pub(super) struct Response {
+    pub(super) status: StatusCode,
+    pub(super) e_tag: Option<String>,
+    pub(super) body: Bytes,
+}
+
+impl Response {
+    pub(super) fn parse_body<'a, T: Deserialize<'a>>(&'a self) -> Result<T> {
+        serde_json::from_slice(&self.body).map_err(|error| {
+            let (line, column) = (error.line(), error.column());
+            let cause = format!("unexpected JSON in the response, at line {line} column {column}");
+            create_service_error(ErrorKind::Corrupt, cause)
+        })
+    }
+
+    /// Creates the error for this status. `detail` is the server's explanation.
+    pub(super) fn create_error(&self, detail: &str) -> Error {
+        let kind = match self.status.as_u16() {
+            401 | 403 => ErrorKind::PermissionDenied,
+            408 | 429 | 500.. => ErrorKind::Unavailable,
+            _ => ErrorKind::InvalidParameter,
+        };
+        let detail = String::from_iter(detail.chars().take(MAX_QUOTED_CHARACTERS));
+        create_service_error(kind, format!("HTTP {}. {detail}", self.status).trim_end())
+    }
+}
+
+/// The client follows no redirect, which could carry a request's credentials to another host.
+pub(super) fn create_client() -> Result<Client> {
+    let builder = Client::builder().user_agent(concat!("shoal/", env!("CARGO_PKG_VERSION")));
+    builder.redirect(Policy::none()).build().map_err(convert_error)
+}
+
+/// Returns a response of any status.
+pub(super) async fn send_request(request: RequestBuilder) -> Result<Response> {
+    let mut response = request.send().await.map_err(convert_error)?;
+    let e_tag = response.headers().get(ETAG).and_then(|tag| tag.to_str().ok()).map(String::from);
+    let mut body = BytesMut::new();
+    while let Some(chunk) = response.chunk().await.map_err(convert_error)? {
+        if body.len() + chunk.len() > MAX_RESPONSE_BYTES {
+            let cause = format!("the response exceeds {MAX_RESPONSE_BYTES} bytes");
+            return Err(create_service_error(ErrorKind::LimitExceeded, cause));
+        }
+        body.extend_from_slice(&chunk);
+    }
+    Ok(Response { status: response.status(), e_tag, body: body.freeze() })
+}
+
+/// Concatenates a listing. `fetch_page` takes a page's token, and returns its items and the token of
+/// the next page.
+pub(super) async fn collect_pages<T, F>(fetch_page: impl Fn(Option<String>) -> F) -> Result<Vec<T>>
+where
+    F: Future<Output = Result<(Vec<T>, Option<String>)>>,
+{
+    let (mut items, mut seen_tokens, mut token) = (Vec::new(), HashSet::new(), None);
+    loop {
+        let (page, next_token) = fetch_page(token).await?;
+        items.extend(page);
+        token = next_token.filter(|token| !token.is_empty());
+        match &token {
+            None => return Ok(items),
+            Some(token) if seen_tokens.insert(token.clone()) => {}
+            Some(_) => {
+                return Err(create_service_error(ErrorKind::Corrupt, "a page token was repeated"));
+            }
+        }
+    }
+}
+
+pub(super) fn convert_error(error: reqwest::Error) -> Error {
+    let kind =
+        if error.is_builder() { ErrorKind::InvalidParameter } else { ErrorKind::Unavailable };
+    create_service_error(kind, describe_error(&error.without_url()))
+}

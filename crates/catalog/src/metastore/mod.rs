@@ -1,0 +1,198 @@
+//! Catalogs that are services: each maps a table's name to its current metadata file.
+
+mod glue;
+mod http;
+mod rest;
+mod sql;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use quick_cache::sync::Cache;
+use shoal_core::{Error, ErrorKind, Result};
+use shoal_storage::Storage;
+use tokio::runtime::Handle;
+use tokio::sync::Mutex;
+use tokio::time::{sleep, timeout};
+use xxhash_rust::xxh3::xxh3_128;
+
+pub(crate) use self::glue::GlueCatalog;
+pub(crate) use self::rest::RestCatalog;
+pub(crate) use self::sql::SqlCatalog;
+use crate::backend::{Backend, TableState};
+use crate::iceberg::TableMetadata;
+use crate::{MAX_TRACKED_TABLES, run_decoder};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_DELAYS: [Duration; 3] =
+    [Duration::from_millis(20), Duration::from_millis(200), Duration::from_millis(1000)];
+
+/// The protocol of one kind of service. Implementations wrap each request in [`send_with_retries`].
+#[async_trait]
+pub(crate) trait Metastore: Send + Sync {
+    /// Sends a cheap request that needs the same credentials as the others.
+    async fn check_access(&self) -> Result<()>;
+
+    /// `e_tag` is that of the previous answer for this table.
+    async fn look_up_table(
+        &self,
+        namespace: &str,
+        name: &str,
+        e_tag: Option<&str>,
+    ) -> Result<Lookup>;
+
+    /// See [`Backend::list_namespaces`].
+    async fn list_namespaces(&self) -> Result<Vec<String>>;
+
+    /// See [`Backend::list_tables`].
+    async fn list_tables(&self, namespace: &str) -> Result<Vec<String>>;
+}
+
+/// What a service says of a table.
+pub(crate) enum Lookup {
+    Absent,
+    /// The given entity tag is still current.
+    Unchanged,
+    /// The URL of the metadata file, whose content never changes.
+    Location(String),
+    /// The metadata itself.
+    Content {
+        url: String,
+        json: Bytes,
+        e_tag: Option<String>,
+    },
+}
+
+#[derive(Clone)]
+struct Version {
+    metadata: Arc<TableMetadata>,
+    /// Of the URL or of the content, whichever the service gave. Equal versions are parsed once.
+    digest: u128,
+    e_tag: Option<String>,
+}
+
+/// The latest lookup of a table.
+struct Observation {
+    started_at: Instant,
+    outcome: Result<Option<Version>>,
+}
+
+/// Asks the service for each query, with at most one request per table in flight: queries that
+/// arrive during a lookup share the next one, which begins after all of them.
+pub(crate) struct MetastoreBackend {
+    metastore: Arc<dyn Metastore>,
+    storage: Storage,
+    runtime: Handle,
+    observations: Cache<(String, String), Arc<Mutex<Option<Observation>>>>,
+}
+
+impl MetastoreBackend {
+    pub(crate) fn new(metastore: Arc<dyn Metastore>, storage: Storage) -> Self {
+        let observations = Cache::new(MAX_TRACKED_TABLES);
+        Self { metastore, storage, runtime: Handle::current(), observations }
+    }
+
+    /// Fails for a mistake in the configuration. An outage must not keep nodes from starting.
+    pub(crate) async fn check_access(&self) -> Result<()> {
+        match self.metastore.check_access().await {
+            Err(error) if error.kind.is_transient() => {
+                tracing::warn!(%error, "the catalog is unavailable");
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
+    async fn pin_version(&self, namespace: &str, name: &str) -> Result<Option<Version>> {
+        let arrived_at = Instant::now();
+        let key = (namespace.to_owned(), name.to_owned());
+        let slot =
+            self.observations.get_or_insert_with(&key, || Result::<_>::Ok(Arc::default()))?;
+        let mut latest = slot.lock().await;
+        if let Some(latest) = latest.as_ref().filter(|latest| latest.started_at > arrived_at) {
+            return latest.outcome.clone();
+        }
+        let known = latest.as_ref().and_then(|latest| latest.outcome.clone().ok()?);
+        let started_at = Instant::now();
+        let outcome = self.fetch_version(namespace, name, known).await;
+        *latest = Some(Observation { started_at, outcome: outcome.clone() });
+        outcome
+    }
+
+    async fn fetch_version(
+        &self,
+        namespace: &str,
+        name: &str,
+        known: Option<Version>,
+    ) -> Result<Option<Version>> {
+        metrics::counter!("shoal_catalog_lookups_total").increment(1);
+        let known_tag = known.as_ref().and_then(|known| known.e_tag.as_deref());
+        let (url, json, e_tag) =
+            match self.metastore.look_up_table(namespace, name, known_tag).await? {
+                Lookup::Absent => return Ok(None),
+                Lookup::Unchanged => return Ok(known),
+                Lookup::Location(url) => (url, None, None),
+                Lookup::Content { url, json, e_tag } => (url, Some(json), e_tag),
+            };
+        let digest = xxh3_128(json.as_deref().unwrap_or(url.as_bytes()));
+        if let Some(known) = known.filter(|known| known.digest == digest) {
+            return Ok(Some(Version { e_tag, ..known }));
+        }
+        let json = match json {
+            Some(json) => json,
+            None => self.storage.read(&url).await?,
+        };
+        let metadata =
+            run_decoder(&self.runtime, move || TableMetadata::parse(&url, &json)).await?;
+        Ok(Some(Version { metadata: Arc::new(metadata), digest, e_tag }))
+    }
+}
+
+#[async_trait]
+impl Backend for MetastoreBackend {
+    async fn pin_table(&self, namespace: &str, name: &str) -> Result<Option<TableState>> {
+        let Some(Version { metadata, .. }) = self.pin_version(namespace, name).await? else {
+            return Ok(None);
+        };
+        self.storage.authorize_table(&format!("{namespace}.{name}"), &metadata.url).await?;
+        Ok(Some(TableState::Iceberg(metadata)))
+    }
+
+    async fn list_namespaces(&self) -> Result<Vec<String>> {
+        self.metastore.list_namespaces().await
+    }
+
+    async fn list_tables(&self, namespace: &str) -> Result<Vec<String>> {
+        self.metastore.list_tables(namespace).await
+    }
+}
+
+/// Sends a request, and repeats it after a timeout or a transient error.
+async fn send_with_retries<T, F>(send: impl Fn() -> F) -> Result<T>
+where
+    F: Future<Output = Result<T>>,
+{
+    let mut delays = RETRY_DELAYS.into_iter();
+    loop {
+        let result = timeout(REQUEST_TIMEOUT, send()).await.unwrap_or_else(|_| {
+            let cause = format!("no response within {REQUEST_TIMEOUT:?}");
+            Err(create_service_error(ErrorKind::Unavailable, cause))
+        });
+        match (result, delays.next()) {
+            (Err(error), Some(delay)) if error.kind.is_transient() => sleep(delay).await,
+            (result, _) => return result,
+        }
+    }
+}
+
+fn create_service_error(kind: ErrorKind, cause: impl std::fmt::Display) -> Error {
+    Error::new(kind, format!("catalog request failed: {cause}"))
+}
+
+/// Joins the messages of `error` and its sources, since client libraries put the cause last.
+fn describe_error(error: &dyn std::error::Error) -> String {
+    let chain = std::iter::successors(Some(error), |error| error.source());
+    Vec::from_iter(chain.map(ToString::to_string)).join(": ")
+}

@@ -1,0 +1,133 @@
+//! Authenticated requests to a REST catalog, below the prefix that the server assigns.
+
+use std::collections::HashMap;
+
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use reqwest::{Client, StatusCode, Url};
+use serde::Deserialize;
+use serde_json::Value;
+use shoal_core::{ErrorKind, Result};
+use tokio::sync::OnceCell;
+
+use super::oauth::TokenSource;
+use crate::metastore::http::{Response, create_client, send_request};
+use crate::metastore::{create_service_error, send_with_retries};
+use crate::options::create_url_error;
+
+const RESERVED_CHARACTERS: &AsciiSet =
+    &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
+
+/// Sent by servers that follow an early version of the specification, instead of 401.
+const TOKEN_EXPIRED_STATUS: u16 = 419;
+
+pub(super) struct RestClient {
+    client: Client,
+    /// Ends in `/v1`.
+    api_url: String,
+    warehouse: Option<String>,
+    tokens: TokenSource,
+    /// `api_url` and the prefix.
+    root_url: OnceCell<String>,
+}
+
+#[derive(Deserialize)]
+struct ServerConfig {
+    defaults: Option<HashMap<String, Value>>,
+    overrides: Option<HashMap<String, Value>>,
+}
+
+impl RestClient {
+    /// `url` may have a `warehouse` parameter, which takes precedence.
+    pub(super) fn new(
+        url: &str,
+        mut warehouse: Option<String>,
+        tokens: TokenSource,
+    ) -> Result<Self> {
+        let mut url = Url::parse(url).map_err(create_url_error)?;
+        let has_other_parameter = url.query_pairs().any(|(key, _)| key != "warehouse");
+        if has_other_parameter || !url.username().is_empty() || url.password().is_some() {
+            let cause =
+                "credentials, and options other than warehouse, belong in [catalog] of --config";
+            return Err(create_url_error(cause));
+        }
+        warehouse = url.query_pairs().next().map(|(_, value)| value.into_owned()).or(warehouse);
+        url.set_query(None);
+        url.set_fragment(None);
+        let api_url = format!("{}/v1", url.as_str().trim_end_matches('/'));
+        Ok(Self { client: create_client()?, api_url, warehouse, tokens, root_url: OnceCell::new() })
+    }
+
+    pub(super) async fn get_root_url(&self) -> Result<&String> {
+        self.root_url.get_or_try_init(|| self.fetch_root_url()).await
+    }
+
+    async fn fetch_root_url(&self) -> Result<String> {
+        let query = Vec::from_iter(self.warehouse.as_deref().map(|name| ("warehouse", name)));
+        let url = format!("{}/config", self.api_url);
+        let response = self.get_url(&url, &query, None).await?.ok_or_else(|| {
+            let cause = format!("{url} was not found; check the URL and catalog.warehouse");
+            create_service_error(ErrorKind::InvalidParameter, cause)
+        })?;
+        let ServerConfig { defaults, overrides } = response.parse_body()?;
+        let mut properties = overrides.iter().chain(&defaults);
+        let prefix = properties.find_map(|properties| properties.get("prefix")?.as_str());
+        let root_url = format!("{}/{}", self.api_url, prefix.unwrap_or_default());
+        Ok(root_url.trim_end_matches('/').to_owned())
+    }
+
+    /// Returns a response with status 200 or 304, or `None` for 404.
+    pub(super) async fn get_resource(
+        &self,
+        path: &[&str],
+        query: &[(&str, &str)],
+        header: Option<(&str, &str)>,
+    ) -> Result<Option<Response>> {
+        let mut url = self.get_root_url().await?.clone();
+        for segment in path {
+            url.push('/');
+            url.extend(utf8_percent_encode(segment, RESERVED_CHARACTERS));
+        }
+        self.get_url(&url, query, header).await
+    }
+
+    async fn get_url(
+        &self,
+        url: &str,
+        query: &[(&str, &str)],
+        header: Option<(&str, &str)>,
+    ) -> Result<Option<Response>> {
+        let send_authenticated = async |rejected_token: Option<String>| {
+            let token = self.tokens.get_token(&self.client, &self.api_url, rejected_token).await?;
+            let mut request = self.client.get(url).query(query);
+            if let Some((name, value)) = header {
+                request = request.header(name, value);
+            }
+            if let Some(token) = &token {
+                request = request.bearer_auth(token);
+            }
+            Result::<_>::Ok((send_request(request).await?, token))
+        };
+        send_with_retries(|| async {
+            let (mut response, mut token) = send_authenticated(None).await?;
+            if matches!(response.status.as_u16(), 401 | TOKEN_EXPIRED_STATUS) {
+                (response, token) = send_authenticated(token).await?;
+            }
+            check_status(response, token.as_deref())
+        })
+        .await
+    }
+}
+
+fn check_status(response: Response, token: Option<&str>) -> Result<Option<Response>> {
+    match response.status {
+        StatusCode::OK | StatusCode::NOT_MODIFIED => Ok(Some(response)),
+        StatusCode::NOT_FOUND => Ok(None),
+        _ => {
+            let body: Value = response.parse_body().unwrap_or_default();
+            let message = body["error"]["message"].as_str().unwrap_or_default();
+            let message =
+                token.map_or(message.to_owned(), |token| message.replace(token, "<token>"));
+            Err(response.create_error(&message))
+        }
+    }
+}

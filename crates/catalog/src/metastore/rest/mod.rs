@@ -1,0 +1,210 @@
+//! The Iceberg REST catalog protocol.
+
+mod client;
+mod credentials;
+mod oauth;
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use reqwest::StatusCode;
+use reqwest::header::IF_NONE_MATCH;
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use shoal_core::Result;
+use shoal_storage::{CredentialVendor, Storage, VendedCredentials};
+use tokio::runtime::Handle;
+
+use self::client::RestClient;
+use self::credentials::parse_credentials;
+use self::oauth::{ClientCredentials, TokenSource};
+use super::http::{Response, collect_pages};
+use super::{Lookup, Metastore};
+use crate::options::create_option_error;
+use crate::{CatalogOptions, run_decoder};
+
+/// Separates the levels of a namespace in a request.
+const LEVEL_SEPARATOR: &str = "\u{1f}";
+
+/// Bounds the listing of a server that invents a child for every namespace.
+const MAX_NAMESPACE_DEPTH: usize = 8;
+
+pub(crate) struct RestCatalog {
+    client: RestClient,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+struct LoadedTable<'a> {
+    metadata_location: String,
+    #[serde(borrow)]
+    metadata: &'a RawValue,
+}
+
+/// A page of namespaces or of tables.
+#[derive(Default, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+struct Page {
+    namespaces: Option<Vec<Vec<String>>>,
+    identifiers: Option<Vec<Identifier>>,
+    next_page_token: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct Identifier {
+    name: String,
+}
+
+impl RestCatalog {
+    /// Sends no request. Unless `options` say otherwise, `storage` will ask it for credentials.
+    pub(crate) fn open(
+        url: &str,
+        options: &CatalogOptions,
+        storage: &Storage,
+    ) -> Result<Arc<Self>> {
+        let [warehouse, token, client_id, client_secret, token_url, scope, storage_credentials] =
+            options.get_options(
+                "a REST catalog",
+                [
+                    "warehouse",
+                    "token",
+                    "client_id",
+                    "client_secret",
+                    "token_url",
+                    "scope",
+                    "storage_credentials",
+                ],
+            )?;
+        let tokens = match (token, client_secret) {
+            (Some(_), Some(_)) => {
+                return Err(create_option_error("token", "conflicts with client_secret"));
+            }
+            (None, Some(client_secret)) => TokenSource::from_client(ClientCredentials::new(
+                client_id,
+                client_secret,
+                token_url,
+                scope,
+            )?),
+            (_, None) if client_id.or(token_url).or(scope).is_some() => {
+                return Err(create_option_error("client_secret", "missing key"));
+            }
+            (token, None) => TokenSource::Fixed(token),
+        };
+        let catalog = Arc::new(Self { client: RestClient::new(url, warehouse, tokens)? });
+        match storage_credentials.as_deref() {
+            None | Some("vended") => storage.set_credential_vendor(catalog.clone()),
+            Some("node") => {}
+            Some(_) => {
+                return Err(create_option_error("storage_credentials", "expected vended or node"));
+            }
+        }
+        Ok(catalog)
+    }
+
+    async fn load_table(
+        &self,
+        namespace: &str,
+        name: &str,
+        header: Option<(&str, &str)>,
+    ) -> Result<Option<Response>> {
+        let path = ["namespaces", &encode_namespace(namespace), "tables", name];
+        self.client.get_resource(&path, &[], header).await
+    }
+
+    /// An empty `pageToken` asks for the first page. A server without paging ignores it.
+    async fn fetch_page(&self, path: &[&str], parent: &str, token: Option<String>) -> Result<Page> {
+        let mut query = vec![("pageToken", token.as_deref().unwrap_or_default())];
+        query.extend((!parent.is_empty()).then_some(("parent", parent)));
+        let response = self.client.get_resource(path, &query, None).await?;
+        response.map_or(Ok(Page::default()), |response| response.parse_body())
+    }
+
+    async fn list_children(&self, parent: &[String]) -> Result<Vec<Vec<String>>> {
+        let encoded_parent = &parent.join(LEVEL_SEPARATOR);
+        let mut children = collect_pages(|token| async move {
+            let page = self.fetch_page(&["namespaces"], encoded_parent, token).await?;
+            Ok((page.namespaces.unwrap_or_default(), page.next_page_token))
+        })
+        .await?;
+        // A server without nesting may ignore `parent`. A level with a dot has no name in SQL.
+        children.retain(|levels| {
+            levels.len() > parent.len()
+                && levels.starts_with(parent)
+                && levels.iter().all(|level| !level.contains('.'))
+        });
+        Ok(children)
+    }
+}
+
+#[async_trait]
+impl Metastore for RestCatalog {
+    async fn check_access(&self) -> Result<()> {
+        self.client.get_root_url().await.map(drop)
+    }
+
+    async fn look_up_table(
+        &self,
+        namespace: &str,
+        name: &str,
+        e_tag: Option<&str>,
+    ) -> Result<Lookup> {
+        let condition = e_tag.map(|e_tag| (IF_NONE_MATCH.as_str(), e_tag));
+        let Some(response) = self.load_table(namespace, name, condition).await? else {
+            return Ok(Lookup::Absent);
+        };
+        if response.status == StatusCode::NOT_MODIFIED && e_tag.is_some() {
+            return Ok(Lookup::Unchanged);
+        }
+        run_decoder(&Handle::current(), move || {
+            let LoadedTable { metadata_location: url, metadata } = response.parse_body()?;
+            let json = response.body.slice_ref(metadata.get().as_bytes());
+            Ok(Lookup::Content { url, json, e_tag: response.e_tag })
+        })
+        .await
+    }
+
+    async fn list_namespaces(&self) -> Result<Vec<String>> {
+        let (mut names, mut parents) = (Vec::new(), self.list_children(&[]).await?);
+        while let Some(levels) = parents.pop() {
+            if levels.len() < MAX_NAMESPACE_DEPTH {
+                match self.list_children(&levels).await {
+                    Ok(children) => parents.extend(children),
+                    Err(error) if error.kind.is_transient() => return Err(error),
+                    // The server has no nesting, or hides the content of this namespace.
+                    Err(_) => {}
+                }
+            }
+            names.push(levels.join("."));
+        }
+        Ok(names)
+    }
+
+    async fn list_tables(&self, namespace: &str) -> Result<Vec<String>> {
+        let path = &["namespaces", &encode_namespace(namespace), "tables"];
+        collect_pages(|token| async move {
+            let page = self.fetch_page(path, "", token).await?;
+            let names = page.identifiers.into_iter().flatten().map(|table| table.name);
+            Ok((names.collect(), page.next_page_token))
+        })
+        .await
+    }
+}
+
+#[async_trait]
+impl CredentialVendor for RestCatalog {
+    async fn vend_credentials(&self, table_name: &str) -> Result<VendedCredentials> {
+        let delegation = Some(("X-Iceberg-Access-Delegation", "vended-credentials"));
+        // Both parts of the name may have dots, though a table's seldom does.
+        for (index, _) in table_name.rmatch_indices('.') {
+            let (namespace, name) = (&table_name[..index], &table_name[index + 1..]);
+            if let Some(response) = self.load_table(namespace, name, delegation).await? {
+                return Ok(parse_credentials(response.parse_body()?));
+            }
+        }
+        Ok(VendedCredentials::default())
+    }
+}
+
+fn encode_namespace(namespace: &str) -> String {
+    namespace.replace('.', LEVEL_SEPARATOR)
+}

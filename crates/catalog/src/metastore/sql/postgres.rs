@@ -1,0 +1,108 @@
+//! Queries a PostgreSQL database.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use rustls_platform_verifier::BuilderVerifierExt;
+use shoal_core::{Error, ErrorKind, Result};
+use tokio::sync::Semaphore;
+use tokio_postgres::config::{Host, SslMode};
+use tokio_postgres::types::{ToSql, Type};
+use tokio_postgres::{Client, Config};
+use tokio_postgres_rustls::MakeRustlsConnect;
+use tokio_rustls::rustls::ClientConfig;
+use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{Database, Row};
+use crate::metastore::{create_service_error, describe_error};
+use crate::options::create_url_error;
+
+/// Small, because every node of a cluster connects.
+const MAX_CONNECTIONS: usize = 2;
+
+/// A client, and the task that owns its socket.
+type Connection = (Client, AbortOnDropHandle<Result<(), tokio_postgres::Error>>);
+
+pub(super) struct PostgresDatabase {
+    config: Config,
+    tls: MakeRustlsConnect,
+    permits: Semaphore,
+    /// A query returns its connection only if it succeeds, so that none is reused after a timeout.
+    idle_connections: Mutex<Vec<Connection>>,
+}
+
+impl PostgresDatabase {
+    /// Unlike in libpq, a certificate is always verified, and a remote host needs TLS by default.
+    pub(super) fn new(address: &str, password: Option<String>) -> Result<Self> {
+        let url = format!("postgres://{address}").replace("sslmode=verify-full", "sslmode=require");
+        // The parser's message may quote a part of the password.
+        let mut config: Config = url.parse().map_err(|_| {
+            create_url_error(
+                "expected postgres://user@host:port/database?sslmode=verify-full|disable",
+            )
+        })?;
+        if !url.contains("sslmode=") {
+            let is_local = config.get_hosts().iter().all(is_local_host);
+            config.ssl_mode(if is_local { SslMode::Disable } else { SslMode::Require });
+        }
+        if let Some(password) = password {
+            config.password(password);
+        }
+        let tls = ClientConfig::builder_with_provider(Arc::new(default_provider()))
+            .with_safe_default_protocol_versions()
+            .and_then(BuilderVerifierExt::with_platform_verifier)
+            .map_err(|error| create_service_error(ErrorKind::InvalidParameter, error))?;
+        Ok(Self {
+            config,
+            tls: MakeRustlsConnect::new(tls.with_no_client_auth()),
+            permits: Semaphore::new(MAX_CONNECTIONS),
+            idle_connections: Mutex::default(),
+        })
+    }
+
+    async fn take_connection(&self) -> Result<Connection> {
+        if let Some(connection) = self.idle_connections.lock().pop() {
+            return Ok(connection);
+        }
+        let (client, socket) =
+            self.config.connect(self.tls.clone()).await.map_err(convert_error)?;
+        Ok((client, AbortOnDropHandle::new(tokio::spawn(socket))))
+    }
+}
+
+#[async_trait]
+impl Database for PostgresDatabase {
+    async fn query_rows(&self, sql: &'static str, parameters: &[&str]) -> Result<Vec<Row>> {
+        let _permit = self.permits.acquire().await;
+        let connection = self.take_connection().await?;
+        let parameters: Vec<_> =
+            parameters.iter().map(|value| (value as &(dyn ToSql + Sync), Type::TEXT)).collect();
+        // One round trip and no named statement, which also suits connection poolers.
+        let rows = connection.0.query_typed(sql, &parameters).await.map_err(convert_error)?;
+        self.idle_connections.lock().push(connection);
+        Ok(rows.iter().map(convert_row).collect())
+    }
+}
+
+fn convert_row(row: &tokio_postgres::Row) -> Row {
+    let names = row.columns().iter().map(|column| column.name());
+    names.filter_map(|name| Some((name.to_owned(), row.try_get(name).ok()?))).collect()
+}
+
+fn is_local_host(host: &Host) -> bool {
+    let Host::Tcp(name) = host else { return true };
+    name == "localhost" || name.parse().is_ok_and(|address: IpAddr| address.is_loopback())
+}
+
+fn convert_error(error: tokio_postgres::Error) -> Error {
+    let kind = match error.code().and_then(|state| state.code().get(..2)) {
+        Some("28") => ErrorKind::PermissionDenied,
+        // No such database, no such table, or no privilege.
+        Some("3D" | "42") => ErrorKind::InvalidParameter,
+        _ => ErrorKind::Unavailable,
+    };
+    create_service_error(kind, describe_error(&error))
+}

@@ -1,0 +1,108 @@
+//! A directory tree as a catalog: `<namespace>/<table>` holds an Iceberg table in the Hadoop
+//! layout, or Parquet files.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use futures::{StreamExt, TryStreamExt, stream};
+use quick_cache::sync::Cache;
+use shoal_core::Result;
+use shoal_storage::Storage;
+use tokio::runtime::Handle;
+
+use crate::MAX_TRACKED_TABLES;
+use crate::backend::{Backend, TableState, is_valid_name};
+use crate::directory::DirectoryLoader;
+use crate::hadoop::MetadataDirectory;
+use crate::iceberg::{ManifestCache, TableMetadata};
+use crate::tracker::TableTracker;
+
+const MAX_CONCURRENT_TABLE_CHECKS: usize = 32;
+
+pub(crate) struct Warehouse {
+    /// Has no trailing slash.
+    url: String,
+    storage: Storage,
+    runtime: Handle,
+    manifests: Arc<ManifestCache>,
+    directories: DirectoryLoader,
+    /// The key is the table's URL.
+    trackers: Cache<String, Arc<TableTracker>>,
+}
+
+impl Warehouse {
+    pub(crate) fn open(
+        url: &str,
+        storage: Storage,
+        manifests: Arc<ManifestCache>,
+        directory_bytes: u64,
+    ) -> Result<Self> {
+        storage.resolve(url)?;
+        let runtime = Handle::current();
+        Ok(Self {
+            url: url.strip_suffix('/').unwrap_or(url).to_owned(),
+            directories: DirectoryLoader::new(storage.clone(), runtime.clone(), directory_bytes)?,
+            storage,
+            runtime,
+            manifests,
+            trackers: Cache::new(MAX_TRACKED_TABLES),
+        })
+    }
+
+    async fn pin_metadata(&self, url: &str) -> Result<Option<Arc<TableMetadata>>> {
+        let tracker = self.trackers.get_or_insert_with(url, || {
+            let directory = MetadataDirectory::new(self.storage.clone(), url);
+            let tracker =
+                TableTracker::new(directory, self.manifests.clone(), self.runtime.clone());
+            Result::<_>::Ok(Arc::new(tracker))
+        })?;
+        let metadata = tracker.pin_metadata().await?;
+        if metadata.is_none() {
+            self.trackers.remove(url);
+        }
+        Ok(metadata)
+    }
+
+    async fn list_directories(&self, url: &str) -> Result<Vec<String>> {
+        let prefixes = self.storage.list_children(url).await?.common_prefixes;
+        let names = prefixes.iter().filter_map(|prefix| prefix.filename());
+        Ok(names.filter(|name| is_valid_name(name)).map(String::from).collect())
+    }
+
+    fn format_table_url(&self, namespace: &str, name: &str) -> String {
+        format!("{}/{namespace}/{name}", self.url)
+    }
+}
+
+#[async_trait]
+impl Backend for Warehouse {
+    async fn pin_table(&self, namespace: &str, name: &str) -> Result<Option<TableState>> {
+        let url = self.format_table_url(namespace, name);
+        // This saves a round trip. It fails if the directory has become an Iceberg table.
+        if self.directories.is_known(&url)
+            && let Ok(directory) = self.directories.load_directory(&url).await
+        {
+            return Ok(directory.map(TableState::Directory));
+        }
+        match self.pin_metadata(&url).await? {
+            Some(metadata) => Ok(Some(TableState::Iceberg(metadata))),
+            None => Ok(self.directories.load_directory(&url).await?.map(TableState::Directory)),
+        }
+    }
+
+    async fn list_namespaces(&self) -> Result<Vec<String>> {
+        self.list_directories(&self.url).await
+    }
+
+    async fn list_tables(&self, namespace: &str) -> Result<Vec<String>> {
+        let candidates = self.list_directories(&format!("{}/{namespace}", self.url)).await?;
+        let check_table = |name: String| async move {
+            let url = self.format_table_url(namespace, &name);
+            let is_table = MetadataDirectory::new(self.storage.clone(), &url).has_table().await?
+                || self.directories.has_table(&url).await?;
+            Result::<_>::Ok(Vec::from_iter(is_table.then_some(name)))
+        };
+        let checks = stream::iter(candidates).map(check_table);
+        checks.buffered(MAX_CONCURRENT_TABLE_CHECKS).try_concat().await
+    }
+}

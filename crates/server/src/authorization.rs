@@ -1,0 +1,46 @@
+//! The `Authorization` header of HTTP and Flight SQL.
+//!
+//! Flight drivers exchange Basic credentials for a bearer token in `Handshake`. That token is those
+//! same credentials, so it is valid at every node and exactly as long as the password.
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD_NO_PAD;
+use shoal_core::Result;
+
+use crate::users::{Users, report_failed_authentication, report_failed_login};
+
+/// The user of a request without credentials, if no users are configured.
+const DEFAULT_USER: &str = "analyst";
+
+/// Returns the user whom `header` authenticates. Without users, any password is accepted.
+pub(crate) fn authenticate_header(users: &Users, header: Option<&[u8]>) -> Result<String> {
+    if header.is_none() && users.is_empty() {
+        return Ok(DEFAULT_USER.to_owned());
+    }
+    let credentials = header.and_then(get_credentials).unwrap_or_default();
+    if let Some(user) = users.find_token_user(credentials) {
+        return Ok(user.to_owned());
+    }
+    let decoded = decode_base64(credentials).unwrap_or_default();
+    let Some((user, password)) = decoded.split_once(':').filter(|(user, _)| !user.is_empty())
+    else {
+        let message = "Authorization must hold Basic credentials or a valid bearer token";
+        return Err(report_failed_authentication(message));
+    };
+    if users.is_empty() || users.is_password_valid(user, password) {
+        return Ok(user.to_owned());
+    }
+    Err(report_failed_login(user))
+}
+
+/// Returns what follows the scheme `Basic` or `Bearer`.
+pub(crate) fn get_credentials(header: &[u8]) -> Option<&str> {
+    let (scheme, credentials) = str::from_utf8(header).ok()?.split_once(' ')?;
+    (scheme.eq_ignore_ascii_case("basic") || scheme.eq_ignore_ascii_case("bearer"))
+        .then(|| credentials.trim())
+}
+
+/// Arrow's Go client omits the padding, and the others send it.
+fn decode_base64(encoded: &str) -> Option<String> {
+    String::from_utf8(BASE64_STANDARD_NO_PAD.decode(encoded.trim_end_matches('=')).ok()?).ok()
+}
