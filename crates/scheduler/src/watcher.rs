@@ -167,17 +167,18 @@ impl Watcher {
             let version = &query.header.engine_version;
             let reason = format!("version {version} planned it, and this is {engine_version}");
             self.fail_query(context, &query, &reason);
-        } else if epoch.crash_count > MAX_DRIVER_CRASHES
-            && query.lossless_silence >= STALE_DRIVER_SILENCE
-        {
+        } else if epoch.crash_count <= MAX_DRIVER_CRASHES {
+            self.state = State::TakingOver;
+            context.call_ledger(Request::TakeOver { query: Box::new(query), epoch });
+        } else if query.driver_silence >= STALE_DRIVER_SILENCE {
             self.fail_query(
                 context,
                 &query,
                 &format!("{} of its drivers have died", epoch.crash_count),
             );
         } else {
-            self.state = State::TakingOver;
-            context.call_ledger(Request::TakeOver { query: Box::new(query), epoch });
+            // The suspicion may be wrong, and one more takeover may crash one more node.
+            self.follow_driver(context, driver);
         }
     }
 

@@ -1,0 +1,106 @@
+"""The limits in docs/guarantees.md that the fault suite's queries are too short to reach."""
+
+import os
+import signal
+import subprocess
+import threading
+from http import HTTPStatus
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+import requests
+from conftest import S3Server
+
+from shoal_check.cluster import Cluster
+from shoal_faults.tasks import wait_until
+
+TIMEOUT_SECONDS = 120
+ENDLESS_QUERY = """SELECT sum(a * b % 7)
+    FROM generate_series(1, 3000000) AS x(a), generate_series(1, 3000000) AS y(b)"""
+
+
+def kill_drivers(cluster: Cluster, settings: dict[str, str], max_kill_count: int) -> dict:
+    """Kill an endless query's drivers in turn. Return the error that all survivors report."""
+    nodes = {node["id"]: node for node in cluster.nodes}
+    body = {"sql": ENDLESS_QUERY, "settings": settings}
+    query_id = requests.post(f"{cluster.get_http_url()}/v1/queries", json=body).json()["query_id"]
+
+    def get_status(node: dict) -> dict:
+        url = f"http://{node['http']}/v1/queries/{query_id}"
+        return requests.get(url, timeout=TIMEOUT_SECONDS).json()
+
+    def kill_driver_unless_finished() -> bool:
+        status = get_status(next(iter(nodes.values())))
+        if status["state"] != "running":
+            return True
+        if status["driver"] in nodes and len(cluster.nodes) - len(nodes) < max_kill_count:
+            os.kill(nodes.pop(status["driver"])["pid"], signal.SIGKILL)
+        return False
+
+    assert wait_until(kill_driver_unless_finished, TIMEOUT_SECONDS)
+    first, *others = map(get_status, nodes.values())
+    assert others == [first] * len(others)
+    return first["error"]
+
+
+@pytest.mark.parametrize(
+    ("settings", "expected_code", "expected_message"),
+    [
+        ({"shoal.takeover_timeout": "2s"}, "57P02", "shoal.takeover_timeout"),
+        ({"statement_timeout": "3s"}, "57014", "statement timeout"),
+    ],
+)
+def test_timeout_is_enforced_by_the_next_driver(
+    start_cluster, tmp_path, settings, expected_code, expected_message
+):
+    with start_cluster(tmp_path.as_uri(), node_count=3, thread_count=1) as cluster:
+        error = kill_drivers(cluster, settings, 1)
+
+    assert error["code"] == expected_code
+    assert expected_message in error["message"]
+
+
+def test_query_that_crashes_its_drivers_spares_the_other_nodes(start_cluster, tmp_path):
+    with start_cluster(tmp_path.as_uri(), node_count=9, thread_count=1) as cluster:
+        error = kill_drivers(cluster, {"shoal.takeover_timeout": "off"}, 7)
+
+    assert error["code"] == "57P02"
+    assert "died" in error["message"]
+
+
+class UnconditionalStore(BaseHTTPRequestHandler):
+    """It has no objects, and acknowledges every write."""
+
+    def do_GET(self) -> None:
+        self.send_error(HTTPStatus.NOT_FOUND)
+
+    def do_PUT(self) -> None:
+        self.rfile.read(int(self.headers["Content-Length"]))
+        self.send_response(HTTPStatus.OK)
+        self.send_header("ETag", '"1"')
+        self.end_headers()
+
+
+def test_node_refuses_a_store_that_ignores_if_none_match(binary_directory, tmp_path):
+    command = [binary_directory / "shoal", "node", "--catalog", tmp_path.as_uri()]
+    command += [
+        "--ledger=s3://ledger/cluster",
+        "--pg-listen=127.0.0.1:0",
+        "--http-listen=127.0.0.1:0",
+    ]
+    with ThreadingHTTPServer(("127.0.0.1", 0), UnconditionalStore) as server:
+        threading.Thread(target=server.serve_forever).start()
+        environment = S3Server(f"http://127.0.0.1:{server.server_port}", tmp_path).get_environment()
+        try:
+            result = subprocess.run(
+                command,
+                env=os.environ | environment,
+                capture_output=True,
+                text=True,
+                timeout=TIMEOUT_SECONDS,
+            )
+        finally:
+            server.shutdown()
+
+    assert result.returncode == 1
+    assert "If-None-Match" in result.stderr
