@@ -11,10 +11,11 @@ from dataclasses import asdict
 from pathlib import Path
 
 from shoal_faults.check import find_violations
+from shoal_faults.fault_log import merge_fault_logs
 from shoal_faults.figures import compute_figures
-from shoal_faults.processes import CATALOG_URL, get_object_path
+from shoal_faults.lake import REFERENCE_DIRECTORY
 from shoal_faults.record import RECORD_FILE, read_record
-from shoal_faults.run import RunOptions, record_run
+from shoal_faults.run import RunOptions, add_load_arguments, record_run
 
 MAX_PRINTED_VIOLATIONS = 20
 MIN_NODE_COUNT = 2
@@ -30,13 +31,12 @@ def parse_arguments() -> argparse.Namespace:
     binary_directory = os.environ.get("SHOAL_BIN_DIR", "target/release")
     add = parser.add_argument
     add("--nodes", type=int, default=6, help="single-threaded nodes")
-    add("--duration", type=float, default=120, help="seconds of load and faults")
-    add("--seed", type=int, default=1, help="the seed of the data, the queries and the faults")
-    add("--rows", type=int, default=1_500_000, help="rows of the large table")
-    add("--rate", type=float, default=5, help="queries a second")
+    add_load_arguments(parser)
     add("--binaries", type=Path, default=binary_directory, help="has shoal and shoal-store")
     add("--output", type=Path, help="an empty directory for the run; a temporary one if omitted")
     add("--check-only", action="store_true", help="check the run that is already in --output")
+    add("--fault-log", type=Path, nargs="+", default=[], help="the events on other machines")
+    add("--min-takeovers", type=int, default=0, help="drivers that must be replaced in mid-query")
     arguments = parser.parse_args()
     if arguments.nodes < MIN_NODE_COUNT:
         parser.error(f"--nodes is {arguments.nodes}, expected at least {MIN_NODE_COUNT}")
@@ -69,10 +69,11 @@ def main() -> int:
             )
             record_run(options)
         record = read_record(directory / RECORD_FILE)
+        merge_fault_logs(record, arguments.fault_log)
     except OSError as error:
         print(f"error: {error}", file=sys.stderr)
         return 2
-    violations = find_violations(record, get_object_path(directory, CATALOG_URL))
+    violations = find_violations(record, directory / REFERENCE_DIRECTORY, arguments.min_takeovers)
     lines = [json.dumps(asdict(violation)) + "\n" for violation in violations]
     (directory / "violations.jsonl").write_text("".join(lines), encoding="utf-8")
     sys.stdout.writelines(lines[:MAX_PRINTED_VIOLATIONS])

@@ -1,16 +1,13 @@
 """The check of a record against all promises."""
 
-import json
-import os
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
-from tempfile import TemporaryDirectory
 
-from shoal_check import check_record
+from shoal_faults.answers import check_answers
 from shoal_faults.history import QueryHistory, build_histories
 from shoal_faults.promises import QUERY_CHECKS
-from shoal_faults.record import CANCELLED, Record
+from shoal_faults.record import Record
 
 MIN_SUCCESS_SHARE = 0.99
 
@@ -22,8 +19,10 @@ class Violation:
     query_id: str | None = None
 
 
-def find_violations(record: Record, lake_directory: Path) -> list[Violation]:
-    if record.audit is None:
+def find_violations(
+    record: Record, lake_directory: Path, min_takeover_count: int = 0
+) -> list[Violation]:
+    if record.recovery is None or record.audit is None:
         return [Violation("coverage", "the record has no audit: the run did not finish")]
     histories = build_histories(record)
     violations = [
@@ -34,27 +33,30 @@ def find_violations(record: Record, lake_directory: Path) -> list[Violation]:
     ]
     violations += [
         Violation("deadline", "the ledger still lists the query as active", query_id)
-        for query_id in record.audit.active_query_ids
+        for query_id in record.recovery.active_query_ids
     ]
     violations += _check_nodes(record)
     violations += _check_success_share(histories)
-    violations += _check_answers(record, histories, lake_directory)
+    violations += _check_coverage(record, histories, min_takeover_count)
+    violations += [
+        Violation(mismatch.kind, f"{mismatch.detail}: {mismatch.sql}", mismatch.query_id)
+        for mismatch in check_answers(record, histories, lake_directory)
+    ]
     return violations
 
 
 def count_successes(histories: list[QueryHistory]) -> tuple[int, int]:
-    """Return how many accepted queries succeeded, and how many should have.
+    """Return how many accepted queries succeeded, and how many should have."""
+    expected = [history for history in histories if history.should_succeed()]
+    return sum(history.has_succeeded() for history in expected), len(expected)
 
-    A query that was cancelled, timed out or has its expected error is in neither count.
-    """
-    success_count = expected_count = 0
-    for history in histories:
-        status = history.final_status
-        intended_errors = {CANCELLED, history.query.expected_error_code} - {None}
-        if history.accept and not (status and status.error_code in intended_errors):
-            expected_count += 1
-            success_count += status is not None and status.state == "succeeded"
-    return success_count, expected_count
+
+def count_takeovers(histories: list[QueryHistory]) -> int:
+    """Return how often a node had a fault and was replaced as a driver, of however many queries."""
+    losses = (loss for history in histories for loss in history.driver_losses)
+    return len(
+        {(loss.driver, loss.fault.started_micros) for loss in losses if loss.replaced_micros}
+    )
 
 
 def _check_nodes(record: Record) -> Iterator[Violation]:
@@ -68,8 +70,6 @@ def _check_nodes(record: Record) -> Iterator[Violation]:
 
 
 def _check_success_share(histories: list[QueryHistory]) -> Iterator[Violation]:
-    if not any(history.driver_losses for history in histories):
-        yield Violation("coverage", "no query lost its driver")
     reachable = [history for history in histories if not history.is_failed_by_outage()]
     groups = {
         "accepted queries": reachable,
@@ -82,44 +82,12 @@ def _check_success_share(histories: list[QueryHistory]) -> Iterator[Violation]:
             yield Violation("success_share", f"{detail}, expected {MIN_SUCCESS_SHARE:.0%}")
 
 
-def _check_answers(
-    record: Record, histories: list[QueryHistory], lake_directory: Path
+def _check_coverage(
+    record: Record, histories: list[QueryHistory], min_takeover_count: int
 ) -> Iterator[Violation]:
-    """Pass every distinct result of every query to `shoal_check`."""
-    with TemporaryDirectory(prefix="shoal-faults-") as directory:
-        path = Path(directory) / "answers.jsonl"
-        with path.open("w", encoding="utf-8") as answers:
-            for history in histories:
-                answers.writelines(_format_answers(record, history))
-        summary = check_record(lake_directory, path, os.cpu_count() or 1)
-    if summary.checked_count == 0:
+    if not any(history.driver_losses for history in histories):
+        yield Violation("coverage", "no query lost its driver")
+    if (count := count_takeovers(histories)) < min_takeover_count:
+        yield Violation("coverage", f"{count} drivers were replaced, expected {min_takeover_count}")
+    if not any(exchange.result_digest for exchange in record.exchanges):
         yield Violation("coverage", "no query returned rows")
-    for mismatch in summary.mismatches:
-        yield Violation(mismatch.kind, f"{mismatch.detail}: {mismatch.sql}", mismatch.query_id)
-
-
-def _format_answers(record: Record, history: QueryHistory) -> Iterator[str]:
-    if not history.accept:
-        return
-    query = history.query
-    snapshots = next((reply.snapshots for reply in history.exchanges if reply.snapshots), {})
-    for digest in {reply.result_digest for reply in history.exchanges if reply.result_digest}:
-        result = record.results[digest]
-        sql, column_count, rows = query.sql, result.column_count, result.rows
-        if query.has_random_column:
-            column_count -= 1
-            rows = [row[:-1] for row in rows]
-            sql = f"SELECT {', '.join(f'#{i + 1}' for i in range(column_count))} FROM ({sql})"
-        answer = {
-            "query_id": history.accept.query_id,
-            "sql": sql,
-            "is_ordered": True,
-            "snapshots": snapshots,
-            "submitted_micros": history.submitted_micros,
-            # The snapshots must have been current by the accept, not only by the first row.
-            "first_row_micros": history.accept.received_micros,
-            "columns": [None] * column_count,
-            "rows": rows,
-            "error": None,
-        }
-        yield json.dumps(answer) + "\n"

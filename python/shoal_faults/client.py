@@ -1,17 +1,24 @@
-"""Single requests over HTTP and the PostgreSQL protocol. Each one is recorded with its reply."""
+"""Single requests over each protocol. Each one is recorded with its reply."""
 
 import json
-from collections.abc import Callable
+import os
+import socket
+from base64 import b64encode
+from collections.abc import Callable, Iterable
 from contextlib import closing
+from http import HTTPStatus
 from http.client import HTTPConnection, HTTPException
 from typing import Any
 
 import psycopg
+import pyarrow as pa
 from psycopg.errors import Diagnostic
 
-from shoal_faults.processes import Node
+from shoal_faults import flight
+from shoal_faults.endpoint import Endpoint
 from shoal_faults.record import (
     CONNECTION_ERROR,
+    UNAVAILABLE,
     Exchange,
     Operation,
     Protocol,
@@ -24,7 +31,31 @@ from shoal_faults.record import (
 WAIT_TIMEOUT_SECONDS = 180
 #: Short, so that a node paused in mid-request does not delay the observation of a takeover.
 STATUS_TIMEOUT_SECONDS = 3
+#: Keepalive probes detect a machine that lost power while a request was waiting.
+KEEPALIVE_SECONDS = 3
 QUERY_ID_PREFIX = "query_id="
+USER = "analyst"
+PASSWORD = os.environ.get("SHOAL_PASSWORD", "")
+AUTHORIZATION = {"Authorization": f"Basic {b64encode(f'{USER}:{PASSWORD}'.encode()).decode()}"}
+
+
+def is_ready(node: Endpoint) -> bool:
+    try:
+        return _request_http(node, "GET", "/health/ready", None, 1)[0] == HTTPStatus.OK
+    except (OSError, HTTPException):
+        return False
+
+
+def _request_http(
+    node: Endpoint, method: str, path: str, body: str | None, timeout_seconds: float
+) -> tuple[int, bytes]:
+    with closing(HTTPConnection(node.addresses["http"], timeout=timeout_seconds)) as connection:
+        connection.request(method, path, body, AUTHORIZATION | {"Content-Type": "application/json"})
+        connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
+            connection.sock.setsockopt(socket.IPPROTO_TCP, option, KEEPALIVE_SECONDS)
+        response = connection.getresponse()
+        return response.status, response.read()
 
 
 class Client:
@@ -35,7 +66,7 @@ class Client:
         self._recorder = recorder
         self._workload_class = "analyst" if query.is_long else "dashboard"
 
-    def submit_http(self, node: Node) -> Exchange:
+    def submit_http(self, node: Endpoint) -> Exchange:
         body = {
             "sql": self.query.sql,
             "workload_class": self._workload_class,
@@ -45,59 +76,89 @@ class Client:
         return self._send_http(node, "submit", "POST", "", json.dumps(body))
 
     def get_status(
-        self, node: Node, query_id: str, timeout_seconds: float = STATUS_TIMEOUT_SECONDS
+        self, node: Endpoint, query_id: str, timeout_seconds: float = STATUS_TIMEOUT_SECONDS
     ) -> Exchange:
+        node.note_request()
         return self._send_http(node, "status", "GET", f"/{query_id}", None, timeout_seconds)
 
-    def cancel_query(self, node: Node, query_id: str) -> Exchange:
+    def cancel_query(self, node: Endpoint, query_id: str) -> Exchange:
         return self._send_http(node, "cancel", "DELETE", f"/{query_id}", None)
 
-    def read_result(self, node: Node, query_id: str, protocol: Protocol) -> Exchange:
+    def read_result(self, node: Endpoint, query_id: str, protocol: Protocol) -> Exchange:
         if protocol == "http":
             return self._send_http(node, "result", "GET", f"/{query_id}/result", None)
         sent_micros = get_micros()
-        fields = self._run_sql(node, f"SELECT * FROM query_result('{query_id}')", 0, None)
-        return self._add_exchange(node, "result", "postgres", sent_micros, fields)
+        sql = f"SELECT * FROM query_result('{query_id}')"
+        fields = self._run_sql(node, protocol, sql, 0, lambda _query_id: None)
+        return self._add_exchange(node, "result", protocol, sent_micros, fields)
 
-    def submit_postgres(self, node: Node, on_accept: Callable[[Exchange], None]) -> Exchange:
-        """Run the query. The returned exchange is a `submit` only if no ID arrived."""
+    def run_query(
+        self, node: Endpoint, protocol: Protocol, on_accept: Callable[[Exchange], None]
+    ) -> Exchange:
+        """Submit the query and wait. The returned exchange is a `submit` only if no ID arrived."""
         sent_micros = get_micros()
         operation: Operation = "submit"
 
-        def handle_notice(notice: Diagnostic) -> None:
+        def handle_query_id(query_id: str) -> None:
             nonlocal operation
-            message = notice.message_primary or ""
-            if message.startswith(QUERY_ID_PREFIX):
-                operation = "result"
-                query_id = message.removeprefix(QUERY_ID_PREFIX)
-                fields = {"query_id": query_id, "state": "running", "driver": node.id}
-                on_accept(self._add_exchange(node, "submit", "postgres", sent_micros, fields))
+            operation = "result"
+            fields = {"query_id": query_id, "state": "running", "driver": node.id}
+            on_accept(self._add_exchange(node, "submit", protocol, sent_micros, fields))
 
         timeout_millis = self.query.statement_timeout_millis or 0
-        fields = self._run_sql(node, self.query.sql, timeout_millis, handle_notice)
-        return self._add_exchange(node, operation, "postgres", sent_micros, fields)
+        fields = self._run_sql(node, protocol, self.query.sql, timeout_millis, handle_query_id)
+        return self._add_exchange(node, operation, protocol, sent_micros, fields)
 
     def _run_sql(
         self,
-        node: Node,
+        node: Endpoint,
+        protocol: Protocol,
         sql: str,
         timeout_millis: int,
-        handle_notice: Callable[[Diagnostic], None] | None,
+        handle_query_id: Callable[[str], None],
     ) -> dict[str, Any]:
-        options = f"-c shoal.workload_class={self._workload_class}"
-        options += f" -c statement_timeout={timeout_millis}"
+        settings = {
+            "shoal.workload_class": self._workload_class,
+            "statement_timeout": str(timeout_millis),
+        }
+        run_sql = self._run_flight if protocol == "flight" else self._run_postgres
+        return run_sql(node.addresses[protocol], sql, settings, handle_query_id)
+
+    def _run_flight(
+        self, address: str, sql: str, settings: dict[str, str], handle_id: Callable[[str], None]
+    ) -> dict[str, Any]:
+        headers = AUTHORIZATION | {f"shoal-set-{name}": value for name, value in settings.items()}
+        try:
+            table = flight.fetch_table(address, sql, headers, WAIT_TIMEOUT_SECONDS, handle_id)
+        except (pa.ArrowException, OSError) as error:
+            code, message = flight.parse_error(error)
+            return {"error_code": code or CONNECTION_ERROR, "error_message": message}
+        received_micros = get_micros()
+        rows = zip(*(column.to_pylist() for column in table.columns), strict=True)
+        digest = self._add_result(table.num_columns, rows)
+        return {"result_digest": digest, "received_micros": received_micros}
+
+    def _run_postgres(
+        self, address: str, sql: str, settings: dict[str, str], handle_id: Callable[[str], None]
+    ) -> dict[str, Any]:
+        def handle_notice(notice: Diagnostic) -> None:
+            if (message := notice.message_primary or "").startswith(QUERY_ID_PREFIX):
+                handle_id(message.removeprefix(QUERY_ID_PREFIX))
+
         try:
             connection = psycopg.connect(
-                f"postgresql://analyst@{node.postgres_address}/shoal",
+                f"postgresql://{USER}@{address}/shoal",
+                password=PASSWORD,
                 autocommit=True,
-                options=options,
+                options=" ".join(f"-c {name}={value}" for name, value in settings.items()),
+                keepalives_idle=KEEPALIVE_SECONDS,
+                keepalives_interval=KEEPALIVE_SECONDS,
                 sslmode="disable",
                 gssencmode="disable",
                 connect_timeout=WAIT_TIMEOUT_SECONDS,
             )
             with closing(connection):
-                if handle_notice:
-                    connection.add_notice_handler(handle_notice)
+                connection.add_notice_handler(handle_notice)
                 result = connection.execute(sql.encode()).pgresult
                 received_micros = get_micros()
         except psycopg.Error as error:
@@ -112,7 +173,7 @@ class Client:
 
     def _send_http(
         self,
-        node: Node,
+        node: Endpoint,
         operation: Operation,
         method: str,
         path: str,
@@ -120,11 +181,8 @@ class Client:
         timeout_seconds: float = WAIT_TIMEOUT_SECONDS,
     ) -> Exchange:
         sent_micros = get_micros()
-        headers = {"Content-Type": "application/json"}
         try:
-            with closing(HTTPConnection(node.http_address, timeout=timeout_seconds)) as connection:
-                connection.request(method, f"/v1/queries{path}", body, headers)
-                reply = connection.getresponse().read()
+            _, reply = _request_http(node, method, f"/v1/queries{path}", body, timeout_seconds)
         except (OSError, HTTPException) as error:
             fields: dict[str, Any] = {"error_code": CONNECTION_ERROR, "error_message": repr(error)}
         else:
@@ -133,17 +191,19 @@ class Client:
 
     def _parse_reply(self, document: dict[str, Any]) -> dict[str, Any]:
         if "rows" in document:
-            values = document["rows"]
-            rows = [[None if value is None else str(value) for value in row] for row in values]
-            return {"result_digest": self._recorder.add_result(len(document["columns"]), rows)}
+            return {"result_digest": self._add_result(len(document["columns"]), document["rows"])}
         names = ("query_id", "state", "driver", "snapshots", "manifest_url")
         error = document.get("error") or {}
         fields = {name: document.get(name) for name in names}
         return fields | {"error_code": error.get("code"), "error_message": error.get("message")}
 
+    def _add_result(self, column_count: int, values: Iterable[Iterable[object]]) -> str:
+        rows = [[None if value is None else str(value) for value in row] for row in values]
+        return self._recorder.add_result(column_count, rows)
+
     def _add_exchange(
         self,
-        node: Node,
+        node: Endpoint,
         operation: Operation,
         protocol: Protocol,
         sent_micros: int,
@@ -152,4 +212,6 @@ class Client:
         fields = {"received_micros": get_micros()} | fields
         exchange = Exchange(self.query.index, operation, protocol, node.id, sent_micros, **fields)
         self._recorder.add_event(exchange)
+        if exchange.error_code not in (CONNECTION_ERROR, UNAVAILABLE):
+            node.note_reply()
         return exchange

@@ -4,11 +4,13 @@ import math
 from collections import Counter, defaultdict
 from typing import Any
 
-from shoal_faults.check import count_successes
+from shoal_faults.check import count_successes, count_takeovers
 from shoal_faults.history import QueryHistory, build_histories
 from shoal_faults.record import MICROS_PER_SECOND, Record
 
 PERCENTILES = {"p50": 0.5, "p90": 0.9, "p99": 0.99, "max": 1.0}
+#: A driver that is replaced during one of these faults is still alive.
+NON_FATAL_KINDS = {"pause", "store_partition", "peer_partition", "group_partition"}
 
 
 def compute_figures(record: Record) -> dict[str, Any]:
@@ -25,18 +27,35 @@ def compute_figures(record: Record) -> dict[str, Any]:
         for history in orphaned
         if history.first_outcome
     ]
-    groups = {"all": histories, "lost_a_driver": orphaned}
+    groups = {
+        "all": histories,
+        "lost_a_driver": orphaned,
+        "dashboard": [history for history in histories if not history.query.is_long],
+        "dashboard_met_a_fault": [h for h in histories if h.new_faults and not h.query.is_long],
+        "dashboard_lost_a_driver": [history for history in orphaned if not history.query.is_long],
+    }
+    long_query_micros = [
+        history.first_outcome.received_micros - history.submitted_micros
+        for history in histories
+        if history.query.is_long and history.first_outcome
+    ]
+    reads = [exchange for exchange in record.exchanges if exchange.result_digest]
     return {
         "query_count": len(record.queries),
         "accepted_count": len(histories),
         "exchange_count": len(record.exchanges),
-        "result_read_count": sum(1 for exchange in record.exchanges if exchange.result_digest),
+        "result_reads": Counter(exchange.protocol for exchange in reads),
         "outcomes": Counter(map(_describe_outcome, histories)),
         "faults": Counter(fault.kind for fault in record.faults),
+        "restart_disks": Counter(fault.mode for fault in record.faults if fault.kind == "kill"),
+        "expiry_count": len(record.expiries),
+        "takeover_count": count_takeovers(histories),
+        "two_live_drivers_count": sum(len(takeover_micros.get(k, [])) for k in NON_FATAL_KINDS),
         "driver_losses": Counter(loss.fault.kind for loss in losses),
         "successes": {name: "{} of {}".format(*count_successes(g)) for name, g in groups.items()},
         "seconds_to_new_driver": {k: _summarize_durations(v) for k, v in takeover_micros.items()},
         "seconds_from_loss_to_outcome": _summarize_durations(outcome_micros),
+        "seconds_of_long_queries": _summarize_durations(long_query_micros),
     }
 
 

@@ -5,7 +5,17 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
 
-from shoal_faults.record import MICROS_PER_SECOND, UNAVAILABLE, Exchange, Fault, Query, Record
+from shoal_faults.record import (
+    CANCELLED,
+    MICROS_PER_SECOND,
+    MISSING_FILE,
+    UNAVAILABLE,
+    Exchange,
+    Expiry,
+    Fault,
+    Query,
+    Record,
+)
 
 
 @dataclass(frozen=True)
@@ -13,6 +23,7 @@ class DriverLoss:
     """A fault of a query's driver at a time when the query provably had no outcome."""
 
     fault: Fault
+    driver: str
     #: When a reply first named another driver. None if the same driver finished the query.
     replaced_micros: int | None
 
@@ -24,6 +35,7 @@ class QueryHistory:
     query: Query
     exchanges: list[Exchange]
     faults: list[Fault]
+    expiries: list[Expiry]
 
     @cached_property
     def accept(self) -> Exchange | None:
@@ -52,6 +64,11 @@ class QueryHistory:
         ]
 
     @cached_property
+    def new_faults(self) -> list[Fault]:
+        """The faults that started between the submit and the outcome."""
+        return [f for f in self.concurrent_faults if f.started_micros > self.submitted_micros]
+
+    @cached_property
     def driver_losses(self) -> list[DriverLoss]:
         return list(filter(None, map(self._find_driver_loss, self.concurrent_faults)))
 
@@ -60,21 +77,42 @@ class QueryHistory:
         status = self.final_status
         return has_outage and status is not None and status.error_code == UNAVAILABLE
 
+    def is_caused_by_expiry(self, reply: Exchange) -> bool:
+        """Return whether the error names a file that was deleted after the query's submit."""
+        return reply.error_code == MISSING_FILE and any(
+            name in (reply.error_message or "")
+            for expiry in self.expiries
+            if self.submitted_micros < expiry.ended_micros
+            and expiry.started_micros < reply.received_micros
+            for name in expiry.file_names
+        )
+
+    def should_succeed(self) -> bool:
+        """Return whether it was accepted and met no cancel, timeout, intended error or expiry."""
+        if not (status := self.final_status):
+            return self.accept is not None
+        intended_errors = {CANCELLED, self.query.expected_error_code} - {None}
+        return status.error_code not in intended_errors and not self.is_caused_by_expiry(status)
+
+    def has_succeeded(self) -> bool:
+        return self.final_status is not None and self.final_status.state == "succeeded"
+
     def _find_driver_loss(self, fault: Fault) -> DriverLoss | None:
         statuses = [exchange for exchange in self.exchanges if exchange.driver]
         before = [status for status in statuses if status.received_micros <= fault.started_micros]
-        if not before or before[-1].driver not in fault.node_ids:
+        driver = before[-1].driver if before else None
+        if not driver or driver not in fault.node_ids or fault.kind == "full_disk":
             return None
         after = statuses[len(before) :]
         earlier_drivers = {status.driver for status in before}
         successors = (status for status in after if status.driver not in earlier_drivers)
         if successor := next(successors, None):
-            return DriverLoss(fault, successor.received_micros)
+            return DriverLoss(fault, driver, successor.received_micros)
         was_running = any(
             status.state == "running" and status.sent_micros > fault.started_micros
             for status in after
         )
-        return DriverLoss(fault, None) if was_running else None
+        return DriverLoss(fault, driver, None) if was_running else None
 
 
 def build_histories(record: Record) -> list[QueryHistory]:
@@ -83,7 +121,9 @@ def build_histories(record: Record) -> list[QueryHistory]:
         exchanges[exchange.query_index].append(exchange)
     faults = sorted(record.faults, key=lambda fault: fault.started_micros)
     queries = (query for query in record.queries if query.index in exchanges)
-    return [QueryHistory(query, exchanges[query.index], faults) for query in queries]
+    return [
+        QueryHistory(query, exchanges[query.index], faults, record.expiries) for query in queries
+    ]
 
 
 def measure_reachable_seconds(

@@ -1,51 +1,57 @@
 """The faults. Their kinds, gaps and durations come from the seed; their targets from the load."""
 
-import signal
-import subprocess
 import threading
 from collections.abc import Iterator
-from contextlib import suppress
 from functools import partial
 from random import Random
 
+from shoal_faults.disks import DISK_STATES
 from shoal_faults.load import AcceptedQuery, Load
-from shoal_faults.processes import Cluster, Node, Store
+from shoal_faults.node_faults import NODE_FAULTS, FaultProfile, fail_node
+from shoal_faults.processes import Cluster, Node, Store, set_store_outage
 from shoal_faults.record import Fault, FaultKind, Recorder, get_micros
 from shoal_faults.tasks import TaskGroup, wait_until
 
-#: How often each kind occurs in one round. The first round has each kind once.
-ROUND_COUNTS: dict[FaultKind, int] = {
-    "kill": 26,
-    "pause": 10,
-    "drain": 5,
-    "store_partition": 6,
-    "peer_partition": 6,
-    "cluster_restart": 1,
-    "store_outage": 1,
+FAULTS: dict[FaultKind, FaultProfile] = NODE_FAULTS | {
+    "group_partition": FaultProfile(4, [2, 5, 12, 12, 30], ["one_node", "half"]),
+    "cluster_restart": FaultProfile(1, [0, 2], []),
+    "store_outage": FaultProfile(1, [3, 6, 12, 20], ["unavailable", "disconnect", "hang"]),
 }
-#: The long ones outlast every lease, the retention of task outputs and the takeover timeout.
-DURATIONS_SECONDS: dict[FaultKind, list[float]] = {
-    "kill": [0, 1, 3],
-    "pause": [1.2, 1.5, 2, 3, 10, 10, 35, 70],
-    "drain": [0],
-    "store_partition": [2, 5, 12, 12, 30],
-    "peer_partition": [2, 5, 12, 12, 30],
-    "cluster_restart": [0, 2],
-    "store_outage": [3, 6, 12, 20],
-}
+#: For runs in which this process injects no other fault.
+MEAN_OUTAGE_GAP_SECONDS = 180
 MEAN_GAP_SECONDS = 1.5
 TARGET_TIMEOUT_SECONDS = 3
 #: The engine fails a query that loses many drivers, on the presumption that it crashes them.
 MAX_FAULTS_PER_QUERY = 2
-#: Kubernetes's default grace period.
-DRAIN_TIMEOUT_SECONDS = 30
 
 
-def generate_fault_kinds(random: Random) -> Iterator[FaultKind]:
-    yield from ROUND_COUNTS
-    kinds = [kind for kind, count in ROUND_COUNTS.items() for _ in range(count)]
+def generate_faults(random: Random) -> Iterator[tuple[FaultKind, str | None]]:
+    """Yield kinds and modes. The first round has each disk state, then each other kind, once."""
+    yield from (("kill", state) for state in DISK_STATES)
+    kinds: list[FaultKind] = [kind for kind in FAULTS if kind != "kill"]
     while True:
-        yield from random.sample(kinds, len(kinds))
+        yield from ((kind, FAULTS[kind].draw_mode(random)) for kind in kinds)
+        kinds = [kind for kind, profile in FAULTS.items() for _ in range(profile.round_count)]
+        random.shuffle(kinds)
+
+
+def fail_store(
+    address: str, recorder: Recorder, stop: threading.Event, duration: float, mode: str | None
+) -> None:
+    set_store_outage(address, mode)
+    started_micros = get_micros()
+    stop.wait(duration)
+    set_store_outage(address, None)
+    recorder.add_event(Fault("store_outage", [], started_micros, get_micros(), mode))
+
+
+def inject_store_outages(
+    address: str, recorder: Recorder, stop: threading.Event, seed: int
+) -> None:
+    random, profile = Random(f"outages {seed}"), FAULTS["store_outage"]
+    while not stop.wait(random.uniform(0.5, 1.5) * MEAN_OUTAGE_GAP_SECONDS):
+        duration = random.choice(profile.durations_seconds)
+        fail_store(address, recorder, stop, duration, profile.draw_mode(random))
 
 
 class Injector:
@@ -60,28 +66,29 @@ class Injector:
         self._recorder = recorder
         self._seed = seed
         self._target_random = Random(f"targets {seed}")
+        self._partition_lock = threading.Lock()
         self.tasks = TaskGroup()
         self.injected_kinds: set[FaultKind] = set()
 
     def inject_until(self, stop: threading.Event, max_duration_seconds: float) -> None:
         random = Random(f"faults {self._seed}")
-        for kind in generate_fault_kinds(random):
-            duration = min(random.choice(DURATIONS_SECONDS[kind]), max_duration_seconds)
+        for kind, mode in generate_faults(random):
+            duration = min(random.choice(FAULTS[kind].durations_seconds), max_duration_seconds)
             if stop.wait(random.uniform(0.5, 1.5) * MEAN_GAP_SECONDS):
                 return
+            if not (node := self._choose_target(stop)):
+                return
             if kind == "store_outage":
-                self._choose_target(stop)
-                self._fail_store(
-                    stop, duration, random.choice(["unavailable", "disconnect", "hang"])
-                )
+                fail_store(self._store.address, self._recorder, stop, duration, mode)
             elif kind == "cluster_restart":
-                self._choose_target(stop)
                 self._restart_cluster(stop, duration)
+            elif kind == "group_partition":
+                if self._partition_lock.acquire(blocking=False):
+                    self.tasks.start_task(partial(self._split_cluster, node, duration, mode))
             else:
-                mode = random.choice(["hang", "reset"]) if kind.endswith("partition") else None
-                if node := self._choose_target(stop):
-                    node.has_fault = True
-                    self.tasks.start_task(partial(self._fail_node, node, kind, duration, mode))
+                node.has_fault = True
+                context = (self._cluster, self._recorder, self.tasks.stop)
+                self.tasks.start_task(partial(fail_node, *context, node, kind, duration, mode))
             self.injected_kinds.add(kind)
 
     def _choose_target(self, stop: threading.Event) -> Node | None:
@@ -105,31 +112,21 @@ class Injector:
             if query.status.driver == node.id and query.fault_count < MAX_FAULTS_PER_QUERY
         ]
 
-    def _fail_node(self, node: Node, kind: FaultKind, duration: float, mode: str | None) -> None:
-        proxies = {"store_partition": node.store_proxy, "peer_partition": node.peer_proxy}
-        process = proxies.get(kind, node.process)
-        if kind == "kill":
-            node.kill()
-        elif kind == "drain":
-            node.expected_status = node.expected_status or 0
-            process.terminate()
-        else:
-            process.send_signal(signal.SIGUSR1 if mode == "reset" else signal.SIGSTOP)
+    def _split_cluster(self, target: Node, duration: float, mode: str | None) -> None:
+        """Cut `target` off in both directions, alone or with half of the nodes."""
+        nodes = list(self._cluster.nodes)
+        group_size = len(nodes) // 2 if mode == "half" else 1
+        group = [nodes[target.slot_index - offset] for offset in range(group_size)]
+        others = [node for node in nodes if node not in group]
+        for node in nodes:
+            node.block_peers(others if node in group else group)
         started_micros = get_micros()
-
         self.tasks.stop.wait(duration)
-        if kind == "drain":
-            with suppress(subprocess.TimeoutExpired):
-                process.wait(DRAIN_TIMEOUT_SECONDS)
-            # A node that is still alive exits with a status other than `expected_status`.
-            process.kill()
-            process.wait()
-        if kind in ("kill", "drain"):
-            self._cluster.replace_node(node, keeps_directory=True)
-        else:
-            process.send_signal(signal.SIGUSR2 if mode == "reset" else signal.SIGCONT)
-            node.has_fault = node.expected_status is not None
-        self._recorder.add_event(Fault(kind, [node.id], started_micros, get_micros(), mode))
+        for node in nodes:
+            node.block_peers([])
+        ids = [node.id for node in group]
+        self._recorder.add_event(Fault("group_partition", ids, started_micros, get_micros(), mode))
+        self._partition_lock.release()
 
     def _restart_cluster(self, stop: threading.Event, duration: float) -> None:
         nodes = self._cluster.kill_all_nodes()
@@ -138,10 +135,3 @@ class Injector:
         self._cluster.replace_nodes_and_disks(nodes)
         node_ids = [node.id for node in nodes]
         self._recorder.add_event(Fault("cluster_restart", node_ids, started_micros, get_micros()))
-
-    def _fail_store(self, stop: threading.Event, duration: float, mode: str) -> None:
-        self._store.set_outage(mode)
-        started_micros = get_micros()
-        stop.wait(duration)
-        self._store.set_outage(None)
-        self._recorder.add_event(Fault("store_outage", [], started_micros, get_micros(), mode))

@@ -1,11 +1,14 @@
 """Two Iceberg tables that pyiceberg writes and keeps changing, with `shoal_check`'s commit log.
 
-The writer uses the stand-in's files directly, so snapshots keep landing during a store outage.
+The writer uses the stand-in's files directly, so snapshots keep landing during a store outage. The
+reference directory has the log and a hard link to every data file, which outlives its expiry.
 """
 
+import itertools
 import json
 import random
 import threading
+from datetime import UTC, datetime
 from pathlib import Path
 
 import duckdb
@@ -18,13 +21,15 @@ from pyiceberg.typedef import Properties
 
 from shoal_check.history import COMMIT_LOG_FILE
 from shoal_faults.processes import CATALOG_URL, STORE_DIRECTORY, get_object_path
-from shoal_faults.record import get_micros
+from shoal_faults.record import Expiry, Recorder, get_micros
 
 NAMESPACE = "faults"
+REFERENCE_DIRECTORY = "reference"
 REGION_COUNT = 40
 SHIPPER_COUNT = 5000
 APPEND_ROW_COUNT = 200
 COMMIT_INTERVAL_SECONDS = 3
+COMMITS_PER_EXPIRY = 10
 ROOT_PROPERTY = "stand-in.root"
 TABLE_PROPERTIES = {"commit.manifest-merge.enabled": "true"}
 TABLE_PROPERTIES |= {"commit.manifest.min-count-to-merge": "10"}
@@ -47,7 +52,11 @@ class StandInFileIO(PyArrowFileIO):
 class LakeWriter:
     """Creates `faults.shipments` and `faults.shippers`, and commits changes to them."""
 
-    def __init__(self, output_directory: Path, row_count: int, seed: int) -> None:
+    def __init__(
+        self, output_directory: Path, row_count: int, seed: int, recorder: Recorder
+    ) -> None:
+        self._recorder = recorder
+        self._reference_directory = output_directory / REFERENCE_DIRECTORY
         self._output_directory = output_directory
         self._lake_directory = get_object_path(output_directory, CATALOG_URL)
         self._seed = seed
@@ -69,8 +78,15 @@ class LakeWriter:
         self._shippers = self._create_table("shippers", self._generate_shippers(), None)
 
     def commit_until(self, stop: threading.Event) -> None:
-        while not stop.wait(COMMIT_INTERVAL_SECONDS):
-            self.commit_change()
+        for index in itertools.count():
+            if stop.wait(COMMIT_INTERVAL_SECONDS):
+                return
+            if index % COMMITS_PER_EXPIRY == 1:
+                self._compact_partition(self._random.randrange(REGION_COUNT))
+                self._publish_table(self._shipments)
+                self._expire_snapshots(self._shipments)
+            else:
+                self.commit_change()
 
     def commit_change(self) -> None:
         """Append, delete by copy-on-write, compact a partition, or rewrite `shippers`."""
@@ -82,12 +98,34 @@ class LakeWriter:
             case "delete":
                 table.delete(f"region = {region} AND amount = {self._random.randrange(1000)}")
             case "compact":
-                row_filter = f"region = {region}"
-                table.overwrite(table.scan(row_filter).to_arrow(), row_filter)
+                self._compact_partition(region)
             case _:
                 table = self._shippers
                 table.overwrite(self._generate_shippers())
         self._publish_table(table)
+
+    def _compact_partition(self, region: int) -> None:
+        row_filter = f"region = {region}"
+        self._shipments.overwrite(self._shipments.scan(row_filter).to_arrow(), row_filter)
+
+    def _expire_snapshots(self, table: Table) -> None:
+        """Keep only the current snapshot, and delete the files of those that queries still read."""
+        table.maintenance.expire_snapshots().older_than(datetime.now(UTC)).commit()
+        self._publish_metadata(table.refresh())
+        snapshot = table.current_snapshot()
+        assert snapshot is not None
+        manifests = [manifest.manifest_path for manifest in snapshot.manifests(table.io)]
+        urls = [snapshot.manifest_list, *manifests, *self._live_files[".".join(table.name())]]
+        live_names = {Path(url).name for url in urls}
+        paths = [
+            path
+            for path in get_object_path(self._output_directory, table.location()).rglob("*")
+            if path.suffix in (".avro", ".parquet") and path.name not in live_names
+        ]
+        started_micros = get_micros()
+        for path in paths:
+            path.unlink()
+        self._recorder.add_event(Expiry(started_micros, get_micros(), [p.name for p in paths]))
 
     def _generate_shipments(self, row_count: int, region_expression: str) -> pa.Table:
         """Shipper 0 has 30% of the rows."""
@@ -123,7 +161,7 @@ class LakeWriter:
         return table
 
     def _publish_table(self, table: Table) -> None:
-        """Make the table's metadata the next version of the Hadoop layout, and log the commit."""
+        """Publish the table's current snapshot, and log the commit."""
         name = ".".join(table.name())
         urls = (task.file.file_path for task in table.scan().plan_files())
         files = {url.removeprefix(f"{CATALOG_URL}/") for url in urls}
@@ -131,16 +169,10 @@ class LakeWriter:
         if files == previous_files:
             return
         self._live_files[name] = files
-        version = self._versions[name] = self._versions.get(name, 0) + 1
-        metadata_path = get_object_path(self._output_directory, table.metadata_location)
-
-        started_micros = get_micros()
-        metadata_path.with_name(f"v{version}.metadata.json").hardlink_to(metadata_path)
-        visible_micros = get_micros()
-        hint_path = self._output_directory / "version-hint.text"
-        hint_path.write_text(str(version))
-        hint_path.replace(metadata_path.with_name(hint_path.name))
-
+        for file in files - previous_files:
+            (self._reference_directory / file).parent.mkdir(parents=True, exist_ok=True)
+            (self._reference_directory / file).hardlink_to(self._lake_directory / file)
+        started_micros, visible_micros = self._publish_metadata(table)
         commit = {
             "table": name,
             "snapshot_id": str(table.metadata.current_snapshot_id),
@@ -149,5 +181,18 @@ class LakeWriter:
             "added_files": sorted(files - previous_files),
             "removed_files": sorted(previous_files - files),
         }
-        with (self._lake_directory / COMMIT_LOG_FILE).open("a", encoding="utf-8") as log:
+        with (self._reference_directory / COMMIT_LOG_FILE).open("a", encoding="utf-8") as log:
             log.write(json.dumps(commit) + "\n")
+
+    def _publish_metadata(self, table: Table) -> tuple[int, int]:
+        """Add the next version of the Hadoop layout. Return the times before and after."""
+        name = ".".join(table.name())
+        version = self._versions[name] = self._versions.get(name, 0) + 1
+        metadata_path = get_object_path(self._output_directory, table.metadata_location)
+        started_micros = get_micros()
+        metadata_path.with_name(f"v{version}.metadata.json").hardlink_to(metadata_path)
+        visible_micros = get_micros()
+        hint_path = self._output_directory / "version-hint.text"
+        hint_path.write_text(str(version))
+        hint_path.replace(metadata_path.with_name(hint_path.name))
+        return started_micros, visible_micros

@@ -2,17 +2,17 @@
 
 import itertools
 import threading
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import partial
 from random import Random
 
 from shoal_faults.client import Client
-from shoal_faults.processes import Cluster, Node
-from shoal_faults.record import RETRYABLE_ERRORS, Exchange, Protocol, Recorder
+from shoal_faults.endpoint import Endpoint
+from shoal_faults.record import PROTOCOLS, RETRYABLE_ERRORS, Exchange, Recorder
 from shoal_faults.tasks import TaskGroup
 from shoal_faults.workload import create_query
 
-PROTOCOLS: list[Protocol] = ["postgres", "http"]
 LONG_SHARE = 0.2
 CANCEL_SHARE = 0.05
 #: These clients only poll the status, so no reattach can start a takeover.
@@ -29,13 +29,15 @@ class AcceptedQuery:
     query_id: str
     status: Exchange
     fault_count: int = 0
+    #: A reply has named a driver other than the first.
+    is_adopted: bool = False
 
 
 class Load:
     """Submits queries in an open loop. Clients use any node, paused and dead ones included."""
 
-    def __init__(self, cluster: Cluster, recorder: Recorder, seed: int) -> None:
-        self._cluster = cluster
+    def __init__(self, nodes: Sequence[Endpoint], recorder: Recorder, seed: int) -> None:
+        self.nodes = nodes
         self._recorder = recorder
         self._seed = seed
         self._lock = threading.Lock()
@@ -45,7 +47,7 @@ class Load:
 
     def submit_until(self, stop: threading.Event, queries_per_second: float) -> None:
         """Long queries are skipped while many run, so that a slow machine is not overloaded."""
-        max_long_count = max(2, len(self._cluster.nodes) // 4)
+        max_long_count = max(2, len(self.nodes) // 4)
         for index in itertools.count():
             random = Random(f"query {self._seed} {index}")
             if stop.wait(random.expovariate(queries_per_second)):
@@ -62,8 +64,9 @@ class Load:
     def _run_client(self, client: Client, random: Random) -> None:
         is_keyed = client.query.idempotency_key is not None
         if not is_keyed and random.random() < 0.6:
-            node = random.choice(self._cluster.nodes)
-            reply = client.submit_postgres(node, partial(self._handle_accept, client))
+            node = random.choice(self.nodes)
+            protocol = random.choice([name for name in PROTOCOLS if name != "http"])
+            reply = client.run_query(node, protocol, partial(self._handle_accept, client))
             if reply.operation == "result" and not reply.has_outcome():
                 self._read_result(self.accepted[client.query.index], random)
             return
@@ -77,7 +80,7 @@ class Load:
 
     def _submit_http(self, client: Client, random: Random) -> None:
         while True:
-            reply = client.submit_http(random.choice(self._cluster.nodes))
+            reply = client.submit_http(random.choice(self.nodes))
             if reply.query_id:
                 return self._handle_accept(client, reply)
             is_retryable = client.query.idempotency_key and reply.error_code in RETRYABLE_ERRORS
@@ -98,9 +101,12 @@ class Load:
 
     def _poll_status(self, query: AcceptedQuery, random: Random) -> None:
         """Follow the query's driver to its outcome, then read the result at one more node."""
+        first_driver = None
         while not query.status.has_final_state():
             reply = query.client.get_status(self._choose_healthy_node(random), query.query_id)
             if reply.state:
+                first_driver = first_driver or reply.driver
+                query.is_adopted |= reply.driver != first_driver
                 query.status = reply
             if self.tasks.stop.wait(POLL_INTERVAL_SECONDS if reply.state else RETRY_DELAY_SECONDS):
                 break
@@ -109,12 +115,12 @@ class Load:
 
     def _cancel_query(self, query: AcceptedQuery, random: Random) -> None:
         if not self.tasks.stop.wait(random.uniform(0, 0.5)):
-            others = [node for node in self._cluster.nodes if node.id != query.status.driver]
+            others = [node for node in self.nodes if node.id != query.status.driver]
             query.client.cancel_query(random.choice(others), query.query_id)
 
     def _read_result(self, query: AcceptedQuery, random: Random) -> None:
         while not self.tasks.stop.is_set():
-            node = random.choice(self._cluster.nodes)
+            node = random.choice(self.nodes)
             reply = query.client.read_result(node, query.query_id, random.choice(PROTOCOLS))
             if reply.error_code not in RETRYABLE_ERRORS:
                 return
@@ -123,8 +129,8 @@ class Load:
                 return
             self.tasks.stop.wait(RETRY_DELAY_SECONDS)
 
-    def _choose_healthy_node(self, random: Random) -> Node:
-        return random.choice(self._cluster.list_healthy_nodes() or self._cluster.nodes)
+    def _choose_healthy_node(self, random: Random) -> Endpoint:
+        return random.choice([node for node in self.nodes if node.is_healthy()] or self.nodes)
 
     def _create_random(self, purpose: str, index: int) -> Random:
         return Random(f"{purpose} {self._seed} {index}")

@@ -1,21 +1,24 @@
-"""The stand-in and the nodes, as child processes on loopback."""
+"""The stand-in and the nodes, as child processes."""
 
 import json
 import os
-import shutil
 import signal
 import subprocess
 import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass
 from functools import partial
 from http.client import HTTPConnection
 from pathlib import Path
+from random import Random
+from typing import BinaryIO
 
-from shoal_faults.record import NodeExit, Recorder, get_micros
+from shoal_faults.disks import prepare_disk
+from shoal_faults.endpoint import Endpoint
+from shoal_faults.record import FaultKind, NodeExit, NodeStart, Recorder, get_micros
 
 CATALOG_URL = "s3://lake/warehouse"
 LEDGER_URL = "s3://ledger/cluster"
@@ -25,6 +28,7 @@ ANY_LOOPBACK_PORT = f"{LOOPBACK_HOST}:0"
 #: A node can advertise another host but no other port, so its proxy has its own loopback address.
 PEER_PROXY_HOST = "127.0.0.2"
 PEER_HOST = "127.0.0.3"
+PORT_NAMES = ["pg", "http", "flight", "peer"]
 NODE_MEMORY_LIMIT = "2GiB"
 #: A node that starts during a store outage exits, and is started again for this long.
 START_TIMEOUT_SECONDS = 90
@@ -45,7 +49,7 @@ def read_first_line(process: subprocess.Popen[bytes]) -> str:
 
 def start_proxy(*arguments: str) -> subprocess.Popen[bytes]:
     command = [sys.executable, "-I", str(Path(__file__).with_name("proxy.py")), *arguments]
-    return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    return subprocess.Popen(command, bufsize=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 
 
 def kill_process(process: subprocess.Popen[bytes]) -> None:
@@ -53,6 +57,20 @@ def kill_process(process: subprocess.Popen[bytes]) -> None:
     process.wait()
     if process.stdin:
         process.stdin.close()
+
+
+def copy_log(process: subprocess.Popen[bytes], log: BinaryIO) -> None:
+    """The node writes to a pipe, so that its log is complete even if its disk is full."""
+    assert process.stderr is not None
+    with process.stderr, log:
+        log.writelines(process.stderr)
+
+
+def set_store_outage(address: str, mode: str | None) -> None:
+    with closing(HTTPConnection(address, timeout=30)) as connection:
+        connection.request("PUT", "/_shoal/profile", json.dumps({"outage": mode}))
+        if (status := connection.getresponse().status) >= 300:
+            raise RuntimeError(f"the stand-in answered outage={mode} with status {status}")
 
 
 class Store:
@@ -68,28 +86,32 @@ class Store:
         if not self.address:
             raise RuntimeError(f"shoal-store exited with status {self._process.wait()}")
 
-    def set_outage(self, mode: str | None) -> None:
-        with closing(HTTPConnection(self.address, timeout=30)) as connection:
-            connection.request("PUT", "/_shoal/profile", json.dumps({"outage": mode}))
-            if (status := connection.getresponse().status) >= 300:
-                raise RuntimeError(f"the stand-in answered outage={mode} with status {status}")
-
     def close(self) -> None:
         kill_process(self._process)
 
 
+@dataclass(frozen=True)
+class NodeOptions:
+    """With `advertise_host`, nodes listen on fixed ports of every interface, not on loopback."""
+
+    program: Path
+    store_address: str
+    cache_directory: Path
+    log_directory: Path
+    advertise_host: str | None = None
+    first_port: int = 0
+    config_path: Path | None = None
+
+
 @dataclass(eq=False)
-class Node:
-    """One incarnation of a node, with the proxies to the store and from its peers."""
+class Node(Endpoint):
+    """One incarnation of a node. Each of its proxies is keyed by the fault that it injects."""
 
     slot_index: int
-    id: str
-    postgres_address: str
-    http_address: str
     process: subprocess.Popen[bytes]
-    store_proxy: subprocess.Popen[bytes]
-    peer_proxy: subprocess.Popen[bytes]
+    proxies: dict[FaultKind, subprocess.Popen[bytes]]
     log_path: Path
+    log_writer: threading.Thread
     has_fault: bool = False
     expected_status: int | None = None
 
@@ -101,18 +123,21 @@ class Node:
     def is_healthy(self) -> bool:
         return not self.has_fault and self.process.returncode is None
 
+    def block_peers(self, peers: list["Node"]) -> None:
+        """Have the peer proxy block the traffic from `peers`, and from no others."""
+        commands = self.proxies["peer_partition"].stdin
+        assert commands is not None
+        # The proxy of a dead node has exited.
+        with suppress(BrokenPipeError, ValueError):
+            commands.write(f"{[peer.process.pid for peer in peers]}\n".encode())
+
 
 class Cluster:
     """A fixed number of slots. Each holds a node, which may be dead until it is replaced."""
 
-    def __init__(
-        self, binary_directory: Path, output_directory: Path, store: Store, recorder: Recorder
-    ) -> None:
-        self._program = binary_directory / "shoal"
-        self._cache_directory = output_directory / "caches"
-        self._log_directory = output_directory / "node-logs"
-        self._log_directory.mkdir()
-        self._store_address = store.address
+    def __init__(self, options: NodeOptions, recorder: Recorder) -> None:
+        self._options = options
+        options.log_directory.mkdir(exist_ok=True)
         self._recorder = recorder
         self._slot_locks: list[threading.Lock] = []
         self._exit_watchers: list[threading.Thread] = []
@@ -122,20 +147,18 @@ class Cluster:
     def start_nodes(self, node_count: int) -> None:
         self._slot_locks = [threading.Lock() for _ in range(node_count)]
         with ThreadPoolExecutor(node_count) as pool:
-            self.nodes = list(pool.map(self._start_node, range(node_count)))
+            self.nodes += pool.map(partial(self._start_node, disk_state="old"), range(node_count))
 
     def list_healthy_nodes(self) -> list[Node]:
         return [node for node in self.nodes if node.is_healthy()]
 
-    def replace_node(self, node: Node, *, keeps_directory: bool) -> None:
+    def replace_node(self, node: Node, disk_state: str) -> None:
         """Start a new node in the slot of `node`, unless it was already replaced."""
         with self._slot_locks[node.slot_index]:
             if self.nodes[node.slot_index] is node:
                 node.kill()
                 node.process.wait()
-                if not keeps_directory:
-                    shutil.rmtree(self._cache_directory / str(node.slot_index))
-                self.nodes[node.slot_index] = self._start_node(node.slot_index)
+                self.nodes[node.slot_index] = self._start_node(node.slot_index, disk_state)
 
     def kill_all_nodes(self) -> list[Node]:
         """Wait for nodes that are starting, so that none survives."""
@@ -149,7 +172,7 @@ class Cluster:
 
     def replace_nodes_and_disks(self, nodes: list[Node]) -> None:
         with ThreadPoolExecutor(len(nodes)) as pool:
-            list(pool.map(partial(self.replace_node, keeps_directory=False), nodes))
+            list(pool.map(partial(self.replace_node, disk_state="empty"), nodes))
 
     def close(self) -> None:
         for node in self._started_nodes:
@@ -157,50 +180,63 @@ class Cluster:
         for watcher in self._exit_watchers:
             watcher.join()
 
-    def _start_node(self, slot_index: int) -> Node:
-        log_path = self._log_directory / f"starting-{slot_index}.log"
-        deadline = time.monotonic() + START_TIMEOUT_SECONDS
-        while not (node := self._try_start_node(slot_index, log_path)):
+    def _start_node(self, slot_index: int, disk_state: str) -> Node:
+        options = self._options
+        cache_directory = options.cache_directory / str(slot_index)
+        command = prepare_disk(cache_directory, disk_state, Random(len(self._started_nodes)))
+        command = [*command, str(options.program), "node", f"--cache-dir={cache_directory}"]
+        command += ["--catalog", CATALOG_URL, "--ledger", LEDGER_URL]
+        command += ["--threads=1", f"--memory-limit={NODE_MEMORY_LIMIT}"]
+        command += [f"--config={options.config_path}"] if options.config_path else []
+        log_path = options.log_directory / f"starting-{slot_index}.log"
+        started_micros, deadline = get_micros(), time.monotonic() + START_TIMEOUT_SECONDS
+        while not (node := self._try_start_node(slot_index, command, log_path)):
             if time.monotonic() > deadline:
                 raise TimeoutError(f"no node started in {START_TIMEOUT_SECONDS} s: see {log_path}")
             time.sleep(START_RETRY_DELAY_SECONDS)
         self._started_nodes.append(node)
+        self._recorder.add_event(NodeStart(node.id, node.addresses["http"], started_micros))
         watcher = threading.Thread(target=self._record_exit, args=[node])
         watcher.start()
         self._exit_watchers.append(watcher)
         return node
 
-    def _try_start_node(self, slot_index: int, log_path: Path) -> Node | None:
-        store_proxy = start_proxy(LOOPBACK_HOST, *self._store_address.split(":"))
-        peer_proxy = start_proxy(PEER_PROXY_HOST, PEER_HOST)
-        store_port, peer_port = read_first_line(store_proxy), read_first_line(peer_proxy)
-        process = self._spawn_process(slot_index, store_port, peer_port, log_path)
+    def _try_start_node(self, slot_index: int, command: list[str], log_path: Path) -> Node | None:
+        store_proxy = start_proxy(LOOPBACK_HOST, *self._options.store_address.split(":"))
+        proxies: dict[FaultKind, subprocess.Popen[bytes]] = {"store_partition": store_proxy}
+        if host := self._options.advertise_host:
+            ports = enumerate(PORT_NAMES, self._options.first_port + len(PORT_NAMES) * slot_index)
+            flags = [f"--{name}-listen=0.0.0.0:{port}" for port, name in ports]
+        else:
+            proxies["peer_partition"] = peer_proxy = start_proxy(PEER_PROXY_HOST, PEER_HOST)
+            flags = [f"--{name}-listen={ANY_LOOPBACK_PORT}" for name in PORT_NAMES[:-1]]
+            flags += [f"--peer-listen={PEER_HOST}:{read_first_line(peer_proxy)}"]
+        flags += [f"--advertise={host or PEER_PROXY_HOST}"]
+        process = self._spawn_process(command + flags, read_first_line(store_proxy))
+        log = log_path.open("ab", buffering=0)
+        log_writer = threading.Thread(target=copy_log, args=[process, log])
+        log_writer.start()
         if not (line := read_first_line(process)):
-            for child in (process, store_proxy, peer_proxy):
+            for child in (process, *proxies.values()):
                 kill_process(child)
+            log_writer.join()
             return None
         fields = json.loads(line)
+        postgres, http, flight = (
+            f"{host or LOOPBACK_HOST}:{fields[name].rpartition(':')[2]}" for name in PORT_NAMES[:-1]
+        )
         return Node(
-            slot_index=slot_index,
             id=fields["id"],
-            postgres_address=fields["pg"],
-            http_address=fields["http"],
+            addresses={"postgres": postgres, "http": http, "flight": flight},
+            slot_index=slot_index,
             process=process,
-            store_proxy=store_proxy,
-            peer_proxy=peer_proxy,
+            proxies=proxies,
             log_path=log_path.rename(log_path.with_name(f"{fields['id']}.log")),
+            log_writer=log_writer,
         )
 
-    def _spawn_process(
-        self, slot_index: int, store_port: str, peer_port: str, log_path: Path
-    ) -> subprocess.Popen[bytes]:
-        cache_directory = self._cache_directory / str(slot_index)
-        cache_directory.mkdir(parents=True, exist_ok=True)
-        command = [str(self._program), "node", "--catalog", CATALOG_URL, "--ledger", LEDGER_URL]
-        command += ["--threads=1", f"--memory-limit={NODE_MEMORY_LIMIT}"]
-        command += [f"--{name}-listen={ANY_LOOPBACK_PORT}" for name in ("pg", "http")]
-        command += [f"--peer-listen={PEER_HOST}:{peer_port}", f"--advertise={PEER_PROXY_HOST}"]
-        command += [f"--cache-dir={cache_directory}"]
+    @staticmethod
+    def _spawn_process(command: list[str], store_port: str) -> subprocess.Popen[bytes]:
         environment = {
             **{name: value for name, value in os.environ.items() if name.startswith("SHOAL_")},
             "AWS_ENDPOINT_URL": f"http://{LOOPBACK_HOST}:{store_port}",
@@ -211,14 +247,15 @@ class Cluster:
             "AWS_EC2_METADATA_DISABLED": "true",
             "NO_COLOR": "1",
         }
-        with log_path.open("ab") as log:
-            return subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, stderr=log)
+        pipe = subprocess.PIPE
+        return subprocess.Popen(command, env=environment, stdout=pipe, stderr=pipe)
 
     def _record_exit(self, node: Node) -> None:
         status = node.process.wait()
         exited_micros = get_micros()
-        kill_process(node.peer_proxy)
-        kill_process(node.store_proxy)
+        for proxy in node.proxies.values():
+            kill_process(proxy)
+        node.log_writer.join()
         lines = node.log_path.read_text(errors="replace").splitlines()
         panic_lines = [line for line in lines if "panicked at" in line]
         event = NodeExit(node.id, exited_micros, status, node.expected_status, panic_lines)

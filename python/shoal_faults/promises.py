@@ -73,7 +73,8 @@ def check_replies(history: QueryHistory, _audit: Audit) -> Iterator[str]:
     """No node forgets an accepted query, hangs, or gives an error that clients cannot handle."""
     for reply in history.exchanges:
         is_request_error = reply.error_code is not None and not reply.has_outcome()
-        if is_request_error and reply.error_code not in RETRYABLE_ERRORS:
+        is_expired_plan = reply.operation == "submit" and history.is_caused_by_expiry(reply)
+        if is_request_error and reply.error_code not in RETRYABLE_ERRORS and not is_expired_plan:
             problem = "forgotten query" if reply.error_code == UNKNOWN_QUERY else "unexpected error"
             yield f"{problem}: {describe_exchange(reply)}"
         if reply.result_digest and not history.accept:
@@ -89,7 +90,7 @@ def check_replies(history: QueryHistory, _audit: Audit) -> Iterator[str]:
 
 
 def check_failure_cause(history: QueryHistory, _audit: Audit) -> Iterator[str]:
-    """A query fails only by its own error, a cancel, a timeout, a lost driver or an outage."""
+    """A query fails only by its own error, a cancel, a timeout, a fault or an expiry."""
     status, query = history.final_status, history.query
     if not status:
         return
@@ -107,9 +108,18 @@ def check_failure_cause(history: QueryHistory, _audit: Audit) -> Iterator[str]:
     elif status.error_code == UNAVAILABLE:
         has_cause = history.is_failed_by_outage()
     else:
-        has_cause = status.error_code == query.expected_error_code
+        is_intended = status.error_code == query.expected_error_code
+        has_cause = is_intended or history.is_caused_by_expiry(status)
     if not has_cause:
         yield f"nothing explains {describe_exchange(status)}"
+
+
+def check_dashboard(history: QueryHistory, _audit: Audit) -> Iterator[str]:
+    """One new fault fails no dashboard query, whatever faults were in effect at its submit."""
+    if history.query.is_long or history.is_failed_by_outage() or not history.should_succeed():
+        return
+    if len(history.new_faults) <= 1 and history.final_status and not history.has_succeeded():
+        yield f"after the faults {history.new_faults}: {describe_exchange(history.final_status)}"
 
 
 def check_durability(history: QueryHistory, audit: Audit) -> Iterator[str]:
@@ -135,5 +145,6 @@ QUERY_CHECKS: dict[str, Callable[[QueryHistory, Audit], Iterator[str]]] = {
     "deadline": check_deadline,
     "replies": check_replies,
     "failure_cause": check_failure_cause,
+    "dashboard": check_dashboard,
     "durability": check_durability,
 }

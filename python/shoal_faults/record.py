@@ -4,9 +4,9 @@ import hashlib
 import json
 import threading
 import time
-from dataclasses import asdict, dataclass, field
+from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Literal
+from typing import Literal, get_args
 
 RECORD_FILE = "record.jsonl"
 MICROS_PER_SECOND = 1_000_000
@@ -17,13 +17,24 @@ UNAVAILABLE = "58030"
 CANCELLED = "57014"
 DRIVER_LOST = "57P02"
 UNKNOWN_QUERY = "42704"
+MISSING_FILE = "58P01"
 #: Errors that say nothing about a query's outcome: the client repeats its request.
 RETRYABLE_ERRORS = frozenset({CONNECTION_ERROR, UNAVAILABLE, "53000", "53300"})
 
-Protocol = Literal["postgres", "http"]
+Protocol = Literal["postgres", "http", "flight"]
+PROTOCOLS: tuple[Protocol, ...] = get_args(Protocol)
 Operation = Literal["submit", "status", "result", "cancel"]
 FaultKind = Literal[
-    "kill", "pause", "drain", "store_partition", "peer_partition", "cluster_restart", "store_outage"
+    "kill",
+    "pause",
+    "drain",
+    "store_partition",
+    "peer_partition",
+    "group_partition",
+    "cluster_restart",
+    "store_outage",
+    "power_loss",
+    "full_disk",
 ]
 Rows = list[list[str | None]]
 
@@ -51,7 +62,7 @@ class Query:
 class Exchange:
     """One request and its reply.
 
-    A PostgreSQL query is two exchanges: a `submit` that ends with the `query_id` notice, and a
+    A PostgreSQL or Flight SQL query is two exchanges: a `submit` that ends with the ID, and a
     `result`. With a `state`, the error fields are the status document's; without, the request's.
     """
 
@@ -101,6 +112,24 @@ class Fault:
 
 
 @dataclass(frozen=True)
+class Expiry:
+    """A snapshot expiry, and the names of the files that it deleted."""
+
+    started_micros: int
+    ended_micros: int
+    file_names: list[str]
+
+
+@dataclass(frozen=True)
+class NodeStart:
+    """From `started_micros`, only this node answered at `http_address`."""
+
+    node_id: str
+    http_address: str
+    started_micros: int
+
+
+@dataclass(frozen=True)
 class NodeExit:
     """The end of a node's process. `expected_status` is None if the suite did not end it."""
 
@@ -112,15 +141,21 @@ class NodeExit:
 
 
 @dataclass(frozen=True)
-class Audit:
-    """The ledger after the load, read from the stand-in's files, and when all nodes were new."""
+class Recovery:
+    """The ledger after the load and the faults have ended."""
 
     active_query_ids: list[str]
+
+
+@dataclass(frozen=True)
+class Audit:
+    """When each manifest was written, by the stand-in's files, and when all nodes were new."""
+
     manifest_modified_micros: dict[str, int]
     replaced_micros: int
 
 
-Event = Query | Exchange | Result | Fault | NodeExit | Audit
+Event = Query | Exchange | Result | Fault | Expiry | NodeStart | NodeExit | Recovery | Audit
 
 
 @dataclass
@@ -131,14 +166,18 @@ class Record:
     exchanges: list[Exchange] = field(default_factory=list)
     results: dict[str, Result] = field(default_factory=dict)
     faults: list[Fault] = field(default_factory=list)
+    expiries: list[Expiry] = field(default_factory=list)
+    node_starts: list[NodeStart] = field(default_factory=list)
     node_exits: list[NodeExit] = field(default_factory=list)
+    recovery: Recovery | None = None
     audit: Audit | None = None
 
 
 def read_record(path: Path) -> Record:
+    """A last line that is still being written is skipped. A fault's last line counts."""
     record = Record()
     with path.open(encoding="utf-8") as lines:
-        for fields in map(json.loads, lines):
+        for fields in (json.loads(line) for line in lines if line.endswith("\n")):
             match fields.pop("type"):
                 case "Query":
                     record.queries.append(Query(**fields))
@@ -148,12 +187,20 @@ def read_record(path: Path) -> Record:
                     record.results[fields["digest"]] = Result(**fields)
                 case "Fault":
                     record.faults.append(Fault(**fields))
+                case "Expiry":
+                    record.expiries.append(Expiry(**fields))
+                case "NodeStart":
+                    record.node_starts.append(NodeStart(**fields))
+                case "Recovery":
+                    record.recovery = Recovery(**fields)
                 case "NodeExit":
                     record.node_exits.append(NodeExit(**fields))
                 case "Audit":
                     record.audit = Audit(**fields)
                 case other:
                     raise ValueError(f"{path} has an event of the unknown type {other!r}")
+    faults = {(fault.kind, fault.started_micros, *fault.node_ids): fault for fault in record.faults}
+    record.faults = list(faults.values())
     return record
 
 
@@ -161,14 +208,12 @@ class Recorder:
     """Appends events to a file. Safe to call from several threads."""
 
     def __init__(self, path: Path) -> None:
-        self._file = path.open("w", encoding="utf-8", buffering=1)
+        self._file = path.open("a", encoding="utf-8", buffering=1)
         self._lock = threading.Lock()
         self._digests: set[str] = set()
 
     def add_event(self, event: Event) -> None:
-        # `asdict` would copy every value of a result.
-        fields = vars(event) if isinstance(event, Result) else asdict(event)
-        line = json.dumps({"type": type(event).__name__, **fields})
+        line = json.dumps({"type": type(event).__name__, **vars(event)})
         with self._lock:
             self._file.write(line + "\n")
 

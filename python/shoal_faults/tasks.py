@@ -8,11 +8,12 @@ from concurrent.futures import Future, ThreadPoolExecutor
 MAX_THREAD_COUNT = 4096
 
 
-def wait_until(condition: Callable[[], bool], timeout_seconds: float) -> None:
-    """Return when `condition` holds or the timeout has passed, whichever is first."""
+def wait_until(condition: Callable[[], bool], timeout_seconds: float) -> bool:
+    """Return whether `condition` held before the timeout passed."""
     deadline = time.monotonic() + timeout_seconds
-    while not condition() and time.monotonic() < deadline:
+    while not (is_met := condition()) and time.monotonic() < deadline:
         time.sleep(0.05)
+    return is_met
 
 
 class TaskGroup:

@@ -78,6 +78,19 @@ LONG_TEMPLATES = {
         )
         SELECT sum(row_count), sum(id_sum), sum(total), sum(row_index * total) FROM regrouped""",
     ),
+    # Every row crosses five shuffles, each keyed on the result of the one before.
+    "shuffle_chain": (
+        4,
+        "WITH step0 AS (SELECT id, amount, order_id AS rank FROM faults.shipments"
+        + " WHERE amount >= {bound})"
+        + "".join(
+            f""", step{step + 1} AS (SELECT id, amount, row_number() OVER
+                (PARTITION BY (rank * 31 + id) % 1009 ORDER BY amount, id) AS rank
+                FROM step{step})"""
+            for step in range(5)
+        )
+        + " SELECT amount % 8, count(*), sum(rank * amount) FROM step5 GROUP BY 1 ORDER BY 1",
+    ),
     # With a million rows or more, the result is saved in files and not inside the manifest.
     "large_result": (
         1,

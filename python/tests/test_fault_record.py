@@ -9,15 +9,19 @@ import pyarrow.parquet as pq
 import pytest
 
 from shoal_faults.check import find_violations
+from shoal_faults.fault_log import merge_fault_logs
 from shoal_faults.figures import compute_figures
 from shoal_faults.record import (
     Audit,
     Exchange,
+    Expiry,
     Fault,
     NodeExit,
+    NodeStart,
     Query,
     Record,
     Recorder,
+    Recovery,
     Result,
     read_record,
 )
@@ -63,7 +67,7 @@ def create_record() -> Record:
     """Node a accepts a query and is killed, b finishes it, and the new node d serves it."""
     sql = "SELECT amount FROM faults.shipments ORDER BY amount"
     return Record(
-        queries=[Query(0, "template", sql, idempotency_key="key")],
+        queries=[Query(0, "template", sql, is_long=True, idempotency_key="key")],
         exchanges=[
             create_exchange("submit", "a", 10, state="running", driver="a"),
             create_exchange("result", "a", 11, error_code="connection"),
@@ -77,7 +81,8 @@ def create_record() -> Record:
         results={digest: Result(digest, 1, rows) for digest, rows in RESULTS.items()},
         faults=[Fault("kill", ["a"], 11 * SECOND, 12 * SECOND)],
         node_exits=[NodeExit("a", 11 * SECOND, -9, -9, [])],
-        audit=Audit([], {"query": 14 * SECOND}, 200 * SECOND),
+        recovery=Recovery([]),
+        audit=Audit({"query": 14 * SECOND}, 200 * SECOND),
     )
 
 
@@ -95,17 +100,23 @@ def delay_outcome(record: Record, seconds: int) -> None:
     change_exchanges(record, [READ, STATUS], received_micros=seconds * SECOND)
 
 
+def write_events(path: Path, events: list) -> None:
+    recorder = Recorder(path)
+    for event in events:
+        recorder.add_event(event)
+    recorder.close()
+
+
 def find_promises(record: Record, lake_directory: Path) -> set[str]:
     return {violation.promise for violation in find_violations(record, lake_directory)}
 
 
 def test_correct_record_passes_after_a_round_trip(lake_directory, tmp_path):
     record = create_record()
-    recorder = Recorder(tmp_path / "record.jsonl")
     events = [*record.queries, *record.exchanges, *record.results.values(), *record.faults]
-    for event in [*events, *record.node_exits, record.audit]:
-        recorder.add_event(event)
-    recorder.close()
+    write_events(
+        tmp_path / "record.jsonl", [*events, *record.node_exits, record.recovery, record.audit]
+    )
 
     assert read_record(tmp_path / "record.jsonl") == record
     assert find_violations(record, lake_directory) == []
@@ -155,18 +166,17 @@ def test_right_rows_on_a_snapshot_that_was_not_current(lake_directory, snapshot_
     assert find_promises(record, lake_directory) == {"snapshot"}
 
 
-@pytest.mark.parametrize(
-    ("fields", "expected"),
-    [
-        ({"manifest_modified_micros": {}}, "durability"),
-        ({"manifest_modified_micros": {"query": 15 * SECOND + 1}}, "durability"),
-        ({"active_query_ids": ["orphan"]}, "deadline"),
-    ],
-)
-def test_doctored_audit_is_reported(lake_directory, fields, expected):
+@pytest.mark.parametrize("modified_micros", [{}, {"query": 15 * SECOND + 1}])
+def test_missing_or_late_manifest_is_reported(lake_directory, modified_micros):
     record = create_record()
-    record.audit = replace(record.audit, **fields)
-    assert find_promises(record, lake_directory) == {expected}
+    record.audit = replace(record.audit, manifest_modified_micros=modified_micros)
+    assert find_promises(record, lake_directory) == {"durability"}
+
+
+def test_query_that_stays_active_is_reported(lake_directory):
+    record = create_record()
+    record.recovery = Recovery(["orphan"])
+    assert find_promises(record, lake_directory) == {"deadline"}
 
 
 @pytest.mark.parametrize(
@@ -191,6 +201,37 @@ def test_store_outage_excuses_only_its_own_error(lake_directory, code, expected)
     record.faults.append(Fault("store_outage", [], 13 * SECOND, 14 * SECOND, "hang"))
     fail_query(record, code)
     assert find_promises(record, lake_directory) - {"coverage"} == expected
+
+
+@pytest.mark.parametrize(
+    ("seconds", "file_name", "expected"),
+    [
+        (13, "old.parquet", set()),
+        (13, "other.parquet", {"failure_cause", "success_share"}),
+        (9, "old.parquet", {"failure_cause", "success_share"}),
+        (17, "old.parquet", {"failure_cause", "success_share"}),
+    ],
+)
+def test_expiry_excuses_only_a_file_deleted_in_mid_query(
+    lake_directory, seconds, file_name, expected
+):
+    record = create_record()
+    record.expiries = [Expiry(seconds * SECOND, seconds * SECOND + 1, [file_name])]
+    fail_query(record, "58P01")
+    indexes = [READ, STATUS, AUDIT_STATUS, AUDIT_READ]
+    change_exchanges(record, indexes, error_message="s3://lake/old.parquet does not exist")
+    assert find_promises(record, lake_directory) - {"coverage"} == expected
+
+
+@pytest.mark.parametrize(("other_fault_seconds", "is_reported"), [(9, True), (12, False)])
+def test_dashboard_query_must_survive_one_new_fault(
+    lake_directory, other_fault_seconds, is_reported
+):
+    record = create_record()
+    record.queries = [replace(record.queries[0], is_long=False)]
+    record.faults.append(Fault("pause", ["e"], other_fault_seconds * SECOND, 20 * SECOND))
+    fail_query(record, "57P02")
+    assert ("dashboard" in find_promises(record, lake_directory)) == is_reported
 
 
 def test_query_without_an_outcome_is_reported(lake_directory):
@@ -218,3 +259,37 @@ def test_run_that_lost_no_driver_proves_nothing(lake_directory):
     record = create_record()
     record.faults = [replace(record.faults[0], node_ids=["c"])]
     assert find_promises(record, lake_directory) == {"coverage"}
+
+
+def test_run_with_too_few_takeovers_is_reported(lake_directory):
+    assert find_violations(create_record(), lake_directory, 1) == []
+    [violation] = find_violations(create_record(), lake_directory, 2)
+    assert violation.detail == "1 drivers were replaced, expected 2"
+
+
+def test_wrong_answer_is_reported_by_every_check(lake_directory):
+    record = create_record()
+    assert find_promises(record, lake_directory) == set()
+    record.results["correct"] = Result("correct", 1, RESULTS["partial"])
+    assert [find_promises(record, lake_directory) for _ in range(2)] == [{"rows"}] * 2
+
+
+def test_fault_log_resolves_addresses_and_hosts_to_the_nodes_of_that_time(tmp_path):
+    pause = Fault("pause", ["b"], 4 * SECOND, 5 * SECOND)
+    extended_pause = replace(pause, ended_micros=6 * SECOND)
+    starts = [NodeStart("a", "host:1", 0), NodeStart("b", "host:2", 0)]
+    starts += [NodeStart("c", "host:1", 12 * SECOND), NodeStart("d", "other:1", 0)]
+    power_loss = Fault("power_loss", ["host"], 11 * SECOND, 12 * SECOND)
+    write_events(tmp_path / "log", [*starts, pause, extended_pause, power_loss])
+    record = Record(
+        exchanges=[
+            create_exchange("submit", "host:1", 10, state="running", driver="host:1"),
+            create_exchange("status", "host:1", 13, state="running", driver="d"),
+        ]
+    )
+
+    merge_fault_logs(record, [tmp_path / "log"])
+
+    assert [(reply.node_id, reply.driver) for reply in record.exchanges] == [("a", "a"), ("c", "d")]
+    assert record.faults[0] == extended_pause
+    assert [sorted(fault.node_ids) for fault in record.faults] == [["b"], ["a", "b"]]

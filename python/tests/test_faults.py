@@ -6,7 +6,9 @@ import subprocess
 import sys
 from pathlib import Path
 
-from shoal_faults.injector import ROUND_COUNTS
+from shoal_faults.disks import DISK_STATES
+from shoal_faults.injector import FAULTS
+from shoal_faults.record import PROTOCOLS
 
 TIMEOUT_SECONDS = 600
 
@@ -36,6 +38,9 @@ def test_promises_hold_under_every_kind_of_fault(binary_directory, tmp_path):
     assert result.returncode == 0, result.stdout + result.stderr
     figures = json.loads(result.stdout.splitlines()[-1])
     assert figures["violations"] == {}
-    assert figures["faults"].keys() == ROUND_COUNTS.keys()
+    assert figures["faults"].keys() == FAULTS.keys()
+    assert figures["restart_disks"].keys() == set(DISK_STATES)
     assert figures["outcomes"]["succeeded"] > 0
+    assert figures["result_reads"].keys() == set(PROTOCOLS)
+    assert figures["expiry_count"] > 0
     assert figures["seconds_to_new_driver"]
