@@ -22,9 +22,11 @@ mod process;
 mod profiles;
 mod service;
 mod version;
+mod virtual_tables;
 mod waiters;
 
 pub use node::{Node, NodeAddresses};
 pub use options::NodeOptions;
 pub use shoal_scheduler::{Mechanism, SchedulerOptions};
 pub use version::ENGINE_VERSION;
+pub use virtual_tables::{VirtualTable, VirtualTables};

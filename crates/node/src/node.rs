@@ -124,7 +124,7 @@ impl Node {
         }));
         let service = Arc::new(NodeService {
             node_id: id,
-            planner: QueryPlanner::new(catalog),
+            planner: QueryPlanner::new(catalog, crate::VirtualTables::default()),
             ledger: Arc::clone(&ledger),
             owners: QueryOwners::new(options.server.users.clone()),
             control: control.clone(),

@@ -9,12 +9,14 @@ use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
 use parking_lot::Mutex;
 use shoal_catalog::Catalog;
-use shoal_core::{Grants, Result, Snapshots};
+use shoal_core::{Result, Snapshots};
 use shoal_planner::{SplitOptions, StagedPlan, plan_stages};
 use shoal_server::QueryRequest;
 use shoal_sql::{
     Description, PlannedQuery, Query, Session, SqlPlanner, TableName, TableResolver, TableVersion,
 };
+
+use crate::VirtualTables;
 
 pub(crate) struct PinnedPlan {
     pub(crate) stages: StagedPlan,
@@ -30,11 +32,12 @@ pub(crate) struct PinnedPlan {
 pub(crate) struct QueryPlanner {
     sql: SqlPlanner,
     catalog: Catalog,
+    virtual_tables: VirtualTables,
 }
 
 impl QueryPlanner {
-    pub(crate) fn new(catalog: Catalog) -> Self {
-        Self { sql: SqlPlanner::new(), catalog }
+    pub(crate) fn new(catalog: Catalog, virtual_tables: VirtualTables) -> Self {
+        Self { sql: SqlPlanner::new(), catalog, virtual_tables }
     }
 
     pub(crate) async fn describe_query(
@@ -44,12 +47,7 @@ impl QueryPlanner {
         declared_types: &[Option<DataType>],
     ) -> Result<Description> {
         self.sql
-            .describe(
-                session,
-                query,
-                declared_types,
-                &SnapshotRecorder::new(&self.catalog, session),
-            )
+            .describe(session, query, declared_types, &SnapshotRecorder::new(self, session))
             .await
     }
 
@@ -58,7 +56,7 @@ impl QueryPlanner {
         QueryRequest { session, query, parameters, .. }: &QueryRequest,
         options: &SplitOptions,
     ) -> Result<PinnedPlan> {
-        let tables = SnapshotRecorder::new(&self.catalog, session);
+        let tables = SnapshotRecorder::new(self, session);
         let PlannedQuery { plan, schema } =
             self.sql.plan(session, query, parameters, &tables).await?;
         Ok(PinnedPlan {
@@ -73,31 +71,34 @@ impl QueryPlanner {
 
 /// Resolves the tables of one query, and records the snapshot that each was pinned to.
 struct SnapshotRecorder<'a> {
-    catalog: &'a Catalog,
-    grants: &'a Grants,
+    planner: &'a QueryPlanner,
+    session: &'a Session,
     catalog_time: Mutex<Duration>,
     snapshots: Mutex<Snapshots>,
     names: Mutex<BTreeSet<(String, String)>>,
 }
 
 impl<'a> SnapshotRecorder<'a> {
-    fn new(catalog: &'a Catalog, session: &'a Session) -> Self {
+    fn new(planner: &'a QueryPlanner, session: &'a Session) -> Self {
         let (catalog_time, snapshots, names) = Default::default();
-        Self { catalog, grants: session.get_grants(), catalog_time, snapshots, names }
+        Self { planner, session, catalog_time, snapshots, names }
     }
 }
 
 #[async_trait]
 impl TableResolver for SnapshotRecorder<'_> {
     async fn resolve_table(&self, name: &TableName) -> Result<Arc<dyn TableProvider>> {
+        if let Some(table) = self.planner.virtual_tables.find_table(self.session, name) {
+            return Ok(table);
+        }
         let version = match name.version {
             TableVersion::Current => shoal_catalog::TableVersion::Current,
             TableVersion::Snapshot(id) => shoal_catalog::TableVersion::Snapshot(id),
             TableVersion::AsOf { micros } => shoal_catalog::TableVersion::AsOf { micros },
         };
-        self.grants.check_table(&name.namespace, &name.name)?;
+        self.session.get_grants().check_table(&name.namespace, &name.name)?;
         let started_at = Instant::now();
-        let table = self.catalog.load_table(&name.namespace, &name.name, version).await?;
+        let table = self.planner.catalog.load_table(&name.namespace, &name.name, version).await?;
         self.names.lock().insert((name.namespace.clone(), name.name.clone()));
         let mut catalog_time = self.catalog_time.lock();
         *catalog_time = started_at.elapsed().max(*catalog_time);
@@ -112,6 +113,6 @@ impl TableResolver for SnapshotRecorder<'_> {
     }
 
     fn is_hidden(&self, name: &TableName) -> bool {
-        !self.grants.can_read_table(&name.namespace, &name.name)
+        !self.session.get_grants().can_read_table(&name.namespace, &name.name)
     }
 }

@@ -1,0 +1,91 @@
+//! Tables whose rows the receiving node computes while it plans a query.
+//!
+//! The rows become constants of the plan. The query is therefore saved, reattached and taken over
+//! like any other, and may join a virtual table with a table of the lake.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use arrow::record_batch::RecordBatch;
+use async_trait::async_trait;
+use datafusion::catalog::TableProvider;
+use datafusion::common::DataFusionError;
+use datafusion::datasource::memory::MemorySourceConfig;
+use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
+use datafusion::physical_plan::ExecutionPlan;
+use shoal_core::Result;
+use shoal_sql::{Session, TableName, TableVersion};
+
+/// A table that is not in the catalog, such as `system.nodes`.
+#[async_trait]
+pub trait VirtualTable: Debug + Send + Sync {
+    /// Returns the columns, without computing any row.
+    fn get_schema(&self) -> SchemaRef;
+
+    /// Returns the rows that the user of `session` may see. It may omit those that fail one of
+    /// `filters`, which the plan applies again.
+    async fn read_rows(&self, session: &Session, filters: &[Expr]) -> Result<RecordBatch>;
+}
+
+/// The virtual tables of a node. They hide catalog tables of the same names.
+#[derive(Clone, Debug, Default)]
+pub struct VirtualTables(BTreeMap<(String, String), Arc<dyn VirtualTable>>);
+
+impl VirtualTables {
+    /// Adds the table `namespace.name`.
+    pub fn add_table(&mut self, namespace: &str, name: &str, table: Arc<dyn VirtualTable>) {
+        self.0.insert((namespace.to_owned(), name.to_owned()), table);
+    }
+
+    pub(crate) fn find_table(
+        &self,
+        session: &Session,
+        name: &TableName,
+    ) -> Option<Arc<dyn TableProvider>> {
+        let table = self.0.get(&(name.namespace.clone(), name.name.clone()));
+        let table = Arc::clone(table.filter(|_| name.version == TableVersion::Current)?);
+        Some(Arc::new(SessionTable { table, session: session.clone() }))
+    }
+}
+
+/// A virtual table as one session sees it.
+#[derive(Debug)]
+struct SessionTable {
+    table: Arc<dyn VirtualTable>,
+    session: Session,
+}
+
+#[async_trait]
+impl TableProvider for SessionTable {
+    fn schema(&self) -> SchemaRef {
+        self.table.get_schema()
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::View
+    }
+
+    fn supports_filters_pushdown(
+        &self,
+        filters: &[&Expr],
+    ) -> Result<Vec<TableProviderFilterPushDown>, DataFusionError> {
+        Ok(vec![TableProviderFilterPushDown::Inexact; filters.len()])
+    }
+
+    async fn scan(
+        &self,
+        _state: &dyn datafusion::catalog::Session,
+        projection: Option<&[usize]>,
+        filters: &[Expr],
+        _limit: Option<usize>,
+    ) -> Result<Arc<dyn ExecutionPlan>, DataFusionError> {
+        let rows = self.table.read_rows(&self.session, filters).await;
+        let rows = rows.map_err(|error| DataFusionError::External(Box::new(error)))?;
+        // Projecting first keeps the other columns out of the accept record.
+        let rows = projection.map_or(Ok(rows.clone()), |indexes| rows.project(indexes))?;
+        let schema = rows.schema();
+        Ok(MemorySourceConfig::try_new_exec(&[vec![rows]], schema, None)?)
+    }
+}
