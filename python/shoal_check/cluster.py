@@ -67,6 +67,7 @@ def run_cluster(
     thread_count: int = 2,
     ledger_url: str | None = None,
     environment: Mapping[str, str] | None = None,
+    node_arguments: Sequence[str] = (),
 ) -> Iterator[Cluster]:
     """Run `shoal cluster`. The ledger is a temporary directory unless `ledger_url` is given."""
     with TemporaryDirectory(prefix="shoal-cluster-") as directory:
@@ -75,5 +76,6 @@ def run_cluster(
         command = [str(get_binary_directory() / "shoal"), "cluster", f"--state-file={state_file}"]
         command += ["--nodes", str(node_count), "--threads", str(thread_count)]
         command += ["--catalog", catalog_url, "--ledger", ledger_url or ledger_directory.as_uri()]
+        command += ["--", *node_arguments]
         with run_server(command, state_file.exists, environment) as process:
             yield Cluster(process, json.loads(state_file.read_text())["nodes"])

@@ -1,6 +1,7 @@
-"""Seeded random tables and queries, whose answers on Shoal are compared with DuckDB's."""
+"""Seeded random tables, and queries on them that have exactly one right answer."""
 
+from shoal_generate.decisions import list_simplifications
 from shoal_generate.queries import Query, generate_query
-from shoal_generate.runner import Runner, write_warehouse
+from shoal_generate.tables import TABLES, generate_rows
 
-__all__ = ["Query", "Runner", "generate_query", "write_warehouse"]
+__all__ = ["TABLES", "Query", "generate_query", "generate_rows", "list_simplifications"]

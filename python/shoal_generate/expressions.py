@@ -23,14 +23,16 @@ SubqueryGenerator = Callable[[Type], str]
 
 COMPARISONS = ("=", "<", ">", "<=", ">=", "<>", "IS DISTINCT FROM", "IS NOT DISTINCT FROM")
 
-_TYPE_WEIGHTS = dict(zip(Type, (8, 3, 2, 1, 1, 1), strict=True))
+_TYPE_WEIGHTS = dict(zip(Type, (8, 3, 2, 1, 1, 1, 1), strict=True))
+# All decimals have one scale, because DuckDB rounds when it unifies two with 38 digits.
 _LITERALS: Templates = {
     Type.INTEGER: ("1", "0", "2", "3", "5", "(-1)", "20"),
     Type.TEXT: [f"'{text}'" for text in TEXTS],
-    Type.DECIMAL: ("1.00", "0.25", "(-2.00)", "3.5"),
+    Type.DECIMAL: ("1.00", "0.25", "(-2.00)", "3.50"),
     Type.FLOAT: ("1::float8", "0::float8", "0.25::float8", "7.75::float8"),
     Type.DATE: ("DATE '2023-12-25'", "DATE '2024-01-01'", "DATE '2024-02-29'"),
     Type.BOOLEAN: ("true", "false"),
+    Type.TIMESTAMP: ("TIMESTAMP '2024-01-01'", "TIMESTAMP '2023-12-31 05:59:59.999999'"),
 }
 
 # In a template, `$INTEGER` is an operand of that type, `$SAME` is one of the result's type, `$ANY`
@@ -48,6 +50,7 @@ _FUNCTIONS: Templates = {
         *("($SAME + $SAME)", "($SAME - $SAME)", "($SAME * 2)", "($SAME % 3)", "($SAME / 4)"),
         *("(- $SAME)", "abs($SAME)", "least($SAME, $SAME)", "length($TEXT)", "($DATE - $DATE)"),
         *("($DECIMAL)::bigint", "extract(month FROM $DATE)::integer"),
+        *("extract(hour FROM $TIMESTAMP)::integer", "extract(isodow FROM $TIMESTAMP)::integer"),
     ),
     Type.TEXT: ("($SAME || $SAME)", "upper($SAME)", "substr($SAME, 1, 2)", "($INTEGER)::text"),
     Type.DECIMAL: (
@@ -57,7 +60,14 @@ _FUNCTIONS: Templates = {
         "round($SAME, 1)::numeric(20, 2)",
     ),
     Type.FLOAT: ("($SAME + $SAME)", "($SAME * 2)", "abs($SAME)", "($INTEGER)::float8"),
-    Type.DATE: ("($SAME + 7)", "greatest($SAME, $SAME)", "date_trunc('month', $SAME)::date"),
+    Type.DATE: (
+        *("($SAME + 7)", "greatest($SAME, $SAME)", "date_trunc('month', $SAME)::date"),
+        "($TIMESTAMP)::date",
+    ),
+    Type.TIMESTAMP: (
+        *("($SAME + INTERVAL '1 month')", "($SAME - INTERVAL '90 minutes')", "($DATE)::timestamp"),
+        *("date_trunc('day', $SAME)", "date_trunc('week', $SAME)", "least($SAME, $SAME)"),
+    ),
     Type.BOOLEAN: (
         *["($ANY $COMPARE $LITERAL)", "($ANY $COMPARE $ANY)"] * 4,
         *["($SAME AND $SAME)", "($SAME OR $SAME)", "(NOT $SAME)"] * 2,
@@ -65,6 +75,7 @@ _FUNCTIONS: Templates = {
         *("($ANY IN ($LITERAL, $ANY))", "($ANY NOT IN ($LITERAL, $LITERAL))"),
         "($ANY IN ($LITERAL, $LITERAL, $LITERAL, $LITERAL))",
         *("($ANY BETWEEN $LITERAL AND $ANY)", "($INTEGER $COMPARE $DECIMAL)"),
+        "($DATE $COMPARE $TIMESTAMP)",
         *("($TEXT LIKE 'a%')", "($TEXT NOT LIKE '%b')"),
     ),
 }
@@ -79,6 +90,7 @@ _AGGREGATES: Templates = {
     Type.DECIMAL: ("sum($SAME)$FILTER", "min($SAME)$FILTER", "sum(DISTINCT $SAME)$FILTER"),
     Type.FLOAT: ("sum($SAME)$FILTER", "max($SAME)$FILTER", "floor(avg($SAME)$FILTER)"),
     Type.DATE: ("min($SAME)$FILTER", "max($SAME)$FILTER"),
+    Type.TIMESTAMP: ("min($SAME)$FILTER", "max($SAME)$FILTER"),
     Type.BOOLEAN: ("bool_and($SAME)$FILTER", "bool_or($SAME)$FILTER"),
 }
 _PEER_FRAMES = (
@@ -97,7 +109,7 @@ _ROW_FRAMES = (
     " ROWS BETWEEN 3 PRECEDING AND 1 PRECEDING",
     " ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING",
 )
-_DIRECTIONS = ("", " DESC", " NULLS FIRST", " DESC NULLS LAST")
+DIRECTIONS = ("", " DESC", " NULLS FIRST", " DESC NULLS LAST")
 
 
 def join_sql(expressions: Scope) -> str:
@@ -155,7 +167,7 @@ class ExpressionGenerator:
 
     def generate_ordering(self, keys: Sequence[str]) -> str:
         sort_keys = self._chooser.nest(
-            "ordering", lambda: [key + self._chooser.choose(_DIRECTIONS) for key in keys]
+            "ordering", lambda: [key + self._chooser.choose(DIRECTIONS) for key in keys]
         )
         return "ORDER BY " + ", ".join(sort_keys)
 

@@ -10,10 +10,12 @@ from functools import partial
 from itertools import count
 from random import Random
 
+from shoal_generate.dashboards import DashboardGenerator
 from shoal_generate.decisions import Chooser, Decisions
 from shoal_generate.expressions import COMPARISONS, Expression, ExpressionGenerator, Scope, join_sql
-from shoal_generate.tables import COLUMN_TYPES, TABLES, Type
+from shoal_generate.tables import COMMON_TABLES, Type
 
+DASHBOARD_SHARE = 0.4
 MIN_ROW_BUDGET = 40
 # The assumed ratio of the size of a cross join to that of an equi-join.
 EQUI_JOIN_REDUCTION = 8
@@ -55,6 +57,8 @@ class Relation:
 
 def generate_query(source: Random | Decisions) -> Query:
     chooser = Chooser(source)
+    if chooser.choose_bool(DASHBOARD_SHARE):
+        return Query(*DashboardGenerator(chooser).generate_query(), chooser.recorded)
     depth = chooser.choose_weighted({3: 2, 2: 4, 1: 3})
     row_count = chooser.choose_weighted({2_000: 12, 20_000: 1})
     relation = _QueryGenerator(chooser).generate_query(Budget(depth, row_count))
@@ -217,9 +221,9 @@ class _QueryGenerator:
         if self._visible_ctes and self._chooser.choose_bool(0.7):
             cte = self._chooser.choose(self._visible_ctes)
             return self._add_alias(cte.sql, cte.columns, cte.row_estimate)
-        tables = [table for table in TABLES if table.row_count <= budget.row_count]
+        tables = [table for table in COMMON_TABLES if table.row_count <= budget.row_count]
         table = self._chooser.choose(tables, [1 + min(table.row_count, 20) for table in tables])
-        columns = [Expression(name, type_) for name, type_ in COLUMN_TYPES.items()]
+        columns = [Expression(name, column.type) for name, column in table.columns.items()]
         return self._add_alias(table.name, columns, table.row_count)
 
     def _generate_constant_rows(self, _budget: Budget) -> Relation:

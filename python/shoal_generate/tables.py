@@ -1,12 +1,13 @@
-"""Tables with NULLs, duplicates and skew. All have the same columns."""
+"""Tables with NULLs, duplicates, skew and boundary values."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from datetime import date, timedelta
+from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 from enum import Enum
 from random import Random
+from typing import Any
 
 import pyarrow as pa
 
@@ -20,6 +21,21 @@ class Type(Enum):
     FLOAT = "float8"
     DATE = "date"
     BOOLEAN = "boolean"
+    TIMESTAMP = "timestamp"
+
+
+@dataclass(frozen=True)
+class Column:
+    """Earlier `values` are more frequent. Without any, the column holds the row number.
+
+    An ascending column has disjoint bounds in the table's files, which lets filters prune them.
+    """
+
+    type: Type
+    arrow_type: pa.DataType
+    values: Sequence[Any] = ()
+    null_probability: float = 0.12
+    is_ascending: bool = False
 
 
 @dataclass(frozen=True)
@@ -27,56 +43,109 @@ class Table:
     name: str
     row_count: int
     file_count: int
+    columns: Mapping[str, Column]
+    max_row_group_size: int = 1_000_000
 
-
-# A join reads a table of up to 32 files in every task, and gives a larger one a stage of its own.
-TABLES = (
-    Table("tiny", 8, 3),
-    Table("nothing", 0, 0),
-    Table("small", 40, 5),
-    Table("medium", 150, 36),
-    Table("large", 10_000, 8),
-)
-
-COLUMN_TYPES = {
-    "k": Type.INTEGER,
-    "id": Type.INTEGER,
-    "g": Type.INTEGER,
-    "s": Type.TEXT,
-    "d": Type.DECIMAL,
-    "f": Type.FLOAT,
-    "e": Type.DATE,
-    "b": Type.BOOLEAN,
-}
 
 # Arrow stores up to 12 bytes inline, and Iceberg truncates bounds to 16 characters.
 TEXTS = ("a", "", "ab", "B", "b", "a longer prefix in common 1", "a longer prefix in common 2", "é")
 # Multiples of a power of two, whose sums are exact in any order.
 FLOATS = (1.0, 0.0, 0.25, -1.5, 2.0, 7.75, -0.0, 100.5, math.nan)
-FIRST_DATE = date(2023, 12, 25)
-NULL_PROBABILITY = 0.12
+DATES = [date(2023, 12, 25) + timedelta(days) for days in range(70)]
+TIMESTAMPS = [
+    datetime(2023, 12, 31) + timedelta(hours=6 * step, microseconds=-(step % 3))
+    for step in range(250)
+]
+
+
+def _list_boundaries(limit: int) -> list[int]:
+    """Return the limits of a two's complement type, and values near narrower types' limits."""
+    powers = [sign * 2**bits for bits in (7, 8, 15, 16, 31, 32, 53, 62) for sign in (1, -1)]
+    values = [0, 1, -1, limit - 1, -limit, *(power + step for power in powers for step in (-1, 0))]
+    return [value for value in values if -limit <= value < limit]
+
+
+def _list_decimals(values: Sequence[int], scale: int = 2) -> list[Decimal]:
+    return [Decimal(f"{value}e-{scale}") for value in values]
+
+
+COMMON_COLUMNS = {
+    "k": Column(Type.INTEGER, pa.int64(), range(-2, 38)),
+    "id": Column(Type.INTEGER, pa.int64(), null_probability=0),
+    "g": Column(Type.INTEGER, pa.int32(), range(6)),
+    "s": Column(Type.TEXT, pa.string(), TEXTS),
+    "d": Column(Type.DECIMAL, pa.decimal128(12, 2), _list_decimals(range(-200, 1300, 25))),
+    "f": Column(Type.FLOAT, pa.float64(), FLOATS),
+    "e": Column(Type.DATE, pa.date32(), DATES),
+    "b": Column(Type.BOOLEAN, pa.bool_(), (False, True)),
+    "t": Column(Type.TIMESTAMP, pa.timestamp("us"), TIMESTAMPS),
+}
+
+FACT_COLUMNS = COMMON_COLUMNS | {
+    "ship_date": Column(Type.DATE, pa.date32(), DATES[:14], 0, is_ascending=True),
+    "created_at": Column(
+        Type.TIMESTAMP,
+        pa.timestamp("us", "UTC"),
+        [value.replace(tzinfo=UTC) for value in TIMESTAMPS[:40]],
+        0,
+        is_ascending=True,
+    ),
+    "status": Column(Type.TEXT, pa.string(), ("delivered", "in transit", "twelve bytes!"), 0),
+    "label": Column(Type.TEXT, pa.string(), [f"{'x' * (n % 17)}{n}" for n in range(700)], 0.02),
+    "customer": Column(Type.INTEGER, pa.int32(), range(160), 0),
+    "pieces": Column(Type.INTEGER, pa.int32(), range(1, 300), 0),
+    "rare": Column(Type.INTEGER, pa.int64(), range(5), 0.995),
+    "charge": Column(Type.DECIMAL, pa.decimal128(9, 2), _list_decimals(range(1, 90_000, 37)), 0),
+    "weight": Column(Type.FLOAT, pa.float64(), [n / 8 for n in range(1, 4000, 3)], 0),
+    "edge_int": Column(Type.INTEGER, pa.int32(), _list_boundaries(2**31)),
+    "edge_long": Column(Type.INTEGER, pa.int64(), _list_boundaries(2**63)),
+    "edge_decimal": Column(
+        Type.DECIMAL, pa.decimal128(18, 2), _list_decimals([0, 1, -1, 10**18 - 1, 1 - 10**18])
+    ),
+    "wide_decimal": Column(
+        Type.DECIMAL,
+        pa.decimal128(30, 2),
+        _list_decimals([*_list_boundaries(2**63), 2**63, 2**64, 10**30 - 1, 1 - 10**30]),
+    ),
+    "edge_float": Column(Type.FLOAT, pa.float64(), (0.0, -0.0, 0.5, -3.0, math.inf, -math.inf)),
+    "edge_date": Column(
+        Type.DATE,
+        pa.date32(),
+        (date(1970, 1, 1), date(1969, 12, 31), date(1, 1, 2), date(9999, 12, 30)),
+    ),
+}
+
+# A join reads a table of up to 32 files in every task, and gives a larger one a stage of its own.
+COMMON_TABLES = (
+    Table("tiny", 8, 3, COMMON_COLUMNS),
+    Table("nothing", 0, 0, COMMON_COLUMNS),
+    Table("small", 40, 5, COMMON_COLUMNS, max_row_group_size=3),
+    Table("medium", 150, 36, COMMON_COLUMNS),
+    Table("large", 10_000, 8, COMMON_COLUMNS, max_row_group_size=700),
+)
+# A row group of `bulk_facts` is longer than a record batch.
+FACT_TABLES = (
+    Table("facts", 3_000, 24, FACT_COLUMNS, max_row_group_size=70),
+    Table("bulk_facts", 20_000, 2, FACT_COLUMNS),
+)
+TABLES = COMMON_TABLES + FACT_TABLES
 
 
 def generate_rows(table: Table, seed: int) -> pa.Table:
     random = Random(f"{seed} {table.name}")
 
-    def generate_column(value_count: int, convert: Callable[[int], object]) -> list[object]:
-        return [
+    def generate_values(column: Column) -> list[Any]:
+        if not column.values:
+            return list(range(table.row_count))
+        values = [
             None
-            if random.random() < NULL_PROBABILITY
-            else convert(int(value_count * random.random() ** 2))
+            if random.random() < column.null_probability
+            else column.values[int(len(column.values) * random.random() ** 2)]
             for _ in range(table.row_count)
         ]
+        return sorted(values) if column.is_ascending else values
 
-    columns = {
-        "k": (pa.int64(), generate_column(40, lambda value: value - 2)),
-        "id": (pa.int64(), list(range(table.row_count))),
-        "g": (pa.int32(), generate_column(6, int)),
-        "s": (pa.string(), generate_column(len(TEXTS), TEXTS.__getitem__)),
-        "d": (pa.decimal128(12, 2), generate_column(60, lambda value: Decimal(value - 8) / 4)),
-        "f": (pa.float64(), generate_column(len(FLOATS), FLOATS.__getitem__)),
-        "e": (pa.date32(), generate_column(70, lambda value: FIRST_DATE + timedelta(value))),
-        "b": (pa.bool_(), generate_column(2, bool)),
-    }
-    schema = pa.schema(pa.field(name, type_, name != "id") for name, (type_, _) in columns.items())
-    return pa.table([values for _, values in columns.values()], schema=schema)
+    schema = pa.schema(
+        pa.field(name, column.arrow_type, name != "id") for name, column in table.columns.items()
+    )
+    return pa.table([generate_values(column) for column in table.columns.values()], schema=schema)

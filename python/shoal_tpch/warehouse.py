@@ -34,11 +34,15 @@ def write_table(catalog: Catalog, name: str, source_path: Path) -> Table:
 
 
 def write_rows(
-    catalog: Catalog, identifier: tuple[str, str], rows: pa.Table, append_count: int
+    catalog: Catalog,
+    identifier: tuple[str, str],
+    rows: pa.Table,
+    append_count: int,
+    properties: dict[str, str] | None = None,
 ) -> Table:
     """Create a table of `rows`, in up to `append_count` snapshots of one or more files each."""
     catalog.create_namespace_if_not_exists(identifier[0])
-    table = catalog.create_table(identifier, rows.schema)
+    table = catalog.create_table(identifier, rows.schema, properties=properties or {})
     offsets = {rows.num_rows * index // append_count for index in range(append_count)}
     for start, end in pairwise(sorted({*offsets, rows.num_rows})):
         table.append(rows[start:end])

@@ -1,35 +1,22 @@
 """TPC-DS, written by pyiceberg, gives DuckDB's answers on a cluster of four nodes.
 
 SHOAL_TPCDS_SCALE_FACTOR sets the size. The default is 0.01, at which many answers are empty, and
-`python -m shoal_tpcds` runs the full check.
+`python -m shoal_verify --suites tpcds` runs the full check.
 """
 
 import os
-from collections.abc import Iterator
-from contextlib import closing
+from pathlib import Path
 
 import pytest
 
-from shoal_tpcds import Suite
+from shoal_verify import Mode, start_target, tpc
 
 SCALE_FACTOR = float(os.environ.get("SHOAL_TPCDS_SCALE_FACTOR", "0.01"))
-QUERY_NUMBERS = range(1, 100)
 
 
-@pytest.fixture(scope="module")
-def suite(pytestconfig: pytest.Config, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Suite]:
-    directory, cache_directory = tmp_path_factory.mktemp("tpcds"), pytestconfig.cache.mkdir("tpcds")
-    with closing(Suite(SCALE_FACTOR, directory, cache_directory)) as suite:
-        yield suite
-
-
-@pytest.fixture(scope="module")
-def cluster(suite: Suite, start_cluster):
-    with start_cluster(suite.warehouse_url, node_count=4) as cluster:
-        yield cluster
-
-
-@pytest.mark.parametrize("query_number", QUERY_NUMBERS)
-def test_query_matches_duckdb(cluster, suite: Suite, query_number: int):
-    dsn = cluster.get_dsn(query_number % len(cluster.nodes))
-    assert suite.check_query(dsn, query_number) is None
+def test_queries_match_duckdb(pytestconfig: pytest.Config, tmp_path: Path):
+    cases = tpc.prepare_cases("tpcds", SCALE_FACTOR, tmp_path, pytestconfig.cache.mkdir("tpcds"))
+    assert len(cases) == 99
+    with start_target(Mode(node_count=4), tmp_path.as_uri()) as target:
+        outcomes = zip(cases, target.check_cases(cases), strict=True)
+    assert {case.name: failure for case, failure in outcomes if failure} == {}

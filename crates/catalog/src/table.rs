@@ -11,6 +11,7 @@ use datafusion::logical_expr::expr_rewriter::unnormalize_col;
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::{ExecutionPlan, PhysicalExpr};
+use shoal_core::TestSwitch;
 use shoal_scan::ScanSpec;
 
 use crate::directory::Directory;
@@ -33,7 +34,7 @@ pub(crate) enum Contents {
 
 impl Table {
     pub(crate) fn new(name: String, contents: Contents) -> Self {
-        Self { name, contents, is_pruning_enabled: true }
+        Self { name, contents, is_pruning_enabled: !TestSwitch::NoPruning.is_enabled() }
     }
 
     /// Returns the ID of the pinned snapshot, or `None` for a Parquet directory or a table that was

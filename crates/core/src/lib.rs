@@ -7,6 +7,7 @@ mod graph;
 mod ids;
 mod profile;
 mod query;
+mod test_switch;
 
 pub use attempt::{Assignment, AttemptError, InputOutputs, OutputLocation, OutputSummary};
 pub use error::{Error, ErrorKind, Result};
@@ -15,3 +16,4 @@ pub use graph::{InputMode, QueryGraph, ScanTask, Stage, StageIndex, StageInput, 
 pub use ids::{AttemptId, Fingerprint, NodeId, QueryId};
 pub use profile::{AttemptKind, AttemptOutcome, AttemptProfile, QueryProfile, StageProfile};
 pub use query::{Priority, QueryState, QueryStatus, Snapshots, WorkloadClass};
+pub use test_switch::TestSwitch;

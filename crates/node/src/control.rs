@@ -12,6 +12,7 @@ use futures::TryStreamExt;
 use shoal_cluster::{Cluster, ClusterEvent, Member};
 use shoal_core::{
     Assignment, AttemptError, AttemptId, Error, ErrorKind, NodeId, OutputLocation, QueryId, Result,
+    TestSwitch,
 };
 use shoal_executor::Executor;
 use shoal_ledger::{Ledger, Manifest, QueryHeader};
@@ -280,6 +281,7 @@ impl ControlLoop {
                 self.executor.import_output(query_id, attempt_id, encoded);
             }
             Action::ReleaseQuery(query_id) => self.executor.release_query(query_id),
+            Action::SaveResult { .. } if TestSwitch::StallDriver.is_enabled() => {}
             Action::SaveResult { query_id, schema, outputs } => {
                 self.save_result(query_id, schema, outputs)
             }

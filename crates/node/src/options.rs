@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use shoal_catalog::CatalogOptions;
 use shoal_cluster::PeerSecret;
+use shoal_core::TestSwitch;
 use shoal_scheduler::SchedulerOptions;
 use shoal_server::ServerOptions;
 
@@ -49,7 +50,7 @@ pub struct NodeOptions {
 
 impl NodeOptions {
     pub(crate) fn get_scan_cache_bytes(&self) -> u64 {
-        self.memory_limit_bytes / 100 * 35
+        if TestSwitch::NoCaches.is_enabled() { 0 } else { self.memory_limit_bytes / 100 * 35 }
     }
 
     pub(crate) fn get_query_memory_bytes(&self) -> u64 {

@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::Schema;
 use datafusion::physical_plan::ExecutionPlan;
-use shoal_core::{QueryGraph, Result};
+use shoal_core::{QueryGraph, Result, TestSwitch};
 use shoal_sql::convert_error;
 
 pub use fragment::{BucketRule, Fragment, TaskDescriptor, decode_schema};
@@ -50,11 +50,12 @@ pub struct SplitOptions {
 
 impl Default for SplitOptions {
     fn default() -> Self {
+        let limit_bytes = |bytes| if TestSwitch::ShuffleJoins.is_enabled() { 0 } else { bytes };
         Self {
             node_count: 1,
             thread_count: 1,
-            broadcast_limit_bytes: 64 << 20,
-            embedded_scan_limit_bytes: 16 << 20,
+            broadcast_limit_bytes: limit_bytes(64 << 20),
+            embedded_scan_limit_bytes: limit_bytes(16 << 20),
         }
     }
 }

@@ -12,6 +12,7 @@ use anyhow::Context;
 use bytesize::ByteSize;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use serde::Serialize;
+use shoal_core::TestSwitch;
 use shoal_node::{Mechanism, Node, NodeAddresses, NodeOptions, SchedulerOptions};
 use shoal_storage::Storage;
 use tokio::runtime::{Builder, Handle};
@@ -71,6 +72,9 @@ pub(crate) struct NodeArguments {
     /// hedging, balancing, grouping, admission
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     disable: Vec<Mechanism>,
+    /// For tests only: force rare paths, such as tiny-tasks,no-caches (docs/differential-testing.md)
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', hide_short_help = true)]
+    test_switch: Vec<TestSwitch>,
 }
 
 /// The line that a node prints once it listens, for whatever launched it.
@@ -86,6 +90,10 @@ pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     let (_, file_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, file_limit, file_limit)?;
 
+    for switch in arguments.test_switch {
+        tracing::warn!(?switch, "a test switch is on");
+        switch.enable();
+    }
     let config = arguments.config.as_deref().map(read_config).transpose()?.unwrap_or_default();
     let options = NodeOptions {
         catalog_url: arguments.catalog,

@@ -5,10 +5,14 @@ use std::sync::{Arc, LazyLock};
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
 use datafusion::prelude::SessionConfig;
+use shoal_core::TestSwitch;
 
 use crate::filter_pushdown::create_logical_rules;
 use crate::kernels::{self, moving_sum::MOVING_SUM};
 use crate::sort_barriers::create_physical_rules;
+
+/// The size of record batches under [`TestSwitch::TinyTasks`]. No bitmap word is this long.
+const TINY_BATCH_ROW_COUNT: usize = 13;
 
 /// Built once per process. A clone shares the function registries and the rule lists.
 static SHARED_STATE: LazyLock<SessionState> = LazyLock::new(|| {
@@ -30,6 +34,9 @@ pub(crate) fn get_shared_state() -> &'static SessionState {
 /// run in different processes.
 pub fn create_session_config() -> SessionConfig {
     let mut config = SessionConfig::new().with_create_default_catalog_and_schema(false);
+    if TestSwitch::TinyTasks.is_enabled() {
+        config = config.with_batch_size(TINY_BATCH_ROW_COUNT);
+    }
     let options = config.options_mut();
     options.sql_parser.parse_float_as_decimal = true;
     // Parallelism comes from tasks, so every plan has one partition.

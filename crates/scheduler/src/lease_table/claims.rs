@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use shoal_core::{
-    InputMode, InputOutputs, NodeId, StageIndex, StageInput, TaskIndex, Tasks, WorkloadClass,
+    InputMode, InputOutputs, NodeId, StageIndex, StageInput, TaskIndex, Tasks, TestSwitch,
+    WorkloadClass,
 };
 
 use super::stage::QueueEnd;
@@ -29,6 +30,9 @@ impl LeaseTable {
             let is_idle = leases.len() < claim.idle_thread_count as usize;
             let Some((key, kind)) = self.choose_batch(context, worker, is_idle) else { break };
             leases.push(self.grant_lease(context, worker, key, kind));
+            if TestSwitch::DuplicateTasks.is_enabled() && kind != LeaseKind::Speculative {
+                leases.push(self.grant_lease(context, worker, key, LeaseKind::Speculative));
+            }
         }
 
         let has_home_tasks = self.stages.iter().any(|stage| stage.queues.contains_key(&worker))
@@ -176,7 +180,7 @@ impl LeaseTable {
             fingerprint: state.fingerprint.expect("a runnable stage has a fingerprint"),
             descriptors,
             inputs: stage.inputs.iter().map(|&input| self.locate_input(input, &tasks)).collect(),
-            inline_limit_bytes: (worker != context.node_id)
+            inline_limit_bytes: (worker != context.node_id && !TestSwitch::TinyTasks.is_enabled())
                 .then_some(inline_share.min(MAX_INLINE_OUTPUT_BYTES)),
             tasks,
         }

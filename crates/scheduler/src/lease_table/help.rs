@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use shoal_core::{NodeId, Tasks, WorkloadClass};
+use shoal_core::{NodeId, Tasks, TestSwitch, WorkloadClass};
 
 use super::stage::HomeQueue;
 use super::{Batch, BatchKey, Lease, LeaseTable};
@@ -185,7 +185,8 @@ impl LeaseTable {
             let late_at = if can_spend { silent_at.min(overdue_at) } else { silent_at };
             let can_copy =
                 self.stages[index].is_runnable && batch.leases.len() < MAX_LEASES_PER_BATCH;
-            (can_copy && late_at <= now).then_some((key, batch, late_at))
+            let is_late = late_at <= now || TestSwitch::DuplicateTasks.is_enabled();
+            (can_copy && is_late).then_some((key, batch, late_at))
         })
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use shoal_core::{AttemptId, Fingerprint, NodeId, OutputLocation, Stage, TaskIndex};
+use shoal_core::{AttemptId, Fingerprint, NodeId, OutputLocation, Stage, TaskIndex, TestSwitch};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::estimator::{Estimator, ScanRates};
@@ -175,10 +175,11 @@ impl StageState {
         end: QueueEnd,
         duration: Duration,
     ) -> (Vec<TaskIndex>, u64) {
+        let task_limit = if TestSwitch::TinyTasks.is_enabled() { 1 } else { MAX_BATCH_TASKS };
         let cost_limit = self.estimator.estimate_cost(duration);
         let queue = self.queues.get_mut(&home).expect("the caller chose an existing queue");
         let (mut tasks, mut cost) = (Vec::new(), 0);
-        while tasks.is_empty() || (cost <= cost_limit && tasks.len() < MAX_BATCH_TASKS) {
+        while tasks.is_empty() || (cost <= cost_limit && tasks.len() < task_limit) {
             let task = match end {
                 QueueEnd::Front => queue.tasks.pop_front(),
                 QueueEnd::Back => queue.tasks.pop_back(),

@@ -7,6 +7,7 @@ use datafusion::logical_expr::{Case, Expr, ExprSchemable, cast, ident, lit};
 use itertools::Itertools;
 use shoal_core::ErrorKind;
 
+use super::keys::normalize_keys;
 use super::types::{
     Category, INEXACT_SCALE, Operand, TEXT, TIMESTAMP, create_decimal_type,
     create_timestamptz_type, find_common_type, format_type, normalize_type,
@@ -224,6 +225,7 @@ impl Binder {
         if let Some(expr) = case.expr {
             conditions.push(*expr);
             conditions = self.unify_for_comparison(Operand::from_list(conditions, schema)?)?;
+            normalize_keys(&mut conditions, schema)?;
             subject = conditions.pop().map(Box::new);
         }
         results.extend(case.else_expr.map(|expr| *expr));

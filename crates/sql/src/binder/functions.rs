@@ -10,7 +10,7 @@ use itertools::Itertools;
 use shoal_core::ErrorKind;
 
 use super::conversions::name_cast;
-use super::keys::{measure_interval, select_interval};
+use super::keys::select_interval;
 use super::types::{
     Category, INTERVAL, Operand, TEXT, TIME, TIMESTAMP, create_timestamptz_type, find_common_type,
 };
@@ -116,17 +116,18 @@ impl Binder {
             "coalesce" => self.unify(Operand::from_list(args, schema)?)?,
             "nullif" => {
                 let operands = Operand::from_list(args, schema)?;
-                let is_interval = find_common_type(&operands) == Some(INTERVAL);
-                match &self.unify(operands)?[..] {
-                    [value, other] if is_interval => {
+                match (find_common_type(&operands), &operands[..]) {
+                    // DataFusion compares the bits of these.
+                    (Some(common), [value, other])
+                        if common == INTERVAL || common.is_floating() =>
+                    {
                         let is_equal =
-                            measure_interval(value.clone())?.eq(measure_interval(other.clone())?);
-                        let null = lit(ScalarValue::IntervalMonthDayNano(None));
-                        return when(is_equal, null)
-                            .otherwise(value.clone())
+                            self.bind_comparison(value.clone(), Operator::Eq, other.clone())?;
+                        return when(is_equal, lit(ScalarValue::try_from(&common)?))
+                            .otherwise(self.convert(value.clone(), &common)?)
                             .map(PlannerResult::Planned);
                     }
-                    args => args.to_vec(),
+                    _ => self.unify(operands)?,
                 }
             }
             "concat" | "concat_ws" => {

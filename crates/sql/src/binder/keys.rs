@@ -70,7 +70,7 @@ fn is_interval(expr: &Expr, schema: &DFSchema) -> bool {
     expr.get_type(schema).is_ok_and(|data_type| data_type == INTERVAL)
 }
 
-fn normalize_keys<'a>(
+pub(super) fn normalize_keys<'a>(
     keys: impl IntoIterator<Item = &'a mut Expr>,
     schema: &DFSchema,
 ) -> Result<()> {
@@ -128,8 +128,8 @@ fn bind_calls(plan: LogicalPlan) -> Result<LogicalPlan> {
             }
             _ => return Ok(Transformed::no(call)),
         };
-        if is_distinct && arguments.iter().any(|argument| is_interval(argument, &schema)) {
-            if name != "count" {
+        if is_distinct {
+            if name != "count" && arguments.iter().any(|argument| is_interval(argument, &schema)) {
                 let message = format!("{name}(DISTINCT interval) is not supported");
                 return Err(wrap_error(ErrorKind::Unsupported, message));
             }

@@ -4,6 +4,7 @@
 mod aggregates;
 mod column_names;
 mod commands;
+mod ctes;
 mod joins;
 mod limits;
 mod normalize;

@@ -44,6 +44,11 @@ struct Normalizer {
 impl VisitorMut for Normalizer {
     type Break = Error;
 
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
+        super::ctes::materialize_shared_ctes(query);
+        ControlFlow::Continue(())
+    }
+
     fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
         // A recursive CTE must stay a plain UNION. Its first operand decides its types.
         for cte in query

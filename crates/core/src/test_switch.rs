@@ -1,0 +1,63 @@
+//! Switches that force the rare paths of a node, so that tests can compare their answers.
+
+use std::str::FromStr;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use crate::{Error, ErrorKind};
+
+static ENABLED_BITS: AtomicU32 = AtomicU32::new(0);
+
+/// A value of `shoal node --test-switch`. Each costs speed, and none may change an answer.
+///
+/// Like a fail point, a switch applies to the whole process, and is off in production.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TestSwitch {
+    /// Each task is a batch of its own, record batches have few rows, and every output is fetched
+    /// from its producer.
+    TinyTasks,
+    /// Every join that can be shuffled is, and no node scans a build side for itself.
+    ShuffleJoins,
+    /// Scans skip no manifest, file or row group.
+    NoPruning,
+    /// No table data and no result is cached.
+    NoCaches,
+    /// Each batch is leased twice, and may be copied to another node at once.
+    DuplicateTasks,
+    /// The node runs the queries that it drives but saves no result, so a test can kill it while
+    /// all of them are unfinished.
+    StallDriver,
+}
+
+const NAMES: &[(&str, TestSwitch)] = &[
+    ("tiny-tasks", TestSwitch::TinyTasks),
+    ("shuffle-joins", TestSwitch::ShuffleJoins),
+    ("no-pruning", TestSwitch::NoPruning),
+    ("no-caches", TestSwitch::NoCaches),
+    ("duplicate-tasks", TestSwitch::DuplicateTasks),
+    ("stall-driver", TestSwitch::StallDriver),
+];
+
+impl TestSwitch {
+    /// Turns the switch on for good. Call it before the node starts.
+    pub fn enable(self) {
+        ENABLED_BITS.fetch_or(1 << self as u32, Ordering::Relaxed);
+    }
+
+    /// Returns whether [`Self::enable`] was called in this process.
+    pub fn is_enabled(self) -> bool {
+        ENABLED_BITS.load(Ordering::Relaxed) & (1 << self as u32) != 0
+    }
+}
+
+impl FromStr for TestSwitch {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let entry = NAMES.iter().find(|(name, _)| *name == text);
+        entry.map(|&(_, switch)| switch).ok_or_else(|| {
+            let names: Vec<_> = NAMES.iter().map(|(name, _)| *name).collect();
+            let message = format!("unknown test switch {text:?}: expected {}", names.join(", "));
+            Error::new(ErrorKind::InvalidParameter, message)
+        })
+    }
+}

@@ -1,0 +1,82 @@
+"""The sqllogictest files and a quick seeded set of generated queries, in every mode.
+
+`python -m shoal_verify` runs larger sets.
+"""
+
+import re
+from collections.abc import Iterator
+from contextlib import closing
+from random import Random
+
+import pytest
+
+from shoal_check.client import WRONG_ANSWER
+from shoal_generate import generate_query
+from shoal_verify import MODES, Case, Target, generated, logic, start_target
+
+SEED = 0
+QUERIES_PER_MODE = 30
+TABLE_NAME = re.compile(r"\b(orders|customers|extremes)\b")
+
+
+@pytest.fixture(scope="module")
+def warehouse_url(tmp_path_factory: pytest.TempPathFactory) -> str:
+    directory = tmp_path_factory.mktemp("warehouse")
+    logic.write_warehouse(directory)
+    generated.write_warehouse(directory, SEED)
+    return directory.as_uri()
+
+
+@pytest.fixture(scope="module", params=MODES)
+def mode_name(request: pytest.FixtureRequest) -> str:
+    return request.param
+
+
+@pytest.fixture(scope="module")
+def target(mode_name: str, warehouse_url: str) -> Iterator[Target]:
+    with start_target(MODES[mode_name], warehouse_url) as target:
+        yield target
+
+
+def list_failures(target: Target, cases: list[Case]) -> list[str]:
+    outcomes = zip(cases, target.check_cases(cases), strict=True)
+    return [f"{case.name}: {failure}\n{case.sql}" for case, failure in outcomes if failure]
+
+
+def test_records_give_their_expected_results(target: Target, mode_name: str):
+    cases = logic.list_cases(logic.list_files())
+    assert len(cases) > 200
+    if target.mode.node_count > 1:
+        # A query without a table is one task in any mode, so each of these modes runs only some.
+        sample = cases[list(MODES).index(mode_name) :: len(MODES)]
+        cases = [case for case in cases if case in sample or TABLE_NAME.search(case.sql)]
+    assert list_failures(target, cases) == []
+
+
+def test_generated_queries_match_duckdb(target: Target, mode_name: str):
+    first_index = list(MODES).index(mode_name) * QUERIES_PER_MODE
+    with closing(generated.Generator(SEED)) as generator:
+        cases = generator.list_cases(range(first_index, first_index + QUERIES_PER_MODE))
+    assert len(cases) > 0.9 * QUERIES_PER_MODE
+    assert list_failures(target, cases) == []
+
+
+def test_recorded_decisions_replay_to_the_same_query():
+    for seed in range(200):
+        query = generate_query(Random(seed))
+        assert generate_query(query.decisions) == query
+
+
+def test_wrong_answer_is_detected_and_minimised(warehouse_url: str):
+    # DuckDB gets the tables of another seed.
+    with (
+        closing(generated.Generator(SEED + 1)) as generator,
+        start_target(MODES["one-node"], warehouse_url) as target,
+    ):
+        cases = [case for case in generator.list_cases(range(20)) if "JOIN" in case.sql]
+        outcomes = zip(cases, target.check_cases(cases), strict=True)
+        case, failure = next((case, failure) for case, failure in outcomes if failure)
+        query = generator.generate_query(int(case.name))
+        sql, failure = generator.minimise_query(target, query, failure)
+    assert failure.code == WRONG_ANSWER
+    assert len(sql) < len(query.sql) / 2
