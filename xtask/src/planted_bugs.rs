@@ -37,8 +37,8 @@ const PLANTED_BUGS: [PlantedBug; 6] = [
     PlantedBug {
         name: "the manifest is written unconditionally",
         path: "crates/ledger/src/queries.rs",
-        original: "self.store.create(&key, encode_record(&manifest, body)).await?",
-        replacement: "self.store.put(&key, encode_record(&manifest, body)).await.map(|()| None)?",
+        original: "self.store.create(&key, manifest.encode()).await?",
+        replacement: "self.store.put(&key, manifest.encode()).await.map(|()| None)?",
     },
     PlantedBug {
         name: "a takeover plans the query on a later snapshot",

@@ -185,11 +185,7 @@ impl Ledger {
         count_write("manifest");
         let query_id = manifest.header.query_id;
         let key = keys::format_manifest(query_id);
-        let body = match &manifest.outcome {
-            Outcome::Succeeded(result) => &result.inline[..],
-            Outcome::Failed(_) | Outcome::Cancelled(_) => &[],
-        };
-        let winner = match self.store.create(&key, encode_record(&manifest, body)).await? {
+        let winner = match self.store.create(&key, manifest.encode()).await? {
             None => manifest,
             Some(stored) => decode_manifest(&key, &stored)?,
         };
@@ -262,6 +258,34 @@ impl Ledger {
 pub fn report_unknown_query(query_id: QueryId) -> Error {
     let message = format!("query {query_id} was never accepted, or its retention period has ended");
     Error::new(ErrorKind::UnknownQuery, message)
+}
+
+impl QueryHeader {
+    /// Returns the header as a record, for another node.
+    pub fn encode(&self) -> Bytes {
+        encode_record(self, &[])
+    }
+
+    /// The inverse of [`Self::encode`].
+    pub fn decode(record: &Bytes) -> Result<Self> {
+        Ok(decode_record("header", record)?.0)
+    }
+}
+
+impl Manifest {
+    /// Returns the manifest as it is stored.
+    pub fn encode(&self) -> Bytes {
+        let body = match &self.outcome {
+            Outcome::Succeeded(result) => &result.inline[..],
+            Outcome::Failed(_) | Outcome::Cancelled(_) => &[],
+        };
+        encode_record(self, body)
+    }
+
+    /// The inverse of [`Self::encode`].
+    pub fn decode(record: &Bytes) -> Result<Self> {
+        decode_manifest("manifest", record)
+    }
 }
 
 fn decode_manifest(key: &str, record: &Bytes) -> Result<Manifest> {

@@ -9,6 +9,7 @@
 //! | The executor's pool | fragments |
 
 mod control;
+mod forwarding;
 mod ledger_store;
 mod membership;
 mod monitoring;

@@ -24,6 +24,7 @@ use tokio::task::JoinSet;
 
 use crate::NodeOptions;
 use crate::control::{ControlHandle, ControlLoop};
+use crate::forwarding::Forwarder;
 use crate::ledger_store::LedgerStore;
 use crate::membership::{collect_garbage, join_cluster, leave_cluster, maintain_registration};
 use crate::monitoring::NodeInspector;
@@ -117,21 +118,27 @@ impl Node {
         let monitor = Arc::new(Monitor::new(history, Box::new(inspector)));
         let query_log =
             Arc::new(QueryLog::new(monitor.clone(), query_log_directory, options.query_log_days));
-        cluster.set_request_handler(Arc::new(RequestRouter {
-            executor: Arc::downgrade(&executor),
-            monitor: Arc::downgrade(&monitor),
-            runtime: Handle::current(),
-        }));
         let service = Arc::new(NodeService {
             node_id: id,
             planner: QueryPlanner::new(catalog, crate::VirtualTables::default()),
             ledger: Arc::clone(&ledger),
             owners: QueryOwners::new(options.server.users.clone()),
             control: control.clone(),
-            monitor,
+            forwarder: Forwarder::new(
+                cluster.clone(),
+                control.clone(),
+                options.server.users.clone(),
+            ),
+            monitor: monitor.clone(),
             metrics: metrics.clone(),
             planning_permits: Default::default(),
         });
+        cluster.set_request_handler(Arc::new(RequestRouter {
+            executor: Arc::downgrade(&executor),
+            monitor: Arc::downgrade(&monitor),
+            service: Arc::downgrade(&service),
+            runtime: Handle::current(),
+        }));
 
         let mut tasks = JoinSet::new();
         tasks.spawn_on(control_loop.run(cluster_events).map(Ok), control_thread.get_handle());

@@ -12,11 +12,14 @@ use shoal_monitor::Monitor;
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::service::NodeService;
+
 /// The part of the receiving node that answers.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum RequestKind {
     Fetch,
     Monitor,
+    Forward,
 }
 
 pub(crate) async fn send_request(
@@ -35,6 +38,7 @@ pub(crate) async fn send_request(
 pub(crate) struct RequestRouter {
     pub(crate) executor: Weak<Executor>,
     pub(crate) monitor: Weak<Monitor>,
+    pub(crate) service: Weak<NodeService>,
     /// Encoding a response must not occupy the control thread, on which requests arrive.
     pub(crate) runtime: Handle,
 }
@@ -48,6 +52,7 @@ impl RequestRouter {
         match kind {
             RequestKind::Fetch => upgrade_target(&self.executor)?.serve_fetch(body).await,
             RequestKind::Monitor => upgrade_target(&self.monitor)?.serve_request(&body).await,
+            RequestKind::Forward => upgrade_target(&self.service)?.serve_forwarded(&body).await,
         }
     }
 }

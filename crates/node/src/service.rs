@@ -24,6 +24,7 @@ use shoal_sql::{Description, Query, Session};
 
 use crate::ENGINE_VERSION;
 use crate::control::{ControlHandle, NodeState};
+use crate::forwarding::Forwarder;
 use crate::owners::QueryOwners;
 use crate::planning::{PinnedPlan, QueryPlanner};
 
@@ -33,6 +34,7 @@ pub(crate) struct NodeService {
     pub(crate) ledger: Arc<Ledger>,
     pub(crate) owners: QueryOwners,
     pub(crate) control: ControlHandle,
+    pub(crate) forwarder: Forwarder,
     pub(crate) monitor: Arc<Monitor>,
     pub(crate) metrics: PrometheusHandle,
     /// For each class, a value of which every query that is being planned holds a clone.
@@ -55,21 +57,12 @@ impl QueryService for NodeService {
     }
 
     async fn submit(&self, request: QueryRequest) -> Result<QueryStatus> {
-        request.session.get_grants().check_workload_class(request.session.get_workload_class())?;
-        let keyed_id = request
-            .idempotency_key
-            .as_ref()
-            .map(|key| derive_query_id(request.session.get_user(), key));
-        if let Some(query_id) = keyed_id
-            && let Some(progress) = self.look_up_query(query_id).await?
-        {
-            return Ok(self.describe_progress(&progress));
-        }
-        let permit = self.admit_query(&request.session).await?;
-        let submission = self.plan_submission(request, keyed_id).await?;
-        self.owners.record_owner(&submission.header);
-        drop(permit);
-        Ok(self.describe_progress(&self.control.submit_query(submission).await?))
+        let progress = match self.forwarder.forward_query(&request).await? {
+            Some(progress) => progress,
+            None => self.submit_locally(request).await?,
+        };
+        self.owners.record_owner(progress.get_header());
+        Ok(self.describe_progress(&progress))
     }
 
     async fn get_status(&self, user: &str, query_id: QueryId) -> Result<QueryStatus> {
@@ -79,7 +72,7 @@ impl QueryService for NodeService {
 
     async fn wait_for_result(&self, user: &str, query_id: QueryId) -> Result<QueryResult> {
         self.owners.check_owner(&self.ledger, user, query_id).await?;
-        let manifest = self.control.wait_for_outcome(query_id).await?;
+        let manifest = self.forwarder.wait_for_outcome(query_id).await?;
         self.owners.check_tables(user, &manifest.header)?;
         match &manifest.outcome {
             Outcome::Succeeded(result) => self.read_result(result.clone()).await,
@@ -116,6 +109,24 @@ impl QueryService for NodeService {
 }
 
 impl NodeService {
+    /// Admits and plans a query, and makes this node its driver.
+    pub(crate) async fn submit_locally(&self, request: QueryRequest) -> Result<Progress> {
+        request.session.get_grants().check_workload_class(request.session.get_workload_class())?;
+        let keyed_id = request
+            .idempotency_key
+            .as_ref()
+            .map(|key| derive_query_id(request.session.get_user(), key));
+        if let Some(query_id) = keyed_id
+            && let Some(progress) = self.look_up_query(query_id).await?
+        {
+            return Ok(progress);
+        }
+        let permit = self.admit_query(&request.session).await?;
+        let submission = self.plan_submission(request, keyed_id).await?;
+        drop(permit);
+        self.control.submit_query(submission).await
+    }
+
     /// Refuses the query if the cluster is busy. The returned value counts it as waiting until it
     /// is dropped, because the scheduler does not see a query that is still being planned.
     async fn admit_query(&self, session: &Session) -> Result<Arc<()>> {

@@ -131,3 +131,13 @@ pub enum Progress {
     /// The manifest is durable.
     Finished(Arc<Manifest>),
 }
+
+impl Progress {
+    /// Returns the header of the query.
+    pub fn get_header(&self) -> &QueryHeader {
+        match self {
+            Self::Accepted { header, .. } => header,
+            Self::Finished(manifest) => &manifest.header,
+        }
+    }
+}

@@ -447,8 +447,10 @@ impl Scheduler {
         let query_id = manifest.header.query_id;
         let driver = self.drivers.remove(&query_id);
         let watcher = self.watchers.remove(&query_id);
-        if let Some(driver) = &driver {
-            let profile = driver.create_profile(self.context.now);
+        // A watcher commits the failure of a query that no node may drive.
+        let has_no_driver = is_own_commit && matches!(manifest.outcome, Outcome::Failed(_));
+        let profile = driver.as_ref().map(|driver| driver.create_profile(self.context.now));
+        if let Some(profile) = profile.or_else(|| has_no_driver.then(QueryProfile::default)) {
             self.context.emit(Action::RecordProfile(Arc::clone(&manifest), profile));
         }
         self.context.emit(Action::Notify(query_id, Ok(Progress::Finished(Arc::clone(&manifest)))));

@@ -113,7 +113,7 @@ pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
         query_log_days: arguments.query_log_days,
         scheduler: SchedulerOptions {
             disabled_mechanisms: arguments.disable.into_iter().collect(),
-            ..SchedulerOptions::default()
+            user_query_limits: config.user_query_limits,
         },
     };
     let runtime = Builder::new_multi_thread()

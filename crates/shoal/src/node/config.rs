@@ -1,5 +1,6 @@
 //! The file of `shoal node --config`.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
@@ -15,6 +16,7 @@ pub(super) struct Config {
     pub(super) server: ServerOptions,
     pub(super) peer_secret: Option<PeerSecret>,
     pub(super) catalog: CatalogOptions,
+    pub(super) user_query_limits: BTreeMap<String, usize>,
 }
 
 pub(super) fn read_config(path: &Path) -> Result<Config> {
@@ -29,13 +31,14 @@ fn parse_config(text: &str, directory: &Path) -> Result<Config> {
     let [peer_secret, max_connections, tls, catalog, users] = Entry::new(&document)
         .get_fields(["peer_secret", "max_connections", "tls", "catalog", "users"])?;
     let defaults = ServerOptions::default();
+    let (users, user_query_limits) = parse_users(&users)?;
     let server = ServerOptions {
         max_connections: max_connections.get_count()?.unwrap_or(defaults.max_connections),
-        users: parse_users(&users)?,
+        users,
         tls: tls.is_present().then(|| parse_tls(&tls, directory)).transpose()?,
     };
     let peer_secret = peer_secret.parse_string(PeerSecret::new)?;
-    Ok(Config { server, peer_secret, catalog: parse_catalog(&catalog)? })
+    Ok(Config { server, peer_secret, catalog: parse_catalog(&catalog)?, user_query_limits })
 }
 
 fn parse_tls(tls: &Entry, directory: &Path) -> Result<Tls> {
@@ -59,12 +62,20 @@ fn parse_catalog(catalog: &Entry) -> Result<CatalogOptions> {
     Ok(options)
 }
 
-fn parse_users(table: &Entry) -> Result<Users> {
-    let mut users = Users::default();
+/// Returns the users, and the `max_queries` of those that have one.
+fn parse_users(table: &Entry) -> Result<(Users, BTreeMap<String, usize>)> {
+    let (mut users, mut query_limits) = (Users::default(), BTreeMap::new());
     let (mut has_grants, mut unrestricted) = (false, None);
     for (name, user) in table.list_entries()? {
-        let [password, tokens, admin, tables, workload_class] =
-            user.get_fields(["password", "tokens", "admin", "tables", "workload_class"])?;
+        let [password, tokens, admin, tables, workload_class, max_queries] = user.get_fields([
+            "password",
+            "tokens",
+            "admin",
+            "tables",
+            "workload_class",
+            "max_queries",
+        ])?;
+        query_limits.extend(max_queries.get_count()?.map(|limit| (name.to_owned(), limit)));
         let parse_class = |name: &str| name.parse().map_err(|_| "expected dashboard or analyst");
         let workload_class = workload_class.parse_string(parse_class)?;
         let highest_class = workload_class.unwrap_or(WorkloadClass::Dashboard);
@@ -88,7 +99,7 @@ fn parse_users(table: &Entry) -> Result<Users> {
         Some(tables) => {
             Err(tables.create_error("missing key, which another user has; [\"*\"] is every table"))
         }
-        None => Ok(users),
+        None => Ok((users, query_limits)),
     }
 }
 

@@ -1,0 +1,202 @@
+//! Passes the new queries of a slow, draining or cut-off node to a peer, before they are planned.
+//!
+//! The peer becomes the query's first driver and sends back what it committed, so the client's node
+//! needs neither CPU time nor the store. If the peer fails, the node continues as it would have.
+
+use std::io::Cursor;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::datatypes::{Field, Schema};
+use arrow::ipc::reader::StreamReader;
+use arrow::ipc::writer::StreamWriter;
+use bytes::Bytes;
+use datafusion::error::Result as DataFusionResult;
+use datafusion::scalar::ScalarValue;
+use futures::FutureExt;
+use futures::future::select_ok;
+use quick_cache::sync::Cache;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shoal_cluster::Cluster;
+use shoal_core::{Error, ErrorKind, NodeId, QueryId, Result};
+use shoal_ledger::{Manifest, QueryHeader};
+use shoal_scheduler::Progress;
+use shoal_server::{QueryRequest, Users};
+use shoal_sql::{Session, Statement, convert_error, parse};
+use tokio::time::{sleep, timeout};
+
+use crate::control::ControlHandle;
+use crate::peer_requests::{RequestKind, send_request};
+use crate::service::NodeService;
+
+/// After this time the node plans the query itself. The peer may then run a second, unused copy.
+const SUBMIT_TIMEOUT: Duration = Duration::from_secs(2);
+/// After this time the node also watches the query through the ledger, in case the peer is lost.
+const WATCH_DELAY: Duration = Duration::from_secs(1);
+/// Clients ask for a result soon after they submit. A miss costs a ledger lookup.
+const REMEMBERED_QUERY_COUNT: usize = 4096;
+
+#[derive(Serialize, Deserialize)]
+enum Request {
+    Submit(EncodedRequest),
+    WaitForOutcome(QueryId),
+}
+
+/// A [`QueryRequest`] without the user's grants, which the receiver looks up for itself.
+#[derive(Serialize, Deserialize)]
+struct EncodedRequest {
+    user: String,
+    database: String,
+    settings: Vec<(String, String)>,
+    sql: String,
+    /// An Arrow IPC stream of one row.
+    parameters: Vec<u8>,
+    idempotency_key: Option<String>,
+}
+
+/// Records are in the ledger's encoding.
+#[derive(Serialize, Deserialize)]
+enum EncodedProgress {
+    Accepted { header: Bytes, driver: NodeId },
+    Finished(Bytes),
+}
+
+pub(crate) struct Forwarder {
+    cluster: Cluster,
+    control: ControlHandle,
+    users: Users,
+    /// The peer that received each forwarded query.
+    substitutes: Cache<QueryId, NodeId>,
+}
+
+impl Forwarder {
+    pub(crate) fn new(cluster: Cluster, control: ControlHandle, users: Users) -> Self {
+        Self { cluster, control, users, substitutes: Cache::new(REMEMBERED_QUERY_COUNT) }
+    }
+
+    /// Returns a peer's answer to the submission, or `None` if this node must submit it.
+    pub(crate) async fn forward_query(&self, request: &QueryRequest) -> Result<Option<Progress>> {
+        if self.control.state.borrow().is_available || !request.query.has_tables() {
+            return Ok(None);
+        }
+        let key = rand::random();
+        let substitute = self.control.inspect_scheduler(move |it| it.find_substitute(key)).await?;
+        let Some(substitute) = substitute else { return Ok(None) };
+        let request = Request::Submit(EncodedRequest::new(request)?);
+        let progress = match timeout(SUBMIT_TIMEOUT, self.call_peer(substitute, &request)).await {
+            Ok(Ok(progress)) => progress,
+            Ok(Err(error)) if error.kind != ErrorKind::Unavailable => return Err(error),
+            Ok(Err(_)) | Err(_) => return Ok(None),
+        };
+        metrics::counter!("shoal_queries_forwarded_total").increment(1);
+        Ok(Some(match progress {
+            EncodedProgress::Accepted { header, driver } => {
+                let header = QueryHeader::decode(&header)?;
+                self.substitutes.insert(header.query_id, substitute);
+                Progress::Accepted { header: Arc::new(header), driver }
+            }
+            EncodedProgress::Finished(manifest) => {
+                Progress::Finished(Arc::new(Manifest::decode(&manifest)?))
+            }
+        }))
+    }
+
+    /// Returns the committed outcome of any query, from its substitute if it was forwarded.
+    pub(crate) async fn wait_for_outcome(&self, query_id: QueryId) -> Result<Arc<Manifest>> {
+        let Some((_, substitute)) = self.substitutes.remove(&query_id) else {
+            return self.control.wait_for_outcome(query_id).await;
+        };
+        let ask_substitute = async {
+            match self.call_peer(substitute, &Request::WaitForOutcome(query_id)).await {
+                Ok(manifest) => Manifest::decode(&manifest).map(Arc::new),
+                Err(_) => self.control.wait_for_outcome(query_id).await,
+            }
+        };
+        let watch_ledger = sleep(WATCH_DELAY).then(|()| self.control.wait_for_outcome(query_id));
+        Ok(select_ok([ask_substitute.boxed(), watch_ledger.boxed()]).await?.0)
+    }
+
+    async fn call_peer<T: DeserializeOwned>(&self, peer: NodeId, request: &Request) -> Result<T> {
+        let request = encode_value(request);
+        decode_value(&send_request(&self.cluster, peer, RequestKind::Forward, &request).await?)
+    }
+}
+
+impl NodeService {
+    /// Answers a peer's [`Forwarder`]. A query is never forwarded twice.
+    pub(crate) async fn serve_forwarded(&self, request: &[u8]) -> Result<Bytes> {
+        Ok(match decode_value(request)? {
+            Request::Submit(request) => {
+                let request = request.decode(&self.forwarder.users)?;
+                encode_value(&match self.submit_locally(request).await? {
+                    Progress::Accepted { header, driver } => {
+                        EncodedProgress::Accepted { header: header.encode(), driver }
+                    }
+                    Progress::Finished(manifest) => EncodedProgress::Finished(manifest.encode()),
+                })
+            }
+            Request::WaitForOutcome(query_id) => {
+                encode_value(&self.control.wait_for_outcome(query_id).await?.encode())
+            }
+        })
+    }
+}
+
+impl EncodedRequest {
+    fn new(
+        QueryRequest { session, query, parameters, idempotency_key }: &QueryRequest,
+    ) -> Result<Self> {
+        Ok(Self {
+            user: session.get_user().to_owned(),
+            database: session.get_database().to_owned(),
+            settings: session.get_settings().into_iter().collect(),
+            sql: query.get_text().to_owned(),
+            parameters: encode_parameters(parameters).map_err(convert_error)?,
+            idempotency_key: idempotency_key.clone(),
+        })
+    }
+
+    fn decode(self, users: &Users) -> Result<QueryRequest> {
+        let grants = users.get_grants(&self.user);
+        let mut session = Session::new(self.user, self.database).with_grants(grants);
+        for (name, value) in &self.settings {
+            session.set(name, value)?;
+        }
+        let Some(Statement::Query(query) | Statement::Explain { query, .. }) =
+            parse(&self.sql)?.pop()
+        else {
+            return Err(Error::internal("a forwarded statement is not a query"));
+        };
+        let parameters = decode_parameters(&self.parameters).map_err(convert_error)?;
+        Ok(QueryRequest { session, query, parameters, idempotency_key: self.idempotency_key })
+    }
+}
+
+fn encode_parameters(parameters: &[ScalarValue]) -> DataFusionResult<Vec<u8>> {
+    let fields = parameters.iter().map(|value| Field::new("", value.data_type(), true));
+    let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
+    let columns = parameters.iter().map(ScalarValue::to_array).collect::<DataFusionResult<_>>()?;
+    let options = RecordBatchOptions::new().with_row_count(Some(1));
+    let mut writer = StreamWriter::try_new(Vec::new(), &schema)?;
+    writer.write(&RecordBatch::try_new_with_options(schema, columns, &options)?)?;
+    Ok(writer.into_inner()?)
+}
+
+fn decode_parameters(encoded: &[u8]) -> DataFusionResult<Vec<ScalarValue>> {
+    let batches =
+        StreamReader::try_new(Cursor::new(encoded), None)?.collect::<Result<Vec<_>, _>>()?;
+    let columns = batches.iter().flat_map(RecordBatch::columns);
+    columns.map(|column| ScalarValue::try_from_array(column, 0)).collect()
+}
+
+fn encode_value(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value).expect("messages have a known length").into()
+}
+
+fn decode_value<T: DeserializeOwned>(encoded: &[u8]) -> Result<T> {
+    postcard::from_bytes(encoded).map_err(|error| {
+        Error::new(ErrorKind::ProtocolViolation, format!("malformed forwarded message: {error}"))
+    })
+}
