@@ -9,6 +9,7 @@
 mod attempt;
 mod batches;
 mod fetch;
+mod fused;
 mod join;
 mod memory;
 mod message;

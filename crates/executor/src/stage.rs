@@ -5,10 +5,12 @@
 //! keep the template's hash table, which the first attempt to need it builds. If that attempt is
 //! cancelled, the next one continues the build.
 
+use std::iter;
 use std::sync::Arc;
 
 use datafusion::common::{JoinType, Result};
 use datafusion::execution::memory_pool::MemoryReservation;
+use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::execution_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
 use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
@@ -18,6 +20,7 @@ use shoal_planner::{ExchangeExec, Fragment, PlanRef};
 use shoal_scan::TableScanExec;
 use tokio::sync::OnceCell;
 
+use crate::fused::FusedStage;
 use crate::join::SpillingJoin;
 use crate::yielding::YieldExec;
 
@@ -57,6 +60,7 @@ pub(crate) struct PreparedStage {
 /// A fragment's plan, with its leaves of [`LeafScope::Stage`] loaded.
 pub(crate) struct Template {
     plan: PlanRef,
+    fused: Option<Arc<FusedStage>>,
     _broadcast_reservation: MemoryReservation,
 }
 
@@ -67,8 +71,10 @@ impl Template {
         leaves: Vec<PlanRef>,
         reservation: MemoryReservation,
     ) -> Result<Self> {
-        let plan = copy_plan(plan, LeafScope::Stage, false, &mut leaves.into_iter())?;
-        Ok(Self { plan, _broadcast_reservation: reservation })
+        let loaded = copy_plan(plan, LeafScope::Stage, false, &mut leaves.into_iter())?;
+        let fused =
+            copy_fusible_builds(&loaded)?.map(|builds| FusedStage::new(Arc::clone(plan), builds));
+        Ok(Self { plan: loaded, fused, _broadcast_reservation: reservation })
     }
 
     /// `leaves` are the loaded forms of the leaves that have [`LeafScope::Attempt`].
@@ -77,8 +83,28 @@ impl Template {
         leaves: Vec<PlanRef>,
         can_share_builds: bool,
     ) -> Result<PlanRef> {
-        copy_plan(&self.plan, LeafScope::Attempt, can_share_builds, &mut leaves.into_iter())
+        let scan = leaves.first().and_then(|leaf| leaf.downcast_ref::<TableScanExec>()).cloned();
+        let pipeline =
+            copy_plan(&self.plan, LeafScope::Attempt, can_share_builds, &mut leaves.into_iter())?;
+        Ok(match (&self.fused, scan) {
+            (Some(fused), Some(scan)) if can_share_builds => fused.wrap_pipeline(pipeline, scan),
+            _ => pipeline,
+        })
     }
+}
+
+/// If `plan` aggregates the splits of its tasks through joins that share their build sides,
+/// returns a copy of each of those, lowest first.
+fn copy_fusible_builds(plan: &PlanRef) -> Result<Option<Vec<PlanRef>>> {
+    let probe_path = iter::successors(Some(plan), |operator| operator.children().pop());
+    let joins: Vec<_> = probe_path.filter(|operator| operator.children().len() > 1).collect();
+    if !plan.is::<AggregateExec>() || !joins.iter().all(|join| has_shared_build(join)) {
+        return Ok(None);
+    }
+    let copy_build = |join: &&PlanRef| {
+        copy_plan(join.children()[0], LeafScope::Attempt, true, &mut iter::empty())
+    };
+    joins.iter().rev().map(copy_build).collect::<Result<_>>().map(Some)
 }
 
 /// Copies `plan`, replacing its leaves of `scope` by `leaves`.

@@ -10,8 +10,9 @@ use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::PhysicalExprRef;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
+use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
-use shoal_planner::{BatchStream, PlanRef};
+use shoal_planner::PlanRef;
 
 use crate::pool::is_time_slice_over;
 
@@ -31,7 +32,9 @@ impl YieldExec {
 }
 
 /// Returns `input` with a preemption point before each batch.
-pub(crate) fn yield_between_batches(mut input: BatchStream) -> BatchStream {
+pub(crate) fn yield_between_batches<T: 'static>(
+    mut input: BoxStream<'static, T>,
+) -> BoxStream<'static, T> {
     // At most one yield for each batch, so that the pipeline advances however late it is polled.
     let mut has_yielded = false;
     let batches = stream::poll_fn(move |context| {

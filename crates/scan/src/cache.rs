@@ -1,18 +1,19 @@
-//! The node's memory cache of footers, deletes, compressed column chunks and decoded columns.
+//! The node's memory cache of footers, deletes, compressed column chunks and vectors.
 
+use std::hash::Hash;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::ArrayRef;
 use bytes::Bytes;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
 use shoal_core::Result;
-use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
+use shoal_vector::Vector;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed, xxh3_128_with_seed};
 
-use crate::Split;
 use crate::deletes::DecodedDeletes;
 use crate::footer::Footer;
+use crate::{Constant, Split};
 
 /// A shard admits no entry larger than itself, so shards stay larger than a large column chunk.
 const MIN_SHARD_BYTES: u64 = 128 << 20;
@@ -31,20 +32,46 @@ impl FileKey {
         let version = e_tag.as_ref().map(|e_tag| xxh3_64_with_seed(e_tag.as_bytes(), *file_size));
         Self(xxh3_128_with_seed(url.as_bytes(), version.unwrap_or(*file_size)))
     }
+
+    /// Returns the key of this file together with the values of the columns that it omits.
+    pub(crate) fn with_constants(self, constants: &[(i32, Constant)]) -> Self {
+        if constants.is_empty() { self } else { Self(compute_hash((self, constants))) }
+    }
 }
 
-/// Identifies the decoded batches of a column chunk. Their type depends only on the file.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) struct ColumnKey {
+/// Returns a hash of `value` that is wide enough to stand for it in a cache key.
+pub(crate) fn compute_hash(value: impl Hash) -> u128 {
+    let mut hasher = Xxh3Default::new();
+    value.hash(&mut hasher);
+    hasher.digest128()
+}
+
+/// Identifies the rows of a row group as a table sees them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct RowGroupKey {
+    /// The file and the partition values of its split.
     pub(crate) file: FileKey,
     pub(crate) row_group_index: usize,
-    pub(crate) column_index: usize,
-    pub(crate) batch_size: usize,
+}
+
+/// Identifies a column of a row group. `definition` is a hash of how the table reads it.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct ColumnKey {
+    pub(crate) row_group: RowGroupKey,
+    pub(crate) definition: u128,
+}
+
+/// Identifies a vector that is computed from one segment of a row group.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct DerivedKey {
+    pub(crate) column: ColumnKey,
+    pub(crate) segment_index: usize,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 enum Key {
     Column(ColumnKey),
+    Derived(DerivedKey),
     Footer(FileKey),
     Chunk(FileKey, Range<u64>),
     /// A hash of everything that the decoded deletes depend on.
@@ -53,11 +80,17 @@ enum Key {
 
 #[derive(Clone)]
 enum Entry {
-    /// The batches and their size in bytes.
-    Column(Arc<[ArrayRef]>, usize),
+    Vectors(CachedVectors),
     Footer(Arc<Footer>),
     Chunk(Bytes),
     Deletes(Arc<DecodedDeletes>),
+}
+
+/// One vector for each segment.
+#[derive(Clone)]
+pub(crate) struct CachedVectors {
+    pub(crate) vectors: Arc<[Vector]>,
+    pub(crate) memory_bytes: usize,
 }
 
 #[derive(Clone)]
@@ -66,7 +99,7 @@ struct EntryWeighter;
 impl Weighter<Key, Entry> for EntryWeighter {
     fn weight(&self, _: &Key, entry: &Entry) -> u64 {
         let content_bytes = match entry {
-            Entry::Column(_, memory_bytes) => *memory_bytes,
+            Entry::Vectors(vectors) => vectors.memory_bytes,
             Entry::Footer(footer) => footer.memory_bytes,
             Entry::Chunk(chunk) => chunk.len(),
             Entry::Deletes(deletes) => deletes.get_memory_bytes(),
@@ -75,25 +108,17 @@ impl Weighter<Key, Entry> for EntryWeighter {
     }
 }
 
-/// Holds all kinds of entries. Decoded columns have their own half of the byte budget: a miss costs
-/// them only CPU time, so they must not evict the smaller entries whose miss costs a request.
+/// Holds all kinds of entries under one byte budget. A decoded column replaces its chunks, which
+/// are little smaller.
 ///
 /// An entry that is never read again is evicted before any that was, so one large scan does not
 /// flush what dashboards use. Keys name immutable content, so nothing is ever invalidated.
 pub(crate) struct ScanCache {
-    fetched: Cache<Key, Entry, EntryWeighter>,
-    columns: Cache<Key, Entry, EntryWeighter>,
+    entries: Cache<Key, Entry, EntryWeighter>,
 }
 
 impl ScanCache {
     pub(crate) fn new(capacity_bytes: u64) -> Self {
-        Self {
-            fetched: Self::create_tier(capacity_bytes / 2),
-            columns: Self::create_tier(capacity_bytes / 2),
-        }
-    }
-
-    fn create_tier(capacity_bytes: u64) -> Cache<Key, Entry, EntryWeighter> {
         let shard_count = 1 << (capacity_bytes / MIN_SHARD_BYTES).clamp(1, MAX_SHARD_COUNT).ilog2();
         let options = OptionsBuilder::new()
             .shards(shard_count)
@@ -102,31 +127,41 @@ impl ScanCache {
             .build()
             .expect("both capacities are set");
         let (hasher, lifecycle) = (DefaultHashBuilder::default(), DefaultLifecycle::default());
-        Cache::with_options(options, EntryWeighter, hasher, lifecycle)
+        Self { entries: Cache::with_options(options, EntryWeighter, hasher, lifecycle) }
     }
 
     pub(crate) fn get_used_bytes(&self) -> u64 {
-        self.fetched.weight() + self.columns.weight()
+        self.entries.weight()
     }
 
-    pub(crate) fn get_column(&self, key: ColumnKey) -> Option<Arc<[ArrayRef]>> {
-        match self.columns.get(&Key::Column(key))? {
-            Entry::Column(batches, _) => Some(batches),
-            _ => unreachable!("a column key holds another kind of entry"),
-        }
+    pub(crate) fn get_column(&self, key: ColumnKey) -> Option<CachedVectors> {
+        self.entries.get(&Key::Column(key)).map(Entry::into_vectors)
     }
 
-    pub(crate) fn insert_column(
+    /// Returns whether the cache admitted the column.
+    pub(crate) fn insert_column(&self, key: ColumnKey, column: CachedVectors) -> bool {
+        self.entries.insert(Key::Column(key), Entry::Vectors(column));
+        self.entries.contains_key(&Key::Column(key))
+    }
+
+    /// Returns the vector of `key`, and calls `compute` if it is not cached.
+    pub(crate) fn get_or_derive_vector<E>(
         &self,
-        key: ColumnKey,
-        batches: Arc<[ArrayRef]>,
-        memory_bytes: usize,
-    ) {
-        self.columns.insert(Key::Column(key), Entry::Column(batches, memory_bytes));
+        key: DerivedKey,
+        compute: impl FnOnce() -> Result<Vector, E>,
+    ) -> Result<Vector, E> {
+        if let Some(entry) = self.entries.get(&Key::Derived(key)) {
+            return Ok(entry.into_vectors().vectors[0].clone());
+        }
+        let vector = compute()?;
+        let (vectors, memory_bytes) = ([vector.clone()].into(), vector.get_memory_bytes());
+        self.entries
+            .insert(Key::Derived(key), Entry::Vectors(CachedVectors { vectors, memory_bytes }));
+        Ok(vector)
     }
 
     pub(crate) fn get_footer(&self, file: FileKey) -> Option<Arc<Footer>> {
-        self.fetched.get(&Key::Footer(file)).map(Entry::into_footer)
+        self.entries.get(&Key::Footer(file)).map(Entry::into_footer)
     }
 
     /// Returns the footer of `file`. Of concurrent callers one runs `load`; if it fails or is
@@ -137,7 +172,7 @@ impl ScanCache {
         load: impl Future<Output = Result<Arc<Footer>>>,
     ) -> Result<Arc<Footer>> {
         let load_entry = async { load.await.map(Entry::Footer) };
-        self.fetched
+        self.entries
             .get_or_insert_async(&Key::Footer(file), load_entry)
             .await
             .map(Entry::into_footer)
@@ -150,14 +185,14 @@ impl ScanCache {
         load: impl Future<Output = Result<DecodedDeletes>>,
     ) -> Result<Arc<DecodedDeletes>> {
         let load_entry = async { load.await.map(Arc::new).map(Entry::Deletes) };
-        match self.fetched.get_or_insert_async(&Key::Deletes(key), load_entry).await? {
+        match self.entries.get_or_insert_async(&Key::Deletes(key), load_entry).await? {
             Entry::Deletes(deletes) => Ok(deletes),
             _ => unreachable!("a deletes key holds another kind of entry"),
         }
     }
 
     pub(crate) fn get_chunk(&self, file: FileKey, range: Range<u64>) -> Option<Bytes> {
-        match self.fetched.get(&Key::Chunk(file, range))? {
+        match self.entries.get(&Key::Chunk(file, range))? {
             Entry::Chunk(chunk) => Some(chunk),
             _ => unreachable!("a chunk key holds another kind of entry"),
         }
@@ -167,12 +202,23 @@ impl ScanCache {
     /// whole response allocated without being charged for it.
     pub(crate) fn insert_chunk(&self, file: FileKey, range: Range<u64>, contents: &[u8]) -> Bytes {
         let chunk = Bytes::copy_from_slice(contents);
-        self.fetched.insert(Key::Chunk(file, range), Entry::Chunk(chunk.clone()));
+        self.entries.insert(Key::Chunk(file, range), Entry::Chunk(chunk.clone()));
         chunk
+    }
+
+    pub(crate) fn remove_chunk(&self, file: FileKey, range: Range<u64>) {
+        self.entries.remove(&Key::Chunk(file, range));
     }
 }
 
 impl Entry {
+    fn into_vectors(self) -> CachedVectors {
+        match self {
+            Self::Vectors(vectors) => vectors,
+            _ => unreachable!("a vector key holds another kind of entry"),
+        }
+    }
+
     fn into_footer(self) -> Arc<Footer> {
         match self {
             Self::Footer(footer) => footer,
@@ -199,7 +245,7 @@ mod tests {
         for size in 0..5000 {
             insert_chunk(FileKey::new(&Split::new("scanned", size, 0)));
         }
-        assert!(cache.get_used_bytes() <= CAPACITY_BYTES / 2);
+        assert!(cache.get_used_bytes() <= CAPACITY_BYTES);
         assert!(reused_files.iter().all(|&file| cache.get_chunk(file, 0..4096).is_some()));
     }
 }

@@ -8,10 +8,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parquet::file::metadata::RowGroupMetaData;
 use shoal_core::Result;
 
-use crate::cache::FileKey;
+use crate::cache::{CachedVectors, ColumnKey, FileKey, RowGroupKey};
 use crate::deletes::RowFilter;
 use crate::footer::{Footer, get_chunk_range};
-use crate::projection::Projection;
+use crate::projection::{ProjectedColumn, Projection};
 use crate::{ScanContext, Split};
 
 /// Chunks this close are read in one request: the gap costs less than another request.
@@ -29,26 +29,45 @@ pub(crate) struct SelectedRowGroup {
     /// The whole file, if it was read together with its footer.
     pub(crate) file_contents: Option<Bytes>,
     pub(crate) footer: Arc<Footer>,
-    pub(crate) row_group_index: usize,
+    pub(crate) key: RowGroupKey,
     pub(crate) projection: Arc<Projection>,
     /// `None` if the split has no deletes.
     pub(crate) row_filter: Option<Arc<RowFilter>>,
+    /// The vectors of each of the projection's columns, if they were cached.
+    pub(crate) cached_columns: Vec<Option<CachedVectors>>,
 }
 
 impl SelectedRowGroup {
     pub(crate) fn get_metadata(&self) -> &RowGroupMetaData {
-        self.footer.metadata.row_group(self.row_group_index)
+        self.footer.metadata.row_group(self.key.row_group_index)
     }
 
-    /// Returns the byte ranges of the projected columns, in the order of `column_indices`.
-    pub(crate) fn get_chunk_ranges(&self) -> impl Iterator<Item = Range<u64>> {
-        let metadata = self.get_metadata();
-        self.projection.column_indices.iter().map(|&index| get_chunk_range(metadata.column(index)))
+    pub(crate) fn get_column_key(&self, column: &ProjectedColumn) -> ColumnKey {
+        ColumnKey { row_group: self.key, definition: column.definition }
     }
 
-    /// Returns the memory that the loaded chunks take.
-    pub(crate) fn get_chunk_bytes(&self) -> u64 {
-        self.get_chunk_ranges().fold(0, |sum, range| sum.saturating_add(range.end - range.start))
+    /// Returns the index and the byte range of each Parquet column that `column` is decoded from.
+    pub(crate) fn list_chunks(
+        &self,
+        column: &ProjectedColumn,
+    ) -> impl Iterator<Item = (usize, Range<u64>)> {
+        let indices = column.column_indices.iter();
+        indices.map(|&index| (index, get_chunk_range(self.get_metadata().column(index))))
+    }
+
+    /// Returns the chunks of the columns that were not cached.
+    fn list_required_chunks(&self) -> impl Iterator<Item = (usize, Range<u64>)> {
+        let columns = self.projection.columns.iter().zip(&self.cached_columns);
+        columns
+            .filter(|(_, cached)| cached.is_none())
+            .flat_map(|(column, _)| self.list_chunks(column))
+    }
+
+    /// Returns the memory that the row group holds once it is loaded.
+    pub(crate) fn get_loaded_bytes(&self) -> u64 {
+        let vectors = self.cached_columns.iter().flatten().map(|column| column.memory_bytes as u64);
+        let chunks = self.list_required_chunks().map(|(_, range)| range.end - range.start);
+        vectors.chain(chunks).fold(0, u64::saturating_add)
     }
 }
 
@@ -56,8 +75,8 @@ impl SelectedRowGroup {
 #[derive(Clone)]
 pub(crate) struct LoadedRowGroup {
     pub(crate) row_group: SelectedRowGroup,
-    /// One compressed chunk for each of the projection's `column_indices`.
-    pub(crate) chunks: Vec<Bytes>,
+    /// The compressed chunks of the columns that were not cached, by Parquet column index.
+    pub(crate) chunks: Vec<(usize, Bytes)>,
 }
 
 /// A chunk that is not in memory, and where it belongs in the list of loaded row groups.
@@ -90,7 +109,7 @@ pub(crate) async fn load_chunks(
             let start = (range.start - request.range.start) as usize;
             let contents = &response[start..][..(range.end - range.start) as usize];
             let LoadedRowGroup { row_group, chunks } = &mut loaded[loaded_index];
-            chunks[chunk_index] = context.cache.insert_chunk(row_group.file, range, contents);
+            chunks[chunk_index].1 = context.cache.insert_chunk(row_group.file, range, contents);
         }
     }
     Ok(loaded)
@@ -106,7 +125,7 @@ fn find_chunks_in_memory(
     let (mut chunk_count, mut hit_count) = (0, 0);
     for (loaded_index, mut row_group) in row_groups.into_iter().enumerate() {
         let (file_contents, split_index) = (row_group.file_contents.take(), row_group.split_index);
-        let find_chunk = |(chunk_index, range): (usize, Range<u64>)| {
+        let find_chunk = |(chunk_index, (column_index, range)): (usize, (usize, Range<u64>))| {
             chunk_count += 1;
             // A lookup right after the insertion would count as reuse and defeat scan resistance.
             let chunk = match &file_contents {
@@ -118,12 +137,13 @@ fn find_chunks_in_memory(
                     .get_chunk(row_group.file, range.clone())
                     .inspect(|_| hit_count += 1),
             };
-            chunk.unwrap_or_else(|| {
+            let chunk = chunk.unwrap_or_else(|| {
                 missing.push(MissingChunk { split_index, range, loaded_index, chunk_index });
                 Bytes::new()
-            })
+            });
+            (column_index, chunk)
         };
-        let chunks = row_group.get_chunk_ranges().enumerate().map(find_chunk).collect();
+        let chunks = row_group.list_required_chunks().enumerate().map(find_chunk).collect();
         loaded.push(LoadedRowGroup { row_group, chunks });
     }
     context.counters.chunk_hits.increment(hit_count);

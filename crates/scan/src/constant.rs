@@ -1,5 +1,6 @@
 //! Values of columns that a data file does not store.
 
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, ListArray, MapArray, StructArray, new_empty_array};
@@ -29,6 +30,12 @@ pub enum Constant {
     /// The fields of a struct, the elements of a list, or the entries of a map, each of which is a
     /// struct of a key and a value.
     Nested(Vec<Constant>),
+}
+
+impl Hash for Constant {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        postcard::to_stdvec(self).expect("a constant is serialisable").hash(hasher);
+    }
 }
 
 impl Constant {

@@ -1,8 +1,11 @@
 //! What all scans on a node share.
 
 use std::fmt;
+use std::sync::Arc;
 
 use arrow::datatypes::Fields;
+use datafusion::common::internal_datafusion_err;
+use datafusion::execution::TaskContext;
 use metrics::{Counter, counter};
 use shoal_core::Result;
 use shoal_storage::Storage;
@@ -31,9 +34,22 @@ impl ScanContext {
         Self { storage, cache, schemas: FileSchemaInterner::default(), counters: Counters::new() }
     }
 
+    /// Returns the context among the extensions of the task's configuration.
+    pub fn find(task: &TaskContext) -> datafusion::common::Result<Arc<Self>> {
+        (task.session_config().get_extension()).ok_or_else(|| {
+            internal_datafusion_err!("the SessionConfig has no ScanContext extension")
+        })
+    }
+
     /// Returns the number of bytes that the cache holds.
     pub fn get_cached_bytes(&self) -> u64 {
         self.cache.get_used_bytes()
+    }
+
+    /// Counts an attempt that aggregates a scan, by whether it read segments or record batches.
+    pub fn record_aggregate(&self, is_fused: bool) {
+        let Counters { fused_aggregates, general_aggregates, .. } = &self.counters;
+        if is_fused { fused_aggregates } else { general_aggregates }.increment(1);
     }
 
     /// Reads the footer of the file that `split` is a part of.
@@ -62,7 +78,7 @@ impl fmt::Debug for ScanContext {
 /// Counter handles, registered once because a lookup by name costs as much as a cache hit.
 pub(crate) struct Counters {
     pub(crate) rows: Counter,
-    /// Compressed bytes of the column chunks that scans used, cached or not.
+    /// Bytes of the cached vectors and the compressed chunks that scans used.
     pub(crate) bytes: Counter,
     /// Bytes received from storage, including footers and the gaps in coalesced reads.
     pub(crate) fetched_bytes: Counter,
@@ -77,6 +93,8 @@ pub(crate) struct Counters {
     pub(crate) chunk_misses: Counter,
     pub(crate) column_hits: Counter,
     pub(crate) column_misses: Counter,
+    fused_aggregates: Counter,
+    general_aggregates: Counter,
 }
 
 impl Counters {
@@ -95,6 +113,8 @@ impl Counters {
             chunk_misses: counter!("shoal_scan_cache_misses_total", "entry" => "chunk"),
             column_hits: counter!("shoal_scan_cache_hits_total", "entry" => "column"),
             column_misses: counter!("shoal_scan_cache_misses_total", "entry" => "column"),
+            fused_aggregates: counter!("shoal_scan_aggregates_total", "path" => "fused"),
+            general_aggregates: counter!("shoal_scan_aggregates_total", "path" => "general"),
         }
     }
 

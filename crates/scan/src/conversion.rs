@@ -43,21 +43,33 @@ pub(crate) struct Converter<'a> {
 }
 
 impl Converter<'_> {
-    /// Returns an array of `row_count` values for each of `targets`, from the `decoded` fields.
-    pub(crate) fn convert_fields(
+    fn convert_fields(
         &self,
         targets: &Fields,
         sources: &[Source],
         decoded: &[ArrayRef],
         row_count: usize,
     ) -> Result<Vec<ArrayRef>> {
-        let convert_field = |(target, source): (&FieldRef, &Source)| match source {
+        let fields = targets.iter().zip(sources);
+        fields
+            .map(|(target, source)| self.convert_field(target, source, decoded, row_count))
+            .collect()
+    }
+
+    /// Returns an array of `row_count` values for `target`, from the `decoded` fields.
+    pub(crate) fn convert_field(
+        &self,
+        target: &Field,
+        source: &Source,
+        decoded: &[ArrayRef],
+        row_count: usize,
+    ) -> Result<ArrayRef> {
+        match source {
             Source::File { array_index, conversion, .. } => {
                 self.convert_array(&decoded[*array_index], conversion, target.data_type())
             }
             Source::Absent { field_id } => self.fill_field(target, *field_id, row_count),
-        };
-        targets.iter().zip(sources).map(convert_field).collect()
+        }
     }
 
     fn convert_array(

@@ -1,150 +1,184 @@
-//! The compute phase: decodes a loaded row group into batches that have the scan's schema.
+//! The compute phase: turns a loaded row group into segments, and caches the columns it decodes.
 
-use std::iter;
+use std::mem;
+use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
-use arrow::compute::filter_record_batch;
-use bytes::{Buf, Bytes};
-use parquet::arrow::arrow_reader::RowGroups;
-use parquet::column::page::{PageIterator, PageReader};
+use arrow::array::ArrayRef;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use parquet::errors::{ParquetError, Result};
-use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
-use parquet::file::reader::{ChunkReader, Length};
-use parquet::file::serialized_reader::SerializedPageReader;
+use parquet::file::metadata::RowGroupMetaData;
+use shoal_vector::{Selection, Vector};
 
-use crate::chunks::LoadedRowGroup;
+use crate::cache::CachedVectors;
+use crate::chunks::{LoadedRowGroup, SelectedRowGroup};
 use crate::conversion::Converter;
-use crate::decoded::ColumnReader;
-use crate::deletes::RowFilter;
-use crate::footer::get_chunk_range;
-use crate::projection::Projection;
-use crate::{ScanContext, ScanSpec, Split};
+use crate::projection::ProjectedColumn;
+use crate::{ScanContext, ScanSpec, Segment, Split};
 
-/// Decodes one row group.
+/// A segment's vectors fit the L2 cache, and decoding them takes a few milliseconds.
+const MAX_SEGMENT_ROW_COUNT: u64 = 32 << 10;
+/// A row group of wide rows has smaller segments, of about this size before compression.
+const MAX_SEGMENT_BYTES: u64 = 16 << 20;
+/// A column is retained while it is decoded only up to this size, which bounds a scan's memory.
+const MAX_CACHED_COLUMN_BYTES: usize = 32 << 20;
+
+/// Reads one row group.
 pub(crate) struct RowGroupDecoder {
-    pub(crate) split_index: usize,
-    projection: Arc<Projection>,
+    pub(crate) row_group: SelectedRowGroup,
     readers: Vec<ColumnReader>,
-    row_filter: Option<Arc<RowFilter>>,
-    /// The position in the file of the next row.
-    position: u64,
-    batch_size: usize,
-    remaining_row_count: usize,
+    segment_row_count: usize,
+    segment_index: usize,
+    /// The positions in the file of the rows that remain.
+    positions: Range<u64>,
+}
+
+enum ColumnReader {
+    Cached(CachedVectors),
+    Decoding {
+        /// `None` if the file does not store the column.
+        reader: Option<Box<ParquetRecordBatchReader>>,
+        /// The vectors so far, unless they are too large to cache.
+        vectors: Vec<Vector>,
+        memory_bytes: usize,
+    },
 }
 
 impl RowGroupDecoder {
-    pub(crate) fn new(
-        context: &ScanContext,
-        loaded: &LoadedRowGroup,
-        batch_size: usize,
-    ) -> Result<Self> {
-        let projection = loaded.row_group.projection.clone();
-        let row_count = loaded.num_rows();
-        // The reader allocates buffers for a whole batch.
-        let batch_size = batch_size.min(row_count);
-
+    pub(crate) fn new(context: &ScanContext, mut loaded: LoadedRowGroup) -> Result<Self> {
+        let cached_columns = mem::take(&mut loaded.row_group.cached_columns);
+        let row_group = &loaded.row_group;
+        let segment_row_count = choose_segment_row_count(row_group.get_metadata());
+        let open_reader = |(column, cached): (&ProjectedColumn, Option<CachedVectors>)| {
+            // Another query may have decoded the column since the load phase.
+            let find_column = || context.cache.get_column(row_group.get_column_key(column));
+            if let Some(cached) = cached.or_else(find_column) {
+                context.counters.column_hits.increment(1);
+                return Ok(ColumnReader::Cached(cached));
+            }
+            context.counters.column_misses.increment(1);
+            let reader = column.levels.as_ref().map(|levels| {
+                ParquetRecordBatchReader::try_new_with_row_groups(
+                    levels,
+                    &loaded,
+                    segment_row_count,
+                    None,
+                )
+            });
+            let reader = reader.transpose()?.map(Box::new);
+            Ok(ColumnReader::Decoding { reader, vectors: Vec::new(), memory_bytes: 0 })
+        };
+        let columns = row_group.projection.columns.iter().zip(cached_columns);
+        let readers = columns.map(open_reader).collect::<Result<_>>()?;
+        let start = row_group.footer.row_group_positions[row_group.key.row_group_index];
+        let positions = start..start + row_group.get_metadata().num_rows() as u64;
         Ok(Self {
-            split_index: loaded.row_group.split_index,
-            readers: ColumnReader::open_all(context, loaded, batch_size)?,
-            projection,
-            row_filter: loaded.row_group.row_filter.clone(),
-            position: loaded.row_group.footer.row_group_positions[loaded.row_group.row_group_index],
-            batch_size,
-            remaining_row_count: row_count,
+            row_group: loaded.row_group,
+            readers,
+            segment_row_count,
+            segment_index: 0,
+            positions,
         })
     }
 
     pub(crate) fn is_finished(&self) -> bool {
-        self.remaining_row_count == 0
+        self.positions.is_empty()
     }
 
-    /// Decodes the next batch of a decoder that is not finished. Deletes may leave it empty.
-    pub(crate) fn decode_batch(
+    /// Reads the next segment of a decoder that is not finished.
+    pub(crate) fn read_segment(
         &mut self,
         context: &ScanContext,
         spec: &ScanSpec,
         split: &Split,
-    ) -> Result<RecordBatch> {
-        let row_count = self.batch_size.min(self.remaining_row_count);
-        self.remaining_row_count -= row_count;
-        let positions = self.position..self.position + row_count as u64;
-        self.position = positions.end;
-        let mut decoded = Vec::with_capacity(self.readers.len());
-        for reader in &mut self.readers {
-            reader.read_batch(context, row_count, &mut decoded)?;
-        }
+    ) -> Result<Segment> {
+        let start = self.positions.start;
+        let positions = start..self.positions.end.min(start + self.segment_row_count as u64);
+        let row_count = (positions.end - start) as usize;
+        self.positions.start = positions.end;
+
         let converter = Converter { constants: &split.constants, defaults: &spec.defaults };
-        let Projection { fields, sources, .. } = &*self.projection;
-        let mut columns = converter.convert_fields(fields, sources, &decoded, row_count)?;
+        let column_count = self.readers.len();
+        let read_vector = |index| self.read_vector(context, &converter, index, row_count);
+        let mut columns = (0..column_count).map(read_vector).collect::<Result<Vec<_>>>()?;
         let keys = columns.split_off(spec.schema.fields().len());
-        let options = RecordBatchOptions::new().with_row_count(Some(row_count));
-        let batch = RecordBatch::try_new_with_options(spec.schema.clone(), columns, &options)?;
-        let Some(row_filter) = &self.row_filter else { return Ok(batch) };
-        let is_live = row_filter.select_live_rows(positions, spec.key_columns.fields(), &keys)?;
-        context.counters.deleted_rows.increment(is_live.false_count() as u64);
-        Ok(filter_record_batch(&batch, &is_live)?)
+        let mut segment = Segment {
+            row_group: self.row_group.key,
+            index: self.segment_index,
+            columns,
+            selection: Selection::new(row_count),
+        };
+        self.segment_index += 1;
+
+        if let Some(row_filter) = &self.row_group.row_filter {
+            let is_live = segment.get_or_derive_vector(context, row_filter.definition, || {
+                let keys = keys.iter().map(Vector::to_array).collect::<Result<Vec<_>, _>>()?;
+                let is_live =
+                    row_filter.select_live_rows(positions, spec.key_columns.fields(), &keys);
+                is_live.map(|is_live| Vector::from_array(&(Arc::new(is_live) as ArrayRef)))
+            })?;
+            segment.selection.retain_true(&is_live)?;
+            let deleted_count = row_count - segment.selection.get_selected_count();
+            context.counters.deleted_rows.increment(deleted_count as u64);
+        }
+        Ok(segment)
+    }
+
+    /// Returns the current segment of one of the projection's columns.
+    fn read_vector(
+        &mut self,
+        context: &ScanContext,
+        converter: &Converter,
+        column_index: usize,
+        row_count: usize,
+    ) -> Result<Vector> {
+        let (reader, vectors, memory_bytes) = match &mut self.readers[column_index] {
+            ColumnReader::Cached(cached) => return Ok(cached.vectors[self.segment_index].clone()),
+            ColumnReader::Decoding { reader, vectors, memory_bytes } => {
+                (reader, vectors, memory_bytes)
+            }
+        };
+        let column = &self.row_group.projection.columns[column_index];
+        let decoded = reader.as_mut().map(|reader| read_array(reader, row_count)).transpose()?;
+        let array = converter.convert_field(
+            &column.field,
+            &column.source,
+            decoded.as_slice(),
+            row_count,
+        )?;
+        let vector = Vector::from_array(&array);
+
+        *memory_bytes += vector.get_memory_bytes();
+        if *memory_bytes > MAX_CACHED_COLUMN_BYTES {
+            vectors.clear();
+            return Ok(vector);
+        }
+        vectors.push(vector.clone());
+        if self.positions.is_empty() {
+            let cached =
+                CachedVectors { vectors: mem::take(vectors).into(), memory_bytes: *memory_bytes };
+            if context.cache.insert_column(self.row_group.get_column_key(column), cached) {
+                for (_, range) in self.row_group.list_chunks(column) {
+                    context.cache.remove_chunk(self.row_group.file, range);
+                }
+            }
+        }
+        Ok(vector)
     }
 }
 
-impl RowGroups for LoadedRowGroup {
-    fn num_rows(&self) -> usize {
-        self.row_group.get_metadata().num_rows() as usize
-    }
-
-    fn column_chunks(&self, column_index: usize) -> Result<Box<dyn PageIterator>> {
-        let chunk_index = self.row_group.projection.column_indices.binary_search(&column_index);
-        let chunk_index = chunk_index.map_err(|_| {
-            ParquetError::General(format!("column {column_index} is not in the projection"))
-        })?;
-        let column = self.row_group.get_metadata().column(column_index);
-        let offset = get_chunk_range(column).start;
-        let chunk = Arc::new(Chunk { offset, contents: self.chunks[chunk_index].clone() });
-        let pages = SerializedPageReader::new(chunk, column, self.num_rows(), None)?;
-        Ok(Box::new(SingleChunkPages(Some(Box::new(pages)))))
-    }
-
-    fn row_groups(&self) -> Box<dyn Iterator<Item = &RowGroupMetaData> + '_> {
-        Box::new(iter::once(self.row_group.get_metadata()))
-    }
-
-    fn metadata(&self) -> &ParquetMetaData {
-        &self.row_group.footer.metadata
-    }
+/// The result depends on the row group alone, so that all its cached columns are aligned.
+fn choose_segment_row_count(row_group: &RowGroupMetaData) -> usize {
+    let row_count = row_group.num_rows() as u64;
+    let for_bytes = (row_group.total_byte_size().max(0) as u64).div_ceil(MAX_SEGMENT_BYTES);
+    let segment_count = row_count.div_ceil(MAX_SEGMENT_ROW_COUNT).max(for_bytes);
+    row_count.div_ceil(segment_count) as usize
 }
 
-struct SingleChunkPages(Option<Box<dyn PageReader>>);
-
-impl Iterator for SingleChunkPages {
-    type Item = Result<Box<dyn PageReader>>;
-
-    fn next(&mut self) -> Option<Self::Item> {
-        self.0.take().map(Ok)
-    }
-}
-
-impl PageIterator for SingleChunkPages {}
-
-/// A column chunk that is addressed by offsets in its file.
-struct Chunk {
-    offset: u64,
-    contents: Bytes,
-}
-
-impl Length for Chunk {
-    fn len(&self) -> u64 {
-        self.offset + self.contents.len() as u64
-    }
-}
-
-impl ChunkReader for Chunk {
-    type T = bytes::buf::Reader<Bytes>;
-
-    fn get_read(&self, start: u64) -> Result<Self::T> {
-        Ok(self.get_bytes(start, self.len().saturating_sub(start) as usize)?.reader())
-    }
-
-    fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes> {
-        self.contents.get_bytes(start - self.offset, length)
-    }
+fn read_array(reader: &mut ParquetRecordBatchReader, row_count: usize) -> Result<ArrayRef> {
+    let batch = reader.next().transpose()?.filter(|batch| batch.num_rows() == row_count);
+    let batch = batch.ok_or_else(|| {
+        ParquetError::General("the pages of a row group do not match its row count".into())
+    })?;
+    Ok(batch.column(0).clone())
 }

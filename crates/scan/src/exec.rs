@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use datafusion::common::stats::Precision;
 use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::common::{DataFusionError, Statistics, internal_datafusion_err};
+use datafusion::common::{DataFusionError, Statistics};
 use datafusion::error::Result as DataFusionResult;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
@@ -16,12 +16,12 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
 };
-use futures::TryStreamExt;
+use futures::{Stream, TryStreamExt};
 use shoal_core::Result;
 
 use crate::loader::{Loader, SharedScan};
-use crate::stream::create_stream;
-use crate::{ScanContext, ScanSpec, Split};
+use crate::stream::{create_batch_stream, create_segment_stream};
+use crate::{ScanContext, ScanSpec, Segment, Split};
 
 /// The assumed decoded size of a string or binary value.
 const VARIABLE_WIDTH_BYTES: u64 = 24;
@@ -112,6 +112,14 @@ impl TableScanExec {
         }
         Ok(scan)
     }
+
+    /// Returns the scan's rows without converting them to Arrow. Only deletes have been applied.
+    pub fn read_segments(
+        &self,
+        context: Arc<ScanContext>,
+    ) -> impl Stream<Item = Result<Segment>> + use<> {
+        create_segment_stream(context, self.loader.clone())
+    }
 }
 
 fn estimate_width(data_type: &DataType) -> u64 {
@@ -175,11 +183,8 @@ impl ExecutionPlan for TableScanExec {
         _: usize,
         task: Arc<TaskContext>,
     ) -> DataFusionResult<SendableRecordBatchStream> {
-        let config = task.session_config();
-        let context = config.get_extension::<ScanContext>().ok_or_else(|| {
-            internal_datafusion_err!("the SessionConfig has no ScanContext extension")
-        })?;
-        let batches = create_stream(context, self.loader.clone(), config.batch_size())
+        let (context, config) = (ScanContext::find(&task)?, task.session_config());
+        let batches = create_batch_stream(context, self.loader.clone(), config.batch_size())
             .map_err(|error| DataFusionError::External(Box::new(error)));
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }

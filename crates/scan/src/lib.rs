@@ -5,10 +5,13 @@
 //!
 //! 1. **Load** (`loader`): read the footers (`footer`), match each file's fields to the table's
 //!    (`projection`), drop the row groups that another split owns or that statistics exclude
-//!    (`pruning`), and read the column chunks of the rest (`chunks`), all through the node's
-//!    `cache`. Decode the delete files that apply to the splits (`deletes`).
-//! 2. **Compute** (`decoder`): decode one row group at a time, unless its columns are cached
-//!    (`decoded`), convert them to the table's types (`conversion`), and remove the deleted rows.
+//!    (`pruning`), and read the chunks of the columns that are not cached (`chunks`), all through
+//!    the node's `cache`. Decode the delete files that apply to the splits (`deletes`).
+//! 2. **Compute** (`decoder`): decode one [`Segment`] of a row group at a time, convert it to the
+//!    table's types (`conversion`), and cache it as compact vectors.
+//!
+//! A consumer takes either the segments, on which it evaluates a [`SegmentFilter`] and
+//! [`SegmentExpression`]s, or record batches of the rows that pass the scan's cheap conditions.
 //!
 //! Most splits are small, so whatever depends only on the predicate or on a file's schema is
 //! computed once per scan, not once per split.
@@ -18,17 +21,21 @@ mod chunks;
 mod constant;
 mod context;
 mod conversion;
-mod decoded;
+
 mod decoder;
 mod deletes;
 mod error;
 mod exec;
+mod expression;
 mod file_schema;
+mod filter;
 mod footer;
 mod footer_repair;
 mod loader;
+mod pages;
 mod projection;
 mod pruning;
+mod segment;
 mod spec;
 mod split;
 mod stream;
@@ -37,5 +44,8 @@ pub use constant::Constant;
 pub use context::{FileSummary, ScanContext};
 pub use deletes::{DeleteFile, DeleteGroup, Deletes};
 pub use exec::TableScanExec;
+pub use expression::{RowExpression, SegmentExpression};
+pub use filter::SegmentFilter;
+pub use segment::Segment;
 pub use spec::{MappedField, ScanSpec, contains_field_id, get_field_id};
 pub use split::Split;

@@ -9,16 +9,17 @@ use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
 use shoal_core::Result;
 
+use crate::cache::{ColumnKey, RowGroupKey};
 use crate::chunks::{LoadedRowGroup, MAX_CONCURRENT_REQUESTS, SelectedRowGroup, load_chunks};
 use crate::deletes::{GroupKeys, load_row_filters};
 use crate::error::run_decoder;
 use crate::file_schema::FileSchema;
 use crate::footer::{OpenFile, open_cached_file, open_file};
-use crate::projection::Projection;
+use crate::projection::{ProjectedColumn, Projection};
 use crate::pruning::prune_row_groups;
-use crate::{ScanContext, ScanSpec, Split};
+use crate::{ScanContext, ScanSpec, SegmentFilter, Split};
 
-/// A scan stops loading when its undecoded chunks reach this size. It exceeds the limit by less
+/// A scan stops loading when its unread chunks and vectors reach this size. It exceeds the limit by less
 /// than one row group.
 const MAX_LOADED_BYTES: u64 = 64 << 20;
 /// A longer `IN` list prunes no row groups.
@@ -31,6 +32,7 @@ pub(crate) struct SharedScan {
     pub(crate) predicate: Option<Arc<dyn PhysicalExpr>>,
     pub(crate) group_keys: GroupKeys,
     pruning_predicate: OnceLock<Option<Arc<PruningPredicate>>>,
+    filter: OnceLock<SegmentFilter>,
     projections: Mutex<Vec<Arc<Projection>>>,
 }
 
@@ -42,8 +44,15 @@ impl SharedScan {
             predicate,
             group_keys,
             pruning_predicate: OnceLock::new(),
+            filter: OnceLock::new(),
             projections: Mutex::default(),
         }
+    }
+
+    /// Returns the conditions of the predicate that are cheaper to test before decoding vectors.
+    pub(crate) fn get_filter(&self) -> &SegmentFilter {
+        self.filter
+            .get_or_init(|| SegmentFilter::from_supported(self.predicate.as_ref(), &self.spec))
     }
 
     fn get_pruning_predicate(&self) -> Option<&PruningPredicate> {
@@ -66,7 +75,7 @@ impl SharedScan {
         let mut projections = self.projections.lock();
         let known = projections.iter().find(|known| {
             Arc::ptr_eq(&known.file_schema, schema)
-                && (known.fields.len() > output_count) == reads_keys
+                && (known.columns.len() > output_count) == reads_keys
         });
         if let Some(projection) = known {
             return Ok(projection.clone());
@@ -111,19 +120,18 @@ impl Loader {
         while self.loaded_bytes < MAX_LOADED_BYTES
             && let Some(row_group) = self.selected.pop_front()
         {
-            self.loaded_bytes = self.loaded_bytes.saturating_add(row_group.get_chunk_bytes());
+            self.loaded_bytes = self.loaded_bytes.saturating_add(row_group.get_loaded_bytes());
             row_groups.push(row_group);
         }
         self.loaded.extend(load_chunks(context, &self.splits, row_groups).await?);
         Ok(())
     }
 
-    /// Removes the next loaded row group, and returns it with the size of its chunks.
-    pub(crate) fn take_row_group(&mut self) -> Option<(LoadedRowGroup, u64)> {
+    /// Removes the next loaded row group.
+    pub(crate) fn take_row_group(&mut self) -> Option<LoadedRowGroup> {
         let loaded = self.loaded.pop_front()?;
-        let chunk_bytes = loaded.row_group.get_chunk_bytes();
-        self.loaded_bytes -= chunk_bytes;
-        Some((loaded, chunk_bytes))
+        self.loaded_bytes -= loaded.row_group.get_loaded_bytes();
+        Some(loaded)
     }
 
     /// Opens the next splits, and returns the row groups that they own and that may match.
@@ -147,17 +155,30 @@ impl Loader {
                 self.scan.get_projection(&split.url, &file.footer.schema, reads_keys)?;
             let offsets = file.footer.row_group_offsets.iter().enumerate();
             let owned = offsets.filter(|(_, offset)| split.owns_offset(**offset));
-            row_groups.extend(owned.map(|(row_group_index, _)| SelectedRowGroup {
-                split_index,
-                file: file.key,
-                file_contents: file.contents.clone(),
-                footer: file.footer.clone(),
-                row_group_index,
-                projection: projection.clone(),
-                row_filter: row_filter.clone(),
+            let rows = file.key.with_constants(&split.constants);
+            row_groups.extend(owned.map(|(row_group_index, _)| {
+                let key = RowGroupKey { file: rows, row_group_index };
+                let find_column = |column: &ProjectedColumn| {
+                    context
+                        .cache
+                        .get_column(ColumnKey { row_group: key, definition: column.definition })
+                };
+                SelectedRowGroup {
+                    split_index,
+                    file: file.key,
+                    file_contents: file.contents.clone(),
+                    footer: file.footer.clone(),
+                    key,
+                    cached_columns: projection.columns.iter().map(find_column).collect(),
+                    projection: projection.clone(),
+                    row_filter: row_filter.clone(),
+                }
             }));
         }
-        if let Some(predicate) = self.scan.get_pruning_predicate() {
+        // Filtering cached vectors costs less than preparing to prune them.
+        if row_groups.iter().any(|row_group| row_group.cached_columns.iter().any(Option::is_none))
+            && let Some(predicate) = self.scan.get_pruning_predicate()
+        {
             let owned_count = row_groups.len();
             prune_row_groups(predicate, &mut row_groups);
             context.counters.pruned_row_groups.increment((owned_count - row_groups.len()) as u64);

@@ -1,5 +1,6 @@
 //! Matches the fields of a file to the columns of a table.
 
+use std::slice;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, FieldRef, Fields};
@@ -13,15 +14,20 @@ use crate::{MappedField, ScanSpec, get_field_id};
 /// How a scan reads the files that have one schema.
 pub(crate) struct Projection {
     pub(crate) file_schema: Arc<FileSchema>,
+    /// The columns of the scan, followed by the key columns if equality deletes need them.
+    pub(crate) columns: Vec<ProjectedColumn>,
+}
+
+/// How a top-level column of the table is read. Each is decoded and cached by itself.
+pub(crate) struct ProjectedColumn {
+    pub(crate) field: FieldRef,
+    pub(crate) source: Source,
     /// The Parquet columns to decode, in ascending order.
     pub(crate) column_indices: Vec<usize>,
-    /// The nesting of each top-level field that holds some of those columns, in file order. A
-    /// field without children comes with its column index, under which it may be cached.
-    pub(crate) levels: Vec<(Option<usize>, FieldLevels)>,
-    /// The columns of the scan, followed by the key columns if equality deletes need them.
-    pub(crate) fields: Fields,
-    /// The source of each of `fields`.
-    pub(crate) sources: Vec<Source>,
+    /// The nesting of those columns. `None` if the file has none of them.
+    pub(crate) levels: Option<FieldLevels>,
+    /// See [`ScanSpec::hash_column`].
+    pub(crate) definition: u128,
 }
 
 impl Projection {
@@ -39,25 +45,23 @@ impl Projection {
             children.iter_mut().zip(1..).for_each(|(child, ordinal)| child.id = Some(ordinal));
         }
 
-        let mut matcher = Matcher { uses_ordinals, column_indices: Vec::new() };
-        let key_columns = spec.key_columns.fields().iter().filter(|_| reads_keys);
-        let targets: Fields = spec.schema.fields().iter().chain(key_columns).cloned().collect();
-        let sources = matcher.match_fields(&targets, &children)?;
-        let mut column_indices = matcher.column_indices;
-        column_indices.sort_unstable();
-        column_indices.dedup();
-        let get_root = |&column_index: &usize| descriptor.get_column_root_idx(column_index);
-        let describe_field = |leaves: &[usize]| {
-            let mask = ProjectionMask::leaves(descriptor, leaves.iter().copied());
-            let is_flat = !fields[get_root(&leaves[0])].data_type().is_nested();
-            Ok((
-                is_flat.then_some(leaves[0]),
-                parquet_to_arrow_field_levels(descriptor, mask, Some(fields))?,
-            ))
+        let project_column = |field: &FieldRef| {
+            let mut matcher = Matcher { uses_ordinals, column_indices: Vec::new() };
+            let source = matcher.match_fields(slice::from_ref(field), &children)?.remove(0);
+            let mut column_indices = matcher.column_indices;
+            column_indices.sort_unstable();
+            column_indices.dedup();
+            let mask = ProjectionMask::leaves(descriptor, column_indices.iter().copied());
+            let levels = (!column_indices.is_empty())
+                .then(|| parquet_to_arrow_field_levels(descriptor, mask, Some(fields)))
+                .transpose()?;
+            let definition = spec.hash_column(field);
+            Ok(ProjectedColumn { field: field.clone(), source, column_indices, levels, definition })
         };
-        let by_field = column_indices.chunk_by(|left, right| get_root(left) == get_root(right));
-        let levels = by_field.map(describe_field).collect::<Result<_>>()?;
-        Ok(Self { file_schema, column_indices, levels, fields: targets, sources })
+        let key_columns = spec.key_columns.fields().iter().filter(|_| reads_keys);
+        let targets = spec.schema.fields().iter().chain(key_columns);
+        let columns = targets.map(project_column).collect::<Result<_>>()?;
+        Ok(Self { file_schema, columns })
     }
 }
 
@@ -113,7 +117,11 @@ struct Matcher {
 }
 
 impl Matcher {
-    fn match_fields(&mut self, targets: &Fields, children: &[FileField]) -> Result<Vec<Source>> {
+    fn match_fields(
+        &mut self,
+        targets: &[FieldRef],
+        children: &[FileField],
+    ) -> Result<Vec<Source>> {
         let matches: Vec<_> =
             targets.iter().map(|target| self.find_field(target, children)).collect();
         // The decoder returns only the matched fields, in the order of the file.

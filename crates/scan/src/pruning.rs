@@ -53,7 +53,7 @@ impl RowGroupStatistics<'_> {
     /// column that the files store.
     fn find_column(&self, column: &Column) -> Option<(usize, &Field, &DataType)> {
         let (index, target) = self.schema.column_with_name(&column.name)?;
-        match &self.row_groups[0].projection.sources[index] {
+        match &self.row_groups[0].projection.columns[index].source {
             Source::File { column_index, file_field, .. } if !target.data_type().is_nested() => {
                 Some((*column_index, file_field, target.data_type()))
             }

@@ -7,6 +7,7 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use serde::{Deserialize, Serialize};
 
+use crate::cache::compute_hash;
 use crate::{Constant, DeleteGroup};
 
 /// The columns that a scan produces, and the rules that find them in a data file.
@@ -48,6 +49,11 @@ impl ScanSpec {
             delete_groups: Vec::new(),
             key_columns: Arc::new(Schema::empty()),
         }
+    }
+
+    /// Returns a hash of all that decides which values `field` takes from a given split.
+    pub(crate) fn hash_column(&self, field: &Field) -> u128 {
+        compute_hash((field, &self.name_mapping, &self.defaults))
     }
 }
 

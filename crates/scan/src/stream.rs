@@ -6,41 +6,62 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use arrow::array::RecordBatch;
-use futures::{Stream, stream};
-use shoal_core::Result;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use shoal_core::{Error, Result};
 
-use crate::ScanContext;
 use crate::decoder::RowGroupDecoder;
 use crate::error::run_decoder;
 use crate::loader::Loader;
+use crate::{ScanContext, Segment};
 
-/// Returns the batches of the splits in `loader`. The stream ends after its first error.
+/// Returns the segments of the splits in `loader`. The stream ends after its first error.
 ///
-/// It spawns no task and needs no runtime. One poll decodes at most one batch.
-pub(crate) fn create_stream(
+/// It spawns no task and needs no runtime. One poll decodes at most one segment.
+pub(crate) fn create_segment_stream(
+    context: Arc<ScanContext>,
+    loader: Loader,
+) -> impl Stream<Item = Result<Segment>> {
+    let scanner = Box::new(Scanner { context, loader, decoder: None });
+    stream::try_unfold(scanner, |mut scanner| async {
+        Ok(scanner.read_segment().await?.map(|segment| (segment, scanner)))
+    })
+}
+
+/// Returns the rows that pass the scan's cheap conditions. Every segment gives at least one batch,
+/// empty if need be, so that the consumer can yield after each.
+pub(crate) fn create_batch_stream(
     context: Arc<ScanContext>,
     loader: Loader,
     batch_size: usize,
 ) -> impl Stream<Item = Result<RecordBatch>> {
-    let scanner = Box::new(Scanner { context, loader, batch_size, decoder: None });
-    stream::try_unfold(scanner, |mut scanner| async {
-        Ok(scanner.read_batch().await?.map(|batch| (batch, scanner)))
-    })
+    let scan = loader.scan.clone();
+    let segments = create_segment_stream(context.clone(), loader);
+    let create_batches = move |segment: Result<Segment>| {
+        let mut segment = segment?;
+        scan.get_filter().apply_cheap_conditions(&context, &mut segment);
+        let batch = segment.to_batch(&scan.spec.schema).map_err(|error| {
+            Error::internal(format!("cannot read {}: {error}", scan.spec.table_name))
+        })?;
+        let row_count = batch.num_rows();
+        let offsets = (0..row_count.max(1)).step_by(batch_size);
+        let slice_batch = move |offset| Ok(batch.slice(offset, batch_size.min(row_count - offset)));
+        Ok::<_, Error>(stream::iter(offsets.map(slice_batch)))
+    };
+    segments.map(create_batches).try_flatten()
 }
 
 struct Scanner {
     context: Arc<ScanContext>,
     loader: Loader,
-    batch_size: usize,
     /// The decoder of a row group that has rows left.
     decoder: Option<RowGroupDecoder>,
 }
 
 impl Scanner {
-    async fn read_batch(&mut self) -> Result<Option<RecordBatch>> {
+    async fn read_segment(&mut self) -> Result<Option<Segment>> {
         loop {
             if let Some(decoder) = self.take_decoder()? {
-                return self.decode_batch(decoder).map(Some);
+                return self.decode_segment(decoder).map(Some);
             }
             if !self.loader.can_load() {
                 return Ok(None);
@@ -56,18 +77,19 @@ impl Scanner {
         if self.decoder.is_some() {
             return Ok(self.decoder.take());
         }
-        let Some((loaded, chunk_bytes)) = self.loader.take_row_group() else { return Ok(None) };
-        self.context.counters.bytes.increment(chunk_bytes);
+        let Some(loaded) = self.loader.take_row_group() else { return Ok(None) };
+        self.context.counters.bytes.increment(loaded.row_group.get_loaded_bytes());
         let url = &self.loader.splits[loaded.row_group.split_index].url;
-        run_decoder(url, || RowGroupDecoder::new(&self.context, &loaded, self.batch_size)).map(Some)
+        run_decoder(url, || RowGroupDecoder::new(&self.context, loaded)).map(Some)
     }
 
-    fn decode_batch(&mut self, mut decoder: RowGroupDecoder) -> Result<RecordBatch> {
-        let (spec, split) = (&self.loader.scan.spec, &self.loader.splits[decoder.split_index]);
-        let batch = run_decoder(&split.url, || decoder.decode_batch(&self.context, spec, split))?;
-        self.context.counters.rows.increment(batch.num_rows() as u64);
+    fn decode_segment(&mut self, mut decoder: RowGroupDecoder) -> Result<Segment> {
+        let split = &self.loader.splits[decoder.row_group.split_index];
+        let spec = &self.loader.scan.spec;
+        let segment = run_decoder(&split.url, || decoder.read_segment(&self.context, spec, split))?;
+        self.context.counters.rows.increment(segment.selection.get_selected_count() as u64);
         self.decoder = (!decoder.is_finished()).then_some(decoder);
-        Ok(batch)
+        Ok(segment)
     }
 }
 

@@ -12,6 +12,7 @@ use datafusion::physical_plan::{collect, displayable};
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use itertools::Itertools;
+use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use shoal_core::{
@@ -54,6 +55,7 @@ pub(crate) struct Cluster {
     pub(crate) summaries: Vec<OutputSummary>,
     /// For running unsplit plans, outside the executors.
     context: Arc<TaskContext>,
+    metrics: PrometheusHandle,
     random: StdRng,
     _spill_directory: TempDir,
 }
@@ -65,7 +67,10 @@ impl Cluster {
 
     pub(crate) fn start_with_memory_limit(memory_limit_bytes: u64) -> Self {
         let storage = Storage::new(tokio::runtime::Handle::current());
-        let scan = Arc::new(ScanContext::new(storage, 64 << 20));
+        let recorder = PrometheusBuilder::new().build_recorder();
+        let scan = Arc::new(metrics::with_local_recorder(&recorder, || {
+            ScanContext::new(storage, 64 << 20)
+        }));
         let network = Arc::new(Network::default());
         let directory = TempDir::new().unwrap();
         let spill_directory = directory.path().to_owned();
@@ -86,6 +91,7 @@ impl Cluster {
             executors,
             summaries: Vec::new(),
             context,
+            metrics: recorder.handle(),
             random: StdRng::seed_from_u64(7),
             _spill_directory: directory,
         }
@@ -148,6 +154,12 @@ impl Cluster {
             assert_eq!((executor.get_reserved_bytes(), executor.get_spilled_bytes()), (0, 0));
         }
         Ok(rows)
+    }
+
+    /// Returns the value of one of the scan's series.
+    pub(crate) fn get_counter(&self, series: &str) -> u64 {
+        let text = self.metrics.render();
+        text.lines().find_map(|line| line.strip_prefix(series)).unwrap().trim().parse().unwrap()
     }
 
     pub(crate) fn release_query(&self) {

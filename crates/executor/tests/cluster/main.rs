@@ -2,6 +2,7 @@
 
 mod equivalence;
 mod failures;
+mod fusion;
 mod harness;
 mod memory;
 mod random_queries;

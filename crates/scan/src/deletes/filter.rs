@@ -1,6 +1,5 @@
 //! Combines the deletes of a split into a filter of its rows.
 
-use std::hash::Hash;
 use std::ops::Range;
 use std::slice;
 use std::sync::{Arc, OnceLock};
@@ -13,11 +12,11 @@ use futures::future::{BoxFuture, try_join_all};
 use roaring::RoaringTreemap;
 use rustc_hash::FxHashMap;
 use shoal_core::Result;
-use xxhash_rust::xxh3::Xxh3Default;
 
 use super::Deletes;
 use super::equality::EqualityDeletes;
 use super::position::{PositionDeletes, load_vector};
+use crate::cache::compute_hash;
 use crate::loader::SharedScan;
 use crate::{ScanContext, ScanSpec, Split};
 
@@ -53,14 +52,10 @@ impl GroupKeys {
     }
 }
 
-fn compute_hash(value: impl Hash) -> u128 {
-    let mut hasher = Xxh3Default::new();
-    value.hash(&mut hasher);
-    hasher.digest128()
-}
-
 /// Decides which rows of one data file are not deleted.
 pub(crate) struct RowFilter {
+    /// A hash of the deletes, and of how their keys are read.
+    pub(crate) definition: u128,
     url: Arc<str>,
     /// Each with the index of its first file that applies.
     deletes: Vec<(Arc<DecodedDeletes>, usize)>,
@@ -127,16 +122,21 @@ pub(crate) async fn load_row_filters(
     }
     let (keys, loads): (Vec<_>, Vec<_>) = loads.into_iter().unzip();
     let decoded: FxHashMap<_, _> = keys.into_iter().zip(try_join_all(loads).await?).collect();
-    let find_deletes = |deletes: &Deletes| {
+    let identify_deletes = |deletes: &Deletes| {
         let first_file_index = match *deletes {
             Deletes::Group { first_file_index, .. } => first_file_index,
             Deletes::Vector { .. } | Deletes::Positions(_) => 0,
         };
-        (decoded[&get_key(deletes)].clone(), first_file_index)
+        (get_key(deletes), first_file_index)
     };
     let create_filter = |split: &Split| {
-        let deletes = split.deletes.iter().map(find_deletes).collect();
-        Arc::new(RowFilter { url: split.url.clone(), deletes })
+        let keys: Vec<_> = split.deletes.iter().map(identify_deletes).collect();
+        let deletes = keys.iter().map(|(key, index)| (decoded[key].clone(), *index)).collect();
+        Arc::new(RowFilter {
+            definition: compute_hash((&keys, &scan.spec.defaults)),
+            url: split.url.clone(),
+            deletes,
+        })
     };
     Ok(splits.iter().filter(|split| !split.deletes.is_empty()).map(create_filter).collect())
 }

@@ -14,7 +14,6 @@ use crate::loader::{Loader, SharedScan};
 use crate::stream::yield_once;
 use crate::{ScanContext, ScanSpec, Split};
 
-const BATCH_ROW_COUNT: usize = 8192;
 /// A group whose decoded form is larger fails the query instead of the node.
 const MAX_DECODED_BYTES: usize = 2 << 30;
 
@@ -31,18 +30,17 @@ pub(super) async fn read_delete_files(
     let mut loader = Loader::new(Arc::new(SharedScan::new(Arc::new(spec), None)), splits.collect());
     while loader.can_load() {
         loader.load_row_groups(context).await?;
-        while let Some((loaded, _)) = loader.take_row_group() {
+        while let Some(loaded) = loader.take_row_group() {
             let file_index = loaded.row_group.split_index;
             let (spec, split) = (&loader.scan.spec, &loader.splits[file_index]);
-            if !are_all_stored(&loaded.row_group.projection.sources) {
+            if !loaded.row_group.projection.columns.iter().all(|column| is_stored(&column.source)) {
                 return Err(create_corrupt_error(&split.url, "the delete file lacks a key column"));
             }
-            let mut decoder = run_decoder(&split.url, || {
-                RowGroupDecoder::new(context, &loaded, BATCH_ROW_COUNT)
-            })?;
+            let mut decoder = run_decoder(&split.url, || RowGroupDecoder::new(context, loaded))?;
             while !decoder.is_finished() {
                 let memory_bytes = run_decoder(&split.url, || {
-                    Ok(add_batch(file_index, &decoder.decode_batch(context, spec, split)?)?)
+                    let segment = decoder.read_segment(context, spec, split)?;
+                    Ok(add_batch(file_index, &segment.to_batch(&spec.schema)?)?)
                 })?;
                 if memory_bytes > MAX_DECODED_BYTES {
                     let message = format!(
@@ -60,10 +58,12 @@ pub(super) async fn read_delete_files(
 }
 
 /// An absent key column would read as NULL and delete the wrong rows.
-fn are_all_stored(sources: &[Source]) -> bool {
-    sources.iter().all(|source| match source {
-        Source::File { conversion: Conversion::Struct(children), .. } => are_all_stored(children),
+fn is_stored(source: &Source) -> bool {
+    match source {
+        Source::File { conversion: Conversion::Struct(children), .. } => {
+            children.iter().all(is_stored)
+        }
         Source::File { .. } => true,
         Source::Absent { .. } => false,
-    })
+    }
 }

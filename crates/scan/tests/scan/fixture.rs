@@ -94,7 +94,7 @@ impl Fixture {
     }
 
     /// Asserts that `predicate` selects the same rows from a pruned scan of `splits` as from
-    /// `all_rows`, and returns the row count of the pruned scan.
+    /// `all_rows`, and returns the row count of the row groups that it read.
     pub(crate) fn check_pruning(
         &self,
         splits: &[Split],
@@ -102,13 +102,14 @@ impl Fixture {
         predicate: &Predicate,
     ) -> usize {
         let spec = ScanSpec::new("test", all_rows.schema());
+        let earlier_row_count = self.get_counter("rows_total");
         let pruned = self.execute_scan(&create_scan(&spec, Some(predicate), splits)).unwrap();
         let filter_rows = |batch: &RecordBatch| {
             let mask = predicate.evaluate(batch).unwrap().into_array(batch.num_rows()).unwrap();
             filter_record_batch(batch, mask.as_boolean()).unwrap()
         };
         assert_eq!(filter_rows(&pruned), filter_rows(all_rows), "{predicate} on {}", splits[0].url);
-        pruned.num_rows()
+        (self.get_counter("rows_total") - earlier_row_count) as usize
     }
 
     /// Returns the value of the series `shoal_scan_<name>`.

@@ -75,9 +75,8 @@ fn shares_the_footer_request_and_coalesces_adjacent_chunks() {
     assert_eq!(fixture.read_splits(&spec, &splits).unwrap(), expected);
     // The footer, columns 0 and 1 together, and column 3.
     assert_eq!(fixture.get_counter("requests_total"), 3);
-    let decoded_bytes = 3 * 8 * 50_000_u64.next_multiple_of(8192);
-    let chunk_bytes = fixture.context.get_cached_bytes() - decoded_bytes;
-    assert!(chunk_bytes < file.file_size * 4 / 5, "{chunk_bytes} of {}", file.file_size);
+    // Three vectors of two bytes a row have replaced their chunks.
+    assert!(fixture.context.get_cached_bytes() < 3 * 2 * 50_000 + 10_000);
 }
 
 #[test]

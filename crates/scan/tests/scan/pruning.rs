@@ -23,7 +23,7 @@ const OPERATORS: [Operator; 6] = [Eq, NotEq, Lt, LtEq, Gt, GtEq];
 
 #[test]
 fn skips_row_groups_of_promoted_renamed_and_missing_columns_correctly() {
-    let fixture = Fixture::new();
+    let fixture = Fixture::with_cache_bytes(0);
     let narrow = create_batch(vec![Arc::new(Int32Array::from_iter_values(0..100))]);
     let wide = create_sequence(100, 2).0;
     let splits = [&narrow, &wide, &narrow].map(|batch| fixture.write_row_groups(batch, 10));
@@ -51,7 +51,7 @@ fn skips_row_groups_of_promoted_renamed_and_missing_columns_correctly() {
 
 #[test]
 fn uses_null_counts_only_where_they_exist() {
-    let fixture = Fixture::new();
+    let fixture = Fixture::with_cache_bytes(0);
     let batch = create_batch(vec![Arc::new(Int64Array::from(vec![None, None, Some(1), Some(2)]))]);
     let schema = batch.schema();
     for (statistics, expected) in [(EnabledStatistics::Chunk, 2), (EnabledStatistics::None, 4)] {
@@ -68,7 +68,7 @@ fn uses_null_counts_only_where_they_exist() {
 
 /// Writes random row groups of `values` and compares them with each value, by each operator.
 fn check_random_row_groups(values: ArrayRef) {
-    let fixture = Fixture::new();
+    let fixture = Fixture::with_cache_bytes(0);
     let get_value = |index| ScalarValue::try_from_array(&values, index).unwrap();
     let values: Vec<_> = (0..values.len()).map(get_value).collect();
     let mut random = StdRng::seed_from_u64(3);
@@ -101,7 +101,7 @@ fn keeps_strings_whose_bounds_are_truncated() {
 
 #[test]
 fn keeps_lists_aligned_with_the_rows_of_skipped_pages() {
-    let fixture = Fixture::new();
+    let fixture = Fixture::with_cache_bytes(0);
     let lists = (0..2000).map(|row| (row % 7 != 0).then(|| vec![Some(row); row as usize % 5]));
     let batch = create_batch(vec![
         Arc::new(Int64Array::from_iter_values(0..2000)),
@@ -116,4 +116,16 @@ fn keeps_lists_aligned_with_the_rows_of_skipped_pages() {
         let predicate = create_comparison(&batch.schema(), "c1", operator, 1234_i64);
         assert!(fixture.check_pruning(&splits, &batch, &predicate) < 2000);
     }
+}
+
+#[test]
+fn filters_cached_rows_without_pruning() {
+    let fixture = Fixture::new();
+    let (batch, spec) = create_sequence(100, 1);
+    let splits = [fixture.write_row_groups(&batch, 10)];
+    fixture.read_splits(&spec, &splits).unwrap();
+    let predicate = create_comparison(&spec.schema, "c1", GtEq, 95_i64);
+    let rows = fixture.execute_scan(&create_scan(&spec, Some(&predicate), &splits)).unwrap();
+    assert_eq!(rows, batch.slice(95, 5));
+    assert_eq!(fixture.get_counter("pruned_row_groups_total"), 0);
 }

@@ -1,0 +1,139 @@
+//! Tries [`shoal_fusion`] on a stage, and runs DataFusion's pipeline if that declines.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use arrow::array::RecordBatch;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{DataFusionError, Result, internal_datafusion_err};
+use datafusion::execution::memory_pool::MemoryConsumer;
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::PhysicalExprRef;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+
+use shoal_fusion::FusedAggregate;
+use shoal_planner::PlanRef;
+use shoal_scan::{ScanContext, TableScanExec};
+use tokio::sync::OnceCell;
+
+use crate::yielding::yield_between_batches;
+
+/// What the attempts of a stage share on a node.
+pub(crate) struct FusedStage {
+    plan: PlanRef,
+    builds: Vec<PlanRef>,
+    /// `None` if the plan or a build side is not supported.
+    aggregate: OnceCell<Option<FusedAggregate>>,
+    /// Set by the first attempt that gives up, so that the others waste no time.
+    has_declined: AtomicBool,
+}
+
+impl FusedStage {
+    /// See [`FusedAggregate::prepare`].
+    pub(crate) fn new(plan: PlanRef, builds: Vec<PlanRef>) -> Arc<Self> {
+        Arc::new(Self { plan, builds, aggregate: OnceCell::new(), has_declined: false.into() })
+    }
+
+    /// Returns an operator that is equivalent to `pipeline`, whose own leaf is `scan`.
+    pub(crate) fn wrap_pipeline(
+        self: &Arc<Self>,
+        pipeline: PlanRef,
+        scan: TableScanExec,
+    ) -> PlanRef {
+        Arc::new(FusedExec { stage: Arc::clone(self), pipeline, scan })
+    }
+
+    async fn aggregate(
+        &self,
+        scan: TableScanExec,
+        scan_context: &Arc<ScanContext>,
+        context: &Arc<TaskContext>,
+    ) -> Option<RecordBatch> {
+        let prepare = async || {
+            self.check(FusedAggregate::prepare(&self.plan, self.builds.clone(), context).await)
+        };
+        let aggregate = self.aggregate.get_or_init(prepare).await.as_ref()?;
+        if self.has_declined.load(Ordering::Relaxed) {
+            return None;
+        }
+
+        let segments = scan.read_segments(Arc::clone(scan_context));
+        let segments = segments.map_err(|error| DataFusionError::External(error.into()));
+        let reservation = MemoryConsumer::new("a fused aggregate").register(context.memory_pool());
+        self.check(
+            aggregate
+                .run(scan_context, yield_between_batches(segments.boxed()), &reservation)
+                .await,
+        )
+    }
+
+    fn check<T>(&self, outcome: Result<T>) -> Option<T> {
+        let record_decline = |cause: &DataFusionError| {
+            tracing::debug!(%cause, "a partial aggregate is not fused");
+            self.has_declined.store(true, Ordering::Relaxed);
+        };
+        outcome.inspect_err(record_decline).ok()
+    }
+}
+
+#[derive(Clone)]
+struct FusedExec {
+    stage: Arc<FusedStage>,
+    pipeline: PlanRef,
+    scan: TableScanExec,
+}
+
+impl FusedExec {
+    async fn start(self, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        let scan_context = ScanContext::find(&context)?;
+        let groups = self.stage.aggregate(self.scan, &scan_context, &context).await;
+        scan_context.record_aggregate(groups.is_some());
+        let Some(groups) = groups else { return self.pipeline.execute(0, context) };
+        Ok(Box::pin(RecordBatchStreamAdapter::new(groups.schema(), stream::iter([Ok(groups)]))))
+    }
+}
+
+impl fmt::Debug for FusedExec {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(self.name())
+    }
+}
+
+impl DisplayAs for FusedExec {
+    fn fmt_as(&self, _: DisplayFormatType, formatter: &mut fmt::Formatter) -> fmt::Result {
+        fmt::Debug::fmt(self, formatter)
+    }
+}
+
+impl ExecutionPlan for FusedExec {
+    fn name(&self) -> &str {
+        "FusedExec"
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        self.pipeline.properties()
+    }
+
+    fn children(&self) -> Vec<&PlanRef> {
+        Vec::new()
+    }
+
+    fn apply_expressions(
+        &self,
+        _: &mut dyn FnMut(&PhysicalExprRef) -> Result<TreeNodeRecursion>,
+    ) -> Result<TreeNodeRecursion> {
+        Ok(TreeNodeRecursion::Continue)
+    }
+
+    fn with_new_children(self: Arc<Self>, _: Vec<PlanRef>) -> Result<PlanRef> {
+        Err(internal_datafusion_err!("FusedExec has no children"))
+    }
+
+    fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        let batches = self.clone().start(context).try_flatten_stream();
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+    }
+}

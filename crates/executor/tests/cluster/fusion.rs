@@ -1,0 +1,224 @@
+//! A fused aggregate gives DataFusion's rows, and declines only what it must.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, BooleanArray, Int64Array, RecordBatch, StringViewArray};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, TimeUnit};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use shoal_planner::{SplitOptions, plan_stages};
+
+use crate::harness::Cluster;
+use crate::tables::Tables;
+
+const FILE_COUNT: usize = 8;
+
+/// Each file draws its columns from other ranges and has NULLs in none, some or all of its rows,
+/// so that bases, code widths and dictionaries change between segments.
+fn generate_rows(file_count: usize, file_row_count: usize, random: &mut StdRng) -> RecordBatch {
+    let mut generate = |max_span: i64, scale: i64| -> Int64Array {
+        let mut values = Vec::new();
+        for _ in 0..file_count {
+            let span = *[1, 3, max_span / 2, max_span].choose(random).unwrap();
+            let start = random.random_range(-max_span / 2..=max_span / 2);
+            let share = *[1.0, 1.0, 1.0, 0.8, 0.8, 0.8, 0.0].choose(random).unwrap();
+            let draw = |_| {
+                random.random_bool(share).then(|| (start + random.random_range(0..span)) * scale)
+            };
+            values.extend((0..file_row_count).map(draw));
+        }
+        values.into_iter().collect()
+    };
+    let format_text =
+        |value: i64| format!("{value}{}", " and more text".repeat(value as usize % 2));
+    let text: StringViewArray =
+        generate(12, 1).iter().map(|value| value.map(format_text)).collect();
+    let flags: BooleanArray =
+        generate(4, 1).iter().map(|value| value.map(|it| it % 2 == 0)).collect();
+    let convert = |values: Int64Array, data_type| cast(&values, &data_type).unwrap();
+    let columns: [(_, ArrayRef); 9] = [
+        ("id", Arc::new(Int64Array::from_iter_values(0..(file_count * file_row_count) as i64))),
+        ("small", convert(generate(8, 1), DataType::Int32)),
+        ("medium", convert(generate(600, 1), DataType::Int32)),
+        ("sparse", Arc::new(generate(20, 1 << 40))),
+        ("text", Arc::new(text)),
+        ("flag", Arc::new(flags)),
+        ("money", convert(generate(100_000, 1), DataType::Decimal128(12, 2))),
+        ("weight", convert(generate(1000, 1), DataType::Float64)),
+        (
+            "moment",
+            convert(generate(200, 1_000_000_000), DataType::Timestamp(TimeUnit::Microsecond, None)),
+        ),
+    ];
+    RecordBatch::try_from_iter(columns).unwrap()
+}
+
+fn create_tables(random: &mut StdRng) -> Tables {
+    let mut tables = Tables::new();
+    tables.add_table("facts", &generate_rows(FILE_COUNT, 300, random), FILE_COUNT);
+    tables.add_table("dimension", &generate_rows(4, 30, random), 1);
+    tables
+}
+
+/// Checks `sql`, and returns whether every attempt that aggregates a scan is fused.
+async fn check_query(cluster: &mut Cluster, tables: &Tables, sql: &str) -> bool {
+    cluster.check_query(tables, sql, false).await;
+    let query = tables.plan_query(sql).await;
+    let stages = plan_stages(query.plan, &SplitOptions::default()).unwrap();
+    let graph = stages.encode_graph(&query.schema).unwrap();
+    let count_attempts = |cluster: &Cluster| {
+        ["fused", "general"].map(|path| {
+            cluster.get_counter(&format!("shoal_scan_aggregates_total{{path=\"{path}\"}}"))
+        })
+    };
+    let [fused_before, general_before] = count_attempts(cluster);
+    cluster.run_graph(&graph).await.unwrap();
+    let [fused, general] = count_attempts(cluster);
+    fused > fused_before && general == general_before
+}
+
+#[tokio::test]
+async fn fuses_random_dashboard_queries() {
+    let joins = [
+        ("", &[][..]),
+        ("", &[]),
+        (
+            "join dimension d on d.id = f.medium",
+            &["d.text", "d.small", "coalesce(d.small, f.small)"],
+        ),
+        (
+            "left join dimension d on d.id = f.small + 2",
+            &["d.flag", "d.id is null", "coalesce(d.text, 'none')"],
+        ),
+        (
+            "join (select id * 1099511627776 k, text from dimension) d on d.k = f.sparse",
+            &["d.text"],
+        ),
+        (
+            "left join (select text, count(*) n from dimension group by 1) d on d.text = f.text",
+            &["d.n"],
+        ),
+        (
+            "left join dimension d on d.id = f.medium left join dimension e on e.id = d.small",
+            &["e.text", "d.text"],
+        ),
+    ];
+    let conditions = [
+        "f.small > 0",
+        "f.medium between -100 and 250",
+        "f.money <= 31000.005",
+        "f.money > 0",
+        "f.flag",
+        "f.text <> '3 and more text'",
+        "f.text like '%1%'",
+        "f.small in (1, 2, 5)",
+        "f.medium is null",
+        "f.weight < 200",
+        "f.moment >= timestamp '1970-01-01 00:00:01'",
+        "f.small < f.medium",
+        "f.id % 7 = 0",
+        "f.sparse < 0 or f.flag",
+    ];
+    let keys = [
+        "f.small",
+        "f.medium",
+        "f.sparse",
+        "f.text",
+        "f.flag",
+        "date_trunc('hour', f.moment)",
+        "upper(f.text)",
+        "f.id",
+    ];
+    let aggregates = [
+        "count(*)",
+        "count(f.money)",
+        "count(f.text)",
+        "sum(f.small)",
+        "sum(f.money)",
+        "sum(f.sparse)",
+        "avg(f.money)",
+        "sum(f.weight)",
+        "avg(f.weight)",
+        "min(f.money)",
+        "max(f.moment)",
+        "max(f.text)",
+        "min(f.weight)",
+        "count(*) filter (where f.flag)",
+        "sum(f.money) filter (where f.small > 1)",
+        "bool_or(f.flag) filter (where f.small > 0)",
+        "sum(case when f.small > f.medium then 1 else 0 end)",
+        "count(distinct f.medium)",
+    ];
+    let mut random = StdRng::seed_from_u64(5);
+    let mut cluster = Cluster::start();
+    for _ in 0..6 {
+        let tables = create_tables(&mut random);
+        for &(join, attributes) in joins.iter().cycle().take(21) {
+            let mut sample = |items: &[&'static str], counts| {
+                let count = random.random_range(counts);
+                items.sample(&mut random, count).copied().collect::<Vec<_>>()
+            };
+            let group_keys = [sample(&keys, 0..=2), sample(attributes, 0..=1)].concat();
+            let outputs =
+                [group_keys.clone(), vec!["sum(f.medium)"], sample(&aggregates, 0..=3)].concat();
+            let mut filter = vec!["true".to_owned()];
+            filter.extend(
+                sample(&conditions, 0..=2).iter().map(|condition| format!("({condition})")),
+            );
+            filter.extend(
+                sample(attributes, 0..=1)
+                    .iter()
+                    .map(|attribute| format!("({attribute}) is not null")),
+            );
+            let group_by = if group_keys.is_empty() {
+                String::new()
+            } else {
+                format!("group by {}", group_keys.join(", "))
+            };
+            let sql = format!(
+                "select {} from facts f {join} where {} {group_by}",
+                outputs.join(", "),
+                filter.join(" and ")
+            );
+            let is_fused = check_query(&mut cluster, &tables, &sql).await;
+            // The optimiser may build on the facts, or remove them, if the query has a join.
+            assert!(is_fused || !join.is_empty(), "{sql}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn fuses_lookups_and_declines_the_rest() {
+    let (tables, mut cluster) = (create_tables(&mut StdRng::seed_from_u64(6)), Cluster::start());
+    let cases = [
+        (true, "select count(f.id), max(d.text) from facts f join dimension d on d.id = f.medium"),
+        (
+            true,
+            "select sum(f.money * d.small) from facts f left join dimension d on d.id = f.medium",
+        ),
+        (true, "select count(id) from facts f where small in (select small from dimension)"),
+        (
+            true,
+            "select count(id) from facts f where not exists (select 1 from dimension where text = f.text)",
+        ),
+        (true, "select small, count(distinct text) from facts group by small"),
+        // The division fails only for rows that the filter removes.
+        (false, "select sum(1000 / id) from facts where id > 0"),
+        (false, "select count(f.id) from facts f join dimension d on d.small = f.small"),
+        (false, "select weight, count(*) from facts group by weight"),
+        (false, "select sum(id + 9000000000000000000) from facts"),
+        (false, "select count(id) from facts where random() < 2"),
+    ];
+    for (expected, sql) in cases {
+        assert_eq!(check_query(&mut cluster, &tables, sql).await, expected, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn sums_beyond_64_bits() {
+    let (tables, mut cluster) = (create_tables(&mut StdRng::seed_from_u64(7)), Cluster::start());
+    let sql = "select sum(id + 30000000000000000), sum(-30000000000000000 - id) from facts";
+    assert!(check_query(&mut cluster, &tables, sql).await);
+}

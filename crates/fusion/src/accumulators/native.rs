@@ -1,0 +1,250 @@
+//! `count`, `sum`, `avg`, `min` and `max`, computed on codes.
+//!
+//! Each has two loops: a reduction that the compiler vectorises, for rows of one group, and a
+//! scatter for rows of many.
+
+use std::iter::zip;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Decimal128Array, Float64Array, Int64Array, UInt64Array};
+use arrow::buffer::NullBuffer;
+use arrow::datatypes::DataType;
+use datafusion::common::Result;
+use shoal_vector::loops::{fold_pairs, sum_floats};
+use shoal_vector::{
+    Code, CodedVector, Selection, Values, Vector, create_integer_array, with_codes,
+};
+
+use crate::decline;
+use crate::groups::Assignment;
+use crate::program::NativeFunction;
+
+pub(super) const MAX_BYTES_PER_GROUP: usize = 40;
+
+pub(super) struct NativeAccumulator {
+    function: NativeFunction,
+    null_counts: Vec<i64>,
+    state: State,
+}
+
+enum State {
+    None,
+    IntegerSums(IntegerSums),
+    FloatSums(Vec<f64>),
+    Extrema(Vec<i64>),
+}
+
+impl NativeAccumulator {
+    pub(super) fn new(function: NativeFunction) -> Self {
+        let state = match function {
+            NativeFunction::Count => State::None,
+            NativeFunction::SumIntegers => State::IntegerSums(IntegerSums::default()),
+            NativeFunction::SumFloats | NativeFunction::AverageFloats => {
+                State::FloatSums(Vec::new())
+            }
+            NativeFunction::Min | NativeFunction::Max => State::Extrema(Vec::new()),
+        };
+        Self { function, null_counts: Vec::new(), state }
+    }
+
+    pub(super) fn add_values(
+        &mut self,
+        vector: &Vector,
+        selection: &Selection,
+        assignment: &Assignment,
+        group_count: usize,
+    ) -> Result<()> {
+        let vector = vector.as_coded().ok_or_else(|| decline("an argument has no coded form"))?;
+        let input = Input { selection, assignment };
+        self.null_counts.resize(group_count + 1, 0);
+        if vector.has_nulls {
+            with_codes!(&vector.codes, |codes| {
+                input.reduce(
+                    &mut self.null_counts,
+                    codes,
+                    0,
+                    |code| i64::from(code == 0),
+                    i64::wrapping_add,
+                );
+            });
+        }
+        match (&mut self.state, &vector.values) {
+            (State::None, _) => {}
+            (State::IntegerSums(sums), &Values::Integers { base }) => {
+                sums.add_values(vector, base, &input, group_count)?
+            }
+            (State::FloatSums(sums), Values::Floats(values)) => {
+                sums.resize(group_count + 1, 0.0);
+                match assignment {
+                    Assignment::Single(group) => {
+                        sums[*group] += sum_floats(values, &selection.get_mask())
+                    }
+                    Assignment::Each(groups) => {
+                        scatter(sums, groups, values, |sum, value| sum + value)
+                    }
+                }
+            }
+            (State::Extrema(extrema), &Values::Integers { base })
+                if self.function == NativeFunction::Min =>
+            {
+                extrema.resize(group_count + 1, i64::MAX);
+                input.reduce_integers(extrema, vector, base, i64::MAX, i64::min);
+            }
+            (State::Extrema(extrema), &Values::Integers { base }) => {
+                extrema.resize(group_count + 1, i64::MIN);
+                input.reduce_integers(extrema, vector, base, i64::MIN, i64::max);
+            }
+            _ => return Err(decline("an argument has another form than its type")),
+        }
+        Ok(())
+    }
+
+    /// Returns the number of NULL arguments in each group, from group 1 on.
+    pub(super) fn get_null_counts(&self) -> &[i64] {
+        &self.null_counts[1..]
+    }
+
+    /// `counts` are the numbers of arguments that were not NULL, and `data_type` is that of the
+    /// first state.
+    pub(super) fn finish(self, counts: Vec<i64>, data_type: &DataType) -> Result<Vec<ArrayRef>> {
+        let nulls = Some(counts.iter().map(|&count| count > 0).collect::<NullBuffer>());
+        let value: ArrayRef = match self.state {
+            State::None => return Ok(vec![Arc::new(Int64Array::from(counts))]),
+            State::FloatSums(sums) => {
+                Arc::new(Float64Array::new(sums[1..].to_vec().into(), nulls.clone()))
+            }
+            State::Extrema(extrema) => {
+                create_integer_array(data_type, &extrema[1..], nulls.clone(), |value| value)?
+            }
+            State::IntegerSums(sums) => match (sums.finish(), data_type) {
+                (sums, DataType::Decimal128(..)) => Arc::new(
+                    Decimal128Array::new(sums.into(), nulls.clone())
+                        .with_data_type(data_type.clone()),
+                ),
+                // DataFusion's sum wraps too. The binder widens any argument for which it could.
+                (sums, _) => {
+                    create_integer_array(data_type, &sums, nulls.clone(), |sum| sum as i64)?
+                }
+            },
+        };
+        if self.function != NativeFunction::AverageFloats {
+            return Ok(vec![value]);
+        }
+        // The final aggregate would divide by a count of 0 that is not NULL.
+        let counts = counts.iter().map(|&count| count as u64).collect();
+        Ok(vec![Arc::new(UInt64Array::new(counts, nulls)), value])
+    }
+}
+
+/// Sums in 64 bits, and moves them to 128 before they could overflow.
+#[derive(Default)]
+struct IntegerSums {
+    recent: Vec<i64>,
+    /// No element of `recent` is further from zero.
+    recent_bound: u64,
+    totals: Vec<i128>,
+}
+
+impl IntegerSums {
+    fn add_values(
+        &mut self,
+        vector: &CodedVector,
+        base: i64,
+        input: &Input,
+        group_count: usize,
+    ) -> Result<()> {
+        let max_magnitude =
+            base.unsigned_abs().max(base.wrapping_add_unsigned(vector.max_code).unsigned_abs());
+        let bound = max_magnitude.saturating_mul(vector.codes.get_count() as u64);
+        if bound > i64::MAX as u64 {
+            return Err(decline("the sum of one segment may exceed 64 bits"));
+        }
+        if self.recent_bound + bound > i64::MAX as u64 {
+            self.move_to_totals();
+        }
+        self.recent_bound += bound;
+        self.recent.resize(group_count + 1, 0);
+        input.reduce_integers(&mut self.recent, vector, base, 0, i64::wrapping_add);
+        Ok(())
+    }
+
+    fn move_to_totals(&mut self) {
+        self.totals.resize(self.recent.len(), 0);
+        for (total, recent) in zip(&mut self.totals, &mut self.recent) {
+            *total += i128::from(std::mem::take(recent));
+        }
+        self.recent_bound = 0;
+    }
+
+    fn finish(mut self) -> Vec<i128> {
+        self.move_to_totals();
+        self.totals.split_off(1)
+    }
+}
+
+/// Which rows count, and for which groups.
+struct Input<'a> {
+    selection: &'a Selection,
+    assignment: &'a Assignment,
+}
+
+impl Input<'_> {
+    /// Combines each group's state with the integers of its rows. A NULL counts as `identity`.
+    fn reduce_integers(
+        &self,
+        states: &mut [i64],
+        vector: &CodedVector,
+        base: i64,
+        identity: i64,
+        combine: impl Fn(i64, i64) -> i64 + Copy,
+    ) {
+        with_codes!(&vector.codes, |codes| if vector.has_nulls {
+            let decode = move |code| {
+                if code == 0 { identity } else { base.wrapping_add_unsigned(Code::widen(code)) }
+            };
+            self.reduce(states, codes, identity, decode, combine);
+        } else {
+            self.reduce(
+                states,
+                codes,
+                identity,
+                move |code| base.wrapping_add_unsigned(code.widen()),
+                combine,
+            );
+        });
+    }
+
+    fn reduce<C: Code>(
+        &self,
+        states: &mut [i64],
+        codes: &[C],
+        identity: i64,
+        decode: impl Fn(C) -> i64 + Copy,
+        combine: impl Fn(i64, i64) -> i64 + Copy,
+    ) {
+        match self.assignment {
+            Assignment::Single(group) => {
+                let add_row = move |state, code, is_selected| {
+                    combine(state, if is_selected { decode(code) } else { identity })
+                };
+                states[*group] =
+                    fold_pairs(codes, &self.selection.get_mask(), states[*group], add_row);
+            }
+            Assignment::Each(groups) => {
+                scatter(states, groups, codes, move |state, code| combine(state, decode(code)))
+            }
+        }
+    }
+}
+
+fn scatter<S: Copy, T: Copy>(
+    states: &mut [S],
+    groups: &[u32],
+    values: &[T],
+    update: impl Fn(S, T) -> S,
+) {
+    for (&group, &value) in zip(groups, values) {
+        let state = &mut states[group as usize];
+        *state = update(*state, value);
+    }
+}

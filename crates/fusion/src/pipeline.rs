@@ -1,0 +1,119 @@
+//! Flattens filters, projections and joins into expressions over their inputs.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::datatypes::FieldRef;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{JoinType, NullEquality, Result};
+use datafusion::physical_expr::expressions::Column;
+use datafusion::physical_expr::{PhysicalExprRef, split_conjunction};
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::joins::HashJoinExec;
+use datafusion::physical_plan::projection::ProjectionExec;
+use shoal_scan::{RowExpression, ScanSpec, TableScanExec};
+
+use crate::decline;
+
+/// A plan as a function of each row of its scan. That holds because no join may repeat a row.
+pub(crate) struct Pipeline {
+    pub(crate) spec: Arc<ScanSpec>,
+    /// What the expressions refer to: the scan's columns, then each join's build columns.
+    pub(crate) fields: Vec<FieldRef>,
+    pub(crate) joins: Vec<PipelineJoin>,
+    /// A row is in the output if it passes the joins and all of these are true.
+    pub(crate) conditions: Vec<PhysicalExprRef>,
+    outputs: Vec<PhysicalExprRef>,
+}
+
+pub(crate) struct PipelineJoin {
+    pub(crate) join_type: JoinType,
+    pub(crate) probe_key: PhysicalExprRef,
+    /// It refers to the build side's own schema.
+    pub(crate) build_key: PhysicalExprRef,
+    /// The build columns among the pipeline's fields.
+    pub(crate) field_indices: Range<usize>,
+}
+
+impl Pipeline {
+    pub(crate) fn flatten(plan: &Arc<dyn ExecutionPlan>) -> Result<Self> {
+        if plan.fetch().is_some() {
+            Err(decline("an operator has a limit"))
+        } else if let Some(scan) = plan.downcast_ref::<TableScanExec>() {
+            let (spec, fields) = (scan.get_spec().clone(), plan.schema().fields().to_vec());
+            let outputs = create_columns(0..fields.len());
+            Ok(Self { spec, fields, joins: Vec::new(), conditions: Vec::new(), outputs })
+        } else if let Some(filter) = plan.downcast_ref::<FilterExec>() {
+            let mut pipeline = Self::flatten(filter.input())?;
+            for conjunct in split_conjunction(filter.predicate()) {
+                pipeline.conditions.push(pipeline.resolve(conjunct)?);
+            }
+            Ok(pipeline.project(filter.projection().as_deref()))
+        } else if let Some(projection) = plan.downcast_ref::<ProjectionExec>() {
+            let pipeline = Self::flatten(projection.input())?;
+            let outputs = projection.expr().iter().map(|output| pipeline.resolve(&output.expr));
+            Ok(Self { outputs: outputs.collect::<Result<_>>()?, ..pipeline })
+        } else if let Some(join) = plan.downcast_ref::<HashJoinExec>() {
+            Self::flatten(join.right())?.add_join(join)
+        } else {
+            Err(decline("an operator is not a filter, a projection or a hash join"))
+        }
+    }
+
+    /// Rewrites an expression over the pipeline's output as one over its fields.
+    pub(crate) fn resolve(&self, expression: &PhysicalExprRef) -> Result<PhysicalExprRef> {
+        RowExpression::check_support(expression)?;
+        let resolved = expression.clone().transform_up(|node| {
+            Ok(match node.downcast_ref::<Column>() {
+                Some(column) => Transformed::yes(self.outputs[column.index()].clone()),
+                None => Transformed::no(node),
+            })
+        })?;
+        // Substitution can grow an expression exponentially in the number of projections.
+        RowExpression::check_support(&resolved.data)?;
+        Ok(resolved.data)
+    }
+
+    fn add_join(mut self, join: &HashJoinExec) -> Result<Self> {
+        use JoinType::{Inner, Right, RightAnti, RightSemi};
+        let [(build_key, probe_key)] = join.on() else {
+            return Err(decline("a join has several keys"));
+        };
+        if !matches!(join.join_type, Inner | Right | RightSemi | RightAnti)
+            || join.filter.is_some()
+            || join.null_aware
+            || join.null_equality != NullEquality::NullEqualsNothing
+            || build_key.data_type(&join.left.schema())?
+                != probe_key.data_type(&join.right.schema())?
+        {
+            return Err(decline("a join is not a lookup of each probe row"));
+        }
+        let first_index = self.fields.len();
+        self.fields.extend_from_slice(join.left.schema().fields());
+        let field_indices = first_index..self.fields.len();
+        let probe_key = self.resolve(probe_key)?;
+        if matches!(join.join_type, Inner | Right) {
+            self.outputs.splice(..0, create_columns(field_indices.clone()));
+        }
+        let build_key = build_key.clone();
+        self.joins.push(PipelineJoin {
+            join_type: join.join_type,
+            probe_key,
+            build_key,
+            field_indices,
+        });
+        Ok(self.project(join.projection.as_deref()))
+    }
+
+    fn project(mut self, indices: Option<&[usize]>) -> Self {
+        if let Some(indices) = indices {
+            self.outputs = indices.iter().map(|&index| self.outputs[index].clone()).collect();
+        }
+        self
+    }
+}
+
+pub(crate) fn create_columns(indices: impl IntoIterator<Item = usize>) -> Vec<PhysicalExprRef> {
+    indices.into_iter().map(|index| Arc::new(Column::new("", index)) as _).collect()
+}

@@ -1,0 +1,221 @@
+//! Compiles a partial aggregate and the pipeline below it.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef};
+use datafusion::common::{JoinType, Result};
+use datafusion::physical_expr::PhysicalExprRef;
+use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
+use datafusion::physical_expr::expressions::{CaseExpr, Literal};
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
+use shoal_scan::{RowExpression, SegmentExpression, SegmentFilter};
+
+use crate::decline;
+use crate::pipeline::{Pipeline, create_columns};
+
+pub(crate) struct Program {
+    /// The conditions on the scan's columns alone.
+    pub(crate) filter: SegmentFilter,
+    pub(crate) joins: Vec<Join>,
+    pub(crate) keys: Vec<Operand>,
+    pub(crate) aggregates: Vec<Aggregate>,
+    /// The keys, then the state of each aggregate.
+    pub(crate) schema: SchemaRef,
+}
+
+pub(crate) struct Join {
+    pub(crate) join_type: JoinType,
+    pub(crate) probe_key: Operand,
+    pub(crate) build_key: PhysicalExprRef,
+    /// The index among the pipeline's fields of the first build column.
+    pub(crate) first_field_index: usize,
+    /// The functions of a build row that the program needs.
+    pub(crate) attributes: Vec<RowExpression>,
+    /// The conditions that can be tested once this join and those below it are done.
+    pub(crate) conditions: Vec<Operand>,
+}
+
+/// An expression, placed where it is cheapest to evaluate.
+pub(crate) enum Operand {
+    /// It reads the scan alone, and is cached for each segment.
+    Scan(SegmentExpression),
+    /// It reads one build side alone, and is evaluated once for each build row.
+    Attribute { join_index: usize, attribute_index: usize },
+    /// It reads several inputs, and is evaluated for each row.
+    Mixed { expression: RowExpression, inputs: Vec<Operand> },
+}
+
+pub(crate) enum Aggregate {
+    CountRows,
+    /// An aggregate that ignores NULLs and has loops of its own. Its `FILTER` is part of the operand.
+    Native(NativeFunction, Operand),
+    /// An aggregate that DataFusion accumulates.
+    General {
+        function: Arc<AggregateFunctionExpr>,
+        arguments: Vec<Operand>,
+        filter: Option<Operand>,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum NativeFunction {
+    Count,
+    SumIntegers,
+    SumFloats,
+    AverageFloats,
+    Min,
+    Max,
+}
+
+impl Program {
+    pub(crate) fn compile(plan: &Arc<dyn ExecutionPlan>) -> Result<Self> {
+        let aggregate = (plan.downcast_ref::<AggregateExec>())
+            .filter(|aggregate| *aggregate.mode() == AggregateMode::Partial)
+            .filter(|aggregate| !aggregate.group_expr().has_grouping_set())
+            .ok_or_else(|| decline("the root is not a partial aggregate without grouping sets"))?;
+        let pipeline = Pipeline::flatten(aggregate.input())?;
+        let mut compiler = Compiler { pipeline: &pipeline, joins: Vec::new() };
+
+        for join in &pipeline.joins {
+            let probe_key = compiler.place_operand(&join.probe_key)?;
+            compiler.joins.push(Join {
+                join_type: join.join_type,
+                probe_key,
+                build_key: join.build_key.clone(),
+                first_field_index: join.field_indices.start,
+                attributes: Vec::new(),
+                conditions: Vec::new(),
+            });
+        }
+        let mut scan_conditions = Vec::new();
+        for condition in &pipeline.conditions {
+            let expression = RowExpression::new(condition, &pipeline.fields)?;
+            match compiler.list_sources(&expression).max().flatten() {
+                None => scan_conditions.push(condition.clone()),
+                Some(join_index) => {
+                    let operand = compiler.place_operand(condition)?;
+                    compiler.joins[join_index].conditions.push(operand);
+                }
+            }
+        }
+        let keys = compiler.compile_operands(&aggregate.group_expr().input_exprs())?;
+        let functions = aggregate.aggr_expr().iter().zip(aggregate.filter_expr());
+        let input_schema = aggregate.input().schema();
+        let aggregates = functions
+            .map(|(function, filter)| {
+                compiler.compile_aggregate(function, filter.as_ref(), &input_schema)
+            })
+            .collect::<Result<_>>()?;
+        let filter = SegmentFilter::new(&scan_conditions, &pipeline.spec)?;
+        Ok(Self { filter, joins: compiler.joins, keys, aggregates, schema: plan.schema() })
+    }
+}
+
+struct Compiler<'a> {
+    pipeline: &'a Pipeline,
+    joins: Vec<Join>,
+}
+
+impl Compiler<'_> {
+    fn compile_aggregate(
+        &mut self,
+        function: &Arc<AggregateFunctionExpr>,
+        filter: Option<&PhysicalExprRef>,
+        input_schema: &Schema,
+    ) -> Result<Aggregate> {
+        if !function.order_bys().is_empty() {
+            return Err(decline("an aggregate depends on the order of its input"));
+        }
+        let arguments = function.expressions();
+        if let [argument] = &arguments[..]
+            && let Some(native) = choose_native_function(
+                function,
+                &argument.data_type(input_schema)?,
+                &function.state_fields()?,
+            )
+        {
+            let is_constant =
+                argument.downcast_ref::<Literal>().is_some_and(|it| !it.value().is_null());
+            let argument = match filter {
+                None if native == NativeFunction::Count && is_constant => {
+                    return Ok(Aggregate::CountRows);
+                }
+                None => argument.clone(),
+                Some(filter) => Arc::new(CaseExpr::try_new(
+                    None,
+                    vec![(filter.clone(), argument.clone())],
+                    None,
+                )?),
+            };
+            return Ok(Aggregate::Native(native, self.compile_operand(&argument)?));
+        }
+        Ok(Aggregate::General {
+            function: function.clone(),
+            arguments: self.compile_operands(&arguments)?,
+            filter: filter.map(|filter| self.compile_operand(filter)).transpose()?,
+        })
+    }
+
+    fn compile_operands(&mut self, expressions: &[PhysicalExprRef]) -> Result<Vec<Operand>> {
+        expressions.iter().map(|expression| self.compile_operand(expression)).collect()
+    }
+
+    /// Compiles an expression over the pipeline's output.
+    fn compile_operand(&mut self, expression: &PhysicalExprRef) -> Result<Operand> {
+        self.place_operand(&self.pipeline.resolve(expression)?)
+    }
+
+    /// Compiles an expression over the pipeline's fields.
+    fn place_operand(&mut self, resolved: &PhysicalExprRef) -> Result<Operand> {
+        let expression = RowExpression::new(resolved, &self.pipeline.fields)?;
+        let mut sources: Vec<_> = self.list_sources(&expression).collect();
+        sources.dedup();
+        Ok(match sources[..] {
+            [] | [None] => {
+                Operand::Scan(SegmentExpression::new_cached(resolved, &self.pipeline.spec)?)
+            }
+            [Some(join_index)] => {
+                let attributes = &mut self.joins[join_index].attributes;
+                attributes.push(expression);
+                Operand::Attribute { join_index, attribute_index: attributes.len() - 1 }
+            }
+            _ => {
+                let columns = create_columns(expression.get_input_indices().iter().copied());
+                let inputs = columns.iter().map(|column| self.place_operand(column));
+                Operand::Mixed { inputs: inputs.collect::<Result<_>>()?, expression }
+            }
+        })
+    }
+
+    /// Returns the join that provides each input of `expression`, or `None` for the scan.
+    fn list_sources(&self, expression: &RowExpression) -> impl Iterator<Item = Option<usize>> {
+        let joins = &self.pipeline.joins;
+        let indices = expression.get_input_indices().iter();
+        indices.map(|index| joins.iter().position(|join| join.field_indices.contains(index)))
+    }
+}
+
+fn choose_native_function(
+    function: &AggregateFunctionExpr,
+    argument_type: &DataType,
+    state_fields: &[FieldRef],
+) -> Option<NativeFunction> {
+    use DataType::{Date32, Decimal128, Float64, Int16, Int32, Int64, Timestamp, UInt64};
+    let state_types: Vec<_> = state_fields.iter().map(|field| field.data_type()).collect();
+    let is_integral =
+        matches!(argument_type, Int16 | Int32 | Int64 | Date32 | Timestamp(..) | Decimal128(..));
+    Some(match (function.fun().name(), argument_type, &state_types[..]) {
+        _ if function.is_distinct() => return None,
+        ("count", _, [Int64]) if is_integral || *argument_type == Float64 => NativeFunction::Count,
+        ("sum", Int64, [Int64]) => NativeFunction::SumIntegers,
+        ("sum", Decimal128(_, scale), [Decimal128(_, sum_scale)]) if scale == sum_scale => {
+            NativeFunction::SumIntegers
+        }
+        ("sum", Float64, [Float64]) => NativeFunction::SumFloats,
+        ("avg", Float64, [UInt64, Float64]) => NativeFunction::AverageFloats,
+        ("min", _, [_]) if is_integral => NativeFunction::Min,
+        ("max", _, [_]) if is_integral => NativeFunction::Max,
+        _ => return None,
+    })
+}

@@ -1,0 +1,173 @@
+//! Evaluates DataFusion's expressions on vectors.
+//!
+//! No function is written twice. Speed comes from calling DataFusion on fewer rows, once for each
+//! distinct value of a column, or not at all, because the result for a segment is cached.
+
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Result, not_impl_err};
+use datafusion::physical_expr::expressions::{
+    BinaryExpr, CaseExpr, CastExpr, Column, InListExpr, IsNotNullExpr, IsNullExpr, LikeExpr,
+    Literal, NegativeExpr, NotExpr, TryCastExpr,
+};
+use datafusion::physical_expr::{PhysicalExprRef, ScalarFunctionExpr};
+use datafusion_proto::physical_plan::DefaultPhysicalExtensionCodec;
+use datafusion_proto::physical_plan::to_proto::serialize_physical_expr;
+use prost::Message;
+use shoal_vector::Vector;
+
+use crate::cache::compute_hash;
+use crate::{ScanContext, ScanSpec, Segment};
+
+/// Evaluating on a column's domain pays if the column has this many times more rows.
+const MIN_ROWS_PER_CODE: usize = 2;
+/// A larger expression is not compiled, which also bounds the depth of recursion.
+const MAX_NODE_COUNT: usize = 2048;
+
+/// A function of some columns of one row.
+///
+/// It may be evaluated on rows or values that the query never reaches. An error therefore means
+/// only that the caller must compute the result in another way.
+#[derive(Debug)]
+pub struct RowExpression {
+    /// It refers to the columns in `schema`.
+    expression: PhysicalExprRef,
+    schema: SchemaRef,
+    input_indices: Vec<usize>,
+}
+
+impl RowExpression {
+    /// Compiles `expression`, which refers to `fields`. It fails if the expression is volatile or
+    /// has a node that is not known to depend on its children alone.
+    pub fn new(expression: &PhysicalExprRef, fields: &[Arc<Field>]) -> Result<Self> {
+        Self::check_support(expression)?;
+        let mut input_indices = Vec::new();
+        let renumbered = expression.clone().transform_up(|node| {
+            let Some(column) = node.downcast_ref::<Column>() else {
+                return Ok(Transformed::no(node));
+            };
+            let index = input_indices.iter().position(|&index| index == column.index());
+            let index = index.unwrap_or_else(|| {
+                input_indices.push(column.index());
+                input_indices.len() - 1
+            });
+            Ok(Transformed::yes(Arc::new(Column::new("", index)) as _))
+        })?;
+        let create_field = |&index: &usize| Field::new("", fields[index].data_type().clone(), true);
+        let schema =
+            Arc::new(Schema::new(input_indices.iter().map(create_field).collect::<Vec<_>>()));
+        Ok(Self { expression: renumbered.data, schema, input_indices })
+    }
+
+    /// Fails if [`Self::new`] would.
+    pub fn check_support(expression: &PhysicalExprRef) -> Result<()> {
+        let mut node_count = 0;
+        let check_node = |node: &PhysicalExprRef| {
+            node_count += usize::from(!node.is::<Literal>());
+            if node_count > MAX_NODE_COUNT || !is_pure(node) {
+                return not_impl_err!("the expression cannot be evaluated on vectors");
+            }
+            Ok(TreeNodeRecursion::Continue)
+        };
+        expression.apply(check_node).map(drop)
+    }
+
+    /// Returns the indices among the original fields of the columns that the expression reads.
+    pub fn get_input_indices(&self) -> &[usize] {
+        &self.input_indices
+    }
+
+    /// Evaluates the expression. `inputs` correspond to [`Self::get_input_indices`].
+    pub fn evaluate(&self, inputs: &[Vector], row_count: usize) -> Result<Vector> {
+        match self.evaluate_cheaply(inputs) {
+            Some(vector) => Ok(vector),
+            None => self.evaluate_rows(inputs, row_count),
+        }
+    }
+
+    /// Evaluates the expression if it is a column, or a function of one that has few codes.
+    fn evaluate_cheaply(&self, inputs: &[Vector]) -> Option<Vector> {
+        let [input] = inputs else { return None };
+        if self.expression.is::<Column>() {
+            return Some(input.clone());
+        }
+        let input = input.as_coded()?;
+        let domain = input.list_domain(input.codes.get_count() / MIN_ROWS_PER_CODE)?;
+        let results = self.evaluate_rows(&[domain], input.max_code as usize + 1).ok()?;
+        results.encode_strings().take_rows(&input.codes).ok()
+    }
+
+    fn evaluate_rows(&self, inputs: &[Vector], row_count: usize) -> Result<Vector> {
+        let columns = inputs.iter().map(Vector::to_array).collect::<Result<_, _>>()?;
+        let options = RecordBatchOptions::new().with_row_count(Some(row_count));
+        let batch = RecordBatch::try_new_with_options(self.schema.clone(), columns, &options)?;
+        Ok(Vector::from_array(&self.expression.evaluate(&batch)?.into_array(row_count)?))
+    }
+}
+
+fn is_pure(node: &PhysicalExprRef) -> bool {
+    macro_rules! is_one_of {
+        ($($kind:ty),*) => { $(node.is::<$kind>())||* };
+    }
+    is_one_of!(Column, Literal, BinaryExpr, CaseExpr, CastExpr, TryCastExpr, InListExpr, LikeExpr)
+        || is_one_of!(IsNullExpr, IsNotNullExpr, NegativeExpr, NotExpr)
+        || node.is::<ScalarFunctionExpr>() && !node.is_volatile_node()
+}
+
+/// A [`RowExpression`] over the columns of a scan.
+#[derive(Debug)]
+pub struct SegmentExpression {
+    expression: RowExpression,
+    /// A hash of the expression and of the columns that it reads, if its results are cached.
+    definition: Option<u128>,
+}
+
+impl SegmentExpression {
+    /// Compiles an expression whose result is cached for each segment.
+    ///
+    /// Dashboards vary the literals in their filters far more than what they select or group by,
+    /// so a key such as `date_trunc('day', created_at)` is computed once for all their queries.
+    pub fn new_cached(expression: &PhysicalExprRef, spec: &ScanSpec) -> Result<Self> {
+        let Self { expression, .. } = Self::new_uncached(expression, spec)?;
+        if expression.expression.is::<Column>() {
+            return Ok(Self { expression, definition: None });
+        }
+        // The encoding that carried the expression here is complete. Its `Hash` need not be.
+        let encoded =
+            serialize_physical_expr(&expression.expression, &DefaultPhysicalExtensionCodec {})?;
+        let inputs = expression.input_indices.iter();
+        let inputs: Vec<_> =
+            inputs.map(|&index| spec.hash_column(spec.schema.field(index))).collect();
+        Ok(Self { definition: Some(compute_hash((encoded.encode_to_vec(), inputs))), expression })
+    }
+
+    pub(crate) fn new_uncached(expression: &PhysicalExprRef, spec: &ScanSpec) -> Result<Self> {
+        Ok(Self {
+            expression: RowExpression::new(expression, spec.schema.fields())?,
+            definition: None,
+        })
+    }
+
+    /// Evaluates the expression on all rows of `segment`, selected or not.
+    pub fn evaluate(&self, context: &ScanContext, segment: &Segment) -> Result<Vector> {
+        let compute = || {
+            self.expression.evaluate(&self.list_inputs(segment), segment.selection.get_row_count())
+        };
+        match self.definition {
+            Some(definition) => segment.get_or_derive_vector(context, definition, compute),
+            None => compute(),
+        }
+    }
+
+    /// Evaluates the expression if that takes no work for each row but a table lookup.
+    pub(crate) fn evaluate_cheaply(&self, segment: &Segment) -> Option<Vector> {
+        self.expression.evaluate_cheaply(&self.list_inputs(segment))
+    }
+
+    fn list_inputs(&self, segment: &Segment) -> Vec<Vector> {
+        self.expression.input_indices.iter().map(|&index| segment.columns[index].clone()).collect()
+    }
+}

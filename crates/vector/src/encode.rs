@@ -1,0 +1,158 @@
+//! Converts Arrow arrays to vectors.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, Float64Array, StringViewArray, StringViewBuilder};
+use arrow::compute::cast;
+use arrow::datatypes::DataType;
+use rustc_hash::FxHashMap;
+
+use crate::decode::IntegerLayout;
+use crate::loops::{fold_pairs, fold_values, map_values, update_pairs};
+use crate::selection::unpack_mask;
+use crate::{Code, CodedVector, Codes, Values, Vector};
+
+/// Strings are worth a dictionary if each occurs this often on average.
+const MIN_STRING_REPETITIONS: usize = 4;
+/// Strings of which there are this few get a dictionary however few rows there are.
+const SMALL_DICTIONARY_LENGTH: usize = 256;
+/// A string view holds a string of up to this length itself.
+const MAX_INLINE_BYTES: u32 = 12;
+
+impl Vector {
+    /// Encodes `array` in its most compact form.
+    pub fn from_array(array: &ArrayRef) -> Self {
+        let max_string_count = (array.len() / MIN_STRING_REPETITIONS).max(SMALL_DICTIONARY_LENGTH);
+        encode_array(array, max_string_count)
+            .map_or_else(|| Self::Plain(array.clone()), Self::Coded)
+    }
+
+    /// Returns this vector with a dictionary if it holds strings, however distinct they are.
+    pub fn encode_strings(self) -> Self {
+        match &self {
+            Self::Plain(array) => encode_array(array, usize::MAX).map_or(self, Self::Coded),
+            Self::Coded(_) => self,
+        }
+    }
+}
+
+fn encode_array(array: &ArrayRef, max_string_count: usize) -> Option<CodedVector> {
+    let nulls = array.nulls().filter(|nulls| nulls.null_count() > 0);
+    let validity = nulls.map(|nulls| unpack_mask(nulls.inner()));
+    let validity = validity.as_deref();
+    let (codes, max_code, values) = match array.data_type() {
+        DataType::Float64 => encode_floats(array.as_primitive(), validity),
+        DataType::Utf8 | DataType::Utf8View => {
+            let strings = cast(array, &DataType::Utf8View).ok()?;
+            encode_strings(strings.as_string_view(), validity, max_string_count)?
+        }
+        data_type => {
+            let (data, length) = (array.to_data(), array.len());
+            match IntegerLayout::from_data_type(data_type)? {
+                IntegerLayout::Bit => {
+                    encode_integers(&unpack_mask(array.as_boolean().values()), validity)
+                }
+                IntegerLayout::I16 => encode_integers(&data.buffer::<i16>(0)[..length], validity),
+                IntegerLayout::I32 => encode_integers(&data.buffer::<i32>(0)[..length], validity),
+                IntegerLayout::I64 => encode_integers(&data.buffer::<i64>(0)[..length], validity),
+                IntegerLayout::I128 => {
+                    // `i64::MIN` has no code, so it makes the whole array plain.
+                    let narrow = |value: i128| i64::try_from(value).unwrap_or(i64::MIN);
+                    encode_integers(&map_values(&data.buffer(0)[..length], narrow), validity)
+                }
+            }?
+        }
+    };
+    let data_type = array.data_type().clone();
+    Some(CodedVector { data_type, codes, has_nulls: nulls.is_some(), max_code, values })
+}
+
+/// The codes, the greatest of them, and their meaning.
+type Encoding = (Codes, u64, Values);
+
+fn encode_integers<T: Copy + Into<i64>>(
+    values: &[T],
+    validity: Option<&[bool]>,
+) -> Option<Encoding> {
+    let extend_bounds = |(min, max): (i64, i64), value: T, is_valid: bool| {
+        let (low, high) =
+            if is_valid { (value.into(), value.into()) } else { (i64::MAX, i64::MIN) };
+        (min.min(low), max.max(high))
+    };
+    let no_bounds = (i64::MAX, i64::MIN);
+    let (min, max) = match validity {
+        Some(validity) => fold_pairs(values, validity, no_bounds, extend_bounds),
+        None => fold_values(values, no_bounds, |bounds, value| extend_bounds(bounds, value, true)),
+    };
+    let (base, max) = if min <= max { (min.checked_sub(1)?, max) } else { (0, 0) };
+    let max_code = max.abs_diff(base);
+    let mut codes =
+        Codes::from_values(values, max_code, move |value| value.into().wrapping_sub(base) as u64);
+    if let Some(validity) = validity {
+        codes = crate::with_codes!(codes, |codes| clear_nulls(codes.into(), validity).into());
+    }
+    Some((codes, max_code, Values::Integers { base }))
+}
+
+fn clear_nulls<T: Copy + Default>(mut values: Vec<T>, validity: &[bool]) -> Vec<T> {
+    update_pairs(&mut values, validity, |value, is_valid| {
+        *value = if is_valid { *value } else { T::default() };
+    });
+    values
+}
+
+fn encode_floats(array: &Float64Array, validity: Option<&[bool]>) -> Encoding {
+    let floats = array.values().to_vec();
+    let (codes, floats) = match validity {
+        Some(validity) => (map_values(validity, u8::from), clear_nulls(floats, validity)),
+        None => (vec![1; floats.len()], floats),
+    };
+    (codes.into(), 1, Values::Floats(floats.into()))
+}
+
+/// The dictionary is sorted, so that vectors with the same strings have the same codes.
+fn encode_strings(
+    array: &StringViewArray,
+    validity: Option<&[bool]>,
+    max_string_count: usize,
+) -> Option<Encoding> {
+    // Strings are numbered from 1 in order of appearance.
+    let mut strings = Vec::new();
+    let (mut by_view, mut by_contents) = (FxHashMap::default(), FxHashMap::default());
+    let mut numbers = vec![0_u32; array.len()];
+    for (row_index, (&view, number)) in array.views().iter().zip(&mut numbers).enumerate() {
+        if validity.is_some_and(|validity| !validity[row_index]) {
+            continue;
+        }
+        let mut add_string = || {
+            strings.push((array.value(row_index), strings.len() as u32 + 1));
+            strings.len() as u32
+        };
+        *number = if view as u32 <= MAX_INLINE_BYTES {
+            by_view
+                .get(&view)
+                .copied()
+                .unwrap_or_else(|| *by_view.entry(view).or_insert(add_string()))
+        } else {
+            *by_contents.entry(array.value(row_index)).or_insert_with(add_string)
+        };
+        if strings.len() > max_string_count {
+            return None;
+        }
+    }
+
+    strings.sort_unstable();
+    let long_bytes = by_contents.keys().map(|string| string.len()).sum::<usize>();
+    let mut dictionary = StringViewBuilder::with_capacity(strings.len() + 1)
+        .with_fixed_block_size(long_bytes.clamp(1, 1 << 20) as u32);
+    dictionary.append_value("");
+    let mut code_by_number = vec![0_u32; strings.len() + 1];
+    for (&(string, number), code) in strings.iter().zip(1..) {
+        dictionary.append_value(string);
+        code_by_number[number as usize] = code;
+    }
+    let max_code = strings.len() as u64;
+    let codes =
+        Codes::from_values(&numbers, max_code, |number| code_by_number[number as usize].widen());
+    Some((codes, max_code, Values::Strings(Arc::new(dictionary.finish()))))
+}

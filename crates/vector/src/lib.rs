@@ -1,0 +1,126 @@
+//! The format in which columns are cached, filtered and aggregated.
+//!
+//! A [`Vector`] stores one unsigned *code* for each row, in the narrowest type that holds them all.
+//! Code 0 is NULL. What the others mean depends on its [`Values`]: an offset from a base, or an
+//! index into a dictionary. A 16-byte decimal or string view thus usually shrinks to between 1 and
+//! 4 bytes, and no loop needs a validity bitmap or more than one form for all logical types.
+
+mod codes;
+mod decode;
+mod encode;
+pub mod loops;
+mod selection;
+#[cfg(test)]
+mod tests;
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, StringViewArray};
+use arrow::buffer::ScalarBuffer;
+use arrow::datatypes::DataType;
+use arrow::error::Result;
+
+pub use crate::codes::{Code, Codes};
+pub use crate::decode::create_integer_array;
+pub use crate::selection::Selection;
+
+/// A column of some rows. A clone shares its buffers.
+#[derive(Clone, Debug)]
+pub enum Vector {
+    /// Codes and their meaning.
+    Coded(CodedVector),
+    /// A column without a compact form: nested values, mostly distinct strings, huge decimals.
+    Plain(ArrayRef),
+}
+
+/// A column as one code for each row.
+#[derive(Clone, Debug)]
+pub struct CodedVector {
+    /// The type of the decoded column.
+    pub data_type: DataType,
+    /// The code of each row.
+    pub codes: Codes,
+    /// Whether a code may be 0.
+    pub has_nulls: bool,
+    /// No code is greater.
+    pub max_code: u64,
+    /// What the codes other than 0 stand for.
+    pub values: Values,
+}
+
+/// The meaning of the codes other than 0.
+#[derive(Clone, Debug)]
+pub enum Values {
+    /// `base + code` is the integer that represents a number, a date, a time or a boolean. It is
+    /// never `i64::MIN`.
+    Integers {
+        /// One less than the least value.
+        base: i64,
+    },
+    /// The code is an index into these distinct strings, of which the first is a placeholder.
+    Strings(Arc<StringViewArray>),
+    /// The code is 1, and these are the values of the rows, with 0.0 for NULL.
+    Floats(ScalarBuffer<f64>),
+}
+
+impl Vector {
+    /// Returns the coded form, if the vector has one.
+    pub fn as_coded(&self) -> Option<&CodedVector> {
+        match self {
+            Self::Coded(vector) => Some(vector),
+            Self::Plain(_) => None,
+        }
+    }
+
+    /// Returns the size of the vector's buffers.
+    pub fn get_memory_bytes(&self) -> usize {
+        let buffer_bytes = match self {
+            Self::Plain(array) => array.get_array_memory_size(),
+            Self::Coded(CodedVector { codes, values, .. }) => {
+                codes.get_memory_bytes()
+                    + match values {
+                        Values::Integers { .. } => 0,
+                        Values::Strings(strings) => strings.get_array_memory_size(),
+                        Values::Floats(floats) => floats.inner().capacity(),
+                    }
+            }
+        };
+        size_of::<Self>() + buffer_bytes
+    }
+
+    /// Returns the rows at `indices`, which must be in range.
+    pub fn take_rows(&self, indices: &Codes) -> Result<Self> {
+        Ok(match self {
+            Self::Plain(array) => Self::Plain(indices.take_from(array, None)?),
+            Self::Coded(vector) => {
+                let values = match &vector.values {
+                    Values::Floats(floats) => Values::Floats(indices.gather_from(floats).into()),
+                    values => values.clone(),
+                };
+                let codes = vector.codes.take_rows(indices);
+                Self::Coded(CodedVector { codes, values, ..vector.clone() })
+            }
+        })
+    }
+}
+
+impl CodedVector {
+    /// Returns the codes that may occur.
+    pub fn get_code_range(&self) -> RangeInclusive<u64> {
+        u64::from(!self.has_nulls)..=self.max_code
+    }
+
+    /// Returns a vector whose row `i` has the value of code `i`, unless it would have more than
+    /// `max_row_count` rows. A function of this column can be evaluated on it, once for each
+    /// distinct value, and be mapped to the rows by [`Vector::take_rows`].
+    pub fn list_domain(&self, max_row_count: usize) -> Option<Vector> {
+        if matches!(self.values, Values::Floats(_)) || self.max_code >= max_row_count as u64 {
+            return None;
+        }
+        // Without this, a function's result would appear to have NULLs that no row has.
+        let first_code = u64::from(!self.has_nulls).min(self.max_code);
+        let codes: Vec<u64> = (0..=self.max_code).map(|code| code.max(first_code)).collect();
+        Some(Vector::Coded(Self { codes: codes.into(), ..self.clone() }))
+    }
+}

@@ -1,0 +1,68 @@
+//! Loops that are compiled for each common instruction set, and chosen at run time.
+//!
+//! The compiler vectorises them if the closure that they inline has no branch or bounds check.
+
+use multiversion::multiversion;
+
+macro_rules! define_loops {
+    ($($function:item)*) => {$(
+        #[multiversion(targets(
+            "x86_64+avx512f+avx512bw+avx512dq+avx512vl+bmi2+popcnt",
+            "x86_64+avx2+bmi2+popcnt",
+        ))]
+        $function
+    )*};
+}
+
+define_loops! {
+    /// Calls `update` with each element of `outputs` and the corresponding one of `inputs`.
+    pub fn update_pairs<O, I: Copy, F: Fn(&mut O, I)>(outputs: &mut [O], inputs: &[I], update: F) {
+        for (output, &input) in outputs.iter_mut().zip(inputs) {
+            update(output, input);
+        }
+    }
+
+    /// Reduces the corresponding elements of `left` and `right`.
+    pub fn fold_pairs<L: Copy, R: Copy, A, F: Fn(A, L, R) -> A>(
+        left: &[L],
+        right: &[R],
+        initial: A,
+        combine: F,
+    ) -> A {
+        let mut result = initial;
+        for (&left, &right) in left.iter().zip(right) {
+            result = combine(result, left, right);
+        }
+        result
+    }
+
+    /// Adds the `values` that `mask` selects, in an order that depends only on their number.
+    pub fn sum_floats(values: &[f64], mask: &[bool]) -> f64 {
+        const LANE_COUNT: usize = 32;
+        let mut sums = [0.0; LANE_COUNT];
+        let (values, last_values) = values.as_chunks::<LANE_COUNT>();
+        let (mask, last_mask) = mask.as_chunks::<LANE_COUNT>();
+        let mut add_lanes = |values: &[f64], mask: &[bool]| {
+            for ((sum, &value), &is_selected) in sums.iter_mut().zip(values).zip(mask) {
+                *sum += if is_selected { value } else { 0.0 };
+            }
+        };
+        for (values, mask) in values.iter().zip(mask) {
+            add_lanes(values, mask);
+        }
+        add_lanes(last_values, last_mask);
+        sums.iter().sum()
+    }
+}
+
+/// Reduces `values`.
+pub fn fold_values<T: Copy, A>(values: &[T], initial: A, combine: impl Fn(A, T) -> A) -> A {
+    fold_pairs(values, values, initial, |result, value, _| combine(result, value))
+}
+
+/// Returns `transform` of each of `values`.
+pub fn map_values<I: Copy, O: Copy + Default>(values: &[I], transform: impl Fn(I) -> O) -> Vec<O> {
+    let mut results = vec![O::default(); values.len()];
+    update_pairs(&mut results, values, |result, value| *result = transform(value));
+    results
+}
