@@ -5,8 +5,10 @@
 //! current. The absence of N + 1 stands in for a listing while the hint agrees and N was current
 //! moments ago.
 
+use std::time::Duration;
+
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{select, try_join_all};
 use futures::try_join;
 use object_store::ObjectMeta;
 use shoal_core::{Error, ErrorKind, Result};
@@ -20,6 +22,10 @@ const LEGACY_SUFFIX: &str = ".metadata.json.gz";
 
 /// Sorts before the metadata files, and after the manifests and manifest lists of all writers.
 const LISTING_START: &str = "v";
+
+/// A check waits for the slowest of four small requests, and every query waits for a check. So each
+/// is repeated after this delay, which S3 Standard nearly always exceeds and faster stores do not.
+const DUPLICATE_DELAY: Duration = Duration::from_millis(8);
 
 /// A metadata file that was read.
 #[derive(Clone, Debug)]
@@ -71,7 +77,10 @@ impl MetadataDirectory {
         let next_version = known.version + 1;
         let (hint, object, next) = try_join!(
             self.read_hint(),
-            self.storage.head_optional(&known.url),
+            self.send_twice(
+                &known.url,
+                |storage, url| async move { storage.head_optional(&url).await }
+            ),
             self.read_version(next_version, known.suffix == LEGACY_SUFFIX),
         )?;
         let is_unchanged = object.is_some_and(|object| known.is_same_object(&object));
@@ -93,6 +102,16 @@ impl MetadataDirectory {
     pub(crate) async fn probe_successor(&self, known: &MetadataFile) -> Result<bool> {
         let url = self.format_url(known.version + 1, known.suffix);
         Ok(self.storage.head_optional(&url).await?.is_some())
+    }
+
+    /// Reads the successor of `known`, with one request. `None` proves nothing.
+    pub(crate) async fn read_successor(
+        &self,
+        known: &MetadataFile,
+    ) -> Result<Option<(MetadataFile, Bytes)>> {
+        let (version, suffix) = (known.version + 1, known.suffix);
+        let reply = self.storage.read_with_e_tag(&self.format_url(version, suffix)).await?;
+        Ok(reply.map(|reply| self.describe_file(version, suffix, reply)))
     }
 
     /// Finds the highest version. The cost grows with the number of versions that are retained.
@@ -136,7 +155,8 @@ impl MetadataDirectory {
 
     async fn read_hint(&self) -> Result<Option<u64>> {
         let url = format!("{}/version-hint.text", self.url);
-        let hint = match self.storage.read_optional(&url).await {
+        let read = |storage: Storage, url: String| async move { storage.read_optional(&url).await };
+        let hint = match self.send_twice(&url, read).await {
             // A writer on a local disk truncated the hint during the read.
             Err(error) if error.kind == ErrorKind::Corrupt => None,
             hint => hint?,
@@ -156,15 +176,39 @@ impl MetadataDirectory {
         version: u64,
         suffix: &'static str,
     ) -> Result<Option<(MetadataFile, Bytes)>> {
-        let url = self.format_url(version, suffix);
-        let Some((bytes, e_tag)) = self.storage.read_with_e_tag(&url).await? else {
-            return Ok(None);
+        let read =
+            |storage: Storage, url: String| async move { storage.read_with_e_tag(&url).await };
+        let reply = self.send_twice(&self.format_url(version, suffix), read).await?;
+        Ok(reply.map(|reply| self.describe_file(version, suffix, reply)))
+    }
+
+    fn describe_file(
+        &self,
+        version: u64,
+        suffix: &'static str,
+        (bytes, e_tag): (Bytes, Option<String>),
+    ) -> (MetadataFile, Bytes) {
+        let (url, size) = (self.format_url(version, suffix), bytes.len() as u64);
+        (MetadataFile { url, version, suffix, size, e_tag, has_current_hint: true }, bytes)
+    }
+
+    /// Returns the first reply to a request and its duplicate. The other request is not cancelled,
+    /// because that would close its connection.
+    async fn send_twice<T, F>(&self, url: &str, send: impl Fn(Storage, String) -> F) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        if !self.storage.is_hedging_enabled() {
+            return send(self.storage.clone(), url.to_owned()).await;
+        }
+        let start_request = || tokio::spawn(send(self.storage.clone(), url.to_owned()));
+        let mut first = start_request();
+        let outcome = match tokio::time::timeout(DUPLICATE_DELAY, &mut first).await {
+            Ok(outcome) => outcome,
+            Err(_) => select(first, start_request()).await.factor_first().0,
         };
-        let size = bytes.len() as u64;
-        Ok(Some((
-            MetadataFile { url, version, suffix, size, e_tag, has_current_hint: true },
-            bytes,
-        )))
+        outcome.map_err(|error| Error::new(ErrorKind::Unavailable, error.to_string()))?
     }
 
     fn format_url(&self, version: u64, suffix: &str) -> String {

@@ -37,7 +37,9 @@ impl StatisticsBuilder {
     pub(crate) fn add_bounds(&mut self, index: &BoundsIndex, containers: &[usize]) {
         for (dimension, total) in &mut self.columns {
             let column = dimension.and_then(|dimension| index.get_column(dimension));
-            for &container in containers {
+            // Without a column, one container says as much as all of them.
+            let count = if column.is_some() { containers.len() } else { 1 };
+            for &container in containers.iter().take(count) {
                 let bounds = column.map_or(Bounds::UNKNOWN, |column| column.get_bounds(container));
                 total.may_contain_null |= bounds.may_contain_null;
                 if !bounds.range.is_empty() {

@@ -1,6 +1,7 @@
 //! A pinned snapshot or directory listing as a DataFusion table.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
@@ -88,6 +89,7 @@ impl TableProvider for Table {
         filters: &[Expr],
         limit: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>, DataFusionError> {
+        let started_at = Instant::now();
         let output_schema = match projection {
             Some(indexes) => Arc::new(self.schema().project(indexes)?),
             None => self.schema(),
@@ -103,7 +105,11 @@ impl TableProvider for Table {
             }
             Contents::Directory(directory) => directory.plan_scan(&mut plan),
         }
-        Ok(Arc::new(plan.build(row_predicate)))
+        let scan = plan.build(row_predicate);
+        metrics::counter!("shoal_catalog_scans_total").increment(1);
+        metrics::counter!("shoal_catalog_scan_planning_microseconds_total")
+            .increment(started_at.elapsed().as_micros() as u64);
+        Ok(Arc::new(scan))
     }
 }
 

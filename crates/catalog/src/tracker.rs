@@ -26,13 +26,19 @@ const MAX_UNOBSERVED_TIME: Duration = Duration::from_secs(20);
 const MAX_PARSE_RETRIES: usize = 3;
 const PARSE_RETRY_DELAY: Duration = Duration::from_millis(20);
 
-/// Polling stops when no query has used the table for this long.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Polling slows to [`MAX_POLL_INTERVAL`] when no query has used the table for this long.
+const IDLE_THRESHOLD: Duration = Duration::from_secs(60);
+/// Polling stops when no query has used the table for this long. In a large cluster, minutes pass
+/// between two queries of one table at one node.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// The poll interval is the age of the latest version divided by this, within the limits below, so
 /// that tables that seldom change cost few requests.
 const POLL_INTERVAL_DIVISOR: u32 = 8;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The minimum within a second of a query. A query that finds a version before the poller does
+/// takes two more round trips.
+const MIN_BUSY_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(8);
 
 /// Limits the manifests that one commit makes every node read: a compaction may rewrite them all.
@@ -56,9 +62,9 @@ pub(crate) struct TableTracker {
 struct State {
     /// The starting point of the next lookup. It is never used without confirmation.
     known: Option<Version>,
-    /// The start of the latest step that set `known`.
+    /// A lookup step that began before this does not replace `known`.
     updated_at: Option<Instant>,
-    /// The end of the period, starting at `updated_at`, in which polls found no successor.
+    /// The end of the period, starting at a lookup, in which polls missed no version.
     observed_at: Option<Instant>,
     /// `Some` while the poller runs.
     last_used_at: Option<Instant>,
@@ -169,28 +175,51 @@ impl TableTracker {
 
     /// Polls once. Returns the time until the next poll, or `None` if polling has stopped.
     async fn poll_once(&self) -> Option<Duration> {
-        let known = {
+        let (known, idle_time) = {
             let mut state = self.state.lock();
-            if state.known.is_none() || state.last_used_at?.elapsed() > IDLE_TIMEOUT {
+            let idle_time = state.last_used_at?.elapsed();
+            if state.known.is_none() || idle_time > IDLE_TIMEOUT {
                 state.last_used_at = None;
                 return None;
             }
-            state.known.clone()?
+            (state.known.clone()?, idle_time)
         };
         metrics::counter!("shoal_catalog_polls_total").increment(1);
+        if let Err(error) = self.follow_successor(&known).await {
+            tracing::debug!(%error, "table refresh failed");
+        }
+        let min_interval = match idle_time {
+            _ if idle_time > IDLE_THRESHOLD => MAX_POLL_INTERVAL,
+            _ if idle_time.as_secs() == 0 => MIN_BUSY_POLL_INTERVAL,
+            _ => MIN_POLL_INTERVAL,
+        };
+        let age = self.state.lock().known.as_ref().unwrap_or(&known).discovered_at.elapsed();
+        Some((age / POLL_INTERVAL_DIVISOR).clamp(min_interval, MAX_POLL_INTERVAL))
+    }
+
+    /// Makes the successor of `known`, if there is one, the starting point of lookups. That costs
+    /// two requests. A tracker that is further behind makes a full lookup.
+    async fn follow_successor(&self, known: &Version) -> Result<()> {
         let (started_at, is_recently_observed) =
             (Instant::now(), self.state.lock().is_recently_observed());
-        let has_successor = self.directory.probe_successor(&known.file).await;
-        if has_successor == Ok(false) && is_recently_observed {
-            self.state.lock().observed_at = Some(started_at);
-        } else if has_successor == Ok(true) {
-            match self.find_current().await {
-                Ok(_) => return Some(MIN_POLL_INTERVAL),
-                Err(error) => tracing::debug!(%error, "table refresh failed"),
+        let Some((file, bytes)) = self.directory.read_successor(&known.file).await? else {
+            if is_recently_observed {
+                self.state.lock().observed_at = Some(started_at);
+            }
+            return Ok(());
+        };
+        let successor = self.open_version(file.clone(), bytes, Some(known)).await?;
+        {
+            // The successor is younger than the last observation, which therefore covers it too.
+            let mut state = self.state.lock();
+            if state.known.as_ref().is_some_and(|it| Arc::ptr_eq(&it.metadata, &known.metadata)) {
+                (state.known, state.updated_at) = (Some(successor), Some(Instant::now()));
             }
         }
-        let interval = known.discovered_at.elapsed() / POLL_INTERVAL_DIVISOR;
-        Some(interval.clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL))
+        if !is_recently_observed || self.directory.probe_successor(&file).await? {
+            self.find_current().await?;
+        }
+        Ok(())
     }
 }
 

@@ -95,6 +95,11 @@ impl Storage {
         self.inner.is_hedging_enabled.store(is_enabled, Ordering::Relaxed);
     }
 
+    /// Returns the value of [`Self::set_hedging`].
+    pub fn is_hedging_enabled(&self) -> bool {
+        self.inner.is_hedging_enabled.load(Ordering::Relaxed)
+    }
+
     /// Returns the client and key for `url`. The client sends one request per call, without
     /// retries or hedging, so the caller can reason about writes with an unknown outcome.
     pub fn resolve(&self, url: &str) -> Result<(Arc<dyn ObjectStore>, Path)> {
@@ -286,10 +291,7 @@ impl Storage {
             authority: location.authority.to_owned(),
             store: client::create_client(location, s3_options, credentials, runtime)?,
             // A second read of a slow disk only makes it slower.
-            policy: Policy::new(
-                location.provider != Provider::Local
-                    && self.inner.is_hedging_enabled.load(Ordering::Relaxed),
-            ),
+            policy: Policy::new(location.provider != Provider::Local && self.is_hedging_enabled()),
         }))
     }
 }

@@ -66,7 +66,10 @@ impl ManifestCache {
                 .await
         };
         // Boxed, so that the future of a cache hit stays small.
-        Box::pin(self.manifests.get_or_insert_async(file, load)).await
+        let manifest = Box::pin(self.manifests.get_or_insert_async(file, load)).await;
+        let index_bytes = self.manifests.weight() + self.lists.weight();
+        metrics::gauge!("shoal_catalog_index_bytes").set(index_bytes as f64);
+        manifest
     }
 
     async fn load_file<T: Send + Sync + 'static>(

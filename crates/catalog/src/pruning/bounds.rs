@@ -104,28 +104,60 @@ pub(crate) struct BoundsColumn {
     flags: Box<[(bool, bool)]>,
 }
 
-/// Most columns have 64-bit keys, which halves the index.
+/// Most columns have keys of 32 or 64 bits, which reduces the index to a third.
 #[derive(Debug)]
 enum Ranges {
-    /// `i64::MIN` as a lower bound and `i64::MAX` as an upper bound mean unbounded.
-    Narrow(Box<[(i64, i64)]>),
+    Small(NarrowRanges<i32>),
+    Medium(NarrowRanges<i64>),
     Wide(Box<[KeyRange]>),
+}
+
+/// An integer type that is narrower than [`Key`].
+trait NarrowKey: Copy + Eq + Into<Key> + TryFrom<Key> {
+    const LIMITS: (Self, Self);
+}
+
+impl NarrowKey for i32 {
+    const LIMITS: (Self, Self) = (Self::MIN, Self::MAX);
+}
+
+impl NarrowKey for i64 {
+    const LIMITS: (Self, Self) = (Self::MIN, Self::MAX);
+}
+
+/// The type's minimum as a lower bound and its maximum as an upper bound mean unbounded.
+#[derive(Debug)]
+struct NarrowRanges<T>(Box<[(T, T)]>);
+
+impl<T: NarrowKey> NarrowRanges<T> {
+    /// Returns `None` if a bounded key does not lie strictly within the limits of `T`.
+    fn new(bounds: &[Bounds]) -> Option<Self> {
+        let (min, max) = T::LIMITS;
+        let narrow_key = |key| match key {
+            Key::MIN => Some(min),
+            Key::MAX => Some(max),
+            _ => T::try_from(key).ok().filter(|&key| key != min && key != max),
+        };
+        let narrow_range =
+            |Bounds { range, .. }: &Bounds| narrow_key(range.lower).zip(narrow_key(range.upper));
+        bounds.iter().map(narrow_range).collect::<Option<_>>().map(Self)
+    }
+
+    #[inline]
+    fn get_range(&self, container: usize) -> KeyRange {
+        let ((lower, upper), (min, max)) = (self.0[container], T::LIMITS);
+        KeyRange::new(
+            if lower == min { Key::MIN } else { lower.into() },
+            if upper == max { Key::MAX } else { upper.into() },
+        )
+    }
 }
 
 impl BoundsColumn {
     fn new(bounds: &[Bounds]) -> Self {
-        let narrow_key = |key| match key {
-            Key::MIN => Some(i64::MIN),
-            Key::MAX => Some(i64::MAX),
-            _ => i64::try_from(key).ok(),
-        };
-        let ranges = bounds.iter().map(|bounds| bounds.range);
-        let narrow_ranges =
-            ranges.clone().map(|range| Some((narrow_key(range.lower)?, narrow_key(range.upper)?)));
-        let ranges = match narrow_ranges.collect() {
-            Some(narrow_ranges) => Ranges::Narrow(narrow_ranges),
-            None => Ranges::Wide(ranges.collect()),
-        };
+        let ranges = (NarrowRanges::new(bounds).map(Ranges::Small))
+            .or_else(|| NarrowRanges::new(bounds).map(Ranges::Medium))
+            .unwrap_or_else(|| Ranges::Wide(bounds.iter().map(|bounds| bounds.range).collect()));
         let flags = bounds.iter().map(|bounds| (bounds.may_contain_null, bounds.may_contain_nan));
         Self { ranges, flags: flags.collect() }
     }
@@ -133,14 +165,9 @@ impl BoundsColumn {
     #[inline]
     pub(crate) fn get_bounds(&self, container: usize) -> Bounds {
         let range = match &self.ranges {
+            Ranges::Small(ranges) => ranges.get_range(container),
+            Ranges::Medium(ranges) => ranges.get_range(container),
             Ranges::Wide(ranges) => ranges[container],
-            Ranges::Narrow(ranges) => {
-                let (lower, upper) = ranges[container];
-                KeyRange::new(
-                    if lower == i64::MIN { Key::MIN } else { lower.into() },
-                    if upper == i64::MAX { Key::MAX } else { upper.into() },
-                )
-            }
         };
         let (may_contain_null, may_contain_nan) = self.flags[container];
         Bounds { range, may_contain_null, may_contain_nan }
@@ -148,7 +175,8 @@ impl BoundsColumn {
 
     fn get_memory_bytes(&self) -> usize {
         let range_bytes = match &self.ranges {
-            Ranges::Narrow(ranges) => size_of_val(&**ranges),
+            Ranges::Small(ranges) => size_of_val(&*ranges.0),
+            Ranges::Medium(ranges) => size_of_val(&*ranges.0),
             Ranges::Wide(ranges) => size_of_val(&**ranges),
         };
         range_bytes + size_of_val(&*self.flags)

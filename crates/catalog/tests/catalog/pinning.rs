@@ -203,3 +203,22 @@ async fn listing_has_only_tables() {
     assert_eq!(warehouse.catalog.list_tables().await.unwrap(), expected);
     assert_eq!(pin_snapshot(&warehouse, "b ü%").await, 1);
 }
+
+#[tokio::test]
+async fn version_that_the_poller_found_is_confirmed_before_use() {
+    let warehouse = Warehouse::new().await;
+    let mut writer = create_table(&warehouse, "t", 1);
+    writer.write_hint("1");
+    assert_eq!(pin_snapshot(&warehouse, "t").await, 1);
+    commit_snapshots(&mut writer, 1);
+    writer.write_hint("2");
+    // If the poller has not run by then, the test passes without exercising it.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+
+    fs::remove_dir_all(warehouse.get_table_directory("t")).unwrap();
+    let mut writer = create_table(&warehouse, "t", 0);
+    writer.next_snapshot_id = 11;
+    commit_snapshots(&mut writer, 2);
+    writer.write_hint("2");
+    assert_eq!(pin_snapshot(&warehouse, "t").await, 12);
+}
