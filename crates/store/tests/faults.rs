@@ -214,3 +214,26 @@ async fn keys_that_are_not_file_names_are_rejected() {
     assert!(store.get_text("lake/..%2Foutside").await.contains("InvalidArgument"));
     assert!(store.get_text("lake?list-type=2&prefix=../").await.contains("<KeyCount>0<"));
 }
+
+#[tokio::test]
+async fn replica_serves_its_own_objects_and_aliases_and_forwards_the_rest() {
+    let upstream = Fixture::start(Profile::INSTANT);
+    let root = tempfile::tempdir().unwrap();
+    fs::create_dir(root.path().join("lake")).unwrap();
+    fs::write(root.path().join("lake/data.parquet"), "local").unwrap();
+    let options = StoreOptions {
+        has_aliases: true,
+        upstream: Some(upstream.server.get_address().to_string()),
+        ..StoreOptions::new(root.path(), Profile::INSTANT)
+    };
+    let server = StoreServer::start(options).unwrap();
+    let replica = Fixture { server, client: upstream.client.clone(), root };
+
+    assert_eq!(replica.get_text("lake/data~7.parquet").await, "local");
+    assert_eq!(upstream.server.get_counters().get_request_count(), 0);
+    assert_eq!(fetch_status(replica.build_conditional_put("lake/old")).await, Some(412));
+    assert_eq!(fetch_status(replica.build_conditional_put("lake/key")).await, Some(200));
+    assert_eq!(replica.get_text("lake/key").await, "new");
+    assert!(upstream.get_path("lake/key").exists() && !replica.get_path("lake/key").exists());
+    assert_eq!(replica.server.get_counters().get_request_count(), 1);
+}
