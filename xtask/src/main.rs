@@ -1,7 +1,8 @@
 //! `cargo xtask`: the one entry point for set-up, lints and tests, for people and CI alike.
 //!
-//! Everything that it installs goes under `target/`, so `cargo clean` removes it.
+//! Everything that it installs, apart from Chromium, goes under `target/`.
 
+mod archive;
 mod planted_bugs;
 
 use std::path::{Path, PathBuf};
@@ -15,6 +16,7 @@ const USAGE: &str = "usage: cargo xtask <task>
   test        Install the tools, then run every lint and test
   lint        Run rustfmt, clippy, ruff and mypy
   setup       Install the Python environment, MinIO and PostgreSQL under target/
+  dist        Build the release archive under target/dist/
   plant-bugs  Check that the simulator catches each of six bugs planted in the protocol";
 
 /// The conda-forge packages of the servers that the Python tests start.
@@ -33,6 +35,12 @@ fn main() -> Result<()> {
             repository.install_tools()?;
             repository.run_lints()?;
             repository.run_tests()
+        }
+        "dist" => {
+            repository.run_in(".", "cargo build --release --locked")?;
+            let path = archive::create_archive(&repository.root, &repository.target_directory)?;
+            println!("{}", path.display());
+            Ok(())
         }
         "plant-bugs" => {
             let scratch_directory = repository.target_directory.join("planted-bugs");
@@ -57,6 +65,7 @@ impl Repository {
 
     fn install_tools(&self) -> Result<()> {
         self.install_python_environment()?;
+        install_browser();
         self.install_servers()
     }
 
@@ -121,6 +130,16 @@ impl Repository {
             }
         }
         run_command(&mut command)
+    }
+}
+
+/// Installs Debian's Chromium if that takes no password. Without a browser, its tests are skipped.
+fn install_browser() {
+    let script = "command -v chromium || { [ $(id -u) = 0 ] && apt-get update -qq \
+                  && apt-get install -qq --yes --no-install-recommends chromium; }";
+    let mut command = Command::new("sh");
+    if run_command(command.args(["-c", script]).env("DEBIAN_FRONTEND", "noninteractive")).is_err() {
+        eprintln!("warning: chromium is not on PATH, so the web UI will not be tested");
     }
 }
 
