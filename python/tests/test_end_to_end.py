@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -77,9 +78,15 @@ def test_demo_needs_only_its_binary_and_removes_its_files(binary_directory, tmp_
     )
 
     assert result.returncode == 0, result.stdout + result.stderr
-    for expected in ["psql ", "curl ", "Slowing node", "Killing node"]:
+    for expected in [
+        "Watch the cluster at http://",
+        "psql ",
+        "curl ",
+        "Slowing node",
+        "Killing node",
+    ]:
         assert expected in result.stdout
-    assert ", 0 failed" in result.stdout.splitlines()[-1]
+    assert re.match(r"In total: +[1-9]\d* queries, 0 failed", result.stdout.splitlines()[-1])
     assert list(tmp_path.iterdir()) == []
 
 

@@ -94,8 +94,14 @@ impl<'a> Host<'a> {
             events.lock().push(event);
         };
         let seed = self.options.load.seed;
-        let faults =
-            inject_faults(&self.cluster, &self.fault_plan, measurement_start, seed, record_event);
+        let faults = inject_faults(
+            &self.cluster,
+            self.cluster.get_node_count(),
+            &self.fault_plan,
+            measurement_start,
+            seed,
+            record_event,
+        );
         let monitor = Monitor::watch_cluster(&self.cluster)?;
         let run = async { tokio::try_join!(load, faults) };
         let ((outcome, ()), nodes) = monitor.measure_during(measurement_start, run).await?;

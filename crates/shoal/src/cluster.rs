@@ -65,7 +65,9 @@ pub(crate) async fn run_cluster(arguments: ClusterArguments) -> Result<()> {
     for (index, node) in state.nodes.iter().enumerate() {
         println!("node {index}: pid {}, postgresql://{}, http://{}", node.pid, node.pg, node.http);
     }
-    println!("The cluster is ready. Ctrl-C stops it.");
+    println!(
+        "The cluster is ready. Each HTTP address serves the web UI. Ctrl-C stops the cluster."
+    );
 
     shutdown.await;
     cluster.stop().await;

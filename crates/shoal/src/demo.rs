@@ -22,14 +22,15 @@ use tokio::time::interval_at;
 /// An unoptimized build scans about a tenth as fast.
 const SHIPMENTS_PER_CORE: u64 = if cfg!(debug_assertions) { 20_000 } else { 200_000 };
 /// More cores than this do not make the demo larger: it has to start within seconds.
-const MAX_CORE_COUNT: usize = 16;
+const MAX_CORE_COUNT: usize = if cfg!(debug_assertions) { 4 } else { 16 };
 const UNLIMITED_DURATION: Duration = Duration::from_secs(u32::MAX as u64);
 /// The longest time for which the demo shows the healthy cluster, and then the slow node.
 const MAX_PHASE_DURATION: Duration = Duration::from_secs(10);
 const PRINT_INTERVAL: Duration = Duration::from_secs(2);
 const COMMIT_INTERVAL: Duration = Duration::from_secs(5);
-/// Bounds the disk space of a demo that is left running.
-const MAX_COMMIT_DURATION: Duration = Duration::from_secs(600);
+const SLOW_INTERVAL: Duration = Duration::from_secs(60);
+/// Commits and faults end after this, which bounds the disk space of a demo that is left running.
+const MAX_SCENARIO_DURATION: Duration = Duration::from_secs(600);
 const EXAMPLE_SQL: &str = "SELECT status, count(*) FROM freight.shipments GROUP BY status";
 
 #[derive(clap::Args)]
@@ -89,12 +90,12 @@ async fn run_in_directory(directory: &Path, duration: Duration) -> Result<()> {
         client: ClientOptions::default(),
         is_checked: false,
     };
-    let mut latencies = Vec::new();
+    let mut outcomes = Vec::new();
     tokio::select! {
-        outcome = serve_dashboards(&cluster, &lake, &traffic, &mut latencies) => outcome?,
+        outcome = serve_dashboards(&cluster, &lake, &traffic, &mut outcomes) => outcome?,
         () = shutdown => {}
     }
-    println!("\nIn total: {}", describe_latencies(&latencies));
+    println!("\nIn total: {}", describe_outcomes(&outcomes));
     cluster.stop().await;
     Ok(())
 }
@@ -103,52 +104,58 @@ async fn serve_dashboards(
     cluster: &LocalCluster,
     lake: &Lake,
     traffic: &Traffic,
-    latencies: &mut Vec<f64>,
+    outcomes: &mut Vec<Outcome>,
 ) -> Result<()> {
-    let nodes = cluster.get_directory().read().clone();
-    print_connection_help(&nodes[0]);
+    // The last node gets no fault, so that its addresses stay useful.
+    let last_index = cluster.get_node_count() - 1;
+    print_connection_help(&cluster.get_directory().read()[last_index]);
     println!(
         "Dashboards now send {} queries a minute while new snapshots land. Ctrl-C stops the demo.\n",
         traffic.steps[0].dashboard_rate
     );
 
     let phase = (traffic.get_duration() / 4).min(MAX_PHASE_DURATION);
-    let slow = Fault::Slow {
-        node_count: 1,
-        factor: 10,
-        period: Duration::from_millis(20),
-        duration: 2 * phase,
-    };
-    let faults = [(phase, slow), (2 * phase, Fault::Kill { is_replaced: false })];
+    let faults = plan_faults(phase, traffic.get_duration().min(MAX_SCENARIO_DURATION));
     let announce_fault = |event: FaultEvent| match (event.action.as_str(), event.node_indexes[0]) {
         ("slow", index) => println!("Slowing node {index} to 10% of its speed for {:?}", 2 * phase),
-        (_, index) => {
-            println!("Killing node {index}");
-            if index == 0 {
-                print_connection_help(&nodes[1]);
-            }
-        }
+        ("kill", index) => println!("Killing node {index}"),
+        (_, index) => println!("Replaced node {index} with a new one, whose caches are empty"),
     };
 
     let start = StartTime::now();
     let (sender, receiver) = unbounded_channel();
     tokio::try_join!(
         drive_traffic(traffic, &lake.spec, cluster.get_directory(), start, sender),
-        commit_changes(lake, COMMIT_INTERVAL, traffic.get_duration().min(MAX_COMMIT_DURATION)),
-        inject_faults(cluster, &faults, start.instant, traffic.seed, announce_fault),
-        print_latencies(receiver, start, latencies),
+        commit_changes(lake, COMMIT_INTERVAL, traffic.get_duration().min(MAX_SCENARIO_DURATION)),
+        inject_faults(cluster, last_index, &faults, start.instant, traffic.seed, announce_fault),
+        print_latencies(receiver, start, outcomes),
     )?;
     Ok(())
 }
 
+/// Slows a node and kills another, and then slows one in every minute, for the web UI to show.
+fn plan_faults(phase: Duration, duration: Duration) -> Vec<(Duration, Fault)> {
+    let slow = Fault::Slow {
+        node_count: 1,
+        factor: 10,
+        period: Duration::from_millis(20),
+        duration: 2 * phase,
+    };
+    let slow_times = (0..).map(|index| phase + SLOW_INTERVAL * index);
+    let slow_faults = slow_times.take_while(|&time| time + 2 * phase < duration);
+    let kill = (2 * phase, Fault::Kill { is_replaced: true });
+    slow_faults.map(|time| (time, slow)).chain([kill]).collect()
+}
+
 fn print_connection_help(node: &NodeInfo) {
     let NodeInfo { pg, http, .. } = node;
+    let program = std::env::args().next().unwrap_or_else(|| "shoal".to_owned());
     println!(
         r#"
-Every node accepts queries. From another terminal:
+Watch the cluster at http://{http}/ or query it from another terminal:
 
-  psql postgresql://analyst@{pg}/shoal -c '{EXAMPLE_SQL}'
-
+  {program} sql --url http://{http} -c 'EXPLAIN ANALYZE {EXAMPLE_SQL}'
+  psql postgresql://analyst@{pg}/shoal -c 'SELECT * FROM system.nodes'
   curl http://{http}/v1/queries -H 'Content-Type: application/json' \
     -d '{{"sql": "{EXAMPLE_SQL}"}}'
   curl http://{http}/v1/queries/QUERY_ID/result
@@ -156,11 +163,11 @@ Every node accepts queries. From another terminal:
     );
 }
 
-/// Prints a line for each interval in which queries finished, and appends to `latencies`.
+/// Prints a line for each interval in which queries ended, and appends to `outcomes`.
 async fn print_latencies(
     mut records: UnboundedReceiver<RequestRecord>,
     start: StartTime,
-    latencies: &mut Vec<f64>,
+    outcomes: &mut Vec<Outcome>,
 ) -> Result<()> {
     let mut ticks = interval_at(start.instant + PRINT_INTERVAL, PRINT_INTERVAL);
     let mut printed_count = 0;
@@ -168,26 +175,49 @@ async fn print_latencies(
         tokio::select! {
             record = records.recv() => {
                 let Some(record) = record else { return Ok(()) };
-                if let Some(error) = &record.error {
-                    println!("A query failed ({}): {}", error.code, error.message);
-                }
-                latencies.push(record.get_latency_millis());
+                outcomes.push(match &record.error {
+                    None => Outcome::Succeeded { millis: record.get_latency_millis() },
+                    Some(_) if record.is_refused() => Outcome::Refused,
+                    Some(error) => {
+                        println!("A query failed ({}): {}", error.code, error.message);
+                        Outcome::Failed
+                    }
+                });
             }
-            tick = ticks.tick() => if printed_count < latencies.len() {
+            tick = ticks.tick() => if printed_count < outcomes.len() {
                 let seconds = (tick - start.instant).as_secs();
-                println!("{seconds:>5} s  {}", describe_latencies(&latencies[printed_count..]));
-                printed_count = latencies.len();
+                println!("{seconds:>5} s  {}", describe_outcomes(&outcomes[printed_count..]));
+                printed_count = outcomes.len();
             }
         }
     }
 }
 
-fn describe_latencies(latencies: &[f64]) -> String {
-    let quantiles = Quantiles::compute(latencies.iter().copied());
+#[derive(Clone, Copy, PartialEq)]
+enum Outcome {
+    Succeeded {
+        millis: f64,
+    },
+    /// The cluster did not accept the query, as happens when other programs occupy the machine.
+    Refused,
+    Failed,
+}
+
+fn describe_outcomes(outcomes: &[Outcome]) -> String {
+    let count_outcomes = |expected| outcomes.iter().filter(|&&it| it == expected).count();
+    let quantiles = Quantiles::compute(outcomes.iter().filter_map(|outcome| match outcome {
+        Outcome::Succeeded { millis } => Some(*millis),
+        Outcome::Refused => None,
+        Outcome::Failed => Some(f64::INFINITY),
+    }));
+    let refusals = match count_outcomes(Outcome::Refused) {
+        0 => String::new(),
+        count => format!(", {count} more refused because the cluster was busy"),
+    };
     format!(
-        "{:>3} queries, {} failed, p50 {:>9}, p99 {:>9}",
+        "{:>3} queries, {} failed, p50 {:>9}, p99 {:>9}{refusals}",
         quantiles.count,
-        latencies.iter().filter(|latency| latency.is_infinite()).count(),
+        count_outcomes(Outcome::Failed),
         format_millis(quantiles.p50_millis),
         format_millis(quantiles.p99_millis),
     )

@@ -192,15 +192,17 @@ pub struct FaultEvent {
 }
 
 /// Injects `plan`, whose times count from `start`, and returns when the last fault has ended.
-/// Faults of other machines' nodes are left to those machines.
+/// Faults of other machines' nodes are left to those machines. The victims are among the first
+/// `candidate_count` nodes.
 pub async fn inject_faults(
     cluster: &LocalCluster,
+    candidate_count: usize,
     plan: &[(Duration, Fault)],
     start: Instant,
     seed: u64,
     on_event: impl Fn(FaultEvent),
 ) -> Result<()> {
-    let victims = choose_victims(plan, cluster.get_node_count(), seed)?;
+    let victims = choose_victims(plan, candidate_count, seed)?;
     let injector = Injector { cluster, on_event };
     try_join_all(plan.iter().zip(victims).map(async |(&(time, fault), indexes)| {
         sleep_until(start + time).await;
