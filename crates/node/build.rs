@@ -21,7 +21,7 @@ fn main() -> io::Result<()> {
         println!("cargo::rerun-if-changed={}", root.display());
         hash_tree(&root, &mut hasher)?;
     }
-    println!("cargo::rustc-env=SHOAL_SOURCE_HASH={:016x}", hasher.digest());
+    println!("cargo::rustc-env=SHOAL_SOURCE_HASH={:012x}", hasher.digest() >> 16);
     Ok(())
 }
 

@@ -122,6 +122,15 @@ def test_script_stops_at_the_first_error(run_shell, sql, expected):
     assert expected in result.stderr
 
 
+def test_explain_prints_the_plan_and_analyze_also_the_profile(run_shell):
+    plan = run_shell("-c", "EXPLAIN SELECT 1 / 0 + random()")
+    profile = run_shell("-c", "EXPLAIN ANALYZE SELECT 6 * 7")
+
+    assert (plan.returncode, profile.returncode) == (0, 0), plan.stderr + profile.stderr
+    assert plan.stdout.startswith("Stage 0: ")
+    assert re.search(r"succeeded after .*: 1 row.*\nCritical path:\n", profile.stdout)
+
+
 def test_lost_reply_to_a_submission_does_not_run_the_query_twice(run_shell, cluster):
     with (
         start_truncating_proxy(cluster.get_http_url(0), "POST") as (first_url, first_ids),
@@ -172,7 +181,7 @@ def test_terminal_shows_progress_cancels_and_saves_history(binary_directory, clu
     try:
         read_until(terminal, "shoal> ")
         os.write(terminal, f"{ENDLESS_QUERY};\r".encode())
-        query_id = read_until(terminal, r"query (\S+) running")[1]
+        query_id = read_until(terminal, r"query (\S+) running, \d+/\d+ tasks")[1]
         process.send_signal(signal.SIGINT)
         read_until(terminal, r"has the state cancelled[\s\S]*shoal> ")
         os.write(terminal, b"SELECT 6 *\r")

@@ -57,7 +57,12 @@ impl Grants {
 
     /// Returns whether the user may see, read the result of and cancel a query of `owner`.
     pub fn can_manage_query(&self, owner: &str) -> bool {
-        self.0.as_ref().is_none_or(|restrictions| restrictions.user == owner)
+        self.get_visible_owner().is_none_or(|user| user == owner)
+    }
+
+    /// Returns the one user whose queries this user may see, or `None` for an administrator.
+    pub fn get_visible_owner(&self) -> Option<&str> {
+        self.0.as_ref().map(|restrictions| restrictions.user.as_str())
     }
 
     fn has_pattern(&self, predicate: impl Fn(&TablePattern) -> bool) -> bool {

@@ -14,6 +14,8 @@ mod nodes;
 mod query_log;
 mod record;
 mod tables;
+#[cfg(test)]
+mod tests;
 
 pub use analysis::QueryReport;
 pub use history::{History, PlanningTimes};
@@ -22,4 +24,4 @@ pub use monitor::{Monitor, MonitoredNode, Overview};
 pub use nodes::{NodeCondition, NodeRecord, NodeStatus};
 pub use query_log::QueryLog;
 pub use record::{DrivenQuery, QueryRecord};
-pub use tables::{create_node_batch, create_query_batch};
+pub use tables::{create_empty_log_batch, create_node_batch, create_query_batch};

@@ -29,7 +29,7 @@ pub(crate) const MAX_SKIPPED_INTERVALS: u32 = 2;
 /// Expired days are deleted once in this many intervals.
 const INTERVALS_PER_DELETION: u64 = 120;
 const LAST_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
-const PARTITION_PREFIX: &str = "log_date=";
+pub(crate) const PARTITION_COLUMN: &str = "log_date";
 
 /// One node's part in writing the query log.
 pub struct QueryLog {
@@ -126,15 +126,15 @@ impl QueryLog {
 
     pub(crate) fn format_path(&self, time: DateTime<Utc>) -> Path {
         let name = format!("{}-{:016x}.parquet", time.format("%H%M%S"), rand::random::<u64>());
-        self.directory.clone().join(format!("{PARTITION_PREFIX}{}", time.date_naive())).join(name)
+        self.directory.clone().join(format!("{PARTITION_COLUMN}={}", time.date_naive())).join(name)
     }
 
     pub(crate) async fn delete_expired_days(&self, today: NaiveDate) -> Result<()> {
         let first_day = today.checked_sub_days(Days::new(self.retention_days.into()));
         let listing = self.store.list_with_delimiter(Some(&self.directory)).await;
         for directory in listing.map_err(classify_error)?.common_prefixes {
-            let day = directory.filename().and_then(|name| name.strip_prefix(PARTITION_PREFIX));
-            let day = day.and_then(|day| day.parse::<NaiveDate>().ok());
+            let day = directory.filename().and_then(|name| name.strip_prefix(PARTITION_COLUMN));
+            let day = day.and_then(|day| day.strip_prefix('=')?.parse::<NaiveDate>().ok());
             if day.is_some() && day < first_day {
                 let paths = self.store.list(Some(&directory)).map_ok(|object| object.location);
                 let deletions = self.store.delete_stream(paths.boxed());

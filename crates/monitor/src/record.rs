@@ -92,7 +92,11 @@ impl QueryRecord {
             workload_class: header.priority.class,
             state: RecordState::Running,
             sql: truncate_text(&header.sql, MAX_TEXT_BYTES),
-            tables: header.snapshots.keys().cloned().collect(),
+            tables: header
+                .tables
+                .iter()
+                .map(|(namespace, name)| format!("{namespace}.{name}"))
+                .collect(),
             driver,
             started_at_micros,
             elapsed_micros: elapsed_micros.max(profile.elapsed_micros),

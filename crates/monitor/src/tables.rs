@@ -5,7 +5,9 @@ use std::sync::Arc;
 use arrow::array::{
     ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray,
 };
+use arrow::datatypes::{DataType, Field, Schema};
 
+use crate::query_log::PARTITION_COLUMN;
 use crate::{NodeRecord, NodeStatus, QueryRecord};
 
 /// Returns the rows of `system.queries`. The schema does not depend on `records`.
@@ -36,6 +38,13 @@ pub fn create_query_batch(records: &[QueryRecord]) -> RecordBatch {
         ("error_code", table.collect_text(|it| Some(it.error.as_ref()?.kind.get_sqlstate()))),
         ("error_message", table.collect_text(|it| it.error.as_ref())),
     ])
+}
+
+/// Returns `system.query_log` while it has no file.
+pub fn create_empty_log_batch() -> RecordBatch {
+    let mut fields = create_query_batch(&[]).schema().fields().to_vec();
+    fields.push(Arc::new(Field::new(PARTITION_COLUMN, DataType::Date32, true)));
+    RecordBatch::new_empty(Arc::new(Schema::new(fields)))
 }
 
 /// Returns the rows of `system.nodes`. The schema does not depend on `records`.

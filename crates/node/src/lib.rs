@@ -22,6 +22,7 @@ mod planning;
 mod process;
 mod profiles;
 mod service;
+mod system_tables;
 mod version;
 mod virtual_tables;
 mod waiters;

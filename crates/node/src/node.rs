@@ -34,6 +34,7 @@ use crate::peer_requests::RequestRouter;
 use crate::planning::QueryPlanner;
 use crate::process::update_metrics;
 use crate::service::NodeService;
+use crate::system_tables::{create_system_tables, format_query_log_url};
 use crate::version::derive_peer_cluster_id;
 
 /// Dashboards that open a connection for each query connect in bursts.
@@ -98,12 +99,12 @@ impl Node {
         let ledger_store = Arc::new(LedgerStore::open(&storage, &options.ledger_url)?);
         let ledger = Arc::new(Ledger::new(id, ledger_store).with_hedging(is_hedging_enabled));
 
-        let query_log_directory = storage.resolve(&options.get_query_log_url())?;
+        let query_log_directory = storage.resolve(&format_query_log_url(&options.ledger_url))?;
 
         let control_thread = ControlThread::start()?;
         let (cluster, cluster_events) =
             bind_cluster(id, &options, &ledger, control_thread.get_handle()).await?;
-        let executor = create_executor(id, &options, storage, &cluster)?;
+        let executor = create_executor(id, &options, storage.clone(), &cluster)?;
         let seeds = join_cluster(&ledger, &cluster).await?;
         let history = Arc::new(History::new(id, options.get_history_bytes()));
         let control_loop = ControlLoop::new(
@@ -120,7 +121,10 @@ impl Node {
             Arc::new(QueryLog::new(monitor.clone(), query_log_directory, options.query_log_days));
         let service = Arc::new(NodeService {
             node_id: id,
-            planner: QueryPlanner::new(catalog, crate::VirtualTables::default()),
+            planner: QueryPlanner::new(
+                catalog,
+                create_system_tables(&monitor, storage, &options).await?,
+            ),
             ledger: Arc::clone(&ledger),
             owners: QueryOwners::new(options.server.users.clone()),
             control: control.clone(),

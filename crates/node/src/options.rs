@@ -57,11 +57,6 @@ impl NodeOptions {
         self.memory_limit_bytes / 100 * 40
     }
 
-    /// The ledger is a warehouse too, in which this directory is the table `system.query_log`.
-    pub(crate) fn get_query_log_url(&self) -> String {
-        format!("{}/system/query_log", self.ledger_url.trim_end_matches('/'))
-    }
-
     pub(crate) fn get_history_bytes(&self) -> u64 {
         self.memory_limit_bytes / 200
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use quick_cache::sync::Cache;
-use shoal_core::{QueryId, Result};
+use shoal_core::{Grants, QueryId, Result};
 use shoal_ledger::{Ledger, Lookup, QueryHeader, report_unknown_query};
 use shoal_server::Users;
 
@@ -26,6 +26,10 @@ impl QueryOwners {
         if !self.users.is_empty() {
             self.owners.insert(header.query_id, header.user.as_str().into());
         }
+    }
+
+    pub(crate) fn get_grants(&self, user: &str) -> Grants {
+        self.users.get_grants(user)
     }
 
     /// Reports another user's query exactly like one that does not exist. Call it before any wait

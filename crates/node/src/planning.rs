@@ -88,7 +88,7 @@ impl<'a> SnapshotRecorder<'a> {
 #[async_trait]
 impl TableResolver for SnapshotRecorder<'_> {
     async fn resolve_table(&self, name: &TableName) -> Result<Arc<dyn TableProvider>> {
-        if let Some(table) = self.planner.virtual_tables.find_table(self.session, name) {
+        if let Some(table) = self.planner.virtual_tables.find_table(self.session, name).await? {
             return Ok(table);
         }
         let version = match name.version {

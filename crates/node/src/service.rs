@@ -16,7 +16,7 @@ use shoal_core::{Error, ErrorKind, NodeId, Priority, QueryId, QueryState, QueryS
 use shoal_ledger::{
     Ledger, Lookup, Manifest, Outcome, QueryHeader, SavedResult, report_unknown_query,
 };
-use shoal_monitor::{Monitor, PlanningTimes, QueryRecord, QueryReport};
+use shoal_monitor::{Monitor, Overview, PlanningTimes, QueryRecord, QueryReport};
 use shoal_planner::SplitOptions;
 use shoal_scheduler::{AdmissionPhase, AdmissionRequest, Progress, Submission};
 use shoal_server::{QueryRequest, QueryResult, QueryService};
@@ -97,6 +97,10 @@ impl QueryService for NodeService {
 
     async fn get_report(&self, user: &str, query_id: QueryId) -> Result<QueryReport> {
         self.monitor.fetch_report(self.locate_profile(user, query_id).await?, query_id).await
+    }
+
+    async fn get_overview(&self, user: &str) -> Result<Overview> {
+        Ok(self.monitor.get_overview(self.owners.get_grants(user).get_visible_owner()).await)
     }
 
     fn is_ready(&self) -> bool {

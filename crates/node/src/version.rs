@@ -10,10 +10,11 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 /// Graphs, checkpoints and peer messages are valid only between nodes of one version.
 ///
 /// It is the package version and a hash of the engine's sources, so nobody has to remember to
-/// increase it. The libraries' own versions cover a build that ignored `Cargo.lock`.
+/// increase it. A hash of the libraries' versions covers a build that ignored `Cargo.lock`.
 pub static ENGINE_VERSION: LazyLock<String> = LazyLock::new(|| {
-    let parts = [env!("SHOAL_SOURCE_HASH"), datafusion::DATAFUSION_VERSION, arrow::ARROW_VERSION];
-    format!("{}+{:016x}", env!("CARGO_PKG_VERSION"), xxh3_64(parts.join(" ").as_bytes()))
+    let libraries = format!("{} {}", datafusion::DATAFUSION_VERSION, arrow::ARROW_VERSION);
+    let library_hash = xxh3_64(libraries.as_bytes()) as u16;
+    format!("{}+{}.{library_hash:04x}", env!("CARGO_PKG_VERSION"), env!("SHOAL_SOURCE_HASH"))
 });
 
 /// Returns the ID that the peer transport requires of this node's peers.

@@ -27,6 +27,11 @@ pub trait VirtualTable: Debug + Send + Sync {
     /// Returns the rows that the user of `session` may see. It may omit those that fail one of
     /// `filters`, which the plan applies again.
     async fn read_rows(&self, session: &Session, filters: &[Expr]) -> Result<RecordBatch>;
+
+    /// Returns the files to scan instead of calling [`Self::read_rows`], if the table has any.
+    async fn load_files(&self, _session: &Session) -> Result<Option<Arc<dyn TableProvider>>> {
+        Ok(None)
+    }
 }
 
 /// The virtual tables of a node. They hide catalog tables of the same names.
@@ -39,14 +44,17 @@ impl VirtualTables {
         self.0.insert((namespace.to_owned(), name.to_owned()), table);
     }
 
-    pub(crate) fn find_table(
+    pub(crate) async fn find_table(
         &self,
         session: &Session,
         name: &TableName,
-    ) -> Option<Arc<dyn TableProvider>> {
+    ) -> Result<Option<Arc<dyn TableProvider>>> {
         let table = self.0.get(&(name.namespace.clone(), name.name.clone()));
-        let table = Arc::clone(table.filter(|_| name.version == TableVersion::Current)?);
-        Some(Arc::new(SessionTable { table, session: session.clone() }))
+        let Some(table) = table.filter(|_| name.version == TableVersion::Current) else {
+            return Ok(None);
+        };
+        let rows = SessionTable { table: Arc::clone(table), session: session.clone() };
+        Ok(Some(table.load_files(session).await?.unwrap_or_else(|| Arc::new(rows))))
     }
 }
 

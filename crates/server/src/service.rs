@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use datafusion::scalar::ScalarValue;
 use futures::stream::BoxStream;
 use shoal_core::{Error, ErrorKind, QueryId, QueryStatus, Result};
-use shoal_monitor::{QueryRecord, QueryReport};
+use shoal_monitor::{Overview, QueryRecord, QueryReport};
 use shoal_sql::{Description, Query, Session};
 
 /// A query to accept.
@@ -69,6 +69,11 @@ pub trait QueryService: Send + Sync + 'static {
 
     /// Returns where the time of a running or recent query went.
     async fn get_report(&self, _user: &str, _id: QueryId) -> Result<QueryReport> {
+        Err(report_missing_monitor())
+    }
+
+    /// Returns the cluster's nodes and latencies, and some of the queries that `user` may see.
+    async fn get_overview(&self, _user: &str) -> Result<Overview> {
         Err(report_missing_monitor())
     }
 

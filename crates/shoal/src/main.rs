@@ -18,7 +18,7 @@ enum Command {
     /// Serve dashboards from a generated lake on a local cluster, while nodes slow down and die
     Demo(demo::DemoArguments),
     /// Run one node, until SIGINT or SIGTERM
-    Node(node::NodeArguments),
+    Node(Box<node::NodeArguments>),
     /// Start several nodes on this machine, until SIGINT or SIGTERM
     Cluster(cluster::ClusterArguments),
     /// Run SQL on a cluster, interactively or from -c or standard input
@@ -28,7 +28,7 @@ enum Command {
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Demo(arguments) => demo::run_demo(arguments),
-        Command::Node(arguments) => node::run_node(arguments),
+        Command::Node(arguments) => node::run_node(*arguments),
         Command::Cluster(arguments) => cluster::run_cluster(arguments),
         Command::Sql(arguments) => sql::run_sql(arguments),
     }

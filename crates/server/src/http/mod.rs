@@ -2,8 +2,10 @@
 
 mod access;
 mod error;
+mod monitoring;
 mod queries;
 mod results;
+mod ui;
 
 use std::io;
 use std::sync::Arc;
@@ -60,6 +62,11 @@ fn create_router(service: Arc<dyn QueryService>, options: &ServerOptions) -> Rou
         .route("/v1/queries", post(queries::submit_query))
         .route("/v1/queries/{id}", get(queries::get_status).delete(queries::cancel_query))
         .route("/v1/queries/{id}/result", get(queries::get_result))
+        .route("/v1/queries/{id}/progress", get(monitoring::get_progress))
+        .route("/v1/queries/{id}/profile", get(monitoring::get_profile))
+        .route("/v1/explain", post(queries::explain_query))
+        .route("/v1/overview", get(monitoring::get_overview))
+        .merge(ui::create_ui_router())
         .layer(from_fn_with_state(options.clone(), access::identify_user))
         .route("/metrics", get(get_metrics))
         .layer(from_fn_with_state(options.clone(), access::refuse_web_pages))

@@ -10,7 +10,7 @@ use axum::{Extension, Json};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use shoal_core::{Error, ErrorKind, QueryState, QueryStatus, WorkloadClass};
-use shoal_sql::{Session, Statement};
+use shoal_sql::{Query, Statement};
 
 use super::Service;
 use super::access::User;
@@ -35,7 +35,12 @@ pub(super) struct Submission {
 }
 
 impl Submission {
-    fn create_session(&self, options: &ServerOptions, user: &str) -> Result<Session, Error> {
+    fn create_request(
+        self,
+        options: &ServerOptions,
+        user: &str,
+        query: &Query,
+    ) -> Result<QueryRequest, Error> {
         let mut session = options.create_session(user, DATABASE);
         for (name, value) in &self.settings {
             session.set(name, value)?;
@@ -43,7 +48,8 @@ impl Submission {
         if let Some(class) = self.workload_class {
             session.set("shoal.workload_class", class.get_name())?;
         }
-        Ok(session)
+        let idempotency_key = self.idempotency_key;
+        Ok(QueryRequest { session, query: query.clone(), parameters: Vec::new(), idempotency_key })
     }
 }
 
@@ -61,21 +67,33 @@ pub(super) async fn submit_query(
     }
     let status = match shoal_sql::parse(&submission.sql)?.as_slice() {
         [Statement::Query(query)] => {
-            let request = QueryRequest {
-                session: submission.create_session(&options, &user)?,
-                query: query.clone(),
-                parameters: Vec::new(),
-                idempotency_key: submission.idempotency_key,
-            };
-            service.submit(request).await?
+            service.submit(submission.create_request(&options, &user, query)?).await?
         }
         [Statement::Reattach(reattach)] => {
             service.get_status(&user, reattach.get_query_id(&[])?).await?
         }
-        _ => return Err(Error::new(ErrorKind::Unsupported, "sql must be exactly one query").into()),
+        _ => return Err(report_other_statement()),
     };
     let location = [(header::LOCATION, format!("/v1/queries/{}", status.query_id))];
     Ok((StatusCode::ACCEPTED, location, format_status(&status)))
+}
+
+/// Replies with the text of `EXPLAIN`, and accepts no query.
+pub(super) async fn explain_query(
+    State(service): Service,
+    Extension(User(user)): Extension<User>,
+    Extension(options): Extension<ServerOptions>,
+    submission: Result<Json<Submission>, JsonRejection>,
+) -> Result<String, ApiError> {
+    let Json(submission) = submission?;
+    let [Statement::Query(query)] = &shoal_sql::parse(&submission.sql)?[..] else {
+        return Err(report_other_statement());
+    };
+    Ok(service.explain(submission.create_request(&options, &user, query)?, false).await?)
+}
+
+fn report_other_statement() -> ApiError {
+    Error::new(ErrorKind::Unsupported, "sql must be exactly one query").into()
 }
 
 pub(super) async fn get_status(

@@ -57,6 +57,12 @@ struct StatusDocument {
     state: String,
 }
 
+#[derive(Clone, Copy, Deserialize)]
+pub(super) struct TaskCounts {
+    pub(super) finished_task_count: u64,
+    pub(super) task_count: u64,
+}
+
 #[derive(Deserialize)]
 struct ErrorDocument {
     error: ErrorFields,
@@ -114,6 +120,31 @@ impl Client {
         self.run_with_failover(download).await.with_context(|| format!("query {query_id}"))
     }
 
+    /// Returns the text of `EXPLAIN`.
+    pub(super) async fn fetch_plan(
+        &self,
+        sql: &str,
+        settings: BTreeMap<String, String>,
+    ) -> Result<String> {
+        let body = json!({"sql": sql, "settings": settings});
+        let request = || self.create_request(Method::POST, "/v1/explain").json(&body);
+        self.run_with_failover(async || fetch_text(request()).await).await
+    }
+
+    /// Returns the text of `EXPLAIN ANALYZE`.
+    pub(super) async fn fetch_profile(&self, query_id: QueryId) -> Result<String> {
+        let path = format!("/v1/queries/{query_id}/profile");
+        let request =
+            || self.create_request(Method::GET, &path).header(header::ACCEPT, "text/plain");
+        self.run_with_failover(async || fetch_text(request()).await).await
+    }
+
+    /// Makes one attempt, since the status line can do without the answer.
+    pub(super) async fn fetch_task_counts(&self, query_id: QueryId) -> Option<TaskCounts> {
+        let request = self.create_request(Method::GET, &format!("/v1/queries/{query_id}/progress"));
+        send_request(request.timeout(PROBE_TIMEOUT)).await.ok()?.json().await.ok()
+    }
+
     async fn run_with_failover<T>(
         &self,
         attempt: impl AsyncFn() -> Result<T, Failure>,
@@ -167,6 +198,10 @@ impl Client {
 
 async fn fetch_status(request: RequestBuilder) -> Result<StatusDocument, Failure> {
     Ok(send_request(request).await?.json().await?)
+}
+
+async fn fetch_text(request: RequestBuilder) -> Result<String, Failure> {
+    Ok(send_request(request).await?.text().await?)
 }
 
 /// Returns the response if its status is a success.

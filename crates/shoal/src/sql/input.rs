@@ -4,7 +4,8 @@ use std::path::Path;
 
 use anyhow::Result;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::tokenizer::{Location, Token, Tokenizer};
 use rustyline::DefaultEditor;
 use rustyline::error::ReadlineError;
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -80,9 +81,39 @@ fn is_complete(sql: &str) -> bool {
     })
 }
 
+/// Returns the query of an `EXPLAIN` statement, as it was written.
+pub(super) fn strip_explain(sql: &str) -> Option<&str> {
+    use Keyword::{SELECT, TABLE, VALUES, WITH};
+    let mut tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location().ok()?;
+    tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
+    let keyword_index = tokens.iter().position(|it| {
+        matches!(&it.token, Token::Word(word) if [SELECT, TABLE, VALUES, WITH].contains(&word.keyword))
+    })?;
+    let last_prefix_token = tokens[..keyword_index].iter().rfind(|it| it.token != Token::LParen)?;
+    let Location { line, column } = last_prefix_token.span.end;
+    let rest = sql.splitn(line as usize, '\n').last()?;
+    Some(rest[rest.char_indices().nth(column as usize - 1)?.0..].trim_start())
+}
+
 /// The shell stays usable without its history file.
 fn report_history_error(path: &Path, result: rustyline::Result<()>) {
     if let Err(error) = result {
         print_notice(format_args!("cannot use the history file {}: {error}", path.display()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn explain_is_stripped_with_its_options_and_comments() {
+        for (prefix, query) in [
+            ("EXPLAIN ", "SELECT 'it''s'"),
+            ("explain (analyze, verbose)", "((VALUES (1)) UNION SELECT 2)"),
+            ("EXPLAIN -- select é\r\n /* é */ ANALYZE\n", "WITH a AS (SELECT 1)\nSELECT 2"),
+        ] {
+            assert_eq!(strip_explain(&format!("{prefix}{query}")), Some(query));
+        }
     }
 }

@@ -81,7 +81,7 @@ fn format_value(value: &RawValue) -> String {
 }
 
 /// Keeps the data from sending escape sequences to the terminal. A newline continues the cell.
-fn escape_control_characters(text: &str) -> String {
+pub(super) fn escape_control_characters(text: &str) -> String {
     let mut escaped = String::with_capacity(text.len());
     for character in text.chars() {
         if character.is_control() && character != '\n' {

@@ -1,15 +1,18 @@
 //! Runs statements, and keeps the settings between them.
 
+use std::fs::File;
+use std::io::Write;
 use std::pin::pin;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use shoal_core::QueryId;
 use shoal_sql::{Session, Statement};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use super::client::Client;
-use super::output::Format;
-use super::progress::show_progress;
+use super::input::strip_explain;
+use super::output::{Format, escape_control_characters};
+use super::progress::{show_progress, show_query_progress};
 
 pub(super) struct Shell {
     client: Client,
@@ -31,6 +34,10 @@ impl Shell {
         for statement in shoal_sql::parse(sql)? {
             match statement {
                 Statement::Query(query) => self.run_query(query.get_text()).await?,
+                Statement::Explain { query, analyze, .. } => {
+                    let sql = strip_explain(query.get_text()).context("EXPLAIN has no query")?;
+                    self.explain_query(sql, analyze).await?;
+                }
                 Statement::Reattach(reattach) => {
                     self.print_result(reattach.get_query_id(&[])?).await?;
                 }
@@ -44,7 +51,7 @@ impl Shell {
                     self.run_query(&sql).await?;
                 }
                 _ => bail!(
-                    "shoal sql runs only queries, SET, RESET and SHOW <name>: \
+                    "shoal sql runs only queries, EXPLAIN, SET, RESET and SHOW <name>: \
                      use a PostgreSQL client for this statement"
                 ),
             }
@@ -57,43 +64,59 @@ impl Shell {
         &mut self,
         future: impl Future<Output = T>,
     ) -> Result<T> {
-        match wait_unless_interrupted(&mut self.interrupts, future).await {
-            Some(value) => Ok(value),
-            None => bail!("interrupted"),
-        }
+        run_until_interrupt(&mut self.interrupts, future).await
     }
 
     async fn run_query(&mut self, sql: &str) -> Result<()> {
-        let query_id = {
-            let mut submission = pin!(self.client.submit_query(sql, self.session.get_settings()));
-            let wait = wait_unless_interrupted(&mut self.interrupts, &mut submission);
-            match show_progress("submitting", wait).await {
-                Some(query_id) => query_id?,
-                // The node may accept the query regardless, and only its reply has the ID.
-                None => return cancel_query(&self.client, &mut self.interrupts, submission).await,
-            }
-        };
+        let query_id = self.submit_query(sql).await?;
         self.print_result(query_id).await
     }
 
-    async fn print_result(&mut self, query_id: QueryId) -> Result<()> {
-        let format = self.format;
-        let download = self.client.fetch_result(query_id, format.get_media_type());
-        let wait = wait_unless_interrupted(&mut self.interrupts, download);
-        let Some(body) = show_progress(format_args!("query {query_id} running"), wait).await else {
-            return cancel_query(&self.client, &mut self.interrupts, async { Ok(query_id) }).await;
+    /// Prints plain text in every format.
+    async fn explain_query(&mut self, sql: &str, is_analyzed: bool) -> Result<()> {
+        let text = if is_analyzed {
+            let query_id = self.submit_query(sql).await?;
+            self.download_result(query_id).await?;
+            run_until_interrupt(&mut self.interrupts, self.client.fetch_profile(query_id)).await??
+        } else {
+            let plan = self.client.fetch_plan(sql, self.session.get_settings());
+            run_until_interrupt(&mut self.interrupts, plan).await??
         };
-        let print = move || format.write_result(body?, &mut std::io::stdout());
+        Ok(std::io::stdout().write_all(escape_control_characters(&text).as_bytes())?)
+    }
+
+    async fn submit_query(&mut self, sql: &str) -> Result<QueryId> {
+        let mut submission = pin!(self.client.submit_query(sql, self.session.get_settings()));
+        let wait = wait_unless_interrupted(&mut self.interrupts, &mut submission);
+        match show_progress("submitting", wait).await {
+            Some(query_id) => query_id,
+            // The node may accept the query regardless, and only its reply has the ID.
+            None => cancel_query(&self.client, &mut self.interrupts, submission).await,
+        }
+    }
+
+    async fn download_result(&mut self, query_id: QueryId) -> Result<File> {
+        let download = self.client.fetch_result(query_id, self.format.get_media_type());
+        let wait = wait_unless_interrupted(&mut self.interrupts, download);
+        match show_query_progress(&self.client, query_id, wait).await {
+            Some(body) => body,
+            None => cancel_query(&self.client, &mut self.interrupts, async { Ok(query_id) }).await,
+        }
+    }
+
+    async fn print_result(&mut self, query_id: QueryId) -> Result<()> {
+        let (format, body) = (self.format, self.download_result(query_id).await?);
+        let print = move || format.write_result(body, &mut std::io::stdout());
         self.run_until_interrupt(tokio::task::spawn_blocking(print)).await??
     }
 }
 
 /// Always fails, since the user receives no result. A second Ctrl-C abandons the cancellation.
-async fn cancel_query(
+async fn cancel_query<T>(
     client: &Client,
     interrupts: &mut Signal,
     query_id: impl Future<Output = Result<QueryId>>,
-) -> Result<()> {
+) -> Result<T> {
     let cancel = async {
         let query_id = query_id.await?;
         let state = client.cancel_query(query_id).await?;
@@ -101,6 +124,13 @@ async fn cancel_query(
     };
     let result = show_progress("cancelling", wait_unless_interrupted(interrupts, cancel)).await;
     result.unwrap_or_else(|| bail!("interrupted again; the query may still be running"))
+}
+
+async fn run_until_interrupt<T>(
+    interrupts: &mut Signal,
+    future: impl Future<Output = T>,
+) -> Result<T> {
+    wait_unless_interrupted(interrupts, future).await.context("interrupted")
 }
 
 async fn wait_unless_interrupted<T>(

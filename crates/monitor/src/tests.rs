@@ -1,0 +1,305 @@
+//! Monitors of several nodes, connected in memory.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use arrow::array::AsArray;
+use async_trait::async_trait;
+use bytes::Bytes;
+use chrono::{DateTime, Utc};
+use futures::TryStreamExt;
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use parking_lot::Mutex;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
+use shoal_core::{
+    AttemptKind, AttemptOutcome, AttemptProfile, NodeId, QueryId, QueryProfile, Result,
+    StageProfile,
+};
+use shoal_ledger::Manifest;
+use tokio::time::sleep;
+
+use crate::query_log::{MAX_SKIPPED_INTERVALS, WRITE_INTERVAL};
+use crate::record::get_unix_micros;
+use crate::*;
+
+const HISTORY_BYTES: u64 = 1 << 20;
+
+struct TestCluster {
+    monitors: Vec<Arc<Monitor>>,
+    /// These nodes are members, but never answer.
+    paused: Mutex<BTreeSet<NodeId>>,
+    request_count: AtomicUsize,
+    reply_bytes: AtomicUsize,
+    store: Arc<InMemory>,
+}
+
+struct TestNode(Weak<TestCluster>);
+
+#[async_trait]
+impl MonitoredNode for TestNode {
+    fn list_members(&self) -> Vec<(NodeId, SocketAddr)> {
+        let indexes = 0..self.0.upgrade().unwrap().monitors.len() as u64;
+        indexes.map(|index| (NodeId(index), ([127, 0, 0, 1], index as u16).into())).collect()
+    }
+
+    async fn send_request(&self, to: NodeId, request: Bytes) -> Result<Bytes> {
+        let cluster = self.0.upgrade().unwrap();
+        cluster.request_count.fetch_add(1, Ordering::Relaxed);
+        if cluster.paused.lock().contains(&to) {
+            return std::future::pending().await;
+        }
+        let reply = cluster.monitors[to.0 as usize].serve_request(&request).await?;
+        cluster.reply_bytes.fetch_add(reply.len(), Ordering::Relaxed);
+        Ok(reply)
+    }
+
+    async fn inspect_node(&self) -> Result<(NodeStatus, Vec<DrivenQuery>)> {
+        let status = NodeStatus {
+            condition: NodeCondition::Active,
+            version: String::new(),
+            started_at_micros: 0,
+            thread_count: 1,
+            running_query_count: 0,
+            cpu_seconds: 0.0,
+            memory_bytes: 0,
+            memory_limit_bytes: 0,
+        };
+        Ok((status, Vec::new()))
+    }
+
+    fn format_fragment(&self, fragment: &[u8]) -> String {
+        String::from_utf8_lossy(fragment).into_owned()
+    }
+}
+
+impl TestCluster {
+    fn start(node_count: u64) -> Arc<Self> {
+        Arc::new_cyclic(|cluster| {
+            let create_monitor = |index| {
+                let history = Arc::new(History::new(NodeId(index), HISTORY_BYTES));
+                Arc::new(Monitor::new(history, Box::new(TestNode(cluster.clone()))))
+            };
+            Self {
+                monitors: (0..node_count).map(create_monitor).collect(),
+                paused: Mutex::default(),
+                request_count: AtomicUsize::new(0),
+                reply_bytes: AtomicUsize::new(0),
+                store: Arc::default(),
+            }
+        })
+    }
+
+    fn finish_query(&self, node_index: usize, user: &str, elapsed_millis: u64) -> QueryId {
+        let manifest = create_manifest(NodeId(node_index as u64), user);
+        let profile = QueryProfile { elapsed_micros: 1000 * elapsed_millis, ..Default::default() };
+        self.monitors[node_index].history.record_outcome(&manifest, profile);
+        manifest.header.query_id
+    }
+
+    fn create_log(&self, node_index: usize, retention_days: u32) -> Arc<QueryLog> {
+        let monitor = Arc::clone(&self.monitors[node_index]);
+        Arc::new(QueryLog::new(monitor, (self.store.clone(), Path::from("log")), retention_days))
+    }
+
+    async fn list_files(&self) -> Vec<Path> {
+        self.store.list(None).map_ok(|object| object.location).try_collect().await.unwrap()
+    }
+
+    /// Returns the IDs in ascending order, each as often as it was written.
+    async fn read_logged_ids(&self) -> Vec<QueryId> {
+        let mut ids = Vec::new();
+        for path in self.list_files().await {
+            let file = self.store.get(&path).await.unwrap().bytes().await.unwrap();
+            for batch in ParquetRecordBatchReader::try_new(file, 1024).unwrap() {
+                let column = batch.unwrap()["query_id"].as_string::<i32>().clone();
+                ids.extend(column.iter().map(|id| id.unwrap().parse::<QueryId>().unwrap()));
+            }
+        }
+        ids.sort();
+        ids
+    }
+}
+
+/// The query starts in the future, so that its elapsed time is that of its profile.
+fn create_manifest(driver: NodeId, user: &str) -> Manifest {
+    serde_json::from_value(serde_json::json!({
+        "driver": driver,
+        "outcome": {"succeeded": {"row_count": 1, "files": []}},
+        "header": {
+            "query_id": QueryId(rand::random()),
+            "user": user,
+            "sql": "é".repeat(500),
+            "parameters": [],
+            "settings": {},
+            "snapshots": {},
+            "priority": {"class": "dashboard", "accepted_at_micros": 2 * get_unix_micros()},
+            "accepted_by": driver,
+            "accepted_at": 0,
+            "engine_version": "",
+        },
+    }))
+    .unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn overview_of_400_nodes_takes_one_small_reply_from_each() {
+    let cluster = TestCluster::start(400);
+    for index in 0..400 * 30 {
+        cluster.finish_query(index % 400, "maria", 100);
+    }
+    let slowest_id = cluster.finish_query(77, "maria", 9000);
+    cluster.paused.lock().insert(NodeId(9));
+
+    let overview = cluster.monitors[5].get_overview(None).await;
+
+    assert_eq!(cluster.request_count.load(Ordering::Relaxed), 399);
+    assert!(cluster.reply_bytes.load(Ordering::Relaxed) < 400 * 3000);
+    let unreachable = overview.nodes.iter().filter(|node| node.status.is_none());
+    assert_eq!(Vec::from_iter(unreachable.map(|node| node.node_id)), [NodeId(9)]);
+    let success_count: u32 = overview.minutes.iter().map(|minute| minute.success_count).sum();
+    assert_eq!(success_count, 399 * 30 + 1);
+    assert_eq!((overview.recent.len(), overview.slowest[0].query_id), (50, slowest_id));
+    assert!(cluster.monitors[5].list_queries(None).await.len() <= 5200);
+}
+
+#[tokio::test]
+async fn owner_sees_no_query_of_another_user() {
+    let cluster = TestCluster::start(2);
+    cluster.finish_query(0, "omar", 5);
+    let own_id = cluster.finish_query(1, "maria", 1);
+
+    let Overview { recent, slowest, .. } = cluster.monitors[0].get_overview(Some("maria")).await;
+
+    for records in [recent, slowest, cluster.monitors[0].list_queries(Some("maria")).await] {
+        assert_eq!(Vec::from_iter(records.iter().map(|record| record.query_id)), [own_id]);
+    }
+}
+
+#[tokio::test]
+async fn slowest_dashboard_query_outlasts_the_memory_limit() {
+    let cluster = TestCluster::start(1);
+    let slow_id = cluster.finish_query(0, "maria", 900);
+    let fast_id = cluster.finish_query(0, "maria", 1);
+    (0..HISTORY_BYTES / 1000).for_each(|_| _ = cluster.finish_query(0, "maria", 2));
+
+    let monitor = &cluster.monitors[0];
+    assert_eq!(monitor.fetch_record(NodeId(0), slow_id).await.unwrap().elapsed_micros, 900_000);
+    assert!(monitor.list_queries(None).await.iter().all(|record| record.query_id != fast_id));
+}
+
+#[tokio::test(start_paused = true)]
+async fn log_has_one_file_for_each_interval_and_each_query_once() {
+    let cluster = TestCluster::start(20);
+    (0..20).for_each(|index| drop(tokio::spawn(cluster.create_log(index, 7).run_writer())));
+    sleep(WRITE_INTERVAL / 2).await;
+
+    let mut ids = Vec::new();
+    for _ in 0..5 {
+        ids.extend((0..20).map(|index| cluster.finish_query(index, "maria", 1)));
+        sleep(WRITE_INTERVAL).await;
+    }
+    sleep(5 * WRITE_INTERVAL).await;
+
+    ids.sort();
+    assert_eq!(cluster.read_logged_ids().await, ids);
+    assert_eq!(cluster.list_files().await.len(), 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn member_writes_its_own_records_when_the_collector_does_not() {
+    let cluster = TestCluster::start(2);
+    tokio::spawn(cluster.create_log(1, 7).run_writer());
+    let query_id = cluster.finish_query(1, "maria", 1);
+
+    sleep((MAX_SKIPPED_INTERVALS + 1) * WRITE_INTERVAL + Duration::from_secs(1)).await;
+
+    assert_eq!(cluster.read_logged_ids().await, [query_id]);
+}
+
+#[tokio::test]
+async fn log_with_a_retention_of_zero_writes_nothing() {
+    let cluster = TestCluster::start(1);
+    cluster.finish_query(0, "maria", 1);
+
+    cluster.create_log(0, 0).write_last_records().await;
+
+    assert_eq!(cluster.list_files().await, []);
+    assert_eq!(cluster.monitors[0].history.find_first_unlogged(), None);
+}
+
+#[tokio::test]
+async fn only_whole_expired_days_are_deleted() {
+    let cluster = TestCluster::start(1);
+    let log = cluster.create_log(0, 2);
+    let parse_time = |text: &str| text.parse::<DateTime<Utc>>().unwrap();
+    let expired = log.format_path(parse_time("2030-02-26T23:59:59Z"));
+    let kept = [log.format_path(parse_time("2030-02-27T00:00:00Z")), Path::from("log/other/file")];
+    for path in kept.iter().chain([&expired]) {
+        cluster.store.put(path, "".into()).await.unwrap();
+    }
+
+    log.delete_expired_days("2030-03-01".parse().unwrap()).await.unwrap();
+
+    assert_eq!(cluster.list_files().await, kept);
+}
+
+#[test]
+fn critical_path_passes_through_the_copy_that_won() {
+    use AttemptKind::{Claimed, Speculative, Stolen};
+    use AttemptOutcome::{Revoked, Won};
+    let create_stage = |fragment: &'static str, task_count, inputs: &[u32]| StageProfile {
+        fragment: fragment.into(),
+        is_scan: inputs.is_empty(),
+        task_count,
+        inputs: inputs.into(),
+    };
+    let attempts = [
+        // Stage, node, kind, outcome, start and end in milliseconds, tasks.
+        (0, 1, Claimed, Won, 0, 10, 8),
+        (0, 2, Claimed, Revoked, 0, 90, 1),
+        (1, 1, Claimed, Won, 1, 5, 1),
+        (0, 3, Stolen, Won, 20, 40, 1),
+        (0, 3, Speculative, Won, 60, 90, 1),
+        (2, 1, Claimed, Won, 92, 100, 1),
+    ];
+    let attempts =
+        attempts.map(|(stage, node, kind, outcome, start, end, task_count)| AttemptProfile {
+            stage,
+            node: NodeId(node),
+            kind,
+            outcome,
+            start_micros: 1000 * start,
+            end_micros: 1000 * end,
+            task_count,
+            input_bytes: 2048,
+            output_bytes: 100,
+            output_row_count: 10,
+            compute_micros: 4000,
+            spilled_bytes: 4096 * u64::from(stage == 2),
+            hot_key_count: 2 * u32::from(stage == 0),
+            hot_row_count: 3,
+        });
+    let profile = QueryProfile {
+        takeover_count: 0,
+        stages: vec![
+            create_stage("Facts", 10, &[]),
+            create_stage("Dimension", 1, &[]),
+            create_stage("Join\n  Exchange", 1, &[0, 1]),
+        ],
+        attempts: attempts.into(),
+        elapsed_micros: 130_000,
+    };
+    let manifest = create_manifest(NodeId(1), "maria");
+    let planning = PlanningTimes::new(Duration::from_millis(50), Duration::from_millis(70));
+    let mut record = QueryRecord::new(&manifest.header, NodeId(1), Some(planning), &profile);
+    record.set_outcome(&manifest.outcome, &profile);
+    (record.query_id, record.elapsed_micros) = (QueryId(7), 200_000);
+    let plans = profile.stages.iter().map(|it| String::from_utf8_lossy(&it.fragment).into_owned());
+
+    insta::assert_snapshot!(QueryReport::new(record, &profile, plans.collect()));
+}

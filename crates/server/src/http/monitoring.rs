@@ -1,0 +1,41 @@
+//! The handlers that show the cluster and where a query's time went.
+
+use axum::extract::{Path, State};
+use axum::http::{HeaderMap, header};
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use shoal_monitor::{Overview, QueryRecord};
+
+use super::Service;
+use super::access::User;
+use super::error::ApiError;
+
+pub(super) async fn get_overview(
+    State(service): Service,
+    Extension(User(user)): Extension<User>,
+) -> Result<Json<Overview>, ApiError> {
+    Ok(Json(service.get_overview(&user).await?))
+}
+
+pub(super) async fn get_progress(
+    State(service): Service,
+    Extension(User(user)): Extension<User>,
+    Path(id): Path<String>,
+) -> Result<Json<QueryRecord>, ApiError> {
+    Ok(Json(service.get_progress(&user, id.parse()?).await?))
+}
+
+/// Replies with JSON, or with the text of `EXPLAIN ANALYZE` if the client prefers that.
+pub(super) async fn get_profile(
+    State(service): Service,
+    Extension(User(user)): Extension<User>,
+    Path(id): Path<String>,
+    headers: HeaderMap,
+) -> Result<Response, ApiError> {
+    let report = service.get_report(&user, id.parse()?).await?;
+    let accept = headers.get(header::ACCEPT);
+    if accept.is_some_and(|value| value.as_bytes().starts_with(b"text/plain")) {
+        return Ok(report.to_string().into_response());
+    }
+    Ok(Json(report).into_response())
+}

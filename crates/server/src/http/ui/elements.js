@@ -1,0 +1,82 @@
+// Builds elements and formats values. A string becomes a text node, and is never parsed as markup.
+
+export function createElement(tag, attributes, ...children) {
+  return fillElement(document.createElement(tag), attributes, children);
+}
+
+export function createShape(tag, attributes, ...children) {
+  const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  return fillElement(shape, attributes, children);
+}
+
+function fillElement(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children);
+  return element;
+}
+
+export function setContent(id, ...children) {
+  document.getElementById(id).replaceChildren(...children);
+}
+
+/** Each of `columns` is a heading, a function from a row to its cell, and an optional class. */
+export function createTable(columns, rows, emptyText) {
+  if (rows.length === 0) return createElement("p", { class: "empty" }, emptyText);
+  const createRow = (tag, getContent) => {
+    const createCell = (column) =>
+      createElement(tag, { class: column[2] ?? "" }, getContent(column));
+    return createElement("tr", {}, ...columns.map(createCell));
+  };
+  const body = rows.map((row) => createRow("td", ([, formatCell]) => formatCell(row) ?? ""));
+  const head = createElement("thead", {}, createRow("th", ([heading]) => heading));
+  return createElement("table", {}, head, createElement("tbody", {}, ...body));
+}
+
+export function createFigure(label, value, note, noteClass = "") {
+  return createElement(
+    "div",
+    {},
+    createElement("dt", {}, label),
+    createElement("dd", { class: "value" }, value),
+    createElement("dd", { class: `note ${noteClass}` }, note),
+  );
+}
+
+export function createBadge(state) {
+  return createElement("span", { class: `badge ${state}` }, state);
+}
+
+export function createMeter(label, fraction) {
+  const bar = createElement("span", {});
+  bar.style.width = `${100 * Math.min(fraction || 0, 1)}%`;
+  return createElement("span", {}, label, createElement("span", { class: "meter" }, bar));
+}
+
+export function abbreviateId(id) {
+  return id.slice(0, 8);
+}
+
+export function formatCount(count) {
+  return count.toLocaleString("en-US");
+}
+
+export function formatDuration(micros) {
+  if (micros == null) return "–";
+  if (micros < 999_500) return `${formatSignificant(micros / 1e3)} ms`;
+  if (micros < 600e6) return `${formatSignificant(micros / 1e6)} s`;
+  return `${formatSignificant(micros / 60e6)} min`;
+}
+
+export function formatBytes(byteCount) {
+  const units = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
+  const index = Math.floor(Math.log2(Math.max(byteCount, 1)) / 10);
+  return `${formatSignificant(byteCount / 1024 ** index)} ${units[index]}`;
+}
+
+export function formatTime(unixMicros, timeStyle = "medium") {
+  return new Date(unixMicros / 1e3).toLocaleTimeString("en-GB", { timeStyle });
+}
+
+function formatSignificant(value) {
+  return String(Number(value.toPrecision(3)));
+}

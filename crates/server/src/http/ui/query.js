@@ -1,0 +1,96 @@
+// The page of one query.
+
+import { createTimeline } from "./charts.js";
+import {
+  abbreviateId,
+  createBadge,
+  createElement,
+  createFigure,
+  createTable,
+  formatBytes,
+  formatCount,
+  formatDuration,
+  formatTime,
+  setContent,
+} from "./elements.js";
+
+const REFRESH_DELAY_MILLIS = 2000;
+
+export function createQueryPage(queryId) {
+  return {
+    id: "query",
+    url: `v1/queries/${queryId}/profile`,
+    getRefreshDelay: ({ query }) => (query.state === "running" ? REFRESH_DELAY_MILLIS : null),
+    draw: drawReport,
+  };
+}
+
+function drawReport(report) {
+  const { query, stages, attempts, attempt_count } = report;
+  const origin = [
+    query.user,
+    `${query.workload_class} class`,
+    formatTime(query.started_at_micros),
+    `driver ${abbreviateId(query.driver)}`,
+    ...query.tables,
+  ];
+  setContent("query-figures", ...createFigures(query, stages));
+  setContent("query-title", `Query ${query.query_id} `, createBadge(query.state));
+  setContent("query-origin", origin.join(" · "));
+  setContent("query-sql", query.sql);
+  setContent("query-error", query.error ? `${query.error.kind}: ${query.error.message}` : "");
+  const omission = `${formatCount(attempts.length)} of ${formatCount(attempt_count)} attempts`;
+  setContent("timeline-note", attempts.length < attempt_count ? omission : "");
+  setContent("timeline", createTimeline(report, document.getElementById("timeline").clientWidth));
+  setContent("stages", createStageTable(stages), createPlans(stages));
+}
+
+function createFigures(query, stages) {
+  const wonCopyCount = stages.reduce((sum, stage) => sum + stage.won_copy_count, 0);
+  const result = query.row_count === null ? "no result" : `${formatCount(query.row_count)} rows`;
+  const takeovers = query.takeover_count > 0 ? `, ${query.takeover_count} takeovers` : "";
+  return [
+    createFigure("Elapsed", formatDuration(query.elapsed_micros), result + takeovers),
+    createFigure(
+      "Compute",
+      formatDuration(query.compute_micros),
+      `${formatBytes(query.input_bytes)} of input`,
+    ),
+    createFigure(
+      "Finished tasks",
+      `${formatCount(query.finished_task_count)} of ${formatCount(query.task_count)}`,
+      `on ${query.node_count} nodes`,
+    ),
+    createFigure("Stolen tasks", formatCount(query.stolen_task_count), "taken by idle nodes"),
+    createFigure("Copied tasks", formatCount(query.copied_task_count), `${wonCopyCount} copies won`),
+  ];
+}
+
+function createStageTable(stages) {
+  // Quantiles are p50, p90, p99 and the maximum.
+  const formatRange = (field, formatValue) => (stage) => {
+    const values = stage.quantiles?.[field];
+    return values && `${formatValue(values[0])} / ${formatValue(values[3])}`;
+  };
+  const columns = [
+    ["Stage", (stage) => stages.indexOf(stage)],
+    ["Tasks", (stage) => formatCount(stage.task_count), "number"],
+    ["Batches", (stage) => formatCount(stage.batch_count), "number"],
+    ["Batch time, p50 / max", formatRange("batch_micros", formatDuration), "number"],
+    ["Task time, p50 / max", formatRange("task_compute_micros", formatDuration), "number"],
+    ["Task size, p50 / max", formatRange("task_input_bytes", formatBytes), "number"],
+    ["Output rows", (stage) => formatCount(stage.output_row_count), "number"],
+    ["Output size", (stage) => formatBytes(stage.output_bytes), "number"],
+    ["Hot keys", (stage) => stage.hot_key_count, "number"],
+    ["Spilled", (stage) => formatBytes(stage.spilled_bytes), "number"],
+  ];
+  return createElement("div", { class: "scroll" }, createTable(columns, stages, "No stage ran."));
+}
+
+function createPlans(stages) {
+  const text = stages.map((stage, index) => `Stage ${index}\n${stage.plan}`).join("\n");
+  const summary = createElement("summary", {}, "Plan");
+  const details = createElement("details", {}, summary, createElement("pre", {}, text));
+  details.open = document.querySelector("#stages details")?.open;
+  return details;
+}
