@@ -29,6 +29,7 @@ MODES = {
     "tiny-tasks": Mode(switches=("tiny-tasks", "shuffle-joins")),
     "no-pruning-or-caches": Mode(switches=("no-pruning", "no-caches")),
     "duplicate-tasks": Mode(switches=("duplicate-tasks",)),
+    "forced-skew": Mode(switches=("force-skew", "shuffle-joins")),
     "killed-driver": Mode(kills_driver=True),
 }
 

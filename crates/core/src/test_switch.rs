@@ -26,6 +26,8 @@ pub enum TestSwitch {
     /// The node runs the queries that it drives but saves no result, so a test can kill it while
     /// all of them are unfinished.
     StallDriver,
+    /// Every shuffle that can divide hot keys is sampled, and every sampled key counts as hot.
+    ForceSkew,
 }
 
 const NAMES: &[(&str, TestSwitch)] = &[
@@ -35,6 +37,7 @@ const NAMES: &[(&str, TestSwitch)] = &[
     ("no-caches", TestSwitch::NoCaches),
     ("duplicate-tasks", TestSwitch::DuplicateTasks),
     ("stall-driver", TestSwitch::StallDriver),
+    ("force-skew", TestSwitch::ForceSkew),
 ];
 
 impl TestSwitch {

@@ -51,6 +51,9 @@ use crate::store::{QueryStore, StoredOutput};
 const SORT_RESERVATION_BYTES: usize = 1 << 20;
 /// The most spilled runs that a sort or an aggregate merges at once. Each costs a few batches.
 const MAX_MERGE_RUN_COUNT: usize = 8;
+/// A partial aggregate passes its rows through once it has more groups for each row than this. With
+/// DataFusion's 0.8, a key with a fifth of the rows would send all of them to one task.
+const MAX_GROUP_RATIO: f64 = 0.99;
 
 /// Carries a request to another node's [`Executor::serve_fetch`].
 #[async_trait]
@@ -101,9 +104,11 @@ impl Executor {
             .with_max_spill_merge_fan_in(MAX_MERGE_RUN_COUNT)
             .build_arc()
             .map_err(convert_error)?;
-        let config = create_session_config()
+        let mut config = create_session_config()
             .with_sort_spill_reservation_bytes(SORT_RESERVATION_BYTES)
             .with_extension(Arc::clone(&scan));
+        config.options_mut().execution.skip_partial_aggregation_probe_ratio_threshold =
+            MAX_GROUP_RATIO;
         Ok(Self {
             node_id,
             pool: ComputePool::start(options.thread_count)?,

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{AsArray, RecordBatch};
 use bytes::Bytes;
 use datafusion::common::Result;
 use itertools::Itertools;
@@ -26,6 +26,9 @@ pub(crate) struct Chunk {
     rows: Rows,
     /// Bucket `i` has the rows from `offsets[i]` to `offsets[i + 1]`. The last is never zero.
     offsets: Vec<u32>,
+    /// Like `offsets`, but counting values and list elements. It is empty if there are no lists.
+    /// One row of a partial `array_agg` can be most of a chunk.
+    value_offsets: Vec<u64>,
     size_bytes: usize,
 }
 
@@ -42,6 +45,7 @@ enum Rows {
 /// Consecutive rows of a chunk.
 pub(crate) struct Slice<'a> {
     chunk: &'a Chunk,
+    buckets: BucketRange,
     rows: Range<u32>,
 }
 
@@ -53,17 +57,26 @@ pub(crate) const ALL_BUCKETS: BucketRange = (0, u32::MAX);
 
 impl Chunk {
     pub(crate) fn new(rows: RecordBatch, offsets: Vec<u32>) -> Self {
-        Self { size_bytes: measure_batch(&rows), rows: Rows::Memory(rows), offsets }
+        let lists =
+            rows.columns().iter().filter_map(|column| column.as_list_opt::<i32>()).collect_vec();
+        let count_values = |&row: &u32| {
+            let ends = lists.iter().map(|list| list.offsets()[row as usize] - list.offsets()[0]);
+            u64::from(row) * rows.num_columns() as u64 + ends.map(|end| end as u64).sum::<u64>()
+        };
+        let value_offsets =
+            if lists.is_empty() { Vec::new() } else { offsets.iter().map(count_values).collect() };
+        Self { size_bytes: measure_batch(&rows), rows: Rows::Memory(rows), offsets, value_offsets }
     }
 
     /// Moves the rows to `file`, and returns their size there.
     pub(crate) fn spill_rows(&mut self, file: &Arc<SpillFile>) -> Result<u64> {
         let Rows::Memory(rows) = &self.rows else { return Ok(0) };
         let row_count = self.get_row_count();
-        let mut first_rows = vec![0];
-        for &offset in self.offsets.iter().filter(|&&offset| offset < row_count) {
-            if self.estimate_bytes(offset - first_rows[first_rows.len() - 1]) >= MIN_BLOCK_BYTES {
+        let (mut first_rows, mut first_bucket) = (vec![0], 0);
+        for (&offset, bucket) in self.offsets.iter().take_while(|&&row| row < row_count).zip(0..) {
+            if self.estimate_bytes((first_bucket, bucket)) >= MIN_BLOCK_BYTES {
                 first_rows.push(offset);
+                first_bucket = bucket;
             }
         }
         let bounds = first_rows.iter().chain([&row_count]).map(|&row| row as usize);
@@ -87,19 +100,25 @@ impl Chunk {
         self.offsets.get(bucket as usize).copied().unwrap_or_else(|| self.get_row_count())
     }
 
-    /// The result is zero only if `row_count` is.
-    fn estimate_bytes(&self, row_count: u32) -> usize {
-        (self.size_bytes.max(1) * row_count as usize).div_ceil(self.get_row_count() as usize)
+    /// The result is zero only if the buckets have no rows.
+    fn estimate_bytes(&self, (first, end): BucketRange) -> usize {
+        let count_values = |bucket: u32| {
+            let index = (bucket as usize).min(self.offsets.len() - 1);
+            self.value_offsets.get(index).map_or(self.offsets[index].into(), |&count| count)
+        };
+        let (count, total_count) =
+            (count_values(end) - count_values(first), count_values(u32::MAX));
+        (self.size_bytes.max(1) as u64 * count).div_ceil(total_count) as usize
     }
 
-    fn slice_buckets(&self, (first, end): BucketRange) -> Slice<'_> {
-        Slice { chunk: self, rows: self.get_offset(first)..self.get_offset(end) }
+    fn slice_buckets(&self, buckets: BucketRange) -> Slice<'_> {
+        Slice { chunk: self, buckets, rows: self.get_offset(buckets.0)..self.get_offset(buckets.1) }
     }
 }
 
 impl Slice<'_> {
     pub(crate) fn estimate_bytes(&self) -> usize {
-        self.chunk.estimate_bytes(self.rows.end - self.rows.start)
+        self.chunk.estimate_bytes(self.buckets)
     }
 
     pub(crate) fn is_spilled(&self) -> bool {
@@ -148,8 +167,8 @@ impl Output {
     pub(crate) fn estimate_bucket_bytes(&self, bucket_count: u32) -> Vec<u64> {
         let mut sizes = vec![0; bucket_count as usize];
         for chunk in &self.chunks {
-            for (size, bounds) in sizes.iter_mut().zip(chunk.offsets.windows(2)) {
-                *size += chunk.estimate_bytes(bounds[1] - bounds[0]) as u64;
+            for (size, bucket) in sizes.iter_mut().zip(0..) {
+                *size += chunk.estimate_bytes((bucket, bucket + 1)) as u64;
             }
         }
         sizes

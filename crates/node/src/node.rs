@@ -125,6 +125,7 @@ impl Node {
                 catalog,
                 create_system_tables(&monitor, storage, &options).await?,
             ),
+            split_options: options.create_split_options(),
             ledger: Arc::clone(&ledger),
             owners: QueryOwners::new(options.server.users.clone()),
             control: control.clone(),

@@ -7,7 +7,8 @@ use std::time::Duration;
 use shoal_catalog::CatalogOptions;
 use shoal_cluster::PeerSecret;
 use shoal_core::TestSwitch;
-use shoal_scheduler::SchedulerOptions;
+use shoal_planner::{SkewHandling, SplitOptions};
+use shoal_scheduler::{Mechanism, SchedulerOptions};
 use shoal_server::ServerOptions;
 
 /// The configuration of a node. It has no `Debug`, because `catalog_url` may hold a password.
@@ -55,6 +56,17 @@ impl NodeOptions {
 
     pub(crate) fn get_query_memory_bytes(&self) -> u64 {
         self.memory_limit_bytes / 100 * 40
+    }
+
+    pub(crate) fn create_split_options(&self) -> SplitOptions {
+        let mut options = SplitOptions::default();
+        // Peers are assumed to be as large as this node.
+        options.broadcast_limit_bytes =
+            options.broadcast_limit_bytes.min(self.memory_limit_bytes / 32);
+        if !self.scheduler.is_enabled(Mechanism::Skew) {
+            options.skew_handling = SkewHandling::Off;
+        }
+        options
     }
 
     pub(crate) fn get_history_bytes(&self) -> u64 {

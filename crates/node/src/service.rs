@@ -31,6 +31,8 @@ use crate::planning::{PinnedPlan, QueryPlanner};
 pub(crate) struct NodeService {
     pub(crate) node_id: NodeId,
     pub(crate) planner: QueryPlanner,
+    /// All but the cluster's size, which changes.
+    pub(crate) split_options: SplitOptions,
     pub(crate) ledger: Arc<Ledger>,
     pub(crate) owners: QueryOwners,
     pub(crate) control: ControlHandle,
@@ -144,8 +146,7 @@ impl NodeService {
 
     async fn plan_query(&self, request: &QueryRequest) -> Result<PinnedPlan> {
         let NodeState { member_count, thread_count, .. } = *self.control.state.borrow();
-        let options =
-            SplitOptions { node_count: member_count, thread_count, ..SplitOptions::default() };
+        let options = SplitOptions { node_count: member_count, thread_count, ..self.split_options };
         self.planner.plan_query(request, &options).await
     }
 

@@ -19,7 +19,8 @@ use datafusion::physical_plan::unnest::UnnestExec;
 use shoal_scan::TableScanExec;
 
 use crate::PlanRef;
-use crate::operators::{ConcatExec, ExchangeExec};
+use crate::operators::{ConcatExec, ExchangeExec, OperatorExec};
+use crate::skew::SkewOperator;
 
 /// The assumed size of a value of variable length.
 const VARIABLE_WIDTH_BYTES: usize = 32;
@@ -81,6 +82,7 @@ fn is_deterministic_operator(operator: &PlanRef) -> bool {
         || operator.is::<LazyMemoryExec>()
         || operator.is::<PlaceholderRowExec>()
         || operator.is::<EmptyExec>()
+        || OperatorExec::find_operator(operator).is_some_and(SkewOperator::is_deterministic)
 }
 
 pub(crate) fn is_order_independent(function: &AggregateFunctionExpr) -> bool {

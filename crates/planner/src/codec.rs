@@ -23,7 +23,8 @@ use shoal_scan::{ScanSpec, Split, TableScanExec};
 use crate::PlanRef;
 use crate::fragment::{decode_schema, encode_schema};
 use crate::nesting::{NestingConverter, run_with_stack};
-use crate::operators::{ConcatExec, ExchangeExec};
+use crate::operators::{ConcatExec, ExchangeExec, OperatorExec};
+use crate::skew::SkewOperator;
 
 /// An operator without its children. Fragments are stored in the ledger: only append variants.
 #[derive(Serialize, Deserialize)]
@@ -33,6 +34,7 @@ enum Operator {
     Concat { ordering: Vec<SortKey> },
     RecursiveQuery { name: String, is_distinct: bool },
     WorkTable { name: String },
+    Skew(SkewOperator),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -89,6 +91,8 @@ fn describe_operator(plan: &PlanRef) -> Result<Operator> {
         Operator::RecursiveQuery { name: query.name().into(), is_distinct: query.is_distinct() }
     } else if let Some(table) = plan.downcast_ref::<WorkTableExec>() {
         Operator::WorkTable { name: table.name().into() }
+    } else if let Some(operator) = OperatorExec::<SkewOperator>::find_operator(plan) {
+        Operator::Skew(operator.clone())
     } else {
         return not_impl_err!("operator {} cannot be sent to a worker", plan.name());
     })
@@ -121,6 +125,7 @@ fn create_operator(
             Arc::new(RecursiveQueryExec::try_new(name, schema, start, step, is_distinct)?)
         }
         Operator::WorkTable { name } => Arc::new(WorkTableExec::new(name, schema, None)?),
+        Operator::Skew(operator) => OperatorExec::create_plan(operator, inputs.to_vec(), schema),
     })
 }
 

@@ -14,6 +14,7 @@ mod nesting;
 mod normalize;
 mod operators;
 mod ordering;
+mod skew;
 mod split;
 mod stages;
 
@@ -30,6 +31,7 @@ pub use operators::{
     BatchStream, ExchangeExec, OperatorExec, RowSource, StreamOperator, cast_batch,
 };
 pub use ordering::has_order;
+pub use skew::HotKeyCounters;
 pub use stages::StagedPlan;
 
 /// A shared plan node.
@@ -46,6 +48,22 @@ pub struct SplitOptions {
     pub broadcast_limit_bytes: u64,
     /// The most table bytes that every node reads for itself to build a join's hash table.
     pub embedded_scan_limit_bytes: u64,
+    /// The smallest estimated input of a shuffle that is sampled. One task handles less in about
+    /// the time that the sample would take.
+    pub min_sampled_bytes: u64,
+    /// Which shuffles divide their hot keys.
+    pub skew_handling: SkewHandling,
+}
+
+/// Which shuffles divide their hot keys among buckets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SkewHandling {
+    /// None. It saves the sample where no key is hot, and is the control in journal/skew.md.
+    Off,
+    /// Those with a large estimated input. A sample then decides which keys are hot.
+    Adaptive,
+    /// All, and every sampled key counts as hot. It is slow, and lets small tests cover every path.
+    Forced,
 }
 
 impl Default for SplitOptions {
@@ -56,6 +74,12 @@ impl Default for SplitOptions {
             thread_count: 1,
             broadcast_limit_bytes: limit_bytes(64 << 20),
             embedded_scan_limit_bytes: limit_bytes(16 << 20),
+            min_sampled_bytes: 16 << 20,
+            skew_handling: if TestSwitch::ForceSkew.is_enabled() {
+                SkewHandling::Forced
+            } else {
+                SkewHandling::Adaptive
+            },
         }
     }
 }
@@ -74,13 +98,4 @@ pub fn split_plan(
     options: &SplitOptions,
 ) -> Result<QueryGraph> {
     plan_stages(plan, options)?.encode_graph(result_schema)
-}
-
-/// What an attempt's operators did about skew. They find it as an extension of the `SessionConfig`.
-#[derive(Debug, Default)]
-pub struct HotKeyCounters {
-    /// See [`shoal_core::OutputSummary::hot_key_count`].
-    pub key_count: std::sync::atomic::AtomicU32,
-    /// See [`shoal_core::OutputSummary::hot_row_count`].
-    pub row_count: std::sync::atomic::AtomicU64,
 }

@@ -34,7 +34,7 @@ pub(crate) fn requires_child_order(plan: &PlanRef, child_index: usize, is_ordere
 
 /// Returns whether the operator observes its input's order without requiring one, as
 /// `array_agg(x)` and `row_number() OVER ()` do over a sorted subquery.
-fn reads_rows_in_order(plan: &PlanRef) -> bool {
+pub(crate) fn reads_rows_in_order(plan: &PlanRef) -> bool {
     match plan.downcast_ref::<AggregateExec>() {
         Some(aggregate) => aggregate.aggr_expr().iter().any(|function| {
             !is_order_independent(function) && !function.fun().order_sensitivity().is_insensitive()

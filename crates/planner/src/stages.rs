@@ -11,7 +11,7 @@ use shoal_sql::convert_error;
 
 use crate::PlanRef;
 use crate::analysis::{is_deterministic, list_operators, list_scans};
-use crate::fragment::{Fragment, TaskDescriptor, encode_schema};
+use crate::fragment::{BucketRule, Fragment, TaskDescriptor, encode_schema};
 use crate::operators::ExchangeExec;
 
 /// The stages of a query, each after its inputs. It displays as the text of `EXPLAIN`.
@@ -82,8 +82,13 @@ impl fmt::Display for StagedPlan {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (index, PlannedStage { fragment, tasks }) in self.stages.iter().enumerate() {
             write!(formatter, "Stage {index}: {tasks}")?;
-            if fragment.bucket_count > 1 {
-                write!(formatter, ", shuffled by [{}]", fragment.keys.iter().format(", "))?;
+            match fragment.bucket_rule {
+                BucketRule::Hash if fragment.bucket_count == 1 => {}
+                BucketRule::Hash => {
+                    write!(formatter, ", shuffled by [{}]", fragment.keys.iter().format(", "))?;
+                }
+                BucketRule::LastColumn => formatter.write_str(", shuffled by cells")?,
+                BucketRule::Task => formatter.write_str(", concatenated in order")?,
             }
             if !is_deterministic(&fragment.plan) {
                 formatter.write_str(", nondeterministic")?;

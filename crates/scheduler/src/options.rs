@@ -39,10 +39,12 @@ pub enum Mechanism {
     Grouping,
     /// Queries are refused under overload.
     Admission,
+    /// The rows of a hot key are divided among tasks.
+    Skew,
 }
 
 impl Mechanism {
-    const NAMES: [(&str, Self); 7] = [
+    const NAMES: [(&str, Self); 8] = [
         ("stealing", Self::Stealing),
         ("speculation", Self::Speculation),
         ("avoidance", Self::Avoidance),
@@ -50,6 +52,7 @@ impl Mechanism {
         ("balancing", Self::Balancing),
         ("grouping", Self::Grouping),
         ("admission", Self::Admission),
+        ("skew", Self::Skew),
     ];
 }
 

@@ -1,6 +1,6 @@
 //! A split plan must give the rows of the unsplit plan.
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, list_strategies};
 use crate::tables::Tables;
 
 /// Checks each of the queries, which are separated by semicolons.
@@ -167,6 +167,75 @@ async fn windows() {
         select id, rank() over (partition by g order by k)
             from (select id, g, k from orders union all select id, g, k from items)";
     check_queries(queries, false).await;
+}
+
+#[tokio::test]
+async fn window_functions_across_cells() {
+    let (tables, mut cluster) = (Tables::create_sample(), Cluster::start());
+    let functions = [
+        "row_number() over (w order by k desc, id), lag(s) over (w order by k desc, id)",
+        "rank() over (w order by f), sum(d) over (w order by f), count(k) over (w order by f)",
+        "lead(d, 3, 0) over (w order by s nulls first, id), lag(k, -2) over (w order by s nulls first, id)",
+        "lag(k, 40) over (w order by id), lag(k) over (w order by id desc), sum(k) over (w order by id)",
+        "avg(d) over (w order by id rows between 5 preceding and 2 following)",
+        "max(s) filter (where k > 9) over (w order by id rows between unbounded preceding and 3 preceding)",
+        "min(d) over (w order by id rows between unbounded preceding and 2 following)",
+        "first_value(k) over (w order by id rows between 1 following and 4 following)",
+        "sum(f) over w, count(*) over w, min(s) over w, sum(k) filter (where id > 590) over w",
+        "dense_rank() over (w order by k), ntile(4) over (w order by id), first_value(k) over (w order by id)",
+        "sum(k) over (w order by d range between 2 preceding and current row), count(distinct k) over w",
+    ];
+    for (functions, keys) in
+        itertools::iproduct!(functions, ["partition by g", "partition by g % 2, f > 1", ""])
+    {
+        let functions =
+            functions.replace("over w", "over (w)").replace("over (w", &format!("over ({keys}"));
+        let sql = format!("select id, {functions} from orders");
+        cluster.check_strategies(&tables, &sql, false, &list_strategies()[3..]).await;
+    }
+    // The order of ties is arbitrary, but each row must be the predecessor of exactly one other.
+    let sql = "select g, count(p), count(distinct p) from \
+        (select g, lag(id) over (partition by g order by f) p from orders) group by g order by g";
+    cluster.check_query(&tables, sql, true).await;
+}
+
+#[tokio::test]
+async fn first_rows_of_each_key() {
+    let (tables, mut cluster) = (Tables::create_sample(), Cluster::start());
+    for (window, condition) in [
+        ("row_number() over (partition by g order by d desc, id)", "n <= 3"),
+        ("rank() over (partition by s, g + 1 order by f)", "n < 3 and id > 9"),
+        ("dense_rank() over (partition by g order by f desc nulls last)", "n = 4"),
+        ("rank() over (order by k)", "n <= 20"),
+    ] {
+        let sql = format!("select * from (select id, {window} n from orders) where {condition}");
+        cluster.check_query(&tables, &sql, false).await;
+    }
+}
+
+#[tokio::test]
+async fn percentiles_and_distinct_aggregates() {
+    let (tables, mut cluster) = (Tables::create_sample(), Cluster::start());
+    let functions = [
+        "percentile_cont(0.5) within group (order by f), count(*), avg(f), min(s)",
+        "percentile_cont(array[0, 0.37, 1]) within group (order by d desc)",
+        "percentile_disc(0.9) within group (order by k), percentile_disc(0) within group (order by k desc)",
+        "percentile_cont(0.25) within group (order by k) filter (where id % 7 = 0), sum(d) filter (where f > 1)",
+        "percentile_disc(0.5) within group (order by s), percentile_cont(0.1) within group (order by id)",
+        "percentile_disc(0.5) within group (order by k), cardinality(array_agg(k))",
+        "count(distinct k), count(*), avg(d), max(s)",
+        "count(distinct k), sum(distinct d) filter (where f > 1), count(distinct s), count(f), sum(k)",
+    ];
+    let inputs = [
+        "from orders",
+        "from orders where id < 0",
+        ", g from orders group by g",
+        "from orders group by s, g % 2 having count(*) > 2",
+    ];
+    for (functions, input) in itertools::iproduct!(functions, inputs) {
+        let sql = format!("select {functions} {input}");
+        cluster.check_strategies(&tables, &sql, false, &list_strategies()[3..]).await;
+    }
 }
 
 #[tokio::test]

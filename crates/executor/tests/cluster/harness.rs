@@ -21,7 +21,7 @@ use shoal_core::{
     WorkloadClass,
 };
 use shoal_executor::{Executor, ExecutorOptions, PeerFetcher};
-use shoal_planner::{Fragment, SplitOptions, plan_stages};
+use shoal_planner::{Fragment, SkewHandling, SplitOptions, plan_stages};
 use shoal_scan::ScanContext;
 use shoal_storage::Storage;
 use tempfile::TempDir;
@@ -52,7 +52,7 @@ impl PeerFetcher for Network {
 pub(crate) struct Cluster {
     pub(crate) executors: Vec<Arc<Executor>>,
     /// The attempts of the last graph that ran.
-    pub(crate) summaries: Vec<OutputSummary>,
+    pub(crate) last_outputs: StageOutputs,
     /// For running unsplit plans, outside the executors.
     context: Arc<TaskContext>,
     metrics: PrometheusHandle,
@@ -89,7 +89,7 @@ impl Cluster {
         let context = Arc::new(shoal_sql::create_task_context(config, Arc::default()));
         Self {
             executors,
-            summaries: Vec::new(),
+            last_outputs: Vec::new(),
             context,
             metrics: recorder.handle(),
             random: StdRng::seed_from_u64(7),
@@ -97,13 +97,23 @@ impl Cluster {
         }
     }
 
-    /// Asserts that `sql` gives the rows of its unsplit plan under every join strategy, and that
-    /// its fragments survive serialisation. Returns the number of rows.
+    /// Asserts that `sql` gives the rows of its unsplit plan under every strategy, and that its
+    /// fragments survive serialisation. Returns the number of rows.
     pub(crate) async fn check_query(
         &mut self,
         tables: &Tables,
         sql: &str,
         is_ordered: bool,
+    ) -> usize {
+        self.check_strategies(tables, sql, is_ordered, &list_strategies()).await
+    }
+
+    pub(crate) async fn check_strategies(
+        &mut self,
+        tables: &Tables,
+        sql: &str,
+        is_ordered: bool,
+        strategies: &[SplitOptions],
     ) -> usize {
         let normalize = |rows: Vec<String>| {
             if is_ordered { rows } else { rows.into_iter().sorted().collect() }
@@ -112,8 +122,8 @@ impl Cluster {
         let expected =
             normalize(format_rows(&unsplit.unwrap_or_else(|error| panic!("{error}: {sql}"))));
         let query = tables.plan_query(sql).await;
-        for options in list_strategies() {
-            let stages = plan_stages(Arc::clone(&query.plan), &options)
+        for options in strategies {
+            let stages = plan_stages(Arc::clone(&query.plan), options)
                 .unwrap_or_else(|error| panic!("{error}: {sql}"));
             let graph = stages.encode_graph(&query.schema).unwrap();
             let actual = self.run_graph(&graph).await;
@@ -136,7 +146,7 @@ impl Cluster {
         while outputs.len() < graph.stages.len() {
             self.run_next_stage(graph, &mut outputs).await?;
         }
-        self.summaries = outputs.concat().into_iter().map(|(_, summary)| summary).collect();
+        self.last_outputs.clone_from(&outputs);
         let locations = outputs.pop().unwrap().into_iter().map(|(location, _)| location).collect();
         let chunks =
             self.executors[0].read_result(QUERY_ID, graph.result_schema.clone(), locations);
@@ -160,6 +170,10 @@ impl Cluster {
     pub(crate) fn get_counter(&self, series: &str) -> u64 {
         let text = self.metrics.render();
         text.lines().find_map(|line| line.strip_prefix(series)).unwrap().trim().parse().unwrap()
+    }
+
+    pub(crate) fn list_summaries(&self) -> impl Iterator<Item = &OutputSummary> {
+        self.last_outputs.iter().flatten().map(|(_, summary)| summary)
     }
 
     pub(crate) fn release_query(&self) {
@@ -247,12 +261,14 @@ pub(crate) fn create_assignment(
     }
 }
 
-/// Returns options that embed, broadcast and shuffle the small input of a join.
-pub(crate) fn list_strategies() -> [SplitOptions; 3] {
+/// Returns options that embed, broadcast and shuffle the small input of a join, and then options
+/// that also treat every sampled key as hot.
+pub(crate) fn list_strategies() -> [SplitOptions; 4] {
     let embed = SplitOptions::default();
     let broadcast = SplitOptions { embedded_scan_limit_bytes: 0, ..embed };
     let shuffle = SplitOptions { broadcast_limit_bytes: 0, ..broadcast };
-    [embed, broadcast, shuffle]
+    let skewed = SplitOptions { skew_handling: SkewHandling::Forced, ..shuffle };
+    [embed, broadcast, shuffle, skewed]
 }
 
 fn describe_fragment(fragment: &Fragment) -> String {

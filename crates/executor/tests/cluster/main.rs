@@ -6,6 +6,7 @@ mod fusion;
 mod harness;
 mod memory;
 mod random_queries;
+mod skew;
 mod stages;
 mod tables;
 mod tpch;

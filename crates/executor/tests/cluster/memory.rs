@@ -1,7 +1,7 @@
 //! Queries that exceed the memory of their nodes.
 
 use shoal_core::{AttemptError, ErrorKind};
-use shoal_planner::split_plan;
+use shoal_planner::{SplitOptions, split_plan};
 
 use crate::failures::{create_graph, get_error_kind};
 use crate::harness::{Cluster, QUERY_ID, StageOutputs, create_assignment, list_strategies};
@@ -23,17 +23,18 @@ fn pad_table(table: &str, key: &str) -> String {
 async fn joins_of_every_type_spill() {
     let (tables, mut cluster) = start_cluster();
     let (left, right) = (pad_table("orders", "nullif(id, 7)"), pad_table("items", "id * 2"));
-    for join in [
+    let [embed, broadcast, shuffle, _] = list_strategies();
+    for (strategy, join) in [embed, shuffle, broadcast].into_iter().zip([
         "a join $r b on a.x = b.x and a.p >= b.p",
         "a full join $r b on a.x = b.x and a.p > b.p",
         "a where not exists (select 1 from $r b where a.x = b.x and a.p > b.p)",
-    ] {
+    ]) {
         let sql = format!(
             "select count(*), sum(a.x), max(a.p) from {left} {}",
             join.replace("$r", &right)
         );
-        cluster.check_query(&tables, &sql, false).await;
-        assert!(cluster.summaries.iter().any(|summary| summary.spilled_bytes > 0));
+        cluster.check_strategies(&tables, &sql, false, &[strategy]).await;
+        assert!(cluster.list_summaries().any(|summary| summary.spilled_bytes > 0));
     }
 }
 
@@ -43,15 +44,19 @@ async fn join_whose_build_side_is_one_key_swaps_its_inputs() {
     let (hot, unique) = (pad_table("items", "id - id"), pad_table("orders", "id"));
     let sql =
         format!("select count(*), max(a.p), max(b.p) from {hot} a full join {unique} b using (x)");
-    cluster.check_query(&tables, &sql, false).await;
+    cluster.check_strategies(&tables, &sql, false, &[SplitOptions::default()]).await;
 }
 
 #[tokio::test]
 async fn sorted_result_spills() {
     let (tables, mut cluster) = start_cluster();
     let sql = "select id, rpad(s, 60, 'p') from orders order by 2, d desc, id";
-    assert_eq!(cluster.check_query(&tables, sql, true).await, 120_000);
-    assert!(cluster.summaries.iter().any(|summary| summary.spilled_bytes > 0));
+    let [in_one_task, .., in_ranges] = list_strategies();
+    assert_eq!(
+        cluster.check_strategies(&tables, sql, true, &[in_one_task, in_ranges]).await,
+        120_000
+    );
+    assert!(cluster.list_summaries().any(|summary| summary.spilled_bytes > 0));
 }
 
 #[tokio::test]
@@ -87,6 +92,6 @@ async fn exceeding_a_limit_fails_only_that_query() {
         let graph = create_graph(&tables, sql).await;
         assert_eq!(get_error_kind(cluster.run_graph(&graph).await), ErrorKind::OutOfMemory);
         cluster.release_query();
-        cluster.check_query(&tables, "select g, count(*) from orders group by g", false).await;
+        cluster.check_query(&tables, "select g, count(*) from customers group by g", false).await;
     }
 }

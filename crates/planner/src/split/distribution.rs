@@ -20,20 +20,25 @@ pub(super) enum Distribution {
     /// One task for each of the query's buckets. Each entry describes the same partitioning: a
     /// join's output is partitioned by the keys of either input. The list may be empty.
     Buckets(Vec<KeyColumns>),
+    /// Like `Buckets`, but a row of a hot key is in the bucket of any of the key's `cells`, and a
+    /// row with a NULL key may be in any bucket.
+    Routed { keys: Vec<KeyColumns>, cells: PlanRef },
 }
 
 impl Distribution {
     /// Returns the distribution above an operator that moves column `i` to `map_column(i)`.
-    pub(super) fn map_columns(self, map_column: impl Fn(usize) -> Option<usize>) -> Self {
-        let Self::Buckets(keys) = self else { return self };
-        let map_key = |key: KeyColumns| key.into_iter().map(&map_column).collect();
-        Self::Buckets(keys.into_iter().filter_map(map_key).collect())
+    pub(super) fn map_columns(mut self, map_column: impl Fn(usize) -> Option<usize>) -> Self {
+        if let Self::Buckets(keys) | Self::Routed { keys, .. } = &mut self {
+            let map_key = |key: KeyColumns| key.into_iter().map(&map_column).collect();
+            *keys = keys.drain(..).filter_map(map_key).collect();
+        }
+        self
     }
 
     pub(super) fn get_keys(&self) -> &[KeyColumns] {
         match self {
             Self::Buckets(keys) => keys,
-            Self::Single | Self::Scan(_) => &[],
+            Self::Single | Self::Scan(_) | Self::Routed { .. } => &[],
         }
     }
 

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use datafusion::physical_expr::PhysicalExprRef;
-use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_plan::ExecutionPlanProperties;
 use shoal_core::{InputMode, StageIndex, StageInput};
 
+use super::columns::list_columns;
 use super::distribution::{Distribution, get_key_columns};
 use super::{Splitter, Subplan};
 use crate::operators::ExchangeExec;
@@ -56,9 +56,7 @@ impl Splitter<'_> {
 
     /// Partitions `input` by whole rows. Unlike round robin, this gives a rerun the same buckets.
     pub(super) fn spread(&mut self, input: Subplan) -> PlanRef {
-        let keys = (input.plan.schema().fields().iter().enumerate())
-            .map(|(index, field)| Arc::new(Column::new(field.name(), index)) as PhysicalExprRef)
-            .collect();
+        let keys = list_columns(&input.plan.schema());
         self.shuffle(input, keys).plan
     }
 
@@ -83,10 +81,16 @@ impl Splitter<'_> {
         let tasks = match distribution {
             Distribution::Single => PlannedTasks::Buckets(1),
             Distribution::Scan(scans) => PlannedTasks::Scan(scans),
-            Distribution::Buckets(_) => PlannedTasks::Buckets(self.bucket_count),
+            Distribution::Buckets(_) | Distribution::Routed { .. } => {
+                PlannedTasks::Buckets(self.bucket_count)
+            }
         };
         let fragment = Fragment { keys, bucket_count, ..Fragment::new(plan) };
-        self.stages.push(PlannedStage { fragment, tasks });
+        self.push_stage(PlannedStage { fragment, tasks })
+    }
+
+    pub(super) fn push_stage(&mut self, stage: PlannedStage) -> StageIndex {
+        self.stages.push(stage);
         (self.stages.len() - 1) as StageIndex
     }
 }

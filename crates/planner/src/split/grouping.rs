@@ -5,16 +5,20 @@ use std::sync::Arc;
 use datafusion::common::Result;
 use datafusion::physical_expr::PhysicalExprRef;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
+use datafusion::physical_plan::ExecutionPlanProperties;
 use datafusion::physical_plan::aggregates::{
     AggregateExec, AggregateInputMode, AggregateMode, AggregateOutputMode,
 };
-use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 
+use super::distinct::expand_distinct;
 use super::distribution::{Distribution, trace_column};
 use super::exchange::restore_order;
+use super::window::{DivisibleWindow, list_window_functions};
 use super::{Splitter, Subplan};
 use crate::PlanRef;
-use crate::ordering::{rebuild_plan, requires_child_order, strip_sort};
+use crate::ordering::{
+    has_order, reads_rows_in_order, rebuild_plan, requires_child_order, strip_sort,
+};
 
 impl Splitter<'_> {
     pub(super) fn split_aggregate(
@@ -26,8 +30,20 @@ impl Splitter<'_> {
         let group_by = aggregate.group_expr();
         // With grouping sets, an input row belongs to several groups.
         let keys = if group_by.has_grouping_set() { Vec::new() } else { group_by.input_exprs() };
+        let handles_skew = *aggregate.mode() == AggregateMode::Single
+            && self.should_handle_skew(aggregate.input());
         if requires_child_order(plan, 0, is_ordered) {
-            return self.split_ordered_groups(plan, keys, is_ordered);
+            return if handles_skew && can_ignore_input_order(plan, aggregate, is_ordered) {
+                self.split_unordered_aggregate(plan, aggregate, is_ordered)
+            } else {
+                self.split_ordered_groups(plan, keys, is_ordered)
+            };
+        }
+        if handles_skew
+            && !has_order(aggregate.input())
+            && let Some(expanded) = expand_distinct(plan, aggregate)?
+        {
+            return self.split(&expanded, false);
         }
         let input = self.split(aggregate.input(), false)?;
         if aggregate.mode().output_mode() == AggregateOutputMode::Partial
@@ -39,6 +55,22 @@ impl Splitter<'_> {
         } else {
             self.aggregate_in_two_phases(aggregate, input)
         }
+    }
+
+    /// Splits an aggregate that exploits the order of its input, as if it did not. Otherwise all rows
+    /// of a group that a window had divided would meet again in one task.
+    fn split_unordered_aggregate(
+        &mut self,
+        plan: &PlanRef,
+        aggregate: &AggregateExec,
+        is_ordered: bool,
+    ) -> Result<Subplan> {
+        let input = self.split(aggregate.input(), false)?;
+        let mut output = self.aggregate_in_two_phases(aggregate, input)?;
+        if is_ordered {
+            output.plan = restore_order(output.plan, plan);
+        }
+        Ok(output)
     }
 
     fn aggregate_in_two_phases(
@@ -75,13 +107,53 @@ impl Splitter<'_> {
         if keys.is_empty() || keys.iter().any(is_volatile) {
             return self.split_into_single_task(plan, is_ordered);
         }
+        let (input, needs_sort) = self.split_unsorted_input(plan, is_ordered)?;
+        self.append_to_groups(plan, keys, input, needs_sort)
+    }
+
+    pub(super) fn split_window(
+        &mut self,
+        plan: &PlanRef,
+        keys: Vec<PhysicalExprRef>,
+        is_ordered: bool,
+    ) -> Result<Subplan> {
+        let (top, divisible) = (self.take_rank_limit(plan), DivisibleWindow::recognize(plan));
+        if (top.is_none() && divisible.is_none()) || !self.should_handle_skew(plan.children()[0]) {
+            return self.split_ordered_groups(plan, keys, is_ordered);
+        }
+        let (mut input, mut needs_sort) = self.split_unsorted_input(plan, is_ordered)?;
+        if let Some(top) = top.filter(|_| !input.is_single()) {
+            (input, needs_sort) = (self.append_top_per_key(plan, top, input)?, true);
+        } else if let Some(window) = divisible.filter(|_| !has_whole_groups(&input, &keys)) {
+            return self.split_divisible_window(&window, input);
+        }
+        self.append_to_groups(plan, keys, input, needs_sort)
+    }
+
+    /// Splits the input of `plan` without its sort, and returns whether it had one.
+    fn split_unsorted_input(
+        &mut self,
+        plan: &PlanRef,
+        is_ordered: bool,
+    ) -> Result<(Subplan, bool)> {
         let child = plan.children()[0];
         let unsorted = strip_sort(child);
-        let mut needs_sort = !Arc::ptr_eq(child, &unsorted);
-        let is_child_ordered = !needs_sort && requires_child_order(plan, 0, is_ordered);
-        let mut input = self.split(&unsorted, is_child_ordered)?;
+        let had_sort = !Arc::ptr_eq(child, &unsorted);
+        let is_child_ordered = !had_sort && requires_child_order(plan, 0, is_ordered);
+        Ok((self.split(&unsorted, is_child_ordered)?, had_sort))
+    }
+
+    /// Runs `plan` above `input`, with each group of `keys` in one task and in order.
+    fn append_to_groups(
+        &mut self,
+        plan: &PlanRef,
+        keys: Vec<PhysicalExprRef>,
+        mut input: Subplan,
+        mut needs_sort: bool,
+    ) -> Result<Subplan> {
+        let child = plan.children()[0];
         if !has_whole_groups(&input, &keys) {
-            input = self.shuffle(input, keys);
+            input = self.collect_groups(input, keys);
             needs_sort = true;
         }
         let sorted = if needs_sort { restore_order(input.plan, child) } else { input.plan };
@@ -94,7 +166,7 @@ impl Splitter<'_> {
         Ok(Subplan { plan: rebuild_plan(plan, vec![sorted])?, distribution })
     }
 
-    fn collect_groups(&mut self, input: Subplan, keys: Vec<PhysicalExprRef>) -> Subplan {
+    pub(super) fn collect_groups(&mut self, input: Subplan, keys: Vec<PhysicalExprRef>) -> Subplan {
         if keys.is_empty() {
             Subplan { plan: self.gather(input), distribution: Distribution::Single }
         } else {
@@ -104,14 +176,19 @@ impl Splitter<'_> {
 }
 
 /// Returns whether rows of `input` that agree on `keys` are already in the same task.
-fn has_whole_groups(input: &Subplan, keys: &[PhysicalExprRef]) -> bool {
+pub(super) fn has_whole_groups(input: &Subplan, keys: &[PhysicalExprRef]) -> bool {
     input.is_single() || input.distribution.find_hashed_subset(keys).is_some()
+}
+
+fn can_ignore_input_order(plan: &PlanRef, aggregate: &AggregateExec, is_ordered: bool) -> bool {
+    aggregate.aggr_expr().iter().all(|function| function.order_bys().is_empty())
+        && !reads_rows_in_order(plan)
+        && (!is_ordered || plan.output_ordering().is_some())
 }
 
 /// If `plan` is a window, returns the `PARTITION BY` expressions that all its functions share.
 pub(super) fn get_window_keys(plan: &PlanRef) -> Option<Vec<PhysicalExprRef>> {
-    let functions = (plan.downcast_ref().map(WindowAggExec::window_expr))
-        .or_else(|| plan.downcast_ref().map(BoundedWindowAggExec::window_expr))?;
+    let functions = list_window_functions(plan)?;
     let mut keys = functions.first()?.partition_by().to_vec();
     keys.retain(|key| functions.iter().all(|function| function.partition_by().contains(key)));
     Some(keys)

@@ -23,9 +23,11 @@ const CHEAP_BROADCAST_BYTES: u64 = 8 << 20;
 /// Every node of a stage opens all embedded splits, and receives them in the fragment.
 const MAX_EMBEDDED_SPLIT_COUNT: usize = 32;
 
+pub(super) const SIDES: [JoinSide; 2] = [JoinSide::Left, JoinSide::Right];
+
 /// What hash, nested-loop and cross joins have in common. The left input is the build side.
 pub(super) struct Join<'a> {
-    plan: &'a PlanRef,
+    pub(super) plan: &'a PlanRef,
     join_type: JoinType,
     keys: &'a [(PhysicalExprRef, PhysicalExprRef)],
     projection: Option<&'a [usize]>,
@@ -53,11 +55,11 @@ impl<'a> Join<'a> {
         }
     }
 
-    fn get_input(&self, side: JoinSide) -> &'a PlanRef {
+    pub(super) fn get_input(&self, side: JoinSide) -> &'a PlanRef {
         self.plan.children()[usize::from(side == JoinSide::Right)]
     }
 
-    fn get_keys(&self, side: JoinSide) -> Vec<PhysicalExprRef> {
+    pub(super) fn get_keys(&self, side: JoinSide) -> Vec<PhysicalExprRef> {
         let keys = self.keys.iter();
         keys.map(|(left, right)| if side == JoinSide::Left { left } else { right })
             .cloned()
@@ -67,7 +69,7 @@ impl<'a> Join<'a> {
     /// Returns whether each row of `side` produces its output from the whole other input alone,
     /// and the other input produces none by itself. Only then may `side` be divided arbitrarily,
     /// and only then are its columns never padded with NULL.
-    fn is_driven_by(&self, side: JoinSide) -> bool {
+    pub(super) fn is_driven_by(&self, side: JoinSide) -> bool {
         use JoinType::{Inner, Left, LeftAnti, LeftMark, LeftSemi};
         let join_type = if side == JoinSide::Left { self.join_type } else { self.join_type.swap() };
         matches!(join_type, Inner | Left | LeftSemi | LeftAnti | LeftMark)
@@ -75,7 +77,7 @@ impl<'a> Join<'a> {
 
     /// Returns whether rows that match have the same hash.
     fn can_shuffle(&self) -> bool {
-        let schemas = [JoinSide::Left, JoinSide::Right].map(|side| self.get_input(side).schema());
+        let schemas = SIDES.map(|side| self.get_input(side).schema());
         let has_equal_types = self.keys.iter().all(|(left, right)| {
             left.data_type(&schemas[0]).ok() == right.data_type(&schemas[1]).ok()
         });
@@ -86,7 +88,11 @@ impl<'a> Join<'a> {
     }
 
     /// Returns the output's distribution, given that of the input on `side`.
-    fn map_distribution(&self, side: JoinSide, distribution: Distribution) -> Distribution {
+    pub(super) fn map_distribution(
+        &self,
+        side: JoinSide,
+        distribution: Distribution,
+    ) -> Distribution {
         let has_both_sides = matches!(self.join_type, JoinType::Inner | JoinType::Right);
         let offset = match side {
             JoinSide::Right if has_both_sides => {
@@ -136,10 +142,7 @@ impl Splitter<'_> {
             // DataFusion does not support every null-aware join with its sides swapped.
             join.is_driven_by(side.negate()) && (side == JoinSide::Left || !join.is_null_aware)
         };
-        let side = [JoinSide::Left, JoinSide::Right]
-            .into_iter()
-            .filter(is_allowed)
-            .min_by_key(|&side| estimate_bytes(side))?;
+        let side = SIDES.into_iter().filter(is_allowed).min_by_key(|&side| estimate_bytes(side))?;
         let (build_bytes, probe_bytes) = (estimate_bytes(side), estimate_bytes(side.negate()));
         let is_cheaper_than_shuffle = build_bytes <= CHEAP_BROADCAST_BYTES
             || build_bytes.saturating_mul(self.options.node_count as u64) <= probe_bytes;
@@ -179,6 +182,11 @@ impl Splitter<'_> {
             let plan = rebuild_plan(join.plan, vec![left.plan, right.plan])?;
             return Ok(Subplan::in_single_task(plan));
         }
+        let inputs = [left, right];
+        if self.should_route_join(join, &inputs) {
+            return self.split_routed_join(join, inputs);
+        }
+        let [left, right] = inputs;
         let left_keys = join.get_keys(JoinSide::Left);
         let right_keys = join.get_keys(JoinSide::Right);
         // An input that is already partitioned by some of the keys stays where it is.

@@ -7,11 +7,19 @@
 //!
 //! Only the operators in [`Splitter::split_operator`] are spread over tasks. Any other runs in one task.
 
+mod columns;
+mod distinct;
 mod distribution;
 mod exchange;
 mod grouping;
 mod join;
+mod percentile;
 mod rows;
+mod sampling;
+mod skewed_join;
+mod sorted_result;
+mod top_per_key;
+mod window;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -32,6 +40,7 @@ use shoal_scan::TableScanExec;
 use self::distribution::{Distribution, trace_column};
 use self::grouping::get_window_keys;
 use self::join::Join;
+use self::top_per_key::RankLimit;
 use crate::analysis::{estimate_scanned_bytes, has_limit, list_operators};
 use crate::nesting::run_with_stack;
 use crate::operators::ConcatExec;
@@ -54,14 +63,16 @@ pub(crate) fn split_into_stages(plan: &PlanRef, options: &SplitOptions) -> Resul
         bucket_count: choose_bucket_count(estimate_scanned_bytes(plan), options.thread_count),
         statistics: StatisticsContext::new(),
         materialized_ctes: HashMap::new(),
+        rank_limits: Vec::new(),
         stages: Vec::new(),
     };
-    let root = if has_order(plan) {
-        Subplan::in_single_task(splitter.split_and_gather(plan, true)?)
+    if has_order(plan) {
+        let root = splitter.split_and_gather(plan, true)?;
+        splitter.add_ordered_result(root, splitter.is_worth_sampling(plan))?;
     } else {
-        splitter.split(plan, false)?
-    };
-    splitter.add_stage(root, Vec::new(), 1);
+        let root = splitter.split(plan, false)?;
+        splitter.add_stage(root, Vec::new(), 1);
+    }
     Ok(StagedPlan { stages: splitter.stages })
 }
 
@@ -107,6 +118,7 @@ struct Splitter<'a> {
     bucket_count: u32,
     statistics: StatisticsContext,
     materialized_ctes: HashMap<u64, MaterializedCte>,
+    rank_limits: Vec<RankLimit>,
     stages: Vec<PlannedStage>,
 }
 
@@ -146,7 +158,7 @@ impl Splitter<'_> {
         } else if let Some(aggregate) = plan.downcast_ref::<AggregateExec>() {
             self.split_aggregate(plan, aggregate, is_ordered)
         } else if let Some(keys) = get_window_keys(plan) {
-            self.split_ordered_groups(plan, keys, is_ordered)
+            self.split_window(plan, keys, is_ordered)
         } else if plan.is::<ConcatExec>() {
             self.split_union(plan)
         } else {
@@ -219,7 +231,7 @@ impl Splitter<'_> {
                     branch.plan
                 }
                 Distribution::Single if is_single => branch.plan,
-                Distribution::Buckets(_) => branch.plan,
+                Distribution::Buckets(_) | Distribution::Routed { .. } => branch.plan,
                 Distribution::Single | Distribution::Scan(_) => self.spread(branch),
             });
         }

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use datafusion::common::Result;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::physical_expr::PhysicalExprRef;
 use datafusion::physical_plan::ExecutionPlanProperties;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 
+use super::columns::{list_output_expressions, substitute_columns};
 use super::distribution::{get_column_index, trace_column};
+use super::percentile::PercentileQuery;
 use super::{Splitter, Subplan};
 use crate::PlanRef;
 use crate::analysis::has_volatile_expression;
@@ -28,6 +29,14 @@ impl Splitter<'_> {
         later_predicate: Option<PhysicalExprRef>,
     ) -> Result<Subplan> {
         let child = plan.children()[0];
+        if let Some(filter) = plan.downcast_ref::<FilterExec>() {
+            self.record_rank_limit(filter);
+        }
+        if let Some(query) = PercentileQuery::recognize(plan)
+            && self.should_handle_skew(query.get_input())
+        {
+            return self.split_percentiles(&query);
+        }
         if !requires_child_order(plan, 0, is_ordered) {
             return self.split(child, false)?.append(plan);
         }
@@ -55,18 +64,11 @@ fn derive_input_predicate(
     if has_volatile_expression(plan) {
         return Ok(None);
     }
-    let (Some(projection), Some(predicate)) =
-        (plan.downcast_ref::<ProjectionExec>(), later_predicate)
-    else {
-        return Ok(plan.downcast_ref().map(FilterExec::predicate).cloned());
-    };
-    let substitute = |expression| {
-        Ok(match get_column_index(&expression) {
-            Some(column) => Transformed::yes(Arc::clone(&projection.expr()[column].expr)),
-            None => Transformed::no(expression),
-        })
-    };
-    predicate.transform_up(substitute).data().map(Some)
+    if let Some(filter) = plan.downcast_ref::<FilterExec>() {
+        return Ok(Some(Arc::clone(filter.predicate())));
+    }
+    let substitute = |(predicate, columns): (_, Vec<_>)| substitute_columns(predicate, &columns);
+    later_predicate.zip(list_output_expressions(plan)).map(substitute).transpose()
 }
 
 /// Returns whether the output of a unary operator still has every column of its input's order.

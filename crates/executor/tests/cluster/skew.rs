@@ -1,0 +1,138 @@
+//! Hot keys are found without hints, and no bucket gets much more than its share of them.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array, RecordBatch};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use shoal_planner::{SkewHandling, SplitOptions, plan_stages};
+
+use crate::harness::{Cluster, list_strategies};
+use crate::tables::Tables;
+
+const ROW_COUNT: i64 = 24_000;
+
+/// Creates `facts`, with a unique `id` and `v` in random order, and keys of which these shares of
+/// the rows are hot: 40% in `one`, three times 20% in `three`, and 40% NULL in `missing`.
+fn create_tables() -> Tables {
+    let mut random = StdRng::seed_from_u64(3);
+    let mut generate = |select: fn(i64) -> Option<i64>| -> ArrayRef {
+        Arc::new(
+            (0..ROW_COUNT)
+                .map(|_| select(random.random_range(0..ROW_COUNT)))
+                .collect::<Int64Array>(),
+        )
+    };
+    let rows = RecordBatch::try_from_iter([
+        ("id", Arc::new(Int64Array::from_iter_values(0..ROW_COUNT)) as ArrayRef),
+        ("v", generate(Some)),
+        ("one", generate(|value| Some(if value % 5 < 2 { 7 } else { value }))),
+        ("three", generate(|value| Some(if value % 5 < 3 { value % 5 } else { value }))),
+        ("missing", generate(|value| (value % 5 >= 2).then_some(value))),
+    ]);
+    let mut tables = Tables::new();
+    tables.add_table("facts", &rows.unwrap(), 12);
+    tables
+}
+
+fn create_options(skew_handling: SkewHandling) -> SplitOptions {
+    SplitOptions { skew_handling, min_sampled_bytes: 0, ..list_strategies()[2] }
+}
+
+/// Returns the largest bucket of any stage, divided by the mean bucket of the largest stage.
+fn measure_imbalance(cluster: &Cluster) -> f64 {
+    let (mut largest_bucket, mut largest_mean) = (0, 0);
+    for outputs in cluster.last_outputs.iter().filter(|outputs| outputs[0].1.bucket_bytes.len() > 1)
+    {
+        let bucket_count = outputs[0].1.bucket_bytes.len();
+        let add_outputs =
+            |bucket| outputs.iter().map(move |(_, summary)| summary.bucket_bytes[bucket]).sum();
+        let sizes: Vec<u64> = (0..bucket_count).map(add_outputs).collect();
+        largest_bucket = sizes.iter().copied().fold(largest_bucket, u64::max);
+        largest_mean = largest_mean.max(sizes.iter().sum::<u64>() / bucket_count as u64);
+    }
+    largest_bucket as f64 / largest_mean as f64
+}
+
+fn count_hot_keys(cluster: &Cluster) -> u32 {
+    cluster.list_summaries().map(|summary| summary.hot_key_count).max().unwrap()
+}
+
+/// Checks each query, with its number of hot keys, with skew handling off and on.
+async fn check_balance(queries: &[(&str, u32)]) {
+    let (tables, mut cluster) = (create_tables(), Cluster::start());
+    for &(sql, hot_key_count) in queries {
+        cluster.check_strategies(&tables, sql, false, &[create_options(SkewHandling::Off)]).await;
+        assert!(measure_imbalance(&cluster) > 2.0, "{}: {sql}", measure_imbalance(&cluster));
+        cluster
+            .check_strategies(&tables, sql, false, &[create_options(SkewHandling::Adaptive)])
+            .await;
+        assert!(measure_imbalance(&cluster) < 2.0, "{}: {sql}", measure_imbalance(&cluster));
+        assert_eq!(count_hot_keys(&cluster), hot_key_count, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn joins_are_balanced() {
+    check_balance(&[
+        ("select sum(a.v - b.v) from facts a join facts b on a.one = b.id", 1),
+        ("select sum(a.v - b.v) from facts a left join facts b on a.three = b.id and a.v < b.v", 3),
+        ("select count(*), sum(a.v), sum(b.v) from facts a left join facts b on a.id = b.one", 1),
+        ("select count(*), sum(a.v), sum(b.v) from facts a full join facts b on a.three = b.id + 1", 3),
+        ("select count(*), sum(a.v), sum(b.v) from facts a left join facts b on a.missing = b.id", 0),
+        ("select sum(v) from facts a where exists (select 1 from facts b where a.one = b.one)", 1),
+        ("select sum(id) from facts a where not exists (select 1 from facts b where a.id = b.one)", 1),
+        ("select count(*) from facts a join facts b on a.missing is not distinct from nullif(b.id, 1)", 1),
+        ("select sum(b.v - c.v) from facts a left join facts b on a.one = b.id left join facts c on a.one = c.id", 1),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn key_that_is_hot_on_both_sides_is_divided() {
+    let (tables, mut cluster) = (create_tables(), Cluster::start());
+    let sql = "select count(*), max(a.v - b.v) from (select * from facts where v < 2000) a \
+        full join (select * from facts where v > 22000) b using (one)";
+    cluster.check_strategies(&tables, sql, false, &[create_options(SkewHandling::Adaptive)]).await;
+    assert_eq!(count_hot_keys(&cluster), 1);
+}
+
+#[tokio::test]
+async fn windows_and_aggregates_are_balanced() {
+    check_balance(&[
+        ("select one, sum(v - p) from (select one, v, lag(v) over (partition by one order by v, id) p from facts) where v < p + 3 and one < 99 group by one", 1),
+        ("select sum(id * n) from (select id, rank() over (partition by missing order by v) n from facts)", 1),
+        ("select sum(n) from (select max(v) over (partition by three) n from facts)", 3),
+        ("select sum(id) from (select id, row_number() over (partition by one order by v, id) n from facts) where n <= 2", 0),
+        ("select percentile_cont(0.3) within group (order by v) from facts group by one / 100", 1),
+        ("select count(distinct v), count(distinct id), count(*) from facts group by one / 100", 0),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn sort_by_a_hot_value_is_balanced() {
+    let (tables, mut cluster) = (create_tables(), Cluster::start());
+    let sql = "select one from facts order by one desc";
+    cluster.check_strategies(&tables, sql, true, &[create_options(SkewHandling::Adaptive)]).await;
+    // The last stage stores each run of buckets as one.
+    cluster.last_outputs.pop();
+    assert!(measure_imbalance(&cluster) < 2.0);
+}
+
+#[tokio::test]
+async fn uniform_keys_are_not_hot() {
+    let (tables, mut cluster) = (create_tables(), Cluster::start());
+    let sql = "select sum(n) from (select rank() over (partition by a.v order by b.v) n \
+        from facts a join facts b on a.id = b.v)";
+    cluster.check_strategies(&tables, sql, false, &[create_options(SkewHandling::Adaptive)]).await;
+    assert_eq!(count_hot_keys(&cluster), 0);
+}
+
+#[tokio::test]
+async fn small_query_has_no_sample() {
+    let sql = "select rank() over (partition by a.one order by b.v) from facts a full join facts b using (id)";
+    let plan = create_tables().plan_query(sql).await.plan;
+    let stages = plan_stages(plan, &SplitOptions::default()).unwrap().to_string();
+    assert!(!stages.contains("SampleExec"), "{stages}");
+}

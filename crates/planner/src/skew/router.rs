@@ -1,0 +1,176 @@
+//! Looks up the bucket of each row in the cells that `cells` chose.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array, make_comparator};
+use arrow::compute::SortOptions;
+use arrow::datatypes::UInt32Type;
+use arrow::row::Rows;
+use datafusion::common::Result;
+use itertools::Itertools;
+use rustc_hash::FxHashMap;
+
+use super::transform::{Columns, Transform};
+use super::{HotKeyCounters, KeyEncoder, Layout, SortColumn, select_columns};
+use crate::hash::{hash_rows, select_bucket};
+
+pub(super) struct Router {
+    pub(super) layout: Layout,
+    pub(super) hot_keys: Vec<HotKey>,
+    /// The bucket of each cell.
+    pub(super) cell_buckets: Vec<u32>,
+    /// The index in `hot_keys` by hash. Of two keys with one hash, only the last is hot.
+    key_indexes: FxHashMap<u64, usize>,
+    cell_keys: Vec<ArrayRef>,
+    order_encoder: KeyEncoder,
+    lower_bounds: Rows,
+    counters: Arc<HotKeyCounters>,
+    /// Counts the rows that may go to any of several cells.
+    rotation: usize,
+}
+
+pub(super) struct HotKey {
+    pub(super) cells: Range<usize>,
+    /// The input of a join whose rows are divided.
+    pub(super) side: u32,
+}
+
+/// Where the rows of a batch go.
+pub(super) struct Routes {
+    pub(super) buckets: Vec<u32>,
+    pub(super) hot_rows: Vec<HotRow>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct HotRow {
+    pub(super) row: u32,
+    pub(super) key_index: usize,
+    pub(super) cell: usize,
+}
+
+/// What happens to rows that are equal in the order columns.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Peers {
+    ShareCell,
+    MaySeparate,
+}
+
+impl Router {
+    pub(super) fn new(
+        layout: Layout,
+        cells: &RecordBatch,
+        counters: Arc<HotKeyCounters>,
+    ) -> Result<Self> {
+        let key_count = layout.keys.len();
+        let order = (layout.order.iter().zip(key_count..))
+            .map(|(&key, column)| SortColumn { column, ..key })
+            .collect_vec();
+        let order_encoder = KeyEncoder::new(cells.schema_ref(), &order)?;
+        let keys = KeyEncoder::new(cells.schema_ref(), &SortColumn::list_ascending(0..key_count))?
+            .encode_batch(cells)?;
+        let [buckets, sides] = [2, 1].map(|offset| {
+            cells.column(cells.num_columns() - offset).as_primitive::<UInt32Type>().values()
+        });
+        let mut hot_keys: Vec<HotKey> = Vec::new();
+        for cell in 0..cells.num_rows() {
+            match hot_keys.last_mut() {
+                Some(key) if keys.row(cell) == keys.row(cell - 1) => key.cells.end += 1,
+                _ => hot_keys.push(HotKey { cells: cell..cell + 1, side: sides[cell] }),
+            }
+        }
+        let cell_keys = cells.columns()[..key_count].to_vec();
+        let hashes = hash_rows(&cell_keys, cells.num_rows());
+        if key_count > 0 {
+            counters.key_count.fetch_max(hot_keys.len() as u32, Relaxed);
+        }
+        Ok(Self {
+            layout,
+            key_indexes: hot_keys.iter().map(|key| hashes[key.cells.start]).zip(0..).collect(),
+            hot_keys,
+            cell_buckets: buckets.to_vec(),
+            cell_keys,
+            lower_bounds: order_encoder.encode_batch(cells)?,
+            order_encoder,
+            counters,
+            rotation: 0,
+        })
+    }
+
+    pub(super) fn route_batch(&mut self, batch: &RecordBatch, peers: Peers) -> Result<Routes> {
+        let keys = select_columns(batch, &self.layout.keys);
+        let hashes = hash_rows(&keys, batch.num_rows());
+        let mut buckets =
+            hashes.iter().map(|&hash| select_bucket(hash, self.layout.bucket_count)).collect_vec();
+        let mut hot_rows = self.find_hot_rows(&keys, &hashes)?;
+        if hot_rows.is_empty() {
+            return Ok(Routes { buckets, hot_rows });
+        }
+        if !keys.is_empty() {
+            self.counters.row_count.fetch_add(hot_rows.len() as u64, Relaxed);
+        }
+        let order = self.layout.order.iter().map(|key| Arc::clone(batch.column(key.column)));
+        let rows = hot_rows.iter().map(|hot| hot.row).collect();
+        let values = Columns::take_rows(&order.collect_vec(), rows)?;
+        let values = self.order_encoder.encode_columns(&values.arrays, values.row_count)?;
+        for (hot, value) in hot_rows.iter_mut().zip(&values) {
+            let Range { start, end } = self.hot_keys[hot.key_index].cells;
+            // The first cell has no lower bound.
+            let last =
+                search_range(start + 1..end, |cell| self.lower_bounds.row(cell) <= value) - 1;
+            hot.cell = last;
+            if peers == Peers::MaySeparate && last > start && self.lower_bounds.row(last) == value {
+                let first =
+                    search_range(start + 1..last, |cell| self.lower_bounds.row(cell) < value) - 1;
+                hot.cell = first + self.rotate_among(last + 1 - first);
+            }
+            buckets[hot.row as usize] = self.cell_buckets[hot.cell];
+        }
+        Ok(Routes { buckets, hot_rows })
+    }
+
+    /// Returns a pseudorandom number below `count`.
+    pub(super) fn rotate_among(&mut self, count: usize) -> usize {
+        self.rotation += 1;
+        select_bucket(self.rotation as u64, count as u32) as usize
+    }
+
+    /// Returns the rows of hot keys, each with the first cell of its key.
+    fn find_hot_rows(&self, keys: &[ArrayRef], hashes: &[u64]) -> Result<Vec<HotRow>> {
+        if self.hot_keys.is_empty() {
+            return Ok(Vec::new());
+        }
+        let comparators: Vec<_> = std::iter::zip(keys, &self.cell_keys)
+            .map(|(column, hot)| make_comparator(column, hot, SortOptions::default()))
+            .try_collect()?;
+        let find_key = |(hash, row): (&u64, u32)| {
+            let key_index = *self.key_indexes.get(hash)?;
+            let cell = self.hot_keys[key_index].cells.start;
+            let is_equal = comparators.iter().all(|compare| compare(row as usize, cell).is_eq());
+            is_equal.then_some(HotRow { row, key_index, cell })
+        };
+        Ok(hashes.iter().zip(0..).filter_map(find_key).collect())
+    }
+}
+
+/// Returns the first index in `range` for which `is_before` is false, or its end.
+fn search_range(
+    Range { mut start, mut end }: Range<usize>,
+    is_before: impl Fn(usize) -> bool,
+) -> usize {
+    while start < end {
+        let middle = start.midpoint(end);
+        if is_before(middle) { start = middle + 1 } else { end = middle }
+    }
+    start
+}
+
+/// A router alone partitions a sort. It has no keys, so its cells are the buckets in order.
+impl Transform for Router {
+    fn push_batch(&mut self, batch: RecordBatch) -> Result<Option<Columns>> {
+        let Routes { buckets, .. } = self.route_batch(&batch, Peers::MaySeparate)?;
+        let rows = Columns::new(self.layout.get_kept_columns(&batch), batch.num_rows());
+        Ok(Some(rows.append(UInt32Array::from(buckets))))
+    }
+}

@@ -1,0 +1,69 @@
+//! A uniform sample of an attempt's rows. Its last column is the number of rows that each stands for.
+
+use arrow::array::{RecordBatch, UInt64Array};
+use arrow::compute::concat_batches;
+use datafusion::common::Result;
+
+use super::transform::{Columns, Transform};
+use crate::hash::select_bucket;
+
+const MAX_SAMPLE_ROW_COUNT: usize = 4096;
+/// All other tasks of the stage wait for the sample, so it reads only the start of a large split.
+const MAX_INPUT_ROW_COUNT: u64 = 256 << 10;
+
+/// Keeps one in `2^level` rows, and raises the level whenever it has too many.
+#[derive(Default)]
+pub(super) struct Sampler {
+    input_row_count: u64,
+    level: u32,
+    batches: Vec<RecordBatch>,
+    /// For each row of `batches`, the highest level that keeps it.
+    row_levels: Vec<u32>,
+}
+
+impl Sampler {
+    fn add_rows(&mut self, batch: &RecordBatch, levels: impl Iterator<Item = u32>) -> Result<()> {
+        let (levels, rows): (Vec<_>, Vec<_>) =
+            levels.zip(0..).filter(|&(level, _)| level >= self.level).unzip();
+        self.batches
+            .push(Columns::take_rows(batch.columns(), rows)?.into_batch(batch.schema_ref())?);
+        self.row_levels.extend(levels);
+        Ok(())
+    }
+
+    fn take_rows(&mut self) -> Result<Option<RecordBatch>> {
+        let batches = std::mem::take(&mut self.batches);
+        Ok(batches.first().map(|first| concat_batches(first.schema_ref(), &batches)).transpose()?)
+    }
+}
+
+impl Transform for Sampler {
+    fn push_batch(&mut self, batch: RecordBatch) -> Result<Option<Columns>> {
+        let positions = self.input_row_count..self.input_row_count + batch.num_rows() as u64;
+        self.input_row_count = positions.end;
+        // A hash of the position, because a fixed stride could match a period of the data.
+        let get_level = |position| {
+            select_bucket(select_bucket(position, u32::MAX).into(), u32::MAX).leading_zeros()
+        };
+        self.add_rows(&batch, positions.map(get_level))?;
+        while self.row_levels.len() > MAX_SAMPLE_ROW_COUNT
+            && let Some(rows) = self.take_rows()?
+        {
+            self.level += 1;
+            let levels = std::mem::take(&mut self.row_levels);
+            self.add_rows(&rows, levels.into_iter())?;
+        }
+        Ok(None)
+    }
+
+    fn finish(&mut self) -> Result<Option<Columns>> {
+        Ok(self.take_rows()?.map(|rows| {
+            let weights = UInt64Array::from_value(1 << self.level, rows.num_rows());
+            Columns::new(rows.columns().to_vec(), rows.num_rows()).append(weights)
+        }))
+    }
+
+    fn is_satisfied(&self) -> bool {
+        self.input_row_count >= MAX_INPUT_ROW_COUNT
+    }
+}

@@ -1,0 +1,158 @@
+//! Rewrites `count(DISTINCT x)` so that it is partitioned by group and value.
+//!
+//! DataFusion does so only for one distinct argument, beside no count. Otherwise its state is a set
+//! of values, and one task would merge all sets of a hot group.
+
+use std::sync::Arc;
+
+use datafusion::common::{Result, ScalarValue};
+use datafusion::functions_aggregate::sum::sum_udaf;
+use datafusion::physical_expr::PhysicalExprRef;
+use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
+use datafusion::physical_expr::expressions::{case, is_not_null, lit};
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
+use itertools::Itertools;
+
+use super::columns::{
+    apply_filter, create_aggregate, create_column, list_columns, name_expressions,
+    project_expressions,
+};
+use crate::PlanRef;
+use crate::analysis::has_volatile_expression;
+use crate::operators::ConcatExec;
+
+/// Each distinct argument costs another pass over the rows.
+const MAX_ARGUMENT_COUNT: usize = 8;
+
+/// Returns two aggregates that equal `plan`: one by keys and value, and one of its results by keys.
+pub(super) fn expand_distinct(
+    plan: &PlanRef,
+    aggregate: &AggregateExec,
+) -> Result<Option<PlanRef>> {
+    let calls = std::iter::zip(aggregate.aggr_expr(), aggregate.filter_expr());
+    if aggregate.group_expr().has_grouping_set()
+        || has_volatile_expression(plan)
+        || !calls.clone().all(|(function, _)| is_supported(function))
+    {
+        return Ok(None);
+    }
+    let mut values = Vec::new();
+    let (mut plain_functions, mut plain_filters) = (Vec::new(), Vec::new());
+    // For each function, the index of its argument in `values`, or its own in `plain_functions`.
+    let mut indexes = Vec::new();
+    for (function, filter) in calls {
+        if function.is_distinct() {
+            let value = apply_filter(function.expressions().remove(0), filter.as_ref())?;
+            indexes.push(values.iter().position(|other| *other == value).unwrap_or(values.len()));
+            if indexes[indexes.len() - 1] == values.len() {
+                values.push(value);
+            }
+        } else {
+            indexes.push(plain_functions.len());
+            plain_functions.push(Arc::clone(function));
+            plain_filters.push(filter.clone());
+        }
+    }
+    if !(1..=MAX_ARGUMENT_COUNT).contains(&values.len()) {
+        return Ok(None);
+    }
+
+    let (key_count, value_count) = (aggregate.group_expr().expr().len(), values.len());
+    let group_by = group_by_each_value(aggregate, values)?;
+    let inner = create_single_phase(
+        group_by,
+        plain_functions,
+        plain_filters,
+        Arc::clone(aggregate.input()),
+    )?;
+    let schema = inner.schema();
+    let plain_count =
+        aggregate.aggr_expr().iter().filter(|function| !function.is_distinct()).count();
+    let first_plain = schema.fields().len() - plain_count;
+    let is_first_set = (value_count > 1)
+        .then(|| is_not_null(create_column(&schema, key_count + value_count)))
+        .transpose()?;
+    let (mut functions, mut filters) = (Vec::new(), Vec::new());
+    for (function, index) in std::iter::zip(aggregate.aggr_expr(), indexes) {
+        let is_plain = !function.is_distinct();
+        let merge = if is_plain && is_count(function) {
+            sum_udaf()
+        } else {
+            Arc::new(function.fun().clone())
+        };
+        let column = index + if is_plain { first_plain } else { key_count };
+        functions.push(create_aggregate(merge, create_column(&schema, column), &inner)?);
+        filters.push(is_first_set.clone().filter(|_| is_plain));
+    }
+    let keys = name_expressions(list_columns(&schema)[..key_count].to_vec());
+    let outer = create_single_phase(PhysicalGroupBy::new_single(keys), functions, filters, inner)?;
+
+    let mut columns = list_columns(&outer.schema());
+    for (column, function) in std::iter::zip(&mut columns[key_count..], aggregate.aggr_expr()) {
+        if is_count(function) {
+            *column = case(
+                None,
+                vec![(is_not_null(Arc::clone(column))?, Arc::clone(column))],
+                Some(lit(0_i64)),
+            )?;
+        }
+    }
+    // It restores the names, and the precision of sums.
+    Ok(Some(Arc::new(ConcatExec::new(
+        vec![project_expressions(outer, columns)?],
+        plan.schema(),
+        None,
+    ))))
+}
+
+fn is_count(function: &AggregateFunctionExpr) -> bool {
+    function.fun().name() == "count"
+}
+
+/// These ignore NULL, and their results over parts of a group can be merged.
+fn is_supported(function: &AggregateFunctionExpr) -> bool {
+    matches!(function.fun().name(), "count" | "sum" | "min" | "max")
+        && function.expressions().len() == 1
+        && function.order_bys().is_empty()
+}
+
+/// Returns one grouping set for each of `values`. If there are several, a constant follows the
+/// values, and is NULL in all sets but the first.
+fn group_by_each_value(
+    aggregate: &AggregateExec,
+    values: Vec<PhysicalExprRef>,
+) -> Result<PhysicalGroupBy> {
+    let keys = aggregate.group_expr().input_exprs();
+    let (key_count, value_count) = (keys.len(), values.len());
+    if value_count == 1 {
+        return Ok(PhysicalGroupBy::new_single(name_expressions([keys, values].concat())));
+    }
+    let expressions = name_expressions([keys, values, vec![lit(true)]].concat());
+    let create_null = |(expression, name): &(PhysicalExprRef, String)| {
+        let null = ScalarValue::try_from(expression.data_type(&aggregate.input().schema())?)?;
+        Ok((lit(null), name.clone()))
+    };
+    let nulls = expressions.iter().map(create_null).collect::<Result<_>>()?;
+    let list_nulled = |set: usize| {
+        let values = (0..value_count).map(|value| value != set);
+        std::iter::repeat_n(false, key_count).chain(values).chain([set != 0]).collect_vec()
+    };
+    Ok(PhysicalGroupBy::new(expressions, nulls, (0..value_count).map(list_nulled).collect(), true))
+}
+
+fn create_single_phase(
+    group_by: PhysicalGroupBy,
+    functions: Vec<Arc<AggregateFunctionExpr>>,
+    filters: Vec<Option<PhysicalExprRef>>,
+    input: PlanRef,
+) -> Result<PlanRef> {
+    let schema = input.schema();
+    Ok(Arc::new(AggregateExec::try_new(
+        AggregateMode::Single,
+        group_by,
+        functions,
+        filters,
+        input,
+        schema,
+    )?))
+}

@@ -1,0 +1,205 @@
+//! The stages that find hot keys, and the exchange that routes rows by them.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::common::Result;
+use datafusion::physical_expr::{PhysicalExprRef, PhysicalSortExpr};
+use datafusion::physical_expr_common::physical_expr::is_volatile;
+use itertools::Itertools;
+use shoal_core::{InputMode, StageInput};
+use shoal_scan::TableScanExec;
+
+use super::columns::{ComputedColumns, select_columns};
+use super::distribution::Distribution;
+use super::{Splitter, Subplan};
+use crate::analysis::{estimate_output_bytes, list_scans};
+use crate::operators::{ExchangeExec, OperatorExec};
+use crate::skew::{
+    ChooseCells, Layout, SampledInput, SkewOperator, SortColumn, create_cell_schema,
+};
+use crate::stages::{PlannedStage, PlannedTasks};
+use crate::{BucketRule, Fragment, PlanRef, SkewHandling};
+
+/// One in this many tasks runs a second time, for the sample.
+const SAMPLING_INTERVAL: usize = 32;
+/// Files are often clustered by time, so one would not stand for the others. Buckets are not.
+const MIN_SAMPLED_SPLIT_COUNT: usize = 4;
+const MAX_SAMPLED_TASK_COUNT: usize = 32;
+
+/// A subplan with the columns by which it will be routed.
+pub(super) struct RoutedInput {
+    pub(super) rows: Subplan,
+    pub(super) layout: Layout,
+}
+
+impl Splitter<'_> {
+    /// Returns whether a hot key in the rows of `plan` would be worth handling.
+    pub(super) fn should_handle_skew(&self, plan: &PlanRef) -> bool {
+        self.options.skew_handling != SkewHandling::Off && self.is_worth_sampling(plan)
+    }
+
+    pub(super) fn is_worth_sampling(&self, plan: &PlanRef) -> bool {
+        self.options.skew_handling == SkewHandling::Forced
+            || estimate_output_bytes(plan, &self.statistics) >= self.options.min_sampled_bytes
+    }
+
+    /// Adds `keys` and `order` to `columns`, which the routed rows will not keep.
+    pub(super) fn create_layout(
+        &self,
+        columns: &mut ComputedColumns,
+        keys: &[PhysicalExprRef],
+        order: &[PhysicalSortExpr],
+    ) -> Layout {
+        Layout {
+            column_count: columns.get_input_count(),
+            keys: keys.iter().map(|key| columns.add_column(key)).collect(),
+            order: columns.add_sort_columns(order),
+            bucket_count: self.bucket_count,
+        }
+    }
+
+    /// Adds a stage that samples each of `inputs`, and one that chooses cells from the samples.
+    /// Returns the leaf that reads the cells. The `scale` of each input is filled in here.
+    pub(super) fn add_cell_stages(
+        &mut self,
+        inputs: &[(&RoutedInput, SampledInput)],
+        ignores_nulls: bool,
+    ) -> Result<PlanRef> {
+        let (mut samples, mut sampled_inputs) = (Vec::new(), Vec::new());
+        for &(input, sampled_input) in inputs {
+            let (sample, scale) = self.add_sample_stage(input)?;
+            samples.push(sample);
+            sampled_inputs.push(SampledInput { scale, ..sampled_input });
+        }
+        let Layout { keys, order, .. } = &inputs[0].0.layout;
+        let fields = samples[0].schema().fields()[..keys.len() + order.len()].to_vec();
+        let choice = ChooseCells {
+            inputs: sampled_inputs,
+            key_count: keys.len(),
+            order: order
+                .iter()
+                .zip(keys.len()..)
+                .map(|(&key, column)| SortColumn { column, ..key })
+                .collect(),
+            bucket_count: self.bucket_count,
+            ignores_nulls,
+            is_forced: self.options.skew_handling == SkewHandling::Forced,
+        };
+        let schema = create_cell_schema(fields.iter().map(|field| field.data_type().clone()));
+        let cells = OperatorExec::create_plan(SkewOperator::ChooseCells(choice), samples, schema);
+        Ok(self.broadcast(Subplan::in_single_task(cells)))
+    }
+
+    /// Samples `input` alone, and runs `route` above it. See [`append_route`].
+    pub(super) fn route_by_sample(
+        &mut self,
+        input: RoutedInput,
+        route: SkewOperator,
+        appended: &[Field],
+    ) -> Result<Subplan> {
+        let sampled = SampledInput { scale: 1.0, can_divide: true, is_deduplicated: false };
+        let cells = self.add_cell_stages(&[(&input, sampled)], false)?;
+        Ok(append_route(input, cells, route, appended))
+    }
+
+    /// Partitions `input` by its last column, which the returned leaf lacks.
+    pub(super) fn shuffle_by_last_column(&mut self, input: Subplan) -> PlanRef {
+        let schema = input.plan.schema();
+        let schema = extend_schema(&schema, schema.fields().len() - 1, &[]);
+        let stage = self.add_stage(input, Vec::new(), self.bucket_count);
+        self.get_last_fragment().bucket_rule = BucketRule::LastColumn;
+        Arc::new(ExchangeExec::new(StageInput { stage, mode: InputMode::Partitioned }, schema))
+    }
+
+    /// Returns the leaf that reads the sample, and the ratio of all tasks to the sampled ones.
+    fn add_sample_stage(
+        &mut self,
+        RoutedInput { rows, layout }: &RoutedInput,
+    ) -> Result<(PlanRef, f64)> {
+        let columns = layout.keys.iter().copied().chain(layout.order.iter().map(|key| key.column));
+        let keys = select_columns(Arc::clone(&rows.plan), columns)?;
+        let weight = Field::new("weight", DataType::UInt64, false);
+        let schema = extend_schema(&keys.schema(), keys.schema().fields().len(), &[weight]);
+        let plan = OperatorExec::create_plan(SkewOperator::Sample, vec![keys], Arc::clone(&schema));
+        let (tasks, scale) = match &rows.distribution {
+            Distribution::Scan(scans) => {
+                let scans = scans.iter().flat_map(list_scans).collect_vec();
+                let sampled = scans.iter().map(|scan| sample_splits(scan)).collect_vec();
+                let scale = count_rows(scans.into_iter()) / count_rows(sampled.iter());
+                (
+                    PlannedTasks::Scan(
+                        sampled.into_iter().map(|scan| Arc::new(scan) as _).collect(),
+                    ),
+                    scale,
+                )
+            }
+            _ => {
+                let count = (self.bucket_count / SAMPLING_INTERVAL as u32)
+                    .clamp(1, MAX_SAMPLED_TASK_COUNT as u32);
+                (PlannedTasks::Buckets(count), f64::from(self.bucket_count) / f64::from(count))
+            }
+        };
+        let stage = self.push_stage(PlannedStage { fragment: Fragment::new(plan), tasks });
+        Ok((
+            Arc::new(ExchangeExec::new(StageInput { stage, mode: InputMode::Partitioned }, schema)),
+            scale,
+        ))
+    }
+}
+
+/// Runs `route` above `input`. Its output is the kept columns, `appended`, and the bucket.
+pub(super) fn append_route(
+    RoutedInput { rows, layout }: RoutedInput,
+    cells: PlanRef,
+    route: SkewOperator,
+    appended: &[Field],
+) -> Subplan {
+    let appended = [appended, &[Field::new("bucket", DataType::UInt32, false)]].concat();
+    let schema = extend_schema(&rows.plan.schema(), layout.column_count, &appended);
+    Subplan { plan: OperatorExec::create_plan(route, vec![rows.plan, cells], schema), ..rows }
+}
+
+/// Returns the first `kept_count` fields of `schema`, and then `appended`.
+pub(super) fn extend_schema(schema: &Schema, kept_count: usize, appended: &[Field]) -> SchemaRef {
+    let kept = schema.fields()[..kept_count].iter().cloned();
+    let fields = kept.chain(appended.iter().cloned().map(Arc::new)).collect_vec();
+    Arc::new(Schema::new_with_metadata(fields, schema.metadata().clone()))
+}
+
+/// Returns whether cells can be chosen by these columns. Equal keys must have equal bytes, which
+/// the two zeros of a float do not.
+pub(super) fn can_route(
+    schema: &Schema,
+    keys: &[PhysicalExprRef],
+    order: &[PhysicalSortExpr],
+) -> bool {
+    let has_type = |expression: &PhysicalExprRef, is_allowed: fn(&DataType) -> bool| {
+        let is_flat = |kind: &DataType| {
+            !kind.is_nested() && !matches!(kind, DataType::Dictionary(..) | DataType::Null)
+        };
+        !is_volatile(expression)
+            && expression.data_type(schema).is_ok_and(|kind| is_flat(&kind) && is_allowed(&kind))
+    };
+    keys.iter().all(|key| has_type(key, |kind| !kind.is_floating()))
+        && order.iter().all(|key| has_type(&key.expr, |_| true))
+}
+
+/// Returns `scan` with evenly spaced splits.
+fn sample_splits(scan: &TableScanExec) -> TableScanExec {
+    let splits = scan.get_splits();
+    let count = (splits.len() / SAMPLING_INTERVAL)
+        .clamp(MIN_SAMPLED_SPLIT_COUNT, MAX_SAMPLED_TASK_COUNT)
+        .min(splits.len());
+    let select = |index: usize| splits[(2 * index + 1) * splits.len() / (2 * count)].clone();
+    scan.with_splits((0..count).map(select).collect())
+}
+
+/// The result is at least one.
+fn count_rows<'a>(scans: impl Iterator<Item = &'a TableScanExec>) -> f64 {
+    scans
+        .flat_map(TableScanExec::get_splits)
+        .map(|split| split.row_count as f64)
+        .sum::<f64>()
+        .max(1.0)
+}
