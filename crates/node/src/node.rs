@@ -13,7 +13,7 @@ use shoal_core::{Error, ErrorKind, NodeId, Result};
 use shoal_executor::{Executor, ExecutorOptions};
 use shoal_ledger::Ledger;
 use shoal_monitor::{History, Monitor, QueryLog};
-use shoal_scan::ScanContext;
+use shoal_scan::{DiskCache, ScanContext};
 use shoal_scheduler::{Event, Mechanism};
 use shoal_server::{serve_flight, serve_http, serve_postgres};
 use shoal_storage::Storage;
@@ -104,7 +104,8 @@ impl Node {
         let control_thread = ControlThread::start()?;
         let (cluster, cluster_events) =
             bind_cluster(id, &options, &ledger, control_thread.get_handle()).await?;
-        let executor = create_executor(id, &options, storage.clone(), &cluster)?;
+        let scan = create_scan_context(&options, storage.clone()).await;
+        let executor = create_executor(id, &options, scan, &cluster)?;
         let seeds = join_cluster(&ledger, &cluster).await?;
         let history = Arc::new(History::new(id, options.get_history_bytes()));
         let control_loop = ControlLoop::new(
@@ -256,13 +257,23 @@ async fn bind_cluster(
     control_thread.spawn(Cluster::bind(cluster_options)).await.map_err(report_failure)?
 }
 
+/// A node needs no disk cache, so one that cannot be opened is only reported.
+async fn create_scan_context(options: &NodeOptions, storage: Storage) -> Arc<ScanContext> {
+    let mut disk_cache = None;
+    if let Some(directory) = options.get_disk_cache_directory() {
+        disk_cache = (DiskCache::open(&directory, options.disk_cache_bytes).await)
+            .inspect_err(|error| tracing::warn!(?directory, %error, "the disk cache is off"))
+            .ok();
+    }
+    Arc::new(ScanContext::new(storage, options.get_scan_cache_bytes()).with_disk_cache(disk_cache))
+}
+
 fn create_executor(
     id: NodeId,
     options: &NodeOptions,
-    storage: Storage,
+    scan: Arc<ScanContext>,
     cluster: &Cluster,
 ) -> Result<Arc<Executor>> {
-    let scan = Arc::new(ScanContext::new(storage, options.get_scan_cache_bytes()));
     let executor_options = ExecutorOptions {
         thread_count: options.thread_count,
         memory_limit_bytes: options.get_query_memory_bytes(),

@@ -39,8 +39,11 @@ pub struct NodeOptions {
     pub thread_count: usize,
     /// The memory for caches and queries together.
     pub memory_limit_bytes: u64,
-    /// Where operators spill. The default is the system's temporary directory.
+    /// Where table data is cached and operators spill. Without it, there is no disk cache, and
+    /// they spill to the system's temporary directory.
     pub cache_directory: Option<PathBuf>,
+    /// The most table data in `cache_directory`.
+    pub disk_cache_bytes: u64,
     /// How long after its accept a query's result stays readable.
     pub result_retention: Duration,
     /// How many days after its end a day of the query log is deleted. With 0, there is no log.
@@ -52,6 +55,14 @@ pub struct NodeOptions {
 impl NodeOptions {
     pub(crate) fn get_scan_cache_bytes(&self) -> u64 {
         if TestSwitch::NoCaches.is_enabled() { 0 } else { self.memory_limit_bytes / 100 * 35 }
+    }
+
+    pub(crate) fn get_disk_cache_directory(&self) -> Option<PathBuf> {
+        let is_enabled = self.disk_cache_bytes > 0 && !TestSwitch::NoCaches.is_enabled();
+        self.cache_directory
+            .as_ref()
+            .filter(|_| is_enabled)
+            .map(|directory| directory.join("tables"))
     }
 
     pub(crate) fn get_query_memory_bytes(&self) -> u64 {

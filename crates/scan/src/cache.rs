@@ -3,9 +3,10 @@
 use std::hash::Hash;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::sync::{Cache, DefaultLifecycle, GuardResult, PlaceholderGuard};
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
 use shoal_core::Result;
 use shoal_vector::Vector;
@@ -25,7 +26,7 @@ const ENTRY_OVERHEAD_BYTES: u64 = 160;
 
 /// Identifies the contents of an immutable file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct FileKey(u128);
+pub(crate) struct FileKey(pub(crate) u128);
 
 impl FileKey {
     pub(crate) fn new(Split { url, file_size, e_tag, .. }: &Split) -> Self {
@@ -191,19 +192,30 @@ impl ScanCache {
         }
     }
 
-    pub(crate) fn get_chunk(&self, file: FileKey, range: Range<u64>) -> Option<Bytes> {
-        match self.entries.get(&Key::Chunk(file, range))? {
-            Entry::Chunk(chunk) => Some(chunk),
-            _ => unreachable!("a chunk key holds another kind of entry"),
+    /// Returns a chunk if it is cached, or else says who is to load it.
+    pub(crate) fn claim_chunk(&self, file: FileKey, range: Range<u64>) -> ChunkLookup<'_> {
+        match self.entries.get_value_or_guard(&Key::Chunk(file, range), Some(Duration::ZERO)) {
+            GuardResult::Value(entry) => ChunkLookup::Cached(entry.into_chunk()),
+            GuardResult::Guard(guard) => ChunkLookup::Claimed(ChunkClaim(guard)),
+            GuardResult::Timeout => ChunkLookup::Loading,
         }
     }
 
-    /// Inserts a copy of `contents` and returns that copy. A slice of the response would keep the
-    /// whole response allocated without being charged for it.
-    pub(crate) fn insert_chunk(&self, file: FileKey, range: Range<u64>, contents: &[u8]) -> Bytes {
-        let chunk = Bytes::copy_from_slice(contents);
-        self.entries.insert(Key::Chunk(file, range), Entry::Chunk(chunk.clone()));
-        chunk
+    /// Waits for a chunk that another scan is loading. If that scan gives up, it runs `load`.
+    pub(crate) async fn wait_for_chunk(
+        &self,
+        file: FileKey,
+        range: Range<u64>,
+        load: impl Future<Output = Result<Bytes>>,
+    ) -> Result<Bytes> {
+        let load_entry = async { load.await.map(Entry::Chunk) };
+        let entry = self.entries.get_or_insert_async(&Key::Chunk(file, range), load_entry).await;
+        entry.map(Entry::into_chunk)
+    }
+
+    /// `chunk` must own its allocation, or the cache would not be charged for all that it holds.
+    pub(crate) fn insert_chunk(&self, file: FileKey, range: Range<u64>, chunk: Bytes) {
+        self.entries.insert(Key::Chunk(file, range), Entry::Chunk(chunk));
     }
 
     pub(crate) fn remove_chunk(&self, file: FileKey, range: Range<u64>) {
@@ -211,7 +223,42 @@ impl ScanCache {
     }
 }
 
+pub(crate) enum ChunkLookup<'a> {
+    Cached(Bytes),
+    /// The caller is to load it.
+    Claimed(ChunkClaim<'a>),
+    /// Another scan holds the claim.
+    Loading,
+}
+
+/// The duty to load a chunk. Dropping it passes the duty to a scan that waits for the chunk.
+pub(crate) struct ChunkClaim<'a>(
+    PlaceholderGuard<
+        'a,
+        Key,
+        Entry,
+        EntryWeighter,
+        DefaultHashBuilder,
+        DefaultLifecycle<Key, Entry>,
+    >,
+);
+
+impl ChunkClaim<'_> {
+    /// See [`ScanCache::insert_chunk`].
+    pub(crate) fn insert_chunk(self, chunk: Bytes) {
+        // It fails only if the chunk was inserted or removed meanwhile.
+        self.0.insert(Entry::Chunk(chunk)).ok();
+    }
+}
+
 impl Entry {
+    fn into_chunk(self) -> Bytes {
+        match self {
+            Self::Chunk(chunk) => chunk,
+            _ => unreachable!("a chunk key holds another kind of entry"),
+        }
+    }
+
     fn into_vectors(self) -> CachedVectors {
         match self {
             Self::Vectors(vectors) => vectors,
@@ -235,17 +282,18 @@ mod tests {
     fn keeps_reused_chunks_during_a_scan_larger_than_the_cache() {
         const CAPACITY_BYTES: u64 = 2 << 20;
         let cache = ScanCache::new(CAPACITY_BYTES);
-        let insert_chunk = |file| cache.insert_chunk(file, 0..4096, &[0; 4096]);
+        let insert_chunk = |file| cache.insert_chunk(file, 0..4096, vec![0; 4096].into());
+        let is_cached = |file| matches!(cache.claim_chunk(file, 0..4096), ChunkLookup::Cached(_));
         let reused_files: Vec<_> =
             (0..100).map(|size| FileKey::new(&Split::new("reused", size, 0))).collect();
         for &file in &reused_files {
             insert_chunk(file);
-            cache.get_chunk(file, 0..4096);
+            assert!(is_cached(file));
         }
         for size in 0..5000 {
             insert_chunk(FileKey::new(&Split::new("scanned", size, 0)));
         }
         assert!(cache.get_used_bytes() <= CAPACITY_BYTES);
-        assert!(reused_files.iter().all(|&file| cache.get_chunk(file, 0..4096).is_some()));
+        assert!(reused_files.iter().all(|&file| is_cached(file)));
     }
 }

@@ -4,6 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use arrow::datatypes::Fields;
+use bytes::Bytes;
 use datafusion::common::internal_datafusion_err;
 use datafusion::execution::TaskContext;
 use metrics::{Counter, counter};
@@ -11,7 +12,8 @@ use shoal_core::Result;
 use shoal_storage::Storage;
 
 use crate::Split;
-use crate::cache::ScanCache;
+use crate::cache::{FileKey, ScanCache};
+use crate::disk_cache::{DiskCache, FilePart};
 use crate::file_schema::FileSchemaInterner;
 use crate::footer::open_file;
 
@@ -21,6 +23,7 @@ use crate::footer::open_file;
 pub struct ScanContext {
     pub(crate) storage: Storage,
     pub(crate) cache: ScanCache,
+    pub(crate) disk_cache: Option<DiskCache>,
     pub(crate) schemas: FileSchemaInterner,
     pub(crate) counters: Counters,
 }
@@ -31,7 +34,42 @@ impl ScanContext {
     /// Its counters report to the `metrics` recorder that is installed at the time of this call.
     pub fn new(storage: Storage, cache_bytes: u64) -> Self {
         let cache = ScanCache::new(cache_bytes);
-        Self { storage, cache, schemas: FileSchemaInterner::default(), counters: Counters::new() }
+        Self {
+            storage,
+            cache,
+            disk_cache: None,
+            schemas: FileSchemaInterner::default(),
+            counters: Counters::new(),
+        }
+    }
+
+    /// Adds a tier between the memory cache and the store.
+    pub fn with_disk_cache(self, disk_cache: Option<DiskCache>) -> Self {
+        Self { disk_cache, ..self }
+    }
+
+    /// Waits until the disk cache has written all its entries.
+    pub async fn flush_disk_cache(&self) {
+        if let Some(disk_cache) = &self.disk_cache {
+            disk_cache.flush().await;
+        }
+    }
+
+    pub(crate) async fn read_from_disk(&self, file: FileKey, part: &FilePart) -> Option<Bytes> {
+        let contents = self.disk_cache.as_ref()?.read_part(file, part).await;
+        if contents.is_some() { &self.counters.disk_hits } else { &self.counters.disk_misses }
+            .increment(1);
+        contents
+    }
+
+    /// Returns a copy of `contents`, which the store returned, and writes it to the disk cache. A
+    /// slice would keep the whole response allocated.
+    pub(crate) fn save_part(&self, file: FileKey, part: &FilePart, contents: &[u8]) -> Bytes {
+        let contents = Bytes::copy_from_slice(contents);
+        if let Some(disk_cache) = &self.disk_cache {
+            disk_cache.insert_part(file, part, contents.clone());
+        }
+        contents
     }
 
     /// Returns the context among the extensions of the task's configuration.
@@ -93,6 +131,8 @@ pub(crate) struct Counters {
     pub(crate) chunk_misses: Counter,
     pub(crate) column_hits: Counter,
     pub(crate) column_misses: Counter,
+    disk_hits: Counter,
+    disk_misses: Counter,
     fused_aggregates: Counter,
     general_aggregates: Counter,
 }
@@ -113,6 +153,8 @@ impl Counters {
             chunk_misses: counter!("shoal_scan_cache_misses_total", "entry" => "chunk"),
             column_hits: counter!("shoal_scan_cache_hits_total", "entry" => "column"),
             column_misses: counter!("shoal_scan_cache_misses_total", "entry" => "column"),
+            disk_hits: counter!("shoal_scan_cache_hits_total", "entry" => "disk"),
+            disk_misses: counter!("shoal_scan_cache_misses_total", "entry" => "disk"),
             fused_aggregates: counter!("shoal_scan_aggregates_total", "path" => "fused"),
             general_aggregates: counter!("shoal_scan_aggregates_total", "path" => "general"),
         }

@@ -11,9 +11,9 @@ use parquet::file::metadata::RowGroupMetaData;
 use shoal_vector::{Selection, Vector};
 
 use crate::cache::CachedVectors;
-use crate::chunks::{LoadedRowGroup, SelectedRowGroup};
 use crate::conversion::Converter;
 use crate::projection::ProjectedColumn;
+use crate::row_group::{LoadedRowGroup, SelectedRowGroup};
 use crate::{ScanContext, ScanSpec, Segment, Split};
 
 /// A segment's vectors fit the L2 cache, and decoding them takes a few milliseconds.

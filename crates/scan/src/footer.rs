@@ -13,6 +13,7 @@ use parquet::file::metadata::{
 use shoal_core::{Error, ErrorKind, Result};
 
 use crate::cache::FileKey;
+use crate::disk_cache::FilePart;
 use crate::error::{create_corrupt_error, run_decoder};
 use crate::file_schema::FileSchema;
 use crate::footer_repair::remove_extension_fields;
@@ -63,14 +64,15 @@ pub(crate) async fn open_file(context: &ScanContext, split: &Split) -> Result<Op
     let mut counter = &context.counters.footer_hits;
     let load_footer = async {
         counter = &context.counters.footer_misses;
+        if let Some(encoded) = context.read_from_disk(key, &FilePart::Footer).await {
+            return decode_or_repair_footer(context, url, &encoded).map(Arc::new);
+        }
         let is_small = split.file_size < SMALL_FILE_BYTES;
         let read_bytes = if is_small { SMALL_FILE_BYTES } else { FOOTER_READ_BYTES };
         let suffix = read_suffix(context, split, read_bytes).await?;
         let encoded = read_encoded_footer(context, split, &suffix).await?;
-        let footer = run_decoder(url, || decode_footer(context, &encoded)).or_else(|error| {
-            let repaired = remove_extension_fields(&encoded).ok_or(error)?;
-            run_decoder(url, || decode_footer(context, &repaired))
-        })?;
+        let footer = decode_or_repair_footer(context, url, &encoded)?;
+        context.save_part(key, &FilePart::Footer, &encoded);
         if (suffix.len() as u64) < read_bytes {
             cache_all_chunks(context, key, &footer, &suffix);
             contents = Some(suffix);
@@ -132,6 +134,13 @@ fn parse_footer_length(url: &str, suffix: &[u8]) -> Result<usize> {
     Ok(length + FOOTER_SIZE)
 }
 
+fn decode_or_repair_footer(context: &ScanContext, url: &str, encoded: &[u8]) -> Result<Footer> {
+    run_decoder(url, || decode_footer(context, encoded)).or_else(|error| {
+        let repaired = remove_extension_fields(encoded).ok_or(error)?;
+        run_decoder(url, || decode_footer(context, &repaired))
+    })
+}
+
 fn decode_footer(context: &ScanContext, encoded: &[u8]) -> Result<Footer, ParquetError> {
     let schema = context.schemas.intern_schema(ParquetMetaDataReader::decode_schema(encoded)?)?;
     let options = ParquetMetaDataOptions::new()
@@ -188,6 +197,7 @@ fn cache_all_chunks(context: &ScanContext, key: FileKey, footer: &Footer, conten
     let columns = footer.metadata.row_groups().iter().flat_map(RowGroupMetaData::columns);
     for range in columns.map(get_chunk_range) {
         if let Some(chunk) = contents.get(range.start as usize..range.end as usize) {
+            let chunk = context.save_part(key, &FilePart::Chunk(range.clone()), chunk);
             context.cache.insert_chunk(key, range, chunk);
         }
     }

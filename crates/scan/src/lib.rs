@@ -6,7 +6,7 @@
 //! 1. **Load** (`loader`): read the footers (`footer`), match each file's fields to the table's
 //!    (`projection`), drop the row groups that another split owns or that statistics exclude
 //!    (`pruning`), and read the chunks of the columns that are not cached (`chunks`), all through
-//!    the node's `cache`. Decode the delete files that apply to the splits (`deletes`).
+//!    the node's `cache` and `disk_cache`. Decode the splits' delete files (`deletes`).
 //! 2. **Compute** (`decoder`): decode one [`Segment`] of a row group at a time, convert it to the
 //!    table's types (`conversion`), and cache it as compact vectors.
 //!
@@ -24,6 +24,7 @@ mod conversion;
 
 mod decoder;
 mod deletes;
+mod disk_cache;
 mod error;
 mod exec;
 mod expression;
@@ -35,6 +36,7 @@ mod loader;
 mod pages;
 mod projection;
 mod pruning;
+mod row_group;
 mod segment;
 mod spec;
 mod split;
@@ -43,6 +45,7 @@ mod stream;
 pub use constant::Constant;
 pub use context::{FileSummary, ScanContext};
 pub use deletes::{DeleteFile, DeleteGroup, Deletes};
+pub use disk_cache::DiskCache;
 pub use exec::TableScanExec;
 pub use expression::{RowExpression, SegmentExpression};
 pub use filter::SegmentFilter;

@@ -10,13 +10,14 @@ use parking_lot::Mutex;
 use shoal_core::Result;
 
 use crate::cache::{ColumnKey, RowGroupKey};
-use crate::chunks::{LoadedRowGroup, MAX_CONCURRENT_REQUESTS, SelectedRowGroup, load_chunks};
+use crate::chunks::{MAX_CONCURRENT_REQUESTS, load_chunks};
 use crate::deletes::{GroupKeys, load_row_filters};
 use crate::error::run_decoder;
 use crate::file_schema::FileSchema;
 use crate::footer::{OpenFile, open_cached_file, open_file};
 use crate::projection::{ProjectedColumn, Projection};
 use crate::pruning::prune_row_groups;
+use crate::row_group::{LoadedRowGroup, SelectedRowGroup};
 use crate::{ScanContext, ScanSpec, SegmentFilter, Split};
 
 /// A scan stops loading when its unread chunks and vectors reach this size. It exceeds the limit by less

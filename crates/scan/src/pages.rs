@@ -11,8 +11,8 @@ use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
 use parquet::file::reader::{ChunkReader, Length};
 use parquet::file::serialized_reader::SerializedPageReader;
 
-use crate::chunks::LoadedRowGroup;
 use crate::footer::get_chunk_range;
+use crate::row_group::LoadedRowGroup;
 
 impl RowGroups for LoadedRowGroup {
     fn num_rows(&self) -> usize {

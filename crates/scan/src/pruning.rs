@@ -14,8 +14,8 @@ use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
 use parquet::basic::{ColumnOrder, SortOrder, Type as PhysicalType};
 use parquet::file::statistics::Statistics;
 
-use crate::chunks::SelectedRowGroup;
 use crate::conversion::{Source, convert_primitive};
+use crate::row_group::SelectedRowGroup;
 
 /// Removes the row groups in which `predicate` is never true, and keeps the order of the others.
 ///

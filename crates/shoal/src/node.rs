@@ -56,9 +56,12 @@ pub(crate) struct NodeArguments {
     /// Memory for caches and queries, such as 512MiB or 2GiB
     #[arg(long, value_name = "SIZE", default_value = "4GiB")]
     memory_limit: ByteSize,
-    /// Directory for spilled data [default: the system's temporary directory]
+    /// Directory for the disk cache and spilled data [default: no disk cache; the temporary directory]
     #[arg(long, value_name = "DIR")]
     cache_dir: Option<PathBuf>,
+    /// The most table data in --cache-dir; it never takes over half the free space [default: 10 times --memory-limit]
+    #[arg(long, value_name = "SIZE", requires = "cache_dir")]
+    disk_cache_limit: Option<ByteSize>,
     /// How long after its accept a query's result stays readable; at least one minute
     #[arg(long, value_name = "DURATION", default_value = "24h", value_parser = humantime::parse_duration)]
     result_retention: Duration,
@@ -109,6 +112,10 @@ pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
         thread_count: arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?.get(),
         memory_limit_bytes: arguments.memory_limit.as_u64(),
         cache_directory: arguments.cache_dir,
+        disk_cache_bytes: arguments
+            .disk_cache_limit
+            .unwrap_or(arguments.memory_limit * 10_u64)
+            .as_u64(),
         result_retention: arguments.result_retention,
         query_log_days: arguments.query_log_days,
         scheduler: SchedulerOptions {

@@ -20,7 +20,7 @@ use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use parquet::arrow::{ArrowWriter, PARQUET_FIELD_ID_META_KEY};
 use parquet::file::properties::{WriterProperties, WriterPropertiesBuilder};
 use shoal_core::{Error, Result};
-use shoal_scan::{ScanContext, ScanSpec, Split, TableScanExec};
+use shoal_scan::{DiskCache, ScanContext, ScanSpec, Split, TableScanExec};
 use shoal_storage::Storage;
 use tempfile::TempDir;
 use tokio::runtime::{Builder, Runtime};
@@ -42,10 +42,17 @@ impl Fixture {
     }
 
     pub(crate) fn with_cache_bytes(cache_bytes: u64) -> Self {
+        Self::with_caches(cache_bytes, None)
+    }
+
+    pub(crate) fn with_caches(cache_bytes: u64, disk_directory: Option<&Path>) -> Self {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let storage = Storage::new(runtime.handle().clone());
         let recorder = PrometheusBuilder::new().build_recorder();
-        let create_context = || Arc::new(ScanContext::new(storage, cache_bytes));
+        let disk_cache =
+            disk_directory.map(|path| runtime.block_on(DiskCache::open(path, 128 << 20)).unwrap());
+        let create_context =
+            || Arc::new(ScanContext::new(storage, cache_bytes).with_disk_cache(disk_cache));
         let context = metrics::with_local_recorder(&recorder, create_context);
         let config = SessionConfig::new().with_extension(context.clone());
         let task = Arc::new(TaskContext::default().with_session_config(config));

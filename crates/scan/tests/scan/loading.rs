@@ -1,15 +1,19 @@
 //! Row-group ownership, requests, caching and memory limits.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use arrow::array::{BinaryViewArray, RecordBatch};
 use futures::FutureExt;
+use futures::executor::block_on;
+use futures::future::try_join_all;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use shoal_scan::{ScanSpec, Split};
+use tempfile::TempDir;
 
 use crate::fixture::{Fixture, create_batch, create_scan, create_sequence, create_spec};
 
@@ -163,4 +167,39 @@ fn decodes_each_column_once_for_scans_with_different_projections() {
     assert_eq!(fixture.read_splits(&spec, &splits).unwrap(), batch);
     assert_eq!(fixture.get_counter("cache_misses_total{entry=\"column\"}"), 2 * 3);
     assert_eq!(fixture.get_counter("cache_hits_total{entry=\"column\"}"), 2 * 2);
+}
+
+#[test]
+fn shares_chunk_requests_between_concurrent_scans() {
+    let fixture = Fixture::new();
+    let (batch, spec) = create_sequence(200_000, 1);
+    let scan = create_scan(&spec, None, &[fixture.write_row_groups(&batch, 200_000)]);
+    for scan in block_on(try_join_all((0..8).map(|_| scan.prefetch(&fixture.context)))).unwrap() {
+        assert_eq!(fixture.execute_scan(&scan).unwrap(), batch);
+    }
+    // The footer and the chunk.
+    assert_eq!(fixture.get_counter("requests_total"), 2);
+}
+
+#[test]
+fn reads_the_disk_cache_after_a_restart_unless_it_is_damaged() {
+    let (files, directory) = (Fixture::new(), TempDir::new().unwrap());
+    let (batch, spec) = create_sequence(100_000, 2);
+    let splits = [files.write_row_groups(&batch, 60_000), files.write_file(&batch.slice(0, 10))];
+    let expected = files.read_splits(&spec, &splits).unwrap();
+    let count_requests = || {
+        let fixture = Fixture::with_caches(64 << 20, Some(directory.path()));
+        assert_eq!(fixture.read_splits(&spec, &splits).unwrap(), expected);
+        block_on(fixture.context.flush_disk_cache());
+        fixture.get_counter("requests_total")
+    };
+    assert_eq!([count_requests(), count_requests()], [3, 0]);
+
+    for entry in fs::read_dir(&directory).unwrap() {
+        let file = fs::File::options().write(true).open(entry.unwrap().path()).unwrap();
+        for offset in (5000..2 << 20).step_by(9001) {
+            file.write_all_at(b"damage", offset).unwrap();
+        }
+    }
+    assert!(count_requests() > 0);
 }
