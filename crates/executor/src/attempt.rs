@@ -15,7 +15,7 @@ use shoal_core::{
     Assignment, AttemptError, ErrorKind, InputMode, InputOutputs, OutputSummary, TaskIndex,
 };
 use shoal_planner::{BucketRule, ExchangeExec, Fragment, PlanRef, TaskDescriptor, cast_batch};
-use shoal_scan::{Split, TableScanExec};
+use shoal_scan::{Split, TableScanExec, elide_filter_columns};
 use tokio::sync::OnceCell;
 
 use crate::memory::create_reservation;
@@ -118,7 +118,8 @@ impl Attempt<'_> {
     }
 
     async fn decode_stage(&self) -> Result<PreparedStage> {
-        let fragment = Fragment::decode(&self.assignment.fragment, &self.executor.context)?;
+        let mut fragment = Fragment::decode(&self.assignment.fragment, &self.executor.context)?;
+        fragment.plan = elide_filter_columns(fragment.plan)?;
         Ok(PreparedStage { fragment, template: OnceCell::new() })
     }
 

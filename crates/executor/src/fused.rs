@@ -38,20 +38,16 @@ impl FusedStage {
     }
 
     /// Returns an operator that is equivalent to `pipeline`, whose own leaf is `scan`.
-    pub(crate) fn wrap_pipeline(
-        self: &Arc<Self>,
-        pipeline: PlanRef,
-        scan: TableScanExec,
-    ) -> PlanRef {
+    pub(crate) fn wrap_pipeline(self: &Arc<Self>, pipeline: PlanRef, scan: PlanRef) -> PlanRef {
         Arc::new(FusedExec { stage: Arc::clone(self), pipeline, scan })
     }
 
     async fn aggregate(
         &self,
-        scan: TableScanExec,
+        scan: &TableScanExec,
         scan_context: &Arc<ScanContext>,
         context: &Arc<TaskContext>,
-    ) -> Option<RecordBatch> {
+    ) -> Option<Vec<RecordBatch>> {
         let prepare = async || {
             self.check(FusedAggregate::prepare(&self.plan, self.builds.clone(), context).await)
         };
@@ -83,16 +79,20 @@ impl FusedStage {
 struct FusedExec {
     stage: Arc<FusedStage>,
     pipeline: PlanRef,
-    scan: TableScanExec,
+    scan: PlanRef,
 }
 
 impl FusedExec {
     async fn start(self, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         let scan_context = ScanContext::find(&context)?;
-        let groups = self.stage.aggregate(self.scan, &scan_context, &context).await;
+        let scan = self.scan.downcast_ref().expect("the leaf of a fusible stage is a scan");
+        let groups = self.stage.aggregate(scan, &scan_context, &context).await;
         scan_context.record_aggregate(groups.is_some());
         let Some(groups) = groups else { return self.pipeline.execute(0, context) };
-        Ok(Box::pin(RecordBatchStreamAdapter::new(groups.schema(), stream::iter([Ok(groups)]))))
+        Ok(Box::pin(RecordBatchStreamAdapter::new(
+            self.pipeline.schema(),
+            stream::iter(groups).map(Ok),
+        )))
     }
 }
 

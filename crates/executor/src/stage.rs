@@ -83,7 +83,7 @@ impl Template {
         leaves: Vec<PlanRef>,
         can_share_builds: bool,
     ) -> Result<PlanRef> {
-        let scan = leaves.first().and_then(|leaf| leaf.downcast_ref::<TableScanExec>()).cloned();
+        let scan = leaves.first().filter(|leaf| leaf.is::<TableScanExec>()).cloned();
         let pipeline =
             copy_plan(&self.plan, LeafScope::Attempt, can_share_builds, &mut leaves.into_iter())?;
         Ok(match (&self.fused, scan) {

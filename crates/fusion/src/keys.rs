@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, StringViewArray};
+use arrow::array::{Array, ArrayRef, StringViewArray, UInt32Array};
 use arrow::buffer::NullBuffer;
-use arrow::compute::cast;
+use arrow::compute::{cast, take};
 use arrow::datatypes::DataType;
 use datafusion::common::Result;
 use rustc_hash::FxHashMap;
@@ -103,7 +103,9 @@ impl KeyEncoder {
             let nulls: NullBuffer = keys.iter().map(|&key| key != NULL_KEY).collect();
             return Ok(create_integer_array(data_type, keys, Some(nulls), |key| key)?);
         }
-        let get_string = |&key: &i64| (key != NULL_KEY).then(|| &*self.strings[key as usize - 1]);
-        Ok(cast(&keys.iter().map(get_string).collect::<StringViewArray>(), data_type)?)
+        let strings = StringViewArray::from_iter_values(&self.strings);
+        let indices: UInt32Array =
+            keys.iter().map(|&key| (key != NULL_KEY).then(|| key as u32 - 1)).collect();
+        Ok(cast(&take(&strings, &indices, None)?, data_type)?)
     }
 }

@@ -24,7 +24,7 @@ mod rows;
 use std::pin::pin;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::array::RecordBatch;
 use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
@@ -32,10 +32,9 @@ use datafusion::physical_plan::ExecutionPlan;
 use futures::{Stream, TryStreamExt};
 use shoal_scan::{ScanContext, Segment};
 
-use crate::accumulators::Accumulators;
 use crate::groups::Groups;
 use crate::join::JoinTable;
-use crate::keys::KeyEncoder;
+
 use crate::program::Program;
 use crate::rows::Rows;
 
@@ -73,39 +72,16 @@ impl FusedAggregate {
         scan: &ScanContext,
         segments: impl Stream<Item = Result<Segment>>,
         reservation: &MemoryReservation,
-    ) -> Result<RecordBatch> {
-        let program = &self.program;
-        let mut encoders: Vec<_> = program.keys.iter().map(|_| KeyEncoder::default()).collect();
-        let mut groups = Groups::new(program.keys.len());
-        let mut accumulators = Accumulators::new(&program.aggregates)?;
-
+    ) -> Result<Vec<RecordBatch>> {
+        let mut groups = Groups::new(&self.program)?;
         let mut segments = pin!(segments);
         while let Some(segment) = segments.try_next().await? {
-            let Some(rows) = Rows::select(program, &self.tables, scan, segment)? else { continue };
-            let keys = program.keys.iter().zip(&mut encoders);
-            let keys = keys.map(|(key, encoder)| encoder.encode_key(rows.evaluate(key)?));
-            let assignment =
-                groups.assign_groups(&keys.collect::<Result<Vec<_>>>()?, rows.get_selection())?;
-            accumulators.add_rows(&rows, &assignment, groups.get_count())?;
-
-            let key_bytes = encoders.iter().map(KeyEncoder::get_memory_bytes).sum::<usize>();
-            reservation.try_resize(
-                key_bytes + groups.get_memory_bytes() + accumulators.get_memory_bytes(),
-            )?;
+            if let Some(rows) = Rows::select(&self.program, &self.tables, scan, segment)? {
+                groups.add_rows(&rows)?;
+                reservation.try_resize(groups.get_memory_bytes())?;
+            }
         }
-
-        if groups.get_count() == 0 {
-            return Ok(RecordBatch::new_empty(program.schema.clone()));
-        }
-        let (key_fields, state_fields) = program.schema.fields().split_at(encoders.len());
-        let keys = encoders.iter().zip(key_fields).enumerate();
-        let keys = keys.map(|(index, (encoder, field))| {
-            encoder.decode_keys(&groups.list_keys(index), field.data_type())
-        });
-        let mut columns: Vec<ArrayRef> = keys.collect::<Result<_>>()?;
-        columns.extend(accumulators.finish(state_fields)?);
-        let options = RecordBatchOptions::new().with_row_count(Some(groups.get_count()));
-        Ok(RecordBatch::try_new_with_options(program.schema.clone(), columns, &options)?)
+        groups.finish()
     }
 }
 

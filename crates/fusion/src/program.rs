@@ -110,6 +110,11 @@ impl Program {
         let filter = SegmentFilter::new(&scan_conditions, &pipeline.spec)?;
         Ok(Self { filter, joins: compiler.joins, keys, aggregates, schema: plan.schema() })
     }
+
+    /// Returns whether no aggregate needs one of DataFusion's accumulators.
+    pub(crate) fn is_native(&self) -> bool {
+        !self.aggregates.iter().any(|aggregate| matches!(aggregate, Aggregate::General { .. }))
+    }
 }
 
 struct Compiler<'a> {

@@ -175,6 +175,12 @@ fn choose_segment_row_count(row_group: &RowGroupMetaData) -> usize {
     row_count.div_ceil(segment_count) as usize
 }
 
+/// Returns the number of rows in each segment of `row_group`.
+pub(crate) fn list_segment_row_counts(row_group: &RowGroupMetaData) -> impl Iterator<Item = usize> {
+    let (row_count, step) = (row_group.num_rows() as usize, choose_segment_row_count(row_group));
+    (0..row_count).step_by(step).map(move |start| step.min(row_count - start))
+}
+
 fn read_array(reader: &mut ParquetRecordBatchReader, row_count: usize) -> Result<ArrayRef> {
     let batch = reader.next().transpose()?.filter(|batch| batch.num_rows() == row_count);
     let batch = batch.ok_or_else(|| {

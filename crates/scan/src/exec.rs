@@ -19,6 +19,7 @@ use datafusion::physical_plan::{
 use futures::{Stream, TryStreamExt};
 use shoal_core::Result;
 
+use crate::elision::ElidableRanges;
 use crate::loader::{Loader, SharedScan};
 use crate::stream::{create_batch_stream, create_segment_stream};
 use crate::{ScanContext, ScanSpec, Segment, Split};
@@ -99,6 +100,13 @@ impl TableScanExec {
             statistics: None,
             row_width_bytes: self.row_width_bytes,
         }
+    }
+
+    /// Returns the same scan, which may replace a column's values by others in its range.
+    pub(crate) fn with_elidable_ranges(&self, ranges: ElidableRanges) -> Self {
+        let mut scan = SharedScan::new(self.get_spec().clone(), self.get_predicate().cloned());
+        scan.elidable_ranges = ranges;
+        Self { loader: Loader::new(Arc::new(scan), self.get_splits().to_vec()), ..self.clone() }
     }
 
     /// Returns this scan with its footers and column chunks in memory, up to a fixed limit.

@@ -88,7 +88,7 @@ impl Condition {
 }
 
 /// Recognises `operand <comparison> literal`, where both have the same type.
-fn parse_range<'a>(
+pub(crate) fn parse_range<'a>(
     conjunct: &'a PhysicalExprRef,
     spec: &ScanSpec,
 ) -> Option<(&'a PhysicalExprRef, RangeInclusive<i128>)> {

@@ -9,9 +9,10 @@ use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
 use shoal_core::Result;
 
-use crate::cache::{ColumnKey, RowGroupKey};
+use crate::cache::{CachedVectors, RowGroupKey};
 use crate::chunks::{MAX_CONCURRENT_REQUESTS, load_chunks};
 use crate::deletes::{GroupKeys, load_row_filters};
+use crate::elision::{ElidableRanges, create_stand_in};
 use crate::error::run_decoder;
 use crate::file_schema::FileSchema;
 use crate::footer::{OpenFile, open_cached_file, open_file};
@@ -32,6 +33,7 @@ pub(crate) struct SharedScan {
     pub(crate) spec: Arc<ScanSpec>,
     pub(crate) predicate: Option<Arc<dyn PhysicalExpr>>,
     pub(crate) group_keys: GroupKeys,
+    pub(crate) elidable_ranges: ElidableRanges,
     pruning_predicate: OnceLock<Option<Arc<PruningPredicate>>>,
     filter: OnceLock<SegmentFilter>,
     projections: Mutex<Vec<Arc<Projection>>>,
@@ -44,6 +46,7 @@ impl SharedScan {
             spec,
             predicate,
             group_keys,
+            elidable_ranges: Vec::new(),
             pruning_predicate: OnceLock::new(),
             filter: OnceLock::new(),
             projections: Mutex::default(),
@@ -54,6 +57,20 @@ impl SharedScan {
     pub(crate) fn get_filter(&self) -> &SegmentFilter {
         self.filter
             .get_or_init(|| SegmentFilter::from_supported(self.predicate.as_ref(), &self.spec))
+    }
+
+    /// Returns the columns of `row_group` that need no decoding.
+    fn find_columns(
+        &self,
+        context: &ScanContext,
+        row_group: &SelectedRowGroup,
+    ) -> Vec<Option<CachedVectors>> {
+        let find_column = |(index, column): (usize, &ProjectedColumn)| {
+            let range = self.elidable_ranges.get(index).and_then(Option::as_ref);
+            (range.and_then(|range| create_stand_in(row_group, column, range)))
+                .or_else(|| context.cache.get_column(row_group.get_column_key(column)))
+        };
+        row_group.projection.columns.iter().enumerate().map(find_column).collect()
     }
 
     fn get_pruning_predicate(&self) -> Option<&PruningPredicate> {
@@ -158,22 +175,18 @@ impl Loader {
             let owned = offsets.filter(|(_, offset)| split.owns_offset(**offset));
             let rows = file.key.with_constants(&split.constants);
             row_groups.extend(owned.map(|(row_group_index, _)| {
-                let key = RowGroupKey { file: rows, row_group_index };
-                let find_column = |column: &ProjectedColumn| {
-                    context
-                        .cache
-                        .get_column(ColumnKey { row_group: key, definition: column.definition })
-                };
-                SelectedRowGroup {
+                let mut row_group = SelectedRowGroup {
                     split_index,
                     file: file.key,
                     file_contents: file.contents.clone(),
                     footer: file.footer.clone(),
-                    key,
-                    cached_columns: projection.columns.iter().map(find_column).collect(),
+                    key: RowGroupKey { file: rows, row_group_index },
+                    cached_columns: Vec::new(),
                     projection: projection.clone(),
                     row_filter: row_filter.clone(),
-                }
+                };
+                row_group.cached_columns = self.scan.find_columns(context, &row_group);
+                row_group
             }));
         }
         // Filtering cached vectors costs less than preparing to prune them.

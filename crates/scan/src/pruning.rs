@@ -110,6 +110,11 @@ impl PruningStatistics for RowGroupStatistics<'_> {
     }
 }
 
+/// Returns whether the bounds of a Parquet column that is not a float hold for every value.
+pub(crate) fn has_valid_bounds(group: &SelectedRowGroup, index: usize) -> bool {
+    is_bound_valid(group, index, false, Bound::Min)
+}
+
 /// Returns whether `bound` of Parquet column `index` holds for every value, in the order in which
 /// predicates compare them. A truncated bound is valid: it is only wider than the values.
 fn is_bound_valid(group: &SelectedRowGroup, index: usize, is_float: bool, bound: Bound) -> bool {

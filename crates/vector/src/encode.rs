@@ -1,8 +1,9 @@
 //! Converts Arrow arrays to vectors.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, Float64Array, StringViewArray, StringViewBuilder};
+use arrow::buffer::ScalarBuffer;
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
 use rustc_hash::FxHashMap;
@@ -33,6 +34,17 @@ impl Vector {
             Self::Plain(array) => encode_array(array, usize::MAX).map_or(self, Self::Coded),
             Self::Coded(_) => self,
         }
+    }
+}
+
+impl CodedVector {
+    /// Repeats an integer, without memory for each row. It returns `None` if the value has no code
+    /// or the rows are more than a segment has.
+    pub fn repeat_integer(data_type: DataType, value: i64, row_count: usize) -> Option<Self> {
+        static ONES: LazyLock<ScalarBuffer<u8>> = LazyLock::new(|| vec![1; 1 << 16].into());
+        let codes = Codes::U8((row_count <= ONES.len()).then(|| ONES.slice(0, row_count))?);
+        let values = Values::Integers { base: value.checked_sub(1)? };
+        Some(Self { data_type, codes, has_nulls: false, max_code: 1, values })
     }
 }
 

@@ -99,7 +99,8 @@ impl Vector {
                     values => values.clone(),
                 };
                 let codes = vector.codes.take_rows(indices);
-                Self::Coded(CodedVector { codes, values, ..vector.clone() })
+                let data_type = vector.data_type.clone();
+                Self::Coded(CodedVector { codes, values, data_type, ..*vector })
             }
         })
     }

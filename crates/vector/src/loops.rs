@@ -22,6 +22,13 @@ define_loops! {
         }
     }
 
+    /// Like [`update_pairs`], with the index of each pair.
+    pub fn update_indexed_pairs<O, I: Copy, F: Fn(u32, &mut O, I)>(outputs: &mut [O], inputs: &[I], update: F) {
+        for (index, (output, &input)) in outputs.iter_mut().zip(inputs).enumerate() {
+            update(index as u32, output, input);
+        }
+    }
+
     /// Reduces the corresponding elements of `left` and `right`.
     pub fn fold_pairs<L: Copy, R: Copy, A, F: Fn(A, L, R) -> A>(
         left: &[L],

@@ -222,3 +222,23 @@ async fn sums_beyond_64_bits() {
     let sql = "select sum(id + 30000000000000000), sum(-30000000000000000 - id) from facts";
     assert!(check_query(&mut cluster, &tables, sql).await);
 }
+
+#[tokio::test]
+async fn skips_a_filter_column_in_the_files_that_its_range_contains() {
+    let (tables, mut cluster) = (create_tables(&mut StdRng::seed_from_u64(8)), Cluster::start());
+    let sql = "select count(*) from facts where id >= 100 and id < 2000";
+    let query = tables.plan_query(sql).await;
+    let stages = plan_stages(query.plan, &SplitOptions::default()).unwrap();
+    let rows = cluster.run_graph(&stages.encode_graph(&query.schema).unwrap()).await.unwrap();
+    assert_eq!(rows, ["1900"]);
+    // The files that start at 0, 1,800 and 2,100.
+    assert_eq!(cluster.get_counter("shoal_scan_cache_misses_total{entry=\"column\"}"), 3);
+
+    for sql in [
+        "select sum(id) from facts where id >= 100",
+        "select text from facts where id >= 100 and id % 2 = 0",
+        "select count(*) from facts where medium > -1000",
+    ] {
+        cluster.check_query(&tables, sql, false).await;
+    }
+}

@@ -2,18 +2,20 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, UInt32Array};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::take_arrays;
 use datafusion::common::Result;
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 use datafusion::physical_expr::GroupsAccumulatorAdapter;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 
-use crate::groups::Assignment;
+use super::{Assignment, SPARE_ENTRY_COUNT};
 use crate::program::Operand;
 use crate::rows::Rows;
 
 pub(super) struct GeneralAccumulator<'a> {
-    /// Its groups are numbered from 0.
+    /// It has no spare entries.
     accumulator: Box<dyn GroupsAccumulator>,
     arguments: &'a [Operand],
     filter: Option<&'a Operand>,
@@ -44,21 +46,27 @@ impl<'a> GeneralAccumulator<'a> {
         let evaluate = |operand| Ok(rows.evaluate(operand)?.take_rows(&indices)?.to_array()?);
         let arguments = self.arguments.iter().map(evaluate).collect::<Result<Vec<_>>>()?;
         let filter = self.filter.map(evaluate).transpose()?;
+        let get_group = |entry: usize| entry - SPARE_ENTRY_COUNT as usize;
         let groups: Vec<_> = match assignment {
-            Assignment::Single(group) => vec![group - 1; indices.get_count()],
-            Assignment::Each(groups) => {
-                indices.gather_from(groups).iter().map(|&group| group as usize - 1).collect()
-            }
+            Assignment::Single(entry) => vec![get_group(*entry); indices.get_count()],
+            Assignment::Each(entries) => indices
+                .gather_from(entries)
+                .into_iter()
+                .map(|entry| get_group(entry as usize))
+                .collect(),
         };
-        let filter = filter.as_ref().map(|filter| filter.as_boolean());
-        self.accumulator.update_batch(&arguments, &groups, filter, group_count)
+        // Without a filter, an accumulator may assume that each of its groups has had a row.
+        let select_all = || BooleanArray::new(BooleanBuffer::new_set(groups.len()), None);
+        let filter = filter.map_or_else(select_all, |filter| filter.as_boolean().clone());
+        self.accumulator.update_batch(&arguments, &groups, Some(&filter), group_count)
     }
 
     pub(super) fn get_memory_bytes(&self) -> usize {
         self.accumulator.size()
     }
 
-    pub(super) fn finish(mut self) -> Result<Vec<ArrayRef>> {
-        self.accumulator.state(EmitTo::All)
+    pub(super) fn finish(mut self, groups: &[u32]) -> Result<Vec<ArrayRef>> {
+        let groups = UInt32Array::from(groups.to_vec());
+        Ok(take_arrays(&self.accumulator.state(EmitTo::All)?, &groups, None)?)
     }
 }

@@ -1,4 +1,6 @@
-//! The state of every aggregate in every group. Index 0 is for the rows that are not selected.
+//! The state of every aggregate in every group.
+//!
+//! States are arrays of *entries*: first the spare ones, then those of each group in turn.
 
 mod general;
 mod native;
@@ -12,11 +14,22 @@ use datafusion::common::Result;
 
 use self::general::GeneralAccumulator;
 use self::native::NativeAccumulator;
-use crate::groups::Assignment;
 use crate::program::{Aggregate, Operand};
 use crate::rows::Rows;
 
+/// The rows that are not selected update these entries, which spares the loops a branch.
+pub(crate) const SPARE_ENTRY_COUNT: u32 = 8;
+
+pub(crate) enum Assignment {
+    /// All selected rows have this entry.
+    Single(usize),
+    /// The entry of each row.
+    Each(Vec<u32>),
+}
+
 pub(crate) struct Accumulators<'a> {
+    /// The number of entries of a group. It must be 1 unless all aggregates are native.
+    lane_count: usize,
     /// The native aggregates count only their NULLs, which most columns have few of or none.
     row_counts: Vec<i64>,
     accumulators: Vec<Accumulator<'a>>,
@@ -28,8 +41,27 @@ enum Accumulator<'a> {
     General(GeneralAccumulator<'a>),
 }
 
+/// The groups that are emitted.
+#[derive(Clone, Copy)]
+struct UsedGroups<'a> {
+    groups: &'a [u32],
+    lane_count: usize,
+}
+
+impl UsedGroups<'_> {
+    /// Returns the state of each group, by combining its entries.
+    fn merge_lanes<T: Copy>(self, entries: &[T], combine: impl Fn(T, T) -> T) -> Vec<T> {
+        let merge_group = |&group: &u32| {
+            let lanes = &entries[SPARE_ENTRY_COUNT as usize + group as usize * self.lane_count..]
+                [..self.lane_count];
+            lanes[1..].iter().fold(lanes[0], |state, &lane| combine(state, lane))
+        };
+        self.groups.iter().map(merge_group).collect()
+    }
+}
+
 impl<'a> Accumulators<'a> {
-    pub(crate) fn new(aggregates: &'a [Aggregate]) -> Result<Self> {
+    pub(crate) fn new(aggregates: &'a [Aggregate], lane_count: usize) -> Result<Self> {
         let create_accumulator = |aggregate: &'a Aggregate| {
             Ok(match aggregate {
                 Aggregate::CountRows => Accumulator::CountRows,
@@ -42,7 +74,7 @@ impl<'a> Accumulators<'a> {
             })
         };
         let accumulators = aggregates.iter().map(create_accumulator).collect::<Result<_>>()?;
-        Ok(Self { row_counts: Vec::new(), accumulators })
+        Ok(Self { lane_count, row_counts: Vec::new(), accumulators })
     }
 
     pub(crate) fn add_rows(
@@ -51,18 +83,15 @@ impl<'a> Accumulators<'a> {
         assignment: &Assignment,
         group_count: usize,
     ) -> Result<()> {
-        if self.accumulators.is_empty() {
-            return Ok(());
-        }
         let selection = rows.get_selection();
-        self.row_counts.resize(group_count + 1, 0);
-        let row_counts = &mut self.row_counts[..];
+        let entry_count = SPARE_ENTRY_COUNT as usize + group_count * self.lane_count;
+        self.row_counts.resize(entry_count, 0);
         match assignment {
-            Assignment::Single(group) => {
-                row_counts[*group] += selection.get_selected_count() as i64
+            Assignment::Single(entry) => {
+                self.row_counts[*entry] += selection.get_selected_count() as i64
             }
-            Assignment::Each(groups) => {
-                groups.iter().for_each(|&group| row_counts[group as usize] += 1)
+            Assignment::Each(entries) => {
+                scatter(&mut self.row_counts, entries, entries, |count, _| count + 1)
             }
         }
         for accumulator in &mut self.accumulators {
@@ -73,7 +102,7 @@ impl<'a> Accumulators<'a> {
                         &rows.evaluate(argument)?,
                         selection,
                         assignment,
-                        group_count,
+                        entry_count,
                     )?;
                 }
                 Accumulator::General(accumulator) => {
@@ -86,33 +115,58 @@ impl<'a> Accumulators<'a> {
 
     pub(crate) fn get_memory_bytes(&self) -> usize {
         let get_bytes = |accumulator: &Accumulator| match accumulator {
+            Accumulator::CountRows => 0,
+            Accumulator::Native(..) => self.row_counts.capacity() * native::MAX_ENTRY_BYTES,
             Accumulator::General(accumulator) => accumulator.get_memory_bytes(),
-            _ => self.row_counts.capacity() * native::MAX_BYTES_PER_GROUP,
         };
-        self.accumulators.iter().map(get_bytes).sum()
+        size_of_val(&*self.row_counts) + self.accumulators.iter().map(get_bytes).sum::<usize>()
     }
 
-    /// Returns the states from group 1 on, as DataFusion's partial aggregate would. There must be
-    /// a group.
-    pub(crate) fn finish(self, state_fields: &[FieldRef]) -> Result<Vec<ArrayRef>> {
+    /// Returns the groups that have rows. Some rows must have been added.
+    pub(crate) fn list_used_groups(&self) -> Vec<u32> {
+        let groups = self.row_counts[SPARE_ENTRY_COUNT as usize..].chunks_exact(self.lane_count);
+        let is_used = |lanes: &[i64]| lanes.iter().any(|&count| count > 0);
+        zip(groups, 0..).filter_map(|(lanes, group)| is_used(lanes).then_some(group)).collect()
+    }
+
+    /// Returns the states of `groups`, as DataFusion's partial aggregate would.
+    pub(crate) fn finish(self, groups: &[u32], state_fields: &[FieldRef]) -> Result<Vec<ArrayRef>> {
+        let used = UsedGroups { groups, lane_count: self.lane_count };
+        let row_counts = used.merge_lanes(&self.row_counts, i64::wrapping_add);
         let mut states: Vec<ArrayRef> = Vec::new();
         for accumulator in self.accumulators {
-            let row_counts = &self.row_counts[1..];
             match accumulator {
                 Accumulator::CountRows => {
-                    states.push(Arc::new(Int64Array::from(row_counts.to_vec())))
+                    states.push(Arc::new(Int64Array::from(row_counts.clone())))
                 }
                 Accumulator::Native(accumulator, _) => {
-                    let null_counts = accumulator.get_null_counts();
-                    let counts =
-                        zip(row_counts, null_counts).map(|(rows, nulls)| rows - nulls).collect();
-                    states.extend(
-                        accumulator.finish(counts, state_fields[states.len()].data_type())?,
-                    );
+                    let data_type = state_fields[states.len()].data_type();
+                    states.extend(accumulator.finish(used, &row_counts, data_type)?);
                 }
-                Accumulator::General(accumulator) => states.extend(accumulator.finish()?),
+                Accumulator::General(accumulator) => states.extend(accumulator.finish(groups)?),
             }
         }
         Ok(states)
     }
+}
+
+/// Updates the state at each of `entries` with the corresponding one of `values`.
+#[inline(never)]
+fn scatter<S: Copy, T: Copy>(
+    states: &mut [S],
+    entries: &[u32],
+    values: &[T],
+    update: impl Fn(S, T) -> S,
+) {
+    let mut update_states = |entries: &[u32], values: &[T]| {
+        for (&entry, &value) in zip(entries, values) {
+            let state = &mut states[entry as usize];
+            *state = update(*state, value);
+        }
+    };
+    // The compiler does not unroll a loop that has a bounds check.
+    let ((entries, last_entries), (values, last_values)) =
+        (entries.as_chunks::<8>(), values.as_chunks::<8>());
+    zip(entries, values).for_each(|(entries, values)| update_states(entries, values));
+    update_states(last_entries, last_values);
 }

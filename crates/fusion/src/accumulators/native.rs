@@ -15,11 +15,11 @@ use shoal_vector::{
     Code, CodedVector, Selection, Values, Vector, create_integer_array, with_codes,
 };
 
+use super::{Assignment, UsedGroups, scatter};
 use crate::decline;
-use crate::groups::Assignment;
 use crate::program::NativeFunction;
 
-pub(super) const MAX_BYTES_PER_GROUP: usize = 40;
+pub(super) const MAX_ENTRY_BYTES: usize = 40;
 
 pub(super) struct NativeAccumulator {
     function: NativeFunction,
@@ -52,11 +52,11 @@ impl NativeAccumulator {
         vector: &Vector,
         selection: &Selection,
         assignment: &Assignment,
-        group_count: usize,
+        entry_count: usize,
     ) -> Result<()> {
         let vector = vector.as_coded().ok_or_else(|| decline("an argument has no coded form"))?;
         let input = Input { selection, assignment };
-        self.null_counts.resize(group_count + 1, 0);
+        self.null_counts.resize(entry_count, 0);
         if vector.has_nulls {
             with_codes!(&vector.codes, |codes| {
                 input.reduce(
@@ -71,27 +71,27 @@ impl NativeAccumulator {
         match (&mut self.state, &vector.values) {
             (State::None, _) => {}
             (State::IntegerSums(sums), &Values::Integers { base }) => {
-                sums.add_values(vector, base, &input, group_count)?
+                sums.add_values(vector, base, &input, entry_count)?
             }
             (State::FloatSums(sums), Values::Floats(values)) => {
-                sums.resize(group_count + 1, 0.0);
+                sums.resize(entry_count, 0.0);
                 match assignment {
-                    Assignment::Single(group) => {
-                        sums[*group] += sum_floats(values, &selection.get_mask())
+                    Assignment::Single(entry) => {
+                        sums[*entry] += sum_floats(values, &selection.get_mask())
                     }
-                    Assignment::Each(groups) => {
-                        scatter(sums, groups, values, |sum, value| sum + value)
+                    Assignment::Each(entries) => {
+                        scatter(sums, entries, values, |sum, value| sum + value)
                     }
                 }
             }
             (State::Extrema(extrema), &Values::Integers { base })
                 if self.function == NativeFunction::Min =>
             {
-                extrema.resize(group_count + 1, i64::MAX);
+                extrema.resize(entry_count, i64::MAX);
                 input.reduce_integers(extrema, vector, base, i64::MAX, i64::min);
             }
             (State::Extrema(extrema), &Values::Integers { base }) => {
-                extrema.resize(group_count + 1, i64::MIN);
+                extrema.resize(entry_count, i64::MIN);
                 input.reduce_integers(extrema, vector, base, i64::MIN, i64::max);
             }
             _ => return Err(decline("an argument has another form than its type")),
@@ -99,33 +99,44 @@ impl NativeAccumulator {
         Ok(())
     }
 
-    /// Returns the number of NULL arguments in each group, from group 1 on.
-    pub(super) fn get_null_counts(&self) -> &[i64] {
-        &self.null_counts[1..]
-    }
-
-    /// `counts` are the numbers of arguments that were not NULL, and `data_type` is that of the
-    /// first state.
-    pub(super) fn finish(self, counts: Vec<i64>, data_type: &DataType) -> Result<Vec<ArrayRef>> {
+    /// `data_type` is that of the first state.
+    pub(super) fn finish(
+        self,
+        used: UsedGroups,
+        row_counts: &[i64],
+        data_type: &DataType,
+    ) -> Result<Vec<ArrayRef>> {
+        let null_counts = used.merge_lanes(&self.null_counts, i64::wrapping_add);
+        let counts: Vec<_> =
+            zip(row_counts, null_counts).map(|(rows, nulls)| rows - nulls).collect();
         let nulls = Some(counts.iter().map(|&count| count > 0).collect::<NullBuffer>());
         let value: ArrayRef = match self.state {
             State::None => return Ok(vec![Arc::new(Int64Array::from(counts))]),
-            State::FloatSums(sums) => {
-                Arc::new(Float64Array::new(sums[1..].to_vec().into(), nulls.clone()))
-            }
+            State::FloatSums(sums) => Arc::new(Float64Array::new(
+                used.merge_lanes(&sums, |left, right| left + right).into(),
+                nulls.clone(),
+            )),
             State::Extrema(extrema) => {
-                create_integer_array(data_type, &extrema[1..], nulls.clone(), |value| value)?
+                let select = if self.function == NativeFunction::Min { i64::min } else { i64::max };
+                create_integer_array(
+                    data_type,
+                    &used.merge_lanes(&extrema, select),
+                    nulls.clone(),
+                    |value| value,
+                )?
             }
-            State::IntegerSums(sums) => match (sums.finish(), data_type) {
-                (sums, DataType::Decimal128(..)) => Arc::new(
-                    Decimal128Array::new(sums.into(), nulls.clone())
-                        .with_data_type(data_type.clone()),
-                ),
-                // DataFusion's sum wraps too. The binder widens any argument for which it could.
-                (sums, _) => {
-                    create_integer_array(data_type, &sums, nulls.clone(), |sum| sum as i64)?
+            State::IntegerSums(sums) => {
+                match (used.merge_lanes(&sums.finish(), i128::wrapping_add), data_type) {
+                    (sums, DataType::Decimal128(..)) => Arc::new(
+                        Decimal128Array::new(sums.into(), nulls.clone())
+                            .with_data_type(data_type.clone()),
+                    ),
+                    // DataFusion's sum wraps too. The binder widens any argument for which it could.
+                    (sums, _) => {
+                        create_integer_array(data_type, &sums, nulls.clone(), |sum| sum as i64)?
+                    }
                 }
-            },
+            }
         };
         if self.function != NativeFunction::AverageFloats {
             return Ok(vec![value]);
@@ -151,7 +162,7 @@ impl IntegerSums {
         vector: &CodedVector,
         base: i64,
         input: &Input,
-        group_count: usize,
+        entry_count: usize,
     ) -> Result<()> {
         let max_magnitude =
             base.unsigned_abs().max(base.wrapping_add_unsigned(vector.max_code).unsigned_abs());
@@ -163,7 +174,7 @@ impl IntegerSums {
             self.move_to_totals();
         }
         self.recent_bound += bound;
-        self.recent.resize(group_count + 1, 0);
+        self.recent.resize(entry_count, 0);
         input.reduce_integers(&mut self.recent, vector, base, 0, i64::wrapping_add);
         Ok(())
     }
@@ -178,18 +189,18 @@ impl IntegerSums {
 
     fn finish(mut self) -> Vec<i128> {
         self.move_to_totals();
-        self.totals.split_off(1)
+        self.totals
     }
 }
 
-/// Which rows count, and for which groups.
+/// Which rows count, and for which entries.
 struct Input<'a> {
     selection: &'a Selection,
     assignment: &'a Assignment,
 }
 
 impl Input<'_> {
-    /// Combines each group's state with the integers of its rows. A NULL counts as `identity`.
+    /// Combines each entry with the integers of its rows. A NULL counts as `identity`.
     fn reduce_integers(
         &self,
         states: &mut [i64],
@@ -223,28 +234,16 @@ impl Input<'_> {
         combine: impl Fn(i64, i64) -> i64 + Copy,
     ) {
         match self.assignment {
-            Assignment::Single(group) => {
+            Assignment::Single(entry) => {
                 let add_row = move |state, code, is_selected| {
                     combine(state, if is_selected { decode(code) } else { identity })
                 };
-                states[*group] =
-                    fold_pairs(codes, &self.selection.get_mask(), states[*group], add_row);
+                states[*entry] =
+                    fold_pairs(codes, &self.selection.get_mask(), states[*entry], add_row);
             }
-            Assignment::Each(groups) => {
-                scatter(states, groups, codes, move |state, code| combine(state, decode(code)))
+            Assignment::Each(entries) => {
+                scatter(states, entries, codes, move |state, code| combine(state, decode(code)))
             }
         }
-    }
-}
-
-fn scatter<S: Copy, T: Copy>(
-    states: &mut [S],
-    groups: &[u32],
-    values: &[T],
-    update: impl Fn(S, T) -> S,
-) {
-    for (&group, &value) in zip(groups, values) {
-        let state = &mut states[group as usize];
-        *state = update(*state, value);
     }
 }

@@ -1,0 +1,148 @@
+//! Gives every combination of the keys' values a *slot*, so that no row needs a lookup.
+
+use std::iter::zip;
+
+use shoal_vector::loops::{update_indexed_pairs, update_pairs};
+use shoal_vector::{Code, Selection, with_codes};
+
+use crate::accumulators::SPARE_ENTRY_COUNT;
+use crate::keys::{IntegerKey, NULL_KEY};
+
+const MAX_SLOT_COUNT: u64 = 1 << 18;
+/// One of DataFusion's accumulators may take far more memory for each slot.
+const MAX_GENERAL_SLOT_COUNT: u64 = 1 << 12;
+/// Clearing and searching more slots than this would cost more than hashing the rows.
+const MAX_SLOTS_PER_ROW: u64 = 32;
+/// Up to this many slots have an entry for each of several *lanes*, which rows use in turn. The
+/// updates of a frequent group then do not wait for each other, which doubles their speed.
+const MAX_LANED_SLOT_COUNT: u64 = 512;
+const LANE_COUNT: u32 = 8;
+
+pub(super) struct SlotLayout {
+    ranges: Vec<KeyRange>,
+    slot_count: u32,
+    lane_count: u32,
+}
+
+/// The keys from `first` to `last`. They are at the offsets from 1 on, and NULL is at 0.
+#[derive(Clone, Copy)]
+struct KeyRange {
+    first: i128,
+    last: i128,
+}
+
+impl SlotLayout {
+    /// Returns a layout that covers `keys`, and if possible what `previous` does.
+    pub(super) fn plan(
+        previous: Option<&Self>,
+        keys: &[IntegerKey],
+        row_count: usize,
+        is_native: bool,
+    ) -> Option<Self> {
+        let max_slot_count = if is_native { MAX_SLOT_COUNT } else { MAX_GENERAL_SLOT_COUNT };
+        let max_slot_count = max_slot_count.min(MAX_SLOTS_PER_ROW * row_count as u64);
+        let create_layout = |ranges: Vec<KeyRange>| {
+            let slot_count = ranges.iter().map(KeyRange::get_length).fold(1, u64::saturating_mul);
+            let lane_count =
+                if is_native && slot_count <= MAX_LANED_SLOT_COUNT { LANE_COUNT } else { 1 };
+            (slot_count <= max_slot_count).then_some(Self {
+                ranges,
+                slot_count: slot_count as u32,
+                lane_count,
+            })
+        };
+        let required = || keys.iter().map(KeyRange::from_key);
+        let extend_layout = |previous: &Self| {
+            create_layout(
+                zip(&previous.ranges, required())
+                    .map(|(range, key)| range.extend_to(&key))
+                    .collect(),
+            )
+        };
+        previous
+            .and_then(extend_layout)
+            .or_else(|| create_layout(required().map(KeyRange::add_slack).collect()))
+    }
+
+    pub(super) fn covers(&self, keys: &[IntegerKey]) -> bool {
+        zip(&self.ranges, keys).all(|(range, key)| range.covers(&KeyRange::from_key(key)))
+    }
+
+    pub(super) fn get_slot_count(&self) -> usize {
+        self.slot_count as usize
+    }
+
+    pub(super) fn get_lane_count(&self) -> usize {
+        self.lane_count as usize
+    }
+
+    /// Returns the entry of each row. The layout must cover `keys`.
+    pub(super) fn assign_entries(&self, keys: &[IntegerKey], selection: &Selection) -> Vec<u32> {
+        let mut entries = vec![0; selection.get_row_count()];
+        let mut stride = self.lane_count;
+        for (key, range) in zip(keys, &self.ranges) {
+            let offset = (i128::from(key.base) + 1 - range.first) as u32;
+            with_codes!(&key.codes, |codes| update_pairs(
+                &mut entries,
+                codes,
+                move |entry, code| {
+                    let code = code.widen() as u32;
+                    *entry += if code == 0 { 0 } else { code.wrapping_add(offset) * stride };
+                }
+            ));
+            stride *= range.get_length() as u32;
+        }
+        let lane_mask = self.lane_count - 1;
+        update_indexed_pairs(
+            &mut entries,
+            &selection.get_mask(),
+            move |index, entry, is_selected| {
+                let used = SPARE_ENTRY_COUNT + *entry + (index & lane_mask);
+                *entry = if is_selected { used } else { index % SPARE_ENTRY_COUNT };
+            },
+        );
+        entries
+    }
+
+    /// Returns one key of each of `slots`.
+    pub(super) fn list_keys(&self, key_index: usize, slots: &[u32]) -> Vec<i64> {
+        let stride =
+            self.ranges[..key_index].iter().map(KeyRange::get_length).product::<u64>() as u32;
+        let range = self.ranges[key_index];
+        let length = range.get_length() as u32;
+        let get_key = |slot: &u32| match slot / stride % length {
+            0 => NULL_KEY,
+            offset => (range.first + i128::from(offset) - 1) as i64,
+        };
+        slots.iter().map(get_key).collect()
+    }
+}
+
+impl KeyRange {
+    fn from_key(key: &IntegerKey) -> Self {
+        let base = i128::from(key.base);
+        Self { first: base + 1, last: base + i128::from(key.max_code) }
+    }
+
+    fn covers(&self, other: &Self) -> bool {
+        other.first > other.last || self.first <= other.first && other.last <= self.last
+    }
+
+    fn extend_to(&self, other: &Self) -> Self {
+        if self.covers(other) {
+            return *self;
+        }
+        Self { first: self.first.min(other.first), last: self.last.max(other.last) }.add_slack()
+    }
+
+    /// The next segment's bounds are often a little wider, which should not need a new layout.
+    fn add_slack(self) -> Self {
+        let slack = (self.last - self.first + 1) / 16;
+        Self { first: self.first - slack, last: self.last + slack }
+    }
+
+    /// Returns the number of offsets, NULL's included.
+    fn get_length(&self) -> u64 {
+        u64::try_from(self.last - self.first + 2).unwrap_or(u64::MAX)
+    }
+}
