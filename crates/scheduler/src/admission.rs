@@ -190,6 +190,9 @@ impl QueryQueue {
         let query_count = self.entries.len() + planning_count;
         let wait =
             self.service_interval * query_count as u32 + PLANNING_TIME * planning_count as u32;
+        // No estimate is updated while nothing finishes, as on cold caches or in a store outage.
+        let median_age = find_median(self.entries.values().map(|entry| now - entry.arrived_at));
+        let wait = wait.max(median_age.unwrap_or_default());
         let max_wait = self.get_max_wait().mul_f64(limit_share);
         let has_room = query_count < MIN_QUERY_LIMIT
             || (query_count < MAX_QUERY_LIMIT && wait < max_wait)
@@ -328,6 +331,14 @@ mod tests {
         let mut fixture = Fixture::new(Analyst, 1, &[400]);
         fixture.fill_queue();
         assert!(fixture.admit_query("omar"));
+        assert!(!fixture.admit_query("maria"));
+    }
+
+    #[test]
+    fn queue_that_does_not_move_admits_nothing() {
+        let mut fixture = Fixture::new(Dashboard, 1, &[1]);
+        (0..MIN_QUERY_LIMIT).for_each(|_| assert!(fixture.admit_query("maria")));
+        fixture.now += MAX_DASHBOARD_WAIT;
         assert!(!fixture.admit_query("maria"));
     }
 

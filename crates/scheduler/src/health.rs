@@ -17,6 +17,8 @@ const PEER_COUNT: usize = 9;
 const RECOVERY_SHARE: f32 = 0.7;
 /// Long enough for the probes of a slow node to replace its samples.
 const MIN_SLOW_PERIOD: Duration = Duration::from_secs(2);
+/// About half of the time for which a short CPU quota stops a process.
+const THROTTLED_SECONDS: f32 = 0.007;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Resource {
@@ -36,7 +38,7 @@ impl Resource {
     fn compute_limit(self, typical: f32) -> f32 {
         match self {
             Self::Cpu => 3.0 * typical.max(1.0),
-            Self::PeerLink => (5.0 * typical).max(0.010),
+            Self::PeerLink => (5.0 * typical).max(0.030),
             Self::StoreLink => (4.0 * typical).max(0.150),
         }
     }
@@ -99,6 +101,15 @@ impl Health {
         self.update_verdict(now);
     }
 
+    /// Returns whether probes are late by less than a slow link would explain. A process that is
+    /// throttled but has little work shows no other symptom.
+    pub(crate) fn may_be_throttled(&self) -> bool {
+        let resource = Resource::PeerLink;
+        self.find_typical(resource).is_some_and(|typical| {
+            self.measurements.0[resource as usize] > THROTTLED_SECONDS.max(5.0 * typical)
+        })
+    }
+
     /// Returns the highest healthy latency of a small read.
     pub(crate) fn compute_store_limit(&self) -> Duration {
         let resource = Resource::StoreLink;
@@ -107,8 +118,11 @@ impl Health {
     }
 
     fn find_typical(&self, resource: Resource) -> Option<f32> {
+        let measurements = self.echoes.iter().map(|echo| echo.measurements.0[resource as usize]);
+        // A peer that has too few samples reports zero, which for a link says nothing.
+        let known = measurements.filter(|&value| value > 0.0 || resource == Resource::Cpu);
         // Above the median, so that a slowdown of the whole cluster is recognised early.
-        find_percentile(self.echoes.iter().map(|echo| echo.measurements.0[resource as usize]), 67)
+        find_percentile(known, 67)
     }
 
     fn update_verdict(&mut self, now: Instant) {

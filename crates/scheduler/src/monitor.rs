@@ -21,7 +21,7 @@ const MEAN_PEER_PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const STORE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_STORE_PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A slow node gets no work that would show its recovery, so it occupies a thread this often.
-const CPU_PROBE_INTERVAL: Duration = Duration::from_millis(300);
+const CPU_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// An unavailable node repeats its notice well within the period for which it is avoided.
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 /// Several drivers may suspect a node at once, and one reply answers them all.
@@ -76,16 +76,13 @@ impl Monitor {
     }
 
     pub(crate) fn poll_timeout(&self, now: Instant) -> Option<Instant> {
-        let probe_times = [
-            Some(self.next_peer_probe_at),
-            self.next_store_probe_at,
-            self.next_cpu_probe_at.filter(|_| self.is_slow()),
-        ];
+        let probe_times = [Some(self.next_peer_probe_at), self.next_store_probe_at];
         let next_probe_at = probe_times.into_iter().flatten().filter(|_| self.is_probing(now));
         next_probe_at.chain(self.next_notice_at).min()
     }
 
-    pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
+    /// `has_attempts` tells whether the compute threads are being measured already.
+    pub(crate) fn handle_timeout(&mut self, context: &mut Context, has_attempts: bool) {
         let now = context.now;
         if !self.is_probing(now) {
             return;
@@ -97,7 +94,8 @@ impl Monitor {
             let timeout = self.health.compute_store_limit().mul_f32(1.2);
             context.call_ledger(Request::Probe { timeout: timeout.min(MAX_STORE_PROBE_TIMEOUT) });
         }
-        if self.is_slow() && self.next_cpu_probe_at.take_if(|due| *due <= now).is_some() {
+        let needs_cpu_probe = self.is_slow() || (!has_attempts && self.health.may_be_throttled());
+        if needs_cpu_probe && self.next_cpu_probe_at.take_if(|due| *due <= now).is_some() {
             context.emit(Action::ProbeSlowdown);
         }
     }

@@ -202,7 +202,7 @@ impl Scheduler {
                 self.drivers.values_mut().for_each(|driver| driver.handle_timeout(context));
                 self.watchers.values_mut().for_each(|watcher| watcher.handle_timeout(context));
                 self.worker.handle_timeout(context);
-                self.monitor.handle_timeout(context);
+                self.monitor.handle_timeout(context, self.worker.has_attempts());
                 self.sweeper.handle_timeout(context, self.is_store_unreachable);
             }
         }
