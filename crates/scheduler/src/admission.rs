@@ -126,7 +126,9 @@ impl QueryQueue {
     pub(crate) fn finish_query(&mut self, now: Instant, id: QueryId, compute_time: Duration) {
         let Some(entry) = self.entries.remove(&id) else { return };
         if entry.position >= MIN_QUERY_LIMIT && now < entry.heard_at + MAX_DRIVER_SILENCE {
-            let wait = (now - entry.arrived_at).saturating_sub(UNQUEUED_DURATION);
+            // A short queue would otherwise look empty, and be refilled all at once.
+            let unqueued = if self.is_overloaded { Duration::ZERO } else { UNQUEUED_DURATION };
+            let wait = (now - entry.arrived_at).saturating_sub(unqueued);
             self.observed_intervals.push((now, wait / entry.position as u32));
         }
         // The cap keeps one heavy or cold query from refusing the next hundred.
@@ -155,7 +157,7 @@ impl QueryQueue {
 
         let wait = self.service_interval * self.entries.len() as u32;
         let is_contradicted = if self.is_overloaded {
-            wait < max_wait.mul_f64(SUSTAINED_OVERLOAD_SHARE / 2.0)
+            wait < max_wait.mul_f64(0.8 * SUSTAINED_OVERLOAD_SHARE)
         } else {
             wait > max_wait * 2 / 3
         };
@@ -280,9 +282,9 @@ mod tests {
             self.queue.finish_query(self.now, query_id, Duration::from_millis(compute_millis));
         }
 
-        /// Finishes a query every `interval_millis` for 10 s, and refills the queue after each.
+        /// Finishes a query every `interval_millis` for 20 s, and refills the queue after each.
         fn sustain_overload(&mut self, interval_millis: u64, compute_millis: u64) -> usize {
-            for _ in 0..10_000 / interval_millis {
+            for _ in 0..20_000 / interval_millis {
                 self.fill_queue();
                 self.now += Duration::from_millis(interval_millis);
                 self.queue.entries.values_mut().for_each(|entry| entry.heard_at = self.now);
@@ -323,7 +325,7 @@ mod tests {
     #[test]
     fn queue_follows_a_bottleneck_other_than_compute_time() {
         let query_count = Fixture::new(Dashboard, 1, &[2]).sustain_overload(10, 2);
-        assert!((60..=100).contains(&query_count), "{query_count}");
+        assert!((50..=70).contains(&query_count), "{query_count}");
     }
 
     #[test]
