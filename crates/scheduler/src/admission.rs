@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use shoal_core::{Error, ErrorKind, NodeId, QueryId, Result, WorkloadClass};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::window::{Window, find_median, find_percentile};
+use crate::window::{Window, find_median};
 use crate::{Mechanism, SchedulerOptions};
 
 /// Leaves a third of a dashboard's 3 s for the catalog, the ledger and the error of the estimate.
@@ -29,8 +29,10 @@ const INITIAL_COMPUTE_TIME: Duration = Duration::from_millis(4);
 const PLANNING_TIME: Duration = Duration::from_millis(4);
 /// Covers messages, planning and the other class's share, until a long queue has been timed.
 const OVERHEAD_FACTOR: f64 = 1.25;
-/// The part of a query's duration that is spent on the store, whatever the queue.
-const UNQUEUED_DURATION: Duration = Duration::from_millis(300);
+const MIN_COMPUTE_SAMPLES: usize = 8;
+/// Throughput is measured over two consecutive runs of this many queries. The higher one counts, so
+/// that a stall that has ended refuses nothing.
+const RUN_LENGTH: usize = 32;
 /// A live driver sends each worker a message more often.
 const MAX_DRIVER_SILENCE: Duration = Duration::from_secs(4);
 
@@ -70,10 +72,11 @@ pub(crate) struct QueryQueue {
     class: WorkloadClass,
     thread_count: u32,
     entries: BTreeMap<QueryId, Entry>,
+    /// Of queries that found their data in the cache. The cost of filling it does not recur.
     compute_times: Window<Duration, 63>,
     mean_compute_time: Duration,
-    /// For queries that met a long queue: when each finished, and its wait for each query ahead.
-    observed_intervals: Window<(Instant, Duration), 15>,
+    /// When the latest queries finished, and how long each took.
+    completions: Window<(Instant, Duration), { 2 * RUN_LENGTH + 1 }>,
     /// The time that each unfinished query adds to the wait of a new one.
     service_interval: Duration,
     is_overloaded: bool,
@@ -86,8 +89,6 @@ struct Entry {
     driver: NodeId,
     arrived_at: Instant,
     heard_at: Instant,
-    /// The number of unfinished queries at its arrival.
-    position: usize,
 }
 
 impl QueryQueue {
@@ -98,7 +99,7 @@ impl QueryQueue {
             entries: BTreeMap::new(),
             compute_times: Window::default(),
             mean_compute_time: INITIAL_COMPUTE_TIME,
-            observed_intervals: Window::default(),
+            completions: Window::default(),
             service_interval: INITIAL_COMPUTE_TIME / thread_count,
             is_overloaded: false,
             contradicted_since: None,
@@ -112,8 +113,7 @@ impl QueryQueue {
 
     /// Adds a query, or notes that its driver is alive.
     pub(crate) fn add_query(&mut self, now: Instant, id: QueryId, user: UserKey, driver: NodeId) {
-        let position = self.entries.len();
-        let entry = Entry { user, driver, arrived_at: now, heard_at: now, position };
+        let entry = Entry { user, driver, arrived_at: now, heard_at: now };
         let entry = self.entries.entry(id).or_insert(entry);
         (entry.driver, entry.heard_at) = (driver, now);
     }
@@ -122,21 +122,38 @@ impl QueryQueue {
         self.entries.retain(|_, entry| entry.driver != driver);
     }
 
-    /// Removes a query on which this node spent `compute_time`.
-    pub(crate) fn finish_query(&mut self, now: Instant, id: QueryId, compute_time: Duration) {
+    /// Removes a query on which this node spent `compute_time`, if it was warm.
+    pub(crate) fn finish_query(
+        &mut self,
+        now: Instant,
+        id: QueryId,
+        compute_time: Option<Duration>,
+    ) {
         let Some(entry) = self.entries.remove(&id) else { return };
-        if entry.position >= MIN_QUERY_LIMIT && now < entry.heard_at + MAX_DRIVER_SILENCE {
-            // A short queue would otherwise look empty, and be refilled all at once.
-            let unqueued = if self.is_overloaded { Duration::ZERO } else { UNQUEUED_DURATION };
-            let wait = (now - entry.arrived_at).saturating_sub(unqueued);
-            self.observed_intervals.push((now, wait / entry.position as u32));
+        self.completions.push((now, now - entry.arrived_at));
+        if let Some(compute_time) = compute_time {
+            self.compute_times.push(compute_time);
         }
-        // The cap keeps one heavy or cold query from refusing the next hundred.
-        self.compute_times.push(compute_time);
-        let cap = 2 * find_percentile(self.compute_times.iter(), 90).unwrap_or_default();
-        let total: Duration = self.compute_times.iter().map(|time| time.min(cap)).sum();
-        self.mean_compute_time = total / self.compute_times.iter().len() as u32;
+        let sample_count = self.compute_times.iter().len();
+        if sample_count >= MIN_COMPUTE_SAMPLES {
+            // The cap keeps one heavy query from refusing the next hundred.
+            let cap = 3 * find_median(self.compute_times.iter()).unwrap_or_default();
+            let total: Duration = self.compute_times.iter().map(|time| time.min(cap)).sum();
+            self.mean_compute_time = total / sample_count as u32;
+        }
         self.update_estimates(now);
+    }
+
+    /// Returns the time between completions, if the latest queries had to queue. Otherwise it would
+    /// only show how often they arrive.
+    fn measure_completion_interval(&mut self, now: Instant) -> Option<Duration> {
+        let max_wait = self.get_max_wait();
+        self.completions.retain(|&(finished_at, _)| now < finished_at + 2 * max_wait);
+        let duration = find_median(self.completions.iter().map(|(_, duration)| duration))?;
+        let mut times = self.completions.iter().step_by(RUN_LENGTH).map(|(time, _)| time);
+        let (last, middle, first) = (times.next()?, times.next()?, times.next()?);
+        let interval = (last - middle).min(middle - first) / RUN_LENGTH as u32;
+        (self.is_overloaded || duration > max_wait / 4).then_some(interval)
     }
 
     fn get_max_wait(&self) -> Duration {
@@ -146,12 +163,11 @@ impl QueryQueue {
         }
     }
 
-    /// Compute time is known before a queue forms. The waits of a long queue also reflect whatever
+    /// Compute time is known before a queue forms. The throughput of a long queue also reflects whatever
     /// else limits the cluster, such as a busier node or the store.
     fn update_estimates(&mut self, now: Instant) {
         let max_wait = self.get_max_wait();
-        self.observed_intervals.retain(|&(finished_at, _)| now < finished_at + 2 * max_wait);
-        let observed = find_median(self.observed_intervals.iter().map(|(_, interval)| interval));
+        let observed = self.measure_completion_interval(now);
         let computed = self.estimate_compute_time(1).mul_f64(OVERHEAD_FACTOR);
         self.service_interval = computed.max(observed.unwrap_or_default());
 
@@ -250,7 +266,7 @@ mod tests {
         fn new(class: WorkloadClass, thread_count: u32, compute_millis: &[u64]) -> Self {
             let queue = QueryQueue::new(class, thread_count);
             let mut fixture = Self { queue, now: get_start_time(), query_count: 0 };
-            for &millis in compute_millis {
+            for &millis in compute_millis.iter().cycle().take(MIN_COMPUTE_SAMPLES) {
                 fixture.admit_query("maria");
                 fixture.finish_oldest(millis);
             }
@@ -279,7 +295,11 @@ mod tests {
 
         fn finish_oldest(&mut self, compute_millis: u64) {
             let query_id = *self.queue.entries.keys().next().unwrap();
-            self.queue.finish_query(self.now, query_id, Duration::from_millis(compute_millis));
+            self.queue.finish_query(
+                self.now,
+                query_id,
+                Some(Duration::from_millis(compute_millis)),
+            );
         }
 
         /// Finishes a query every `interval_millis` for 20 s, and refills the queue after each.
@@ -303,7 +323,7 @@ mod tests {
 
     #[test]
     fn one_heavy_query_refuses_nothing() {
-        assert!(Fixture::new(Dashboard, 1, &[10, 600_000, 10]).fill_queue() > 100);
+        assert!(Fixture::new(Dashboard, 1, &[10, 10, 10, 10, 600_000]).fill_queue() > 100);
     }
 
     #[test]

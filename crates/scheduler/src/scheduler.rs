@@ -189,7 +189,9 @@ impl Scheduler {
                 context.peers.mark_heard(from);
                 self.handle_message(from, message);
             }
-            Event::AttemptLoaded(attempt_id) => self.worker.handle_attempt_loaded(attempt_id),
+            Event::AttemptLoaded(attempt_id) => {
+                self.worker.handle_attempt_loaded(context.now, attempt_id)
+            }
             Event::AttemptFinished(attempt_id, result) => {
                 self.worker.handle_attempt_finished(context, attempt_id, result);
             }

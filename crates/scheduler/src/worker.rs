@@ -20,6 +20,8 @@ pub(crate) const RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
 const RETENTION_PERIOD: Duration = Duration::from_secs(30);
 /// A claim or a load that takes longer than this waits on the network and occupies no thread.
 const IO_WAIT_THRESHOLD: Duration = Duration::from_millis(8);
+/// A longer load has read the store.
+const COLD_LOAD_THRESHOLD: Duration = Duration::from_millis(25);
 /// An offer whose claim is unanswered for this long is forgotten. A live driver repeats it.
 const CLAIM_TIMEOUT: Duration = Duration::from_millis(400);
 /// Bounds the memory of batches that are loading or loaded, for each class.
@@ -50,6 +52,8 @@ struct QueryState {
     label: QueryLabel,
     /// The total of its finished attempts on this node.
     compute_time: Duration,
+    /// Whether an attempt had to read the store.
+    is_cold: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -159,7 +163,7 @@ impl Worker {
     ) {
         let (retained_until, class) = (now + RETENTION_PERIOD, label.priority.class);
         let (fragments, compute_time) = Default::default();
-        let state = QueryState { fragments, retained_until, label, compute_time };
+        let state = QueryState { fragments, retained_until, label, compute_time, is_cold: false };
         let state = self.queries.entry(query_id).or_insert(state);
         (state.retained_until, state.label) = (retained_until, label);
         self.queues[class as usize].add_query(now, query_id, label.user, driver);
@@ -234,9 +238,12 @@ impl Worker {
         context.emit(Action::StartAttempt { assignment, inline_limit_bytes });
     }
 
-    pub(crate) fn handle_attempt_loaded(&mut self, attempt_id: AttemptId) {
-        if let Some(attempt) = self.attempts.get_mut(&attempt_id) {
-            attempt.loading_since = None;
+    pub(crate) fn handle_attempt_loaded(&mut self, now: Instant, attempt_id: AttemptId) {
+        if let Some(attempt) = self.attempts.get_mut(&attempt_id)
+            && let Some(loading_since) = attempt.loading_since.take()
+            && let Some(query) = self.queries.get_mut(&attempt.query_id)
+        {
+            query.is_cold |= now > loading_since + COLD_LOAD_THRESHOLD;
         }
     }
 
@@ -272,7 +279,7 @@ impl Worker {
             self.queues[priority.class as usize].finish_query(
                 context.now,
                 query_id,
-                query.compute_time,
+                (!query.is_cold).then_some(query.compute_time),
             );
             if priority.class == WorkloadClass::Analyst
                 && self.queries.values().all(|other| other.label.user != user)

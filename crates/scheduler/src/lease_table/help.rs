@@ -15,11 +15,14 @@ use crate::message::OfferKind;
 use crate::worker::RENEWAL_INTERVAL;
 
 /// What a node waits for a scan task that is not in its cache: the footer, then the columns.
-const COLD_READ_PENALTY: Duration = Duration::from_millis(120);
+const COLD_READ_PENALTY: Duration = Duration::from_millis(150);
 /// Decoding a file multiplies the compute time of a scan by about this much.
 const COLD_COMPUTE_FACTOR: u32 = 5;
 /// A bucket's inputs are as near to a helper as to its home, so help costs only its messages.
 const BUCKET_PENALTY: Duration = Duration::from_millis(30);
+/// A steal must promise to be this many times faster than waiting, because both are estimates and
+/// a cold read also costs CPU time and cache space.
+const STEAL_MARGIN: u32 = 2;
 
 /// An attempt is late after this multiple of its expected time, plus what a copy would lose.
 const LATENESS_FACTOR: u32 = 3;
@@ -141,7 +144,8 @@ impl LeaseTable {
                     (claim_expected_at - context.now).max(context.now - claim_expected_at);
                 let wait = claim_delay + compute_time / context.peers.get_thread_count(home);
                 let stolen_time = compute_time.min(self.get_max_batch_time()) / 2;
-                (wait > self.estimate_help_time(index, stolen_time)).then_some((index, home, wait))
+                let threshold = STEAL_MARGIN * self.estimate_help_time(index, stolen_time);
+                (wait > threshold).then_some((index, home, wait))
             })
         })
     }

@@ -1,7 +1,7 @@
 //! Finds the workers that do not answer, and moves work away from nodes that are avoided.
 //!
 //! A live worker answers every offer of its own tasks at once, even when it is busy. So a paused,
-//! cut-off or dead one stands out within tens of milliseconds, long before gossip reports it.
+//! cut-off or dead one stands out within a tenth of a second, long before gossip reports it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -15,7 +15,7 @@ use crate::message::{ToMonitor, ToWorker};
 use crate::window::{Window, find_median};
 
 /// An answer is overdue after this time, plus a multiple of the time that the other workers took.
-const MIN_ANSWER_TIMEOUT: Duration = Duration::from_millis(40);
+const MIN_ANSWER_TIMEOUT: Duration = Duration::from_millis(80);
 const ANSWER_DELAY_FACTOR: u32 = 4;
 /// An older attempt has done too much to discard, and is copied instead.
 const MAX_RESTARTED_AGE: Duration = Duration::from_secs(1);
