@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{Either, select};
+use futures::future::{Either, FutureExt, select};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use shoal_core::{Error, ErrorKind, Result};
@@ -17,6 +17,7 @@ const OPERATION_TIMEOUT: Duration = Duration::from_secs(8);
 /// A listing or a bulk delete may take many requests.
 const BULK_OPERATION_TIMEOUT: Duration = Duration::from_secs(300);
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(20);
+const LATENCY_RESOLUTION: Duration = Duration::from_millis(10);
 const INITIAL_LATENCY: Duration = Duration::from_millis(70);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -55,13 +56,20 @@ impl HedgedStore {
     }
 
     /// Returns the latency of one read, or `timeout` if it fails or takes longer.
+    ///
+    /// It counts completed sleeps, which leaves out the time in which this process is too busy to
+    /// handle the reply.
     pub(crate) async fn measure_read(&self, key: &str, timeout: Duration) -> Duration {
-        let started_at = self.get_uptime();
-        match select(self.store.get(key), self.store.sleep(timeout)).await {
-            Either::Left((Ok(_), _)) => return timeout.min(self.get_uptime() - started_at),
-            // Waiting keeps a caller from repeating a request that fails at once.
-            Either::Left((Err(_), remaining_time)) => remaining_time.await,
-            Either::Right(_) => {}
+        let mut read = self.store.get(key).fuse();
+        let mut latency = LATENCY_RESOLUTION;
+        while latency < timeout {
+            // A failed read is waited out, which keeps the caller from repeating it at once.
+            if let Either::Left((Ok(_), _)) =
+                select(&mut read, self.store.sleep(LATENCY_RESOLUTION)).await
+            {
+                return latency;
+            }
+            latency += LATENCY_RESOLUTION;
         }
         timeout
     }
