@@ -146,6 +146,7 @@ impl World {
             row_count,
             compute_time: Fragment::decode(&assignment.fragment).task_time
                 * assignment.tasks.len() as u32,
+            row_limit: Fragment::decode(&assignment.fragment).row_limit,
             ..OutputSummary::default()
         };
         let is_inline = inline_limit_bytes.is_some_and(|limit| row_count * ROW_BYTES <= limit);

@@ -35,6 +35,8 @@ pub(crate) struct Fragment {
     pub(crate) task_time: Duration,
     /// Whether every attempt ends with an error in the data.
     pub(crate) is_failing: bool,
+    /// Set on a last stage of which any this many rows are a right answer.
+    pub(crate) row_limit: Option<u64>,
 }
 
 impl Fragment {
@@ -101,7 +103,12 @@ impl QueryShape {
         let max_task_millis = if random.random_bool(0.03) { 8000.0 } else { 400.0 };
         let mut shape = Self { stages: Vec::new(), total_work: Duration::ZERO };
         let depth = random.random_range(0..4);
-        shape.add_stage(random, depth, 1, max_task_millis);
+        let root = shape.add_stage(random, depth, 1, max_task_millis);
+        if random.random_bool(0.1) {
+            let (fragment, ..) = &mut shape.stages[root as usize];
+            fragment.row_limit = Some(random.random_range(1..30));
+            fragment.is_deterministic = false;
+        }
         shape
     }
 
@@ -135,6 +142,7 @@ impl QueryShape {
             is_deterministic: random.random_bool(0.6),
             task_time: draw_log_millis(random, 1.0, max_task_millis),
             is_failing: random.random_bool(0.01),
+            row_limit: None,
         };
         self.total_work += fragment.task_time * task_count;
         self.stages.push((fragment, tasks, inputs));
@@ -195,7 +203,13 @@ impl QueryShape {
             ids
         };
         let expected = outputs.last().expect("a graph has a stage");
-        if sort_ids(rows) != sort_ids(expected) {
+        let (ids, expected_ids) = (sort_ids(rows), sort_ids(expected));
+        let row_limit = self.stages.last().and_then(|(fragment, ..)| fragment.row_limit);
+        let is_sufficient_subset = row_limit.is_some_and(|limit| {
+            let mut remaining = expected_ids.iter();
+            ids.len() as u64 >= limit && ids.iter().all(|id| remaining.any(|other| other == id))
+        });
+        if ids != expected_ids && !is_sufficient_subset {
             return Err(format!(
                 "its {} rows differ from the {} expected",
                 rows.len(),
