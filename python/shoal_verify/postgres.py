@@ -7,6 +7,7 @@ then checks all its records. `initdb` and `postgres` come from PATH.
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -24,7 +25,7 @@ from shoal_verify.cases import check_case, connect
 
 @contextmanager
 def run_postgres() -> Iterator[str]:
-    """Yield the DSN of a server that has the tables of `tables.sql` and only a Unix socket."""
+    """Yield the DSN of a server that has the tables of `tables.sql`."""
     # PostgreSQL does not run as root.
     user = "nobody" if os.geteuid() == 0 else None
     with TemporaryDirectory(prefix="shoal-postgres-") as directory:
@@ -35,13 +36,16 @@ def run_postgres() -> Iterator[str]:
             "--builtin-locale=PG_UNICODE_FAST",
             "--encoding=UTF8",
         ]
-        command = ["initdb", "--no-sync", "--auth=trust", "--username=analyst", *locale, directory]
+        command = ["initdb", "--no-sync", "--username=analyst", *locale, directory]
+        command += ["--auth-local=trust", "--auth-host=scram-sha-256"]
         subprocess.run(command, user=user, cwd=directory, check=True, stdout=subprocess.DEVNULL)
-        command = ["postgres", "-D", directory, "-k", directory, "--listen_addresses="]
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            port = listener.getsockname()[1]
+        command = ["postgres", "-D", directory, "-k", directory, "-h", "127.0.0.1", "-p", str(port)]
         command += ["--TimeZone=UTC", "--log_min_messages=panic"]
         with subprocess.Popen(command, user=user, cwd=directory) as server:
             try:
-                dsn = f"host={directory} user=analyst dbname=postgres"
+                dsn = f"host={directory} port={port} user=analyst dbname=postgres"
                 _create_tables(dsn)
                 yield dsn
             finally:

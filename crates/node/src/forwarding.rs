@@ -164,9 +164,7 @@ impl EncodedRequest {
         for (name, value) in &self.settings {
             session.set(name, value)?;
         }
-        let Some(Statement::Query(query) | Statement::Explain { query, .. }) =
-            parse(&self.sql)?.pop()
-        else {
+        let Some(query) = parse(&self.sql)?.last().and_then(Statement::get_query).cloned() else {
             return Err(Error::internal("a forwarded statement is not a query"));
         };
         let parameters = decode_parameters(&self.parameters).map_err(convert_error)?;

@@ -12,6 +12,7 @@ mod control;
 mod forwarding;
 mod ledger_store;
 mod membership;
+mod metadata;
 mod monitoring;
 mod node;
 mod options;

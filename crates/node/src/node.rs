@@ -13,6 +13,7 @@ use shoal_core::{Error, ErrorKind, NodeId, Result};
 use shoal_executor::{Executor, ExecutorOptions};
 use shoal_ledger::Ledger;
 use shoal_monitor::{History, Monitor, QueryLog};
+use shoal_pgcatalog::Backends;
 use shoal_scan::{DiskCache, ScanContext};
 use shoal_scheduler::{Event, Mechanism};
 use shoal_server::{serve_flight, serve_http, serve_postgres};
@@ -30,7 +31,7 @@ use crate::membership::{collect_garbage, join_cluster, leave_cluster, maintain_r
 use crate::monitoring::NodeInspector;
 use crate::owners::QueryOwners;
 use crate::peer_fetch::FetchClient;
-use crate::peer_requests::RequestRouter;
+use crate::peer_requests::{BackendPeers, RequestRouter};
 use crate::planning::QueryPlanner;
 use crate::process::update_metrics;
 use crate::service::NodeService;
@@ -120,12 +121,16 @@ impl Node {
         let monitor = Arc::new(Monitor::new(history, Box::new(inspector)));
         let query_log =
             Arc::new(QueryLog::new(monitor.clone(), query_log_directory, options.query_log_days));
+        let backends =
+            Arc::new(Backends::with_peers(BackendPeers { id, cluster: cluster.clone() }));
         let service = Arc::new(NodeService {
             node_id: id,
             planner: QueryPlanner::new(
                 catalog,
                 create_system_tables(&monitor, storage, &options).await?,
+                backends.clone(),
             ),
+            backends,
             split_options: options.create_split_options(),
             ledger: Arc::clone(&ledger),
             owners: QueryOwners::new(options.server.users.clone()),

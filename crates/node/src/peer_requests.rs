@@ -1,18 +1,25 @@
 //! Routes requests between peers by their first byte.
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use shoal_cluster::{Cluster, RequestHandler};
 use shoal_core::{Error, ErrorKind, NodeId, Result};
 use shoal_executor::Executor;
 use shoal_monitor::Monitor;
+use shoal_pgcatalog::Peers;
 use tokio::runtime::Handle;
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::service::NodeService;
+
+/// How long a paused or unreachable member may delay a broadcast.
+const BROADCAST_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The part of the receiving node that answers.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -20,6 +27,7 @@ pub(crate) enum RequestKind {
     Fetch,
     Monitor,
     Forward,
+    Backends,
 }
 
 pub(crate) async fn send_request(
@@ -31,6 +39,24 @@ pub(crate) async fn send_request(
     let mut request = postcard::to_stdvec(&kind).expect("a kind has a known length");
     request.extend_from_slice(body);
     cluster.request(to, request.into()).await
+}
+
+/// Carries cancellations, and listings of connections, to the other members.
+pub(crate) struct BackendPeers {
+    pub(crate) id: NodeId,
+    pub(crate) cluster: Cluster,
+}
+
+#[async_trait]
+impl Peers for BackendPeers {
+    async fn broadcast_request(&self, request: Bytes) -> Vec<Bytes> {
+        let members = self.cluster.list_members();
+        let responses = members.iter().filter(|member| member.id != self.id).map(|member| {
+            let response = send_request(&self.cluster, member.id, RequestKind::Backends, &request);
+            timeout(BROADCAST_TIMEOUT, response)
+        });
+        join_all(responses).await.into_iter().flatten().flatten().collect()
+    }
 }
 
 /// The references are weak, because their targets own the cluster handle that owns this.
@@ -53,6 +79,7 @@ impl RequestRouter {
             RequestKind::Fetch => upgrade_target(&self.executor)?.serve_fetch(body).await,
             RequestKind::Monitor => upgrade_target(&self.monitor)?.serve_request(&body).await,
             RequestKind::Forward => upgrade_target(&self.service)?.serve_forwarded(&body).await,
+            RequestKind::Backends => upgrade_target(&self.service)?.backends.serve_request(&body),
         }
     }
 }

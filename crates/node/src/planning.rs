@@ -7,16 +7,21 @@ use std::time::{Duration, Instant};
 use arrow::datatypes::{DataType, SchemaRef};
 use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
+use datafusion::datasource::memory::MemorySourceConfig;
+use datafusion::scalar::ScalarValue;
 use parking_lot::Mutex;
 use shoal_catalog::Catalog;
 use shoal_core::{Result, Snapshots};
+use shoal_pgcatalog::{Backends, SystemCatalog};
 use shoal_planner::{SplitOptions, StagedPlan, plan_stages};
 use shoal_server::QueryRequest;
 use shoal_sql::{
     Description, PlannedQuery, Query, Session, SqlPlanner, TableName, TableResolver, TableVersion,
+    convert_error,
 };
 
 use crate::VirtualTables;
+use crate::metadata::Tables;
 
 pub(crate) struct PinnedPlan {
     pub(crate) stages: StagedPlan,
@@ -31,13 +36,22 @@ pub(crate) struct PinnedPlan {
 
 pub(crate) struct QueryPlanner {
     sql: SqlPlanner,
-    catalog: Catalog,
-    virtual_tables: VirtualTables,
+    tables: Arc<Tables>,
+    pub(crate) system_catalog: Arc<SystemCatalog>,
 }
 
 impl QueryPlanner {
-    pub(crate) fn new(catalog: Catalog, virtual_tables: VirtualTables) -> Self {
-        Self { sql: SqlPlanner::new(), catalog, virtual_tables }
+    pub(crate) fn new(
+        catalog: Catalog,
+        virtual_tables: VirtualTables,
+        backends: Arc<Backends>,
+    ) -> Self {
+        let tables = Arc::new(Tables { catalog, virtual_tables });
+        Self {
+            sql: SqlPlanner::new(),
+            system_catalog: SystemCatalog::new(tables.clone(), backends),
+            tables,
+        }
     }
 
     pub(crate) async fn describe_query(
@@ -46,6 +60,9 @@ impl QueryPlanner {
         query: &Query,
         declared_types: &[Option<DataType>],
     ) -> Result<Description> {
+        if query.is_catalog_query() {
+            return self.system_catalog.describe_query(session, query, declared_types).await;
+        }
         self.sql
             .describe(session, query, declared_types, &SnapshotRecorder::new(self, session))
             .await
@@ -57,8 +74,11 @@ impl QueryPlanner {
         options: &SplitOptions,
     ) -> Result<PinnedPlan> {
         let tables = SnapshotRecorder::new(self, session);
-        let PlannedQuery { plan, schema } =
-            self.sql.plan(session, query, parameters, &tables).await?;
+        let PlannedQuery { plan, schema } = if query.is_catalog_query() {
+            self.plan_catalog_query(session, query, parameters).await?
+        } else {
+            self.sql.plan(session, query, parameters, &tables).await?
+        };
         Ok(PinnedPlan {
             stages: plan_stages(plan, options)?,
             schema,
@@ -66,6 +86,20 @@ impl QueryPlanner {
             snapshots: tables.snapshots.into_inner(),
             tables: tables.names.into_inner(),
         })
+    }
+
+    /// HTTP and Flight SQL fetch every result by its query ID, so the rows become a constant plan.
+    async fn plan_catalog_query(
+        &self,
+        session: &Session,
+        query: &Query,
+        parameters: &[ScalarValue],
+    ) -> Result<PlannedQuery> {
+        let rows =
+            self.system_catalog.run_query(session, query, parameters.to_vec(), None).await?.rows;
+        let schema = rows.schema();
+        let plan = MemorySourceConfig::try_new_exec(&[vec![rows]], schema.clone(), None);
+        Ok(PlannedQuery { plan: plan.map_err(convert_error)?, schema })
     }
 }
 
@@ -88,7 +122,9 @@ impl<'a> SnapshotRecorder<'a> {
 #[async_trait]
 impl TableResolver for SnapshotRecorder<'_> {
     async fn resolve_table(&self, name: &TableName) -> Result<Arc<dyn TableProvider>> {
-        if let Some(table) = self.planner.virtual_tables.find_table(self.session, name).await? {
+        if let Some(table) =
+            self.planner.tables.virtual_tables.find_table(self.session, name).await?
+        {
             return Ok(table);
         }
         let version = match name.version {
@@ -98,7 +134,8 @@ impl TableResolver for SnapshotRecorder<'_> {
         };
         self.session.get_grants().check_table(&name.namespace, &name.name)?;
         let started_at = Instant::now();
-        let table = self.planner.catalog.load_table(&name.namespace, &name.name, version).await?;
+        let table =
+            self.planner.tables.catalog.load_table(&name.namespace, &name.name, version).await?;
         self.names.lock().insert((name.namespace.clone(), name.name.clone()));
         let mut catalog_time = self.catalog_time.lock();
         *catalog_time = started_at.elapsed().max(*catalog_time);

@@ -17,6 +17,7 @@ use shoal_ledger::{
     Ledger, Lookup, Manifest, Outcome, QueryHeader, SavedResult, report_unknown_query,
 };
 use shoal_monitor::{Monitor, Overview, PlanningTimes, QueryRecord, QueryReport};
+use shoal_pgcatalog::{Backends, SystemCatalog};
 use shoal_planner::SplitOptions;
 use shoal_scheduler::{AdmissionPhase, AdmissionRequest, Progress, Submission};
 use shoal_server::{QueryRequest, QueryResult, QueryService};
@@ -38,6 +39,7 @@ pub(crate) struct NodeService {
     pub(crate) control: ControlHandle,
     pub(crate) forwarder: Forwarder,
     pub(crate) monitor: Arc<Monitor>,
+    pub(crate) backends: Arc<Backends>,
     pub(crate) metrics: PrometheusHandle,
     /// For each class, a value of which every query that is being planned holds a clone.
     pub(crate) planning_permits: [Arc<()>; 2],
@@ -103,6 +105,14 @@ impl QueryService for NodeService {
 
     async fn get_overview(&self, user: &str) -> Result<Overview> {
         Ok(self.monitor.get_overview(self.owners.get_grants(user).get_visible_owner()).await)
+    }
+
+    fn get_system_catalog(&self) -> &Arc<SystemCatalog> {
+        &self.planner.system_catalog
+    }
+
+    fn get_backends(&self) -> &Arc<Backends> {
+        &self.backends
     }
 
     fn is_ready(&self) -> bool {

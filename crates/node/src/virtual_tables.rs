@@ -44,6 +44,14 @@ impl VirtualTables {
         self.0.insert((namespace.to_owned(), name.to_owned()), table);
     }
 
+    pub(crate) fn list_names(&self) -> Vec<(String, String)> {
+        self.0.keys().cloned().collect()
+    }
+
+    pub(crate) fn find_schema(&self, namespace: &str, name: &str) -> Option<SchemaRef> {
+        Some(self.0.get(&(namespace.to_owned(), name.to_owned()))?.get_schema())
+    }
+
     pub(crate) async fn find_table(
         &self,
         session: &Session,

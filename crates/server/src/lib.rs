@@ -11,8 +11,9 @@ mod listener;
 mod postgres;
 mod service;
 mod tls;
-mod types;
 mod users;
+
+use shoal_pgcatalog::types;
 
 pub use flight::serve_flight;
 pub use http::serve_http;

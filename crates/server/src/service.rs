@@ -1,12 +1,15 @@
 //! What the protocols need from the engine.
 
+use std::sync::Arc;
+
 use arrow::datatypes::{DataType, SchemaRef};
 use arrow::record_batch::RecordBatch;
 use async_trait::async_trait;
 use datafusion::scalar::ScalarValue;
-use futures::stream::BoxStream;
+use futures::stream::{self, BoxStream};
 use shoal_core::{Error, ErrorKind, QueryId, QueryStatus, Result};
 use shoal_monitor::{Overview, QueryRecord, QueryReport};
+use shoal_pgcatalog::{Backends, SystemCatalog};
 use shoal_sql::{Description, Query, Session};
 
 /// A query to accept.
@@ -28,6 +31,12 @@ pub struct QueryResult {
     pub schema: SchemaRef,
     /// Polled only as fast as the client reads.
     pub batches: BoxStream<'static, Result<RecordBatch>>,
+}
+
+impl From<RecordBatch> for QueryResult {
+    fn from(rows: RecordBatch) -> Self {
+        Self { schema: rows.schema(), batches: Box::pin(stream::iter([Ok(rows)])) }
+    }
 }
 
 /// Runs queries. A client's disconnect may drop any of these futures, which must neither cancel
@@ -76,6 +85,12 @@ pub trait QueryService: Send + Sync + 'static {
     async fn get_overview(&self, _user: &str) -> Result<Overview> {
         Err(report_missing_monitor())
     }
+
+    /// Returns what lists the tables, and answers catalog queries without the ledger.
+    fn get_system_catalog(&self) -> &Arc<SystemCatalog>;
+
+    /// Returns the registry of the PostgreSQL protocol's connections.
+    fn get_backends(&self) -> &Arc<Backends>;
 
     /// Returns whether a load balancer should send clients to this node.
     fn is_ready(&self) -> bool;

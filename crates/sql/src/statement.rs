@@ -25,6 +25,8 @@ pub enum Statement {
     },
     /// `SELECT * FROM query_result(<id>)`.
     Reattach(Reattach),
+    /// `DECLARE`, `FETCH`, `MOVE` or `CLOSE`.
+    Cursor(CursorCommand),
     /// `SET`, in any of its forms, for [`Session::set`](crate::Session::set).
     Set {
         /// The setting, in lower case.
@@ -64,6 +66,46 @@ pub enum Statement {
     },
 }
 
+impl Statement {
+    /// Returns the query that the statement runs or explains.
+    pub fn get_query(&self) -> Option<&Query> {
+        match self {
+            Self::Query(query)
+            | Self::Explain { query, .. }
+            | Self::Cursor(CursorCommand::Declare { query, .. }) => Some(query),
+            _ => None,
+        }
+    }
+}
+
+/// A statement on a cursor. A cursor moves only forward.
+#[derive(Clone, Debug)]
+pub enum CursorCommand {
+    /// `DECLARE <name> CURSOR [WITH HOLD] FOR <query>`.
+    Declare {
+        /// The cursor.
+        name: String,
+        /// The query whose rows it returns.
+        query: Query,
+        /// Whether it outlives its transaction.
+        is_held: bool,
+    },
+    /// `FETCH` or `MOVE`.
+    Fetch {
+        /// The cursor.
+        name: String,
+        /// The maximum number of rows to advance by.
+        row_count: u64,
+        /// Whether the rows are skipped instead of returned.
+        is_move: bool,
+    },
+    /// `CLOSE`.
+    Close {
+        /// The cursor, or `None` for `CLOSE ALL`.
+        name: Option<String>,
+    },
+}
+
 /// The argument of `query_result`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reattach {
@@ -94,8 +136,9 @@ pub struct Query(pub(crate) Arc<ParsedQuery>);
 #[derive(Debug)]
 pub(crate) struct ParsedQuery {
     pub(crate) text: String,
-    /// Normalised to the syntax that DataFusion plans.
+    /// Normalised to the syntax that DataFusion plans, unless it is a catalog query.
     pub(crate) tree: Box<ast::Query>,
+    pub(crate) is_catalog_query: bool,
     pub(crate) tables: Vec<TableMention>,
     /// The client-facing name for each alias that was generated to keep a projection unique.
     pub(crate) column_names: HashMap<String, String>,
@@ -113,6 +156,17 @@ impl Query {
     /// Returns whether the query names a table. Common table expressions don't count.
     pub fn has_tables(&self) -> bool {
         !self.0.tables.is_empty()
+    }
+
+    /// Returns whether the query is about `pg_catalog` or `information_schema`. Such a query is
+    /// not for [`SqlPlanner`](crate::SqlPlanner).
+    pub fn is_catalog_query(&self) -> bool {
+        self.0.is_catalog_query
+    }
+
+    /// Calls `inspect` with the syntax tree, on a stack that is large enough to recurse over it.
+    pub fn inspect_tree<T>(&self, inspect: impl FnOnce(&ast::Query) -> T) -> T {
+        stacker::maybe_grow(self.0.stack_bytes, self.0.stack_bytes, || inspect(&self.0.tree))
     }
 
     /// Returns the highest `n` among the query's `$n`.

@@ -15,7 +15,7 @@ use super::{
     ColumnEncoder, Format, ValueWriter, cast_array, create_unsupported_error, quote_suffix,
     write_json_string, write_separated,
 };
-use crate::types::{get_column_type, get_list_element};
+use crate::types::{get_column_type, get_list_element, needs_array_quotes};
 
 pub(super) fn create_writer(
     field: &Field,
@@ -67,9 +67,7 @@ fn write_text_array(elements: &ColumnEncoder, range: Range<usize>, output: &mut 
         }
         let start = output.len();
         elements.write_value(index, output);
-        let text = &output[start..];
-        let has_special = text.iter().any(|byte| b"{},\"\\ \t\n\r\x0b\x0c".contains(byte));
-        if has_special || text.is_empty() || text.eq_ignore_ascii_case(b"NULL") {
+        if needs_array_quotes(&output[start..]) {
             quote_suffix(output, start, b'\\');
         }
     });

@@ -20,7 +20,7 @@ pub(super) fn create_writer(
     format: Format,
     zone: Tz,
 ) -> Result<ValueWriter> {
-    if *column_type == Type::TEXT {
+    if matches!(*column_type, Type::TEXT | Type::CHAR | Type::JSON) {
         let strings = cast_array(array, &DataType::Utf8View)?.as_string_view().clone();
         return Ok(match format {
             Format::Json => Box::new(move |row, out| write_json_string(strings.value(row), out)),
@@ -30,6 +30,9 @@ pub(super) fn create_writer(
     let array = &cast_array(array, &get_encodable_type(column_type, array.data_type())?)?;
     Ok(match format {
         Format::Text => create_text_writer(array, zone),
+        Format::Binary if *column_type == Type::OID => {
+            map_values::<Int64Type>(array, |oid, output| output.put_u32(oid as u32))
+        }
         Format::Binary => create_binary_writer(array),
         Format::Json => create_json_writer(array, zone),
     })

@@ -4,14 +4,15 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
 use arrow::ipc::writer::IpcWriteOptions;
-use arrow_flight::encode::FlightDataEncoderBuilder;
+use arrow::record_batch::RecordBatch;
 use arrow_flight::sql::metadata::{SqlInfoData, SqlInfoDataBuilder};
 use arrow_flight::sql::server::{FlightSqlService, PeekableFlightDataStream};
 use arrow_flight::sql::{
     ActionCancelQueryRequest, ActionCancelQueryResult, ActionClosePreparedStatementRequest,
-    ActionCreatePreparedStatementRequest, ActionCreatePreparedStatementResult, CommandGetSqlInfo,
-    CommandPreparedStatementQuery, CommandStatementQuery, DoPutPreparedStatementResult, SqlInfo,
-    SqlSupportedTransaction, TicketStatementQuery,
+    ActionCreatePreparedStatementRequest, ActionCreatePreparedStatementResult, CommandGetCatalogs,
+    CommandGetDbSchemas, CommandGetSqlInfo, CommandGetTableTypes, CommandGetTables,
+    CommandPreparedStatementQuery, CommandStatementQuery, DoPutPreparedStatementResult,
+    ProstMessageExt, SqlInfo, SqlSupportedTransaction, TicketStatementQuery,
 };
 use arrow_flight::{
     Action, CancelFlightInfoRequest, CancelFlightInfoResult, CancelStatus, FlightDescriptor,
@@ -19,8 +20,8 @@ use arrow_flight::{
 };
 use bytes::Bytes;
 use datafusion::scalar::ScalarValue;
+use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
 use prost::Message;
 use shoal_core::{Error, ErrorKind, QueryState, Result};
 use shoal_sql::{Query, Reattach, Session, Statement};
@@ -28,6 +29,7 @@ use tonic::{Request, Response, Status, Streaming};
 
 use super::access::{AUTHORIZATION, create_bearer_token, get_session};
 use super::error::{convert_error, report_malformed};
+use super::metadata;
 use super::prepared::StatementHandle;
 use super::results::{
     FlightDataStream, convert_schema, create_flight_info, create_ticket, find_query_id,
@@ -218,9 +220,7 @@ impl FlightSqlService for FlightHandlers {
         command: CommandGetSqlInfo,
         request: Request<FlightDescriptor>,
     ) -> Reply<FlightInfo> {
-        let schema = encode_schema(&self.sql_info.schema()).map_err(convert_error)?;
-        let info = create_flight_info(request.into_inner(), &command);
-        Ok(Response::new(FlightInfo { schema, ..info }))
+        describe_listing(request, &command, &self.sql_info.schema())
     }
 
     async fn do_get_sql_info(
@@ -228,10 +228,88 @@ impl FlightSqlService for FlightHandlers {
         command: CommandGetSqlInfo,
         _request: Request<Ticket>,
     ) -> Reply<FlightDataStream> {
-        let batch = command.into_builder(&self.sql_info).build();
-        let messages = FlightDataEncoderBuilder::new().build(stream::iter([batch]));
-        Ok(Response::new(messages.map_err(Status::from).boxed()))
+        Ok(Response::new(stream_result(command.into_builder(&self.sql_info).build()?.into())))
     }
+
+    async fn get_flight_info_catalogs(
+        &self,
+        command: CommandGetCatalogs,
+        request: Request<FlightDescriptor>,
+    ) -> Reply<FlightInfo> {
+        describe_listing(request, &command, &command.into_builder().schema())
+    }
+
+    async fn do_get_catalogs(
+        &self,
+        command: CommandGetCatalogs,
+        request: Request<Ticket>,
+    ) -> Reply<FlightDataStream> {
+        send_listing(metadata::list_catalogs(get_session(&request), command))
+    }
+
+    async fn get_flight_info_schemas(
+        &self,
+        command: CommandGetDbSchemas,
+        request: Request<FlightDescriptor>,
+    ) -> Reply<FlightInfo> {
+        describe_listing(request, &command, &command.clone().into_builder().schema())
+    }
+
+    async fn do_get_schemas(
+        &self,
+        command: CommandGetDbSchemas,
+        request: Request<Ticket>,
+    ) -> Reply<FlightDataStream> {
+        let catalog = self.service.get_system_catalog();
+        send_listing(metadata::list_namespaces(catalog, get_session(&request), command).await)
+    }
+
+    async fn get_flight_info_tables(
+        &self,
+        command: CommandGetTables,
+        request: Request<FlightDescriptor>,
+    ) -> Reply<FlightInfo> {
+        describe_listing(request, &command, &command.clone().into_builder().schema())
+    }
+
+    async fn do_get_tables(
+        &self,
+        command: CommandGetTables,
+        request: Request<Ticket>,
+    ) -> Reply<FlightDataStream> {
+        let catalog = self.service.get_system_catalog();
+        send_listing(metadata::list_tables(catalog, get_session(&request), command).await)
+    }
+
+    async fn get_flight_info_table_types(
+        &self,
+        command: CommandGetTableTypes,
+        request: Request<FlightDescriptor>,
+    ) -> Reply<FlightInfo> {
+        describe_listing(request, &command, &command.into_builder().schema())
+    }
+
+    async fn do_get_table_types(
+        &self,
+        command: CommandGetTableTypes,
+        _request: Request<Ticket>,
+    ) -> Reply<FlightDataStream> {
+        send_listing(metadata::list_table_types(command))
+    }
+}
+
+/// A listing's ticket is its command.
+fn describe_listing(
+    request: Request<FlightDescriptor>,
+    command: &impl ProstMessageExt,
+    schema: &Schema,
+) -> Reply<FlightInfo> {
+    let schema = encode_schema(schema).map_err(convert_error)?;
+    Ok(Response::new(FlightInfo { schema, ..create_flight_info(request.into_inner(), command) }))
+}
+
+fn send_listing(rows: Result<RecordBatch>) -> Reply<FlightDataStream> {
+    Ok(Response::new(stream_result(rows.map_err(convert_error)?.into())))
 }
 
 fn parse_statement(sql: &str) -> Result<RowSource> {

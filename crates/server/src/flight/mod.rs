@@ -6,6 +6,7 @@
 mod access;
 mod error;
 mod handlers;
+mod metadata;
 mod prepared;
 mod results;
 

@@ -10,11 +10,12 @@ use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::response::{
     CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus,
 };
-use pgwire::messages::startup::{Authentication, ParameterStatus};
+use pgwire::messages::startup::{Authentication, BackendKeyData, ParameterStatus, SecretKey};
 use shoal_core::{Error, Result};
+use shoal_pgcatalog::CancelSignal;
 use shoal_sql::{Session, Setting, Statement};
 
-use super::cancellation::CancelSignal;
+use super::cursors::Cursor;
 use super::extended::{Portal, PreparedStatement};
 use super::rows::RowCursor;
 use super::statements::Outcome;
@@ -31,6 +32,7 @@ pub(super) struct Connection {
     /// The unnamed statement and the unnamed portal have the empty name.
     pub(super) statements: HashMap<String, PreparedStatement>,
     pub(super) portals: HashMap<String, Portal>,
+    pub(super) cursors: HashMap<String, Cursor>,
     /// The columns of the result that `query_result($1)` last failed to return because the client
     /// expected others. The next description of that statement takes them.
     pub(super) reattach_schema: Option<SchemaRef>,
@@ -51,6 +53,7 @@ impl Connection {
             transaction: Transaction::new(session),
             statements: HashMap::new(),
             portals: HashMap::new(),
+            cursors: HashMap::new(),
             reattach_schema: None,
             reported_settings: Vec::new(),
         }
@@ -59,7 +62,8 @@ impl Connection {
     pub(super) async fn run(mut self) -> io::Result<()> {
         self.wire.write_message(Authentication::Ok)?;
         self.report_settings()?;
-        self.wire.write_message(self.cancel.get_key_data())?;
+        let (process_id, secret) = self.cancel.get_key();
+        self.wire.write_message(BackendKeyData::new(process_id, SecretKey::I32(secret)))?;
         self.finish_exchange()?;
 
         // After an error in the extended protocol, messages are discarded until Sync.
@@ -137,7 +141,7 @@ impl Connection {
     fn finish_exchange(&mut self) -> io::Result<()> {
         if self.transaction.status == TransactionStatus::Idle {
             self.transaction.finish(true);
-            self.portals.clear();
+            self.close_portals();
         }
         self.report_settings()?;
         self.wire.write_message(ReadyForQuery::new(self.transaction.status))
@@ -172,6 +176,7 @@ pub(super) fn format_row_tag(statement: &Statement, row_count: u64) -> String {
     match statement {
         Statement::Show { .. } => "SHOW".to_owned(),
         Statement::Explain { .. } => "EXPLAIN".to_owned(),
+        Statement::Cursor(_) => format!("FETCH {row_count}"),
         _ => format!("SELECT {row_count}"),
     }
 }

@@ -13,7 +13,7 @@ use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::*;
 use pgwire::messages::response::EmptyQueryResponse;
 use shoal_core::{Error, ErrorKind, Result};
-use shoal_sql::{Reattach, Statement};
+use shoal_sql::{Query, Reattach, Statement};
 
 use super::connection::{Connection, format_row_tag};
 use super::parameters::decode_parameter;
@@ -25,7 +25,7 @@ use crate::types::{get_arrow_type, get_column_type, get_parameter_type};
 
 const MAX_STATEMENTS_PER_CONNECTION: usize = 10_000;
 /// A suspended portal holds a batch of its result.
-const MAX_PORTALS_PER_CONNECTION: usize = 256;
+pub(super) const MAX_PORTALS_PER_CONNECTION: usize = 256;
 
 pub(super) struct PreparedStatement {
     /// `None` for the empty query.
@@ -112,6 +112,9 @@ impl Connection {
         let name = describe.name.unwrap_or_default();
         let (schema, formats) = match describe.target_type {
             TARGET_TYPE_BYTE_STATEMENT => (self.describe_prepared(&name).await?, Vec::new()),
+            TARGET_TYPE_BYTE_PORTAL if let Some(cursor) = self.cursors.get(&name) => {
+                (Some(cursor.schema.clone()), Vec::new())
+            }
             TARGET_TYPE_BYTE_PORTAL => {
                 let mut portal = self.take_portal(&name)?;
                 let schema = self.describe_portal(&mut portal).await?;
@@ -277,7 +280,7 @@ impl Connection {
 }
 
 /// Checks that `name` may be added to `entries`. The unnamed entry is replaced.
-fn reserve_name<T>(
+pub(super) fn reserve_name<T>(
     entries: &mut HashMap<String, T>,
     name: &str,
     noun: &str,
@@ -297,9 +300,8 @@ fn reserve_name<T>(
 
 fn count_parameters(statement: &Statement) -> usize {
     match statement {
-        Statement::Query(query) | Statement::Explain { query, .. } => query.get_parameter_count(),
         Statement::Reattach(Reattach::Parameter) => 1,
-        _ => 0,
+        _ => statement.get_query().map_or(0, Query::get_parameter_count),
     }
 }
 

@@ -4,8 +4,8 @@
 //! own, so that rows are encoded straight into the socket's buffer and a query's ID reaches the
 //! client while the query runs.
 
-mod cancellation;
 mod connection;
+mod cursors;
 mod extended;
 mod parameters;
 mod rows;
@@ -21,7 +21,6 @@ use std::sync::Arc;
 use shoal_core::Result;
 use tokio::net::{TcpListener, TcpStream};
 
-use self::cancellation::CancelRegistry;
 use self::connection::Connection;
 use crate::listener::accept_connections;
 use crate::{QueryService, ServerOptions};
@@ -32,9 +31,8 @@ pub async fn serve_postgres(
     service: Arc<dyn QueryService>,
     options: ServerOptions,
 ) -> io::Result<()> {
-    let registry = Arc::new(CancelRegistry::default());
     accept_connections(listener, &options, |stream, admission| {
-        serve_connection(stream, admission, service.clone(), registry.clone(), options.clone())
+        serve_connection(stream, admission, service.clone(), options.clone())
     })
     .await
 }
@@ -43,12 +41,12 @@ async fn serve_connection(
     stream: TcpStream,
     admission: Result<()>,
     service: Arc<dyn QueryService>,
-    registry: Arc<CancelRegistry>,
     options: ServerOptions,
 ) -> io::Result<()> {
-    match startup::start_session(stream, admission, &registry, &options).await? {
+    match startup::start_session(stream, admission, service.get_backends(), &options).await? {
         Some((wire, session)) => {
-            Connection::new(wire, session, service, registry.register_connection()).run().await
+            let cancel = service.get_backends().clone().register_connection(session.get_user());
+            Connection::new(wire, session, service, cancel).run().await
         }
         None => Ok(()),
     }

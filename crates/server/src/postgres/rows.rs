@@ -8,15 +8,14 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::record_batch::RecordBatch;
 use bytes::{BufMut, BytesMut};
 use futures::{StreamExt, TryStreamExt, stream};
-use pgwire::api::Type;
 use pgwire::messages::data::{FieldDescription, MESSAGE_TYPE_BYTE_DATA_ROW, RowDescription};
 use shoal_core::{Error, ErrorKind, Result};
+use shoal_pgcatalog::CancelSignal;
 
-use super::cancellation::CancelSignal;
 use super::wire::{Failure, Wire, escape_nul};
 use crate::QueryResult;
 use crate::encoding::{ColumnEncoder, Format, convert_encoding_error, create_encoders};
-use crate::types::{get_column_type, get_precision_and_scale};
+use crate::types::{get_column_type, get_type_modifier, get_type_size};
 
 /// The protocol counts columns in a signed 16-bit integer.
 const MAX_COLUMN_COUNT: usize = i16::MAX as usize;
@@ -99,25 +98,12 @@ pub(super) fn describe_rows(schema: &Schema, formats: &[Format]) -> Result<RowDe
     }
     let fields = schema.fields().iter().enumerate().map(|(index, field)| {
         let column_type = get_column_type(field);
-        let modifier = get_precision_and_scale(field)
-            .map_or(-1, |(precision, scale)| (i32::from(precision) << 16 | i32::from(scale)) + 4);
+        let modifier = get_type_modifier(field);
         let format_code = i16::from(formats.get(index) == Some(&Format::Binary));
         let (name, size) = (escape_nul(field.name()), get_type_size(&column_type));
         FieldDescription::new(name, 0, 0, column_type.oid(), size, modifier, format_code)
     });
     Ok(RowDescription::new(fields.collect()))
-}
-
-/// Returns `pg_type.typlen`.
-fn get_type_size(column_type: &Type) -> i16 {
-    match *column_type {
-        Type::BOOL => 1,
-        Type::INT2 => 2,
-        Type::INT4 | Type::FLOAT4 | Type::DATE => 4,
-        Type::INT8 | Type::FLOAT8 | Type::TIME | Type::TIMESTAMP | Type::TIMESTAMPTZ => 8,
-        Type::UUID | Type::INTERVAL => 16,
-        _ => -1,
-    }
 }
 
 pub(super) fn create_text_schema(names: &[&str]) -> SchemaRef {

@@ -9,11 +9,11 @@ use pgwire::api::auth::protocol_negotiation;
 use pgwire::messages::PgWireFrontendMessage;
 use pgwire::tokio::server::{MaybeTls, negotiate_tls};
 use shoal_core::{Error, ErrorKind, Result};
+use shoal_pgcatalog::Backends;
 use shoal_sql::Session;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use super::cancellation::CancelRegistry;
 use super::scram::authenticate_client;
 use super::wire::{Failure, Wire, create_protocol_error};
 use crate::ServerOptions;
@@ -26,7 +26,7 @@ const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
 pub(super) async fn start_session(
     stream: TcpStream,
     admission: Result<()>,
-    registry: &CancelRegistry,
+    backends: &Backends,
     options: &ServerOptions,
 ) -> io::Result<Option<(Wire, Session)>> {
     let negotiate = async {
@@ -42,7 +42,9 @@ pub(super) async fn start_session(
                 admission.map(|()| startup.parameters)
             }
             Some(Ok(PgWireFrontendMessage::CancelRequest(request))) => {
-                registry.handle_request(&request);
+                if let Some(secret) = request.secret_key.as_i32() {
+                    backends.cancel_by_key(request.pid, secret).await;
+                }
                 return Ok(None);
             }
             Some(_) => Err(create_protocol_error("invalid start-up message")),

@@ -6,7 +6,8 @@ use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::scalar::ScalarValue;
 use pgwire::messages::response::TransactionStatus;
 use shoal_core::{Error, ErrorKind, QueryId, Result};
-use shoal_sql::{Query, Reattach, Statement};
+use shoal_pgcatalog::SettingChange;
+use shoal_sql::{CursorCommand, Query, Reattach, Statement};
 
 use super::connection::Connection;
 use super::rows::{create_text_result, create_text_schema};
@@ -18,7 +19,7 @@ const EXPLAIN_COLUMNS: &[&str] = &["QUERY PLAN"];
 pub(super) enum Outcome {
     Rows(QueryResult),
     /// The command tag of a statement that returns no rows.
-    Complete(&'static str),
+    Complete(String),
 }
 
 impl Connection {
@@ -37,6 +38,12 @@ impl Connection {
             Statement::Explain { query, .. } => {
                 let description = self.service.describe(session, query, declared_types).await?;
                 (description.parameter_types, Some(create_text_schema(EXPLAIN_COLUMNS)))
+            }
+            Statement::Cursor(CursorCommand::Declare { query, .. }) => {
+                (self.service.describe(session, query, declared_types).await?.parameter_types, None)
+            }
+            Statement::Cursor(CursorCommand::Fetch { name, is_move: false, .. }) => {
+                (Vec::new(), Some(self.get_cursor(name)?.schema.clone()))
             }
             Statement::Reattach(Reattach::Id(id)) => {
                 (Vec::new(), Some(self.wait_for_result(*id).await?.schema))
@@ -61,8 +68,10 @@ impl Connection {
         self.check_transaction(statement)?;
         let tag = match statement {
             Statement::Query(query) => {
-                let id = self.submit_query(query, parameters).await?;
-                return Ok(Outcome::Rows(self.wait_for_result(id).await?));
+                return Ok(Outcome::Rows(self.run_query(query, parameters).await?));
+            }
+            Statement::Cursor(command) => {
+                return self.run_cursor_command(command, parameters).await;
             }
             Statement::Reattach(reattach) => {
                 let id = reattach.get_query_id(&parameters)?;
@@ -103,11 +112,12 @@ impl Connection {
             Statement::Discard => {
                 self.transaction.change_settings(false, |session| session.reset(None))?;
                 self.deallocate_statements(None)?;
+                self.cursors.clear();
                 "DISCARD ALL"
             }
             Statement::NoOp { tag } => tag,
         };
-        Ok(Outcome::Complete(tag))
+        Ok(Outcome::Complete(tag.to_owned()))
     }
 
     /// An aborted transaction accepts only the statements that end it or return to a savepoint.
@@ -128,13 +138,47 @@ impl Connection {
 
     fn finish_transaction(&mut self, is_commit: bool) -> &'static str {
         self.transaction.finish(is_commit);
-        self.portals.clear();
+        self.close_portals();
         if is_commit { "COMMIT" } else { "ROLLBACK" }
     }
 
     fn create_request(&self, query: &Query, parameters: Vec<ScalarValue>) -> QueryRequest {
         let session = self.transaction.get_session().clone();
         QueryRequest { session, query: query.clone(), parameters, idempotency_key: None }
+    }
+
+    pub(super) async fn run_query(
+        &mut self,
+        query: &Query,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<QueryResult, Failure> {
+        if query.is_catalog_query() {
+            return self.run_catalog_query(query, parameters).await;
+        }
+        let id = self.submit_query(query, parameters).await?;
+        self.wait_for_result(id).await
+    }
+
+    /// A catalog query is neither admitted nor recorded, and so has no ID.
+    async fn run_catalog_query(
+        &mut self,
+        query: &Query,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<QueryResult, Failure> {
+        let (catalog, session) =
+            (self.service.get_system_catalog(), self.transaction.get_session());
+        let (process_id, _) = self.cancel.get_key();
+        let result = tokio::select! {
+            result = catalog.run_query(session, query, parameters, Some(process_id)) => result?,
+            error = self.wire.wait_for_disconnect() => return Err(error.into()),
+            () = self.cancel.wait_for_request() => {
+                return Err(Error::new(ErrorKind::Cancelled, "the query was cancelled").into());
+            }
+        };
+        for SettingChange { name, value, is_local } in result.setting_changes {
+            self.transaction.change_settings(is_local, |session| session.set(&name, &value))?;
+        }
+        Ok(result.rows.into())
     }
 
     async fn submit_query(

@@ -14,6 +14,7 @@ use datafusion::physical_plan::{collect, displayable};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use shoal_core::{Error, ErrorKind, NodeId, QueryId, QueryState, QueryStatus, Result};
+use shoal_pgcatalog::{Backends, SystemCatalog};
 use shoal_server::{
     QueryRequest, QueryResult, QueryService, ServerOptions, serve_http, serve_postgres,
 };
@@ -47,6 +48,7 @@ struct Record {
 pub(crate) struct TestService {
     tables: Mutex<HashMap<String, Arc<dyn TableProvider>>>,
     records: Mutex<Vec<Arc<Record>>>,
+    backends: Arc<Backends>,
     pub(crate) describe_count: AtomicUsize,
     pub(crate) is_draining: AtomicBool,
 }
@@ -158,6 +160,14 @@ impl QueryService for TestService {
         let error = Error::new(ErrorKind::Cancelled, "cancelled");
         self.find_record(id)?.commit_state(QueryState::Cancelled(error));
         self.get_status(user, id).await
+    }
+
+    fn get_system_catalog(&self) -> &Arc<SystemCatalog> {
+        unreachable!("python/tests/clients tests catalog queries against real nodes")
+    }
+
+    fn get_backends(&self) -> &Arc<Backends> {
+        &self.backends
     }
 
     fn is_ready(&self) -> bool {

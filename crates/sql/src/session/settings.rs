@@ -57,6 +57,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
     ),
     define("client_min_messages", "notice", Domain::Choice(MESSAGE_LEVELS)),
     define_reported("DateStyle", "ISO, MDY", Domain::DateStyle),
+    define("default_table_access_method", "heap", Domain::Constant),
     define("default_transaction_isolation", "read committed", Domain::Choice(ISOLATION_LEVELS)),
     define_reported("default_transaction_read_only", "off", Domain::Boolean),
     define("extra_float_digits", "1", Domain::Integer),

@@ -122,8 +122,8 @@ fn set_alias(item: &mut SelectItem, alias: &str) {
     }
 }
 
-/// Returns `None` for a wildcard.
-fn get_item_name(item: &SelectItem) -> Option<String> {
+/// Returns the name of an output column, or `None` for a wildcard.
+pub fn get_item_name(item: &SelectItem) -> Option<String> {
     match item {
         SelectItem::ExprWithAlias { alias, .. } => Some(fold_identifier(alias)),
         SelectItem::UnnamedExpr(expr) => {

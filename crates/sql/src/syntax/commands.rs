@@ -8,7 +8,7 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result};
 
-use super::{create_query, create_unsupported_error, fold_identifier, fold_object_name};
+use super::{create_query, create_unsupported_error, cursors, fold_identifier, fold_object_name};
 use crate::statement::{Reattach, Statement};
 
 /// These are refused before parsing, so that the error is the same for every form of them.
@@ -72,7 +72,8 @@ pub(super) fn convert_statement(statement: ast::Statement, text: &str) -> Result
         }
         Parsed::Discard { object_type: DiscardObject::ALL } => Statement::Discard,
         Parsed::Discard { .. } => Statement::NoOp { tag: "DISCARD" },
-        Parsed::Close { .. } => Statement::NoOp { tag: "CLOSE CURSOR" },
+        Parsed::Declare { stmts } => cursors::convert_declare(stmts, text)?,
+        Parsed::Close { cursor } => cursors::convert_close(cursor),
         Parsed::UNLISTEN { .. } => Statement::NoOp { tag: "UNLISTEN" },
         _ => {
             let command = text.split_whitespace().next().unwrap_or_default().to_uppercase();
@@ -152,7 +153,7 @@ fn format_value(value: &Expr) -> Result<String> {
 }
 
 /// Quotes `name` unless it reads the same without quotes.
-fn quote_identifier(name: &str) -> String {
+pub fn quote_identifier(name: &str) -> String {
     let is_plain = name.starts_with(|first: char| !first.is_ascii_digit())
         && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'));
     if is_plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }

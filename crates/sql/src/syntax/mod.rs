@@ -2,9 +2,11 @@
 //! decided here, once per prepared statement.
 
 mod aggregates;
+mod catalog_queries;
 mod column_names;
 mod commands;
 mod ctes;
+mod cursors;
 mod joins;
 mod limits;
 mod normalize;
@@ -13,6 +15,7 @@ mod rows;
 mod sort_keys;
 mod time_travel;
 
+use std::collections::HashMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -22,7 +25,10 @@ use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 use shoal_core::{Error, ErrorKind, Result};
 
+pub use self::column_names::get_item_name;
+pub use self::commands::quote_identifier;
 pub use self::limits::{MAX_NESTING_DEPTH, MAX_SQL_BYTES};
+pub(crate) use self::normalize::normalize_tree;
 use crate::statement::{ParsedQuery, Query, Statement};
 use crate::tables::VersionClause;
 
@@ -52,6 +58,9 @@ pub fn parse(sql: &str) -> Result<Vec<Statement>> {
 
 fn parse_statement(tokens: &[TokenWithSpan], text: &str) -> Result<Statement> {
     commands::refuse_writing_keyword(&tokens[0].token)?;
+    if let Some(fetch) = cursors::parse_fetch(tokens) {
+        return fetch;
+    }
     limits::check_bracket_depth(tokens)?;
     let mut parser = create_parser(time_travel::rewrite_clauses(tokens)?);
     let statement = parser.parse_statement().map_err(convert_parser_error)?;
@@ -70,9 +79,13 @@ fn normalize_query(
     text: &str,
     size: &limits::TreeSize,
 ) -> Result<Query> {
-    let mut tables = relations::collect_tables(&mut tree)?;
-    let column_names = column_names::name_columns(&mut tree);
-    normalize::normalize_tree(&mut tree)?;
+    let is_catalog_query = catalog_queries::is_catalog_query(&tree);
+    let (mut tables, mut column_names) = (Vec::new(), HashMap::new());
+    if !is_catalog_query {
+        tables = relations::collect_tables(&mut tree)?;
+        column_names = column_names::name_columns(&mut tree);
+        normalize::normalize_tree(&mut tree)?;
+    }
     for clause in tables.iter_mut().filter_map(|table| table.version.as_mut()) {
         let (VersionClause::Snapshot(expr) | VersionClause::Timestamp(expr)) = clause;
         normalize::normalize_tree(expr)?;
@@ -80,6 +93,7 @@ fn normalize_query(
     Ok(Query(Arc::new(ParsedQuery {
         text: text.to_owned(),
         tree,
+        is_catalog_query,
         tables,
         column_names,
         parameter_count: size.parameter_count,
@@ -102,14 +116,15 @@ fn convert_parser_error(error: ParserError) -> Error {
 }
 
 /// Returns the name that `identifier` denotes: PostgreSQL folds it unless it is quoted.
-fn fold_identifier(identifier: &Ident) -> String {
+pub fn fold_identifier(identifier: &Ident) -> String {
     match identifier.quote_style {
         Some(_) => identifier.value.clone(),
         None => identifier.value.to_ascii_lowercase(),
     }
 }
 
-fn fold_object_name(name: &ast::ObjectName) -> Vec<String> {
+/// Returns the names that the parts of `name` denote.
+pub fn fold_object_name(name: &ast::ObjectName) -> Vec<String> {
     name.0.iter().filter_map(|part| part.as_ident()).map(fold_identifier).collect()
 }
 

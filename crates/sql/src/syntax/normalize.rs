@@ -32,7 +32,7 @@ static MARKED_QUERY: LazyLock<ast::Query> = LazyLock::new(|| {
     *query.expect("the template is valid SQL")
 });
 
-pub(super) fn normalize_tree(tree: &mut impl VisitMut) -> Result<()> {
+pub(crate) fn normalize_tree(tree: &mut impl VisitMut) -> Result<()> {
     tree.visit(&mut Normalizer::default()).break_value().map_or(Ok(()), Err)
 }
 

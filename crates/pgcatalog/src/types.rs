@@ -3,8 +3,11 @@
 use arrow::datatypes::{DataType, Field, FieldRef, IntervalUnit, TimeUnit};
 use pgwire::api::Type;
 
+/// The key of a field's metadata that holds the OID of its type, where Arrow has no equivalent.
+pub(crate) const TYPE_OID_KEY: &str = "postgresql.type_oid";
+
 /// The types that clients see, each with its array type and its SQL name.
-const SCALAR_TYPES: [(Type, Type, &str); 18] = [
+pub(crate) const SCALAR_TYPES: [(Type, Type, &str); 21] = [
     (Type::BOOL, Type::BOOL_ARRAY, "boolean"),
     (Type::INT2, Type::INT2_ARRAY, "smallint"),
     (Type::INT4, Type::INT4_ARRAY, "integer"),
@@ -16,6 +19,9 @@ const SCALAR_TYPES: [(Type, Type, &str); 18] = [
     (Type::VARCHAR, Type::VARCHAR_ARRAY, "character varying"),
     (Type::BPCHAR, Type::BPCHAR_ARRAY, "character"),
     (Type::NAME, Type::NAME_ARRAY, "name"),
+    (Type::CHAR, Type::CHAR_ARRAY, "\"char\""),
+    (Type::OID, Type::OID_ARRAY, "oid"),
+    (Type::JSON, Type::JSON_ARRAY, "json"),
     (Type::BYTEA, Type::BYTEA_ARRAY, "bytea"),
     (Type::UUID, Type::UUID_ARRAY, "uuid"),
     (Type::DATE, Type::DATE_ARRAY, "date"),
@@ -25,12 +31,19 @@ const SCALAR_TYPES: [(Type, Type, &str); 18] = [
     (Type::INTERVAL, Type::INTERVAL_ARRAY, "interval"),
 ];
 
+/// PostgreSQL adds this to every type modifier.
+const MODIFIER_OFFSET: i32 = 4;
+
 /// Stands for a `numeric` parameter until its value, and so its scale, is known.
 const UNCONSTRAINED_NUMERIC: DataType = DataType::Decimal128(38, 10);
 
 /// Returns the type under which the values of `field` are sent.
-pub(crate) fn get_column_type(field: &Field) -> Type {
+pub fn get_column_type(field: &Field) -> Type {
+    let oid = field.metadata().get(TYPE_OID_KEY).and_then(|oid| oid.parse().ok());
     match field.data_type() {
+        DataType::Int64 if oid == Some(Type::OID.oid()) => Type::OID,
+        DataType::Utf8 if oid == Some(Type::CHAR.oid()) => Type::CHAR,
+        DataType::Utf8 if oid == Some(Type::JSON.oid()) => Type::JSON,
         DataType::FixedSizeBinary(16) if field.extension_type_name() == Some("arrow.uuid") => {
             Type::UUID
         }
@@ -39,10 +52,12 @@ pub(crate) fn get_column_type(field: &Field) -> Type {
 }
 
 /// Returns the type under which a client is asked to send a parameter.
-pub(crate) fn get_parameter_type(data_type: &DataType) -> Type {
+pub fn get_parameter_type(data_type: &DataType) -> Type {
     match (data_type, get_list_element(data_type).map(|element| element.data_type())) {
         (DataType::FixedSizeBinary(16), _) => Type::UUID,
         (_, Some(DataType::FixedSizeBinary(16))) => Type::UUID_ARRAY,
+        (DataType::UInt32, _) => Type::OID,
+        (_, Some(DataType::UInt32)) => Type::OID_ARRAY,
         _ => get_postgres_type(data_type),
     }
 }
@@ -53,6 +68,7 @@ fn get_postgres_type(data_type: &DataType) -> Type {
         // PostgreSQL's multidimensional arrays cannot be ragged, so a list of lists is JSON.
         let element_type = get_column_type(element);
         let row = SCALAR_TYPES.into_iter().find(|(scalar, ..)| *scalar == element_type);
+        let row = row.filter(|_| element_type != Type::JSON);
         return row.map_or(Type::JSON, |(_, array, _)| array);
     }
     match data_type {
@@ -78,7 +94,7 @@ fn get_postgres_type(data_type: &DataType) -> Type {
 }
 
 /// Returns the Arrow type of a parameter, or `None` if parameters cannot have `postgres_type`.
-pub(crate) fn get_arrow_type(postgres_type: &Type) -> Option<DataType> {
+pub fn get_arrow_type(postgres_type: &Type) -> Option<DataType> {
     if let Some(element) = get_array_element(postgres_type) {
         return Some(DataType::new_list(get_arrow_type(&element)?, true));
     }
@@ -90,7 +106,9 @@ pub(crate) fn get_arrow_type(postgres_type: &Type) -> Option<DataType> {
         Type::FLOAT4 => DataType::Float32,
         Type::FLOAT8 => DataType::Float64,
         Type::NUMERIC => UNCONSTRAINED_NUMERIC,
-        Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::JSON => DataType::Utf8,
+        Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::CHAR | Type::JSON => {
+            DataType::Utf8
+        }
         Type::BYTEA => DataType::Binary,
         Type::UUID => DataType::FixedSizeBinary(16),
         Type::DATE => DataType::Date32,
@@ -103,12 +121,12 @@ pub(crate) fn get_arrow_type(postgres_type: &Type) -> Option<DataType> {
 }
 
 /// Returns the element type if `postgres_type` is a supported array type.
-pub(crate) fn get_array_element(postgres_type: &Type) -> Option<Type> {
+pub fn get_array_element(postgres_type: &Type) -> Option<Type> {
     SCALAR_TYPES.into_iter().find(|(_, array, _)| array == postgres_type).map(|(scalar, ..)| scalar)
 }
 
 /// Returns the element field if `data_type` is any kind of list.
-pub(crate) fn get_list_element(data_type: &DataType) -> Option<&FieldRef> {
+pub fn get_list_element(data_type: &DataType) -> Option<&FieldRef> {
     match data_type {
         DataType::List(element)
         | DataType::LargeList(element)
@@ -130,17 +148,45 @@ pub(crate) fn get_precision_and_scale(field: &Field) -> Option<(u8, u8)> {
 }
 
 /// Returns the SQL name of the type of `field`, such as `numeric(12,2)` or `text[]`.
-pub(crate) fn format_type_name(field: &Field) -> String {
-    if let Some((precision, scale)) = get_precision_and_scale(field) {
-        return format!("numeric({precision},{scale})");
+pub fn format_type_name(field: &Field) -> String {
+    format_type(&get_column_type(field), get_type_modifier(field))
+}
+
+/// Returns the SQL name of `postgres_type` with `modifier`, which is -1 for none.
+pub(crate) fn format_type(postgres_type: &Type, modifier: i32) -> String {
+    if let Some(element) = get_array_element(postgres_type) {
+        return format!("{}[]", format_type(&element, modifier));
     }
-    let column_type = get_column_type(field);
-    for (scalar, array, name) in SCALAR_TYPES {
-        if scalar == column_type {
-            return name.to_owned();
-        } else if array == column_type {
-            return format!("{name}[]");
-        }
+    if *postgres_type == Type::NUMERIC && modifier >= MODIFIER_OFFSET {
+        let packed = modifier - MODIFIER_OFFSET;
+        return format!("numeric({},{})", packed >> 16, packed & 0xffff);
     }
-    column_type.name().to_owned()
+    let row = SCALAR_TYPES.into_iter().find(|(scalar, ..)| scalar == postgres_type);
+    row.map_or(postgres_type.name(), |(.., name)| name).to_owned()
+}
+
+/// Returns `pg_attribute.atttypmod`, which packs the precision and scale of a decimal.
+pub fn get_type_modifier(field: &Field) -> i32 {
+    get_precision_and_scale(field).map_or(-1, |(precision, scale)| {
+        (i32::from(precision) << 16 | i32::from(scale)) + MODIFIER_OFFSET
+    })
+}
+
+/// Returns `pg_type.typlen`, which is -1 if the size varies.
+pub fn get_type_size(postgres_type: &Type) -> i16 {
+    match *postgres_type {
+        Type::BOOL | Type::CHAR => 1,
+        Type::INT2 => 2,
+        Type::INT4 | Type::OID | Type::FLOAT4 | Type::DATE => 4,
+        Type::INT8 | Type::FLOAT8 | Type::TIME | Type::TIMESTAMP | Type::TIMESTAMPTZ => 8,
+        Type::UUID | Type::INTERVAL => 16,
+        Type::NAME => 64,
+        _ => -1,
+    }
+}
+
+/// Returns whether `element` must be quoted in the text format of an array.
+pub fn needs_array_quotes(element: &[u8]) -> bool {
+    let has_special = element.iter().any(|byte| b"{},\"\\ \t\n\r\x0b\x0c".contains(byte));
+    has_special || element.is_empty() || element.eq_ignore_ascii_case(b"NULL")
 }

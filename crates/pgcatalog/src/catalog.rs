@@ -1,0 +1,218 @@
+//! The entry points, which also enforce a session's grants.
+
+use std::iter::repeat;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use arrow::datatypes::{DataType, Schema, SchemaRef};
+use arrow::record_batch::RecordBatch;
+use async_trait::async_trait;
+use datafusion::scalar::ScalarValue;
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use parking_lot::Mutex;
+use shoal_core::{Error, ErrorKind, Result};
+use shoal_sql::{Description, Query, Session, convert_error};
+use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
+
+use crate::Backends;
+use crate::context::Context;
+use crate::interpreter::CompiledQuery;
+
+/// Further catalog queries wait. This bounds their threads and their memory.
+const MAX_CONCURRENT_QUERIES: usize = 4;
+
+const MAX_CONCURRENT_SCHEMA_LOADS: usize = 32;
+
+/// A listing may cost a request per table, and one `\d` is several queries. So the listing of a
+/// lake with at least this many tables is reused for [`LISTING_LIFETIME`].
+const MIN_CACHED_TABLE_COUNT: usize = 256;
+const LISTING_LIFETIME: Duration = Duration::from_secs(10);
+
+type Listing = Vec<(String, String)>;
+
+/// A table in a listing.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TableEntry {
+    /// The namespace, which clients call a schema.
+    pub namespace: String,
+    /// The name within `namespace`.
+    pub name: String,
+    /// Whether the node computes its rows. It is listed as a view, to every user.
+    pub is_virtual: bool,
+}
+
+/// The tables that queries can read, whatever the user.
+#[async_trait]
+pub trait MetadataSource: Send + Sync + 'static {
+    /// Returns the namespaces of the lake.
+    async fn list_namespaces(&self) -> Result<Vec<String>>;
+
+    /// Returns the namespace and the name of each table of the lake.
+    async fn list_tables(&self) -> Result<Vec<(String, String)>>;
+
+    /// Returns the namespace and the name of each virtual table.
+    fn list_virtual_tables(&self) -> Vec<(String, String)>;
+
+    /// Returns the current columns of `table`.
+    async fn load_schema(&self, table: &TableEntry) -> Result<SchemaRef>;
+}
+
+/// A call of `set_config`, with a valid value.
+#[derive(Clone, Debug)]
+pub struct SettingChange {
+    /// The setting.
+    pub name: String,
+    /// The new value.
+    pub value: String,
+    /// Whether the value lasts only until the transaction ends.
+    pub is_local: bool,
+}
+
+/// The outcome of a catalog query.
+#[derive(Debug)]
+pub struct CatalogResult {
+    /// All the rows, under the client-facing column names.
+    pub rows: RecordBatch,
+    /// The changes that the caller must apply to the session, in order.
+    pub setting_changes: Vec<SettingChange>,
+}
+
+/// Lists a lake's tables for one node, and answers queries on the system tables.
+pub struct SystemCatalog {
+    source: Arc<dyn MetadataSource>,
+    pub(crate) backends: Arc<Backends>,
+    cached_listing: Mutex<Option<(Instant, Listing)>>,
+    query_permits: Arc<Semaphore>,
+}
+
+impl SystemCatalog {
+    /// Creates a catalog without reading `source`.
+    pub fn new(source: Arc<dyn MetadataSource>, backends: Arc<Backends>) -> Arc<Self> {
+        let query_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_QUERIES));
+        Arc::new(Self { source, backends, cached_listing: Mutex::default(), query_permits })
+    }
+
+    /// Returns the namespaces that the user of `session` may see, in order.
+    pub async fn list_namespaces(&self, session: &Session) -> Result<Vec<String>> {
+        let namespaces = self.source.list_namespaces().await?.into_iter();
+        let is_visible = |namespace: &String| session.get_grants().can_list_namespace(namespace);
+        let virtual_namespaces = self.source.list_virtual_tables().into_iter().map(|it| it.0);
+        Ok(namespaces.filter(is_visible).chain(virtual_namespaces).sorted().dedup().collect())
+    }
+
+    /// Returns the tables that the user of `session` may read, in order.
+    pub async fn list_tables(&self, session: &Session) -> Result<Vec<TableEntry>> {
+        let cached = self.cached_listing.lock().clone();
+        let mut tables = match cached.filter(|(time, _)| time.elapsed() < LISTING_LIFETIME) {
+            Some((_, tables)) => tables,
+            None => {
+                let tables = self.source.list_tables().await?;
+                let is_cached = tables.len() >= MIN_CACHED_TABLE_COUNT;
+                *self.cached_listing.lock() = is_cached.then(|| (Instant::now(), tables.clone()));
+                tables
+            }
+        };
+        tables.retain(|(namespace, name)| session.get_grants().can_read_table(namespace, name));
+        let virtual_tables = self.source.list_virtual_tables().into_iter().zip(repeat(true));
+        let entries = virtual_tables
+            .chain(tables.into_iter().zip(repeat(false)))
+            .unique_by(|it| it.0.clone());
+        let entries = entries.map(|((namespace, name), is_virtual)| TableEntry {
+            namespace,
+            name,
+            is_virtual,
+        });
+        Ok(entries.sorted().collect())
+    }
+
+    /// Returns the schema of each of `tables`, which come from [`Self::list_tables`].
+    ///
+    /// A table that was dropped, is corrupt or needs an unsupported feature has no columns, so that
+    /// it does not hide the others.
+    pub async fn load_schemas(&self, tables: Vec<TableEntry>) -> Result<Vec<SchemaRef>> {
+        let load_schema = |table| async move {
+            match self.source.load_schema(&table).await {
+                Err(error) if !error.kind.is_transient() => {
+                    tracing::debug!(?table, %error, "a table is listed without columns");
+                    Ok(Arc::new(Schema::empty()))
+                }
+                result => result,
+            }
+        };
+        stream::iter(tables)
+            .map(load_schema)
+            .buffered(MAX_CONCURRENT_SCHEMA_LOADS)
+            .try_collect()
+            .await
+    }
+
+    /// Returns the types of the parameters and of the result of a [`Query::is_catalog_query`].
+    pub async fn describe_query(
+        self: &Arc<Self>,
+        session: &Session,
+        query: &Query,
+        declared_types: &[Option<DataType>],
+    ) -> Result<Description> {
+        let create_null =
+            |data_type: &Option<_>| data_type.as_ref().map(ScalarValue::try_new_null).transpose();
+        let mut parameters: Vec<_> =
+            declared_types.iter().map(create_null).try_collect().map_err(convert_error)?;
+        parameters.resize(query.get_parameter_count().max(parameters.len()), None);
+        self.compile_query(session, query, parameters, None, |compiled, _| {
+            Ok(Description { parameter_types: compiled.parameter_types, schema: compiled.schema })
+        })
+        .await
+    }
+
+    /// Runs a [`Query::is_catalog_query`] for the connection `process_id`, if there is one.
+    /// Dropping the future stops it.
+    pub async fn run_query(
+        self: &Arc<Self>,
+        session: &Session,
+        query: &Query,
+        parameters: Vec<ScalarValue>,
+        process_id: Option<i32>,
+    ) -> Result<CatalogResult> {
+        let parameters = parameters.into_iter().map(Some).collect();
+        let result =
+            self.compile_query(session, query, parameters, process_id, |compiled, context| {
+                Ok(CatalogResult {
+                    rows: compiled.run()?,
+                    setting_changes: context.setting_changes.take(),
+                })
+            });
+        let timeout = session.get_statement_timeout().unwrap_or(Duration::MAX);
+        tokio::time::timeout(timeout, result).await.map_err(|_| {
+            Error::new(
+                ErrorKind::Cancelled,
+                format!("the query exceeded statement_timeout ({timeout:?})"),
+            )
+        })?
+    }
+
+    /// Compiles `query` and calls `finish`, outside the asynchronous workers.
+    async fn compile_query<T: Send + 'static>(
+        self: &Arc<Self>,
+        session: &Session,
+        query: &Query,
+        parameters: Vec<Option<ScalarValue>>,
+        process_id: Option<i32>,
+        finish: fn(CompiledQuery, &Context) -> Result<T>,
+    ) -> Result<T> {
+        let permit = self.query_permits.clone().acquire_owned().await;
+        let cancellation = CancellationToken::new();
+        let _guard = cancellation.clone().drop_guard();
+        let (catalog, session, query) = (self.clone(), session.clone(), query.clone());
+        let task = tokio::task::spawn_blocking(move || {
+            let _permit = permit;
+            query.inspect_tree(|tree| {
+                let context = Rc::new(Context::new(catalog, session, process_id, cancellation));
+                finish(CompiledQuery::compile(context.clone(), tree, parameters)?, &context)
+            })
+        });
+        task.await.map_err(|error| Error::internal(format!("a catalog query failed: {error}")))?
+    }
+}

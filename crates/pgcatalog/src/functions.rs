@@ -1,0 +1,166 @@
+//! PostgreSQL's system information functions.
+
+use shoal_core::{Error, ErrorKind, Result};
+use shoal_sql::names::parse_qualified_name;
+
+use crate::SettingChange;
+use crate::backends::BackendRequest;
+use crate::context::Context;
+use crate::definitions::PG_CATALOG;
+use crate::type_catalog::{find_type_by_oid, format_catalog_type};
+use crate::value::{ObjectKind, SqlType, Value};
+
+/// Receives values of the function's parameter types.
+type Implementation = fn(&Context, &[Value]) -> Result<Value>;
+
+pub(crate) struct Function {
+    pub(crate) parameter_types: Vec<SqlType>,
+    pub(crate) return_type: SqlType,
+    /// Whether the result is NULL, without a call, if an argument is.
+    pub(crate) is_strict: bool,
+    pub(crate) evaluate: Implementation,
+}
+
+/// Returns the result of a function that describes something that a lake does not have.
+pub(crate) fn find_constant_function(name: &str) -> Option<(SqlType, Value)> {
+    Some(match name {
+        "col_description"
+        | "obj_description"
+        | "shobj_description"
+        | "pg_get_constraintdef"
+        | "pg_get_expr"
+        | "pg_get_function_arguments"
+        | "pg_get_function_identity_arguments"
+        | "pg_get_function_result"
+        | "pg_get_functiondef"
+        | "pg_get_indexdef"
+        | "pg_get_partition_constraintdef"
+        | "pg_get_partkeydef"
+        | "pg_get_ruledef"
+        | "pg_get_serial_sequence"
+        | "pg_get_statisticsobjdef_columns"
+        | "pg_get_triggerdef"
+        | "pg_get_viewdef"
+        | "pg_size_pretty"
+        | "pg_tablespace_location" => (SqlType::Text, Value::Null),
+        "pg_database_size"
+        | "pg_indexes_size"
+        | "pg_relation_size"
+        | "pg_stat_get_numscans"
+        | "pg_table_size"
+        | "pg_total_relation_size" => (SqlType::BigInt, Value::Null),
+        "pg_is_in_recovery" | "pg_is_other_temp_schema" | "pg_relation_is_publishable" => {
+            (SqlType::Boolean, false.into())
+        }
+        "pg_collation_is_visible" | "pg_function_is_visible" | "pg_type_is_visible" => {
+            (SqlType::Boolean, true.into())
+        }
+        "pg_my_temp_schema" => (SqlType::Oid, 0_i64.into()),
+        "pg_client_encoding" | "pg_encoding_to_char" => (SqlType::Text, "UTF8".into()),
+        _ => return None,
+    })
+}
+
+pub(crate) fn find_function(name: &str, argument_count: usize) -> Option<Function> {
+    use ObjectKind::{Class, Namespace, Role};
+    use SqlType::*;
+    let (parameter_types, return_type, evaluate): (_, _, Implementation) = match name {
+        "current_schemas" => (vec![Boolean], Text.to_array(), list_current_schemas),
+        "format_type" => (vec![Oid, Integer], Text, format_type),
+        "parse_ident" => (vec![Text], Text.to_array(), parse_identifier),
+        "pg_backend_pid" => {
+            (vec![], Integer, |context, _| Ok(context.process_id.map(i64::from).into()))
+        }
+        "pg_cancel_backend" | "pg_terminate_backend" => (vec![Integer], Boolean, cancel_backend),
+        "pg_get_userbyid" => (vec![Oid], Text, |context, arguments| {
+            Ok(context.format_object(Role, get_integer(arguments, 0))?.into())
+        }),
+        "pg_table_is_visible" => (vec![OidAlias(Class)], Boolean, |context, arguments| {
+            Ok(context.is_table_visible(get_integer(arguments, 0))?.into())
+        }),
+        "set_config" => (vec![Text, Text, Boolean], Text, change_setting),
+        "to_regclass" => (vec![Text], OidAlias(Class), |context, arguments| {
+            Ok(context.find_object(Class, get_text(arguments, 0))?.into())
+        }),
+        "to_regnamespace" => (vec![Text], OidAlias(Namespace), |context, arguments| {
+            Ok(context.find_object(Namespace, get_text(arguments, 0))?.into())
+        }),
+        "to_regtype" => (vec![Text], OidAlias(ObjectKind::Type), |context, arguments| {
+            Ok(context.find_object(ObjectKind::Type, get_text(arguments, 0))?.into())
+        }),
+        _ => {
+            let object_types = match name {
+                "has_any_column_privilege" | "has_table_privilege" => vec![OidAlias(Class)],
+                "has_column_privilege" => vec![OidAlias(Class), Text],
+                "has_database_privilege"
+                | "has_function_privilege"
+                | "has_schema_privilege"
+                | "has_sequence_privilege"
+                | "pg_has_role" => vec![Text],
+                _ => return None,
+            };
+            let role = (argument_count == object_types.len() + 2).then_some(OidAlias(Role));
+            (role.into_iter().chain(object_types).chain([Text]).collect(), Boolean, check_privilege)
+        }
+    };
+    let function =
+        Function { parameter_types, return_type, is_strict: name != "format_type", evaluate };
+    (function.parameter_types.len() == argument_count).then_some(function)
+}
+
+fn get_integer(arguments: &[Value], index: usize) -> i64 {
+    arguments[index].as_integer().unwrap_or(-1)
+}
+
+fn get_text(arguments: &[Value], index: usize) -> &str {
+    arguments[index].as_text().unwrap_or_default()
+}
+
+fn list_current_schemas(context: &Context, arguments: &[Value]) -> Result<Value> {
+    let mut names = context.session.get_search_path();
+    let existing = context.list_namespaces()?;
+    names.retain(|name| existing.contains(name));
+    if arguments[0] == true.into() && !names.iter().any(|name| name == PG_CATALOG) {
+        names.insert(0, PG_CATALOG.to_owned());
+    }
+    Ok(names.into_iter().collect())
+}
+
+fn format_type(_: &Context, arguments: &[Value]) -> Result<Value> {
+    let modifier = i32::try_from(get_integer(arguments, 1)).unwrap_or(-1);
+    let format_oid = |oid| match find_type_by_oid(oid) {
+        Some(postgres_type) => format_catalog_type(&postgres_type, modifier),
+        None => if oid == 0 { "-" } else { "???" }.to_owned(),
+    };
+    Ok(arguments[0].as_integer().map(format_oid).into())
+}
+
+fn parse_identifier(_: &Context, arguments: &[Value]) -> Result<Value> {
+    let text = get_text(arguments, 0);
+    let error =
+        || Error::new(ErrorKind::InvalidParameter, format!("{text:?} is not an identifier"));
+    Ok(parse_qualified_name(text).ok_or_else(error)?.into_iter().collect())
+}
+
+/// A session sees only the objects that it may read, and may change none.
+fn check_privilege(_: &Context, arguments: &[Value]) -> Result<Value> {
+    let privileges = get_text(arguments, arguments.len() - 1).to_lowercase();
+    let is_granted = |name: &str| matches!(name.trim(), "connect" | "execute" | "select" | "usage");
+    Ok(privileges.split(',').any(is_granted).into())
+}
+
+fn cancel_backend(context: &Context, arguments: &[Value]) -> Result<Value> {
+    let process_id = Some(get_integer(arguments, 0) as i32);
+    let request = BackendRequest { process_id, is_cancellation: true, ..BackendRequest::default() };
+    Ok((!context.request_backends(request)?.is_empty()).into())
+}
+
+fn change_setting(context: &Context, arguments: &[Value]) -> Result<Value> {
+    let (name, value) = (get_text(arguments, 0).to_owned(), get_text(arguments, 1).to_owned());
+    let mut session = context.session.clone();
+    session.set(&name, &value)?;
+    let result = session.show(&name)?.value;
+    let change = SettingChange { name, value, is_local: arguments[2] == true.into() };
+    context.setting_changes.borrow_mut().push(change);
+    Ok(result.into())
+}

@@ -1,0 +1,194 @@
+//! Explicit casts, and the implicit ones that give several expressions a common type.
+
+use std::rc::Rc;
+
+use arrow::datatypes::DataType;
+use datafusion::logical_expr::binary::comparison_coercion;
+use itertools::Itertools;
+use shoal_core::{Error, ErrorKind, Result};
+
+use super::{Compiler, Expression, ExpressionKind, Frame, Position, Relation, evaluate_all};
+use crate::types::needs_array_quotes;
+use crate::value::{Column, SqlType, Value};
+
+/// The frame level of a value that is being converted. No `SELECT` has it.
+const OPERAND_LEVEL: usize = usize::MAX - 1;
+
+type Conversion = Box<dyn Fn(&Value) -> Result<Value>>;
+
+impl Compiler {
+    pub(super) fn cast(&mut self, operand: Expression, target: &SqlType) -> Result<Expression> {
+        use SqlType::*;
+        if let ExpressionKind::Parameter(index) = operand.kind {
+            self.parameters[index].sql_type = target.clone();
+            return Ok(Expression::from_value(target.clone(), Value::Null));
+        }
+        let source = operand.sql_type.clone();
+        if source == *target
+            || operand.get_constant().is_some_and(Value::is_null)
+            || source.is_text() && target.is_text()
+            || source.is_integer()
+                && target.is_integer()
+                && rank_integer(&source) <= rank_integer(target)
+        {
+            return Ok(Expression { sql_type: target.clone(), ..operand });
+        }
+        let (context, result_type) = (self.context.clone(), target.clone());
+        let convert = |operand, function: Conversion| {
+            let function = move |values: &[Value]| function(&values[0]);
+            Ok(Expression::from_strict_call(target.clone(), vec![operand], function))
+        };
+        match (&source, target) {
+            (&OidAlias(kind), _) if target.is_text() => convert(
+                operand,
+                Box::new(move |oid| {
+                    Ok(context.format_object(kind, oid.as_integer().unwrap_or_default())?.into())
+                }),
+            ),
+            (_, &OidAlias(kind)) if source.is_text() => convert(
+                operand,
+                Box::new(move |name| {
+                    Ok(context.resolve_object(kind, name.as_text().unwrap_or_default())?.into())
+                }),
+            ),
+            (Record(_), Json | Text) => {
+                convert(operand, Box::new(|record| Ok(record.to_json().to_string().into())))
+            }
+            (Array(source_element), Array(target_element)) => {
+                let element = self.cast(read_operand(0, source_element), target_element)?;
+                let convert_element = move |value: &Value| {
+                    element.evaluate(
+                        &Frame::ROOT.enter(OPERAND_LEVEL, &[Some([value.clone()].into())]),
+                    )
+                };
+                convert(
+                    operand,
+                    Box::new(move |array| {
+                        array.as_array().unwrap_or_default().iter().map(&convert_element).collect()
+                    }),
+                )
+            }
+            (Array(_), Text) => {
+                let strings = self.cast(operand, &Text.to_array())?;
+                convert(strings, Box::new(|array| Ok(format_array(array).into())))
+            }
+            (_, Array(_)) if source.is_text() => {
+                let strings = self.delegate_template("CAST(x AS text[])", vec![operand])?;
+                self.cast(strings, target)
+            }
+            (_, Other(data_type)) if !source.is_text() => {
+                let data_type = data_type.clone();
+                convert(operand, Box::new(move |it| Value::from_scalar(it.to_scalar(&data_type)?)))
+            }
+            (Record(_), _) | (_, Record(_)) => Err(create_mismatch_error(&source, target)),
+            _ => {
+                let operand = match source {
+                    OidAlias(_) => Expression { sql_type: Oid, ..operand },
+                    _ => operand,
+                };
+                let name = match target {
+                    Oid | OidAlias(_) => BigInt.format_name(),
+                    Char | Json => Text.format_name(),
+                    _ => target.format_name(),
+                };
+                let cast = self.delegate_template(&format!("CAST(x AS {name})"), vec![operand])?;
+                Ok(Expression { sql_type: result_type, ..cast })
+            }
+        }
+    }
+
+    /// Casts `operands` to their common type, and returns it too.
+    pub(super) fn unify(
+        &mut self,
+        operands: Vec<Expression>,
+    ) -> Result<(Vec<Expression>, SqlType)> {
+        let common = find_common_type(operands.iter().map(|operand| &operand.sql_type))?;
+        let operands = operands.into_iter().map(|operand| self.cast(operand, &common));
+        Ok((operands.try_collect()?, common))
+    }
+
+    /// Casts the columns of `relation` to `types`.
+    pub(super) fn cast_columns(
+        &mut self,
+        relation: Relation,
+        types: &[SqlType],
+    ) -> Result<Relation> {
+        if relation.columns.iter().map(|column| &column.sql_type).eq(types) {
+            return Ok(relation);
+        }
+        let (mut columns, mut casts) = (Vec::new(), Vec::new());
+        for (index, (column, sql_type)) in relation.columns.into_iter().zip(types).enumerate() {
+            casts.push(self.cast(read_operand(index, &column.sql_type), sql_type)?);
+            columns.push(Column { name: column.name, sql_type: sql_type.clone() });
+        }
+        Ok(Relation::new(columns, move |frame| {
+            let convert_row = |row: &Rc<[Value]>| {
+                let slots = [Some(row.clone())];
+                Ok(evaluate_all(&casts, &Frame::ROOT.enter(OPERAND_LEVEL, &slots))?.into())
+            };
+            (relation.produce_rows)(frame)?.iter().map(convert_row).collect()
+        }))
+    }
+}
+
+/// Returns an array of strings in PostgreSQL's text format.
+fn format_array(array: &Value) -> String {
+    let mut elements = array.as_array().unwrap_or_default().iter().map(|it| match it.as_text() {
+        None => "NULL".to_owned(),
+        Some(text) if needs_array_quotes(text.as_bytes()) => {
+            format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\""))
+        }
+        Some(text) => text.to_owned(),
+    });
+    format!("{{{}}}", elements.join(","))
+}
+
+fn read_operand(index: usize, sql_type: &SqlType) -> Expression {
+    let position = Position { level: OPERAND_LEVEL, slot: 0, index };
+    Expression { sql_type: sql_type.clone(), kind: ExpressionKind::Column(position) }
+}
+
+/// Returns the type to which all of `types` convert implicitly. It is text if all are unknown.
+pub(super) fn find_common_type<'a>(
+    types: impl IntoIterator<Item = &'a SqlType>,
+) -> Result<SqlType> {
+    let common = types.into_iter().try_fold(SqlType::Unknown, |common, next| {
+        widen_type(&common, next).ok_or_else(|| create_mismatch_error(&common, next))
+    });
+    Ok(common?.resolve_unknown())
+}
+
+fn widen_type(left: &SqlType, right: &SqlType) -> Option<SqlType> {
+    use SqlType::*;
+    Some(match (left, right) {
+        (Unknown, other) | (other, Unknown) => other.clone(),
+        _ if left == right => left.clone(),
+        _ if left.is_text() && right.is_text() => Text,
+        // JDBC declares every string parameter, and relies on the implicit cast to `regclass`.
+        (alias @ OidAlias(_), Text) | (Text, alias @ OidAlias(_)) => alias.clone(),
+        _ if left.is_integer() && right.is_integer() => {
+            std::cmp::max_by_key(left, right, |it| rank_integer(it)).clone()
+        }
+        (Array(left), Array(right)) => widen_type(left, right)?.to_array(),
+        (Other(_), other) | (other, Other(_)) if !other.is_text() => {
+            let get_type = |it: &SqlType| -> DataType { it.create_field("").data_type().clone() };
+            SqlType::from_arrow(&comparison_coercion(&get_type(left), &get_type(right))?)
+        }
+        _ => return None,
+    })
+}
+
+/// An integer converts to a type of the same or a higher rank without a range check.
+fn rank_integer(sql_type: &SqlType) -> u8 {
+    match sql_type {
+        SqlType::SmallInt => 0,
+        SqlType::Integer => 1,
+        SqlType::BigInt => 2,
+        _ => 3,
+    }
+}
+
+fn create_mismatch_error(left: &SqlType, right: &SqlType) -> Error {
+    let message = format!("types {} and {} do not match", left.format_name(), right.format_name());
+    Error::new(ErrorKind::InvalidQuery, message)
+}

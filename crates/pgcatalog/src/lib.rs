@@ -1,0 +1,20 @@
+//! What PostgreSQL's clients expect to find in a database: its types, `pg_catalog` and
+//! `information_schema`, over the tables of a lake.
+//!
+//! A query that names a system table or a catalog function never reaches the planner. The node
+//! that receives it runs it in `interpreter`, over the rows that `tables` derives from a
+//! [`MetadataSource`]. `context` reads that source lazily, so a query pays only for what it touches.
+
+mod backends;
+mod catalog;
+mod context;
+mod definitions;
+mod functions;
+mod interpreter;
+mod tables;
+mod type_catalog;
+pub mod types;
+mod value;
+
+pub use backends::{Backends, CancelSignal, Peers};
+pub use catalog::{CatalogResult, MetadataSource, SettingChange, SystemCatalog, TableEntry};

@@ -1,0 +1,12 @@
+//! PostgreSQL's rules for names, for code that interprets a syntax tree itself.
+
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+
+pub use crate::syntax::{fold_identifier, fold_object_name, get_item_name, quote_identifier};
+
+/// Returns the folded parts of a name such as `freight."Shipments"`, or `None` if it is invalid.
+pub fn parse_qualified_name(text: &str) -> Option<Vec<String>> {
+    let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(text).ok()?;
+    Some(parser.parse_multipart_identifier().ok()?.iter().map(fold_identifier).collect())
+}

@@ -1,0 +1,1 @@
+"""Unmodified clients against one cluster, with PostgreSQL as the reference."""
