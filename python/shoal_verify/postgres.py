@@ -7,7 +7,6 @@ then checks all its records. `initdb` and `postgres` come from PATH.
 import os
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 import time
@@ -18,7 +17,7 @@ from tempfile import TemporaryDirectory
 
 import psycopg
 
-from shoal_check.cluster import START_TIMEOUT_SECONDS
+from shoal_check.cluster import START_TIMEOUT_SECONDS, find_free_address
 from shoal_verify import logic
 from shoal_verify.cases import check_case, connect
 
@@ -39,9 +38,8 @@ def run_postgres() -> Iterator[str]:
         command = ["initdb", "--no-sync", "--username=analyst", *locale, directory]
         command += ["--auth-local=trust", "--auth-host=scram-sha-256"]
         subprocess.run(command, user=user, cwd=directory, check=True, stdout=subprocess.DEVNULL)
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            port = listener.getsockname()[1]
-        command = ["postgres", "-D", directory, "-k", directory, "-h", "127.0.0.1", "-p", str(port)]
+        host, port = find_free_address().split(":")
+        command = ["postgres", "-D", directory, "-k", directory, "-h", host, "-p", port]
         command += ["--TimeZone=UTC", "--log_min_messages=panic"]
         with subprocess.Popen(command, user=user, cwd=directory) as server:
             try:

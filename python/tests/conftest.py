@@ -10,12 +10,18 @@ from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
-from urllib.request import urlopen
 
 import pytest
 from pyarrow.fs import S3FileSystem
 
-from shoal_check.cluster import Cluster, get_binary_directory, run_cluster, run_server
+from shoal_check.cluster import (
+    Cluster,
+    find_free_address,
+    get_binary_directory,
+    is_healthy,
+    run_cluster,
+    run_server,
+)
 
 os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 
@@ -62,23 +68,10 @@ class S3Server:
         self.create_filesystem().create_dir(name)
 
 
-def find_free_address() -> str:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return f"127.0.0.1:{listener.getsockname()[1]}"
-
-
 def is_listening(address: str) -> bool:
     host, port = address.split(":")
     with socket.socket() as connection:
         return connection.connect_ex((host, int(port))) == 0
-
-
-def is_healthy(url: str) -> bool:
-    try:
-        with urlopen(url, timeout=5):
-            return True
-    except OSError:
-        return False
 
 
 @pytest.fixture(scope="session")

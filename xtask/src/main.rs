@@ -1,6 +1,6 @@
 //! `cargo xtask`: the one entry point for set-up, lints and tests, for people and CI alike.
 //!
-//! Everything that it installs, apart from Chromium, goes under `target/`.
+//! Everything that it installs, apart from Debian's packages, goes under `target/`.
 
 mod archive;
 mod planted_bugs;
@@ -17,10 +17,13 @@ const USAGE: &str = "usage: cargo xtask <task>
   lint        Run rustfmt, clippy, ruff and mypy
   setup       Install the Python environment, MinIO and PostgreSQL under target/
   dist        Build the release archive under target/dist/
+  superset    Install Superset under target/ (0.8 GB), and check that it draws a chart
   plant-bugs  Check that the simulator catches each of six bugs planted in the protocol";
 
 /// The conda-forge packages of the servers that the Python tests start.
 const SERVER_PACKAGES: &str = "minio-server=2025.01.20.14.49.07 postgresql=18";
+
+const SUPERSET_PACKAGES: &str = "apache-superset==6.1.0 psycopg2-binary==2.9.13";
 
 fn main() -> Result<()> {
     let repository = Repository::locate()?;
@@ -41,6 +44,12 @@ fn main() -> Result<()> {
             let path = archive::create_archive(&repository.root, &repository.target_directory)?;
             println!("{}", path.display());
             Ok(())
+        }
+        "superset" => {
+            repository.install_tools()?;
+            repository.install_superset()?;
+            repository.run_in(".", "cargo build --workspace --all-targets --locked")?;
+            repository.run_in("python", "pytest tests/clients/superset_check.py")
         }
         "plant-bugs" => {
             let scratch_directory = repository.target_directory.join("planted-bugs");
@@ -65,7 +74,9 @@ impl Repository {
 
     fn install_tools(&self) -> Result<()> {
         self.install_python_environment()?;
-        install_browser();
+        install_debian_package("chromium", "command -v chromium");
+        install_debian_package("default-jdk-headless", "command -v javac");
+        install_debian_package("libpostgresql-jdbc-java", "ls /usr/share/java/postgresql.jar");
         self.install_servers()
     }
 
@@ -78,6 +89,16 @@ impl Repository {
             run_command(Command::new("python3").args(["-m", "venv"]).arg(&directory))
                 .context("Python 3.11 or later, with its venv module, is required")?;
             self.run_in("python", "python -m pip install --quiet --editable .[dev]")
+        })
+    }
+
+    /// Superset has an environment of its own, because it needs an older SQLAlchemy.
+    fn install_superset(&self) -> Result<()> {
+        let directory = self.target_directory.join("superset");
+        install_if_changed(&directory, SUPERSET_PACKAGES, || {
+            run_command(Command::new("python3").args(["-m", "venv"]).arg(&directory))?;
+            let mut command = Command::new(directory.join("bin/pip"));
+            run_command(command.args(["install", "--quiet"]).args(SUPERSET_PACKAGES.split(' ')))
         })
     }
 
@@ -112,7 +133,8 @@ impl Repository {
 
     /// Runs `command_line` in a directory of the repository, with the installed tools on `PATH`.
     fn run_in(&self, directory: &str, command_line: &str) -> Result<()> {
-        let tool_paths = ["venv/bin", "tools/bin"].map(|path| self.target_directory.join(path));
+        let tool_paths =
+            ["venv/bin", "tools/bin", "superset/bin"].map(|path| self.target_directory.join(path));
         let inherited_path = env::var_os("PATH").unwrap_or_default();
         let paths = tool_paths.into_iter().chain(env::split_paths(&inherited_path));
 
@@ -133,13 +155,17 @@ impl Repository {
     }
 }
 
-/// Installs Debian's Chromium if that takes no password. Without a browser, its tests are skipped.
-fn install_browser() {
-    let script = "command -v chromium || { [ $(id -u) = 0 ] && apt-get update -qq \
-                  && apt-get install -qq --yes --no-install-recommends chromium; }";
+/// Installs Debian's `package` if the shell command `probe` fails and installing takes no password.
+/// Without the package, the tests that need it are skipped.
+fn install_debian_package(package: &str, probe: &str) {
+    let script = format!(
+        "{probe} || {{ [ $(id -u) = 0 ] && apt-get update -qq \
+         && apt-get install -qq --yes --no-install-recommends {package}; }}"
+    );
     let mut command = Command::new("sh");
-    if run_command(command.args(["-c", script]).env("DEBIAN_FRONTEND", "noninteractive")).is_err() {
-        eprintln!("warning: chromium is not on PATH, so the web UI will not be tested");
+    if run_command(command.args(["-c", &script]).env("DEBIAN_FRONTEND", "noninteractive")).is_err()
+    {
+        eprintln!("warning: {package} is not installed, so the tests that need it will be skipped");
     }
 }
 

@@ -15,9 +15,8 @@ from shutil import which
 import pytest
 from playwright.sync_api import Page, sync_playwright
 
-from shoal_check.cluster import run_server
+from shoal_check.cluster import find_free_address, is_healthy, run_server
 
-from ..conftest import find_free_address, is_healthy
 from .tables import SHIPMENTS
 
 PASSWORD = secrets.token_hex()
@@ -28,18 +27,17 @@ HOUR_MILLIS = 3_600_000
 def superset_url(tmp_path_factory) -> Iterator[str]:
     directory = tmp_path_factory.mktemp("superset")
     (directory / "config.py").write_text(
-        f"SECRET_KEY = {secrets.token_hex()!r}\nWTF_CSRF_ENABLED = False\nTALISMAN_ENABLED = False\n"
+        f"SECRET_KEY = {secrets.token_hex()!r}\nWTF_CSRF_ENABLED = TALISMAN_ENABLED = False\n"
     )
     environment = {
         "SUPERSET_HOME": str(directory),
         "SUPERSET_CONFIG_PATH": str(directory / "config.py"),
     }
-    executable = os.environ.get("SUPERSET_EXECUTABLE", "superset")
     names = "--username admin --firstname A --lastname B --email admin@example.invalid"
     for command in ["db upgrade", f"fab create-admin {names} --password {PASSWORD}", "init"]:
-        subprocess.run([executable, *command.split()], env=os.environ | environment, check=True)
+        subprocess.run(["superset", *command.split()], env=os.environ | environment, check=True)
     address = find_free_address()
-    command = [executable, "run", "--with-threads", "--port", address.split(":")[1]]
+    command = ["superset", "run", "--with-threads", "--port", address.split(":")[1]]
     with run_server(command, lambda: is_healthy(f"http://{address}/health"), environment):
         yield f"http://{address}"
 
