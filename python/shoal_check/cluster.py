@@ -37,9 +37,10 @@ def run_server(
     command: Sequence[str | Path],
     is_ready: Callable[[], bool],
     environment: Mapping[str, str] | None = None,
+    user: str | None = None,
 ) -> Iterator[subprocess.Popen[bytes]]:
     """Run `command` for the duration of the block, which starts once `is_ready` returns true."""
-    process = subprocess.Popen(command, env={**os.environ, **(environment or {})})
+    process = subprocess.Popen(command, env={**os.environ, **(environment or {})}, user=user)
     try:
         deadline = time.monotonic() + START_TIMEOUT_SECONDS
         while not is_ready():

@@ -11,6 +11,7 @@ from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
+import boto3
 import pytest
 from pyarrow.fs import S3FileSystem
 
@@ -62,6 +63,16 @@ class S3Server:
             access_key=self.access_key,
             secret_key=self.secret_key,
             allow_bucket_creation=True,
+        )
+
+    def create_client(self, service: str):
+        """Return a boto3 client for another AWS service at the same endpoint."""
+        return boto3.client(
+            service,
+            endpoint_url=self.endpoint,
+            region_name=self.region,
+            aws_access_key_id=self.access_key,
+            aws_secret_access_key=self.secret_key,
         )
 
     def create_bucket(self, name: str) -> None:

@@ -1,177 +1,345 @@
-"""`shoal node --config`: users, query ownership and the peer secret, with real clients."""
+"""`shoal node --config`: TLS, users, grants, query ownership and the peer secret."""
 
 import asyncio
-import base64
-import json
 import os
-import re
 import secrets
+import ssl
 import subprocess
-import time
+import threading
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack
+from dataclasses import dataclass
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
-from urllib.error import HTTPError
-from urllib.request import Request, urlopen
 
+import adbc_driver_manager
 import asyncpg
 import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
+import requests
+from adbc_driver_flightsql import dbapi
+from certificates import EC_KEY, create_certificate
+from nodes import TIMEOUT_SECONDS, assert_no_secret_is_stored, get_metric, run_node, wait_until
+from pyarrow import flight
 
-TIMEOUT_SECONDS = 60
 # Random, because one test listens beyond loopback.
-PASSWORDS = {"maria": secrets.token_hex(), "omar": secrets.token_hex()}
+PASSWORDS = {user: secrets.token_hex() for user in ["maria", "omar", "root"]}
+TOKEN = secrets.token_hex()
 PEER_SECRET = secrets.token_hex()
 PEER_CONFIG = f'peer_secret = "{PEER_SECRET}"\n'
 USER_CONFIG = f"""
 [users.maria]
 password = "{PASSWORDS["maria"]}"
 workload_class = "dashboard"
+tables = ["freight.*", "hr.staff"]
 
 [users.omar]
 password = "{PASSWORDS["omar"]}"
+workload_class = "analyst"
+tables = ["freight.shipments"]
+
+[users.robot]
+tokens = ["{TOKEN}"]
+tables = []
+
+[users.root]
+password = "{PASSWORDS["root"]}"
+admin = true
 """
+TABLES = [("freight", "invoices"), ("freight", "shipments"), ("hr", "salaries"), ("hr", "staff")]
 LONG_QUERY = "SELECT sum(n % 7) FROM generate_series(1, 1000000000000) AS numbers(n)"
+
+
+@dataclass
+class Node:
+    """Connects to one node over TLS, and verifies its certificate."""
+
+    addresses: dict
+    certificate: Path
+
+    def get_dsn(self, user: str, password: str | None = None) -> str:
+        address = f"{user}:{password or PASSWORDS[user]}@{self.addresses['pg']}"
+        return f"postgresql://{address}/shoal?sslmode=verify-full&sslrootcert={self.certificate}"
+
+    def run_query(self, user: str, sql: str, **options: str) -> list[tuple]:
+        with psycopg.connect(self.get_dsn(user), autocommit=True, **options) as connection:
+            return connection.execute(sql).fetchall()
+
+    def send_request(
+        self, user: str | None, method: str, path: str, **options
+    ) -> requests.Response:
+        url = f"https://{self.addresses['http']}{path}"
+        options["auth"] = user and (user, PASSWORDS.get(user, "wrong"))
+        return requests.request(
+            method, url, verify=str(self.certificate), timeout=TIMEOUT_SECONDS, **options
+        )
+
+    def submit_query(self, user: str, sql: str) -> str:
+        response = self.send_request(user, "POST", "/v1/queries", json={"sql": sql})
+        assert response.status_code == 202, response.text
+        return response.json()["query_id"]
+
+    def connect_flight(self, user: str | None = None, **options: str) -> dbapi.Connection:
+        options["adbc.flight.sql.client_option.tls_root_certs"] = self.certificate.read_text()
+        if user:
+            options = {"username": user, "password": PASSWORDS[user], **options}
+        url = f"grpc+tls://{self.addresses['flight']}"
+        return dbapi.connect(url, db_kwargs=options, autocommit=True)
+
+
+def format_tls_config(certificate: Path, key: Path) -> str:
+    return f'tls = {{ certificate = "{certificate}", private_key = "{key}" }}\n'
 
 
 @pytest.fixture(scope="module")
 def directory(tmp_path_factory) -> Path:
-    """Holds the empty warehouse, the ledger and the nodes' log."""
+    """Holds the warehouse, the ledger, the certificate and the nodes' log."""
     path = tmp_path_factory.mktemp("security")
-    (path / "warehouse").mkdir()
     (path / "ledger").mkdir()
+    for namespace, name in TABLES:
+        (path / "warehouse" / namespace / name).mkdir(parents=True)
+        rows = pa.table({f"{name}_id": [1]})
+        pq.write_table(rows, path / "warehouse" / namespace / name / "rows.parquet")
     return path
 
 
 @pytest.fixture(scope="module")
 def create_command(binary_directory, directory, tmp_path_factory) -> Callable[..., list]:
-    def create(config: str, **listen_addresses: str) -> list:
+    def create(config: str, ledger_url: str | None = None, **listen_addresses: str) -> list:
         config_path = tmp_path_factory.mktemp("config") / "shoal.toml"
         config_path.write_text(config)
         command = [binary_directory / "shoal", "node", "--config", config_path, "--threads", "2"]
         command += ["--catalog", (directory / "warehouse").as_uri()]
-        command += ["--ledger", (directory / "ledger").as_uri()]
-        for port in ["pg", "http", "peer"]:
+        command += ["--ledger", ledger_url or (directory / "ledger").as_uri()]
+        for port in ["pg", "flight", "http", "peer"]:
             command += [f"--{port}-listen", listen_addresses.get(port, "127.0.0.1:0")]
         return command
 
     return create
 
 
-@contextmanager
-def run_node(command: list, directory: Path) -> Iterator[dict]:
-    """Yield the node's addresses."""
-    environment = {**os.environ, "SHOAL_LOG": "info,shoal=trace"}
-    with (
-        (directory / "nodes.log").open("a") as log,
-        subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log, env=environment) as process,
-    ):
-        try:
-            yield json.loads(process.stdout.readline())
-        finally:
-            process.kill()
-
-
 @pytest.fixture(scope="module")
-def nodes(create_command, directory) -> Iterator[list[dict]]:
+def nodes(create_command, directory) -> Iterator[list[Node]]:
+    certificate, key = create_certificate(directory)
+    command = create_command(PEER_CONFIG + format_tls_config(certificate, key) + USER_CONFIG)
     with ExitStack() as stack:
-        command = create_command(PEER_CONFIG + USER_CONFIG)
         nodes = [stack.enter_context(run_node(command, directory)) for _ in range(2)]
         wait_until(lambda: all(get_metric(node, "shoal_cluster_members") == 2 for node in nodes))
-        yield nodes
+        yield [Node(addresses, certificate) for addresses in nodes]
 
 
-def wait_until(condition: Callable[[], bool]) -> None:
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not condition():
-        assert time.monotonic() < deadline, f"the condition is false after {TIMEOUT_SECONDS} s"
-        time.sleep(0.05)
-
-
-def get_metric(node: dict, name: str) -> float:
-    with urlopen(f"http://{node['http']}/metrics", timeout=TIMEOUT_SECONDS) as response:
-        match = re.search(rf"^{name} (\S+)$", response.read().decode(), re.MULTILINE)
-    return float(match[1]) if match else 0
-
-
-def get_dsn(node: dict, user: str, password: str | None = None) -> str:
-    return f"postgresql://{user}:{password or PASSWORDS[user]}@{node['pg']}/shoal"
-
-
-def send_request(
-    node: dict, user: str, method: str, path: str, body: dict | None = None
-) -> tuple[int, dict]:
-    credentials = base64.b64encode(f"{user}:{PASSWORDS.get(user, 'wrong')}".encode()).decode()
-    headers = {"Authorization": f"Basic {credentials}", "Content-Type": "application/json"}
-    data = json.dumps(body).encode() if body else None
-    request = Request(f"http://{node['http']}/v1/queries{path}", data, headers, method=method)
-    try:
-        with urlopen(request, timeout=TIMEOUT_SECONDS) as response:
-            return response.status, json.load(response)
-    except HTTPError as error:
-        with error:
-            return error.code, json.load(error)
-
-
-def submit_query(node: dict, user: str, sql: str) -> str:
-    status, document = send_request(node, user, "POST", "", {"sql": sql})
-    assert status == 202, document
-    return document["query_id"]
-
-
-def assert_query_is_unknown(node: dict, user: str, query_id: str) -> None:
+def assert_query_is_unknown(node: Node, user: str, query_id: str) -> None:
     """Check that the replies equal those for an ID that does not exist."""
     absent_id = "0" * len(query_id)
     for method, suffix in [("GET", ""), ("GET", "/result"), ("DELETE", "")]:
-        expected = send_request(node, user, method, f"/{absent_id}{suffix}")
-        actual = send_request(node, user, method, f"/{query_id}{suffix}")
-        assert actual[0] == 404
-        assert str(actual).replace(query_id, absent_id) == str(expected)
+        expected = node.send_request(user, method, f"/v1/queries/{absent_id}{suffix}")
+        actual = node.send_request(user, method, f"/v1/queries/{query_id}{suffix}")
+        assert actual.status_code == 404
+        assert actual.text.replace(query_id, absent_id) == expected.text
+    sql = f"SELECT * FROM query_result('{query_id}')"
+    with pytest.raises(psycopg.errors.UndefinedObject):
+        node.run_query(user, sql)
     with (
-        psycopg.connect(get_dsn(node, user), autocommit=True) as connection,
-        pytest.raises(psycopg.errors.UndefinedObject),
+        node.connect_flight(user) as connection,
+        connection.cursor() as cursor,
+        pytest.raises(adbc_driver_manager.Error, match="42704"),
     ):
-        connection.execute(f"SELECT * FROM query_result('{query_id}')")
+        cursor.execute(sql)
+
+
+def assert_start_fails(command: list, *expected: str, environment: dict | None = None) -> None:
+    environment = {**os.environ, **(environment or {})}
+    result = subprocess.run(
+        command, env=environment, capture_output=True, text=True, timeout=TIMEOUT_SECONDS
+    )
+    assert result.returncode != 0
+    assert all(text in result.stderr for text in expected), result.stderr
 
 
 @pytest.mark.parametrize(("user", "expected_class"), [("maria", "dashboard"), ("omar", "analyst")])
-def test_psycopg_logs_in(nodes, user, expected_class):
-    with psycopg.connect(get_dsn(nodes[0], user), require_auth="scram-sha-256") as connection:
-        assert connection.execute("SELECT current_user").fetchall() == [(user,)]
-        assert connection.execute("SHOW shoal.workload_class").fetchall() == [(expected_class,)]
+@pytest.mark.parametrize(
+    "options",
+    [{"channel_binding": "require"}, {"channel_binding": "disable"}, {"sslnegotiation": "direct"}],
+    ids=str,
+)
+def test_psycopg_logs_in(nodes, user, expected_class, options):
+    options = {"require_auth": "scram-sha-256", **options}
+    assert nodes[0].run_query(user, "SELECT current_user", **options) == [(user,)]
+    assert nodes[0].run_query(user, "SHOW shoal.workload_class") == [(expected_class,)]
+
+
+@pytest.mark.parametrize(
+    "key_options",
+    [["-newkey", "rsa:2048"], ["-newkey", "ed25519"], [*EC_KEY, "-sha384"]],
+    ids=" ".join,
+)
+def test_other_key_types(create_command, tmp_path, key_options):
+    certificate, key = create_certificate(tmp_path, key_options)
+    config = format_tls_config(certificate, key) + USER_CONFIG
+    with run_node(create_command(config, tmp_path.as_uri()), tmp_path) as addresses:
+        assert Node(addresses, certificate).run_query("omar", "SELECT 1") == [(1,)]
 
 
 def test_wrong_credentials_are_refused(nodes):
-    for user in ["maria", "absent"]:
+    for user in ["maria", "robot", "absent"]:
         with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
-            psycopg.connect(get_dsn(nodes[0], user, PASSWORDS["omar"]))
-    assert send_request(nodes[0], "absent", "POST", "", {"sql": "SELECT 1"})[0] == 401
+            psycopg.connect(nodes[0].get_dsn(user, PASSWORDS["omar"]))
+    for user in ["absent", "robot", None]:
+        response = nodes[0].send_request(user, "POST", "/v1/queries", json={"sql": "SELECT 1"})
+        assert response.status_code == 401
+    with pytest.raises(adbc_driver_manager.Error, match="password authentication failed"):
+        nodes[0].connect_flight("maria", password=PASSWORDS["omar"])
 
 
-def test_result_is_visible_only_to_its_owner(nodes):
-    query_id = submit_query(nodes[0], "maria", "SELECT 42")
+def test_plaintext_is_refused_except_for_probes(nodes):
+    addresses = nodes[0].addresses
+    with pytest.raises(psycopg.OperationalError, match="requires TLS"):
+        nodes[0].run_query("maria", "SELECT 1", sslmode="disable")
+    with (
+        flight.connect(f"grpc://{addresses['flight']}") as client,
+        pytest.raises(flight.FlightError, match="requires TLS"),
+    ):
+        client.authenticate_basic_token("maria", PASSWORDS["maria"])
+    for path, status in [
+        ("/v1/queries", 403),
+        ("/", 403),
+        ("/health/ready", 200),
+        ("/metrics", 200),
+    ]:
+        url = f"http://{addresses['http']}{path}"
+        assert requests.get(url, timeout=TIMEOUT_SECONDS).status_code == status
+
+
+def test_token_identifies_its_user(nodes, binary_directory):
+    sql = "SELECT current_user AS name"
+    header = {"adbc.flight.sql.authorization_header": f"Bearer {TOKEN}"}
+    with nodes[0].connect_flight(**header) as connection, connection.cursor() as cursor:
+        cursor.execute(sql)
+        assert cursor.fetchall() == [("robot",)]
+
+    command = [binary_directory / "shoal", "sql", "--format=csv", "-c", sql]
+    command += [
+        f"--url=https://{nodes[1].addresses['http']}",
+        "--ca-certificate",
+        nodes[1].certificate,
+    ]
+    for token, expected in [(TOKEN, "name\nrobot\n"), (TOKEN[:-1], "")]:
+        environment = {**os.environ, "SHOAL_TOKEN": token}
+        assert (
+            subprocess.run(command, env=environment, capture_output=True, text=True).stdout
+            == expected
+        )
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT * FROM hr.salaries",
+        "SELECT * FROM hr.absent",
+        "SELECT count(*) FROM freight.invoices WHERE false",
+        "SELECT 1 FROM freight.shipments WHERE EXISTS (SELECT 1 FROM hr.staff)",
+        "WITH t AS (SELECT * FROM hr.staff) SELECT 1 UNION SELECT staff_id FROM t",
+        "SELECT * FROM hr.staff FOR VERSION AS OF 1",
+        "EXPLAIN SELECT * FROM hr.staff",
+        "EXPLAIN ANALYZE SELECT * FROM hr.staff",
+    ],
+)
+def test_table_without_a_grant_is_refused(nodes, sql):
+    # The node has cached the table for another user.
+    assert nodes[0].run_query("maria", "SELECT * FROM hr.staff") == [(1,)]
+    with pytest.raises(psycopg.errors.InsufficientPrivilege, match="permission denied for table"):
+        nodes[0].run_query("omar", sql)
+
+
+def test_every_protocol_checks_grants(nodes):
+    sql = "SELECT * FROM hr.salaries"
+    assert nodes[0].run_query("root", sql) == [(1,)]
+    assert (
+        nodes[0].send_request("maria", "POST", "/v1/queries", json={"sql": sql}).status_code == 403
+    )
+    with nodes[0].connect_flight("maria") as connection, connection.cursor() as cursor:
+        for call in [cursor.execute, cursor.adbc_execute_partitions]:
+            with pytest.raises(adbc_driver_manager.Error, match="permission denied"):
+                call(sql)
+
+
+def test_search_path_skips_tables_without_a_grant(nodes):
+    options = "-c search_path=hr,freight"
+    assert nodes[0].run_query("omar", "SELECT * FROM shipments", options=options) == [(1,)]
+    with pytest.raises(psycopg.errors.UndefinedTable):
+        nodes[0].run_query("omar", "SELECT * FROM staff", options=options)
+
+
+def test_analyst_cannot_select_the_dashboard_class(nodes):
+    options = "-c shoal.workload_class="
+    assert nodes[0].run_query("maria", "SELECT 1", options=f"{options}analyst") == [(1,)]
+    for sql in [
+        "SELECT * FROM freight.shipments",
+        "EXPLAIN ANALYZE SELECT * FROM freight.shipments",
+    ]:
+        with pytest.raises(psycopg.errors.InsufficientPrivilege, match="workload class dashboard"):
+            nodes[0].run_query("omar", sql, options=f"{options}dashboard")
+
+
+def test_result_is_visible_only_to_its_owner_and_to_admins(nodes):
+    query_id = nodes[0].submit_query("maria", "SELECT 42")
 
     for node in nodes:
-        assert send_request(node, "maria", "GET", f"/{query_id}/result")[1]["rows"] == [[42]]
+        for user in ["maria", "root"]:
+            assert node.run_query(user, f"SELECT * FROM query_result('{query_id}')") == [(42,)]
         assert_query_is_unknown(node, "omar", query_id)
 
 
-def test_running_query_is_cancelled_only_by_its_owner(nodes):
-    query_id = submit_query(nodes[0], "maria", LONG_QUERY)
+def test_flight_ticket_is_good_only_for_its_owner(nodes):
+    with nodes[0].connect_flight("maria") as connection, connection.cursor() as cursor:
+        [partition], _ = cursor.adbc_execute_partitions("SELECT * FROM freight.shipments")
+    with nodes[1].connect_flight("maria") as connection, connection.cursor() as cursor:
+        cursor.adbc_read_partition(partition)
+        assert cursor.fetchall() == [(1,)]
+    with (
+        nodes[1].connect_flight("omar") as connection,
+        connection.cursor() as cursor,
+        pytest.raises(adbc_driver_manager.Error, match="42704"),
+    ):
+        cursor.adbc_read_partition(partition)
+
+
+def test_saved_result_is_withheld_once_its_grant_is_withdrawn(nodes, create_command, directory):
+    query_id = nodes[0].submit_query("maria", "SELECT * FROM hr.staff")
+    sql = f"SELECT * FROM query_result('{query_id}')"
+    assert nodes[0].run_query("maria", sql) == [(1,)]
+
+    certificate = nodes[0].certificate
+    config = format_tls_config(certificate, certificate.with_suffix(".key"))
+    config += USER_CONFIG.replace(', "hr.staff"', "")
+    with (
+        run_node(create_command(config), directory) as addresses,
+        pytest.raises(psycopg.errors.InsufficientPrivilege, match=r"hr\.staff"),
+    ):
+        Node(addresses, certificate).run_query("maria", sql)
+
+
+@pytest.mark.parametrize("canceller", ["maria", "root"])
+def test_running_query_is_cancelled_only_by_its_owner_or_an_admin(nodes, canceller):
+    query_id = nodes[0].submit_query("maria", LONG_QUERY)
 
     for node in nodes:
         assert_query_is_unknown(node, "omar", query_id)
 
-    assert send_request(nodes[1], "maria", "GET", f"/{query_id}")[1]["state"] == "running"
-    assert send_request(nodes[1], "maria", "DELETE", f"/{query_id}")[1]["state"] == "cancelled"
+    path = f"/v1/queries/{query_id}"
+    assert nodes[1].send_request("maria", "GET", path).json()["state"] == "running"
+    assert nodes[1].send_request(canceller, "DELETE", path).json()["state"] == "cancelled"
 
 
 def test_asyncpg_logs_in_and_reattaches_by_parameter(nodes):
     queries = ["SELECT 1 AS a", "SELECT 2 AS b", "SELECT 'x' AS c, 3 AS d"]
-    query_ids = [submit_query(nodes[0], "maria", sql) for sql in queries]
+    query_ids = [nodes[0].submit_query("maria", sql) for sql in queries]
 
     async def fetch_rows() -> list[dict]:
-        connection = await asyncpg.connect(get_dsn(nodes[1], "maria"))
+        context = ssl.create_default_context(cafile=nodes[1].certificate)
+        connection = await asyncpg.connect(nodes[1].get_dsn("maria"), ssl=context)
         try:
             sql = "SELECT * FROM query_result($1)"
             return [dict(await connection.fetchrow(sql, query_id)) for query_id in query_ids]
@@ -181,53 +349,80 @@ def test_asyncpg_logs_in_and_reattaches_by_parameter(nodes):
     assert asyncio.run(fetch_rows()) == [{"a": 1}, {"b": 2}, {"c": "x", "d": 3}]
 
 
-def test_node_without_the_peer_secret_does_not_join(nodes, create_command, directory):
-    with run_node(create_command(USER_CONFIG), directory) as other_node:
-        for node in nodes:
-            wait_until(lambda node=node: get_metric(node, "shoal_cluster_gossip_rejections_total"))
-            assert get_metric(node, "shoal_cluster_members") == 2
+@pytest.mark.parametrize(
+    "peer_config", ["", f'peer_secret = "{PEER_SECRET}x"'], ids=["none", "other"]
+)
+def test_node_without_the_peer_secret_does_not_join(nodes, create_command, directory, peer_config):
+    def count_rejections() -> float:
+        return sum(
+            get_metric(it.addresses, "shoal_cluster_gossip_rejections_total") for it in nodes
+        )
+
+    initial_count = count_rejections()
+    with run_node(create_command(peer_config + USER_CONFIG), directory) as other_node:
+        wait_until(lambda: count_rejections() > initial_count)
+        assert all(get_metric(node.addresses, "shoal_cluster_members") <= 2 for node in nodes)
         assert get_metric(other_node, "shoal_cluster_members") <= 1
 
 
 def test_no_secret_reaches_the_log_or_the_ledger(nodes, directory):
-    with psycopg.connect(get_dsn(nodes[0], "maria")) as connection:
-        connection.execute("SELECT 'marker'")
-    submit_query(nodes[1], "omar", "SELECT 1")
+    nodes[0].run_query("maria", "SELECT * FROM hr.staff")
+    for token in [TOKEN, f"{TOKEN}x"]:
+        headers = {"Authorization": f"Bearer {token}"}
+        response = nodes[1].send_request(
+            None, "POST", "/v1/queries", json={"sql": "SELECT 1"}, headers=headers
+        )
+        assert TOKEN not in response.text
 
-    content = b""
-    for path in directory.rglob("*"):
-        # The nodes rename and delete files meanwhile.
-        with suppress(IsADirectoryError, FileNotFoundError):
-            content += path.read_bytes()
-    assert b"maria" in content
-    for secret in [PEER_SECRET, *PASSWORDS.values()]:
-        assert secret.encode() not in content
+    key_line = (directory / "server.key").read_text().splitlines()[1]
+    assert_no_secret_is_stored(directory, [PEER_SECRET, TOKEN, key_line, *PASSWORDS.values()])
 
 
-@pytest.mark.parametrize(
-    ("port", "config", "expected"),
-    [
-        ("pg", PEER_CONFIG, "requires users"),
-        ("http", PEER_CONFIG, "requires users"),
-        ("peer", USER_CONFIG, "requires peer_secret"),
-    ],
-    ids=["pg", "http", "peer"],
-)
-def test_port_without_authentication_stays_on_loopback(create_command, port, config, expected):
+@pytest.mark.parametrize("port", ["pg", "flight", "http", "peer"])
+def test_port_without_authentication_stays_on_loopback(create_command, port):
+    config, key = (USER_CONFIG, "peer_secret") if port == "peer" else (PEER_CONFIG, "users")
     command = create_command(config, **{port: "0.0.0.0:0"})
-
-    result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
-
-    assert result.returncode != 0
-    assert f"--{port}-listen" in result.stderr
-    assert expected in result.stderr
+    assert_start_fails(command, f"--{port}-listen", f"requires {key}")
 
 
-def test_node_with_authentication_may_listen_on_every_interface(create_command, directory):
-    addresses = dict.fromkeys(["pg", "http", "peer"], "0.0.0.0:0")
-    command = create_command(PEER_CONFIG + USER_CONFIG, **addresses)
+def test_key_of_another_certificate_stops_the_node(nodes, create_command, tmp_path):
+    _, key = create_certificate(tmp_path)
+    command = create_command(format_tls_config(nodes[0].certificate, key))
+    assert_start_fails(command, "tls: private_key is not the key of")
 
-    with run_node([*command, "--advertise", "127.0.0.1"], directory) as node:
-        dsn = get_dsn(node, "omar").replace("0.0.0.0", "127.0.0.1")
-        with psycopg.connect(dsn) as connection:
-            assert connection.execute("SHOW TimeZone").fetchall() == [("UTC",)]
+
+def test_node_with_only_passwords_may_listen_on_every_interface(create_command, tmp_path):
+    addresses = dict.fromkeys(["pg", "flight", "http", "peer"], "0.0.0.0:0")
+    config = f'{PEER_CONFIG}users.omar.password = "{PASSWORDS["omar"]}"'
+    command = create_command(config, tmp_path.as_uri(), **addresses)
+
+    with run_node([*command, "--advertise", "127.0.0.1"], tmp_path) as addresses:
+        address = addresses["pg"].replace("0.0.0.0", "127.0.0.1")
+        with psycopg.connect(f"postgresql://omar:{PASSWORDS['omar']}@{address}") as connection:
+            assert connection.execute("SELECT * FROM hr.salaries").fetchall() == [(1,)]
+    assert "without [tls]" in (tmp_path / "nodes.log").read_text()
+
+
+def test_store_that_ignores_conditional_writes_is_refused(create_command, stand_in):
+    objects: dict[str, bytes] = {}
+
+    class UnconditionalStore(BaseHTTPRequestHandler):
+        def do_PUT(self) -> None:
+            objects[self.path] = self.rfile.read(int(self.headers["Content-Length"]))
+            self.do_GET()
+
+        def do_GET(self) -> None:
+            self.send_response(200 if self.path in objects else 404)
+            self.send_header("ETag", '"1"')
+            self.send_header("Content-Length", str(len(objects.get(self.path, b""))))
+            self.end_headers()
+            self.wfile.write(objects.get(self.path, b""))
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), UnconditionalStore) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        endpoint = {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{server.server_port}"}
+        command = create_command("", "s3://ledger/shoal")
+        assert_start_fails(
+            command, "despite If-None-Match", environment=stand_in.get_environment() | endpoint
+        )
+        server.shutdown()

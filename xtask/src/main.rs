@@ -21,7 +21,7 @@ const USAGE: &str = "usage: cargo xtask <task>
   plant-bugs  Check that the simulator catches each of six bugs planted in the protocol";
 
 /// The conda-forge packages of the servers that the Python tests start.
-const SERVER_PACKAGES: &str = "minio-server=2025.01.20.14.49.07 postgresql=18";
+const SERVER_PACKAGES: &str = "minio-server=2025.01.20.14.49.07 postgresql=18 seaweedfs=4.18";
 
 const SUPERSET_PACKAGES: &str = "apache-superset==6.1.0 psycopg2-binary==2.9.13";
 
@@ -109,7 +109,7 @@ impl Repository {
             command.args(["create", "--yes", "--quiet", "--override-channels"]);
             command.args(["--channel", "conda-forge", "--prefix"]).arg(&directory);
             run_command(command.args(SERVER_PACKAGES.split(' '))).context(
-                "cannot install MinIO and PostgreSQL: this step requires micromamba on PATH \
+                "cannot install the test servers: this step requires micromamba on PATH \
                  (https://mamba.readthedocs.io)",
             )
         })

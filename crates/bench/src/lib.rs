@@ -23,3 +23,4 @@ mod relay;
 pub mod report;
 pub mod run;
 pub mod stand_in;
+mod tls;

@@ -1,5 +1,6 @@
 //! Offers load to a running cluster, in steps of constant rate, while snapshots land.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -54,6 +55,12 @@ pub struct LoadOptions {
     /// When a client gives up on a query
     #[arg(long, value_name = "TIME", default_value = "90s", value_parser = parse_duration)]
     timeout: Duration,
+    /// Connect with TLS and trust these certificates. The nodes need [tls] in their configuration
+    #[arg(long, value_name = "FILE")]
+    ca_certificate: Option<PathBuf>,
+    /// Open a new connection for each query, instead of using a pool
+    #[arg(long)]
+    connection_per_query: bool,
     /// The seed of the arrivals, the queries and the faults
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub seed: u64,
@@ -198,6 +205,8 @@ impl Load<'_> {
             seed,
             client: ClientOptions {
                 password: self.password.clone(),
+                ca_certificate: options.ca_certificate.clone(),
+                reuses_connections: !options.connection_per_query,
                 request_timeout: options.timeout,
                 max_refusal_retries: options.refusal_retries,
             },

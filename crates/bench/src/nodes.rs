@@ -12,6 +12,8 @@ use prometheus_parse::{Scrape, Value};
 use reqwest::{Method, RequestBuilder};
 use serde::{Deserialize, Serialize};
 
+use crate::tls::create_tls_config;
+
 const HTTP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The line that a node prints once it listens, and one entry of the state file.
@@ -107,12 +109,22 @@ pub struct QueryStatus {
 
 /// A client for the nodes' HTTP API. Cheap to clone.
 #[derive(Clone)]
-pub struct HttpClient(reqwest::Client);
+pub struct HttpClient {
+    client: reqwest::Client,
+    scheme: &'static str,
+}
 
 impl HttpClient {
     /// Creates a client that ignores proxy settings and has a short timeout.
     pub fn new() -> Result<Self> {
-        Ok(Self(reqwest::Client::builder().no_proxy().timeout(HTTP_TIMEOUT).build()?))
+        Self::with_ca_certificate(None)
+    }
+
+    /// Like [`Self::new`], with HTTPS if there is a file of certificates to trust.
+    pub(crate) fn with_ca_certificate(path: Option<&Path>) -> Result<Self> {
+        let builder = reqwest::Client::builder().no_proxy().timeout(HTTP_TIMEOUT);
+        let client = builder.tls_backend_preconfigured(create_tls_config(path)?).build()?;
+        Ok(Self { client, scheme: if path.is_some() { "https" } else { "http" } })
     }
 
     /// Sends a GET to `address` (`HOST:PORT`), and fails unless the status is a success.
@@ -126,7 +138,7 @@ impl HttpClient {
         address: &str,
         path: &str,
     ) -> RequestBuilder {
-        self.0.request(method, format!("http://{address}{path}"))
+        self.client.request(method, format!("{}://{address}{path}", self.scheme))
     }
 
     /// Reads `/metrics`.

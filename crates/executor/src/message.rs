@@ -53,3 +53,25 @@ pub(crate) fn decode_message<T: DeserializeOwned>(message: Bytes) -> Result<(Vec
 pub(crate) fn create_format_error(cause: impl std::fmt::Display) -> DataFusionError {
     DataFusionError::Internal(format!("invalid shuffle message: {cause}"))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{ArrayRef, StringArray};
+
+    use super::*;
+
+    #[test]
+    fn fuzz_messages() {
+        let names: ArrayRef = Arc::new(StringArray::from(vec![Some("a"), None]));
+        let batch = RecordBatch::try_from_iter([("name", names)]).unwrap();
+        let valid = encode_message([&batch], &vec![7_u32]).unwrap();
+        for input in shoal_fuzz::generate_inputs(&[valid], 5000) {
+            if let Ok((batches, _)) = decode_message::<Vec<u32>>(Bytes::copy_from_slice(&input)) {
+                let mut columns = batches.iter().flat_map(RecordBatch::columns);
+                assert!(columns.all(|column| column.to_data().validate_full().is_ok()));
+            }
+        }
+    }
+}

@@ -94,4 +94,17 @@ mod tests {
         let error = decode_record::<String>("key", &Bytes::from_static(bytes)).unwrap_err();
         assert_eq!(error.kind, ErrorKind::Unsupported);
     }
+
+    #[test]
+    fn fuzz_records() {
+        let body = encode_body(&vec!["stage"; 3]);
+        for input in shoal_fuzz::generate_inputs(&[encode_record(&["record"], &body)], 5000) {
+            let decoded = decode_record::<Vec<String>>("key", &Bytes::copy_from_slice(&input));
+            assert!(decoded.ok().is_none_or(|(_, decoded_body)| decoded_body == body));
+        }
+        for input in shoal_fuzz::generate_inputs(&[body], 5000) {
+            let error = decode_body::<Vec<String>>("key", &input).err();
+            assert!(error.is_none_or(|error| error.kind == ErrorKind::Corrupt));
+        }
+    }
 }

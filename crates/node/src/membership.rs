@@ -124,4 +124,14 @@ mod tests {
             assert_eq!(parse_member_name(&format_member_name(&member)), Some(member));
         }
     }
+
+    #[test]
+    fn fuzz_member_names() {
+        let valid = format!("00000000000000ab_--1_7000_16{}", format_version_suffix());
+        for input in shoal_fuzz::generate_inputs(&[valid], 5000) {
+            if let Some(member) = parse_member_name(&input.to_text()) {
+                assert_eq!(parse_member_name(&format_member_name(&member)), Some(member));
+            }
+        }
+    }
 }

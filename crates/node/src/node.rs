@@ -301,6 +301,8 @@ fn bind_listener(
 ) -> Result<(TcpListener, SocketAddr)> {
     if options.server.users.is_empty() {
         require_loopback(flag, address, "users")?;
+    } else if options.server.tls.is_none() && !address.ip().is_loopback() {
+        tracing::warn!("{flag} {address} is unencrypted without [tls] in --config");
     }
     let bind = || {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;

@@ -139,4 +139,14 @@ mod tests {
         assert_eq!(remove_extension_fields(&extended[..10]), None);
         assert_eq!(remove_extension_fields(&encode_footer(&[0xf0 | I32, 2])), None);
     }
+
+    #[test]
+    fn fuzz_footers() {
+        // A version, then a list of integers at `EXTENSION_PATH`, then a string.
+        let valid = b"\x15\x02\x39\x1c\x19\x1c\x3c\xf9\x25\x02\x04\0\0\0\x28\x02ab\0";
+        assert!(remove_extension_fields(valid).is_some());
+        for input in shoal_fuzz::generate_inputs(&[valid], 20_000) {
+            assert!(remove_extension_fields(&input).is_none_or(|it| it.len() < input.len()));
+        }
+    }
 }

@@ -44,3 +44,26 @@ pub(crate) fn get_credentials(header: &[u8]) -> Option<&str> {
 fn decode_base64(encoded: &str) -> Option<String> {
     String::from_utf8(BASE64_STANDARD_NO_PAD.decode(encoded.trim_end_matches('=')).ok()?).ok()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::UserOptions;
+
+    #[test]
+    fn fuzz_headers() {
+        let (mut users, token) = (Users::default(), "0123456789abcdef");
+        let options =
+            UserOptions { password: Some("pw"), tokens: vec![token], ..UserOptions::default() };
+        users.add_user("maria", options).unwrap();
+        let corpus = [format!("Bearer {token}"), "Basic bWFyaWE6cHc=".to_owned()];
+        for input in shoal_fuzz::generate_inputs(&corpus, 20_000) {
+            if let Ok(user) = authenticate_header(&users, Some(&input)) {
+                assert_eq!(user, "maria");
+                assert!(
+                    [token, "bWFyaWE6cHc"].iter().any(|secret| input.to_text().contains(secret))
+                );
+            }
+        }
+    }
+}

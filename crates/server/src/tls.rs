@@ -19,6 +19,10 @@ use tokio_util::either::Either;
 /// The first byte of a TLS connection. No HTTP request starts with it.
 const HANDSHAKE_RECORD_TYPE: u8 = 0x16;
 
+/// The object identifier 1.3.101.112 in DER. Channel binding is undefined for this algorithm, and
+/// libpq fails if it is offered.
+const ED25519_IDENTIFIER: [u8; 5] = [0x06, 0x03, 0x2b, 0x65, 0x70];
+
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A connection that is encrypted (`Right`) or not.
@@ -42,6 +46,9 @@ impl Tls {
         let chain = CertificateDer::pem_slice_iter(certificate).collect::<Result<Vec<_>, _>>();
         let chain = (chain.ok().filter(|chain| !chain.is_empty()))
             .ok_or_else(|| reject("certificate has no valid PEM certificate"))?;
+        let mut scram = ScramServerAuth::new();
+        let can_bind = !chain[0].array_windows().any(|bytes| *bytes == ED25519_IDENTIFIER)
+            && scram.configure_certificate(certificate).is_ok();
         let key = PrivateKeyDer::from_pem_slice(private_key)
             .map_err(|_| reject("private_key has no unencrypted PEM private key"))?;
         let config = ServerConfig::builder_with_provider(Arc::new(default_provider()))
@@ -58,12 +65,11 @@ impl Tls {
             config.alpn_protocols = vec![protocol.into()];
             TlsAcceptor::from(Arc::new(config))
         };
-        let mut scram = ScramServerAuth::new();
         Ok(Self {
             postgres: create_acceptor("postgresql"),
             flight: create_acceptor("h2"),
             http: create_acceptor("http/1.1"),
-            bound_scram: scram.configure_certificate(certificate).ok().map(|()| Arc::new(scram)),
+            bound_scram: can_bind.then(|| Arc::new(scram)),
         })
     }
 }

@@ -109,4 +109,13 @@ mod tests {
             assert!(!error.message.contains("secret"));
         }
     }
+
+    #[test]
+    fn fuzz_urls() {
+        for input in shoal_fuzz::generate_inputs(&["s3://b/t/a%2Fb", "file:///a/./b"], 20_000) {
+            if let Ok(location) = Location::parse(&input.to_text()) {
+                assert!(location.path.parts().all(|part| part.as_ref() != ".."));
+            }
+        }
+    }
 }

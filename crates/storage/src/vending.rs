@@ -66,14 +66,21 @@ pub(crate) struct Vending {
     scopes: RwLock<Vec<Scope>>,
 }
 
-type Renewal = Shared<BoxFuture<'static, Result<()>>>;
+type Outcome = Shared<BoxFuture<'static, Result<()>>>;
 
 #[derive(Default)]
 struct Lease {
     /// `None` until a request has succeeded.
     term: Option<Term>,
-    /// The latest request, finished or not, and its start.
-    renewal: Option<(Renewal, Instant)>,
+    /// The latest request, finished or not.
+    renewal: Option<Renewal>,
+}
+
+struct Renewal {
+    outcome: Outcome,
+    started_at: Instant,
+    /// The file that was about to be read.
+    file_url: String,
 }
 
 struct Term {
@@ -109,35 +116,43 @@ impl Storage {
     /// Prepares for reads of a table, one of whose files is `file_url`. It waits only if there is a
     /// vendor and the table's credentials are missing or expired.
     pub async fn authorize_table(&self, table_name: &str, file_url: &str) -> Result<()> {
-        match self.check_lease(table_name, file_url)? {
-            Some(renewal) => renewal.await,
+        match self.check_lease(table_name, file_url) {
+            Some(outcome) => outcome.await,
             None => Ok(()),
         }
     }
 
     /// Starts a renewal if one is due, and returns it if reads must wait for it.
-    fn check_lease(&self, table_name: &str, file_url: &str) -> Result<Option<Renewal>> {
+    fn check_lease(&self, table_name: &str, file_url: &str) -> Option<Outcome> {
         let vending = &self.inner.vending;
-        let Some(vendor) = vending.vendor.read().clone() else { return Ok(None) };
-        // A table that was dropped and created again may be in another directory.
-        let is_covered = vending.find_bucket(&Location::parse(file_url)?).is_some();
+        let vendor = vending.vendor.read().clone()?;
+        let is_in_scope =
+            |url: &str| Location::parse(url).is_ok_and(|it| vending.find_bucket(&it).is_some());
+        let is_covered = is_in_scope(file_url);
         let mut leases = vending.leases.lock();
         let lease = leases.entry(table_name.to_owned()).or_default();
         let usable_term = lease.term.as_ref().filter(|term| {
             (is_covered || !term.has_credentials)
                 && term.expires_at.is_none_or(|time| SystemTime::now() < time)
         });
-        let may_renew = lease.renewal.as_ref().is_none_or(|(renewal, started_at)| {
-            renewal.clone().now_or_never().is_some() && started_at.elapsed() >= MIN_RENEWAL_INTERVAL
+        let may_renew = lease.renewal.as_ref().is_none_or(|latest| {
+            // A table that was dropped and created again may be in another directory.
+            let has_moved = !is_covered && is_in_scope(&latest.file_url);
+            latest.outcome.clone().now_or_never().is_some()
+                && (has_moved || latest.started_at.elapsed() >= MIN_RENEWAL_INTERVAL)
         });
         if may_renew && usable_term.is_none_or(|term| term.renew_at <= Instant::now()) {
             let renewal = self.clone().renew_lease(vendor, table_name.to_owned());
             let task = self.inner.runtime.spawn(renewal);
             let outcome = task.map(|it| it.map_err(|error| Error::internal(error.to_string()))?);
-            lease.renewal = Some((outcome.boxed().shared(), Instant::now()));
+            lease.renewal = Some(Renewal {
+                outcome: outcome.boxed().shared(),
+                started_at: Instant::now(),
+                file_url: file_url.to_owned(),
+            });
         }
         let renewal = lease.renewal.as_ref().filter(|_| usable_term.is_none());
-        Ok(renewal.map(|(renewal, _)| renewal.clone()))
+        renewal.map(|renewal| renewal.outcome.clone())
     }
 
     async fn renew_lease(

@@ -98,11 +98,11 @@ mod tests {
 
     use super::*;
 
-    fn decode_and_verify(body: &'static str) -> Result<Bytes, S3ErrorCode> {
+    fn decode_and_verify(body: &str) -> Result<Bytes, S3ErrorCode> {
         let mut headers = HeaderMap::new();
         headers.insert(CONTENT_ENCODING, HeaderValue::from_static("aws-chunked"));
         headers.insert("x-amz-decoded-content-length", 5.into());
-        decode_body(&mut headers, body.into())
+        decode_body(&mut headers, body.to_owned().into())
             .and_then(|body| verify_checksums(&headers, &body).map(|()| body))
             .map_err(|error| error.code().clone())
     }
@@ -124,5 +124,14 @@ mod tests {
         }
         let corrupted = "5\r\nhallo\r\n0\r\nx-amz-checksum-crc32:NhCmhg==\r\n\r\n";
         assert_eq!(decode_and_verify(corrupted), Err(S3ErrorCode::BadDigest));
+    }
+
+    #[test]
+    fn fuzz_chunks() {
+        let valid =
+            "2;chunk-signature=ab\r\nhe\r\n3\r\nllo\r\n0\r\nx-amz-checksum-crc32:NhCmhg==\r\n\r\n";
+        for input in shoal_fuzz::generate_inputs(&[valid], 20_000) {
+            assert!(decode_and_verify(&input.to_text()).ok().is_none_or(|body| body.len() == 5));
+        }
     }
 }

@@ -7,10 +7,14 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use parking_lot::Mutex;
-use tokio_postgres::{AsyncMessage, Client, Config, Error, NoTls, SimpleQueryMessage};
+use tokio_postgres::config::SslMode;
+use tokio_postgres::{AsyncMessage, Client, Config, Error, SimpleQueryMessage};
+use tokio_postgres_rustls::MakeRustlsConnect;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::ClientOptions;
 use crate::record::{Class, Column, get_wall_clock_micros};
+use crate::tls::create_tls_config;
 
 /// Receives the ID from a `query_id=<id>` notice. It is shared, so that the ID survives the loss
 /// of the connection and the cancellation of the request.
@@ -30,13 +34,15 @@ pub(super) struct Connection {
 }
 
 impl Connection {
-    async fn open(address: &str, class: Class, password: Option<&str>) -> Result<Self, Error> {
+    async fn open(address: &str, class: Class, pool: &ConnectionPool) -> Result<Self, Error> {
         let mut config: Config =
             format!("postgresql://{}@{address}/shoal", class.get_user()).parse()?;
-        if let Some(password) = password {
+        if let Some(password) = &pool.options.password {
             config.password(password);
         }
-        let (client, mut connection) = config.connect(NoTls).await?;
+        let has_tls = pool.options.ca_certificate.is_some();
+        config.ssl_mode(if has_tls { SslMode::Require } else { SslMode::Disable });
+        let (client, mut connection) = config.connect(pool.tls.clone()).await?;
         let current_slot = Arc::<Mutex<QueryIdSlot>>::default();
         let slot = current_slot.clone();
         // This task also forwards the rows, so a notice is stored before any row that follows it.
@@ -90,13 +96,15 @@ impl Connection {
 /// Idle connections by address and user. It has no size limit: an open-loop request never waits
 /// for another.
 pub(super) struct ConnectionPool {
-    password: Option<String>,
+    options: ClientOptions,
+    tls: MakeRustlsConnect,
     idle: Mutex<HashMap<(String, Class), Vec<Connection>>>,
 }
 
 impl ConnectionPool {
-    pub(super) fn new(password: Option<String>) -> Self {
-        Self { password, idle: Mutex::default() }
+    pub(super) fn new(options: ClientOptions) -> anyhow::Result<Self> {
+        let tls = MakeRustlsConnect::new(create_tls_config(options.ca_certificate.as_deref())?);
+        Ok(Self { options, tls, idle: Mutex::default() })
     }
 
     pub(super) async fn acquire(&self, address: &str, class: Class) -> Result<Connection, Error> {
@@ -106,11 +114,13 @@ impl ConnectionPool {
         });
         match idle {
             Some(connection) => Ok(connection),
-            None => Connection::open(address, class, self.password.as_deref()).await,
+            None => Connection::open(address, class, self).await,
         }
     }
 
     pub(super) fn release(&self, address: &str, class: Class, connection: Connection) {
-        self.idle.lock().entry((address.to_owned(), class)).or_default().push(connection);
+        if self.options.reuses_connections {
+            self.idle.lock().entry((address.to_owned(), class)).or_default().push(connection);
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! The life of one request: submit, retry a broken connection, then complete the record.
 
 use std::collections::HashMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -26,6 +27,10 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct ClientOptions {
     /// The password of both users, if the nodes have users.
     pub password: Option<String>,
+    /// If set, connections use TLS and trust the certificates in this file.
+    pub ca_certificate: Option<PathBuf>,
+    /// If false, each query opens its own connection.
+    pub reuses_connections: bool,
     /// How long a request may take, retries included.
     pub request_timeout: Duration,
     /// How often a refused query is resubmitted, without a delay.
@@ -34,7 +39,13 @@ pub struct ClientOptions {
 
 impl Default for ClientOptions {
     fn default() -> Self {
-        Self { password: None, request_timeout: Duration::from_secs(60), max_refusal_retries: 0 }
+        Self {
+            password: None,
+            ca_certificate: None,
+            reuses_connections: true,
+            request_timeout: Duration::from_secs(60),
+            max_refusal_retries: 0,
+        }
     }
 }
 
@@ -56,9 +67,9 @@ impl ClusterClient {
     pub(super) fn new(directory: NodeDirectory, options: ClientOptions) -> Result<Self> {
         Ok(Self {
             directory,
-            pool: ConnectionPool::new(options.password.clone()),
+            pool: ConnectionPool::new(options.clone())?,
+            http: HttpClient::with_ca_certificate(options.ca_certificate.as_deref())?,
             options,
-            http: HttpClient::new()?,
             query_rotation: AtomicUsize::new(0),
             lookup_rotation: AtomicUsize::new(0),
             columns_by_template: Mutex::default(),

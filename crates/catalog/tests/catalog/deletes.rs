@@ -22,7 +22,7 @@ async fn create_table() -> (Warehouse, TableWriter) {
     (warehouse, writer)
 }
 
-fn create_ids(ids: impl IntoIterator<Item = i32>) -> (i32, ArrayRef) {
+pub(crate) fn create_ids(ids: impl IntoIterator<Item = i32>) -> (i32, ArrayRef) {
     (1, Arc::new(Int32Array::from_iter_values(ids)))
 }
 
@@ -34,7 +34,11 @@ fn write_ids(writer: &TableWriter, name: &str, ids: Range<i32>) -> Entry {
     writer.write_data_file(&format!("{name}.parquet"), &create_batch(vec![create_ids(ids)]))
 }
 
-fn write_positions(writer: &TableWriter, name: &str, positions: &[(&Entry, i64)]) -> Entry {
+pub(crate) fn write_positions(
+    writer: &TableWriter,
+    name: &str,
+    positions: &[(&Entry, i64)],
+) -> Entry {
     let paths: ArrayRef =
         Arc::new(StringArray::from_iter_values(positions.iter().map(|it| &it.0.path)));
     let positions: ArrayRef =
@@ -44,13 +48,13 @@ fn write_positions(writer: &TableWriter, name: &str, positions: &[(&Entry, i64)]
 }
 
 /// Writes an equality delete file that has only its key columns.
-fn write_keys(writer: &TableWriter, name: &str, columns: Vec<(i32, ArrayRef)>) -> Entry {
+pub(crate) fn write_keys(writer: &TableWriter, name: &str, columns: Vec<(i32, ArrayRef)>) -> Entry {
     let equality_ids = columns.iter().map(|column| column.0).collect();
     let entry = writer.write_data_file(&format!("{name}.parquet"), &create_batch(columns));
     Entry { content: 2, equality_ids, ..entry }
 }
 
-fn write_vector(data_file: &Entry, positions: &[u64]) -> Entry {
+pub(crate) fn write_vector(data_file: &Entry, positions: &[u64]) -> Entry {
     let mut body = vec![0xd1, 0xd3, 0x39, 0x64];
     RoaringTreemap::from_iter(positions).serialize_into(&mut body).unwrap();
     let (length, checksum) = (body.len() as u32, crc32fast::hash(&body));

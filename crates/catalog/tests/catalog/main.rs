@@ -4,6 +4,7 @@ mod corpus;
 mod deletes;
 mod directories;
 mod formats;
+mod fuzz;
 mod generator;
 mod pinning;
 mod pruning;

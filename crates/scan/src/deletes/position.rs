@@ -104,3 +104,20 @@ fn decode_vector(blob: &[u8]) -> Result<RoaringTreemap, String> {
     let bitmap = body.strip_prefix(&VECTOR_MAGIC).ok_or("its magic number is wrong")?;
     RoaringTreemap::deserialize_from(bitmap).map_err(|error| error.to_string())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The length and the checksum are right, so that the damage reaches the bitmap's decoder.
+    #[test]
+    fn fuzz_vectors() {
+        let mut valid = VECTOR_MAGIC.to_vec();
+        RoaringTreemap::from_iter([1, 70_000, 1 << 40]).serialize_into(&mut valid).unwrap();
+        for body in shoal_fuzz::generate_inputs(&[&valid], 5000) {
+            let (length, checksum) = (body.len() as u32, crc32fast::hash(&body));
+            let blob = [&length.to_be_bytes(), &body[..], &checksum.to_be_bytes()].concat();
+            assert!(decode_vector(&blob).is_ok() || *body != valid);
+        }
+    }
+}

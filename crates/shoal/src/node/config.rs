@@ -175,4 +175,14 @@ mod tests {
             assert!(message.starts_with(expected) && !message.contains("31415"), "{message}");
         }
     }
+
+    #[test]
+    fn fuzz_configs() {
+        // Without passwords, whose derivation is slow.
+        let valid = EXAMPLE.replace("password = 'p31415'", "tokens = ['p31415-9876543210']");
+        for input in shoal_fuzz::generate_inputs(&[valid], 5000) {
+            let error = parse(&input.to_text()).err();
+            assert!(error.is_none_or(|error| !format!("{error:#}").contains("'p31415")));
+        }
+    }
 }

@@ -10,7 +10,7 @@ use std::io::{Seek, Write};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use reqwest::{Method, RequestBuilder, Response, Url, header, redirect};
+use reqwest::{Certificate, Method, RequestBuilder, Response, Url, header, redirect};
 use serde::Deserialize;
 use serde_json::json;
 use shoal_core::{ErrorKind, QueryId};
@@ -26,9 +26,9 @@ const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(200);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
-pub(super) struct Credentials {
-    pub(super) user: String,
-    pub(super) password: Option<String>,
+pub(super) enum Credentials {
+    Basic { user: String, password: Option<String> },
+    Token(String),
 }
 
 pub(super) struct Client {
@@ -75,9 +75,16 @@ struct ErrorFields {
 }
 
 impl Client {
-    /// `node_urls` must not be empty.
-    pub(super) fn new(node_urls: Vec<Url>, credentials: Credentials) -> Result<Self> {
-        let http = reqwest::Client::builder().no_proxy().redirect(redirect::Policy::none());
+    /// `node_urls` must not be empty. `roots` replace the system's trusted certificates.
+    pub(super) fn new(
+        node_urls: Vec<Url>,
+        credentials: Credentials,
+        roots: Option<Vec<Certificate>>,
+    ) -> Result<Self> {
+        let mut http = reqwest::Client::builder().no_proxy().redirect(redirect::Policy::none());
+        if let Some(roots) = roots {
+            http = http.tls_certs_only(roots);
+        }
         Ok(Self { http: http.build()?, node_urls, node_index: Cell::new(0), credentials })
     }
 
@@ -191,8 +198,11 @@ impl Client {
 
     fn create_request(&self, method: Method, path: &str) -> RequestBuilder {
         let url = format!("{}{path}", self.get_node_url().as_str().trim_end_matches('/'));
-        let Credentials { user, password } = &self.credentials;
-        self.http.request(method, url).basic_auth(user, password.as_ref())
+        let request = self.http.request(method, url);
+        match &self.credentials {
+            Credentials::Basic { user, password } => request.basic_auth(user, password.as_ref()),
+            Credentials::Token(token) => request.bearer_auth(token),
+        }
     }
 }
 

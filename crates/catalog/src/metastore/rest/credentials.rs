@@ -134,4 +134,17 @@ mod tests {
         assert!(vended.directories == expected.map(|(url, it)| (url.to_owned(), it)));
         assert_eq!(vended.expires_at, Some(SystemTime::UNIX_EPOCH + Duration::from_millis(9)));
     }
+
+    #[test]
+    fn fuzz_responses() {
+        let valid = r#"{"metadata": {"location": "abfss://c@a.net/t"}, "storage-credentials": [
+            {"prefix": "abfss", "config": {"adls.sas-token.a": "s", "expiration-time": "9"}}]}"#;
+        for input in shoal_fuzz::generate_inputs(&[valid], 20_000) {
+            if let Ok(table) = serde_json::from_slice(&input) {
+                assert!(
+                    parse_credentials(table).directories.iter().all(|(url, _)| url.ends_with('/'))
+                );
+            }
+        }
+    }
 }
