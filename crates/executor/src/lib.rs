@@ -22,6 +22,7 @@ mod slowdown;
 mod spill;
 mod stage;
 mod store;
+mod stragglers;
 mod writer;
 mod yielding;
 
