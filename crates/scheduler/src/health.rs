@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use shoal_core::NodeId;
 
-use crate::window::{Window, find_median, find_percentile};
+use crate::window::{Window, find_percentile};
 
 /// A measurement is the median of this many samples, so one pause or one stall changes nothing.
 const SAMPLE_COUNT: usize = 5;
@@ -125,21 +125,34 @@ impl Health {
         find_percentile(known, 67)
     }
 
+    /// Returns the value by which this node judges itself. Congestion delays some probes of many
+    /// nodes at once, whereas a slow link delays every probe of one.
+    fn find_evidence(&self, resource: Resource) -> f32 {
+        match resource {
+            Resource::PeerLink => summarize_samples(self.list_round_trips(), 0),
+            Resource::Cpu | Resource::StoreLink => self.measurements.0[resource as usize],
+        }
+    }
+
+    fn list_round_trips(&self) -> impl Iterator<Item = f32> {
+        self.echoes.iter().map(|echo| echo.round_trip_seconds)
+    }
+
     fn update_verdict(&mut self, now: Instant) {
         self.measurements = Measurements([
-            measure_resource(self.slowdowns.iter()),
-            measure_resource(self.echoes.iter().map(|echo| echo.round_trip_seconds)),
-            measure_resource(self.store_latencies.iter()),
+            summarize_samples(self.slowdowns.iter(), 50),
+            summarize_samples(self.list_round_trips(), 50),
+            summarize_samples(self.store_latencies.iter(), 50),
         ]);
         let share = if self.is_slow() { RECOVERY_SHARE } else { 1.0 };
         let slow_resource = Resource::ALL.into_iter().find(|&resource| {
             self.find_typical(resource).is_some_and(|typical| {
-                self.measurements.0[resource as usize] > share * resource.compute_limit(typical)
+                self.find_evidence(resource) > share * resource.compute_limit(typical)
             })
         });
         match (slow_resource, self.slow_since) {
             (Some(resource), None) => {
-                let measurement = self.measurements.0[resource as usize];
+                let measurement = self.find_evidence(resource);
                 tracing::warn!(?resource, measurement, "this node is much slower than its peers");
                 metrics::counter!("shoal_node_slow_periods_total").increment(1);
                 self.slow_since = Some(now);
@@ -154,9 +167,10 @@ impl Health {
     }
 }
 
-/// Returns the median of the newest samples. Missing samples count as healthy.
-fn measure_resource(samples: impl Iterator<Item = f32>) -> f32 {
-    find_median(samples.chain(std::iter::repeat(0.0)).take(SAMPLE_COUNT)).unwrap_or_default()
+/// Returns a percentile of the newest samples. Missing samples count as healthy.
+fn summarize_samples(samples: impl Iterator<Item = f32>, percent: usize) -> f32 {
+    let samples = samples.chain(std::iter::repeat(0.0)).take(SAMPLE_COUNT);
+    find_percentile(samples, percent).unwrap_or_default()
 }
 
 #[cfg(test)]
@@ -203,11 +217,13 @@ mod tests {
     }
 
     #[test]
-    fn peer_link_is_slow_only_if_several_peers_answer_late() {
+    fn peer_link_is_slow_only_if_five_peers_answer_late() {
         let mut health = create_health(HEALTHY);
         (0..5).for_each(|_| health.record_echo(get_start_time(), NodeId(0), SLOW, HEALTHY));
         assert!(!health.is_slow());
-        (1..3).for_each(|index| health.record_echo(get_start_time(), NodeId(index), SLOW, HEALTHY));
+        (1..4).for_each(|index| health.record_echo(get_start_time(), NodeId(index), SLOW, HEALTHY));
+        assert!(!health.is_slow());
+        health.record_echo(get_start_time(), NodeId(4), SLOW, HEALTHY);
         assert!(health.is_slow());
     }
 

@@ -12,10 +12,11 @@ use super::LeaseTable;
 use crate::Mechanism;
 use crate::context::Context;
 use crate::message::{ToMonitor, ToWorker};
-use crate::window::{Window, find_median};
+use crate::window::{Window, find_percentile};
 
-/// An answer is overdue after this time, plus a multiple of the time that the other workers took.
-const MIN_ANSWER_TIMEOUT: Duration = Duration::from_millis(80);
+/// An answer is overdue after this time, plus a multiple of the time that the slower of the
+/// other workers took. A wrong suspicion costs a cold read, so it is worth waiting about as long.
+const MIN_ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
 const ANSWER_DELAY_FACTOR: u32 = 4;
 /// An older attempt has done too much to discard, and is copied instead.
 const MAX_RESTARTED_AGE: Duration = Duration::from_secs(1);
@@ -44,7 +45,7 @@ impl OfferAnswers {
         if unanswered_count == 0 || self.delays.iter().len() < 2 * unanswered_count {
             return Vec::new();
         }
-        let typical = find_median(self.delays.iter()).unwrap_or_default();
+        let typical = find_percentile(self.delays.iter(), 85).unwrap_or_default();
         let timeout = MIN_ANSWER_TIMEOUT + ANSWER_DELAY_FACTOR * typical;
         let overdue = self.unanswered_since.extract_if(.., |_, since| now >= *since + timeout);
         overdue.map(|(worker, _)| worker).collect()
