@@ -63,6 +63,9 @@ pub(crate) struct Health {
     echoes: Window<Echo, PEER_COUNT>,
     measurements: Measurements,
     slow_since: Option<Instant>,
+    /// Set while many peers are avoided. The cause is then hardly this node, and it must not add
+    /// its own tasks to theirs.
+    pub(crate) is_needed: bool,
 }
 
 impl Health {
@@ -151,7 +154,7 @@ impl Health {
             })
         });
         match (slow_resource, self.slow_since) {
-            (Some(resource), None) => {
+            (Some(resource), None) if !self.is_needed => {
                 let measurement = self.find_evidence(resource);
                 tracing::warn!(?resource, measurement, "this node is much slower than its peers");
                 metrics::counter!("shoal_node_slow_periods_total").increment(1);

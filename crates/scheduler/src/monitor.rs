@@ -104,6 +104,7 @@ impl Monitor {
     /// process was not running. The interval is random so that it matches no CPU quota's period.
     fn probe_peer(&mut self, context: &mut Context) {
         self.probe_count += 1;
+        self.health.is_needed = !context.peers.can_spare_node();
         let neighbours = context.peers.list_neighbours();
         let index = (context.node_id.0 >> 1) + self.probe_count;
         if let Some(index) = index.checked_rem(neighbours.len() as u64) {
@@ -147,7 +148,7 @@ impl Monitor {
                 self.health.record_echo(now, from, round_trip, measurements);
             }
             ToMonitor::Unavailable => context.peers.avoid(from, now),
-            ToMonitor::Available => context.peers.stop_avoiding(from),
+            ToMonitor::Available => context.peers.stop_avoiding(from, now),
             ToMonitor::Suspect(suspect) if suspect != context.node_id => {
                 context.peers.suspect(suspect, now);
             }

@@ -6,12 +6,15 @@ use std::time::{Duration, Instant};
 
 use shoal_core::NodeId;
 
+use crate::window::Window;
+
 /// A node that failed this node, or is said to be slow, gets no work from it for this long.
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(3);
 /// A refused connection counts as evidence of death for this long, unless the node is heard from.
 const UNREACHABLE_PERIOD: Duration = Duration::from_secs(60);
 /// Suspicions are ignored once one member in this many is avoided: the fault is then elsewhere.
-const MEMBERS_PER_SUSPECT: usize = 4;
+const MEMBERS_PER_SUSPECT: usize = 6;
+const REFUTATION_MEMORY: Duration = Duration::from_secs(15);
 /// The smallest groups have between this many nodes and twice as many, on average.
 const MIN_GROUP_SIZE: usize = 32;
 
@@ -58,6 +61,11 @@ impl Group {
         key.unbounded_shr(u64::BITS - self.prefix_bits)
     }
 
+    fn select_or_widen(self, peers: &[Peer]) -> &[Peer] {
+        let selected = self.select_peers(peers);
+        if selected.len() < 2 { peers } else { selected }
+    }
+
     /// `peers` must be sorted by group key.
     fn select_peers(self, peers: &[Peer]) -> &[Peer] {
         let prefix = self.get_prefix(self.key);
@@ -78,6 +86,7 @@ pub(crate) struct Peers {
     is_local_available: bool,
     avoided_until: BTreeMap<NodeId, Instant>,
     unreachable_until: BTreeMap<NodeId, Instant>,
+    refutations: Window<Instant, 8>,
 }
 
 impl Peers {
@@ -90,6 +99,7 @@ impl Peers {
             is_local_available: true,
             avoided_until: BTreeMap::new(),
             unreachable_until: BTreeMap::new(),
+            refutations: Window::default(),
         }
     }
 
@@ -115,18 +125,31 @@ impl Peers {
 
     /// Avoids a node on weak evidence, unless many are avoided already. Returns whether it did.
     pub(crate) fn suspect(&mut self, id: NodeId, now: Instant) -> bool {
-        let avoided_count = self.members.len() - self.eligible.len();
-        let is_plausible = avoided_count < self.members.len().div_ceil(MEMBERS_PER_SUSPECT);
+        let is_plausible = self.can_spare_node();
         if is_plausible {
             self.avoid(id, now);
         }
         is_plausible
     }
 
-    pub(crate) fn stop_avoiding(&mut self, id: NodeId) {
+    /// Returns whether so few nodes of the local group are avoided that one more may be.
+    pub(crate) fn can_spare_node(&self) -> bool {
+        let group = self.get_members(self.get_local_group());
+        let avoided_count = group.iter().filter(|peer| self.is_avoided(peer.id)).count();
+        avoided_count < group.len().div_ceil(MEMBERS_PER_SUSPECT)
+    }
+
+    /// Takes the node's word that it is available.
+    pub(crate) fn stop_avoiding(&mut self, id: NodeId, now: Instant) {
         if self.avoided_until.remove(&id).is_some() {
             self.update_eligible();
+            self.refutations.push(now);
         }
+    }
+
+    /// Returns the number of avoided nodes that recently proved to be available.
+    pub(crate) fn count_refutations(&self, now: Instant) -> u32 {
+        self.refutations.iter().filter(|&time| now < time + REFUTATION_MEMORY).count() as u32
     }
 
     pub(crate) fn mark_unreachable(&mut self, id: NodeId, now: Instant) {
@@ -204,8 +227,12 @@ impl Peers {
     /// Returns the eligible nodes of `group`, or of the cluster if the group has fewer than two.
     /// The list is never empty.
     pub(crate) fn get_eligible(&self, group: Group) -> &[Peer] {
-        let peers = group.select_peers(&self.eligible);
-        if peers.len() < 2 { &self.eligible } else { peers }
+        group.select_or_widen(&self.eligible)
+    }
+
+    /// Like [`Self::get_eligible`], with the avoided nodes.
+    pub(crate) fn get_members(&self, group: Group) -> &[Peer] {
+        group.select_or_widen(&self.ordered_members)
     }
 
     /// Returns the eligible node with the highest rendezvous score for `key`. A change of
@@ -300,9 +327,9 @@ mod tests {
     }
 
     #[test]
-    fn suspicions_exclude_at_most_a_quarter_of_the_nodes() {
-        let mut peers = create_peers(20);
-        (2..=20).for_each(|index| _ = peers.suspect(NodeId(index), get_start_time()));
+    fn suspicions_exclude_at_most_a_sixth_of_the_nodes() {
+        let mut peers = create_peers(18);
+        (2..=18).for_each(|index| _ = peers.suspect(NodeId(index), get_start_time()));
         assert_eq!(peers.get_eligible(Group::CLUSTER).len(), 15);
     }
 }

@@ -64,6 +64,7 @@ pub(crate) struct LeaseTable {
     /// The offers that their workers are believed to hold, and when each was last confirmed.
     open_offers: BTreeMap<NodeId, (OfferKind, Instant)>,
     answers: OfferAnswers,
+    evacuation_count: u32,
     /// Whether the last look found something to steal or to copy.
     needs_help: bool,
     /// The index, among the eligible nodes, of the next one to ask for help.
@@ -140,6 +141,7 @@ impl LeaseTable {
             workers: BTreeSet::from([context.node_id]),
             open_offers: BTreeMap::new(),
             answers: OfferAnswers::default(),
+            evacuation_count: 0,
             needs_help: false,
             help_cursor: query_id.0 as u16 as usize,
             blamed_holders: BTreeMap::new(),

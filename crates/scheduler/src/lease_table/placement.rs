@@ -1,7 +1,7 @@
 //! Chooses the home of each task. A home is only a preference: nothing runs until a node claims.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -39,17 +39,8 @@ impl LeaseTable {
         let graph = Arc::clone(&self.graph);
         let homes: Vec<NodeId> = match &graph.stages[index].tasks {
             Tasks::Scan(scan_tasks) => {
-                let costs = &mut self.stages[index].costs;
-                let selected: Vec<_> =
-                    tasks.iter().map(|&task| &scan_tasks[task as usize]).collect();
-                for (&task, scan_task) in tasks.iter().zip(&selected) {
-                    costs[task as usize] = measure_task(scan_task);
-                }
-                let peers = context.peers.get_eligible(self.group);
-                // Tasks that are placed again go where the next query will place most of them.
-                let is_balanced = tasks.len() == scan_tasks.len()
-                    && context.options.is_enabled(Mechanism::Balancing);
-                choose_homes(peers, &selected, is_balanced)
+                let homes = self.choose_scan_homes(context, index, scan_tasks);
+                tasks.iter().map(|&task| homes[task as usize]).collect()
             }
             Tasks::Buckets(_) => {
                 self.measure_buckets(index, &tasks);
@@ -62,6 +53,24 @@ impl LeaseTable {
         for home in BTreeSet::from_iter(homes) {
             self.send_offer(context, home, OfferKind::Home);
         }
+    }
+
+    /// Returns the home of every task of a scan. Homes are first chosen among all members, so that
+    /// avoiding a node moves only that node's tasks, and to the same nodes in every query.
+    fn choose_scan_homes(
+        &mut self,
+        context: &Context,
+        index: usize,
+        tasks: &[ScanTask],
+    ) -> Vec<NodeId> {
+        let stage = &mut self.stages[index];
+        let is_balanced = context.options.is_enabled(Mechanism::Balancing);
+        if stage.usual_homes.is_empty() {
+            stage.costs = tasks.iter().map(measure_task).collect();
+            let members = context.peers.get_members(self.group);
+            stage.usual_homes = choose_homes(members, tasks, &[], is_balanced);
+        }
+        choose_homes(context.peers.get_eligible(self.group), tasks, &stage.usual_homes, is_balanced)
     }
 
     /// Sets the cost of each bucket to the bytes that the producers wrote for it.
@@ -145,23 +154,38 @@ fn count_threads(peers: &[Peer]) -> u64 {
 }
 
 /// Rendezvous hashing, with bounded loads if `is_balanced`: each task goes to the node with the
-/// highest score that has room for it.
+/// highest score that has room for it. A task whose entry in `kept_homes` is among `peers` stays there.
 ///
 /// Hashing alone overloads the same nodes in every query, because dashboards read the same files.
 /// Large tasks are placed first, so that what overflows is small and much the same each time.
-fn choose_homes(peers: &[Peer], tasks: &[&ScanTask], is_balanced: bool) -> Vec<NodeId> {
-    let total_bytes: u64 = tasks.iter().map(|task| measure_task(task)).sum();
+fn choose_homes(
+    peers: &[Peer],
+    tasks: &[ScanTask],
+    kept_homes: &[NodeId],
+    is_balanced: bool,
+) -> Vec<NodeId> {
+    let total_bytes: u64 = tasks.iter().map(measure_task).sum();
     let thread_bytes = total_bytes / count_threads(peers) * MAX_LOAD_PERCENT / 100;
     let compute_capacity =
         |peer: &Peer| thread_bytes * u64::from(peer.thread_count.max(1)) + LOAD_TOLERANCE_BYTES;
     let mut loads = vec![0; peers.len()];
     let mut homes = vec![peers[0].id; tasks.len()];
-    let mut order = Vec::from_iter(0..tasks.len());
+    let peer_indexes: BTreeMap<_, usize> = peers.iter().map(|peer| peer.id).zip(0..).collect();
+    let mut order = Vec::new();
+    for (index, task) in tasks.iter().enumerate() {
+        match kept_homes.get(index).and_then(|home| peer_indexes.get(home)) {
+            Some(&peer_index) => {
+                loads[peer_index] += measure_task(task);
+                homes[index] = kept_homes[index];
+            }
+            None => order.push(index),
+        }
+    }
     order.sort_unstable_by_key(|&index| {
         (Reverse(tasks[index].cost_bytes), tasks[index].locality_key)
     });
     for index in order {
-        let (bytes, key) = (measure_task(tasks[index]), tasks[index].locality_key);
+        let (bytes, key) = (measure_task(&tasks[index]), tasks[index].locality_key);
         let rank_peer = |&peer_index: &usize| {
             let (peer, load) = (&peers[peer_index], loads[peer_index]);
             let has_room = !is_balanced || load == 0 || load + bytes <= compute_capacity(peer);
@@ -190,7 +214,7 @@ mod tests {
         };
         let tasks: Vec<_> = keys.map(create_task).collect();
         let peers: Vec<_> = (0..40).map(create_peer).collect();
-        let homes = choose_homes(&peers, &Vec::from_iter(&tasks), is_balanced);
+        let homes = choose_homes(&peers, &tasks, &[], is_balanced);
         homes.into_iter().zip(tasks.iter().map(measure_task)).collect()
     }
 

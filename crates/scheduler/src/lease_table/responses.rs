@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use shoal_core::{AttemptOutcome, NodeId, WorkloadClass};
+use shoal_core::{AttemptId, AttemptOutcome, NodeId, StageIndex, WorkloadClass};
 
 use super::LeaseTable;
 use crate::Mechanism;
@@ -18,6 +18,11 @@ use crate::window::{Window, find_percentile};
 /// other workers took. A wrong suspicion costs a cold read, so it is worth waiting about as long.
 const MIN_ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
 const ANSWER_DELAY_FACTOR: u32 = 4;
+/// Each recent wrong suspicion in the group multiplies the timeout by this. Without it, the cold
+/// reads after one make other nodes late, and a busy cluster never settles.
+const REFUTATION_BACKOFF: f64 = 1.5;
+/// How often one query may discard work because of avoided nodes. It relies on copies after that.
+const MAX_EVACUATIONS: u32 = 3;
 /// An older attempt has done too much to discard, and is copied instead.
 const MAX_RESTARTED_AGE: Duration = Duration::from_secs(1);
 
@@ -40,13 +45,14 @@ impl OfferAnswers {
 
     /// Removes the workers whose answers are overdue. There are none until most workers have
     /// answered, because this node's own link may be at fault.
-    fn take_overdue(&mut self, now: Instant) -> Vec<NodeId> {
+    fn take_overdue(&mut self, now: Instant, refutation_count: u32) -> Vec<NodeId> {
         let unanswered_count = self.unanswered_since.len();
         if unanswered_count == 0 || self.delays.iter().len() < 2 * unanswered_count {
             return Vec::new();
         }
         let typical = find_percentile(self.delays.iter(), 85).unwrap_or_default();
-        let timeout = MIN_ANSWER_TIMEOUT + ANSWER_DELAY_FACTOR * typical;
+        let backoff = REFUTATION_BACKOFF.powi(refutation_count as i32);
+        let timeout = MIN_ANSWER_TIMEOUT.mul_f64(backoff) + ANSWER_DELAY_FACTOR * typical;
         let overdue = self.unanswered_since.extract_if(.., |_, since| now >= *since + timeout);
         overdue.map(|(worker, _)| worker).collect()
     }
@@ -65,7 +71,8 @@ impl LeaseTable {
         if !context.options.is_enabled(Mechanism::Avoidance) {
             return;
         }
-        for worker in self.answers.take_overdue(context.now) {
+        let refutation_count = context.peers.count_refutations(context.now);
+        for worker in self.answers.take_overdue(context.now, refutation_count) {
             if context.peers.is_eligible(worker) && context.peers.suspect(worker, context.now) {
                 metrics::counter!("shoal_suspicions_total").increment(1);
                 context.send_to_neighbours(ToMonitor::Suspect(worker));
@@ -77,45 +84,45 @@ impl LeaseTable {
     /// Takes a dashboard's batches away from avoided workers. Unlike a copy, that spreads their
     /// cold reads over many nodes, which are the ones that later queries will use.
     ///
-    /// The caller must then call [`Self::update_stages`].
+    /// An output has one holder, so the hedge of a fetch from such a worker is to compute the output
+    /// again and to restart its consumer.
     pub(super) fn evacuate_avoided_workers(&mut self, context: &mut Context) {
         if self.priority.class != WorkloadClass::Dashboard
+            || self.evacuation_count >= MAX_EVACUATIONS
             || !context.options.is_enabled(Mechanism::Avoidance)
         {
             return;
         }
         let now = context.now;
-        for (key, lease) in self.find_leases(|lease| {
+        let mut leases = self.find_leases(|lease| {
             context.peers.is_avoided(lease.worker) && now < lease.granted_at + MAX_RESTARTED_AGE
-        }) {
+        });
+        let mut stalled_inputs = BTreeSet::new();
+        for (key, lease) in self.find_leases(|lease| lease.is_loading) {
+            let inputs = self.find_avoided_inputs(context, key.0);
+            if !inputs.is_empty()
+                && leases.iter().all(|(_, other)| other.attempt_id != lease.attempt_id)
+            {
+                leases.push((key, lease));
+            }
+            stalled_inputs.extend(inputs);
+        }
+        if leases.is_empty() {
+            return;
+        }
+        self.evacuation_count += 1;
+        metrics::counter!("shoal_leases_evacuated_total").increment(leases.len() as u64);
+        for (key, lease) in leases {
             self.end_lease(now, key, lease.attempt_id, AttemptOutcome::Revoked);
             context.send(lease.worker, self.query_id, ToWorker::Revoke(vec![lease.attempt_id]));
         }
-        self.recompute_stalled_inputs(context);
+        self.discard_outputs(context, |attempt_id, _| stalled_inputs.contains(&attempt_id));
     }
 
-    /// An output has one holder, so the hedge of a fetch is to compute the output again. Later
-    /// attempts of the consumer then read the new one.
-    fn recompute_stalled_inputs(&mut self, context: &mut Context) {
-        let stalled = self.find_leases(|lease| lease.is_loading);
-        let consumers = stalled.iter().map(|((stage, _), _)| &self.graph.stages[*stage as usize]);
-        let producers: BTreeSet<_> =
-            consumers.flat_map(|stage| &stage.inputs).map(|input| input.stage).collect();
-        let outputs = producers.iter().flat_map(|&stage| &self.stages[stage as usize].outputs);
-        let lost: BTreeSet<_> = outputs
-            .filter(|(_, output)| context.peers.is_avoided(output.holder))
-            .map(|(&attempt_id, _)| attempt_id)
-            .collect();
-        if lost.is_empty() {
-            return;
-        }
-        for ((stage, first_task), lease) in stalled {
-            if !self.graph.stages[stage as usize].inputs.is_empty() {
-                let (key, attempt_id) = ((stage, first_task), lease.attempt_id);
-                self.end_lease(context.now, key, attempt_id, AttemptOutcome::Revoked);
-                context.send(lease.worker, self.query_id, ToWorker::Revoke(vec![attempt_id]));
-            }
-        }
-        self.discard_outputs(context, |attempt_id, _| lost.contains(&attempt_id));
+    fn find_avoided_inputs(&self, context: &Context, consumer: StageIndex) -> Vec<AttemptId> {
+        let inputs = self.graph.stages[consumer as usize].inputs.iter();
+        let outputs = inputs.flat_map(|input| &self.stages[input.stage as usize].outputs);
+        let avoided = outputs.filter(|(_, output)| context.peers.is_avoided(output.holder));
+        avoided.map(|(&attempt_id, _)| attempt_id).collect()
     }
 }

@@ -27,6 +27,8 @@ pub(super) struct StageState {
     pub(super) outputs: BTreeMap<AttemptId, Output>,
     /// The cost of each task, in bytes. It is set when the task is placed.
     pub(super) costs: Vec<u64>,
+    /// The home of each scan task while no node is avoided. It is set with `costs`.
+    pub(super) usual_homes: Vec<NodeId>,
     pub(super) estimator: Estimator,
     /// The failures of each task that has had any.
     pub(super) failures: BTreeMap<TaskIndex, FailureCounts>,
@@ -83,6 +85,7 @@ impl StageState {
             outputs: BTreeMap::new(),
             costs: vec![0; task_count as usize],
             estimator: Estimator::new(&stage.tasks, scan_rates),
+            usual_homes: Vec::new(),
             failures: BTreeMap::new(),
             covered_count: 0,
             is_sealed: false,
