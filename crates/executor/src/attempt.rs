@@ -99,7 +99,6 @@ impl Attempt<'_> {
         );
         let context = resources.create_context(&executor.context, &query.memory);
         let compute = AssertUnwindSafe(run_pipelines(pipelines, context, writer)).catch_unwind();
-        let compute = crate::stragglers::add_stragglers(assignment.descriptors.len(), compute);
         let (outcome, compute_time) = executor.pool.spawn(assignment.priority, compute).await;
         let written = outcome
             .unwrap_or_else(|panic| Err(describe_panic(&*panic)))

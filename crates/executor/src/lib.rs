@@ -22,7 +22,6 @@ mod slowdown;
 mod spill;
 mod stage;
 mod store;
-mod stragglers;
 mod writer;
 mod yielding;
 

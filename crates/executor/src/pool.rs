@@ -147,7 +147,7 @@ fn lower_thread_priority() {
     }
 }
 
-pub(crate) async fn measure_poll_time<T>(future: impl Future<Output = T>) -> (T, Duration) {
+async fn measure_poll_time<T>(future: impl Future<Output = T>) -> (T, Duration) {
     let mut future = pin!(future);
     let mut total = Duration::ZERO;
     poll_fn(|context| {

@@ -228,16 +228,6 @@ impl Ledger {
             .collect())
     }
 
-    /// An experiment: makes `count` claims durable, each by a conditional create.
-    pub async fn write_claims(&self, attempt: shoal_core::AttemptId, count: usize) -> Result<()> {
-        let write_claim = |index| async move {
-            count_write("claim");
-            let key = format!("claims/{}/{}-{index}", attempt.driver, attempt.sequence);
-            self.store.create(&key, encode_record(&self.node_id, &[])).await
-        };
-        futures::future::try_join_all((0..count).map(write_claim)).await.map(drop)
-    }
-
     /// Returns the URL at which the query's manifest is, or will be, stored.
     pub fn get_manifest_url(&self, query_id: QueryId) -> String {
         self.store.get_url(&keys::format_manifest(query_id))

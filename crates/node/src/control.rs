@@ -305,22 +305,10 @@ impl ControlLoop {
 
     fn start_attempt(&mut self, assignment: Assignment, inline_limit_bytes: Option<u64>) {
         let attempt_id = assignment.attempt_id;
-        // An experiment: a durable write for each `batch` or `task` that is claimed.
-        let claim_count = match std::env::var("SHOAL_EXPERIMENT_DURABLE_CLAIMS").as_deref() {
-            Ok("batch") => 1,
-            Ok("task") => assignment.tasks.len(),
-            _ => 0,
-        };
-        let ledger = Arc::clone(&self.ledger);
         let attempt =
             run_attempt(&self.executor, self.handle.clone(), assignment, inline_limit_bytes);
-        let task = self.spawn_task(async move {
-            let result = match ledger.write_claims(attempt_id, claim_count).await {
-                Ok(()) => attempt.await,
-                Err(error) => Err(error.into()),
-            };
-            Event::AttemptFinished(attempt_id, result)
-        });
+        let task =
+            self.spawn_task(async move { Event::AttemptFinished(attempt_id, attempt.await) });
         self.attempts.insert(attempt_id, task);
     }
 
