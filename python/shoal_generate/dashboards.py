@@ -148,7 +148,9 @@ class DashboardGenerator:
         if function == "count(*)":
             return function + condition
         if function in ("sum", "avg"):
-            return f"{function}({self._generate_measure()}){condition}"
+            measure = self._generate_measure()
+            # An average has 18 fractional digits, which leaves too few for these values.
+            return f"{'sum' if 'wide_decimal' in measure else function}({measure}){condition}"
         if function in ("min", "max"):
             types = [type_ for type_ in Type if type_ != Type.BOOLEAN]
             name = self._choose_column(*types)

@@ -123,9 +123,6 @@ class _QueryGenerator:
             grouping, scope = self._generate_grouping(scope, inner_budget)
             clauses += grouping
             expressions = self._create_generator(scope, inner_budget, outer=())
-        if kind == "first":
-            # Shoal refuses a subquery in the select list of `DISTINCT ON`.
-            expressions = ExpressionGenerator(self._chooser, scope)
         if kind == "window" or (kind == "grouped" and self._chooser.choose_bool(0.15)):
             scope = self._generate_windows(scope)
             expressions = ExpressionGenerator(self._chooser, scope)
@@ -279,8 +276,9 @@ class _QueryGenerator:
         source = self._generate_from_item(budget)
         inner = ExpressionGenerator(self._chooser, source.columns)
         conditions = self._chooser.repeat(0, 1, lambda: inner.generate_scalar(Type.BOOLEAN, 1))
-        if outer and self._chooser.choose_bool(0.6):
-            # Shoal refuses an aggregate that is correlated by any operator but `=`.
+        inner_types = {column.type for column in source.columns}
+        if any(it.type in inner_types for it in outer) and self._chooser.choose_bool(0.6):
+            # Shoal refuses an aggregate that is correlated by anything but `=` of two columns.
             conditions.append(self._generate_comparison(outer, source.columns, ("=",)))
             if type_ == Type.BOOLEAN and self._chooser.choose_bool(0.25):
                 conditions.append(self._generate_comparison(outer, source.columns, COMPARISONS))

@@ -28,6 +28,7 @@ MODES = {
     "many-nodes": Mode(node_count=8),
     "tiny-tasks": Mode(switches=("tiny-tasks", "shuffle-joins")),
     "no-pruning-or-caches": Mode(switches=("no-pruning", "no-caches")),
+    "no-fusion": Mode(node_count=2, switches=("no-fusion",)),
     "duplicate-tasks": Mode(switches=("duplicate-tasks",)),
     "forced-skew": Mode(switches=("force-skew", "shuffle-joins")),
     "killed-driver": Mode(kills_driver=True),

@@ -21,6 +21,8 @@ pub enum TestSwitch {
     NoPruning,
     /// No table data and no result is cached.
     NoCaches,
+    /// DataFusion's operators run where a fused scan, filter and aggregate could.
+    NoFusion,
     /// Each batch is leased twice, and may be copied to another node at once.
     DuplicateTasks,
     /// The node runs the queries that it drives but saves no result, so a test can kill it while
@@ -35,6 +37,7 @@ const NAMES: &[(&str, TestSwitch)] = &[
     ("shuffle-joins", TestSwitch::ShuffleJoins),
     ("no-pruning", TestSwitch::NoPruning),
     ("no-caches", TestSwitch::NoCaches),
+    ("no-fusion", TestSwitch::NoFusion),
     ("duplicate-tasks", TestSwitch::DuplicateTasks),
     ("stall-driver", TestSwitch::StallDriver),
     ("force-skew", TestSwitch::ForceSkew),

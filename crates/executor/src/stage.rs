@@ -15,7 +15,7 @@ use datafusion::physical_plan::execution_plan::{ChildrenPropertiesMode, ReplaceC
 use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::work_table::WorkTableExec;
-use shoal_core::InputMode;
+use shoal_core::{InputMode, TestSwitch};
 use shoal_planner::{ExchangeExec, Fragment, PlanRef};
 use shoal_scan::TableScanExec;
 use tokio::sync::OnceCell;
@@ -98,7 +98,10 @@ impl Template {
 fn copy_fusible_builds(plan: &PlanRef) -> Result<Option<Vec<PlanRef>>> {
     let probe_path = iter::successors(Some(plan), |operator| operator.children().pop());
     let joins: Vec<_> = probe_path.filter(|operator| operator.children().len() > 1).collect();
-    if !plan.is::<AggregateExec>() || !joins.iter().all(|join| has_shared_build(join)) {
+    if TestSwitch::NoFusion.is_enabled()
+        || !plan.is::<AggregateExec>()
+        || !joins.iter().all(|join| has_shared_build(join))
+    {
         return Ok(None);
     }
     let copy_build = |join: &&PlanRef| {

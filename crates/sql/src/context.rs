@@ -4,11 +4,13 @@ use std::sync::{Arc, LazyLock};
 
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
+use datafusion::optimizer::{Optimizer, OptimizerRule};
 use datafusion::prelude::SessionConfig;
 use shoal_core::TestSwitch;
 
-use crate::filter_pushdown::create_logical_rules;
-use crate::kernels::{self, moving_sum::MOVING_SUM};
+use crate::decorrelation::{self, RuleWithBarriers};
+use crate::filter_pushdown::GuardedPushDownFilter;
+use crate::kernels::{self, moving_frame};
 use crate::sort_barriers::create_physical_rules;
 
 /// The size of record batches under [`TestSwitch::TinyTasks`]. No bitmap word is this long.
@@ -22,9 +24,22 @@ static SHARED_STATE: LazyLock<SessionState> = LazyLock::new(|| {
         .with_optimizer_rules(create_logical_rules())
         .with_physical_optimizer_rules(create_physical_rules());
     builder.scalar_functions().get_or_insert_default().extend(kernels::create_functions());
-    builder.aggregate_functions().get_or_insert_default().push(Arc::clone(&MOVING_SUM));
+    builder.aggregate_functions().get_or_insert_default().extend(moving_frame::create_functions());
     builder.build()
 });
+
+/// Returns DataFusion's logical optimiser rules, with guards around those that need one.
+fn create_logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
+    let mut rules = Optimizer::new().rules;
+    for rule in &mut rules {
+        if rule.name() == "push_down_filter" {
+            *rule = Arc::new(GuardedPushDownFilter);
+        } else if decorrelation::RULE_NAMES.contains(&rule.name()) {
+            *rule = Arc::new(RuleWithBarriers(Arc::clone(rule)));
+        }
+    }
+    rules
+}
 
 pub(crate) fn get_shared_state() -> &'static SessionState {
     &SHARED_STATE

@@ -4,25 +4,14 @@
 //! true of one that reads no column. `count(*)` and `ROLLUP` then return a row that the condition
 //! should have removed.
 
-use std::sync::Arc;
-
 use datafusion::common::Result;
 use datafusion::common::tree_node::Transformed;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::optimizer::push_down_filter::PushDownFilter;
-use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
-
-/// Returns DataFusion's logical optimiser rules, with the guard around `PushDownFilter`.
-pub(crate) fn create_logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
-    let mut rules = Optimizer::new().rules;
-    for rule in rules.iter_mut().filter(|rule| rule.name() == PushDownFilter::new().name()) {
-        *rule = Arc::new(GuardedPushDownFilter);
-    }
-    rules
-}
+use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
 #[derive(Debug)]
-struct GuardedPushDownFilter;
+pub(crate) struct GuardedPushDownFilter;
 
 impl OptimizerRule for GuardedPushDownFilter {
     fn name(&self) -> &str {

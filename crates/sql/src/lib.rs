@@ -7,9 +7,11 @@
 mod binder;
 mod context;
 mod correlation;
+mod decorrelation;
 mod error;
 mod filter_pushdown;
 mod kernels;
+mod lateral;
 pub mod names;
 mod planner;
 mod provider;
@@ -17,6 +19,7 @@ mod scalar;
 mod session;
 mod sort_barriers;
 mod statement;
+mod subqueries;
 mod syntax;
 mod tables;
 

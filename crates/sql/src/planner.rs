@@ -16,7 +16,9 @@ use shoal_core::{Error, ErrorKind, Result};
 use crate::binder::Binder;
 use crate::context::get_shared_state;
 use crate::correlation::rename_correlated_columns;
+use crate::lateral::inline_lateral_joins;
 use crate::provider::QueryContext;
+use crate::subqueries::hoist_subqueries;
 use crate::tables::{TableSources, VersionClause, resolve_tables};
 use crate::{Query, Session, TableResolver, TableVersion, convert_error};
 
@@ -156,7 +158,8 @@ impl SqlPlanner {
     ) -> DataFusionResult<LogicalPlan> {
         let context = QueryContext::new(self.state, tables, binder);
         let statement = ast::Statement::Query(query.0.tree.clone());
-        binder.bind_keys(SqlToRel::new(&context).sql_statement_to_plan(statement)?)
+        let plan = binder.bind_keys(SqlToRel::new(&context).sql_statement_to_plan(statement)?)?;
+        hoist_subqueries(inline_lateral_joins(plan)?)
     }
 }
 

@@ -9,9 +9,10 @@ use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result};
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
+use datafusion::functions_aggregate::regr::regr_sxx_udaf;
 use datafusion::functions_aggregate::sum::sum_udaf;
 use datafusion::logical_expr::{
-    AggregateUDF, Expr, Operator, WindowFunctionDefinition, cast, ident,
+    AggregateUDF, Expr, ExprSchemable, Operator, WindowFunctionDefinition, cast, ident, lit, when,
 };
 use itertools::Itertools;
 
@@ -20,8 +21,8 @@ use super::conversions::lift_conversion;
 use super::keys::{encode_interval, select_interval};
 use super::types::{Category, INTERVAL, Operand, create_decimal_type};
 use super::{Binder, call_builtin, create_signature_error};
-use crate::kernels::moving_sum::MOVING_SUM;
-use crate::kernels::{interval, lists};
+use crate::kernels::moving_frame::find_moving_variant;
+use crate::kernels::{IDENTITY, interval, lists};
 
 /// DataFusion's `sum` wraps. With this many digits, 128 bits hold the sum of 10^13 values, and
 /// any wider decimal is summed in 256 bits.
@@ -37,7 +38,12 @@ impl Binder {
             Expr::WindowFunction(window) => (window.fun.name(), &window.params.args[..]),
             _ => return Ok(call),
         };
-        let [argument] = arguments else { return Ok(call) };
+        if name == "regr_r2" {
+            return bind_determination(call);
+        }
+        let ("avg" | "max" | "min" | "sum", [argument]) = (name, arguments) else {
+            return Ok(use_moving_variant(call));
+        };
         let argument = Operand::new(argument.clone(), schema)?;
         if let "min" | "max" = name {
             let function = if name == "min" { min_udaf() } else { max_udaf() };
@@ -45,6 +51,11 @@ impl Binder {
                 INTERVAL => select_interval([argument.expr], |mut values| {
                     replace_function(&call, function, values.remove(0))
                 }),
+                // DataFusion assumes that a running extremum is sorted, even if it starts with NULL.
+                _ if matches!(call, Expr::WindowFunction(_)) => {
+                    let data_type = call.get_type(schema)?;
+                    IDENTITY.call([call], &data_type)
+                }
                 _ => Ok(call),
             };
         }
@@ -54,7 +65,7 @@ impl Binder {
             }
             Category::Float if has_moving_frame(&call) => {
                 let values = self.convert(argument.clone(), &DataType::Float64)?;
-                replace_function(&call, Arc::clone(&MOVING_SUM), values)
+                use_moving_variant(replace_function(&call, sum_udaf(), values))
             }
             _ => return Ok(call),
         };
@@ -123,6 +134,32 @@ impl Binder {
     }
 }
 
+/// PostgreSQL's `regr_r2` is 1 for a horizontal line, where DataFusion's is NULL.
+fn bind_determination(call: Expr) -> Result<Expr> {
+    let mut spread = call.clone();
+    set_function(&mut spread, regr_sxx_udaf());
+    let has_spread = use_moving_variant(spread).gt(lit(0.0));
+    Ok(call_builtin("coalesce", vec![use_moving_variant(call), when(has_spread, lit(1.0)).end()?]))
+}
+
+fn use_moving_variant(mut call: Expr) -> Expr {
+    if let Expr::WindowFunction(window) = &call
+        && let WindowFunctionDefinition::AggregateUDF(function) = &window.fun
+        && let Some(variant) = find_moving_variant(function).filter(|_| has_moving_frame(&call))
+    {
+        set_function(&mut call, variant);
+    }
+    call
+}
+
+fn set_function(call: &mut Expr, function: Arc<AggregateUDF>) {
+    match call {
+        Expr::AggregateFunction(aggregate) => aggregate.func = function,
+        Expr::WindowFunction(window) => window.fun = function.into(),
+        _ => {}
+    }
+}
+
 fn has_moving_frame(call: &Expr) -> bool {
     matches!(call, Expr::WindowFunction(window) if !window.params.window_frame.is_ever_expanding() && !window.params.distinct)
 }
@@ -130,14 +167,10 @@ fn has_moving_frame(call: &Expr) -> bool {
 /// Returns `call` with another function and argument, keeping its `DISTINCT`, `FILTER` and `OVER`.
 fn replace_function(call: &Expr, function: Arc<AggregateUDF>, argument: Expr) -> Expr {
     let mut call = call.clone();
+    set_function(&mut call, function);
     match &mut call {
-        Expr::AggregateFunction(aggregate) => {
-            (aggregate.func, aggregate.params.args) = (function, vec![argument])
-        }
-        Expr::WindowFunction(window) => {
-            (window.fun, window.params.args) =
-                (WindowFunctionDefinition::AggregateUDF(function), vec![argument]);
-        }
+        Expr::AggregateFunction(aggregate) => aggregate.params.args = vec![argument],
+        Expr::WindowFunction(window) => window.params.args = vec![argument],
         _ => {}
     }
     call

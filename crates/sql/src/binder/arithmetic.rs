@@ -1,4 +1,4 @@
-//! `+`, `-`, `*`, `/` and `%`.
+//! `+`, `-`, `*`, `/`, `%` and the bitwise operators.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, IntervalMonthDayNano};
 use datafusion::common::{Result, ScalarValue};
@@ -165,6 +165,22 @@ impl Binder {
         let shift = self.convert(shift, &INTERVAL)?;
         let shift = if operator == Minus { -shift } else { shift };
         datetime::ADD_INTERVAL.call([self.convert(timestamp, &data_type)?, shift, zone], &data_type)
+    }
+
+    /// The result of a shift has the type of its left operand.
+    pub(super) fn bind_bitwise(
+        &self,
+        left: Operand,
+        operator: Operator,
+        right: Operand,
+    ) -> Result<Expr> {
+        let is_shift = matches!(operator, Operator::BitwiseShiftLeft | Operator::BitwiseShiftRight);
+        let common = find_common_type([&left].into_iter().chain((!is_shift).then_some(&right)));
+        let common = common.unwrap_or(DataType::Int32);
+        if !common.is_integer() || !(right.data_type.is_integer() || right.is_untyped()) {
+            return Err(create_signature_error(&format!("operator {operator}"), [&left, &right]));
+        }
+        Ok(binary_expr(self.convert(left, &common)?, operator, self.convert(right, &common)?))
     }
 
     pub(super) fn bind_negation(&self, operand: Operand) -> Result<Expr> {

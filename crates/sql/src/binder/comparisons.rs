@@ -12,6 +12,7 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 
+use super::arrays::refuse_nested_intervals;
 use super::conversions::lift_conversion;
 use super::keys::measure_interval;
 use super::types::{Category, INTERVAL, Operand, TEXT, TIMESTAMP, find_common_type};
@@ -28,6 +29,7 @@ impl Binder {
         right: Operand,
     ) -> Result<Expr> {
         use Category::{Date, Timestamp, TimestampTz};
+        use Operator::{Gt, GtEq, Lt, LtEq};
         if let Some(swapped) =
             operator.swap().filter(|_| is_constant(&left.expr) && !is_constant(&right.expr))
         {
@@ -50,6 +52,9 @@ impl Binder {
             }
             (Timestamp, TimestampTz) if is_zone_fixed && is_constant(&right.expr) => {
                 self.bind_comparison(left, operator, self.convert_operand(right, TIMESTAMP)?)
+            }
+            _ if left.data_type.is_nested() && matches!(operator, Lt | LtEq | Gt | GtEq) => {
+                self.bind_nested_inequality(left, operator, right)
             }
             _ => {
                 let operands = self.unify_for_comparison(vec![left, right])?;
@@ -80,6 +85,7 @@ impl Binder {
 
     /// Arrow compares intervals field by field, which makes 1 day longer than 36 hours.
     pub(super) fn unify_for_comparison(&self, operands: Vec<Operand>) -> Result<Vec<Expr>> {
+        operands.iter().try_for_each(|operand| refuse_nested_intervals(&operand.data_type))?;
         let is_interval = find_common_type(&operands) == Some(INTERVAL);
         let exprs = self.unify(operands)?;
         if !is_interval {

@@ -9,12 +9,13 @@ use shoal_core::ErrorKind;
 
 use super::keys::normalize_keys;
 use super::types::{
-    Category, INEXACT_SCALE, Operand, TEXT, TIMESTAMP, create_decimal_type,
+    Category, INEXACT_SCALE, Operand, TEXT, TIME, TIMESTAMP, create_decimal_type,
     create_timestamptz_type, find_common_type, format_type, normalize_type,
 };
 use super::{Binder, call_builtin, create_signature_error, is_constant};
 use crate::error::wrap_error;
-use crate::kernels::{datetime, floats, lists, numeric, text};
+use crate::kernels::interval_input::parse_interval;
+use crate::kernels::{bytes, datetime, floats, lists, numeric, text};
 
 impl Binder {
     pub(super) fn bind_cast(&self, operand: Operand, target: &DataType) -> Result<Expr> {
@@ -63,7 +64,7 @@ impl Binder {
             (Decimal, Float) if expr.as_literal().is_some() => {
                 Ok(cast(cast(expr, TEXT), target.clone()))
             }
-            (Float | Timestamp | TimestampTz | Interval, Text) => {
+            (Float | Date | Time | Timestamp | TimestampTz | Interval, Text) => {
                 Ok(cast_if_needed(text::FORMAT.call([expr, zone], &TEXT)?, &TEXT, target))
             }
             (Text, Timestamp | TimestampTz) => text::PARSE_TIMESTAMP.call([expr, zone], target),
@@ -79,7 +80,12 @@ impl Binder {
                 &TIMESTAMP,
                 target,
             )),
-            (Text, Integer | Decimal | Float) => {
+            (Text, Float) => floats::PARSE.call([expr], target),
+            (Text, _) if target.is_binary() => bytes::PARSE.call([expr], target),
+            (_, Text) if source.is_binary() => {
+                Ok(cast_if_needed(bytes::FORMAT.call([expr], &TEXT)?, &TEXT, target))
+            }
+            (Text, Integer | Decimal) => {
                 Ok(cast(call_builtin("btrim", vec![expr]), target.clone()))
             }
             (Null, _) => Ok(cast(expr, target.clone())),
@@ -140,7 +146,13 @@ impl Binder {
             let micros = text::parse_timestamp(text, Some(&self.zone))?;
             Ok(ScalarValue::TimestampMicrosecond(Some(micros), Some("UTC".into())))
         } else if category == Category::Interval {
-            Ok(ScalarValue::IntervalMonthDayNano(Some(text::parse_interval(text)?)))
+            Ok(ScalarValue::IntervalMonthDayNano(Some(parse_interval(text)?)))
+        } else if category == Category::Float {
+            ScalarValue::from(floats::parse_float(text, target)?).cast_to(target)
+        } else if target.is_binary() {
+            ScalarValue::Binary(Some(bytes::parse_bytes(text, target)?)).cast_to(target)
+        } else if let Some(micros) = text::parse_time(text.trim()).filter(|_| *target == TIME) {
+            Ok(ScalarValue::Time64Microsecond(Some(micros)))
         } else if category.is_datetime() {
             ScalarValue::TimestampMicrosecond(Some(text::parse_timestamp(text, None)?), None)
                 .cast_to(target)
@@ -177,12 +189,53 @@ impl Binder {
         Ok(Operand { expr: self.convert(operand, &data_type)?, data_type })
     }
 
-    /// Leaves text and bytes as they are.
     pub(super) fn convert_to_text(&self, operand: Operand) -> Result<Expr> {
-        if operand.get_category() == Category::Text || operand.data_type.is_binary() {
+        if operand.get_category() == Category::Text {
             return Ok(operand.expr);
         }
         self.convert(operand, &DataType::Utf8)
+    }
+
+    /// A boolean is printed as `t` or `f`, although its cast to text is `true` or `false`.
+    pub(super) fn convert_to_output_text(&self, operand: Operand) -> Result<Expr> {
+        match operand.data_type {
+            DataType::Boolean => text::FORMAT.call([operand.expr, lit("UTC")], &TEXT),
+            _ => self.convert_to_text(operand),
+        }
+    }
+
+    /// Applies [`Self::convert_to_output_text`] to each element of `array`.
+    pub(super) fn convert_to_output_texts(&self, array: Operand) -> Result<Operand> {
+        match &array.data_type {
+            DataType::List(field) if !field.data_type().is_nested() => {
+                let element =
+                    Operand { expr: ident("element"), data_type: field.data_type().clone() };
+                let expr = lift_conversion(self.convert_to_output_text(element)?, array.expr)?;
+                Ok(Operand { expr, data_type: DataType::new_list(TEXT, true) })
+            }
+            _ => Ok(array),
+        }
+    }
+
+    /// Converts the operands of `||`, which joins arrays, bytes or text.
+    pub(super) fn convert_for_concatenation(
+        &self,
+        left: Operand,
+        right: Operand,
+    ) -> Result<(Expr, Expr)> {
+        let is_bytea = |it: &Operand| it.data_type.is_binary() && it.data_type != bytes::UUID;
+        let is_text = |it: &Operand| it.get_category() == Category::Text && !it.is_untyped();
+        let operands = [&left, &right];
+        if operands.iter().any(|it| it.data_type.is_nested()) {
+            // PostgreSQL reads a string literal as an array here, and DataFusion as an element.
+            let left = self.convert_like(left, &right)?;
+            let right = self.convert_like(right, &left)?;
+            Ok((left.expr, right.expr))
+        } else if operands.into_iter().any(is_bytea) && !operands.into_iter().any(is_text) {
+            Ok((self.convert(left, &DataType::Binary)?, self.convert(right, &DataType::Binary)?))
+        } else {
+            Ok((self.convert_to_text(left)?, self.convert_to_text(right)?))
+        }
     }
 
     /// Converts a date, or text, to `timestamptz`, which PostgreSQL's functions prefer.
@@ -287,5 +340,6 @@ fn is_forbidden_cast(from: Category, to: Category, source: &DataType, target: &D
         |category: Category| (Category::Date..=Category::Interval).contains(&category);
     from.is_number() && is_temporal(to)
         || is_temporal(from) && to.is_number()
+        || source.is_binary() != target.is_binary()
         || source.is_nested() != target.is_nested()
 }

@@ -8,7 +8,7 @@ use shoal_core::ErrorKind;
 use super::types::{
     Category, INTERVAL, Operand, TEXT, TIME, TIMESTAMP, create_timestamptz_type, find_common_type,
 };
-use super::{Binder, create_signature_error, evaluate_constant};
+use super::{Binder, call_builtin, create_signature_error, evaluate_constant};
 use crate::error::wrap_error;
 use crate::kernels::calendar::{Field, MICROS_PER_SECOND};
 use crate::kernels::{datetime, interval, patterns};
@@ -26,7 +26,10 @@ impl Binder {
 
     /// Binds `value AT TIME ZONE zone`.
     pub(super) fn bind_timezone(&self, zone: Operand, value: Operand) -> Result<Expr> {
-        let zone = self.expect_text("AT TIME ZONE", zone)?;
+        let zone = match zone.get_text() {
+            Some(name) => lit(datetime::resolve_abbreviation(name)),
+            None => self.expect_text("AT TIME ZONE", zone)?,
+        };
         let value = self.convert_to_timestamp("AT TIME ZONE", value)?;
         match value.get_category() {
             Category::Timestamp => {
@@ -155,6 +158,17 @@ impl Binder {
             [value.expr, self.expect_text("to_char", pattern)?, self.get_zone_literal()],
             &TEXT,
         )
+    }
+
+    /// Binds Trino's `to_iso8601`, with the milliseconds of its default timestamp type.
+    pub(super) fn bind_to_iso8601(&self, value: Operand) -> Result<Expr> {
+        let pattern = match value.get_category() {
+            Category::Date => "YYYY-MM-DD",
+            Category::Timestamp => r#"YYYY-MM-DD"T"HH24:MI:SS.MS"#,
+            _ => r#"YYYY-MM-DD"T"HH24:MI:SS.MSTZH:TZM"#,
+        };
+        let text = self.bind_to_char(value, Operand::from_value(pattern.into()))?;
+        Ok(call_builtin("replace", vec![text, lit("+00:00"), lit("Z")]))
     }
 
     pub(super) fn bind_parse_pattern(

@@ -1,28 +1,28 @@
-//! The functions that the binder defines, and the arguments of those that DataFusion defines.
+//! The functions that the binder defines.
 
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, DataFusionError, Result, ScalarValue, internal_err};
 use datafusion::logical_expr::planner::{PlannerResult, RawScalarExpr};
-use datafusion::logical_expr::{Expr, Operator, ScalarUDF, cast, ident, lit, when};
+use datafusion::logical_expr::{Expr, Operator, ScalarUDF, cast, ident, lit};
 use itertools::Itertools;
 use shoal_core::ErrorKind;
 
+use super::arrays::bind_array_subquery;
+use super::builtins::ADAPTED_FUNCTIONS;
 use super::conversions::name_cast;
-use super::keys::select_interval;
-use super::types::{
-    Category, INTERVAL, Operand, TEXT, TIME, TIMESTAMP, create_timestamptz_type, find_common_type,
-};
+use super::types::{Category, Operand, TEXT, TIME, TIMESTAMP, create_timestamptz_type};
 use super::{Binder, call_builtin, create_signature_error, markers};
 use crate::SERVER_VERSION;
 use crate::error::wrap_error;
-use crate::kernels::{Kernel, floats, lists, numeric, patterns, strings};
+use crate::kernels::{Kernel, floats, json, lists, numeric, patterns, regex, strings};
 
 /// The names that [`Binder::bind_own_function`] handles. They hide DataFusion's functions.
 const OWN_FUNCTIONS: &[&str] = &[
     markers::ALL,
     markers::ANY,
+    markers::ARRAY,
     markers::BIND,
     markers::INPUT_OR_ALIAS,
     markers::NEGATE,
@@ -30,6 +30,10 @@ const OWN_FUNCTIONS: &[&str] = &[
     markers::NUMERIC,
     markers::PERCENTILE_CONTINUOUS,
     markers::PERCENTILE_DISCRETE,
+    markers::SERIES,
+    "$json_child",
+    "$like",
+    "$to_local_timestamp",
     "age",
     "current_catalog",
     "current_database",
@@ -64,15 +68,41 @@ const OWN_FUNCTIONS: &[&str] = &[
     "timezone",
     "to_char",
     "to_date",
+    "to_iso8601",
     "to_timestamp",
     "transaction_timestamp",
     "user",
     "version",
 ];
 
+/// A name for the definitions in `syntax::macros`, its kernel, argument count and return type.
+type TextFunction = (&'static str, Kernel, usize, fn() -> DataType);
+
+/// The kernels whose arguments are all text.
+const TEXT_FUNCTIONS: &[TextFunction] = &[
+    ("$json_extract", json::EXTRACT, 2, || TEXT),
+    ("$json_size", json::COUNT_CHILDREN, 1, || TEXT),
+    ("$json_unquote", json::UNQUOTE, 1, || TEXT),
+    ("$json_validate", json::VALIDATE, 1, || TEXT),
+    ("$regexp_count", regex::COUNT, 3, || DataType::Int32),
+    ("$regexp_match", regex::MATCH, 3, || DataType::new_list(TEXT, true)),
+    ("$regexp_replace", regex::REPLACE, 4, || TEXT),
+    ("$regexp_split", regex::SPLIT, 3, || DataType::new_list(TEXT, true)),
+    ("$translate_joda_pattern", patterns::TRANSLATE_JODA, 1, || TEXT),
+    ("$translate_like", strings::TRANSLATE_LIKE, 2, || TEXT),
+    ("$translate_mysql_pattern", patterns::TRANSLATE_MYSQL, 1, || TEXT),
+    ("$translate_regex", regex::TRANSLATE, 2, || TEXT),
+    ("$translate_similar", regex::TRANSLATE_SIMILAR, 2, || TEXT),
+];
+
+fn find_text_function(name: &str) -> Option<&'static TextFunction> {
+    TEXT_FUNCTIONS.iter().find(|(other, ..)| *other == name)
+}
+
 /// Returns a stand-in that makes DataFusion hand a call of `name` to the binder, which replaces it.
 pub(crate) fn find_function(name: &str) -> Option<Arc<ScalarUDF>> {
-    let name = OWN_FUNCTIONS.iter().find(|candidate| **candidate == name)?;
+    let own_name = OWN_FUNCTIONS.iter().find(|candidate| **candidate == name);
+    let name = own_name.or_else(|| find_text_function(name).map(|(name, ..)| name))?;
     Some(Kernel::new(name, |_| internal_err!("a function was not bound")).create_function())
 }
 
@@ -89,6 +119,11 @@ impl Binder {
         {
             return self.bind_node(expr, schema).map(PlannerResult::Planned);
         }
+        if name == markers::ARRAY
+            && let Some(Expr::ScalarSubquery(subquery)) = args.pop()
+        {
+            return bind_array_subquery(subquery).map(PlannerResult::Planned);
+        }
         if name == markers::INPUT_OR_ALIAS
             && let [Expr::Literal(ScalarValue::Utf8(Some(name)), _)] = &args[..]
         {
@@ -99,62 +134,26 @@ impl Binder {
                 .bind_own_function(name, Operand::from_list(args, schema)?)
                 .map(PlannerResult::Planned);
         }
-        let convert_each = |args, convert: &dyn Fn(Operand) -> Result<Expr>| -> Result<Vec<Expr>> {
-            Operand::from_list(args, schema)?.into_iter().map(convert).collect()
-        };
-        let args = match name {
-            "greatest" | "least" => {
-                let operands = Operand::from_list(args, schema)?;
-                if find_common_type(&operands) == Some(INTERVAL) {
-                    return select_interval(self.unify(operands)?, |values| {
-                        call_builtin(name, values)
-                    })
-                    .map(PlannerResult::Planned);
-                }
-                self.unify(operands)?
-            }
-            "coalesce" => self.unify(Operand::from_list(args, schema)?)?,
-            "nullif" => {
-                let operands = Operand::from_list(args, schema)?;
-                match (find_common_type(&operands), &operands[..]) {
-                    // DataFusion compares the bits of these.
-                    (Some(common), [value, other])
-                        if common == INTERVAL || common.is_floating() =>
-                    {
-                        let is_equal =
-                            self.bind_comparison(value.clone(), Operator::Eq, other.clone())?;
-                        return when(is_equal, lit(ScalarValue::try_from(&common)?))
-                            .otherwise(self.convert(value.clone(), &common)?)
-                            .map(PlannerResult::Planned);
-                    }
-                    _ => self.unify(operands)?,
-                }
-            }
-            "concat" | "concat_ws" => {
-                convert_each(args, &|operand| self.convert_to_output_text(operand))?
-            }
-            "date_bin" => self.convert_date_bin_arguments(Operand::from_list(args, schema)?)?,
-            // DataFusion computes these in the argument's type, which truncates.
-            "log" | "ln" | "log10" | "log2" => convert_each(args, &|operand| {
-                self.call_on_floats(floats::EXPECT_POSITIVE, [operand])
-            })?,
-            "sqrt" => convert_each(args, &|operand| self.convert(operand, &DataType::Float64))?,
-            "regexp_replace" if args.len() >= 3 => {
-                let replacement = Operand::new(std::mem::take(&mut args[2]), schema)?;
-                args[2] = self.call_on_text(strings::TRANSLATE_REPLACEMENT, replacement)?;
-                self.type_parameters(&func, args, schema)?
-            }
-            "round" if args.len() == 1 => match Operand::new(args.remove(0), schema)? {
-                value if value.get_category() == Category::Float => {
-                    let value = self.convert(value, &DataType::Float64)?;
-                    return numeric::ROUND_TO_EVEN
-                        .call([value], &DataType::Float64)
-                        .map(PlannerResult::Planned);
-                }
-                value => vec![value.expr],
-            },
-            _ => self.type_parameters(&func, args, schema)?,
-        };
+        if let Some((_, kernel, argument_count, return_type)) = find_text_function(name)
+            && args.len() == *argument_count
+        {
+            let operands = Operand::from_list(args, schema)?.into_iter();
+            let texts: Vec<_> =
+                operands.map(|it| self.expect_text(&name[1..], it)).try_collect()?;
+            return kernel.call(texts, &return_type()).map(PlannerResult::Planned);
+        }
+        if ADAPTED_FUNCTIONS.split(' ').any(|other| other == name) && !args.is_empty() {
+            let operands = Operand::from_list(args, schema)?;
+            return self.bind_builtin(name, operands).map(PlannerResult::Planned);
+        }
+        if name == "character_length"
+            && let [value] = &args[..]
+            && Operand::new(value.clone(), schema)?.data_type.is_binary()
+        {
+            let digits = call_builtin("encode", vec![value.clone(), lit("hex")]);
+            return Ok(PlannerResult::Planned(call_builtin(name, vec![digits]) / lit(2)));
+        }
+        let args = self.type_parameters(&func, args, schema)?;
         Ok(PlannerResult::Original(RawScalarExpr { func, args }))
     }
 
@@ -224,6 +223,7 @@ impl Binder {
             "quote_nullable" => self
                 .call_on_text(strings::QUOTE_LITERAL, value)
                 .map(|quoted| call_builtin("coalesce", vec![quoted, lit("NULL")])),
+            "to_iso8601" => self.bind_to_iso8601(value),
             "to_timestamp" => self.bind_from_epoch(value),
             _ => return None,
         })
@@ -231,6 +231,10 @@ impl Binder {
 
     fn bind_binary(&self, name: &str, first: Operand, second: Operand) -> Option<Result<Expr>> {
         Some(match name {
+            markers::SERIES => self.bind_series_array(first, second, None),
+            "$json_child" => self.bind_json_child(first, second),
+            "$like" => self.convert_like(first, &second).map(|value| value.expr),
+            "$to_local_timestamp" => self.bind_parse_pattern(first, second, &TIMESTAMP),
             "age" => self.bind_age(first, second),
             "current_setting" => self.bind_setting(first, second.expr == lit(true)),
             "date_part" => {
@@ -241,8 +245,9 @@ impl Binder {
             "mod" => self.bind_arithmetic(first, Operator::Modulo, second),
             "pow" | "power" => self.call_on_floats(floats::POWER, [first, second]),
             "substring" if second.get_category() == Category::Text => {
-                let groups = call_builtin("regexp_match", vec![first.expr, second.expr]);
-                Ok(call_builtin("array_element", vec![groups, lit(1_i64)]))
+                let list_type = DataType::new_list(TEXT, true);
+                let groups = regex::MATCH.call([first.expr, second.expr, lit("")], &list_type);
+                groups.map(|groups| call_builtin("array_element", vec![groups, lit(1_i64)]))
             }
             "substring" => self.bind_substring(first, [second]),
             "timezone" => self.bind_timezone(first, second),
@@ -273,6 +278,7 @@ impl Binder {
             }),
             markers::PERCENTILE_CONTINUOUS => self.bind_percentile(true, first, second, third.expr),
             markers::PERCENTILE_DISCRETE => self.bind_percentile(false, first, second, third.expr),
+            markers::SERIES => self.bind_series_array(first, second, Some(third)),
             "date_add" => self.bind_date_add(first, second, third),
             "date_diff" => self.bind_date_diff(first, second, third),
             "date_trunc" => self.bind_date_trunc(first, second, Some(third)),
@@ -281,7 +287,7 @@ impl Binder {
         })
     }
 
-    fn call_on_floats<const N: usize>(
+    pub(super) fn call_on_floats<const N: usize>(
         &self,
         kernel: Kernel,
         operands: [Operand; N],
@@ -294,11 +300,10 @@ impl Binder {
         kernel.call([self.convert_to_text(operand)?], &TEXT)
     }
 
-    /// A boolean is printed as `t` or `f`, although its cast to text is `true` or `false`.
-    fn convert_to_output_text(&self, operand: Operand) -> Result<Expr> {
-        let is_boolean = operand.data_type == DataType::Boolean;
-        let text = self.convert_to_text(operand)?;
-        Ok(if is_boolean { call_builtin("left", vec![text, lit(1_i64)]) } else { text })
+    /// Binds `json -> key`, where an integer selects an element and text selects a member.
+    fn bind_json_child(&self, value: Operand, key: Operand) -> Result<Expr> {
+        let kernel = if key.data_type.is_integer() { json::GET_ELEMENT } else { json::GET_MEMBER };
+        kernel.call([self.expect_text("operator ->", value)?, self.convert_to_text(key)?], &TEXT)
     }
 
     fn bind_number_to_char(&self, value: Operand, pattern: Operand) -> Result<Expr> {
@@ -341,13 +346,22 @@ fn resolve_input_or_alias(name: &str, schema: &DFSchema) -> Expr {
     }
 }
 
-/// A literal that needs more than 38 digits, such as `1e300`, is a float.
+/// A literal that needs more than 38 digits, such as `1e300`, is a float if one has its digits.
 fn bind_number(text: &str) -> Result<Expr> {
     if let Some((digits, precision, scale)) = numeric::parse_decimal(text) {
         return Ok(lit(ScalarValue::Decimal128(Some(digits), precision, scale)));
     }
-    let value = text.parse::<f64>().ok().filter(|value| value.is_finite());
+    let value = text.parse::<f64>().ok().filter(|value| {
+        let list_digits = |text: &str| {
+            let mantissa = text.split(['e', 'E']).next().unwrap_or_default();
+            mantissa.replace('.', "").trim_matches('0').to_owned()
+        };
+        list_digits(&format!("{value:e}")) == list_digits(text)
+    });
     value.map(lit).ok_or_else(|| {
-        wrap_error(ErrorKind::NumericOverflow, format!("the number {text} is out of range"))
+        wrap_error(
+            ErrorKind::NumericOverflow,
+            format!("the number {text} needs more than 38 digits"),
+        )
     })
 }

@@ -13,12 +13,14 @@ use datafusion::common::{DFSchema, Result};
 use datafusion::functions_aggregate::expr_fn::min;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{
-    Aggregate, Distinct, DistinctOn, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, ident,
+    Aggregate, Distinct, DistinctOn, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder,
+    SortExpr, ident,
 };
 use itertools::Itertools;
 use shoal_core::ErrorKind;
 
 use super::Binder;
+use super::arrays::refuse_nested_intervals;
 use super::relations::list_columns;
 use super::types::{INTERVAL, create_decimal_type};
 use crate::error::wrap_error;
@@ -30,7 +32,12 @@ impl Binder {
         let bind_operator = |mut plan: LogicalPlan| {
             match &mut plan {
                 LogicalPlan::Join(join) => self.bind_join_keys(join)?,
+                LogicalPlan::RecursiveQuery(query) if query.is_distinct => {
+                    let fields = query.static_term.schema().fields().clone();
+                    refuse_nested_intervals(&DataType::Struct(fields))?;
+                }
                 LogicalPlan::Sort(sort) => {
+                    order_nested_nulls(&mut sort.expr, sort.input.schema());
                     let keys = sort.expr.iter_mut().map(|key| &mut key.expr);
                     normalize_keys(keys, sort.input.schema())?;
                 }
@@ -80,13 +87,31 @@ pub(super) fn normalize_keys<'a>(
             Ok(data_type @ (DataType::Float32 | DataType::Float64)) => {
                 *key = floats::NORMALIZE.call([mem::take(key)], &data_type)?;
             }
-            _ => {}
+            Ok(data_type) => refuse_nested_intervals(&data_type)?,
+            Err(_) => {}
         }
     }
     Ok(())
 }
 
+/// Arrow applies `NULLS FIRST` and `NULLS LAST` to elements too. In PostgreSQL a NULL element is
+/// always the greatest.
+fn order_nested_nulls(keys: &mut Vec<SortExpr>, schema: &DFSchema) {
+    for key in mem::take(keys) {
+        if key.asc == key.nulls_first && key.expr.get_type(schema).is_ok_and(|it| it.is_nested()) {
+            keys.push(key.expr.clone().is_null().sort(!key.nulls_first, false));
+            keys.push(SortExpr { nulls_first: !key.asc, ..key });
+        } else {
+            keys.push(key);
+        }
+    }
+}
+
 fn bind_distinct_keys(distinct: &mut Distinct) -> Result<()> {
+    if let Distinct::All(input) = distinct {
+        let mut fields = input.schema().fields().iter();
+        fields.try_for_each(|field| refuse_nested_intervals(field.data_type()))?;
+    }
     if let Distinct::All(input) = distinct
         && input.schema().fields().iter().any(|field| *field.data_type() == INTERVAL)
     {
@@ -155,6 +180,15 @@ fn bind_group_keys(aggregate: Aggregate) -> Result<LogicalPlan> {
         let message = "an interval key in ROLLUP, CUBE or GROUPING SETS is not supported";
         return Err(wrap_error(ErrorKind::Unsupported, message));
     }
+    if matches!(&aggregate.group_expr[..], [Expr::GroupingSet(sets)] if sets.distinct_expr().is_empty())
+    {
+        return Err(wrap_error(
+            ErrorKind::Unsupported,
+            "GROUPING SETS without a key is not supported",
+        ));
+    }
+    let mut key_types = aggregate.group_expr.iter().flat_map(|key| key.get_type(input_schema));
+    key_types.try_for_each(|data_type| refuse_nested_intervals(&data_type))?;
     let indices =
         aggregate.group_expr.iter().positions(|key| is_interval(key, input_schema)).collect_vec();
     if indices.is_empty() {

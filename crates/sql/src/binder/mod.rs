@@ -7,6 +7,8 @@
 
 mod aggregates;
 mod arithmetic;
+mod arrays;
+mod builtins;
 mod comparisons;
 mod conversions;
 mod datetime;
@@ -27,17 +29,19 @@ use datafusion::logical_expr::planner::{
     ExprPlanner, PlannerResult, RawBinaryExpr, RawFieldAccessExpr, RawScalarExpr, TypePlanner,
 };
 use datafusion::logical_expr::simplify::SimplifyContext;
-use datafusion::logical_expr::{Expr, ExprSchemable, GetFieldAccess, Operator, lit, when};
+use datafusion::logical_expr::{Cast, Expr, ExprSchemable, GetFieldAccess, Operator, lit, when};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator};
 use itertools::Itertools;
 use shoal_core::ErrorKind;
 
+use self::conversions::name_cast;
 pub(crate) use self::functions::find_function;
 use self::types::Operand;
 use crate::Session;
 use crate::context::get_shared_state;
 use crate::error::wrap_error;
+use crate::kernels::bytes::UUID;
 use crate::kernels::datetime::parse_zone;
 use crate::session::TimeZone;
 
@@ -45,6 +49,10 @@ use crate::session::TimeZone;
 pub(crate) mod markers {
     /// `(expression)`: bind the outermost node of the expression.
     pub(crate) const BIND: &str = "$bind";
+    /// `(subquery)`: `ARRAY(subquery)`.
+    pub(crate) const ARRAY: &str = "$array";
+    /// `(start, stop[, step])`: `generate_series` as an array.
+    pub(crate) const SERIES: &str = "$series";
     /// `(value)`: unary minus.
     pub(crate) const NEGATE: &str = "$negate";
     /// `(text)`: a numeric literal.
@@ -119,6 +127,11 @@ impl Binder {
     fn bind_node(&self, expr: Expr, schema: &DFSchema) -> Result<Expr> {
         match expr {
             Expr::Placeholder(placeholder) => Ok(self.bind_parameter(placeholder)),
+            // Only the field of the cast tells `uuid` from other bytes.
+            Expr::Cast(cast) if *cast.field.data_type() == UUID => {
+                let value = self.convert(Operand::new(*cast.expr, schema)?, &UUID)?;
+                Ok(name_cast(Expr::Cast(Cast { expr: Box::new(value), ..cast }), &UUID))
+            }
             Expr::Cast(cast) => {
                 self.bind_cast(Operand::new(*cast.expr, schema)?, cast.field.data_type())
             }
@@ -150,6 +163,18 @@ impl Binder {
                 )
             }
             Expr::WindowFunction(mut window) if matches!(window.fun.name(), "lag" | "lead") => {
+                if window
+                    .params
+                    .args
+                    .get(1)
+                    .and_then(Expr::as_literal)
+                    .is_some_and(ScalarValue::is_null)
+                {
+                    return Err(wrap_error(
+                        ErrorKind::Unsupported,
+                        "the offset of lag or lead must not be NULL",
+                    ));
+                }
                 if let [value, _, default] = &mut window.params.args[..] {
                     let operands =
                         Operand::from_list(vec![value.clone(), default.clone()], schema)?;
@@ -157,6 +182,15 @@ impl Binder {
                         self.unify(operands)?.into_iter().collect_tuple().unwrap_or_default();
                 }
                 Ok(Expr::WindowFunction(window))
+            }
+            Expr::WindowFunction(ref window) if window.fun.name() == "nth_value" => {
+                match window.params.args.get(1).and_then(Expr::as_literal) {
+                    Some(ScalarValue::Int64(Some(..=0))) => {
+                        let message = "the position of nth_value must be greater than zero";
+                        Err(wrap_error(ErrorKind::InvalidParameter, message))
+                    }
+                    _ => Ok(expr),
+                }
             }
             Expr::AggregateFunction(_) | Expr::WindowFunction(_) => {
                 self.bind_aggregate(expr, schema)
@@ -185,31 +219,24 @@ impl ExprPlanner for Binder {
             BinaryOperator::Gt => Operator::Gt,
             BinaryOperator::GtEq => Operator::GtEq,
             BinaryOperator::StringConcat => Operator::StringConcat,
+            BinaryOperator::BitwiseAnd => Operator::BitwiseAnd,
+            BinaryOperator::BitwiseOr => Operator::BitwiseOr,
+            BinaryOperator::PGBitwiseXor => Operator::BitwiseXor,
+            BinaryOperator::PGBitwiseShiftLeft => Operator::BitwiseShiftLeft,
+            BinaryOperator::PGBitwiseShiftRight => Operator::BitwiseShiftRight,
             _ => return Ok(PlannerResult::Original(raw)),
         };
         let (left, right) = (Operand::new(raw.left, schema)?, Operand::new(raw.right, schema)?);
-        if operator.is_numerical_operators() {
-            self.bind_arithmetic(left, operator, right).map(PlannerResult::Planned)
-        } else if operator != Operator::StringConcat {
-            self.bind_comparison(left, operator, right).map(PlannerResult::Planned)
-        } else if left.data_type.is_nested() || right.data_type.is_nested() {
-            Ok(PlannerResult::Original(RawBinaryExpr {
-                op: raw.op,
-                left: left.expr,
-                right: right.expr,
-            }))
-        } else {
-            let (left, right) = (self.convert_to_text(left)?, self.convert_to_text(right)?);
-            Ok(PlannerResult::Original(RawBinaryExpr { op: raw.op, left, right }))
-        }
-    }
-
-    fn plan_array_literal(
-        &self,
-        elements: Vec<Expr>,
-        schema: &DFSchema,
-    ) -> Result<PlannerResult<Vec<Expr>>> {
-        self.unify(Operand::from_list(elements, schema)?).map(PlannerResult::Original)
+        let bound = match operator {
+            Operator::StringConcat => {
+                let (left, right) = self.convert_for_concatenation(left, right)?;
+                return Ok(PlannerResult::Original(RawBinaryExpr { op: raw.op, left, right }));
+            }
+            _ if operator.is_numerical_operators() => self.bind_arithmetic(left, operator, right),
+            _ if operator.negate().is_some() => self.bind_comparison(left, operator, right),
+            _ => self.bind_bitwise(left, operator, right),
+        };
+        bound.map(PlannerResult::Planned)
     }
 
     /// DataFusion counts a negative subscript from the end. In PostgreSQL it is out of bounds.

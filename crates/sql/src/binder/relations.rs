@@ -23,6 +23,7 @@ use datafusion::sql::sqlparser::ast::{self, SetExpr, TableFactor};
 use itertools::Itertools;
 use shoal_core::ErrorKind;
 
+use super::arrays::collect_rows;
 use super::types::{
     Category, INTERVAL, Operand, TIMESTAMP, create_timestamptz_type, find_common_type,
     normalize_type,
@@ -191,7 +192,14 @@ impl Binder {
         create_table: impl Fn(&[Expr]) -> Result<Arc<dyn TableProvider>>,
     ) -> Result<Arc<dyn TableSource>> {
         let operands = Operand::from_list(arguments, &DFSchema::empty())?;
-        let element_type = find_common_type(operands.iter().take(2)).unwrap_or(DataType::Int32);
+        let element_type = find_common_type(
+            operands
+                .iter()
+                .enumerate()
+                .filter(|(index, it)| *index < 2 || it.get_category().is_number())
+                .map(|(_, it)| it),
+        )
+        .unwrap_or(DataType::Int32);
         let (element_type, native_type) = match Category::from_type(&element_type) {
             Category::Integer => (element_type, DataType::Int64),
             Category::Timestamp => (TIMESTAMP, DataType::Timestamp(TimeUnit::Nanosecond, None)),
@@ -257,10 +265,16 @@ impl Binder {
 /// the subquery has several. It refuses a correlated one that may have several.
 pub(super) fn bind_scalar_subquery(mut subquery: Subquery) -> Result<Expr> {
     let plan = Arc::clone(&subquery.subquery);
-    if subquery.outer_ref_columns.is_empty()
-        && plan.max_rows().is_none_or(|row_count| row_count > 1)
+    if plan.max_rows().is_none_or(|row_count| row_count > 1)
+        && (subquery.outer_ref_columns.is_empty()
+            || !plan.exists(|it| Ok(matches!(it, LogicalPlan::Aggregate(_))))?)
         && let [field] = &plan.schema().fields()[..]
     {
+        if !subquery.outer_ref_columns.is_empty() {
+            // The check runs above the join, so that it ignores the groups that no row asks for.
+            let (rows, data_type) = collect_rows(subquery)?;
+            return lists::SINGLE_ELEMENT.call([rows], &data_type);
+        }
         let rows = array_agg(list_columns(&plan).remove(0)).alias("rows");
         let value =
             lists::SINGLE_ELEMENT.call([col("rows")], field.data_type())?.alias(field.name());

@@ -169,9 +169,11 @@ pub(super) fn map_sql_type(sql_type: &ast::DataType) -> Result<Option<DataType>>
         Sql::Time(None | Some(6), TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => TIME,
         Sql::Float(ExactNumberInfo::Precision(..=24)) => DataType::Float32,
         Sql::Float(_) => DataType::Float64,
-        Sql::CharacterVarying(None) => TEXT,
+        Sql::CharacterVarying(None) | Sql::JSON => TEXT,
         Sql::Numeric(ExactNumberInfo::None) => create_decimal_type(INEXACT_SCALE),
         Sql::Timestamp(..)
+        | Sql::Numeric(ExactNumberInfo::PrecisionAndScale(_, ..0))
+        | Sql::Decimal(ExactNumberInfo::PrecisionAndScale(_, ..0))
         | Sql::Time(..)
         | Sql::Numeric(
             ExactNumberInfo::Precision(39..) | ExactNumberInfo::PrecisionAndScale(39.., _),

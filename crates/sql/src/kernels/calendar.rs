@@ -1,6 +1,8 @@
 //! Calendar arithmetic on single values. A *local* timestamp is a wall-clock reading, counted in
 //! microseconds since 1970-01-01 00:00 on that clock.
 
+use std::ops::Range;
+
 use arrow::datatypes::IntervalMonthDayNano as Interval;
 use chrono::{
     DateTime, Datelike, Months, NaiveDate, NaiveDateTime, NaiveTime, Offset, TimeZone as _,
@@ -48,12 +50,12 @@ impl Field {
             "millisecond" | "milliseconds" | "ms" => Self::Millisecond,
             "second" | "seconds" | "sec" | "s" => Self::Second,
             "minute" | "minutes" | "min" | "m" => Self::Minute,
-            "hour" | "hours" | "h" => Self::Hour,
+            "hour" | "hours" | "hr" | "h" => Self::Hour,
             "day" | "days" | "d" => Self::Day,
             "week" | "weeks" | "w" => Self::Week,
             "month" | "months" | "mon" => Self::Month,
             "quarter" | "qtr" => Self::Quarter,
-            "year" | "years" | "y" => Self::Year,
+            "year" | "years" | "yr" | "y" => Self::Year,
             "decade" | "decades" => Self::Decade,
             "century" | "centuries" => Self::Century,
             "millennium" | "millennia" => Self::Millennium,
@@ -99,6 +101,9 @@ impl Field {
             (Self::Month, _) => Interval::new(1, 0, 0),
             (Self::Quarter, _) => Interval::new(3, 0, 0),
             (Self::Year, _) => Interval::new(12, 0, 0),
+            (Self::Decade, _) => Interval::new(120, 0, 0),
+            (Self::Century, _) => Interval::new(1_200, 0, 0),
+            (Self::Millennium, _) => Interval::new(12_000, 0, 0),
             _ => return Err(self.create_misuse_error(operation)),
         })
     }
@@ -128,9 +133,21 @@ pub(super) fn add_micros(timestamp: i64, micros: i64) -> Result<i64> {
 pub(super) fn get_offset(utc: i64, zone: &TimeZone) -> Result<i64> {
     let offset = match zone {
         TimeZone::Fixed(offset) => *offset,
-        TimeZone::Named(zone) => zone.offset_from_utc_datetime(&split_timestamp(utc)?).fix(),
+        TimeZone::Named(zone) => {
+            zone.offset_from_utc_datetime(&map_to_listed_year(split_timestamp(utc)?)).fix()
+        }
     };
     Ok(i64::from(offset.local_minus_utc()) * MICROS_PER_SECOND)
+}
+
+/// The zone data lists transitions until 2099. A later year has those of one with its calendar.
+fn map_to_listed_year(datetime: NaiveDateTime) -> NaiveDateTime {
+    const LISTED_YEARS: Range<i32> = 2072..2100;
+    if datetime.year() < LISTED_YEARS.end {
+        return datetime;
+    }
+    let mut candidates = LISTED_YEARS.filter_map(|year| datetime.with_year(year));
+    candidates.find(|candidate| candidate.weekday() == datetime.weekday()).unwrap_or(datetime)
 }
 
 pub(crate) fn convert_to_local(utc: i64, zone: &TimeZone) -> Result<i64> {

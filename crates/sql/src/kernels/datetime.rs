@@ -46,6 +46,16 @@ pub(crate) const COUNT_UNITS: Kernel = Kernel::new("pg.date_diff", |arguments| {
     arguments.map_pairs::<Timestamps, Timestamps, Int64Type>(count)
 });
 
+/// Outside the `TimeZone` setting, these names are fixed offsets and not zones with summer time.
+pub(crate) fn resolve_abbreviation(name: &str) -> &str {
+    match name.to_ascii_uppercase().as_str() {
+        "WET" => "UTC",
+        "CET" | "MET" => "UTC-1",
+        "EET" => "UTC-2",
+        _ => name,
+    }
+}
+
 pub(crate) fn parse_zone(name: &str) -> Result<TimeZone> {
     match TimeZone::parse(name).map_err(|error| DataFusionError::External(error.into()))? {
         TimeZone::Named(chrono_tz::UTC | chrono_tz::Etc::UTC | chrono_tz::GMT) => Ok(TimeZone::UTC),

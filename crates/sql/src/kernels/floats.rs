@@ -1,12 +1,13 @@
 //! Float arithmetic that reports overflow and underflow, where IEEE 754 gives infinity or zero.
 
-use arrow::array::{Array, ArrayRef};
-use arrow::compute::binary;
+use arrow::array::{Array, ArrayRef, Float64Array};
+use arrow::compute::{binary, cast};
 use arrow::datatypes::{DataType, Float32Type, Float64Type};
 use datafusion::common::Result;
 use shoal_core::ErrorKind;
 
-use super::{Arguments, Kernel, create_division_error};
+use super::text::create_input_error;
+use super::{Arguments, Kernel, create_division_error, create_range_error};
 use crate::error::wrap_error;
 
 /// `(float8, float8) -> float8`.
@@ -70,6 +71,22 @@ pub(crate) const EXPECT_POSITIVE: Kernel = Kernel::new("pg.expect_positive", |ar
         None => arguments.finish(values),
     }
 });
+/// `(float8, low, high) -> float8`: returns the first argument, or an error outside the limits.
+pub(crate) const EXPECT_BETWEEN: Kernel = Kernel::new("pg.expect_between", |arguments| {
+    let [values, lows, highs] = [0, 1, 2].map(|it| arguments.get_primitives::<Float64Type>(it));
+    let (values, lows, highs) = (values?, lows?, highs?);
+    let is_outside = |&value: &f64| value < lows.value(0) || value > highs.value(0);
+    match values.iter().flatten().find(is_outside) {
+        Some(value) => Err(create_range_error(&format!("input {value} is"))),
+        None => arguments.finish(values),
+    }
+});
+/// `(text) -> real or float8`.
+pub(crate) const PARSE: Kernel = Kernel::new("pg.parse_float", |arguments| {
+    let (texts, target) = (arguments.get_texts(0)?, arguments.return_type);
+    let values = texts.iter().map(|text| text.map(|text| parse_float(text, target)).transpose());
+    Ok(cast(&values.collect::<Result<Float64Array>>()?, target)?)
+});
 /// `(T) -> T` for a float type: gives the values that compare equal the same bits.
 pub(crate) const NORMALIZE: Kernel = Kernel::new("pg.normalize_float", |arguments| {
     let normalize = |value: f64| if value.is_nan() { f64::NAN.abs() } else { value + 0.0 };
@@ -85,6 +102,30 @@ pub(crate) const NARROW: Kernel = Kernel::new("pg.narrow_float", |arguments| {
     arguments
         .finish(arguments.get_primitives::<Float64Type>(0)?.try_unary::<_, Float32Type, _>(narrow)?)
 });
+
+/// Returns the limits of the argument of the function `name`, if it has any.
+pub(crate) fn get_domain_limits(name: &str) -> Option<(f64, f64)> {
+    match name {
+        "acos" | "asin" | "atanh" => Some((-1.0, 1.0)),
+        "acosh" => Some((1.0, f64::INFINITY)),
+        "cos" | "cot" | "sin" | "tan" => Some((f64::MIN, f64::MAX)),
+        _ => None,
+    }
+}
+
+/// Returns the nearest value of the float type `target`.
+pub(crate) fn parse_float(text: &str, target: &DataType) -> Result<f64> {
+    let value = match target {
+        DataType::Float32 => text.trim().parse::<f32>().map(f64::from),
+        _ => text.trim().parse(),
+    };
+    let value = value.map_err(|_| create_input_error("double precision", text))?;
+    let mantissa = text.split(['e', 'E']).next().unwrap_or_default();
+    if mantissa.contains(|digit| matches!(digit, '1'..='9')) {
+        return check_range(value, [1.0]);
+    }
+    Ok(if value.is_nan() { value.abs() } else { value })
+}
 
 /// Computes a batch without branches. `check` then sees only the rows with an unusual result.
 fn apply_checked(

@@ -113,6 +113,7 @@ fn extract(interval: Interval, field: &Field) -> Result<i128> {
         Field::Hour => micros / MICROS_PER_HOUR,
         Field::Day => interval.days.into(),
         Field::Month => months % 12,
+        Field::Quarter if months < 0 => months % 12 / 3 - 1,
         Field::Quarter => months % 12 / 3 + 1,
         Field::Year => months / 12,
         Field::Decade => months / 120,

@@ -1,8 +1,12 @@
 //! Kernels on lists.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Float64Array, ListArray, UInt64Array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, BooleanArray, Float64Array, ListArray, UInt64Array, make_comparator,
+};
+use arrow::buffer::NullBuffer;
 use arrow::compute::{SortOptions, sort_to_indices, take};
 use arrow::datatypes::{DataType, Float64Type};
 use datafusion::common::{Result, internal_err};
@@ -15,6 +19,19 @@ use crate::error::wrap_error;
 
 /// `(T, T[], literal operator) -> boolean`: `value <operator> ANY (list)`.
 pub(crate) const COMPARE_ANY: Kernel = Kernel::new("pg.compare_any", compare_any);
+/// `(T, T, literal inequality) -> boolean` for an array or row type.
+pub(crate) const COMPARE_NESTED: Kernel = Kernel::new("pg.compare_nested", |arguments| {
+    let (left, right) = (arguments.get_array(0)?, arguments.get_array(1)?);
+    let compare = make_comparator(&left, &right, SortOptions::default().nulls_last())?;
+    let is_accepted = match parse_comparison(arguments.get_literal(2))? {
+        Operator::Lt => Ordering::is_lt,
+        Operator::LtEq => Ordering::is_le,
+        Operator::Gt => Ordering::is_gt,
+        _ => Ordering::is_ge,
+    };
+    let values = (0..left.len()).map(|row| is_accepted(compare(row, row))).collect();
+    Ok(Arc::new(BooleanArray::new(values, NullBuffer::union(left.nulls(), right.nulls()))))
+});
 /// `(float8[], float8 fraction, literal ASC or DESC) -> float8`.
 pub(crate) const PERCENTILE_CONTINUOUS: Kernel =
     Kernel::new("pg.percentile_cont", interpolate_percentiles);
@@ -24,8 +41,7 @@ pub(crate) const PERCENTILE_DISCRETE: Kernel =
 
 /// `(T[]) -> T`: the value of a scalar subquery, given the list of its rows.
 pub(crate) const SINGLE_ELEMENT: Kernel = Kernel::new("pg.single_element", |arguments| {
-    let lists = arguments.get_array(0)?;
-    let lists = lists.as_list::<i32>();
+    let lists = arguments.get_lists(0)?;
     let indices = (0..lists.len()).map(|row| match lists.value_length(row) {
         length if length == 0 || lists.is_null(row) => Ok(None),
         1 => Ok(Some(lists.value_offsets()[row] as u64)),
@@ -49,7 +65,7 @@ fn map_elements(arguments: &Arguments) -> Result<ArrayRef> {
         return internal_err!("pg.map_elements cannot apply {name:?}");
     };
     // This drops the elements that belong to no row, which must not raise an error.
-    let lists = arguments.get_array(0)?;
+    let lists = arguments.get_lists(0)?;
     let lists = take(&lists, &UInt64Array::from_iter_values(0..lists.len() as u64), None)?;
     let (_, offsets, elements, nulls) = lists.as_list::<i32>().clone().into_parts();
     let (row_count, mut values) = (elements.len(), arguments.values[..name_index].to_vec());
@@ -76,8 +92,7 @@ pub(crate) fn parse_comparison(symbol: &str) -> Result<Operator> {
 
 fn compare_any(arguments: &Arguments) -> Result<ArrayRef> {
     let operator = parse_comparison(arguments.get_literal(2))?;
-    let lists = arguments.get_array(1)?;
-    let lists = lists.as_list::<i32>();
+    let lists = arguments.get_lists(1)?;
     let offsets = lists.value_offsets();
     let first = offsets[0] as usize;
     let rows = lists
@@ -104,8 +119,8 @@ fn map_percentiles<T, A: FromIterator<Option<T>>>(
     arguments: &Arguments,
     select: impl Fn(usize, ArrayRef, f64) -> Result<T>,
 ) -> Result<A> {
-    let (lists, fractions) = (arguments.get_array(0)?, arguments.get_primitives::<Float64Type>(1)?);
-    let rows = lists.as_list::<i32>().iter().zip(&fractions).enumerate();
+    let (lists, fractions) = (arguments.get_lists(0)?, arguments.get_primitives::<Float64Type>(1)?);
+    let rows = lists.iter().zip(&fractions).enumerate();
     rows.map(|(row, entry)| match entry {
         (_, Some(fraction)) if !(0.0..=1.0).contains(&fraction) => {
             let message = format!("percentile value {fraction} is not between 0 and 1");
@@ -139,8 +154,7 @@ fn interpolate_percentiles(arguments: &Arguments) -> Result<ArrayRef> {
 fn select_percentiles(arguments: &Arguments) -> Result<ArrayRef> {
     let options =
         SortOptions { descending: arguments.get_literal(2) == "DESC", nulls_first: false };
-    let lists = arguments.get_array(0)?;
-    let lists = lists.as_list::<i32>();
+    let lists = arguments.get_lists(0)?;
     let indices: UInt64Array = map_percentiles(arguments, |row, list, fraction| {
         let value_count = list.len() - list.logical_null_count();
         let rank = ((fraction * value_count as f64).ceil() as usize).max(1);

@@ -4,24 +4,31 @@
 //! the types that the kernel expects. A serialised plan holds only a function's name, so a kernel
 //! has no state: the time zone is an argument, and a last, unused argument carries the return type.
 
+pub(crate) mod bytes;
 pub(crate) mod calendar;
 pub(crate) mod datetime;
 pub(crate) mod floats;
 pub(crate) mod interval;
+pub(crate) mod interval_input;
+pub(crate) mod json;
 pub(crate) mod lists;
-pub(crate) mod moving_sum;
+pub(crate) mod moving_frame;
 pub(crate) mod numeric;
 pub(crate) mod patterns;
+pub(crate) mod regex;
+pub(crate) mod series;
 pub(crate) mod strings;
 pub(crate) mod text;
 
 use std::hash::{Hash, Hasher};
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{Array, ArrayRef, AsArray, Datum, PrimitiveArray, Scalar, StringViewArray};
+use arrow::array::{
+    Array, ArrayRef, AsArray, Datum, ListArray, PrimitiveArray, Scalar, StringViewArray,
+};
 use arrow::compute::cast;
 use arrow::datatypes::{ArrowPrimitiveType, DataType};
-use datafusion::common::{DataFusionError, Result, ScalarValue};
+use datafusion::common::{DataFusionError, Result, ScalarValue, internal_datafusion_err};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
@@ -38,6 +45,8 @@ pub(crate) const IDENTITY: Kernel = Kernel::new("pg.identity", |arguments| argum
 
 const KERNELS: &[Kernel] = &[
     IDENTITY,
+    bytes::FORMAT,
+    bytes::PARSE,
     datetime::ADD_INTERVAL,
     datetime::AGE,
     datetime::COUNT_UNITS,
@@ -47,11 +56,13 @@ const KERNELS: &[Kernel] = &[
     datetime::TRUNCATE,
     floats::ADD,
     floats::DIVIDE,
+    floats::EXPECT_BETWEEN,
     floats::EXPECT_POSITIVE,
     floats::EXPONENTIAL,
     floats::MULTIPLY,
     floats::NARROW,
     floats::NORMALIZE,
+    floats::PARSE,
     floats::POWER,
     floats::SUBTRACT,
     interval::DECODE,
@@ -61,7 +72,14 @@ const KERNELS: &[Kernel] = &[
     interval::MULTIPLY,
     interval::SUBTRACT_TIMESTAMPS,
     interval::TO_MICROS,
+    json::COUNT_CHILDREN,
+    json::EXTRACT,
+    json::GET_ELEMENT,
+    json::GET_MEMBER,
+    json::UNQUOTE,
+    json::VALIDATE,
     lists::COMPARE_ANY,
+    lists::COMPARE_NESTED,
     lists::MAP_ELEMENTS,
     lists::PERCENTILE_CONTINUOUS,
     lists::PERCENTILE_DISCRETE,
@@ -76,10 +94,20 @@ const KERNELS: &[Kernel] = &[
     patterns::FORMAT,
     patterns::FORMAT_NUMBER,
     patterns::PARSE,
+    patterns::TRANSLATE_JODA,
+    patterns::TRANSLATE_MYSQL,
+    regex::COUNT,
+    regex::MATCH,
+    regex::REPLACE,
+    regex::SPLIT,
+    regex::TRANSLATE,
+    regex::TRANSLATE_SIMILAR,
+    series::GENERATE,
     strings::FORMAT,
     strings::QUOTE_IDENTIFIER,
     strings::QUOTE_LITERAL,
-    strings::TRANSLATE_REPLACEMENT,
+    strings::TRANSLATE_LIKE,
+    strings::WRAP_LINES,
     text::FORMAT,
     text::PARSE_INTERVAL,
     text::PARSE_TIMESTAMP,
@@ -186,11 +214,37 @@ impl Arguments<'_> {
     }
 
     fn get_primitives<T: ArrowPrimitiveType>(&self, index: usize) -> Result<PrimitiveArray<T>> {
-        Ok(self.get_array(index)?.as_primitive().clone())
+        let array = self.get_array(index)?;
+        // The optimiser evaluates predicates on an untyped NULL in place of each column.
+        if array.data_type().is_null() {
+            return Ok(PrimitiveArray::new_null(array.len()));
+        }
+        Ok(array.as_primitive().clone())
+    }
+
+    fn get_lists(&self, index: usize) -> Result<ListArray> {
+        let lists = self.get_array(index)?.as_list_opt().cloned();
+        lists.ok_or_else(|| internal_datafusion_err!("argument {index} of a kernel is not a list"))
     }
 
     fn get_texts(&self, index: usize) -> Result<StringViewArray> {
         Ok(cast(&self.get_array(index)?, &DataType::Utf8View)?.as_string_view().clone())
+    }
+
+    fn get_text_columns<const N: usize>(&self) -> Result<[StringViewArray; N]> {
+        let columns: Vec<_> = (0..N).map(|index| self.get_texts(index)).collect::<Result<_>>()?;
+        Ok(columns.try_into().expect("the range has N indexes"))
+    }
+
+    /// Maps the rows in which none of the first `N` arguments, which are text, is NULL.
+    fn map_texts<const N: usize>(
+        &self,
+        apply: impl Fn([&str; N]) -> Result<Option<String>>,
+    ) -> Result<ArrayRef> {
+        let columns = self.get_text_columns()?;
+        let results =
+            (0..self.row_count).map(|row| get_row(&columns, row).map_or(Ok(None), &apply));
+        Ok(Arc::new(results.collect::<Result<StringViewArray>>()?))
     }
 
     /// Unlike [`Self::get_array`], doesn't repeat a constant for every row.
@@ -268,6 +322,12 @@ impl Arguments<'_> {
     fn finish<T: ArrowPrimitiveType>(&self, results: PrimitiveArray<T>) -> Result<ArrayRef> {
         Ok(Arc::new(results.with_data_type(self.return_type.clone())))
     }
+}
+
+/// Returns the values of `row`, unless one is NULL.
+fn get_row<const N: usize>(columns: &[StringViewArray; N], row: usize) -> Option<[&str; N]> {
+    let is_valid = columns.iter().all(|column| column.is_valid(row));
+    is_valid.then(|| columns.each_ref().map(|column| column.value(row)))
 }
 
 fn create_range_error(type_name: &str) -> DataFusionError {

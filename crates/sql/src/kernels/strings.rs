@@ -1,4 +1,4 @@
-//! `format`, the quoting functions, and the escapes of `regexp_replace`.
+//! `format`, the quoting functions, the escapes of `LIKE`, and the lines of `encode`.
 
 use std::collections::HashSet;
 use std::fmt::Write;
@@ -6,6 +6,7 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayRef, StringViewArray, StringViewBuilder};
 use datafusion::common::{DataFusionError, Result};
+use itertools::Itertools;
 use shoal_core::ErrorKind;
 
 use super::text::format_each;
@@ -20,9 +21,24 @@ pub(crate) const QUOTE_IDENTIFIER: Kernel =
 /// `(text) -> text`.
 pub(crate) const QUOTE_LITERAL: Kernel =
     Kernel::new("pg.quote_literal", |it| format_each(&it.get_texts(0)?, write_literal));
-/// `(text) -> text`: from PostgreSQL's syntax for a replacement to that of the `regex` crate.
-pub(crate) const TRANSLATE_REPLACEMENT: Kernel =
-    Kernel::new("pg.translate_replacement", |it| format_each(&it.get_texts(0)?, write_replacement));
+/// `(pattern of LIKE, escape) -> text`: the same pattern with the backslash as its escape.
+pub(crate) const TRANSLATE_LIKE: Kernel = Kernel::new("pg.translate_like", |arguments| {
+    arguments.map_texts(|[pattern, escape]| translate_like_pattern(pattern, escape).map(Some))
+});
+/// `(text) -> text`: base64 with a newline after each full line.
+pub(crate) const WRAP_LINES: Kernel = Kernel::new("pg.wrap_lines", |arguments| {
+    format_each(&arguments.get_texts(0)?, |output, mut text| {
+        while let Some((line, rest)) = text.split_at_checked(BASE64_LINE_LENGTH) {
+            let is_padded = line.ends_with('=');
+            output.extend([line, if is_padded { "" } else { "\n" }]);
+            text = rest;
+        }
+        output.push_str(text);
+        Ok(())
+    })
+});
+
+const BASE64_LINE_LENGTH: usize = 76;
 
 /// The keywords that PostgreSQL doesn't accept as a name in every position.
 const KEYWORDS: &str = "\
@@ -64,21 +80,22 @@ fn write_literal(output: &mut String, text: &str) -> Result<()> {
     Ok(write!(output, "{prefix}'{}'", text.replace('\\', "\\\\").replace('\'', "''"))?)
 }
 
-fn write_replacement(output: &mut String, text: &str) -> Result<()> {
-    let mut characters = text.chars().peekable();
+fn translate_like_pattern(pattern: &str, escape: &str) -> Result<String> {
+    let create_error = |message| wrap_error(ErrorKind::InvalidParameter, message);
+    let escape = escape.chars().at_most_one();
+    let escape = escape.map_err(|_| create_error("the ESCAPE of LIKE must be one character"))?;
+    let (mut output, mut characters) = (String::new(), pattern.chars());
     while let Some(character) = characters.next() {
-        match character {
-            '$' => output.push_str("$$"),
-            '\\' => match characters.next_if(|next| matches!(next, '1'..='9' | '&' | '\\')) {
-                Some('&') => output.push_str("${0}"),
-                Some(digit @ '1'..='9') => write!(output, "${{{digit}}}")?,
-                // The empty reference keeps DataFusion from reading a following digit as a group.
-                _ => output.push_str("\\${none}"),
-            },
-            _ => output.push(character),
+        if Some(character) == escape {
+            let escaped = characters.next();
+            let escaped =
+                escaped.ok_or_else(|| create_error("a LIKE pattern ends with its escape"))?;
+            output.extend(['\\', escaped]);
+        } else {
+            output.extend((character == '\\').then_some('\\').into_iter().chain([character]));
         }
     }
-    Ok(())
+    Ok(output)
 }
 
 fn format_rows(arguments: &Arguments) -> Result<ArrayRef> {

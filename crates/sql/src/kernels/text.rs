@@ -8,21 +8,19 @@ use arrow::array::{
     ArrayAccessor, ArrayRef, AsArray, IntervalMonthDayNanoArray, StringViewBuilder,
     TimestampMicrosecondArray,
 };
-use arrow::compute::kernels::cast_utils::{
-    IntervalParseConfig, IntervalUnit, parse_interval_month_day_nano_config,
-};
 use arrow::datatypes::{
-    DataType, Float32Type, Float64Type, IntervalMonthDayNano as Interval, IntervalMonthDayNanoType,
-    TimestampMicrosecondType,
+    DataType, Date32Type, Float32Type, Float64Type, IntervalMonthDayNano as Interval,
+    IntervalMonthDayNanoType, Time64MicrosecondType, TimestampMicrosecondType,
 };
-use chrono::{FixedOffset, NaiveDate};
+use chrono::{Datelike, FixedOffset, NaiveDate};
 use datafusion::common::{DataFusionError, Result, internal_err};
 use shoal_core::ErrorKind;
 
 use super::calendar::{
     self, MICROS_PER_DAY, MICROS_PER_HOUR, MICROS_PER_MINUTE, MICROS_PER_SECOND, NANOS_PER_MICRO,
 };
-use super::datetime::parse_zone;
+use super::datetime::{parse_zone, resolve_abbreviation};
+use super::interval_input::parse_interval;
 use super::{Arguments, Kernel};
 use crate::error::wrap_error;
 use crate::session::{TimeZone, parse_offset_seconds};
@@ -41,7 +39,7 @@ pub(crate) const PARSE_INTERVAL: Kernel = Kernel::new("pg.parse_interval", |argu
     let intervals = texts.iter().map(|text| text.map(parse_interval).transpose());
     arguments.finish(intervals.collect::<Result<IntervalMonthDayNanoArray>>()?)
 });
-/// `(float, timestamp[tz] or interval, literal zone) -> text`.
+/// `(boolean, float, date, time, timestamp[tz] or interval, literal zone) -> text`.
 pub(crate) const FORMAT: Kernel = Kernel::new("pg.to_text", format_values);
 
 pub(super) fn create_input_error(type_name: &str, text: &str) -> DataFusionError {
@@ -78,7 +76,7 @@ fn split_timestamp_text(text: &str) -> Option<(i64, Option<TimeZone>)> {
         "" => None,
         "Z" | "z" => Some(TimeZone::UTC),
         offset if offset.starts_with(['+', '-']) => Some(parse_iso_offset(offset)?),
-        name => Some(parse_zone(name).ok()?),
+        name => Some(parse_zone(resolve_abbreviation(name)).ok()?),
     };
     Some((calendar::get_midnight(parse_date(date)?) + time, zone))
 }
@@ -104,7 +102,7 @@ fn parse_date(text: &str) -> Option<NaiveDate> {
     NaiveDate::from_ymd_opt(year, month.parse().ok()?, day.parse().ok()?)
 }
 
-fn parse_time(text: &str) -> Option<i64> {
+pub(crate) fn parse_time(text: &str) -> Option<i64> {
     let (hour, rest) = text.split_once(':')?;
     let (minute, second) = rest.split_once(':').unwrap_or((rest, "0"));
     let (hour, minute) =
@@ -114,28 +112,6 @@ fn parse_time(text: &str) -> Option<i64> {
         + i64::from(minute) * MICROS_PER_MINUTE
         + (second * MICROS_PER_SECOND as f64).round_ties_even() as i64;
     (micros <= MICROS_PER_DAY).then_some(micros)
-}
-
-/// Parses amounts with units, then an optional `[-]H:MM[:SS]`. A number alone means seconds, or
-/// days before a time.
-pub(crate) fn parse_interval(text: &str) -> Result<Interval> {
-    let create_error = || create_input_error("interval", text);
-    let parse_amounts = |amounts, default_unit| {
-        parse_interval_month_day_nano_config(amounts, IntervalParseConfig::new(default_unit))
-            .map_err(|_| create_error())
-    };
-    if !text.contains(':') {
-        return parse_amounts(text, IntervalUnit::Second);
-    }
-    let (amounts, time) = text.trim().rsplit_once(' ').unwrap_or(("0", text.trim()));
-    let (hours, rest) = time.split_once(':').ok_or_else(create_error)?;
-    let sign = if hours.starts_with('-') { -1 } else { 1 };
-    let parts = hours.parse::<i32>().ok().zip(parse_time(&format!("0:{rest}")));
-    let nanos = parts.and_then(|(hours, micros)| {
-        (i64::from(hours) * MICROS_PER_HOUR + sign * micros).checked_mul(NANOS_PER_MICRO)
-    });
-    let time = Interval::new(0, 0, nanos.ok_or_else(create_error)?);
-    parse_amounts(amounts, IntervalUnit::Day)?.checked_add(time).ok_or_else(create_error)
 }
 
 /// Parses a one-dimensional array such as `{a,"b c",NULL}`.
@@ -185,6 +161,16 @@ fn format_values(arguments: &Arguments) -> Result<ArrayRef> {
         DataType::Float64 => format_each(values.as_primitive::<Float64Type>(), |output, value| {
             write_float(output, value, f64::DIGITS)
         }),
+        DataType::Boolean => format_each(values.as_boolean(), |output, value| {
+            Ok(output.write_char(if value { 't' } else { 'f' })?)
+        }),
+        DataType::Date32 => format_each(values.as_primitive::<Date32Type>(), |output, days| {
+            let midnight = i64::from(days).saturating_mul(MICROS_PER_DAY);
+            write_date(output, midnight, |_| Ok(()))
+        }),
+        DataType::Time64(_) => {
+            format_each(values.as_primitive::<Time64MicrosecondType>(), write_clock)
+        }
         DataType::Timestamp(_, has_zone) => {
             format_each(values.as_primitive::<TimestampMicrosecondType>(), |output, value| {
                 write_timestamp(output, value, has_zone.as_ref().map(|_| &zone))
@@ -232,9 +218,24 @@ where
 fn write_timestamp(output: &mut String, value: i64, zone: Option<&TimeZone>) -> Result<()> {
     let offset = zone.map(|zone| calendar::get_offset(value, zone)).transpose()?;
     let local = calendar::add_micros(value, offset.unwrap_or(0))?;
-    write!(output, "{} ", calendar::split_timestamp(local)?.date())?;
-    write_clock(output, local.rem_euclid(MICROS_PER_DAY))?;
-    offset.map_or(Ok(()), |offset| write_offset(output, offset))
+    write_date(output, local, |output| {
+        output.push(' ');
+        write_clock(output, local.rem_euclid(MICROS_PER_DAY))?;
+        offset.map_or(Ok(()), |offset| write_offset(output, offset))
+    })
+}
+
+/// Writes the date of `local`, then calls `write_time`, then writes the era if it is BC.
+fn write_date(
+    output: &mut String,
+    local: i64,
+    write_time: impl FnOnce(&mut String) -> Result<()>,
+) -> Result<()> {
+    let date = calendar::split_timestamp(local)?.date();
+    let (is_common_era, year) = date.year_ce();
+    write!(output, "{year:04}-{:02}-{:02}", date.month(), date.day())?;
+    write_time(output)?;
+    Ok(output.write_str(if is_common_era { "" } else { " BC" })?)
 }
 
 /// Writes `+HH[:MM[:SS]]`.

@@ -1,8 +1,11 @@
-//! The aggregates that are written in terms of DataFusion's `array_agg` and `first_value`.
+//! The aggregates that are written in terms of DataFusion's.
+
+use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, Function, FunctionArgumentClause, FunctionArguments, OrderByExpr,
-    OrderByOptions, OrderBySort,
+    BinaryOperator, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr,
+    FunctionArgumentClause, FunctionArguments, JoinOperator, OrderByExpr, OrderByOptions,
+    OrderBySort, Select, TableFactor, Value, visit_expressions,
 };
 use shoal_core::Result;
 
@@ -49,6 +52,66 @@ pub(super) fn normalize_extremum(function: Function, direction: OrderBySort) -> 
         list.clauses.push(FunctionArgumentClause::OrderBy(vec![key]));
     }
     Ok(Expr::Function(first))
+}
+
+/// Trino's `count_if(condition)` counts the rows in which `nullif(condition, false)` is not NULL.
+pub(super) fn normalize_count_if(function: Function) -> Result<Expr> {
+    let [condition] = expect_arguments(&Function { over: None, ..function.clone() })?;
+    let value = create_call("nullif", [condition, Expr::value(Value::Boolean(false))]);
+    let count = create_function("count", [value]);
+    Ok(Expr::Function(Function { filter: function.filter, over: function.over, ..count }))
+}
+
+/// Drops Trino's bound on the standard error. DataFusion's sketch has one of 0.8%.
+pub(super) fn normalize_approximate_distinct(mut function: Function) -> Expr {
+    if let FunctionArguments::List(list) = &mut function.args {
+        list.args.truncate(1);
+    }
+    Expr::Function(function)
+}
+
+/// PostgreSQL removes duplicates by sorting, and queries rely on the order that results.
+pub(super) fn order_distinct_values(function: &mut Function) {
+    if let FunctionArguments::List(list) = &mut function.args
+        && list.duplicate_treatment == Some(DuplicateTreatment::Distinct)
+        && list.clauses.is_empty()
+        && function.over.is_none()
+        && let Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(value))) = list.args.first()
+    {
+        let key = OrderByExpr {
+            expr: value.clone(),
+            options: OrderByOptions::default(),
+            with_fill: None,
+        };
+        list.clauses.push(FunctionArgumentClause::OrderBy(vec![key]));
+    }
+}
+
+/// DataFusion reads `count(t.*)` as `count(*)`, which also counts the rows that an outer join pads.
+pub(super) fn check_row_counts(select: &Select) -> Result<()> {
+    let has_outer_join = select.from.iter().any(|from| {
+        matches!(from.relation, TableFactor::NestedJoin { .. })
+            || from.joins.iter().any(|join| {
+                use JoinOperator::{CrossJoin, Inner, Join};
+                !matches!(join.join_operator, Join(_) | Inner(_) | CrossJoin(_))
+                    || matches!(join.relation, TableFactor::NestedJoin { .. })
+            })
+    });
+    let find_row_argument = |expr: &Expr| match expr {
+        Expr::Function(Function { args: FunctionArguments::List(list), .. })
+            if matches!(
+                list.args[..],
+                [FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(_))]
+            ) =>
+        {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    };
+    if has_outer_join && visit_expressions(select, find_row_argument).is_break() {
+        return Err(create_unsupported_error("count(table.*) above an outer join"));
+    }
+    Ok(())
 }
 
 fn expect_arguments<const N: usize>(function: &Function) -> Result<[Expr; N]> {

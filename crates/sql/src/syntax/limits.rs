@@ -13,6 +13,7 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use shoal_core::{Error, ErrorKind, Result};
 
+use super::macros::is_copying_macro;
 use super::{break_on_error, fold_object_name};
 
 /// The longest SQL text, in bytes.
@@ -161,12 +162,12 @@ fn count_levels(expr: &Expr) -> usize {
         Expr::Function(call) => {
             matches!(
                 fold_object_name(&call.name).pop().as_deref(),
-                Some("avg" | "max_by" | "min_by" | "nullif" | "row")
+                Some("avg" | "max_by" | "min_by" | "nullif" | "regr_r2" | "row")
             )
         }
         _ => false,
     };
-    if is_copying { MAX_NESTING_DEPTH / 8 } else { 1 }
+    if is_copying || is_copying_macro(expr) { MAX_NESTING_DEPTH / 8 } else { 1 }
 }
 
 fn count_set_operands(body: &SetExpr) -> usize {

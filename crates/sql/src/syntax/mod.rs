@@ -9,11 +9,13 @@ mod ctes;
 mod cursors;
 mod joins;
 mod limits;
+mod macros;
 mod normalize;
 mod relations;
 mod rows;
 mod sort_keys;
 mod time_travel;
+mod tokens;
 
 use std::collections::HashMap;
 use std::ops::ControlFlow;
@@ -62,7 +64,8 @@ fn parse_statement(tokens: &[TokenWithSpan], text: &str) -> Result<Statement> {
         return fetch;
     }
     limits::check_bracket_depth(tokens)?;
-    let mut parser = create_parser(time_travel::rewrite_clauses(tokens)?);
+    let tokens = tokens::rewrite_tokens(tokens)?;
+    let mut parser = create_parser(time_travel::rewrite_clauses(&tokens)?);
     let statement = parser.parse_statement().map_err(convert_parser_error)?;
     parser.expect_token(&Token::EOF).map_err(convert_parser_error)?;
     commands::convert_statement(statement, text)

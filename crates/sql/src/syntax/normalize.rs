@@ -10,13 +10,14 @@ use std::sync::LazyLock;
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, CastKind, CharacterLength, DataType, ExactNumberInfo, Expr, Function,
     FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident, LimitClause,
-    OrderBySort, Select, SelectItem, SetExpr, TableFactor, UnaryOperator, Value, VisitMut,
-    VisitorMut,
+    NamedWindowDefinition, NamedWindowExpr, OrderBySort, Select, SelectItem, SetExpr, TableFactor,
+    UnaryOperator, Value, VisitMut, VisitorMut, WindowFrameBound, WindowSpec, WindowType,
 };
 use datafusion::sql::sqlparser::parser::Parser;
 use shoal_core::{Error, Result};
 
 use super::joins::{has_marked_join, mark_merging_joins, mark_unqualified_names};
+use super::macros::expand_macro;
 use super::{
     DIALECT, aggregates, break_on_error, create_unsupported_error, fold_identifier,
     fold_object_name, rows,
@@ -25,6 +26,10 @@ use crate::binder::markers;
 
 /// The collations that order text by code point, as Shoal does.
 const COLLATIONS: [&str; 4] = ["default", "C", "POSIX", "ucs_basic"];
+
+/// The names that DataFusion has for functions of PostgreSQL and Trino.
+const SYNONYMS: [(&str, &str); 4] =
+    [("arbitrary", "any_value"), ("every", "bool_and"), ("sign", "signum"), ("variance", "var")];
 
 static MARKED_QUERY: LazyLock<ast::Query> = LazyLock::new(|| {
     let sql = format!("SELECT * FROM (SELECT 1) AS \"{}\"", markers::UNIFY);
@@ -36,8 +41,15 @@ pub(crate) fn normalize_tree(tree: &mut impl VisitMut) -> Result<()> {
     tree.visit(&mut Normalizer::default()).break_value().map_or(Ok(()), Err)
 }
 
+/// Normalises the body of a macro, in which no name is that of a macro.
+pub(super) fn normalize_definition(body: &mut Expr) -> Result<()> {
+    let mut normalizer = Normalizer { is_in_definition: true, ..Normalizer::default() };
+    body.visit(&mut normalizer).break_value().map_or(Ok(()), Err)
+}
+
 #[derive(Default)]
 struct Normalizer {
+    is_in_definition: bool,
     merging_join_count: usize,
 }
 
@@ -75,10 +87,15 @@ impl VisitorMut for Normalizer {
                 *expr = create_call(markers::BIND, [take_expr(expr)]);
             }
         }
+        for NamedWindowDefinition(_, definition) in &mut select.named_window {
+            if let NamedWindowExpr::WindowSpec(window) = definition {
+                restore_frame_offsets(window);
+            }
+        }
         let mark = |from| mark_merging_joins(from, &mut self.merging_join_count);
         select.from = mem::take(&mut select.from).into_iter().map(mark).collect();
         mark_unqualified_names(select);
-        ControlFlow::Continue(())
+        break_on_error(aggregates::check_row_counts(select))
     }
 
     fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
@@ -105,7 +122,9 @@ impl VisitorMut for Normalizer {
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
-        break_on_error(normalize_expr(take_expr(expr)).map(|normalized| *expr = normalized))
+        let expansion = if self.is_in_definition { None } else { expand_macro(expr).transpose() };
+        let normalized = expansion.unwrap_or_else(|| normalize_expr(take_expr(expr)));
+        break_on_error(normalized.map(|normalized| *expr = normalized))
     }
 }
 
@@ -193,12 +212,17 @@ fn normalize_expr(expr: Expr) -> Result<Expr> {
         {
             create_call("current_schema", [])
         }
-        // DataFusion doesn't parse a time of day in an interval.
-        Expr::Interval(ast::Interval { value, leading_field: None, .. })
-            if value.to_string().contains(':') =>
-        {
-            normalize_cast(*value, DataType::Interval { fields: None, precision: None })
+        Expr::Like { negated, any, expr, pattern, escape_char: Some(escape) } => {
+            let pattern = Box::new(create_call("$translate_like", [*pattern, *escape]));
+            Expr::Like { negated, any, expr, pattern, escape_char: None }
         }
+        Expr::ILike { negated, any, expr, pattern, escape_char: Some(escape) } => {
+            let pattern = Box::new(create_call("$translate_like", [*pattern, *escape]));
+            Expr::ILike { negated, any, expr, pattern, escape_char: None }
+        }
+        Expr::Interval(interval) => normalize_interval(interval)?,
+        // DataFusion would resolve the elements without the outer query's columns.
+        Expr::Array(array) if !array.elem.is_empty() => create_call("make_array", array.elem),
         Expr::TypedString(literal) => normalize_cast(Expr::Value(literal.value), literal.data_type),
         Expr::Cast {
             kind: CastKind::Cast | CastKind::DoubleColon,
@@ -269,11 +293,54 @@ fn get_marked_subquery(expr: &Expr) -> Option<Box<Expr>> {
     }
 }
 
+/// A unit after the literal also truncates the value, so it is accepted only after a whole number.
+fn normalize_interval(interval: ast::Interval) -> Result<Expr> {
+    let description = format!("the unit in {interval}");
+    let text = match (&interval.leading_field, &interval.last_field) {
+        (None, _) => *interval.value,
+        (Some(unit), None) => {
+            let amount = interval.value.to_string();
+            let amount = amount.trim_matches(['\'', ' ']);
+            let is_seconds = unit.to_string().starts_with("SECOND");
+            if amount.parse::<i64>().is_err() && !(is_seconds && amount.parse::<f64>().is_ok()) {
+                return Err(create_unsupported_error(&description));
+            }
+            create_string(format!("{amount} {unit}"))
+        }
+        _ => return Err(create_unsupported_error(&description)),
+    };
+    Ok(normalize_cast(text, DataType::Interval { fields: None, precision: None }))
+}
+
+/// DataFusion accepts only a literal as the offset of a frame, so this undoes [`normalize_interval`].
+fn restore_frame_offsets(window: &mut WindowSpec) {
+    let Some(frame) = &mut window.window_frame else { return };
+    for bound in std::iter::once(&mut frame.start_bound).chain(&mut frame.end_bound) {
+        if let WindowFrameBound::Preceding(Some(offset)) | WindowFrameBound::Following(Some(offset)) =
+            bound
+            && let Expr::Function(call) = &**offset
+            && let Some([Expr::Cast { expr, data_type: DataType::Interval { .. }, .. }]) =
+                list_plain_arguments(call).as_deref()
+        {
+            **offset = Expr::Interval(ast::Interval {
+                value: expr.clone(),
+                leading_field: None,
+                leading_precision: None,
+                last_field: None,
+                fractional_seconds_precision: None,
+            });
+        }
+    }
+}
+
 fn normalize_cast(operand: Expr, data_type: DataType) -> Expr {
     let fixed_length = get_fixed_length(&data_type);
     let max_length = match &data_type {
         DataType::Numeric(ExactNumberInfo::None) | DataType::Decimal(ExactNumberInfo::None) => {
             return create_call(markers::NUMERIC, [operand]);
+        }
+        DataType::JSON => {
+            return create_call("$json_validate", [normalize_cast(operand, DataType::Text)]);
         }
         DataType::Varchar(Some(CharacterLength::IntegerLength { length, .. }))
         | DataType::CharacterVarying(Some(CharacterLength::IntegerLength { length, .. })) => {
@@ -320,17 +387,30 @@ fn normalize_function(mut function: Function) -> Result<Expr> {
         parts.remove(0);
         function.name.0.remove(0);
     }
-    match parts.join(".").as_str() {
-        "avg" | "lag" | "lead" | "max" | "min" | "sum" => {
-            Ok(create_call(markers::BIND, [Expr::Function(function)]))
-        }
+    if let Some(WindowType::WindowSpec(window)) = &mut function.over {
+        restore_frame_offsets(window);
+    }
+    let name = parts.join(".");
+    if let Some((_, new_name)) = SYNONYMS.iter().find(|(synonym, _)| *synonym == name) {
+        return normalize_function(Function { name: Ident::new(*new_name).into(), ..function });
+    }
+    if matches!(name.as_str(), "array_agg" | "string_agg") {
+        aggregates::order_distinct_values(&mut function);
+    }
+    match name.as_str() {
+        "array" => match function.args {
+            FunctionArguments::Subquery(query) => {
+                Ok(create_call(markers::ARRAY, [Expr::Subquery(query)]))
+            }
+            _ => Ok(Expr::Function(function)),
+        },
         // DataFusion's own can't remove a row from a moving frame.
         name @ ("bool_and" | "bool_or") if function.over.is_some() => {
             let name = Ident::new(if name == "bool_and" { "min" } else { "max" }).into();
-            Ok(Expr::Function(Function { name, ..function }))
+            normalize_function(Function { name, ..function })
         }
-        "sign" => Ok(Expr::Function(Function { name: Ident::new("signum").into(), ..function })),
-        "variance" => Ok(Expr::Function(Function { name: Ident::new("var").into(), ..function })),
+        "approx_distinct" => Ok(aggregates::normalize_approximate_distinct(function)),
+        "count_if" => aggregates::normalize_count_if(function),
         "approx_percentile" => aggregates::normalize_approximate_percentile(function),
         "max_by" => aggregates::normalize_extremum(function, OrderBySort::Desc),
         "min_by" => aggregates::normalize_extremum(function, OrderBySort::Asc),
@@ -339,6 +419,11 @@ fn normalize_function(mut function: Function) -> Result<Expr> {
         }
         "percentile_disc" => {
             aggregates::normalize_percentile(function, markers::PERCENTILE_DISCRETE)
+        }
+        _ if function.over.is_some()
+            || matches!(name.as_str(), "avg" | "max" | "min" | "regr_r2" | "sum") =>
+        {
+            Ok(create_call(markers::BIND, [Expr::Function(function)]))
         }
         _ => Ok(Expr::Function(function)),
     }

@@ -1,18 +1,22 @@
 //! Finds the tables that a query reads, and refuses every clause that would write or lock.
 
 use std::collections::VecDeque;
+use std::mem;
 use std::ops::ControlFlow;
 
 use datafusion::common::TableReference;
 use datafusion::sql::sqlparser::ast::{
-    self, Ident, ObjectName, Select, TableAlias, TableFactor, VisitMut, VisitorMut,
+    self, Expr, FunctionArg, FunctionArgExpr, Ident, ObjectName, Select, TableAlias, TableFactor,
+    TableFunctionArgs, VisitMut, VisitorMut, visit_expressions,
 };
 use shoal_core::{Error, ErrorKind, Result};
 
 use super::commands::create_read_only_error;
+use super::normalize::{create_call, create_number};
 use super::{
     break_on_error, create_unsupported_error, fold_identifier, fold_object_name, time_travel,
 };
+use crate::binder::markers;
 use crate::tables::TableMention;
 
 /// The table functions that compute their rows from their arguments.
@@ -40,14 +44,11 @@ struct CteScope {
 
 impl TableCollector {
     fn visit_factor(&mut self, factor: &mut TableFactor) -> Result<()> {
+        convert_to_unnest(factor);
         match factor {
             TableFactor::Table { sample: Some(_), .. }
             | TableFactor::Derived { sample: Some(_), .. } => {
                 Err(create_unsupported_error("TABLESAMPLE"))
-            }
-            TableFactor::Table { with_ordinality: true, .. }
-            | TableFactor::Function { with_ordinality: true, .. } => {
-                Err(create_unsupported_error("WITH ORDINALITY"))
             }
             TableFactor::Table { name, alias, args, .. } => {
                 let version = args.as_ref().and_then(|args| time_travel::decode_clause(&args.args));
@@ -73,8 +74,14 @@ impl TableCollector {
                 Ok(())
             }
             TableFactor::Function { name, alias, .. } => check_table_function(name, alias),
-            TableFactor::UNNEST { alias, array_exprs, .. } if array_exprs.len() == 1 => {
-                check_table_function(&mut Ident::new("unnest").into(), alias)
+            TableFactor::UNNEST { alias, array_exprs, with_ordinality, .. } => {
+                if array_exprs.len() == 1 {
+                    check_table_function(&mut Ident::new("unnest").into(), alias)?;
+                }
+                if mem::take(with_ordinality) {
+                    add_ordinality(array_exprs, alias);
+                }
+                Ok(())
             }
             _ => Ok(()),
         }
@@ -125,6 +132,59 @@ impl VisitorMut for TableCollector {
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
         break_on_error(self.visit_factor(factor))
     }
+}
+
+/// Rewrites a call of `unnest`, or of `generate_series` over columns or with `ORDINALITY`, to the
+/// form that DataFusion evaluates for each row.
+fn convert_to_unnest(factor: &mut TableFactor) {
+    let (TableFactor::Table {
+        name,
+        args: Some(TableFunctionArgs { args, .. }),
+        alias,
+        with_ordinality,
+        ..
+    }
+    | TableFactor::Function { name, args, alias, with_ordinality, .. }) = factor
+    else {
+        return;
+    };
+    let arguments = args.iter().map(|argument| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr.clone()),
+        _ => None,
+    });
+    let Some(mut array_exprs) = arguments.collect::<Option<Vec<_>>>() else { return };
+    let is_variable = |expr: &Expr| match expr {
+        Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Subquery(_) => {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    };
+    let function = fold_object_name(name).pop().unwrap_or_default();
+    match function.as_str() {
+        "unnest" => {}
+        "generate_series"
+            if *with_ordinality || visit_expressions(&array_exprs, is_variable).is_break() =>
+        {
+            array_exprs = vec![create_call(markers::SERIES, array_exprs)];
+        }
+        _ => return,
+    }
+    *factor = TableFactor::UNNEST {
+        alias: alias.take().or_else(|| Some(create_alias(&function))),
+        array_exprs,
+        with_offset: false,
+        with_offset_alias: None,
+        with_ordinality: *with_ordinality,
+    };
+}
+
+/// Appends an array of the positions in the longest of `arrays`.
+fn add_ordinality(arrays: &mut Vec<Expr>, alias: &mut Option<TableAlias>) {
+    if let Some(alias) = alias.as_mut().filter(|alias| alias.columns.len() == arrays.len()) {
+        alias.columns.push(ast::TableAliasColumnDef::from_name("ordinality"));
+    }
+    let lengths = arrays.iter().map(|array| create_call("list_length", [array.clone()]));
+    arrays.push(create_call(markers::SERIES, [create_number(1), create_call("greatest", lengths)]));
 }
 
 /// Parses `[[<database>.]<namespace>.]<table>`. There is one database, under any name.

@@ -35,6 +35,13 @@ pub(super) fn format_timestamps(arguments: &Arguments) -> Result<ArrayRef> {
             match item {
                 Item::Literal(character) => text.push(*character),
                 Item::Keyword(Keyword { name: "OF", .. }) => write_offset(&mut text, offset)?,
+                Item::Keyword(Keyword { name: "TZH", .. }) => {
+                    let sign = if offset < 0 { '-' } else { '+' };
+                    write!(text, "{sign}{:02}", offset.abs() / calendar::MICROS_PER_HOUR)?;
+                }
+                Item::Keyword(Keyword { name: "TZM", .. }) => {
+                    write!(text, "{:02}", offset.abs() / calendar::MICROS_PER_MINUTE % 60)?;
+                }
                 Item::Keyword(Keyword { name: "TZ", case, .. }) => {
                     write_word(&mut text, &get_zone_abbreviation(utc, zone)?, *case);
                 }

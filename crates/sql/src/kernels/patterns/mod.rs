@@ -1,5 +1,6 @@
 //! The template patterns of `to_char`, `to_timestamp` and `to_date`.
 
+mod foreign;
 mod format;
 mod numbers;
 mod parse;
@@ -16,6 +17,14 @@ pub(crate) const FORMAT: Kernel = Kernel::new("pg.to_char", format::format_times
 pub(crate) const FORMAT_NUMBER: Kernel = Kernel::new("pg.number_to_char", numbers::format_numbers);
 /// `(text, pattern, literal zone) -> timestamp[tz]`.
 pub(crate) const PARSE: Kernel = Kernel::new("pg.to_timestamp", parse::parse_timestamps);
+/// `(MySQL's pattern) -> pattern`.
+pub(crate) const TRANSLATE_MYSQL: Kernel = Kernel::new("pg.translate_mysql_pattern", |arguments| {
+    arguments.map_texts(|[pattern]| foreign::translate_mysql_pattern(pattern).map(Some))
+});
+/// `(Joda-Time's pattern) -> pattern`.
+pub(crate) const TRANSLATE_JODA: Kernel = Kernel::new("pg.translate_joda_pattern", |arguments| {
+    arguments.map_texts(|[pattern]| foreign::translate_joda_pattern(pattern).map(Some))
+});
 
 /// All of PostgreSQL's keywords, each before its own prefixes. One that isn't implemented must
 /// still be recognised, or it would be copied as text.

@@ -1,0 +1,97 @@
+//! Arrays that are made from a subquery or a series, and the order of arrays and rows.
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::common::{Result, ScalarValue};
+use datafusion::functions_aggregate::expr_fn::array_agg;
+use datafusion::logical_expr::{Expr, LogicalPlanBuilder, Operator, Subquery, lit};
+use shoal_core::ErrorKind;
+
+use super::relations::list_columns;
+use super::types::{Category, INTERVAL, Operand, create_timestamptz_type, find_common_type};
+use super::{Binder, call_builtin, create_signature_error};
+use crate::error::wrap_error;
+use crate::kernels::{lists, series};
+
+impl Binder {
+    /// Binds `generate_series` as an array.
+    pub(super) fn bind_series_array(
+        &self,
+        start: Operand,
+        stop: Operand,
+        step: Option<Operand>,
+    ) -> Result<Expr> {
+        let integer_step = step.iter().filter(|step| step.get_category().is_number());
+        let common = find_common_type([&start, &stop].into_iter().chain(integer_step));
+        let common = common.unwrap_or(DataType::Int32);
+        let (element_type, step_type, zone) = match Category::from_type(&common) {
+            Category::Integer => (common.clone(), common, lit("UTC")),
+            Category::Timestamp if step.is_some() => (common, INTERVAL, lit("UTC")),
+            Category::Date | Category::TimestampTz if step.is_some() => {
+                (create_timestamptz_type(), INTERVAL, self.get_zone_literal())
+            }
+            _ => return Err(create_signature_error("generate_series", [&start, &stop])),
+        };
+        let step = self.convert(step.unwrap_or(Operand::from_value(1.into())), &step_type)?;
+        let (start, stop) =
+            (self.convert(start, &element_type)?, self.convert(stop, &element_type)?);
+        series::GENERATE.call([start, stop, step, zone], &DataType::new_list(element_type, true))
+    }
+
+    /// Gives a string literal or NULL the type of `other`.
+    pub(super) fn convert_like(&self, value: Operand, other: &Operand) -> Result<Operand> {
+        if value.is_untyped() {
+            self.convert_operand(value, other.data_type.clone())
+        } else {
+            Ok(value)
+        }
+    }
+
+    /// Arrow puts a NULL element or field first, and PostgreSQL puts it last.
+    pub(super) fn bind_nested_inequality(
+        &self,
+        left: Operand,
+        operator: Operator,
+        right: Operand,
+    ) -> Result<Expr> {
+        let mut arguments = self.unify_for_comparison(vec![left, right])?;
+        arguments.push(lit(operator.to_string()));
+        lists::COMPARE_NESTED.call(arguments, &DataType::Boolean)
+    }
+}
+
+/// Binds `ARRAY(subquery)`.
+pub(super) fn bind_array_subquery(subquery: Subquery) -> Result<Expr> {
+    let (rows, element_type) = collect_rows(subquery)?;
+    let empty = ScalarValue::List(ScalarValue::new_list_nullable(&[], &element_type));
+    Ok(call_builtin("coalesce", vec![rows, lit(empty)]))
+}
+
+/// Returns a scalar subquery for the list of the rows of `subquery`, and the type of a row.
+pub(super) fn collect_rows(mut subquery: Subquery) -> Result<(Expr, DataType)> {
+    let plan = Arc::clone(&subquery.subquery);
+    let [field] = &plan.schema().fields()[..] else {
+        return Err(wrap_error(ErrorKind::Syntax, "the subquery must return only one column"));
+    };
+    let rows = array_agg(list_columns(&plan).remove(0)).alias("rows");
+    let builder = LogicalPlanBuilder::from(Arc::clone(&plan));
+    subquery.subquery = Arc::new(builder.aggregate(Vec::<Expr>::new(), [rows])?.build()?);
+    Ok((Expr::ScalarSubquery(subquery), field.data_type().clone()))
+}
+
+/// Refuses to compare values that hold intervals, which Arrow would compare field by field.
+pub(super) fn refuse_nested_intervals(data_type: &DataType) -> Result<()> {
+    let fields = match data_type {
+        DataType::List(field) => std::slice::from_ref(field),
+        DataType::Struct(fields) => fields,
+        _ => &[],
+    };
+    fields.iter().try_for_each(|field| match field.data_type() {
+        &INTERVAL => {
+            let message = "comparing arrays or rows that hold intervals is not supported";
+            Err(wrap_error(ErrorKind::Unsupported, message))
+        }
+        other => refuse_nested_intervals(other),
+    })
+}

@@ -1,0 +1,113 @@
+//! The arguments of the functions that DataFusion defines.
+
+use arrow::datatypes::DataType;
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::{Expr, Operator, cast, lit, when};
+use shoal_core::ErrorKind;
+
+use super::keys::select_interval;
+use super::types::{Category, INTERVAL, Operand, TEXT, create_decimal_type, find_common_type};
+use super::{Binder, call_builtin, evaluate_constant};
+use crate::error::wrap_error;
+use crate::kernels::{floats, numeric, strings};
+
+/// The functions whose arguments or results [`Binder::bind_builtin`] converts.
+pub(super) const ADAPTED_FUNCTIONS: &str = "acos acosh array_to_string asin atan atanh cbrt \
+    coalesce concat concat_ws cos cosh cot date_bin degrees encode greatest least ln log10 log2 \
+    make_array nullif radians round sha224 sha256 sha384 sha512 signum sin sinh sqrt tan tanh to_hex";
+
+impl Binder {
+    pub(super) fn bind_builtin(&self, name: &str, mut operands: Vec<Operand>) -> Result<Expr> {
+        let common = find_common_type(&operands);
+        let arguments = match (name, &mut operands[..]) {
+            ("greatest" | "least", _) if common == Some(INTERVAL) => {
+                return select_interval(self.unify(operands)?, |it| call_builtin(name, it));
+            }
+            ("greatest" | "least", _) if common.as_ref().is_some_and(DataType::is_nested) => {
+                let message = format!("{name} of arrays or rows is not supported");
+                return Err(wrap_error(ErrorKind::Unsupported, message));
+            }
+            // DataFusion compares the bits of these.
+            ("nullif", [value, other])
+                if common.as_ref().is_some_and(|it| *it == INTERVAL || it.is_floating()) =>
+            {
+                let is_equal = self.bind_comparison(value.clone(), Operator::Eq, other.clone())?;
+                let value = self.unify(operands)?.remove(0);
+                return when(is_equal, lit(ScalarValue::Null)).otherwise(value);
+            }
+            ("coalesce" | "greatest" | "least" | "make_array" | "nullif", _) => {
+                self.unify(operands)?
+            }
+            ("concat" | "concat_ws", _) => {
+                let texts = operands.into_iter().map(|it| self.convert_to_output_text(it));
+                texts.collect::<Result<_>>()?
+            }
+            ("array_to_string", [array, ..]) => {
+                *array = self.convert_to_output_texts(array.clone())?;
+                list_exprs(operands)
+            }
+            ("date_bin", _) => self.convert_date_bin_arguments(operands)?,
+            ("encode", [value, format]) if format.get_text() == Some("base64") => {
+                let bytes = self.convert(value.clone(), &DataType::Binary)?;
+                let text = call_builtin(name, vec![bytes, lit("base64pad")]);
+                return strings::WRAP_LINES.call([text], &TEXT);
+            }
+            ("encode" | "sha224" | "sha256" | "sha384" | "sha512", [value, ..]) => {
+                if value.is_untyped() {
+                    *value = self.convert_operand(value.clone(), DataType::Binary)?;
+                }
+                list_exprs(operands)
+            }
+            ("round", [value]) if value.get_category() != Category::Decimal => {
+                return self.call_on_floats(numeric::ROUND_TO_EVEN, [value.clone()]);
+            }
+            ("round", [value, scale]) if value.get_category() != Category::Float => {
+                return self.bind_round(value.clone(), scale.clone());
+            }
+            ("signum", [value]) if value.get_category() == Category::Decimal => {
+                return Ok(cast(
+                    call_builtin(name, list_exprs(operands)),
+                    DataType::Decimal128(1, 0),
+                ));
+            }
+            ("to_hex", [value]) if value.data_type == DataType::Int32 => {
+                vec![cast(value.expr.clone(), DataType::Int64) & lit(i64::from(u32::MAX))]
+            }
+            ("round" | "signum" | "to_hex", _) => list_exprs(operands),
+            ("ln" | "log10" | "log2", [value]) => {
+                vec![self.call_on_floats(floats::EXPECT_POSITIVE, [value.clone()])?]
+            }
+            // DataFusion computes the others in the argument's type, and gives NaN outside their domain.
+            (_, [value]) => {
+                let value = self.convert(value.clone(), &DataType::Float64)?;
+                match floats::get_domain_limits(name) {
+                    Some((low, high)) => {
+                        let arguments = [value, lit(low), lit(high)];
+                        vec![floats::EXPECT_BETWEEN.call(arguments, &DataType::Float64)?]
+                    }
+                    None => vec![value],
+                }
+            }
+            _ => list_exprs(operands),
+        };
+        Ok(call_builtin(name, arguments))
+    }
+
+    /// The result has `scale` fractional digits even if `value` has fewer.
+    fn bind_round(&self, value: Operand, scale: Operand) -> Result<Expr> {
+        let value = self.convert_to_decimal(value)?;
+        let scale = self.convert(scale, &DataType::Int32)?;
+        match evaluate_constant(&scale)? {
+            Some(ScalarValue::Int32(Some(scale @ ..=18)))
+                if scale > numeric::get_scale(&value.data_type).into() =>
+            {
+                self.bind_cast(value, &create_decimal_type(scale as i8))
+            }
+            _ => Ok(call_builtin("round", vec![value.expr, scale])),
+        }
+    }
+}
+
+fn list_exprs(operands: Vec<Operand>) -> Vec<Expr> {
+    operands.into_iter().map(|operand| operand.expr).collect()
+}

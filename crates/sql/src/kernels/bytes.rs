@@ -1,0 +1,61 @@
+//! The text forms of `bytea` and `uuid`.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, BinaryArray};
+use arrow::compute::cast;
+use arrow::datatypes::DataType;
+use datafusion::common::Result;
+use uuid::Uuid;
+
+use super::text::{create_input_error, format_each};
+use super::{Arguments, Kernel};
+
+pub(crate) const UUID: DataType = DataType::FixedSizeBinary(16);
+
+/// `(text) -> bytea or uuid`.
+pub(crate) const PARSE: Kernel = Kernel::new("pg.parse_bytes", parse_values);
+/// `(bytea or uuid) -> text`.
+pub(crate) const FORMAT: Kernel = Kernel::new("pg.format_bytes", |arguments| {
+    let values = arguments.get_array(0)?;
+    let is_uuid = *values.data_type() == UUID;
+    format_each(cast(&values, &DataType::Binary)?.as_binary::<i32>(), |output, bytes| {
+        match Uuid::from_slice(bytes).ok().filter(|_| is_uuid) {
+            Some(uuid) => output.push_str(&uuid.to_string()),
+            None => output.extend(["\\x", &hex::encode(bytes)]),
+        }
+        Ok(())
+    })
+});
+
+fn parse_values(arguments: &Arguments) -> Result<ArrayRef> {
+    let (texts, target) = (arguments.get_texts(0)?, arguments.return_type);
+    let values = texts.iter().map(|text| text.map(|text| parse_bytes(text, target)).transpose());
+    let values: ArrayRef = Arc::new(values.collect::<Result<BinaryArray>>()?);
+    Ok(cast(&values, target)?)
+}
+
+pub(crate) fn parse_bytes(text: &str, target: &DataType) -> Result<Vec<u8>> {
+    if *target == UUID {
+        let uuid = Uuid::try_parse(text).map_err(|_| create_input_error("uuid", text))?;
+        return Ok(uuid.into());
+    }
+    let bytes = match text.strip_prefix("\\x") {
+        Some(digits) => hex::decode(digits.split_whitespace().collect::<String>()).ok(),
+        None => parse_escapes(text),
+    };
+    bytes.ok_or_else(|| create_input_error("bytea", text))
+}
+
+/// A backslash precedes another one, or three octal digits.
+fn parse_escapes(mut text: &str) -> Option<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(text.len());
+    while let Some((plain, rest)) = text.split_once('\\') {
+        let length = if rest.starts_with('\\') { 1 } else { 3 };
+        let byte = if length == 1 { b'\\' } else { u8::from_str_radix(rest.get(..3)?, 8).ok()? };
+        bytes.extend(plain.bytes().chain([byte]));
+        text = &rest[length..];
+    }
+    bytes.extend(text.bytes());
+    Some(bytes)
+}

@@ -1,0 +1,71 @@
+//! The text input of intervals.
+
+use arrow::datatypes::IntervalMonthDayNano as Interval;
+use datafusion::common::Result;
+
+use super::calendar::{Field, MICROS_PER_DAY, MICROS_PER_HOUR, NANOS_PER_MICRO};
+use super::text::{create_input_error, parse_time};
+
+/// Parses amounts with units and an optional `[-]H:MM[:SS]`, then an optional `ago`. A number
+/// alone means seconds, or days before a time.
+pub(crate) fn parse_interval(text: &str) -> Result<Interval> {
+    parse_parts(&text.to_ascii_lowercase()).ok_or_else(|| create_input_error("interval", text))
+}
+
+fn parse_parts(text: &str) -> Option<Interval> {
+    let text = text.trim().trim_start_matches('@').trim_start();
+    if let Some(text) = text.strip_suffix(" ago") {
+        return parse_parts(text)?.checked_neg();
+    }
+    let (mut total, mut rest) = (Interval::ZERO, Some(text).filter(|text| !text.is_empty())?);
+    while !rest.is_empty() {
+        let amount = take_while(&mut rest, |it| matches!(it, '0'..='9' | '.' | ':' | '+' | '-'));
+        let part = match take_while(&mut rest, |it| it.is_ascii_alphabetic()) {
+            "" if amount.contains(':') => parse_clock(amount)?,
+            "" if rest.is_empty() => scale_unit(amount, "second")?,
+            "" if rest.contains(':') => scale_unit(amount, "day")?,
+            unit => scale_unit(amount, unit)?,
+        };
+        total = total.checked_add(part)?;
+    }
+    Some(total)
+}
+
+/// Removes the characters that satisfy `predicate`, and the spaces after them.
+fn take_while<'a>(text: &mut &'a str, predicate: impl Fn(char) -> bool) -> &'a str {
+    let (taken, rest) = text.split_at(text.find(|it| !predicate(it)).unwrap_or(text.len()));
+    *text = rest.trim_start();
+    taken
+}
+
+fn parse_clock(text: &str) -> Option<Interval> {
+    let (hours, rest) = text.split_once(':')?;
+    let micros = parse_time(&format!("0:{rest}"))?;
+    let sign = if hours.starts_with('-') { -1 } else { 1 };
+    let micros = i64::from(hours.parse::<i32>().ok()?) * MICROS_PER_HOUR + sign * micros;
+    Some(Interval::new(0, 0, micros.checked_mul(NANOS_PER_MICRO)?))
+}
+
+/// The fraction of a year is rounded to months. That of any other unit spills into days and time.
+fn scale_unit(amount: &str, unit: &str) -> Option<Interval> {
+    let field = Field::parse(unit).or_else(|_| Field::parse(unit.trim_end_matches('s'))).ok()?;
+    let unit = field.get_interval("an interval").ok()?;
+    let (whole, _) = amount.split_once('.').unwrap_or((amount, ""));
+    let count: i64 = if matches!(whole, "" | "+" | "-") { 0 } else { whole.parse().ok()? };
+    let fraction = amount.parse::<f64>().ok()?.fract();
+
+    let (months, fraction_days) = match unit.months {
+        0 => (0.0, fraction * f64::from(unit.days)),
+        1 => (0.0, fraction * 30.0),
+        _ => ((fraction * f64::from(unit.months)).round_ties_even(), 0.0),
+    };
+    let micros = fraction_days.fract() * MICROS_PER_DAY as f64
+        + fraction * (unit.nanoseconds / NANOS_PER_MICRO) as f64;
+    let combine = |size: i64, extra: f64| count.checked_mul(size)?.checked_add(extra as i64);
+    Some(Interval::new(
+        combine(unit.months.into(), months)?.try_into().ok()?,
+        combine(unit.days.into(), fraction_days)?.try_into().ok()?,
+        combine(unit.nanoseconds / NANOS_PER_MICRO, micros.round_ties_even())?
+            .checked_mul(NANOS_PER_MICRO)?,
+    ))
+}

@@ -1,0 +1,175 @@
+//! Regular expressions with PostgreSQL's syntax and its rule that the longest match wins.
+
+mod syntax;
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, Int32Builder, ListBuilder, StringViewBuilder};
+use datafusion::common::Result;
+use regex_automata::meta::Regex;
+use regex_automata::util::captures::Captures;
+use regex_automata::{Anchored, Input, MatchKind};
+
+use self::syntax::{create_pattern_error, translate_pattern, translate_similar_pattern};
+use super::{Arguments, Kernel};
+
+/// `(pattern, flags) -> text`: the pattern for DataFusion's operators, which only test for a match.
+pub(crate) const TRANSLATE: Kernel = Kernel::new("pg.translate_regex", |arguments| {
+    arguments.map_texts(|[pattern, flags]| {
+        let pattern = translate_pattern(pattern, flags)?.pattern;
+        // DataFusion rewrites a pattern without groups to LIKE, and forgets to escape a backslash.
+        Ok(Some(if pattern.contains(r"\\") { pattern + "()" } else { pattern }))
+    })
+});
+/// `(pattern of SIMILAR TO, escape) -> text`: an equivalent regular expression.
+pub(crate) const TRANSLATE_SIMILAR: Kernel = Kernel::new("pg.translate_similar", |arguments| {
+    arguments.map_texts(|[pattern, escape]| {
+        Ok(Some(translate_similar_pattern(pattern, escape.chars().next())))
+    })
+});
+/// `(text, pattern, flags, replacement) -> text`.
+pub(crate) const REPLACE: Kernel = Kernel::new("pg.regexp_replace", replace_matches);
+/// `(text, pattern, flags) -> text[]`: the groups of the first match, or else the whole match.
+pub(crate) const MATCH: Kernel = Kernel::new("pg.regexp_match", |arguments| {
+    let mut results = ListBuilder::new(StringViewBuilder::new());
+    for_each_row(arguments, |_, row| {
+        results.append_option(row.and_then(|(text, pattern)| {
+            let groups = pattern.find_matches(text).next()?;
+            let indexes = usize::from(groups.group_len() > 1)..groups.group_len();
+            Some(indexes.map(move |index| groups.get_group(index).map(|span| &text[span])))
+        }));
+    })?;
+    Ok(Arc::new(results.finish()))
+});
+/// `(text, pattern, flags) -> integer`.
+pub(crate) const COUNT: Kernel = Kernel::new("pg.regexp_count", |arguments| {
+    let mut results = Int32Builder::new();
+    for_each_row(arguments, |_, row| {
+        results.append_option(row.map(|(text, it)| it.find_matches(text).count() as i32));
+    })?;
+    Ok(Arc::new(results.finish()))
+});
+/// `(text, pattern, flags) -> text[]`.
+pub(crate) const SPLIT: Kernel = Kernel::new("pg.regexp_split", |arguments| {
+    let mut results = ListBuilder::new(StringViewBuilder::new());
+    for_each_row(arguments, |_, row| {
+        if let Some((text, pattern)) = row {
+            let mut start = 0;
+            for span in pattern.find_matches(text).filter_map(|groups| groups.get_group(0)) {
+                // An empty match at either end, or right after another match, divides nothing.
+                if span.end > start && span.start < text.len() {
+                    results.values().append_value(&text[start..span.start]);
+                    start = span.end;
+                }
+            }
+            results.values().append_value(&text[start..]);
+        }
+        results.append(row.is_some());
+    })?;
+    Ok(Arc::new(results.finish()))
+});
+
+struct Pattern {
+    /// Finds where a match starts. Of several matches there, it takes the first alternative.
+    first: Regex,
+    /// Finds the longest match at a given start, unless the pattern is non-greedy.
+    longest: Option<Regex>,
+    is_global: bool,
+}
+
+impl Pattern {
+    fn compile(pattern: &str, flags: &str) -> Result<Self> {
+        let translation = translate_pattern(pattern, flags)?;
+        if translation.prefers_longest && translation.prefers_shortest {
+            let reason = "a non-greedy quantifier together with a greedy one or an alternation";
+            return Err(create_pattern_error(reason));
+        }
+        let build = |kind| {
+            let mut builder = Regex::builder();
+            let result =
+                builder.configure(Regex::config().match_kind(kind)).build(&translation.pattern);
+            result.map_err(|error| match error.syntax_error() {
+                Some(cause) => create_pattern_error(cause),
+                None => create_pattern_error(error),
+            })
+        };
+        Ok(Self {
+            first: build(MatchKind::LeftmostFirst)?,
+            longest: translation.prefers_longest.then(|| build(MatchKind::All)).transpose()?,
+            is_global: translation.is_global,
+        })
+    }
+
+    fn find_matches<'a>(&'a self, text: &'a str) -> impl Iterator<Item = Captures> + 'a {
+        let mut position = Some(0);
+        std::iter::from_fn(move || {
+            let first = self.first.search(&Input::new(text).range(position?..))?;
+            let input = Input::new(text).range(first.start()..).anchored(Anchored::Yes);
+            let regex = self.longest.as_ref().unwrap_or(&self.first);
+            let mut groups = regex.create_captures();
+            regex.search_captures(&input, &mut groups);
+            let span = groups.get_group(0)?;
+            position = match span.is_empty() {
+                true => text[span.end..].chars().next().map(|next| span.end + next.len_utf8()),
+                false => Some(span.end),
+            };
+            Some(groups)
+        })
+    }
+}
+
+/// Calls `visit` with each row's index, and its text and pattern unless an argument is NULL.
+fn for_each_row(
+    arguments: &Arguments,
+    mut visit: impl FnMut(usize, Option<(&str, &Pattern)>),
+) -> Result<()> {
+    let columns = arguments.get_text_columns::<3>()?;
+    let mut compiled: Option<([&str; 2], Pattern)> = None;
+    for row in 0..arguments.row_count {
+        let Some([text, pattern, flags]) = super::get_row(&columns, row) else {
+            visit(row, None);
+            continue;
+        };
+        if compiled.as_ref().is_none_or(|(source, _)| *source != [pattern, flags]) {
+            compiled = Some(([pattern, flags], Pattern::compile(pattern, flags)?));
+        }
+        visit(row, compiled.as_ref().map(|(_, pattern)| (text, pattern)));
+    }
+    Ok(())
+}
+
+fn replace_matches(arguments: &Arguments) -> Result<ArrayRef> {
+    let replacements = arguments.get_texts(3)?;
+    let (mut results, mut output) = (StringViewBuilder::new(), String::new());
+    for_each_row(arguments, |index, row| {
+        let Some((text, pattern)) = row.filter(|_| replacements.is_valid(index)) else {
+            return results.append_null();
+        };
+        output.clear();
+        let (mut start, match_count) = (0, if pattern.is_global { usize::MAX } else { 1 });
+        for groups in pattern.find_matches(text).take(match_count) {
+            let Some(span) = groups.get_group(0) else { break };
+            output.push_str(&text[start..span.start]);
+            write_replacement(&mut output, replacements.value(index), text, &groups);
+            start = span.end;
+        }
+        output.push_str(&text[start..]);
+        results.append_value(&output);
+    })?;
+    Ok(Arc::new(results.finish()))
+}
+
+/// `\1` to `\9` stand for a group of the match in `text`, and `\&` for all of it.
+fn write_replacement(output: &mut String, replacement: &str, text: &str, groups: &Captures) {
+    let mut characters = replacement.chars().peekable();
+    while let Some(character) = characters.next() {
+        let is_escaped = |next: &char| character == '\\' && matches!(next, '1'..='9' | '&' | '\\');
+        match characters.next_if(is_escaped) {
+            None | Some('\\') => output.push(character),
+            Some(name) => {
+                let span = groups.get_group(name.to_digit(10).unwrap_or(0) as usize);
+                output.extend(span.map(|span| &text[span]));
+            }
+        }
+    }
+}

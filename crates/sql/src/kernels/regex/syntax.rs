@@ -1,0 +1,187 @@
+//! Translates PostgreSQL's regular expressions to the syntax of the `regex` crates.
+//!
+//! What those lack, such as back references and lookahead, passes through and fails to compile.
+
+use std::iter::Peekable;
+use std::str::Chars;
+
+use datafusion::common::{DataFusionError, Result};
+use shoal_core::ErrorKind;
+
+use crate::error::wrap_error;
+
+type Input<'a> = Peekable<Chars<'a>>;
+
+/// Outside a bracket expression. PostgreSQL's other escapes of letters mean the same in both.
+const ESCAPES: [(char, &str); 8] = [
+    ('b', r"\x08"),
+    ('B', r"\\"),
+    ('e', r"\x1B"),
+    ('m', r"\b{start}"),
+    ('M', r"\b{end}"),
+    ('y', r"\b"),
+    ('Y', r"\B"),
+    ('Z', r"\z"),
+];
+/// In the `regex` crates, these classes hold only ASCII.
+const UNICODE_CLASSES: [(&str, &str); 7] = [
+    ("alpha", r"\p{Alphabetic}"),
+    ("alnum", r"\p{Alphabetic}\d"),
+    ("digit", r"\d"),
+    ("lower", r"\p{Lowercase}"),
+    ("upper", r"\p{Uppercase}"),
+    ("space", r"\s"),
+    ("word", r"\w"),
+];
+
+#[derive(Default)]
+pub(super) struct Translation {
+    pub(super) pattern: String,
+    /// Set by the flag `g`.
+    pub(super) is_global: bool,
+    /// Whether the pattern has an alternation or a greedy quantifier.
+    pub(super) prefers_longest: bool,
+    /// Whether the pattern has a non-greedy quantifier.
+    pub(super) prefers_shortest: bool,
+    /// Whether `.` and a negated bracket expression exclude a newline.
+    excludes_newline: bool,
+}
+
+pub(super) fn translate_pattern(pattern: &str, flags: &str) -> Result<Translation> {
+    let embedded = pattern.strip_prefix("(?").and_then(|rest| rest.split_once(')'));
+    let embedded = embedded.filter(|(flags, _)| flags.chars().all(|it| it.is_ascii_lowercase()));
+    let (embedded_flags, pattern) = embedded.unwrap_or(("", pattern));
+    let mut translation = Translation::default();
+    translation.apply_flags(flags.chars().chain(embedded_flags.chars()))?;
+    let mut input = pattern.chars().peekable();
+    while let Some(character) = input.next() {
+        translation.translate_token(character, &mut input);
+    }
+    Ok(translation)
+}
+
+/// Translates the pattern of `SIMILAR TO` to one of PostgreSQL's regular expressions.
+pub(super) fn translate_similar_pattern(pattern: &str, escape: Option<char>) -> String {
+    let (mut output, mut characters) = (String::from("^(?:"), pattern.chars());
+    let mut bracket_depth = 0;
+    while let Some(character) = characters.next() {
+        match character {
+            _ if Some(character) == escape => {
+                let escaped = characters.next().filter(|&next| next != '"');
+                output.extend(escaped.into_iter().flat_map(|next| ['\\', next]));
+            }
+            '%' if bracket_depth == 0 => output.push_str(".*"),
+            '_' if bracket_depth == 0 => output.push('.'),
+            '.' | '^' | '$' if bracket_depth == 0 => output.extend(['\\', character]),
+            '\\' => output.push_str(r"\\"),
+            _ => {
+                bracket_depth += i32::from(character == '[');
+                bracket_depth -= i32::from(character == ']' && bracket_depth > 0);
+                output.push(character);
+            }
+        }
+    }
+    output + ")$"
+}
+
+pub(super) fn create_pattern_error(reason: impl std::fmt::Display) -> DataFusionError {
+    let message = format!("invalid or unsupported regular expression: {reason}");
+    wrap_error(ErrorKind::InvalidParameter, message)
+}
+
+impl Translation {
+    fn apply_flags(&mut self, flags: impl Iterator<Item = char>) -> Result<()> {
+        let (mut ignores_case, mut anchors_lines) = (false, false);
+        for flag in flags {
+            match flag {
+                'g' => self.is_global = true,
+                'i' | 'c' => ignores_case = flag == 'i',
+                'm' | 'n' | 'p' | 's' | 'w' => {
+                    self.excludes_newline = matches!(flag, 'm' | 'n' | 'p');
+                    anchors_lines = matches!(flag, 'm' | 'n' | 'w');
+                }
+                _ => return Err(create_pattern_error(format!("flag {flag:?}"))),
+            }
+        }
+        let modes = [("(?i)", ignores_case), ("(?m)", anchors_lines)];
+        self.pattern.extend(modes.into_iter().filter_map(|(mode, is_on)| is_on.then_some(mode)));
+        Ok(())
+    }
+
+    fn translate_token(&mut self, character: char, input: &mut Input) {
+        match character {
+            '\\' => self.translate_escape(input),
+            '[' => self.translate_brackets(input),
+            '.' if !self.excludes_newline => self.pattern.push_str("(?s:.)"),
+            '(' => self.pattern.extend(['('].into_iter().chain(input.next_if_eq(&'?'))),
+            '{' if !input.peek().is_some_and(char::is_ascii_digit) => self.pattern.push_str(r"\{"),
+            '{' => {
+                let bounds: String = input.by_ref().take_while(|&next| next != '}').collect();
+                self.pattern.extend(["{", &bounds, "}"]);
+                self.translate_preference(input, bounds.contains(','));
+            }
+            '*' | '+' | '?' => {
+                self.pattern.push(character);
+                self.translate_preference(input, true);
+            }
+            _ => {
+                self.prefers_longest |= character == '|';
+                self.pattern.push(character);
+            }
+        }
+    }
+
+    fn translate_preference(&mut self, input: &mut Input, has_choice: bool) {
+        let marker = input.next_if_eq(&'?');
+        self.pattern.extend(marker);
+        self.prefers_shortest |= has_choice && marker.is_some();
+        self.prefers_longest |= has_choice && marker.is_none();
+    }
+
+    fn translate_escape(&mut self, input: &mut Input) {
+        let Some(character) = input.next() else { return self.pattern.push('\\') };
+        match ESCAPES.iter().find(|(letter, _)| *letter == character) {
+            Some((_, replacement)) => self.pattern.push_str(replacement),
+            None if character.is_ascii_alphanumeric() => self.pattern.extend(['\\', character]),
+            None => self.push_literal(character),
+        }
+    }
+
+    fn translate_brackets(&mut self, input: &mut Input) {
+        self.pattern.push('[');
+        let is_negated = input.next_if_eq(&'^').is_some();
+        if is_negated {
+            self.pattern.push_str(if self.excludes_newline { r"^\n" } else { "^" });
+        }
+        if let Some(character) = input.next_if(|next| matches!(next, ']' | '-')) {
+            self.push_literal(character);
+        }
+        while let Some(character) = input.next() {
+            match character {
+                ']' => return self.pattern.push(']'),
+                '\\' => self.translate_escape(input),
+                '[' if input.peek().is_some_and(|next| matches!(next, ':' | '.' | '=')) => {
+                    let class: String = input.by_ref().take_while(|&next| next != ']').collect();
+                    let name = class.trim_matches(':');
+                    match UNICODE_CLASSES.iter().find(|(other, _)| *other == name) {
+                        Some((_, replacement)) => self.pattern.push_str(replacement),
+                        None if name.chars().all(|it| it.is_ascii_lowercase()) => {
+                            self.pattern.extend(["[:", name, ":]"]);
+                        }
+                        // No property has the name of a collating element.
+                        None => self.pattern.extend([r"\p{[", name, "]}"]),
+                    }
+                }
+                '-' if !self.pattern.ends_with('-') => self.pattern.push('-'),
+                _ => self.push_literal(character),
+            }
+        }
+    }
+
+    fn push_literal(&mut self, character: char) {
+        if character.is_ascii_punctuation() && !matches!(character, '<' | '>') {
+            self.pattern.push('\\');
+        }
+        self.pattern.push(character);
+    }
+}

@@ -1,0 +1,172 @@
+//! The functions and operators that are defined in SQL.
+//!
+//! In a definition, `x1`, `x2` and so on are the arguments, a quoted name that starts with `$` is
+//! one of the binder's functions, and any other name is DataFusion's or the binder's, never that of
+//! another definition.
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{Expr, Function, visit_expressions_mut};
+use datafusion::sql::sqlparser::parser::Parser;
+use shoal_core::{Error, ErrorKind, Result};
+
+use super::normalize::{create_string, list_plain_arguments, normalize_definition};
+use super::{DIALECT, fold_object_name};
+
+/// The names that share a definition, its argument count, and its body.
+type Definition = (&'static str, usize, &'static str);
+
+#[rustfmt::skip]
+const POSTGRESQL: &[Definition] = &[
+    ("@>", 2, r#"array_has_all(array_compact(x1), "$like"(x2, x1))"#),
+    ("<@", 2, r#"array_has_all(array_compact(x2), "$like"(x1, x2))"#),
+    ("&&", 2, r#"array_has_any(array_compact(x1), "$like"(x2, x1))"#),
+    ("array_dims", 1, "'[1:' || nullif(array_length(x1), 0) || ']'"),
+    ("array_length array_upper", 2, "nullif(array_length(x1, x2), 0)::int"),
+    ("array_length", 1, "array_length(x1)::int"),
+    ("array_lower", 2, "CASE WHEN array_length(x1, x2) > 0 THEN 1 END"),
+    ("array_ndims", 1, "CASE WHEN cardinality(x1) > 0 THEN array_ndims(x1)::int END"),
+    ("array_remove", 2,
+        "CASE WHEN x2 IS NULL THEN array_compact(x1) ELSE array_remove_all(x1, x2) END"),
+    ("array_replace", 3, "array_replace_all(x1, x2, x3)"),
+    ("array_sort", 1, "array_sort(x1, 'ASC', 'NULLS LAST')"),
+    ("array_sort", 2,
+        "CASE WHEN x2 THEN array_sort(x1, 'DESC', 'NULLS FIRST') \
+         WHEN NOT x2 THEN array_sort(x1, 'ASC', 'NULLS LAST') END"),
+    ("generate_series", 2, r#"unnest("$series"(x1, x2))"#),
+    ("generate_series", 3, r#"unnest("$series"(x1, x2, x3))"#),
+
+    ("~ regexp_like", 2, r#"x1 ~ "$translate_regex"(x2, '')"#),
+    ("~*", 2, r#"x1 ~ "$translate_regex"(x2, 'i')"#),
+    ("!~", 2, r#"x1 !~ "$translate_regex"(x2, '')"#),
+    ("!~*", 2, r#"x1 !~ "$translate_regex"(x2, 'i')"#),
+    ("regexp_like", 3, r#"x1 ~ "$translate_regex"(x2, x3)"#),
+    ("similar_to", 3, r#"x1 ~ "$translate_regex"("$translate_similar"(x2, x3), '')"#),
+    ("not_similar_to", 3, r#"x1 !~ "$translate_regex"("$translate_similar"(x2, x3), '')"#),
+    ("regexp_count", 2, r#""$regexp_count"(x1, x2, '')"#),
+    ("regexp_count", 3, r#"regexp_count(x1, "$translate_regex"(x2, ''), x3)::int"#),
+    ("regexp_count", 4, r#"regexp_count(x1, "$translate_regex"(x2, x4), x3)::int"#),
+    ("regexp_instr", 2, r#"regexp_instr(x1, "$translate_regex"(x2, ''))::int"#),
+    ("regexp_instr", 3, r#"regexp_instr(x1, "$translate_regex"(x2, ''), x3)::int"#),
+    ("regexp_match", 2, r#""$regexp_match"(x1, x2, '')"#),
+    ("regexp_match", 3, r#""$regexp_match"(x1, x2, x3)"#),
+    ("regexp_replace", 3, r#""$regexp_replace"(x1, x2, '', x3)"#),
+    ("regexp_replace", 4, r#""$regexp_replace"(x1, x2, x4, x3)"#),
+    ("regexp_split_to_array", 2, r#""$regexp_split"(x1, x2, '')"#),
+    ("regexp_split_to_array", 3, r#""$regexp_split"(x1, x2, x3)"#),
+
+    ("->", 2, r#""$json_child"(x1, x2)"#),
+    ("->>", 2, r#""$json_unquote"("$json_child"(x1, x2))"#),
+    ("^@", 2, "starts_with(x1, x2)"),
+    ("ceiling", 1, "ceil(x1)"),
+    ("div", 2, "(x1::numeric - x1::numeric % x2::numeric) / x2::numeric"),
+    ("gen_random_uuid", 0, "uuid()::uuid"),
+    ("make_date", 3, "make_date(CASE WHEN x1 < 0 THEN x1 + 1 ELSE x1 END, x2, x3)"),
+    ("log", 2, "ln(x2) / ln(x1)"),
+    ("log", 1, "log10(x1)"),
+];
+
+#[rustfmt::skip]
+const TRINO: &[Definition] = &[
+    ("year", 1, "extract(year FROM x1)::bigint"),
+    ("quarter", 1, "extract(quarter FROM x1)::bigint"),
+    ("month", 1, "extract(month FROM x1)::bigint"),
+    ("week week_of_year", 1, "extract(week FROM x1)::bigint"),
+    ("year_of_week yow", 1, "extract(isoyear FROM x1)::bigint"),
+    ("day day_of_month", 1, "extract(day FROM x1)::bigint"),
+    ("day_of_week dow", 1, "extract(isodow FROM x1)::bigint"),
+    ("day_of_year doy", 1, "extract(doy FROM x1)::bigint"),
+    ("hour", 1, "extract(hour FROM x1)::bigint"),
+    ("minute", 1, "extract(minute FROM x1)::bigint"),
+    ("second", 1, "extract(microsecond FROM x1)::bigint / 1000000"),
+    ("millisecond", 1, "extract(microsecond FROM x1)::bigint / 1000 % 1000"),
+    ("last_day_of_month", 1,
+        "(date_trunc('month', x1::date::timestamp) + INTERVAL '1 month -1 day')::date"),
+    ("current_timezone", 0, "current_setting('TimeZone')"),
+    ("with_timezone", 2, "timezone(x2, x1::timestamp)"),
+    ("from_unixtime", 1, "to_timestamp(x1)"),
+    ("to_unixtime", 1, "extract(epoch FROM x1::timestamptz)::float8"),
+    ("from_iso8601_date", 1, "x1::date"),
+    ("from_iso8601_timestamp", 1, "x1::timestamptz"),
+    ("date_format", 2, r#"to_char(x1, "$translate_mysql_pattern"(x2))"#),
+    ("date_parse", 2, r#""$to_local_timestamp"(x1, "$translate_mysql_pattern"(x2))"#),
+    ("format_datetime", 2, r#"to_char(x1, "$translate_joda_pattern"(x2))"#),
+    ("parse_datetime", 2, r#"to_timestamp(x1, "$translate_joda_pattern"(x2))"#),
+
+    ("json_parse json_format", 1, r#""$json_extract"("$json_validate"(x1), '$')"#),
+    ("json_extract", 2, r#""$json_extract"(x1, x2)"#),
+    ("json_extract_scalar", 2,
+        r#"CASE WHEN left("$json_extract"(x1, x2), 1) NOT IN ('[', '{')
+           THEN "$json_unquote"("$json_extract"(x1, x2)) END"#),
+    ("json_size", 2, r#""$json_size"("$json_extract"(x1, x2))::bigint"#),
+    ("json_array_length", 1,
+        r#"CASE WHEN "$json_extract"(x1, '$') LIKE '[%' THEN "$json_size"(x1)::int END"#),
+
+    ("if", 2, "CASE WHEN x1 THEN x2 END"),
+    ("if", 3, "CASE WHEN x1 THEN x2 ELSE x3 END"),
+];
+
+/// Returns the expansion of `expr`, whose operands are normalised, if it has a definition.
+pub(super) fn expand_macro(expr: &Expr) -> Result<Option<Expr>> {
+    let default_escape = create_string('\\');
+    let (name, arguments) = match expr {
+        Expr::Function(function) => (get_function_name(function), list_arguments(function)),
+        Expr::BinaryOp { left, op, right } => (op.to_string(), Some(vec![&**left, &**right])),
+        Expr::SimilarTo { negated, expr, pattern, escape_char } => {
+            let name = if *negated { "not_similar_to" } else { "similar_to" };
+            let escape = escape_char.as_deref().unwrap_or(&default_escape);
+            (name.to_owned(), Some(vec![&**expr, &**pattern, escape]))
+        }
+        _ => return Ok(None),
+    };
+    let mut definitions = find_definitions(&name).peekable();
+    if definitions.peek().is_none() {
+        return Ok(None);
+    }
+    let argument_count = arguments.as_ref().map(Vec::len);
+    let Some((.., body)) = definitions.find(|(_, count, _)| Some(*count) == argument_count) else {
+        let message = format!("function {name} is not supported with these arguments");
+        return Err(Error::new(ErrorKind::UndefinedFunction, message));
+    };
+    substitute_arguments(body, &arguments.unwrap_or_default()).map(Some)
+}
+
+/// Returns whether the definition of `expr` may repeat an argument.
+pub(super) fn is_copying_macro(expr: &Expr) -> bool {
+    let name = match expr {
+        Expr::Function(function) => get_function_name(function),
+        Expr::BinaryOp { op, .. } => op.to_string(),
+        _ => return false,
+    };
+    let repeats = |body: &str| ["x1", "x2"].iter().any(|name| body.matches(name).count() > 1);
+    find_definitions(&name).any(|(.., body)| repeats(body))
+}
+
+fn find_definitions(name: &str) -> impl Iterator<Item = &Definition> {
+    let has_name = move |(names, ..): &&Definition| names.split(' ').any(|other| other == name);
+    POSTGRESQL.iter().chain(TRINO).filter(has_name)
+}
+
+fn get_function_name(function: &Function) -> String {
+    let name = fold_object_name(&function.name).join(".");
+    name.strip_prefix("pg_catalog.").unwrap_or(&name).to_owned()
+}
+
+fn list_arguments(function: &Function) -> Option<Vec<&Expr>> {
+    list_plain_arguments(function).filter(|_| function.over.is_none() && function.filter.is_none())
+}
+
+fn substitute_arguments(body: &str, arguments: &[&Expr]) -> Result<Expr> {
+    let parsed = Parser::new(&DIALECT).try_with_sql(body).and_then(|mut it| it.parse_expr());
+    let mut expansion = parsed.map_err(|error| Error::internal(format!("{body}: {error}")))?;
+    normalize_definition(&mut expansion)?;
+    let _: ControlFlow<()> = visit_expressions_mut(&mut expansion, |node| {
+        if let Expr::Identifier(name) = node
+            && let Some(Ok(number)) = name.value.strip_prefix('x').map(str::parse::<usize>)
+        {
+            *node = arguments[number - 1].clone();
+        }
+        ControlFlow::Continue(())
+    });
+    Ok(expansion)
+}
