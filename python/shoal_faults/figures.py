@@ -35,9 +35,9 @@ def compute_figures(record: Record) -> dict[str, Any]:
         "dashboard_lost_a_driver": [history for history in orphaned if not history.query.is_long],
     }
     long_query_micros = [
-        history.first_outcome.received_micros - history.submitted_micros
+        history.first_outcome.received_micros - history.accept.received_micros
         for history in histories
-        if history.query.is_long and history.first_outcome
+        if history.query.is_long and history.accept and history.first_outcome
     ]
     reads = [exchange for exchange in record.exchanges if exchange.result_digest]
     return {

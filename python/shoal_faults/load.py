@@ -45,9 +45,10 @@ class Load:
         self.accepted: dict[int, AcceptedQuery] = {}
         self.running: dict[int, AcceptedQuery] = {}
 
-    def submit_until(self, stop: threading.Event, queries_per_second: float) -> None:
-        """Long queries are skipped while many run, so that a slow machine is not overloaded."""
-        max_long_count = max(2, len(self.nodes) // 4)
+    def submit_until(
+        self, stop: threading.Event, queries_per_second: float, max_long_count: int
+    ) -> None:
+        """Long queries are skipped while `max_long_count` run, which prevents an overload."""
         for index in itertools.count():
             random = Random(f"query {self._seed} {index}")
             if stop.wait(random.expovariate(queries_per_second)):

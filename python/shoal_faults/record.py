@@ -2,8 +2,8 @@
 
 import hashlib
 import json
-import threading
 import time
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal, get_args
@@ -205,17 +205,16 @@ def read_record(path: Path) -> Record:
 
 
 class Recorder:
-    """Appends events to a file. Safe to call from several threads."""
+    """Appends events to a file. Safe to use from several threads and processes."""
 
-    def __init__(self, path: Path) -> None:
-        self._file = path.open("a", encoding="utf-8", buffering=1)
-        self._lock = threading.Lock()
-        self._digests: set[str] = set()
+    def __init__(self, path: Path, recorded_digests: Iterable[str] = ()) -> None:
+        # Each line is one unbuffered write in append mode, so no two lines interleave.
+        self._file = path.open("ab", buffering=0)
+        self._digests = set(recorded_digests)
 
     def add_event(self, event: Event) -> None:
         line = json.dumps({"type": type(event).__name__, **vars(event)})
-        with self._lock:
-            self._file.write(line + "\n")
+        self._file.write(f"{line}\n".encode())
 
     def add_result(self, column_count: int, rows: Rows) -> str:
         """Record the rows unless equal ones are recorded, and return their digest."""

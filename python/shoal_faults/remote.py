@@ -51,7 +51,9 @@ def run_load(arguments: argparse.Namespace) -> None:
         writer = LakeWriter(directory, arguments.rows, arguments.seed, recorder)
         load = Load(arguments.nodes, recorder, arguments.seed)
         try:
-            with start_load(writer, load, arguments.rate) as sources:
+            # Faults cannot be aimed at drivers here, so more of the nodes must be drivers.
+            max_long_count = max(2, len(arguments.nodes) // 2)
+            with start_load(writer, load, arguments.rate, max_long_count) as sources:
                 sources.start_task(
                     lambda: inject_store_outages(
                         arguments.store, recorder, sources.stop, arguments.seed

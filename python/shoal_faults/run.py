@@ -67,12 +67,16 @@ def record_run(options: RunOptions) -> None:
 
 
 @contextmanager
-def start_load(writer: LakeWriter, load: Load, queries_per_second: float) -> Iterator[TaskGroup]:
+def start_load(
+    writer: LakeWriter, load: Load, queries_per_second: float, max_long_count: int
+) -> Iterator[TaskGroup]:
     """Commit snapshots and submit queries until the block ends."""
     sources = TaskGroup()
     try:
         sources.start_task(partial(writer.commit_until, sources.stop))
-        sources.start_task(partial(load.submit_until, sources.stop, queries_per_second))
+        sources.start_task(
+            partial(load.submit_until, sources.stop, queries_per_second, max_long_count)
+        )
         yield sources
     finally:
         sources.join_tasks()
@@ -100,7 +104,10 @@ def await_recovery(output_directory: Path, load: Load, recorder: Recorder) -> No
 def _run_load(options: RunOptions, writer: LakeWriter, load: Load, injector: Injector) -> None:
     with ExitStack() as stack:
         stack.callback(injector.tasks.join_tasks)
-        sources = stack.enter_context(start_load(writer, load, options.queries_per_second))
+        max_long_count = max(2, options.node_count // 4)
+        sources = stack.enter_context(
+            start_load(writer, load, options.queries_per_second, max_long_count)
+        )
         max_fault_seconds = options.duration_seconds / 3
         sources.start_task(partial(injector.inject_until, sources.stop, max_fault_seconds))
         sources.stop.wait(options.duration_seconds)
