@@ -23,7 +23,7 @@ use crate::output::{ALL_BUCKETS, BucketRange};
 use crate::resources::AttemptResources;
 use crate::stage::{LeafScope, PreparedStage, Template, list_leaves};
 use crate::store::{QueryEntry, StoredOutput};
-use crate::writer::{OutputWriter, Partitioner, WrittenOutput};
+use crate::writer::{OutputMemory, OutputWriter, Partitioner, WrittenOutput};
 use crate::yielding::yield_between_batches;
 use crate::{Executor, convert_failure};
 
@@ -94,7 +94,7 @@ impl Attempt<'_> {
         let writer = OutputWriter::new(
             fragment.bucket_count,
             memory.limits.chunk_bytes,
-            Some(create_reservation("a stored output", &query.memory.outputs)),
+            Some(OutputMemory::new(&query.memory)),
             Arc::clone(&query.spill_file),
         );
         let context = resources.create_context(&executor.context, &query.memory);

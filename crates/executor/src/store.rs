@@ -6,18 +6,17 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use datafusion::common::Result;
-use datafusion::execution::memory_pool::MemoryReservation;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use shoal_core::{AttemptId, Fingerprint, QueryId, StageIndex};
 use tokio::sync::OnceCell;
 
 use crate::ExecutorOptions;
-use crate::memory::{NodeMemory, QueryMemory, create_reservation};
+use crate::memory::{NodeMemory, QueryMemory};
 use crate::output::Output;
 use crate::spill::SpillFile;
 use crate::stage::PreparedStage;
-use crate::writer::WrittenOutput;
+use crate::writer::{OutputMemory, WrittenOutput};
 
 pub(crate) struct QueryStore {
     pub(crate) memory: NodeMemory,
@@ -105,19 +104,18 @@ impl QueryEntry {
 pub(crate) struct StoredOutput {
     encoded: Option<Bytes>,
     decoded: OnceLock<Option<Arc<Output>>>,
-    _reservation: Option<MemoryReservation>,
+    _memory: Option<OutputMemory>,
 }
 
 impl StoredOutput {
-    pub(crate) fn new(WrittenOutput { output, reservation, .. }: WrittenOutput) -> Self {
-        Self { encoded: None, decoded: Some(Arc::new(output)).into(), _reservation: reservation }
+    pub(crate) fn new(WrittenOutput { output, memory, .. }: WrittenOutput) -> Self {
+        Self { encoded: None, decoded: Some(Arc::new(output)).into(), _memory: memory }
     }
 
-    /// Imported outputs are small and cannot be refused, so they may exceed the limit of `memory`.
     pub(crate) fn from_encoded(encoded: Bytes, memory: &QueryMemory) -> Self {
-        let reservation = create_reservation("an imported output", &memory.outputs);
-        reservation.grow(encoded.len());
-        Self { encoded: Some(encoded), decoded: OnceLock::new(), _reservation: Some(reservation) }
+        let memory = OutputMemory::new(memory);
+        memory.add_import(encoded.len());
+        Self { encoded: Some(encoded), decoded: OnceLock::new(), _memory: Some(memory) }
     }
 
     /// Returns `None` if the imported bytes are invalid. The output then counts as lost.

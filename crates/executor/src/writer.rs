@@ -11,6 +11,7 @@ use datafusion::physical_expr::PhysicalExprRef;
 use shoal_planner::assign_buckets;
 
 use crate::batches::{BatchGroup, compact_batch, map_columns};
+use crate::memory::{QueryMemory, create_reservation};
 use crate::output::{Chunk, Output};
 use crate::spill::SpillFile;
 
@@ -29,11 +30,33 @@ pub(crate) enum Partitioner {
     Fixed(u32),
 }
 
+/// The memory that holds the chunks of a stored output.
+pub(crate) struct OutputMemory {
+    /// Chunks stay in memory while it can grow.
+    outputs: MemoryReservation,
+    /// It holds the chunks that the disk refuses, so that a full disk alone fails no query.
+    operators: MemoryReservation,
+}
+
+impl OutputMemory {
+    pub(crate) fn new(memory: &QueryMemory) -> Self {
+        Self {
+            outputs: create_reservation("a stored output", &memory.outputs),
+            operators: create_reservation("an output that cannot spill", &memory.operators),
+        }
+    }
+
+    /// Imported outputs are small and cannot be refused, so they may exceed the limit.
+    pub(crate) fn add_import(&self, size_bytes: usize) {
+        self.outputs.grow(size_bytes);
+    }
+}
+
 pub(crate) struct OutputWriter {
     bucket_count: u32,
     chunk_bytes: usize,
-    /// Chunks stay in memory while it can grow. Without it, all go to disk.
-    reservation: Option<MemoryReservation>,
+    /// Without it, all chunks go to disk.
+    memory: Option<OutputMemory>,
     spill_file: Arc<SpillFile>,
     pending: BatchGroup,
     output: Output,
@@ -42,7 +65,7 @@ pub(crate) struct OutputWriter {
 
 pub(crate) struct WrittenOutput {
     pub(crate) output: Output,
-    pub(crate) reservation: Option<MemoryReservation>,
+    pub(crate) memory: Option<OutputMemory>,
     pub(crate) spilled_bytes: u64,
 }
 
@@ -50,11 +73,11 @@ impl OutputWriter {
     pub(crate) fn new(
         bucket_count: u32,
         chunk_bytes: usize,
-        reservation: Option<MemoryReservation>,
+        memory: Option<OutputMemory>,
         spill_file: Arc<SpillFile>,
     ) -> Self {
         let (pending, output, spilled_bytes) = Default::default();
-        Self { bucket_count, chunk_bytes, reservation, spill_file, pending, output, spilled_bytes }
+        Self { bucket_count, chunk_bytes, memory, spill_file, pending, output, spilled_bytes }
     }
 
     /// `partitioner` must be the same in all calls until the next [`Self::flush_chunk`].
@@ -78,11 +101,17 @@ impl OutputWriter {
         let Some(rows) = self.pending.take_concatenated()? else { return Ok(()) };
         let (rows, offsets) = partitioner.order_rows(rows, self.bucket_count)?;
         let rows = compact_batch(&rows)?;
-        let has_memory = (self.reservation.as_ref())
-            .is_some_and(|reservation| reservation.try_grow(rows.get_array_memory_size()).is_ok());
+        let size_bytes = rows.get_array_memory_size();
         let mut chunk = Chunk::new(rows, offsets);
-        if !has_memory {
-            self.spilled_bytes += chunk.spill_rows(&self.spill_file)?;
+        let memory = self.memory.as_ref();
+        if memory.is_none_or(|memory| memory.outputs.try_grow(size_bytes).is_err()) {
+            match chunk.spill_rows(&self.spill_file) {
+                Ok(spilled_bytes) => self.spilled_bytes += spilled_bytes,
+                Err(_)
+                    if memory
+                        .is_some_and(|memory| memory.operators.try_grow(size_bytes).is_ok()) => {}
+                Err(error) => return Err(error),
+            }
         }
         self.output.chunks.push(chunk);
         Ok(())
@@ -90,8 +119,8 @@ impl OutputWriter {
 
     /// Returns the chunks that have been flushed.
     pub(crate) fn finish(self) -> WrittenOutput {
-        let Self { output, reservation, spilled_bytes, .. } = self;
-        WrittenOutput { output, reservation, spilled_bytes }
+        let Self { output, memory, spilled_bytes, .. } = self;
+        WrittenOutput { output, memory, spilled_bytes }
     }
 }
 
@@ -145,4 +174,29 @@ fn sort_by_bucket(
     }
     let indexes = UInt32Array::from(indexes);
     Ok((map_columns(rows, |column| Ok(take(column, &indexes, None)?))?, offsets))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::memory::NodeMemory;
+
+    #[test]
+    fn output_that_cannot_spill_stays_in_operator_memory_until_that_is_full() {
+        let node = NodeMemory::new(1, 16 << 20, 0);
+        let (query, directory) = (node.create_query_memory(), tempfile::tempdir().unwrap());
+        let file = SpillFile::new(directory.path().into(), &query.spill_files);
+        let mut writer = OutputWriter::new(1, 1, Some(OutputMemory::new(&query)), file);
+        let mut write_mebibyte = || {
+            let column = Arc::new(UInt32Array::from_iter_values(0..1 << 18)) as _;
+            writer.write_batch(RecordBatch::try_from_iter([("a", column)])?, &Partitioner::Fixed(0))
+        };
+
+        (0..8).try_for_each(|_| write_mebibyte()).unwrap();
+        let error = (0..8).try_for_each(|_| write_mebibyte()).unwrap_err();
+
+        assert!(error.to_string().contains("spill space"), "{error}");
+        drop(writer);
+        assert_eq!(node.get_reserved_bytes(), 0);
+    }
 }
