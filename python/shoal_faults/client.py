@@ -182,11 +182,14 @@ class Client:
     ) -> Exchange:
         sent_micros = get_micros()
         try:
-            _, reply = _request_http(node, method, f"/v1/queries{path}", body, timeout_seconds)
+            status, reply = _request_http(node, method, f"/v1/queries{path}", body, timeout_seconds)
+            received_micros, document = get_micros(), json.loads(reply)
         except (OSError, HTTPException) as error:
             fields: dict[str, Any] = {"error_code": CONNECTION_ERROR, "error_message": repr(error)}
+        except json.JSONDecodeError:
+            fields = {"error_code": "malformed", "error_message": f"{status} {reply[:200]!r}"}
         else:
-            fields = {"received_micros": get_micros()} | self._parse_reply(json.loads(reply))
+            fields = {"received_micros": received_micros} | self._parse_reply(document)
         return self._add_exchange(node, operation, "http", sent_micros, fields)
 
     def _parse_reply(self, document: dict[str, Any]) -> dict[str, Any]:

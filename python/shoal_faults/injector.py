@@ -26,13 +26,17 @@ MAX_FAULTS_PER_QUERY = 2
 
 
 def generate_faults(random: Random) -> Iterator[tuple[FaultKind, str | None]]:
-    """Yield kinds and modes. The first round has each disk state, then each other kind, once."""
-    yield from (("kill", state) for state in DISK_STATES)
-    kinds: list[FaultKind] = [kind for kind in FAULTS if kind != "kill"]
+    """Yield kinds and modes. The first round has each disk state and each other kind once."""
+    disk_states = list(DISK_STATES)
+    for kind in FAULTS:
+        if kind != "kill":
+            if disk_states:
+                yield "kill", disk_states.pop()
+            yield kind, FAULTS[kind].draw_mode(random)
+    kinds = [kind for kind, profile in FAULTS.items() for _ in range(profile.round_count)]
     while True:
-        yield from ((kind, FAULTS[kind].draw_mode(random)) for kind in kinds)
-        kinds = [kind for kind, profile in FAULTS.items() for _ in range(profile.round_count)]
-        random.shuffle(kinds)
+        for kind in random.sample(kinds, len(kinds)):
+            yield kind, FAULTS[kind].draw_mode(random)
 
 
 def fail_store(

@@ -27,7 +27,8 @@ LOOPBACK_HOST = "127.0.0.1"
 ANY_LOOPBACK_PORT = f"{LOOPBACK_HOST}:0"
 #: A node can advertise another host but no other port, so its proxy has its own loopback address.
 PEER_PROXY_HOST = "127.0.0.2"
-PEER_HOST = "127.0.0.3"
+#: Not the usual address, where another program could take the port of a dead node.
+NODE_HOST = "127.0.0.3"
 PORT_NAMES = ["pg", "http", "flight", "peer"]
 NODE_MEMORY_LIMIT = "2GiB"
 #: A node that starts during a store outage exits, and is started again for this long.
@@ -208,9 +209,9 @@ class Cluster:
             ports = enumerate(PORT_NAMES, self._options.first_port + len(PORT_NAMES) * slot_index)
             flags = [f"--{name}-listen=0.0.0.0:{port}" for port, name in ports]
         else:
-            proxies["peer_partition"] = peer_proxy = start_proxy(PEER_PROXY_HOST, PEER_HOST)
-            flags = [f"--{name}-listen={ANY_LOOPBACK_PORT}" for name in PORT_NAMES[:-1]]
-            flags += [f"--peer-listen={PEER_HOST}:{read_first_line(peer_proxy)}"]
+            proxies["peer_partition"] = peer_proxy = start_proxy(PEER_PROXY_HOST, NODE_HOST)
+            flags = [f"--{name}-listen={NODE_HOST}:0" for name in PORT_NAMES[:-1]]
+            flags += [f"--peer-listen={NODE_HOST}:{read_first_line(peer_proxy)}"]
         flags += [f"--advertise={host or PEER_PROXY_HOST}"]
         process = self._spawn_process(command + flags, read_first_line(store_proxy))
         log = log_path.open("ab", buffering=0)
@@ -223,7 +224,7 @@ class Cluster:
             return None
         fields = json.loads(line)
         postgres, http, flight = (
-            f"{host or LOOPBACK_HOST}:{fields[name].rpartition(':')[2]}" for name in PORT_NAMES[:-1]
+            f"{host or NODE_HOST}:{fields[name].rpartition(':')[2]}" for name in PORT_NAMES[:-1]
         )
         return Node(
             id=fields["id"],

@@ -10,7 +10,7 @@ import pytest
 
 from shoal_faults.disks import prepare_disk
 from shoal_faults.processes import (
-    PEER_HOST,
+    NODE_HOST,
     PEER_PROXY_HOST,
     kill_process,
     read_first_line,
@@ -34,11 +34,11 @@ def is_delivered(sender: socket.socket, receiver: socket.socket) -> bool:
 @pytest.mark.parametrize("socket_type", [socket.SOCK_STREAM, socket.SOCK_DGRAM])
 def test_proxy_blocks_only_the_listed_processes(socket_type):
     with ExitStack() as stack:
-        proxy = start_proxy(PEER_PROXY_HOST, PEER_HOST)
+        proxy = start_proxy(PEER_PROXY_HOST, NODE_HOST)
         stack.callback(kill_process, proxy)
         port = int(read_first_line(proxy))
         client, server = (stack.enter_context(socket.socket(type=socket_type)) for _ in range(2))
-        server.bind((PEER_HOST, port))
+        server.bind((NODE_HOST, port))
         if socket_type == socket.SOCK_STREAM:
             server.listen()
         client.connect((PEER_PROXY_HOST, port))
