@@ -86,12 +86,65 @@ machine was busier in the first run, so the columns do not measure the fixes.
 One wrong guess: reading a run in progress, I took a takeover for a wrong suspicion. The driver was
 in a 70 s pause, and a fault enters the record only when it ends.
 
+## On separate machines
+
+The faults of processes come from a seeded schedule on each machine, and partitions and power losses
+from the VM service. Each VM logged the partitions and power losses that it observed through
+heartbeats, so the fault log holds what took effect. Ten 2-core VMs (AMD EPYC) ran two release nodes
+each, and an 8-core VM the store and the clients. All ten were destroyed before the audit.
+
+| | Third: `1367d7c` | Fourth: `3d834e1` |
+|---|---|---|
+| Duration, rows, queries a second | 560 s, 1.5 million, 6 | 600 s, 2 million, 8 |
+| Long queries at once, at most; mean gap between a node's faults | 5; 30 s | 10; 22 s |
+| Accepted queries; reads of rows | 3,100; 8,106 | 3,966; 9,817 |
+| Kills, pauses, drains | 137, 55, 32 | 239, 77, 49 |
+| Power losses, group partitions, full file systems, each counted per VM | 37, 16, 0 | 35, 25, 14 |
+| Store partitions, store outages, snapshot expiries | 41, 2, 18 | 65, 3, 19 |
+| Drivers replaced in mid-query; takeovers from a live driver | 39; 18 | 192; 121 |
+| Wrong, stale, conflicting, late or unreadable results | 0 | 0 |
+| Succeeded, of those that lost a driver | 42 of 42 | 141 of 184 |
+| Succeeded, of the dashboard queries that met a new fault | 837 of 837 | 1,710 of 1,710 |
+| Failed with `58P01` after an expiry, and left out | 6 | 48 |
+| From the loss to the outcome: median, maximum | 3.8 s, 15.3 s | 5.9 s, 35.8 s |
+| Audit; check | 52 s; 18 s | 18 s; 10 s |
+| Violations | Too few takeovers | 111 unexplained failures; both success shares |
+
+I expected faults that are not aimed to hit a driver about one time in four. It was one in eight, so
+the fourth run keeps more long queries running. Aiming would need a channel from the clients to the
+machines, or a trigger on each node, which would also hit the successor and measure only the cap on
+crashes. The audit was limited by one Python process, and now uses several. DuckDB checks the rows
+during the load, so the final check has few left.
+
+4. **A crashing query could kill the whole cluster.** Found by writing a test for each limit in
+   `docs/guarantees.md`. The cap on dead drivers applied only from 8 s after the first loss, and
+   killing each new driver at once took 11 of 12 nodes in 0.3 s. Now it stops at four.
+5. **One node's full disk failed other nodes' queries** (fourth run, 111 queries, `53200`). Outputs had
+   begun to spill between the two commits, and a failed write failed the query. An output that the
+   disk refuses now stays in operator memory. On one machine (`--nodes 6 --rows 2000000 --duration 120`,
+   one run each) 4 of 24 long queries failed so before, and 0 of 38 after. It was not repeated on VMs.
+   An operator that must spill on a full disk still fails its query, with no attempt on another node.
+6. One query of the fourth run failed with `57P02` because three nodes died while running one task.
+7. One local run ended on an HTTP reply that was not JSON, and did not record it. My guess, unproven,
+   is that another program had taken a dead node's port. Nodes now have a loopback address of their
+   own, and such a reply is a violation of `replies`.
+
+## Bugs planted in the engine
+
+Five of the simulator's six bugs, each in a dev build, on 8 nodes for 60 s with 160,000 rows. The
+sixth edits the simulator's own task descriptors.
+
+| Bug | Reported by |
+|---|---|
+| A duplicate attempt is counted twice | `rows`, `no_crash`, `deadline`, `replies`, `success_share` |
+| Rows are sent before the commit | `durability`, `single_outcome` |
+| The manifest is written unconditionally | `single_outcome`, `durability`, `success_share` |
+| A lost output is ignored | `rows` |
+| Outputs with different fingerprints are mixed | Nothing. With 500,000 rows for 240 s: `rows`, twice |
+
 ## Not covered
 
-- Thirty minutes in one run; separate machines, power loss and clock skew.
-- Two-way partitions between peers, and groups of nodes. The proxy cuts only traffic to one node.
-- Full or corrupt disks, snapshot expiry during a query, and the expiry of results.
-- Queries with more than a few seconds of work, so the takeover timeout never expired.
-- That a statement timeout always fires: the check rejects only early and unexplained ones.
-- PostgreSQL's cancel request, authentication, delete files, and the promises P4 and P5.
-- Bugs planted in the engine. Only doctored records show that the checks can fail.
+- Clock skew, and the expiry of results, on real processes.
+- Corruption of a disk while its node runs.
+- PostgreSQL's cancel request, TLS on client ports, delete files, and the promises P4 and P5.
+- The deadline of a query whose ID no client received. It only must not stay active.
