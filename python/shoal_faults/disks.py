@@ -1,12 +1,14 @@
 """The states in which a restarted node finds its cache directory."""
 
+import os
 import shutil
+from contextlib import suppress
 from pathlib import Path
 from random import Random
 
 DISK_STATES = ["old", "empty", "corrupt", "full"]
 BLOCK_BYTES = 4096
-#: Larger files get fewer damaged bytes per block, which bounds the time of a restart.
+#: For each file. It bounds the time of a restart.
 MAX_DAMAGED_BYTES = 2000
 #: Under this prefix every write to a file fails. Unlike a small file system, it needs no privilege.
 FULL_DISK_PREFIX = ["sh", "-c", 'trap "" XFSZ; ulimit -f 0; exec "$@"', "sh"]
@@ -25,16 +27,29 @@ def prepare_disk(directory: Path, state: str, random: Random) -> list[str]:
 
 
 def _corrupt_file(path: Path, random: Random) -> None:
-    """Truncate the file, or invert single bytes, which leaves most headers intact."""
-    size = path.stat().st_size
-    if size == 0:
-        return
-    with path.open("r+b") as file:
-        if random.random() < 0.25:
-            file.truncate(random.randrange(size))
+    """Truncate the file, or invert one byte in every fourth block, which spares most headers."""
+    with path.open("r+b", buffering=0) as file:
+        blocks = _list_written_blocks(file.fileno())
+        if blocks and random.random() < 0.25:
+            file.truncate(random.choice(random.choice(blocks)))
             return
-        for offset in random.sample(range(size), min(size // BLOCK_BYTES + 1, MAX_DAMAGED_BYTES)):
+        for block in random.sample(
+            blocks, min(len(blocks) // 4 + len(blocks[:1]), MAX_DAMAGED_BYTES)
+        ):
+            offset = random.choice(block)
             file.seek(offset)
             value = file.read(1)[0]
             file.seek(offset)
             file.write(bytes([value ^ 0xFF]))
+
+
+def _list_written_blocks(descriptor: int) -> list[range]:
+    """Cache files are sparse, and damage to a hole would test nothing."""
+    blocks, end = [], 0
+    # The search fails after the last data.
+    with suppress(OSError):
+        while True:
+            start = os.lseek(descriptor, end, os.SEEK_DATA)
+            end = os.lseek(descriptor, start, os.SEEK_HOLE)
+            blocks += [range(i, min(i + BLOCK_BYTES, end)) for i in range(start, end, BLOCK_BYTES)]
+    return blocks

@@ -66,6 +66,17 @@ def test_disk_has_its_state(tmp_path, state, expected):
     assert {"intact" if data == bytes(10_000) else "changed" for data in contents} == expected
 
 
+def test_corruption_changes_the_data_of_a_sparse_file(tmp_path):
+    with (tmp_path / "sparse").open("wb") as file:
+        file.write(bytes(4096))
+        file.truncate(1 << 30)
+
+    prepare_disk(tmp_path, "corrupt", Random(2))
+
+    with (tmp_path / "sparse").open("rb") as file:
+        assert file.read(4096) != bytes(4096)
+
+
 def test_write_to_a_full_disk_fails_without_a_signal(tmp_path):
     prefix = prepare_disk(tmp_path, "full", Random(1))
     (tmp_path / "source").write_text("data")
