@@ -1,4 +1,4 @@
-//! The load and compute phases of one attempt.
+//! Loads the inputs of one attempt, and hands its pipelines to the compute pool.
 
 use std::any::Any;
 use std::panic::AssertUnwindSafe;
@@ -6,25 +6,24 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use datafusion::common::{DataFusionError, Result, internal_datafusion_err};
-use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryReservation;
+use futures::FutureExt;
 use futures::future::try_join_all;
-use futures::{FutureExt, StreamExt, TryStreamExt};
 use itertools::Itertools;
 use shoal_core::{
     Assignment, AttemptError, ErrorKind, InputMode, InputOutputs, OutputSummary, TaskIndex,
 };
-use shoal_planner::{BucketRule, ExchangeExec, Fragment, PlanRef, TaskDescriptor, cast_batch};
-use shoal_scan::{Split, TableScanExec, elide_filter_columns};
+use shoal_planner::{BucketRule, ExchangeExec, Fragment, PlanRef, TaskDescriptor};
+use shoal_scan::{ReusePlan, Split, TableScanExec, declare_ranges};
 use tokio::sync::OnceCell;
 
 use crate::memory::create_reservation;
 use crate::output::{ALL_BUCKETS, BucketRange};
+use crate::pipeline::{Pipeline, Source, run_pipelines};
 use crate::resources::AttemptResources;
 use crate::stage::{LeafScope, PreparedStage, Template, list_leaves};
 use crate::store::{QueryEntry, StoredOutput};
-use crate::writer::{OutputMemory, OutputWriter, Partitioner, WrittenOutput};
-use crate::yielding::yield_between_batches;
+use crate::writer::{OutputMemory, OutputWriter, Partitioner};
 use crate::{Executor, convert_failure};
 
 pub(crate) async fn run_attempt(
@@ -49,12 +48,6 @@ struct Attempt<'a> {
     executor: &'a Executor,
     query: &'a QueryEntry,
     assignment: &'a Assignment,
-}
-
-/// What one pipeline reads, and where its rows go.
-struct PipelineInput {
-    leaves: Vec<PlanRef>,
-    partitioner: Partitioner,
 }
 
 impl Attempt<'_> {
@@ -85,7 +78,7 @@ impl Attempt<'_> {
         )?;
         let pipelines = (inputs.into_iter())
             .map(|input| {
-                Ok((template.create_pipeline(input.leaves, can_share_builds)?, input.partitioner))
+                input.complete(|leaves| template.create_pipeline(leaves, can_share_builds))
             })
             .collect::<Result<_>>()?;
         on_loaded();
@@ -119,7 +112,7 @@ impl Attempt<'_> {
 
     async fn decode_stage(&self) -> Result<PreparedStage> {
         let mut fragment = Fragment::decode(&self.assignment.fragment, &self.executor.context)?;
-        fragment.plan = elide_filter_columns(fragment.plan)?;
+        fragment.plan = declare_ranges(fragment.plan)?;
         Ok(PreparedStage { fragment, template: OnceCell::new() })
     }
 
@@ -169,10 +162,11 @@ impl Attempt<'_> {
         &self,
         fragment: &Fragment,
         leaves: &[PlanRef],
-    ) -> Result<Vec<PipelineInput>> {
-        let load_input = async |buckets: Vec<BucketRange>, partitioner| {
-            Ok(PipelineInput {
-                leaves: self.load_leaves(leaves, &buckets, None).await?,
+    ) -> Result<Vec<Pipeline<Vec<PlanRef>>>> {
+        let load_input = async |leaves: &[PlanRef], buckets: &[BucketRange], partitioner, slot| {
+            let leaves = self.load_leaves(leaves, buckets, None).await?;
+            Ok::<_, DataFusionError>(Pipeline {
+                source: Source::Computed(leaves, slot),
                 partitioner,
             })
         };
@@ -182,11 +176,24 @@ impl Attempt<'_> {
             BucketRule::Hash => Partitioner::Hash { keys: fragment.keys.clone(), seed: 0 },
             BucketRule::LastColumn => Partitioner::LastColumn,
             BucketRule::Task => {
-                let load_run = |run: BucketRange| load_input(vec![run], Partitioner::Fixed(run.0));
+                let load_run = async |run: BucketRange| {
+                    load_input(leaves, &[run], Partitioner::Fixed(run.0), None).await
+                };
                 return try_join_all(runs.into_iter().map(load_run)).await;
             }
         };
-        Ok(vec![load_input(runs, partitioner).await?])
+        let scan = leaves.first().and_then(|leaf| leaf.downcast_ref::<TableScanExec>());
+        let Some((scan, key)) = scan.zip(fragment.cache_key) else {
+            return Ok(vec![load_input(leaves, &runs, partitioner, None).await?]);
+        };
+        let ReusePlan { cached_rows, scans } =
+            scan.plan_reuse(&self.executor.scan, key, self.assignment.query_id);
+        let load_scan = async |(scan, slot): (TableScanExec, _)| {
+            load_input(&[Arc::new(scan)], &[], partitioner.clone(), slot).await
+        };
+        let mut pipelines = try_join_all(scans.into_iter().map(load_scan)).await?;
+        pipelines.push(Pipeline { source: Source::Cached(cached_rows), partitioner });
+        Ok(pipelines)
     }
 
     /// Loads `leaves` concurrently. Those that the stage shares have a `shared_reservation`. The
@@ -235,25 +242,6 @@ impl Attempt<'_> {
             fetcher.stream_rows(outputs.clone(), buckets.to_vec())
         }))
     }
-}
-
-async fn run_pipelines(
-    pipelines: Vec<(PlanRef, Partitioner)>,
-    context: Arc<TaskContext>,
-    mut writer: OutputWriter,
-) -> Result<WrittenOutput> {
-    for (pipeline, partitioner) in pipelines {
-        let schema = pipeline.schema();
-        let mut batches = yield_between_batches(pipeline.execute(0, Arc::clone(&context))?.boxed());
-        // The stream holds what it needs. The plan would keep inputs that it has already consumed.
-        drop(pipeline);
-        while let Some(batch) = batches.try_next().await? {
-            writer.write_batch(cast_batch(batch, &schema)?, &partitioner)?;
-        }
-        drop(batches);
-        writer.flush_chunk(&partitioner)?;
-    }
-    Ok(writer.finish())
 }
 
 fn merge_consecutive_buckets(buckets: &[TaskIndex]) -> Vec<BucketRange> {

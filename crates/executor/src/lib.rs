@@ -14,6 +14,7 @@ mod join;
 mod memory;
 mod message;
 mod output;
+mod pipeline;
 mod pool;
 mod resources;
 mod result;

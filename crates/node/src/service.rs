@@ -156,7 +156,12 @@ impl NodeService {
 
     async fn plan_query(&self, request: &QueryRequest) -> Result<PinnedPlan> {
         let NodeState { member_count, thread_count, .. } = *self.control.state.borrow();
-        let options = SplitOptions { node_count: member_count, thread_count, ..self.split_options };
+        let options = SplitOptions {
+            node_count: member_count,
+            thread_count,
+            is_fragment_cache_enabled: request.session.is_fragment_cache_enabled(),
+            ..self.split_options
+        };
         self.planner.plan_query(request, &options).await
     }
 

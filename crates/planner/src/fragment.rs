@@ -32,6 +32,8 @@ pub struct Fragment {
     pub bucket_rule: BucketRule,
     /// See [`shoal_core::OutputSummary::row_limit`].
     pub row_limit: Option<u64>,
+    /// Set if workers may cache the output. See [`shoal_scan::TableScanExec::plan_reuse`].
+    pub cache_key: Option<u128>,
 }
 
 /// How the bucket of an output row is found.
@@ -57,14 +59,21 @@ struct EncodedFragment<'a> {
 impl Fragment {
     /// Returns a fragment whose output has one bucket.
     pub(crate) fn new(plan: PlanRef) -> Self {
-        Self { plan, keys: vec![], bucket_count: 1, bucket_rule: BucketRule::Hash, row_limit: None }
+        Self {
+            plan,
+            keys: vec![],
+            bucket_count: 1,
+            bucket_rule: BucketRule::Hash,
+            row_limit: None,
+            cache_key: None,
+        }
     }
 
     pub(crate) fn encode(&self) -> Result<Bytes> {
         let plan = encode_plan(&self.plan)?;
         let keys = self.keys.iter().map(encode_expression).collect::<Result<_>>()?;
         let head = EncodedFragment { plan: &plan, keys, bucket_count: self.bucket_count };
-        encode_value(&(head, (self.bucket_rule, self.row_limit)))
+        encode_value(&(head, (self.bucket_rule, self.row_limit, self.cache_key)))
     }
 
     /// Decodes a [`shoal_core::Stage::fragment`]. `context` supplies the functions that it names.
@@ -72,13 +81,13 @@ impl Fragment {
         let (EncodedFragment { plan, keys, bucket_count }, tail) =
             postcard::take_from_bytes(encoded).map_err(create_format_error)?;
         // The first version of the format ends after the head.
-        let (bucket_rule, row_limit) =
+        let (bucket_rule, row_limit, cache_key) =
             if tail.is_empty() { Default::default() } else { decode_value(tail)? };
         let plan = decode_plan(plan, context)?;
         let keys = (keys.iter())
             .map(|key| decode_expression(key, &plan.schema(), context))
             .collect::<Result<_>>()?;
-        Ok(Self { plan, keys, bucket_count, bucket_rule, row_limit })
+        Ok(Self { plan, keys, bucket_count, bucket_rule, row_limit, cache_key })
     }
 }
 

@@ -7,6 +7,7 @@
 //! 3. `fragment` encodes each piece for the ledger and the workers.
 
 mod analysis;
+mod cache_key;
 mod codec;
 mod fragment;
 mod hash;
@@ -53,6 +54,8 @@ pub struct SplitOptions {
     pub min_sampled_bytes: u64,
     /// Which shuffles divide their hot keys.
     pub skew_handling: SkewHandling,
+    /// Whether workers may cache and reuse partial results.
+    pub is_fragment_cache_enabled: bool,
 }
 
 /// Which shuffles divide their hot keys among buckets.
@@ -70,6 +73,7 @@ impl Default for SplitOptions {
     fn default() -> Self {
         let limit_bytes = |bytes| if TestSwitch::ShuffleJoins.is_enabled() { 0 } else { bytes };
         Self {
+            is_fragment_cache_enabled: true,
             node_count: 1,
             thread_count: 1,
             broadcast_limit_bytes: limit_bytes(64 << 20),
@@ -88,6 +92,13 @@ impl Default for SplitOptions {
 pub fn plan_stages(plan: PlanRef, options: &SplitOptions) -> Result<StagedPlan> {
     normalize::normalize_plan(plan)
         .and_then(|plan| split::split_into_stages(&plan, options))
+        .and_then(|plan| {
+            if options.is_fragment_cache_enabled {
+                cache_key::add_cache_keys(plan)
+            } else {
+                Ok(plan)
+            }
+        })
         .map_err(convert_error)
 }
 

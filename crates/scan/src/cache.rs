@@ -1,4 +1,4 @@
-//! The node's memory cache of footers, deletes, compressed column chunks and vectors.
+//! The node's memory cache of footers, deletes, column chunks, vectors and partial results.
 
 use std::hash::Hash;
 use std::ops::Range;
@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed, xxh3_128_with_seed};
 
 use crate::deletes::DecodedDeletes;
 use crate::footer::Footer;
+use crate::fragment_cache::CachedResult;
 use crate::{Constant, Split};
 
 /// A shard admits no entry larger than itself, so shards stay larger than a large column chunk.
@@ -77,6 +78,8 @@ enum Key {
     Chunk(FileKey, Range<u64>),
     /// A hash of everything that the decoded deletes depend on.
     Deletes(u128),
+    /// A hash of everything that a partial result depends on.
+    Result(u128),
 }
 
 #[derive(Clone)]
@@ -85,6 +88,7 @@ enum Entry {
     Footer(Arc<Footer>),
     Chunk(Bytes),
     Deletes(Arc<DecodedDeletes>),
+    Result(CachedResult),
 }
 
 /// One vector for each segment.
@@ -103,6 +107,9 @@ impl Weighter<Key, Entry> for EntryWeighter {
             Entry::Vectors(vectors) => vectors.memory_bytes,
             Entry::Footer(footer) => footer.memory_bytes,
             Entry::Chunk(chunk) => chunk.len(),
+            Entry::Result(batches) => {
+                batches.iter().map(|batch| batch.get_array_memory_size()).sum()
+            }
             Entry::Deletes(deletes) => deletes.get_memory_bytes(),
         };
         content_bytes as u64 + ENTRY_OVERHEAD_BYTES
@@ -159,6 +166,17 @@ impl ScanCache {
         self.entries
             .insert(Key::Derived(key), Entry::Vectors(CachedVectors { vectors, memory_bytes }));
         Ok(vector)
+    }
+
+    pub(crate) fn get_result(&self, key: u128) -> Option<CachedResult> {
+        match self.entries.get(&Key::Result(key))? {
+            Entry::Result(batches) => Some(batches),
+            _ => unreachable!("a result key holds another kind of entry"),
+        }
+    }
+
+    pub(crate) fn insert_result(&self, key: u128, batches: CachedResult) {
+        self.entries.insert(Key::Result(key), Entry::Result(batches));
     }
 
     pub(crate) fn get_footer(&self, file: FileKey) -> Option<Arc<Footer>> {

@@ -16,6 +16,7 @@ use crate::cache::{FileKey, ScanCache};
 use crate::disk_cache::{DiskCache, FilePart};
 use crate::file_schema::FileSchemaInterner;
 use crate::footer::open_file;
+use crate::fragment_cache::SignatureHistory;
 
 /// A node's storage clients and scan cache.
 ///
@@ -24,6 +25,7 @@ pub struct ScanContext {
     pub(crate) storage: Storage,
     pub(crate) cache: ScanCache,
     pub(crate) disk_cache: Option<DiskCache>,
+    pub(crate) signatures: SignatureHistory,
     pub(crate) schemas: FileSchemaInterner,
     pub(crate) counters: Counters,
 }
@@ -38,6 +40,7 @@ impl ScanContext {
             storage,
             cache,
             disk_cache: None,
+            signatures: SignatureHistory::default(),
             schemas: FileSchemaInterner::default(),
             counters: Counters::new(),
         }
@@ -131,6 +134,9 @@ pub(crate) struct Counters {
     pub(crate) chunk_misses: Counter,
     pub(crate) column_hits: Counter,
     pub(crate) column_misses: Counter,
+    /// Splits whose partial results were looked up.
+    pub(crate) result_hits: Counter,
+    pub(crate) result_misses: Counter,
     disk_hits: Counter,
     disk_misses: Counter,
     fused_aggregates: Counter,
@@ -153,6 +159,8 @@ impl Counters {
             chunk_misses: counter!("shoal_scan_cache_misses_total", "entry" => "chunk"),
             column_hits: counter!("shoal_scan_cache_hits_total", "entry" => "column"),
             column_misses: counter!("shoal_scan_cache_misses_total", "entry" => "column"),
+            result_hits: counter!("shoal_scan_cache_hits_total", "entry" => "result"),
+            result_misses: counter!("shoal_scan_cache_misses_total", "entry" => "result"),
             disk_hits: counter!("shoal_scan_cache_hits_total", "entry" => "disk"),
             disk_misses: counter!("shoal_scan_cache_misses_total", "entry" => "disk"),
             fused_aggregates: counter!("shoal_scan_aggregates_total", "path" => "fused"),

@@ -19,7 +19,6 @@ use datafusion::physical_plan::{
 use futures::{Stream, TryStreamExt};
 use shoal_core::Result;
 
-use crate::elision::ElidableRanges;
 use crate::loader::{Loader, SharedScan};
 use crate::stream::{create_batch_stream, create_segment_stream};
 use crate::{ScanContext, ScanSpec, Segment, Split};
@@ -102,10 +101,12 @@ impl TableScanExec {
         }
     }
 
-    /// Returns the same scan, which may replace a column's values by others in its range.
-    pub(crate) fn with_elidable_ranges(&self, ranges: ElidableRanges) -> Self {
-        let mut scan = SharedScan::new(self.get_spec().clone(), self.get_predicate().cloned());
-        scan.elidable_ranges = ranges;
+    pub(crate) fn get_shared_scan(&self) -> &SharedScan {
+        &self.loader.scan
+    }
+
+    /// Returns a scan of the same columns and splits.
+    pub(crate) fn with_shared_scan(&self, scan: SharedScan) -> Self {
         Self { loader: Loader::new(Arc::new(scan), self.get_splits().to_vec()), ..self.clone() }
     }
 

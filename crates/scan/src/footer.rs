@@ -39,6 +39,14 @@ pub(crate) struct Footer {
     pub(crate) memory_bytes: usize,
 }
 
+impl Footer {
+    /// Returns the indices of the row groups that `split` owns.
+    pub(crate) fn list_row_groups(&self, split: &Split) -> impl Iterator<Item = usize> {
+        (0..self.row_group_offsets.len())
+            .filter(|&index| split.owns_offset(self.row_group_offsets[index]))
+    }
+}
+
 /// A file whose footer is known.
 pub(crate) struct OpenFile {
     pub(crate) key: FileKey,

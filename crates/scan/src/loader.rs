@@ -12,12 +12,12 @@ use shoal_core::Result;
 use crate::cache::{CachedVectors, RowGroupKey};
 use crate::chunks::{MAX_CONCURRENT_REQUESTS, load_chunks};
 use crate::deletes::{GroupKeys, load_row_filters};
-use crate::elision::{ElidableRanges, create_stand_in};
 use crate::error::run_decoder;
 use crate::file_schema::FileSchema;
 use crate::footer::{OpenFile, open_cached_file, open_file};
 use crate::projection::{ProjectedColumn, Projection};
 use crate::pruning::prune_row_groups;
+use crate::ranges::ColumnRange;
 use crate::row_group::{LoadedRowGroup, SelectedRowGroup};
 use crate::{ScanContext, ScanSpec, SegmentFilter, Split};
 
@@ -33,7 +33,7 @@ pub(crate) struct SharedScan {
     pub(crate) spec: Arc<ScanSpec>,
     pub(crate) predicate: Option<Arc<dyn PhysicalExpr>>,
     pub(crate) group_keys: GroupKeys,
-    pub(crate) elidable_ranges: ElidableRanges,
+    pub(crate) ranges: Vec<ColumnRange>,
     pruning_predicate: OnceLock<Option<Arc<PruningPredicate>>>,
     filter: OnceLock<SegmentFilter>,
     projections: Mutex<Vec<Arc<Projection>>>,
@@ -46,7 +46,7 @@ impl SharedScan {
             spec,
             predicate,
             group_keys,
-            elidable_ranges: Vec::new(),
+            ranges: Vec::new(),
             pruning_predicate: OnceLock::new(),
             filter: OnceLock::new(),
             projections: Mutex::default(),
@@ -66,8 +66,9 @@ impl SharedScan {
         row_group: &SelectedRowGroup,
     ) -> Vec<Option<CachedVectors>> {
         let find_column = |(index, column): (usize, &ProjectedColumn)| {
-            let range = self.elidable_ranges.get(index).and_then(Option::as_ref);
-            (range.and_then(|range| create_stand_in(row_group, column, range)))
+            let range =
+                self.ranges.iter().find(|range| range.column_index == index && range.is_only_use);
+            (range.and_then(|range| range.create_stand_in(row_group)))
                 .or_else(|| context.cache.get_column(row_group.get_column_key(column)))
         };
         row_group.projection.columns.iter().enumerate().map(find_column).collect()
@@ -83,7 +84,7 @@ impl SharedScan {
         self.pruning_predicate.get_or_init(build_predicate).as_deref()
     }
 
-    fn get_projection(
+    pub(crate) fn get_projection(
         &self,
         url: &str,
         schema: &Arc<FileSchema>,
@@ -171,10 +172,9 @@ impl Loader {
             let reads_keys = row_filter.as_ref().is_some_and(|filter| filter.reads_keys());
             let projection =
                 self.scan.get_projection(&split.url, &file.footer.schema, reads_keys)?;
-            let offsets = file.footer.row_group_offsets.iter().enumerate();
-            let owned = offsets.filter(|(_, offset)| split.owns_offset(**offset));
+
             let rows = file.key.with_constants(&split.constants);
-            row_groups.extend(owned.map(|(row_group_index, _)| {
+            row_groups.extend(file.footer.list_row_groups(split).map(|row_group_index| {
                 let mut row_group = SelectedRowGroup {
                     split_index,
                     file: file.key,

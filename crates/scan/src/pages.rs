@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use parquet::arrow::arrow_reader::RowGroups;
+use parquet::basic::Compression;
 use parquet::column::page::{PageIterator, PageReader};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
@@ -13,6 +14,7 @@ use parquet::file::serialized_reader::SerializedPageReader;
 
 use crate::footer::get_chunk_range;
 use crate::row_group::LoadedRowGroup;
+use crate::zstd_pages::ZstdPages;
 
 impl RowGroups for LoadedRowGroup {
     fn num_rows(&self) -> usize {
@@ -27,8 +29,15 @@ impl RowGroups for LoadedRowGroup {
         let column = self.row_group.get_metadata().column(column_index);
         let offset = get_chunk_range(column).start;
         let chunk = Arc::new(Chunk { offset, contents: contents.clone() });
-        let pages = SerializedPageReader::new(chunk, column, self.num_rows(), None)?;
-        Ok(Box::new(SingleChunkPages(Some(Box::new(pages)))))
+        let open_pages =
+            |column: &_| SerializedPageReader::new(chunk, column, self.num_rows(), None);
+        let pages: Box<dyn PageReader> = if matches!(column.compression(), Compression::ZSTD(_)) {
+            let column = column.clone().into_builder().set_compression(Compression::UNCOMPRESSED);
+            Box::new(ZstdPages(open_pages(&column.build()?)?))
+        } else {
+            Box::new(open_pages(column)?)
+        };
+        Ok(Box::new(SingleChunkPages(Some(pages))))
     }
 
     fn row_groups(&self) -> Box<dyn Iterator<Item = &RowGroupMetaData> + '_> {

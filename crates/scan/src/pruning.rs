@@ -15,6 +15,7 @@ use parquet::basic::{ColumnOrder, SortOrder, Type as PhysicalType};
 use parquet::file::statistics::Statistics;
 
 use crate::conversion::{Source, convert_primitive};
+use crate::footer::Footer;
 use crate::row_group::SelectedRowGroup;
 
 /// Removes the row groups in which `predicate` is never true, and keeps the order of the others.
@@ -72,7 +73,9 @@ impl RowGroupStatistics<'_> {
             Bound::Max => converter.row_group_maxes(metadata),
         };
         let is_float = file_field.data_type().is_floating();
-        let is_invalid = |row_group| !is_bound_valid(row_group, index, is_float, bound);
+        let is_invalid = |group: &SelectedRowGroup| {
+            !is_bound_valid(&group.footer, group.key.row_group_index, index, is_float, bound)
+        };
         let is_invalid: BooleanArray = self.row_groups.iter().map(is_invalid).collect();
         convert_primitive(&nullif(&values.ok()?, &is_invalid).ok()?, target).ok()
     }
@@ -110,20 +113,30 @@ impl PruningStatistics for RowGroupStatistics<'_> {
     }
 }
 
-/// Returns whether the bounds of a Parquet column that is not a float hold for every value.
-pub(crate) fn has_valid_bounds(group: &SelectedRowGroup, index: usize) -> bool {
-    is_bound_valid(group, index, false, Bound::Min)
+/// Returns whether the bounds of an `INT32` or `INT64` column hold for every value.
+pub(crate) fn has_valid_integer_bounds(
+    footer: &Footer,
+    row_group_index: usize,
+    index: usize,
+) -> bool {
+    is_bound_valid(footer, row_group_index, index, false, Bound::Min)
 }
 
 /// Returns whether `bound` of Parquet column `index` holds for every value, in the order in which
 /// predicates compare them. A truncated bound is valid: it is only wider than the values.
-fn is_bound_valid(group: &SelectedRowGroup, index: usize, is_float: bool, bound: Bound) -> bool {
-    let column = group.get_metadata().column(index);
+fn is_bound_valid(
+    footer: &Footer,
+    row_group_index: usize,
+    index: usize,
+    is_float: bool,
+    bound: Bound,
+) -> bool {
+    let column = footer.metadata.row_group(row_group_index).column(index);
     let Some(statistics) = column.statistics() else { return false };
     if is_float && !is_float_bound_valid(statistics, bound) {
         return false;
     }
-    let order = group.footer.metadata.file_metadata().column_order(index);
+    let order = footer.metadata.file_metadata().column_order(index);
     // Old writers compared all values as signed, which is wrong for byte arrays and unsigned types.
     if statistics.is_min_max_deprecated() || order == ColumnOrder::UNDEFINED {
         return matches!(column.column_type(), PhysicalType::INT32 | PhysicalType::INT64)

@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::{Constant, Deletes};
 
 /// A byte range of one immutable Parquet file.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
 pub struct Split {
     /// The file's URL.
     pub url: Arc<str>,

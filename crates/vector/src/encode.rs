@@ -17,8 +17,7 @@ use crate::{Code, CodedVector, Codes, Values, Vector};
 const MIN_STRING_REPETITIONS: usize = 4;
 /// Strings of which there are this few get a dictionary however few rows there are.
 const SMALL_DICTIONARY_LENGTH: usize = 256;
-/// A string view holds a string of up to this length itself.
-const MAX_INLINE_BYTES: u32 = 12;
+const RECENT_VIEW_COUNT: usize = 512;
 
 impl Vector {
     /// Encodes `array` in its most compact form.
@@ -129,34 +128,32 @@ fn encode_strings(
     max_string_count: usize,
 ) -> Option<Encoding> {
     // Strings are numbered from 1 in order of appearance.
-    let mut strings = Vec::new();
-    let (mut by_view, mut by_contents) = (FxHashMap::default(), FxHashMap::default());
+
+    let mut by_contents = FxHashMap::default();
+    // Equal views of one array are equal strings, so most rows need no more than this lookup.
+    let mut recent_views = [(u128::MAX, 0); RECENT_VIEW_COUNT];
     let mut numbers = vec![0_u32; array.len()];
     for (row_index, (&view, number)) in array.views().iter().zip(&mut numbers).enumerate() {
         if validity.is_some_and(|validity| !validity[row_index]) {
             continue;
         }
-        let mut add_string = || {
-            strings.push((array.value(row_index), strings.len() as u32 + 1));
-            strings.len() as u32
-        };
-        *number = if view as u32 <= MAX_INLINE_BYTES {
-            by_view
-                .get(&view)
-                .copied()
-                .unwrap_or_else(|| *by_view.entry(view).or_insert(add_string()))
-        } else {
-            *by_contents.entry(array.value(row_index)).or_insert_with(add_string)
-        };
-        if strings.len() > max_string_count {
-            return None;
+        let hash = (view as u64 ^ (view >> 64) as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let recent = &mut recent_views[(hash >> (64 - RECENT_VIEW_COUNT.ilog2())) as usize];
+        if recent.0 != view {
+            let (string, new_number) = (array.value(row_index), by_contents.len() as u32 + 1);
+            *recent = (view, *by_contents.entry(string).or_insert(new_number));
+            if by_contents.len() > max_string_count {
+                return None;
+            }
         }
+        *number = recent.1;
     }
 
+    let mut strings: Vec<_> = by_contents.into_iter().collect();
     strings.sort_unstable();
-    let long_bytes = by_contents.keys().map(|string| string.len()).sum::<usize>();
+    let total_bytes = strings.iter().map(|(string, _)| string.len()).sum::<usize>();
     let mut dictionary = StringViewBuilder::with_capacity(strings.len() + 1)
-        .with_fixed_block_size(long_bytes.clamp(1, 1 << 20) as u32);
+        .with_fixed_block_size(total_bytes.clamp(1, 1 << 20) as u32);
     dictionary.append_value("");
     let mut code_by_number = vec![0_u32; strings.len() + 1];
     for (&(string, number), code) in strings.iter().zip(1..) {

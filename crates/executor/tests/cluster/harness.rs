@@ -28,7 +28,7 @@ use tempfile::TempDir;
 
 use crate::tables::Tables;
 
-const NODE_COUNT: usize = 3;
+const EXECUTOR_COUNT: usize = 3;
 pub(crate) const QUERY_ID: QueryId = QueryId(1);
 
 /// The finished attempts of each stage so far.
@@ -80,7 +80,7 @@ impl Cluster {
             spill_directory,
             spill_limit_bytes: Some(8 * memory_limit_bytes),
         };
-        let executors = (0..NODE_COUNT as u64)
+        let executors = (0..EXECUTOR_COUNT as u64)
             .map(|id| Executor::new(NodeId(id), options.clone(), scan.clone(), network.clone()))
             .map(|executor| Arc::new(executor.unwrap()))
             .collect_vec();
@@ -142,7 +142,15 @@ impl Cluster {
         &mut self,
         graph: &QueryGraph,
     ) -> Result<Vec<String>, AttemptError> {
-        let mut outputs = StageOutputs::new();
+        self.finish_graph(graph, StageOutputs::new()).await
+    }
+
+    /// Like [`Self::run_graph`], after the stages that have `outputs`.
+    pub(crate) async fn finish_graph(
+        &mut self,
+        graph: &QueryGraph,
+        mut outputs: StageOutputs,
+    ) -> Result<Vec<String>, AttemptError> {
         while outputs.len() < graph.stages.len() {
             self.run_next_stage(graph, &mut outputs).await?;
         }
@@ -191,7 +199,7 @@ impl Cluster {
             (0..task_count).into_group_map_by(|_| self.random.random_range(0..batch_count));
         let attempts = batches.into_values().sorted().map(|tasks| {
             let assignment = create_assignment(graph, outputs, tasks);
-            let node = self.random.random_range(0..NODE_COUNT);
+            let node = self.random.random_range(0..EXECUTOR_COUNT);
             let is_moved = self.random.random_bool(0.3);
             run_attempt(&self.executors, node, assignment, is_moved)
         });
@@ -202,7 +210,7 @@ impl Cluster {
 }
 
 /// If `is_moved`, the output moves to another node, as a small one does to the driver.
-async fn run_attempt(
+pub(crate) async fn run_attempt(
     executors: &[Arc<Executor>],
     mut node: usize,
     assignment: Assignment,
@@ -213,7 +221,7 @@ async fn run_attempt(
     if is_moved {
         let encoded = executors[node].export_output(QUERY_ID, attempt_id).unwrap();
         executors[node].remove_output(QUERY_ID, attempt_id);
-        node = (node + 1) % NODE_COUNT;
+        node = (node + 1) % EXECUTOR_COUNT;
         executors[node].import_output(QUERY_ID, attempt_id, encoded);
     }
     Ok((OutputLocation { holder: NodeId(node as u64), attempt_id }, summary))

@@ -2,6 +2,7 @@
 
 mod equivalence;
 mod failures;
+mod fragment_cache;
 mod fusion;
 mod harness;
 mod memory;

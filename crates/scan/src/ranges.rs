@@ -1,0 +1,159 @@
+//! The ranges to which a filter confines a scan's columns, and where statistics already prove them.
+//!
+//! A dashboard's time range contains all but its first and last files. For the others the range is
+//! irrelevant. Their partial results can be reused after it has moved (`fragment_cache`). And if
+//! only the filter reads the time column, one value in the range stands in for it, so that it is
+//! neither fetched, decoded nor cached.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::physical_expr::expressions::Column;
+use datafusion::physical_expr::utils::collect_columns;
+use datafusion::physical_expr::{PhysicalExprRef, conjunction, split_conjunction};
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::execution_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
+use datafusion::physical_plan::filter::{FilterExec, FilterExecBuilder};
+use parquet::file::statistics::Statistics;
+use shoal_core::TestSwitch;
+use shoal_vector::{CodedVector, Vector};
+
+use crate::cache::CachedVectors;
+use crate::conversion::Source;
+use crate::decoder::list_segment_row_counts;
+use crate::filter::parse_range;
+use crate::footer::Footer;
+use crate::loader::SharedScan;
+use crate::projection::Projection;
+use crate::pruning::has_valid_integer_bounds;
+use crate::row_group::SelectedRowGroup;
+use crate::{ScanSpec, TableScanExec};
+
+type PlanRef = Arc<dyn ExecutionPlan>;
+
+/// The intersection of the comparisons of one column with literals.
+#[derive(Hash)]
+pub(crate) struct ColumnRange {
+    pub(crate) column_index: usize,
+    bounds: RangeInclusive<i128>,
+    /// Whether nothing else reads the column.
+    pub(crate) is_only_use: bool,
+}
+
+/// Tells the scan that reads the splits of a fragment's tasks about the ranges of its filter.
+pub fn declare_ranges(fragment: PlanRef) -> Result<PlanRef> {
+    rewrite_filtered_scans(fragment, |operator, filter, scan| {
+        let mut shared = SharedScan::new(scan.get_spec().clone(), scan.get_predicate().cloned());
+        shared.ranges = find_ranges(filter, scan);
+        let options = ReplaceChildrenOptions::new(ChildrenPropertiesMode::Keep);
+        operator.clone().replace_children(vec![Arc::new(scan.with_shared_scan(shared))], options)
+    })
+}
+
+/// Returns `fragment` without the conditions that [`declare_ranges`] describes.
+pub fn remove_ranges(fragment: PlanRef) -> Result<PlanRef> {
+    rewrite_filtered_scans(fragment, |_, filter, scan| {
+        let retain_others = |predicate: &PhysicalExprRef| {
+            let conjuncts = split_conjunction(predicate).into_iter();
+            conjunction(
+                conjuncts.filter(|it| parse_column_range(it, scan.get_spec()).is_none()).cloned(),
+            )
+        };
+        let shared =
+            SharedScan::new(scan.get_spec().clone(), scan.get_predicate().map(retain_others));
+        let builder =
+            FilterExecBuilder::from(filter).with_predicate(retain_others(filter.predicate()));
+        Ok(Arc::new(builder.with_input(Arc::new(scan.with_shared_scan(shared))).build()?))
+    })
+}
+
+fn rewrite_filtered_scans(
+    fragment: PlanRef,
+    rewrite: impl Fn(&PlanRef, &FilterExec, &TableScanExec) -> Result<PlanRef>,
+) -> Result<PlanRef> {
+    let visit = |operator: PlanRef| {
+        if let Some(filter) = operator.downcast_ref::<FilterExec>()
+            && let Some(scan) = filter.input().downcast_ref::<TableScanExec>()
+            && scan.get_splits().is_empty()
+        {
+            return rewrite(&operator, filter, scan).map(Transformed::yes);
+        }
+        Ok(Transformed::no(operator))
+    };
+    fragment.transform_up(visit).data()
+}
+
+fn parse_column_range(
+    conjunct: &PhysicalExprRef,
+    spec: &ScanSpec,
+) -> Option<(usize, RangeInclusive<i128>)> {
+    let (operand, bounds) = parse_range(conjunct, spec)?;
+    Some((operand.downcast_ref::<Column>()?.index(), bounds))
+}
+
+fn find_ranges(filter: &FilterExec, scan: &TableScanExec) -> Vec<ColumnRange> {
+    let all_indices = || (0..scan.schema().fields().len()).collect();
+    let mut read_indices = filter.projection().as_deref().map_or_else(all_indices, <[_]>::to_vec);
+    let mut ranges: Vec<ColumnRange> = Vec::new();
+    // The scan evaluates its own predicate on the same vectors.
+    let predicates = scan.get_predicate().into_iter().chain([filter.predicate()]);
+    for conjunct in predicates.flat_map(split_conjunction) {
+        let Some((column_index, bounds)) = parse_column_range(conjunct, scan.get_spec()) else {
+            read_indices.extend(collect_columns(conjunct).iter().map(Column::index));
+            continue;
+        };
+        match ranges.iter_mut().find(|range| range.column_index == column_index) {
+            Some(ColumnRange { bounds: known, .. }) => {
+                *known = *known.start().max(bounds.start())..=*known.end().min(bounds.end());
+            }
+            None => ranges.push(ColumnRange { column_index, bounds, is_only_use: false }),
+        }
+    }
+    for range in &mut ranges {
+        range.is_only_use = !read_indices.contains(&range.column_index);
+    }
+    ranges
+}
+
+impl ColumnRange {
+    /// Returns the column's least value in a row group, if all its values are provably in range.
+    pub(crate) fn prove(
+        &self,
+        footer: &Footer,
+        row_group_index: usize,
+        projection: &Projection,
+    ) -> Option<i64> {
+        let column = &projection.columns[self.column_index];
+        let Source::File { column_index, file_field, .. } = &column.source else { return None };
+        let statistics =
+            footer.metadata.row_group(row_group_index).column(*column_index).statistics()?;
+        let (min, max) = match statistics {
+            Statistics::Int32(bounds) => {
+                (i64::from(*bounds.min_opt()?), i64::from(*bounds.max_opt()?))
+            }
+            Statistics::Int64(bounds) => (*bounds.min_opt()?, *bounds.max_opt()?),
+            _ => return None,
+        };
+        let is_proven = self.bounds.contains(&min.into())
+            && self.bounds.contains(&max.into())
+            && statistics.null_count_opt() == Some(0)
+            && file_field.data_type() == column.field.data_type()
+            && has_valid_integer_bounds(footer, row_group_index, *column_index)
+            && !TestSwitch::NoPruning.is_enabled();
+        is_proven.then_some(min)
+    }
+
+    /// Returns vectors that the filter cannot tell from the column's, if the range is proven.
+    pub(crate) fn create_stand_in(&self, row_group: &SelectedRowGroup) -> Option<CachedVectors> {
+        let SelectedRowGroup { footer, key, projection, .. } = row_group;
+        let value = self.prove(footer, key.row_group_index, projection)?;
+        let data_type = projection.columns[self.column_index].field.data_type();
+        let repeat_value = |row_count| {
+            CodedVector::repeat_integer(data_type.clone(), value, row_count).map(Vector::Coded)
+        };
+        let vectors = list_segment_row_counts(row_group.get_metadata()).map(repeat_value);
+        Some(CachedVectors { vectors: vectors.collect::<Option<_>>()?, memory_bytes: 0 })
+    }
+}
