@@ -148,6 +148,25 @@ impl Report {
         writeln!(output, "\nSteals and speculative copies are counted at the query's driver.")
     }
 
+    fn write_rates(&self, output: &mut Formatter) -> Result {
+        let sum = |selector: &str| self.counters.sum_series(selector);
+        let minutes = (self.run.end_micros - self.run.start_micros) as f64 / 60e6;
+        let task_count = sum("shoal_tasks_executed_total");
+        writeln!(
+            output,
+            "\n{:.0} tasks won a minute, of {:.0} rows on average.",
+            sum("shoal_tasks_won_total") / minutes,
+            sum("shoal_scan_rows_total") / task_count,
+        )?;
+        let hit_rates = self.counters.0.iter().filter_map(|(series, hit_count)| {
+            let labels = series.strip_prefix("shoal_scan_cache_hits_total")?;
+            let lookup_count = hit_count + sum(&format!("shoal_scan_cache_misses_total{labels}"));
+            (lookup_count > 0.0)
+                .then(|| format!("`{labels}` | {:.1}%", 100.0 * hit_count / lookup_count))
+        });
+        write_table(output, "Scan caches", "Entry | Hit rate", hit_rates)
+    }
+
     fn write_work(&self, output: &mut Formatter) -> Result {
         let store_counters = self.run.store_counters.iter();
         let store_requests = store_counters
@@ -159,6 +178,7 @@ impl Report {
             .chain(store_requests.map(|total| ("Store requests", total)))
             .map(|(title, total)| format!("{title} | {:.1}", total / self.answer_count as f64));
         write_table(output, "Work", "Measure | Per answered query", rows)?;
+        self.write_rates(output)?;
         let sections = [
             ("Counters of all nodes", &self.counters.0),
             ("Counters of the stand-in", &self.run.store_counters),

@@ -47,9 +47,10 @@ pub(super) fn draw_plot(report: &Report, path: &Path) -> Result<()> {
             .label(format!("Last {length} s"))
             .legend(move |(x, y)| PathElement::new([(x, y), (x + 16, y)], color));
     }
-    for (index, fault) in report.run.faults.iter().enumerate() {
+    let faults = report.run.faults.iter().filter(|fault| fault.action != "replace");
+    for (index, fault) in faults.enumerate() {
         let time = (fault.time_micros - report.run.start_micros) as f64 / 1e6;
-        // Neighbouring labels, such as a kill and its replacement, go on different lines.
+        // Neighbouring labels go on different lines.
         let label_height = top * (0.99 - 0.05 * (index % 3) as f64);
         let style = FONT.into_font().color(&RED);
         chart.draw_series([PathElement::new([(time, 0.0), (time, top)], RED.mix(0.5))])?;
