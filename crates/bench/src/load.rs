@@ -34,6 +34,9 @@ pub struct LoadOptions {
     /// Load at --rate before the measurement, checked but not measured. 0s measures cold caches
     #[arg(long, value_name = "TIME", default_value = "20s", value_parser = parse_duration)]
     pub warm_up: Duration,
+    /// Start the warm-up at a sixteenth of --rate, and double it until the middle of the warm-up
+    #[arg(long)]
+    ramp_up: bool,
     /// The length of the measurement, or of each step of --search-capacity
     #[arg(long, value_name = "TIME", default_value = "2m", value_parser = parse_duration)]
     duration: Duration,
@@ -197,7 +200,12 @@ impl Load<'_> {
             let end_micros = start.get_micros_after(elapsed);
             self.steps.push(Step { start_micros, end_micros, dashboard_rate });
         }
-        steps.insert(0, RateStep { duration: warm_up, dashboard_rate: options.rate });
+        let divisors: &[u32] = if options.ramp_up { &[16, 8, 4, 2, 1, 1, 1, 1] } else { &[1] };
+        let warm_up_steps = divisors.iter().map(|divisor| RateStep {
+            duration: warm_up / divisors.len() as u32,
+            dashboard_rate: options.rate / divisor,
+        });
+        steps.splice(..0, warm_up_steps);
         let traffic = Traffic {
             steps,
             analyst_rate: options.analyst_rate,

@@ -23,9 +23,8 @@ pub(crate) struct StatisticsBuilder {
 
 impl StatisticsBuilder {
     pub(crate) fn new(schema: SchemaRef) -> Self {
-        let no_values = Bounds { may_contain_null: false, ..Bounds::ALL_NULL };
         let dimensions = schema.fields().iter().map(|it| get_field_id(it).map(Dimension::Value));
-        let columns = dimensions.map(|dimension| (dimension, no_values)).collect();
+        let columns = dimensions.map(|dimension| (dimension, Bounds::NO_VALUES)).collect();
         Self { schema, row_count: 0, columns }
     }
 
@@ -35,18 +34,19 @@ impl StatisticsBuilder {
 
     /// Adds the bounds of `containers` of `index`.
     pub(crate) fn add_bounds(&mut self, index: &BoundsIndex, containers: &[usize]) {
+        if containers.is_empty() {
+            return;
+        }
         for (dimension, total) in &mut self.columns {
-            let column = dimension.and_then(|dimension| index.get_column(dimension));
-            // Without a column, one container says as much as all of them.
-            let count = if column.is_some() { containers.len() } else { 1 };
-            for &container in containers.iter().take(count) {
-                let bounds = column.map_or(Bounds::UNKNOWN, |column| column.get_bounds(container));
-                total.may_contain_null |= bounds.may_contain_null;
-                if !bounds.range.is_empty() {
-                    total.range.lower = total.range.lower.min(bounds.range.lower);
-                    total.range.upper = total.range.upper.max(bounds.range.upper);
+            *total = match dimension.and_then(|dimension| index.get_column(dimension)) {
+                None => Bounds::UNKNOWN,
+                Some(column) if containers.len() == index.get_container_count() => {
+                    total.unite(column.union)
                 }
-            }
+                Some(column) => {
+                    containers.iter().map(|&it| column.get_bounds(it)).fold(*total, Bounds::unite)
+                }
+            };
         }
     }
 

@@ -27,6 +27,21 @@ impl Bounds {
         Self { range: KeyRange::FULL, may_contain_null: true, may_contain_nan: true };
     pub(crate) const ALL_NULL: Self =
         Self { range: KeyRange::EMPTY, may_contain_null: true, may_contain_nan: false };
+    pub(crate) const NO_VALUES: Self = Self { may_contain_null: false, ..Self::ALL_NULL };
+
+    /// Returns a superset of both sets of values.
+    pub(crate) fn unite(self, other: Self) -> Self {
+        let (left, right) = (self.range, other.range);
+        Self {
+            range: match (left.is_empty(), right.is_empty()) {
+                (true, _) => right,
+                (_, true) => left,
+                _ => KeyRange::new(left.lower.min(right.lower), left.upper.max(right.upper)),
+            },
+            may_contain_null: self.may_contain_null || other.may_contain_null,
+            may_contain_nan: self.may_contain_nan || other.may_contain_nan,
+        }
+    }
 
     /// Combines two descriptions of the same values.
     fn intersect(self, other: Self) -> Self {
@@ -99,6 +114,8 @@ impl BoundsIndex {
 /// The bounds of one dimension in each container.
 #[derive(Debug)]
 pub(crate) struct BoundsColumn {
+    /// Covers all containers. A manifest has no such summary for columns other than its partitions.
+    pub union: Bounds,
     ranges: Ranges,
     /// `may_contain_null` and `may_contain_nan`.
     flags: Box<[(bool, bool)]>,
@@ -159,7 +176,8 @@ impl BoundsColumn {
             .or_else(|| NarrowRanges::new(bounds).map(Ranges::Medium))
             .unwrap_or_else(|| Ranges::Wide(bounds.iter().map(|bounds| bounds.range).collect()));
         let flags = bounds.iter().map(|bounds| (bounds.may_contain_null, bounds.may_contain_nan));
-        Self { ranges, flags: flags.collect() }
+        let union = bounds.iter().copied().fold(Bounds::NO_VALUES, Bounds::unite);
+        Self { union, ranges, flags: flags.collect() }
     }
 
     #[inline]

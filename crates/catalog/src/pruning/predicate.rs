@@ -67,6 +67,7 @@ fn select_by_bounds(
 ) -> BooleanBuffer {
     let container_count = index.get_container_count();
     match index.get_column(dimension) {
+        Some(column) if !may_match(column.union) => BooleanBuffer::new_unset(container_count),
         Some(column) => BooleanBuffer::collect_bool(container_count, |container| {
             may_match(column.get_bounds(container))
         }),
