@@ -24,6 +24,9 @@ use crate::telemetry::{LogFormat, install_logger, install_metrics_recorder};
 /// One runtime thread serves the clients and the store requests of this many compute threads.
 const COMPUTE_THREADS_PER_RUNTIME_THREAD: usize = 4;
 
+/// Plans are built and dropped on these threads, recursively. Only touched pages use memory.
+const RUNTIME_STACK_BYTES: usize = 16 << 20;
+
 #[derive(clap::Args)]
 pub(crate) struct NodeArguments {
     /// Where tables are found: s3://bucket/prefix, file:///directory, https://rest-catalog, glue://, sqlite:///file or postgres://host/database
@@ -126,6 +129,7 @@ pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     let runtime = Builder::new_multi_thread()
         .worker_threads(1 + options.thread_count.div_ceil(COMPUTE_THREADS_PER_RUNTIME_THREAD))
         .thread_name("runtime")
+        .thread_stack_size(RUNTIME_STACK_BYTES)
         .enable_all()
         .build()?;
     let result = runtime.block_on(serve_until_signal(options));

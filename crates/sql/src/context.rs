@@ -8,6 +8,7 @@ use datafusion::optimizer::{Optimizer, OptimizerRule};
 use datafusion::prelude::SessionConfig;
 use shoal_core::TestSwitch;
 
+use crate::bounded_functions::bound_function;
 use crate::decorrelation::{self, RuleWithBarriers};
 use crate::filter_pushdown::GuardedPushDownFilter;
 use crate::kernels::{self, moving_frame};
@@ -23,6 +24,7 @@ static SHARED_STATE: LazyLock<SessionState> = LazyLock::new(|| {
         .with_default_features()
         .with_optimizer_rules(create_logical_rules())
         .with_physical_optimizer_rules(create_physical_rules());
+    builder.scalar_functions().iter_mut().flatten().for_each(bound_function);
     builder.scalar_functions().get_or_insert_default().extend(kernels::create_functions());
     builder.aggregate_functions().get_or_insert_default().extend(moving_frame::create_functions());
     builder.build()

@@ -5,6 +5,7 @@
 //! the cluster: tables come from a [`TableResolver`].
 
 mod binder;
+mod bounded_functions;
 mod context;
 mod correlation;
 mod decorrelation;

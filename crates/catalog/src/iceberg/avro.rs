@@ -4,16 +4,14 @@ use arrow::array::{
     Array, ArrayRef, ArrowPrimitiveType, AsArray, BinaryArray, BooleanArray, ListArray,
     PrimitiveArray, StringArray, StructArray, new_null_array,
 };
-use arrow::compute::{cast, concat_batches};
+use arrow::compute::cast;
 use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
 use arrow_avro::reader::ReaderBuilder;
 use shoal_core::Error;
 
+use super::container::decode_container;
 use crate::{create_corrupt_error, create_unsupported_error};
-
-/// Large enough for a manifest of the usual 8 MB to be one batch, which avoids a copy.
-const BATCH_ROW_COUNT: usize = 1 << 16;
 
 /// The reason that a manifest or a manifest list is not indexed.
 #[derive(Debug)]
@@ -44,14 +42,7 @@ pub(super) struct Records(StructArray);
 
 impl Records {
     pub(super) fn decode(bytes: &[u8]) -> DecodeResult<Self> {
-        let reader = ReaderBuilder::new().with_batch_size(BATCH_ROW_COUNT).build(bytes)?;
-        // The reader treats an incomplete last block as the end of the file.
-        if !bytes.ends_with(&reader.avro_header().sync()) {
-            return Err(DecodeError::Corrupt("the file is truncated".into()));
-        }
-        let schema = reader.schema();
-        let batches = reader.collect::<Result<Vec<_>, _>>()?;
-        Ok(Self(concat_batches(&schema, &batches)?.into()))
+        Ok(Self(decode_container(bytes)?.into()))
     }
 
     pub(super) fn get_row_count(&self) -> usize {

@@ -3,6 +3,7 @@
 mod avro;
 mod cache;
 mod column_metrics;
+mod container;
 mod defaults;
 mod delete_entry;
 mod delete_index;

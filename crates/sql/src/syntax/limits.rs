@@ -10,6 +10,7 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, Expr, SetExpr, TableFactor, Value, ValueWithSpan, VisitMut, VisitorMut,
 };
+use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use shoal_core::{Error, ErrorKind, Result};
 
@@ -24,6 +25,8 @@ pub const MAX_NESTING_DEPTH: usize = 128;
 const MAX_CHAIN_LENGTH: usize = 4096;
 /// The most `SELECT`s and `FROM` items in one query. Each may add a level to the plan.
 const MAX_RELATION_COUNT: usize = 512;
+/// As in PostgreSQL. Planning a select list takes quadratic time.
+const MAX_SELECT_ITEM_COUNT: usize = 1664;
 /// The protocol counts parameters in 16 bits.
 const MAX_PARAMETER_COUNT: usize = u16::MAX as usize;
 /// Shorter chains keep their shape.
@@ -35,6 +38,7 @@ pub(super) const PARSER_RECURSION_LIMIT: usize = 2 * MAX_NESTING_DEPTH;
 /// Frame sizes are those of an unoptimised build, with a margin.
 const BASE_STACK_BYTES: usize = 256 << 10;
 const STACK_BYTES_PER_TOKEN: usize = 512;
+const STACK_BYTES_PER_RECURSION: usize = 128 << 10;
 const STACK_BYTES_PER_LEVEL: usize = if cfg!(debug_assertions) { 128 << 10 } else { 16 << 10 };
 
 pub(super) fn check_length(sql: &str) -> Result<()> {
@@ -64,8 +68,21 @@ pub(super) fn check_bracket_depth(tokens: &[TokenWithSpan]) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn estimate_parser_stack_bytes(token_count: usize) -> usize {
-    BASE_STACK_BYTES + token_count * STACK_BYTES_PER_TOKEN
+/// The parser grows its own stack for expressions and subqueries, but not where it recurses for a
+/// `JOIN` without a condition, or for a statement inside another, as in `EXPLAIN`.
+pub(super) fn estimate_parser_stack_bytes(tokens: &[TokenWithSpan]) -> Result<usize> {
+    let mut keywords = tokens.iter().map(|token| match &token.token {
+        Token::Word(word) => word.keyword,
+        _ => Keyword::NoKeyword,
+    });
+    let is_query = matches!(keywords.next(), Some(Keyword::SELECT | Keyword::WITH));
+    let statement_depth = if is_query { 0 } else { tokens.len().min(PARSER_RECURSION_LIMIT) };
+    let join_count = keywords
+        .filter(|keyword| matches!(keyword, Keyword::JOIN | Keyword::STRAIGHT_JOIN))
+        .count();
+    TreeSize::default().add_relations(join_count)?;
+    let recursion_bytes = (statement_depth + join_count) * STACK_BYTES_PER_RECURSION;
+    Ok(BASE_STACK_BYTES + tokens.len() * STACK_BYTES_PER_TOKEN + recursion_bytes)
 }
 
 pub(super) fn create_nesting_error() -> Error {
@@ -123,6 +140,14 @@ impl VisitorMut for TreeSize {
 
     fn post_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<Error> {
         self.leave_levels(1)
+    }
+
+    fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Error> {
+        if select.projection.len() > MAX_SELECT_ITEM_COUNT {
+            let message = format!("a select list has over {MAX_SELECT_ITEM_COUNT} items");
+            return ControlFlow::Break(Error::new(ErrorKind::LimitExceeded, message));
+        }
+        ControlFlow::Continue(())
     }
 
     fn pre_visit_table_factor(&mut self, _: &mut TableFactor) -> ControlFlow<Error> {

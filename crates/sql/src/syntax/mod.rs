@@ -50,7 +50,7 @@ pub fn parse(sql: &str) -> Result<Vec<Statement>> {
         let (Some(first), Some(last)) = (tokens.first(), tokens.last()) else { continue };
         cursor.advance_to(first.span.start);
         let text = cursor.advance_to(last.span.end);
-        let stack_bytes = limits::estimate_parser_stack_bytes(tokens.len());
+        let stack_bytes = limits::estimate_parser_stack_bytes(tokens)?;
         let statement =
             stacker::maybe_grow(stack_bytes, stack_bytes, || parse_statement(tokens, text))?;
         statements.push(statement);

@@ -74,12 +74,33 @@ fn oversized_statements_are_refused() {
         format!("SELECT {}1 +", "CAST(".repeat(100)),
         format!("SELECT 1 FROM {}t +", "(".repeat(100)),
         format!("{}SELECT 1", "EXPLAIN ".repeat(count)),
+        format!("{}SELECT 1", "IF 1 THEN ".repeat(200)),
+        format!("SELECT 1 FROM t{} +", " JOIN t".repeat(500)),
+        format!("SELECT 1 FROM t{}", " JOIN t".repeat(count)),
+        format!("SELECT 1{}", ", 1".repeat(count)),
     ] {
         let kind = get_error_kind(&sql);
         assert!(
             matches!(kind, ErrorKind::LimitExceeded | ErrorKind::Syntax),
             "{sql:.50}: {kind:?}"
         );
+    }
+}
+
+#[tokio::test]
+async fn oversized_function_results_are_refused() {
+    for expression in [
+        "repeat('xy', 2000000000)",
+        "repeat('x', 200000000 + n::int)",
+        "lpad('x', 2000000000)",
+        "'x'::char(2000000000)",
+        "array_repeat(ARRAY[1, 2], 2000000000)",
+        "array_resize(ARRAY[1], 2000000000, 1)",
+        "range(1, 2000000000)",
+    ] {
+        let sql = format!("SELECT {expression} FROM generate_series(1, 2) AS numbers(n)");
+        let error = run_query(&create_session(), &sql, &[]).await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::LimitExceeded, "{expression}: {error}");
     }
 }
 
