@@ -7,7 +7,7 @@ import ssl
 import subprocess
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -133,7 +133,10 @@ def nodes(create_command, directory) -> Iterator[list[Node]]:
 def assert_query_is_unknown(node: Node, user: str, query_id: str) -> None:
     """Check that the replies equal those for an ID that does not exist."""
     absent_id = "0" * len(query_id)
-    for method, suffix in [("GET", ""), ("GET", "/result"), ("DELETE", "")]:
+    for method, suffix in [
+        *(("GET", it) for it in ["", "/result", "/progress", "/profile"]),
+        ("DELETE", ""),
+    ]:
         expected = node.send_request(user, method, f"/v1/queries/{absent_id}{suffix}")
         actual = node.send_request(user, method, f"/v1/queries/{query_id}{suffix}")
         assert actual.status_code == 404
@@ -259,10 +262,53 @@ def test_every_protocol_checks_grants(nodes):
     assert (
         nodes[0].send_request("maria", "POST", "/v1/queries", json={"sql": sql}).status_code == 403
     )
+    assert (
+        nodes[0].send_request("maria", "POST", "/v1/explain", json={"sql": sql}).status_code == 403
+    )
     with nodes[0].connect_flight("maria") as connection, connection.cursor() as cursor:
         for call in [cursor.execute, cursor.adbc_execute_partitions]:
             with pytest.raises(adbc_driver_manager.Error, match="permission denied"):
                 call(sql)
+
+
+@pytest.mark.parametrize(
+    "relation",
+    [
+        "information_schema.schemata",
+        "information_schema.tables",
+        "information_schema.columns",
+        "pg_catalog.pg_namespace",
+        "pg_catalog.pg_class",
+        "pg_catalog.pg_attribute",
+        "pg_catalog.pg_tables",
+        "pg_catalog.pg_stat_user_tables",
+    ],
+)
+def test_listing_shows_only_granted_tables(nodes, relation):
+    def mentions_hidden_name(user: str) -> bool:
+        text = str(nodes[0].run_query(user, f"SELECT * FROM {relation}"))
+        return any(name in text for name in ["'hr'", "salaries", "staff", "invoices"])
+
+    assert mentions_hidden_name("root")
+    assert not mentions_hidden_name("omar")
+
+
+def test_table_without_a_grant_cannot_be_probed(nodes):
+    oid = nodes[0].run_query("root", "SELECT 'hr.staff'::regclass::oid")[0][0]
+    for sql in [
+        "SELECT to_regclass('hr.staff')",
+        f"SELECT max(attname) FROM pg_attribute WHERE attrelid = {oid}",
+    ]:
+        assert nodes[0].run_query("root", sql) != [(None,)]
+        assert nodes[0].run_query("omar", sql) == [(None,)]
+    assert nodes[0].run_query("omar", f"SELECT {oid}::oid::regclass::text") == [(str(oid),)]
+
+
+def test_flight_listing_shows_only_granted_tables(nodes):
+    with nodes[0].connect_flight("omar") as connection:
+        text = str(connection.adbc_get_objects().read_all().to_pylist())
+    assert "shipments_id" in text
+    assert not any(name in text for name in ["'hr'", "salaries", "staff", "invoices"])
 
 
 def test_search_path_skips_tables_without_a_grant(nodes):
@@ -331,6 +377,29 @@ def test_running_query_is_cancelled_only_by_its_owner_or_an_admin(nodes, cancell
     path = f"/v1/queries/{query_id}"
     assert nodes[1].send_request("maria", "GET", path).json()["state"] == "running"
     assert nodes[1].send_request(canceller, "DELETE", path).json()["state"] == "cancelled"
+
+
+def test_monitoring_shows_a_query_only_to_its_owner_and_to_admins(nodes):
+    marker = secrets.token_hex()
+    with psycopg.connect(nodes[0].get_dsn("maria"), autocommit=True) as connection:
+        connection.execute(f"SELECT '{marker}' FROM hr.staff")
+        for node in nodes:
+            for user, is_visible in [("maria", True), ("root", True), ("omar", False)]:
+                rows = node.run_query(user, "SELECT * FROM system.queries")
+                assert (marker in str(rows)) == is_visible
+                assert (marker in node.send_request(user, "GET", "/v1/overview").text) == is_visible
+            assert marker not in str(node.run_query("omar", "SELECT * FROM pg_stat_activity"))
+
+            with suppress(psycopg.errors.InsufficientPrivilege):
+                sql = f"SELECT pg_terminate_backend({connection.info.backend_pid})"
+                assert node.run_query("omar", sql) == [(False,)]
+        assert connection.execute("SELECT 1").fetchall() == [(1,)]
+
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        nodes[0].run_query("omar", "SELECT * FROM system.query_log")
+    for path in ["/", "/v1/overview"]:
+        assert nodes[0].send_request(None, "GET", path).status_code == 401
+    assert "maria" not in nodes[0].send_request(None, "GET", "/metrics").text
 
 
 def test_asyncpg_logs_in_and_reattaches_by_parameter(nodes):
