@@ -34,7 +34,7 @@ const MIN_COMPUTE_SAMPLES: usize = 8;
 /// that a stall that has ended refuses nothing.
 const RUN_LENGTH: usize = 32;
 /// A live driver sends each worker a message more often.
-const MAX_DRIVER_SILENCE: Duration = Duration::from_secs(4);
+const MAX_DRIVER_SILENCE: Duration = Duration::from_secs(6);
 
 /// Identifies a user among the nodes.
 pub(crate) type UserKey = u64;

@@ -145,6 +145,10 @@ impl Driver {
         self.table.create_profile(now, self.epoch.number)
     }
 
+    pub(crate) fn is_first(&self) -> bool {
+        self.epoch.number == 0
+    }
+
     /// Returns whether the query has epoch or checkpoint records.
     pub(crate) fn has_progress_records(&self) -> bool {
         self.has_checkpointed || self.epoch.number > 0

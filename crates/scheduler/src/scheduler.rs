@@ -122,7 +122,9 @@ impl Scheduler {
         let is_available = self.is_available();
         self.monitor.publish_availability(&mut self.context, is_available);
         if self.is_slow() && !was_slow {
-            self.drivers.values_mut().for_each(|driver| driver.hand_off(&mut self.context));
+            // A query that has moved once is itself the likelier cause, and must not travel on.
+            let drivers = self.drivers.values_mut().filter(|driver| driver.is_first());
+            drivers.for_each(|driver| driver.hand_off(&mut self.context));
         }
         loop {
             while let Some(message) = self.context.loopback.pop_front() {

@@ -45,8 +45,9 @@ use crate::peers::Group;
 /// The table looks for late work at an interval that grows with the time since its last progress.
 const MIN_TICK_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_TICK_INTERVAL: Duration = Duration::from_millis(100);
-/// The most output that a query's workers send to its driver with their reports.
-const INLINE_BUDGET_BYTES: u64 = 32 << 20;
+/// The most output that a query's workers send to its driver with their reports. More would be
+/// merged on several nodes, and so travel twice.
+const INLINE_BUDGET_BYTES: u64 = 8 << 20;
 
 pub(crate) struct LeaseTable {
     query_id: QueryId,

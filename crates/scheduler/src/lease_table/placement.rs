@@ -23,8 +23,10 @@ const MAX_BYTES_PER_THREAD: u64 = 256 << 20;
 /// A node that drives many queries has more than its share of the clients, so it sends each further
 /// this many to another group.
 const QUERIES_PER_GROUP: usize = 8;
-/// A node takes this percentage of an even share of a scan before tasks overflow from it.
-const MAX_LOAD_PERCENT: u64 = 110;
+/// A node takes this multiple of an even share of a scan before tasks overflow from it.
+const MAX_LOAD_FACTOR: f64 = 1.08;
+/// That limit is rounded up to one of this many values in each doubling.
+const CAPACITY_STEP_COUNT: f64 = 16.0;
 /// An imbalance below this is cheaper than caching a task on a second node.
 const LOAD_TOLERANCE_BYTES: u64 = 256 << 10;
 
@@ -153,6 +155,15 @@ fn count_threads(peers: &[Peer]) -> u64 {
     peers.iter().map(|peer| u64::from(peer.thread_count.max(1))).sum()
 }
 
+/// Any change of the capacity moves some tasks to cold nodes, so it changes in steps, and not with
+/// each appended file. Their unit is the largest task, so that they are the same for all columns.
+fn compute_thread_capacity(tasks: &[ScanTask], thread_count: u64) -> u64 {
+    let unit = tasks.iter().map(measure_task).max().unwrap_or(1) as f64;
+    let total = tasks.iter().map(measure_task).sum::<u64>() as f64;
+    let units = MAX_LOAD_FACTOR * total / thread_count as f64 / unit;
+    (unit * ((units.log2() * CAPACITY_STEP_COUNT).ceil() / CAPACITY_STEP_COUNT).exp2()) as u64
+}
+
 /// Rendezvous hashing, with bounded loads if `is_balanced`: each task goes to the node with the
 /// highest score that has room for it. A task whose entry in `kept_homes` is among `peers` stays there.
 ///
@@ -164,8 +175,7 @@ fn choose_homes(
     kept_homes: &[NodeId],
     is_balanced: bool,
 ) -> Vec<NodeId> {
-    let total_bytes: u64 = tasks.iter().map(measure_task).sum();
-    let thread_bytes = total_bytes / count_threads(peers) * MAX_LOAD_PERCENT / 100;
+    let thread_bytes = compute_thread_capacity(tasks, count_threads(peers));
     let compute_capacity =
         |peer: &Peer| thread_bytes * u64::from(peer.thread_count.max(1)) + LOAD_TOLERANCE_BYTES;
     let mut loads = vec![0; peers.len()];
