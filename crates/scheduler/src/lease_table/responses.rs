@@ -126,3 +126,32 @@ impl LeaseTable {
         avoided.map(|(&attempt_id, _)| attempt_id).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::get_start_time;
+
+    /// Offers tasks to ten workers, of which `answer_count` answer after 1 ms.
+    fn find_overdue(answer_count: u64, elapsed_millis: u64, refutation_count: u32) -> Vec<NodeId> {
+        let (mut answers, start) = (OfferAnswers::default(), get_start_time());
+        (0..10).for_each(|index| answers.record_offer(start, NodeId(index)));
+        for index in 0..answer_count {
+            answers.record_answer(start + Duration::from_millis(1), NodeId(index));
+        }
+        answers.take_overdue(start + Duration::from_millis(elapsed_millis), refutation_count)
+    }
+
+    #[test]
+    fn worker_is_overdue_only_if_most_others_answered() {
+        assert_eq!(find_overdue(9, 90, 0), []);
+        assert_eq!(find_overdue(9, 110, 0), [NodeId(9)]);
+        assert_eq!(find_overdue(5, 5000, 0), []);
+    }
+
+    #[test]
+    fn wrong_suspicions_lengthen_the_timeout() {
+        assert_eq!(find_overdue(9, 200, 2), []);
+        assert_eq!(find_overdue(9, 250, 2), [NodeId(9)]);
+    }
+}

@@ -465,3 +465,6 @@ fn compute_room(
     };
     (batch_count, idle_thread_count)
 }
+
+#[cfg(test)]
+mod tests;

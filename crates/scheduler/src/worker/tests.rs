@@ -1,0 +1,111 @@
+use shoal_core::{Fingerprint, OutputSummary};
+
+use super::*;
+use crate::Message;
+use crate::message::{Body, Subject};
+use crate::peers::Peers;
+use crate::testing::{create_peer, get_start_time};
+
+const DRIVER: NodeId = NodeId(2);
+
+/// A worker of one thread, and a driver whose queries never run out of tasks.
+struct Fixture {
+    worker: Worker,
+    context: Context,
+    running: Vec<(QueryId, AttemptId)>,
+    deferred: Vec<QueryId>,
+    attempt_count: u64,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let peers = Peers::new(create_peer(1));
+        let context = Context::new(peers, SchedulerOptions::default(), get_start_time());
+        let (running, deferred, attempt_count) = Default::default();
+        Self { worker: Worker::new(1), context, running, deferred, attempt_count }
+    }
+
+    /// The query's ID is also its accept time in milliseconds.
+    fn offer_query(&mut self, id: u64, class: WorkloadClass, user: UserKey) {
+        let label =
+            QueryLabel { priority: Priority { class, accepted_at_micros: 1000 * id }, user };
+        let offer = ToWorker::Offer(label, OfferKind::Home);
+        self.worker.handle_message(&mut self.context, DRIVER, QueryId(id.into()), offer);
+        self.grant_claims();
+    }
+
+    fn grant_claims(&mut self) {
+        loop {
+            self.worker.answer_offers(&mut self.context);
+            let Some(action) = self.context.actions.pop_front() else { return };
+            let Action::Send { message: Message(Subject::Query(query_id, body)), .. } = action
+            else {
+                continue;
+            };
+            match body {
+                Body::ToDriver(ToDriver::Claim(_)) => self.grant_batch(query_id),
+                Body::ToDriver(ToDriver::Defer(_)) => self.deferred.push(query_id),
+                _ => {}
+            }
+        }
+    }
+
+    fn grant_batch(&mut self, query_id: QueryId) {
+        self.attempt_count += 1;
+        let attempt_id = AttemptId { driver: DRIVER, sequence: self.attempt_count };
+        let lease = GrantedLease {
+            attempt_id,
+            stage: 0,
+            fingerprint: Fingerprint(0),
+            tasks: vec![0],
+            descriptors: Vec::new(),
+            inputs: Vec::new(),
+            inline_limit_bytes: None,
+        };
+        let fragments = vec![(0, Bytes::new())];
+        let grant = Grant { leases: vec![lease], fragments, next_offer: Some(OfferKind::Home) };
+        self.worker.handle_message(&mut self.context, DRIVER, query_id, ToWorker::Grant(grant));
+        self.running.push((query_id, attempt_id));
+    }
+
+    /// Finishes `count` batches of 100 ms in the order of their grants, and returns their queries.
+    fn run_batches(&mut self, count: usize) -> Vec<u128> {
+        let run_batch = |_| {
+            let (query_id, attempt_id) = self.running.remove(0);
+            let summary =
+                OutputSummary { compute_time: Duration::from_millis(100), ..Default::default() };
+            let finished = FinishedAttempt { summary, inline_output: None };
+            self.worker.handle_attempt_finished(&mut self.context, attempt_id, Ok(finished));
+            self.grant_claims();
+            query_id.0
+        };
+        (0..count).map(run_batch).collect()
+    }
+}
+
+#[test]
+fn analyst_with_many_queries_gets_the_share_of_one_user() {
+    let mut fixture = Fixture::new();
+    (1..=9).for_each(|id| fixture.offer_query(id, WorkloadClass::Analyst, 1));
+    fixture.offer_query(10, WorkloadClass::Analyst, 2);
+    let batch_count = fixture.run_batches(100).iter().filter(|&&id| id == 10).count();
+    assert!((48..=52).contains(&batch_count), "{batch_count}");
+}
+
+#[test]
+fn new_query_of_a_user_overtakes_their_heavy_one() {
+    let mut fixture = Fixture::new();
+    fixture.offer_query(1, WorkloadClass::Analyst, 1);
+    fixture.run_batches(50);
+    fixture.offer_query(5000, WorkloadClass::Analyst, 1);
+    assert_eq!(fixture.run_batches(5), [1, 1, 5000, 5000, 5000]);
+}
+
+#[test]
+fn analysts_keep_a_batch_while_dashboards_wait() {
+    let mut fixture = Fixture::new();
+    (1..=3).for_each(|id| fixture.offer_query(id, WorkloadClass::Dashboard, 1));
+    fixture.offer_query(4, WorkloadClass::Analyst, 2);
+    assert_eq!(fixture.deferred, [QueryId(2), QueryId(3)]);
+    assert!(fixture.run_batches(30).iter().filter(|&&id| id == 4).count() >= 5);
+}
