@@ -14,7 +14,7 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
-use shoal_fusion::FusedAggregate;
+use shoal_fusion::FusedPipeline;
 use shoal_planner::PlanRef;
 use shoal_scan::{ScanContext, TableScanExec};
 use tokio::sync::OnceCell;
@@ -26,15 +26,15 @@ pub(crate) struct FusedStage {
     plan: PlanRef,
     builds: Vec<PlanRef>,
     /// `None` if the plan or a build side is not supported.
-    aggregate: OnceCell<Option<FusedAggregate>>,
+    fused: OnceCell<Option<FusedPipeline>>,
     /// Set by the first attempt that gives up, so that the others waste no time.
     has_declined: AtomicBool,
 }
 
 impl FusedStage {
-    /// See [`FusedAggregate::prepare`].
+    /// See [`FusedPipeline::prepare`].
     pub(crate) fn new(plan: PlanRef, builds: Vec<PlanRef>) -> Arc<Self> {
-        Arc::new(Self { plan, builds, aggregate: OnceCell::new(), has_declined: false.into() })
+        Arc::new(Self { plan, builds, fused: OnceCell::new(), has_declined: false.into() })
     }
 
     /// Returns an operator that is equivalent to `pipeline`, whose own leaf is `scan`.
@@ -42,33 +42,31 @@ impl FusedStage {
         Arc::new(FusedExec { stage: Arc::clone(self), pipeline, scan })
     }
 
-    async fn aggregate(
+    async fn run(
         &self,
         scan: &TableScanExec,
         scan_context: &Arc<ScanContext>,
         context: &Arc<TaskContext>,
     ) -> Option<Vec<RecordBatch>> {
         let prepare = async || {
-            self.check(FusedAggregate::prepare(&self.plan, self.builds.clone(), context).await)
+            self.check(FusedPipeline::prepare(&self.plan, self.builds.clone(), context).await)
         };
-        let aggregate = self.aggregate.get_or_init(prepare).await.as_ref()?;
+        let fused = self.fused.get_or_init(prepare).await.as_ref()?;
         if self.has_declined.load(Ordering::Relaxed) {
             return None;
         }
 
         let segments = scan.read_segments(Arc::clone(scan_context));
         let segments = segments.map_err(|error| DataFusionError::External(error.into()));
-        let reservation = MemoryConsumer::new("a fused aggregate").register(context.memory_pool());
+        let reservation = MemoryConsumer::new("a fused stage").register(context.memory_pool());
         self.check(
-            aggregate
-                .run(scan_context, yield_between_batches(segments.boxed()), &reservation)
-                .await,
+            fused.run(scan_context, yield_between_batches(segments.boxed()), &reservation).await,
         )
     }
 
     fn check<T>(&self, outcome: Result<T>) -> Option<T> {
         let record_decline = |cause: &DataFusionError| {
-            tracing::debug!(%cause, "a partial aggregate is not fused");
+            tracing::debug!(%cause, "a stage is not fused");
             self.has_declined.store(true, Ordering::Relaxed);
         };
         outcome.inspect_err(record_decline).ok()
@@ -86,12 +84,12 @@ impl FusedExec {
     async fn start(self, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         let scan_context = ScanContext::find(&context)?;
         let scan = self.scan.downcast_ref().expect("the leaf of a fusible stage is a scan");
-        let groups = self.stage.aggregate(scan, &scan_context, &context).await;
-        scan_context.record_aggregate(groups.is_some());
-        let Some(groups) = groups else { return self.pipeline.execute(0, context) };
+        let rows = self.stage.run(scan, &scan_context, &context).await;
+        scan_context.record_reduction(rows.is_some());
+        let Some(rows) = rows else { return self.pipeline.execute(0, context) };
         Ok(Box::pin(RecordBatchStreamAdapter::new(
             self.pipeline.schema(),
-            stream::iter(groups).map(Ok),
+            stream::iter(rows).map(Ok),
         )))
     }
 }

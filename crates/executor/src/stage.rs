@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use datafusion::common::{JoinType, Result};
 use datafusion::execution::memory_pool::MemoryReservation;
-use datafusion::physical_plan::aggregates::AggregateExec;
+
 use datafusion::physical_plan::execution_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
 use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
@@ -93,13 +93,13 @@ impl Template {
     }
 }
 
-/// If `plan` aggregates the splits of its tasks through joins that share their build sides,
+/// If `plan` reduces the splits of its tasks through joins that share their build sides,
 /// returns a copy of each of those, lowest first.
 fn copy_fusible_builds(plan: &PlanRef) -> Result<Option<Vec<PlanRef>>> {
     let probe_path = iter::successors(Some(plan), |operator| operator.children().pop());
     let joins: Vec<_> = probe_path.filter(|operator| operator.children().len() > 1).collect();
     if TestSwitch::NoFusion.is_enabled()
-        || !plan.is::<AggregateExec>()
+        || !shoal_planner::is_reducing(plan)
         || !joins.iter().all(|join| has_shared_build(join))
     {
         return Ok(None);

@@ -1,13 +1,14 @@
 //! Runs the stage that dominates dashboards in one pass over cached vectors.
 //!
-//! That stage is a partial aggregate over filters, projections and joins to small tables, over one
-//! scan. DataFusion copies the surviving rows at each of those operators, and hashes every key.
-//! A [`FusedAggregate`] copies nothing: it narrows a selection, and indexes arrays by codes.
+//! That stage is a partial aggregate or a top-N sort, over filters, projections and joins to small
+//! tables, over one scan. DataFusion copies the surviving rows at each of those operators, and
+//! hashes every key. A [`FusedPipeline`] copies nothing: it narrows a selection, and indexes arrays
+//! by codes.
 //!
 //! 1. `pipeline` rewrites the operators as expressions over the scan and the joined tables.
 //! 2. `program` assigns each expression to the input on which it is cheapest to evaluate.
-//! 3. For each segment, `rows` applies the filters and the joins (`join`), `groups` gives each row
-//!    its group, and `accumulators` adds it.
+//! 3. For each segment, `rows` applies the filters and the joins (`join`). Then either `groups`
+//!    gives each row its group and `accumulators` adds it, or `top_rows` keeps the best rows.
 //!
 //! **It is only ever a shortcut.** It emits nothing until it has read all its input, and any error
 //! means that the caller must run the original plan instead. Unsupported plans, unusual data and
@@ -20,6 +21,7 @@ mod keys;
 mod pipeline;
 mod program;
 mod rows;
+mod top_rows;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -35,17 +37,18 @@ use shoal_scan::{ScanContext, Segment};
 use crate::groups::Groups;
 use crate::join::JoinTable;
 
-use crate::program::Program;
+use crate::program::{Program, Root};
 use crate::rows::Rows;
+use crate::top_rows::TopRows;
 
 /// A compiled stage and its join tables, which all attempts of the stage share on a node.
-pub struct FusedAggregate {
+pub struct FusedPipeline {
     program: Program,
     tables: Vec<JoinTable>,
     _table_reservation: MemoryReservation,
 }
 
-impl FusedAggregate {
+impl FusedPipeline {
     /// Compiles `plan` and builds its join tables.
     ///
     /// `builds` are executable forms of the build sides of the joins between the root of `plan`
@@ -66,23 +69,50 @@ impl FusedAggregate {
         Ok(Self { program, tables, _table_reservation: reservation })
     }
 
-    /// Aggregates `segments`, and returns the rows of the plan: group keys and partial states.
+    /// Returns the output of the plan for `segments`.
     pub async fn run(
         &self,
         scan: &ScanContext,
         segments: impl Stream<Item = Result<Segment>>,
         reservation: &MemoryReservation,
     ) -> Result<Vec<RecordBatch>> {
-        let mut groups = Groups::new(&self.program)?;
-        let mut segments = pin!(segments);
-        while let Some(segment) = segments.try_next().await? {
-            if let Some(rows) = Rows::select(&self.program, &self.tables, scan, segment)? {
-                groups.add_rows(&rows)?;
-                reservation.try_resize(groups.get_memory_bytes())?;
+        let Program { root, schema, .. } = &self.program;
+        match root {
+            Root::Aggregation(aggregation) => {
+                self.fill_sink(Groups::new(aggregation, schema)?, scan, segments, reservation).await
+            }
+            Root::Ranking(ranking) => {
+                self.fill_sink(TopRows::new(ranking, schema), scan, segments, reservation).await
             }
         }
-        groups.finish()
     }
+
+    async fn fill_sink(
+        &self,
+        mut sink: impl Sink,
+        scan: &ScanContext,
+        segments: impl Stream<Item = Result<Segment>>,
+        reservation: &MemoryReservation,
+    ) -> Result<Vec<RecordBatch>> {
+        let mut segments = pin!(segments);
+        while let Some(segment) = segments.try_next().await? {
+            if let Some(mut rows) = Rows::select(&self.program, &self.tables, scan, segment)? {
+                sink.add_rows(&mut rows)?;
+                reservation.try_resize(sink.get_memory_bytes())?;
+            }
+        }
+        sink.finish()
+    }
+}
+
+/// The state of a stage's root operator in one attempt.
+trait Sink {
+    /// Adds the selected rows, of which there is at least one.
+    fn add_rows(&mut self, rows: &mut Rows) -> Result<()>;
+
+    fn get_memory_bytes(&self) -> usize;
+
+    fn finish(self) -> Result<Vec<RecordBatch>>;
 }
 
 /// Returns the error that sends a stage back to DataFusion because of `cause`.

@@ -1,27 +1,49 @@
-//! Compiles a partial aggregate and the pipeline below it.
+//! Compiles a partial aggregate or a top-N sort, and the pipeline below it.
 
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef};
 use datafusion::common::{JoinType, Result};
-use datafusion::physical_expr::PhysicalExprRef;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::{CaseExpr, Literal};
+use datafusion::physical_expr::{LexOrdering, PhysicalExprRef};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
+use datafusion::physical_plan::sorts::sort::SortExec;
 use shoal_scan::{RowExpression, SegmentExpression, SegmentFilter};
 
 use crate::decline;
 use crate::pipeline::{Pipeline, create_columns};
 
+/// Sorting more rows would take long without yielding.
+const MAX_LIMIT: usize = 16 << 10;
+
 pub(crate) struct Program {
     /// The conditions on the scan's columns alone.
     pub(crate) filter: SegmentFilter,
     pub(crate) joins: Vec<Join>,
+    pub(crate) root: Root,
+    pub(crate) schema: SchemaRef,
+}
+
+pub(crate) enum Root {
+    Aggregation(Aggregation),
+    Ranking(Ranking),
+}
+
+/// Its output is the keys, then the state of each aggregate.
+pub(crate) struct Aggregation {
     pub(crate) keys: Vec<Operand>,
     pub(crate) aggregates: Vec<Aggregate>,
-    /// The keys, then the state of each aggregate.
-    pub(crate) schema: SchemaRef,
+}
+
+pub(crate) struct Ranking {
+    /// It refers to `outputs`.
+    pub(crate) ordering: LexOrdering,
+    /// It is not zero.
+    pub(crate) limit: usize,
+    pub(crate) first_key: Operand,
+    pub(crate) outputs: Vec<Operand>,
 }
 
 pub(crate) struct Join {
@@ -70,11 +92,8 @@ pub(crate) enum NativeFunction {
 
 impl Program {
     pub(crate) fn compile(plan: &Arc<dyn ExecutionPlan>) -> Result<Self> {
-        let aggregate = (plan.downcast_ref::<AggregateExec>())
-            .filter(|aggregate| *aggregate.mode() == AggregateMode::Partial)
-            .filter(|aggregate| !aggregate.group_expr().has_grouping_set())
-            .ok_or_else(|| decline("the root is not a partial aggregate without grouping sets"))?;
-        let pipeline = Pipeline::flatten(aggregate.input())?;
+        let [input] = plan.children()[..] else { return Err(decline("the root is not unary")) };
+        let pipeline = Pipeline::flatten(input)?;
         let mut compiler = Compiler { pipeline: &pipeline, joins: Vec::new() };
 
         for join in &pipeline.joins {
@@ -99,18 +118,13 @@ impl Program {
                 }
             }
         }
-        let keys = compiler.compile_operands(&aggregate.group_expr().input_exprs())?;
-        let functions = aggregate.aggr_expr().iter().zip(aggregate.filter_expr());
-        let input_schema = aggregate.input().schema();
-        let aggregates = functions
-            .map(|(function, filter)| {
-                compiler.compile_aggregate(function, filter.as_ref(), &input_schema)
-            })
-            .collect::<Result<_>>()?;
+        let root = compiler.compile_root(plan)?;
         let filter = SegmentFilter::new(&scan_conditions, &pipeline.spec)?;
-        Ok(Self { filter, joins: compiler.joins, keys, aggregates, schema: plan.schema() })
+        Ok(Self { filter, joins: compiler.joins, root, schema: plan.schema() })
     }
+}
 
+impl Aggregation {
     /// Returns whether no aggregate needs one of DataFusion's accumulators.
     pub(crate) fn is_native(&self) -> bool {
         !self.aggregates.iter().any(|aggregate| matches!(aggregate, Aggregate::General { .. }))
@@ -123,6 +137,37 @@ struct Compiler<'a> {
 }
 
 impl Compiler<'_> {
+    fn compile_root(&mut self, plan: &Arc<dyn ExecutionPlan>) -> Result<Root> {
+        if let Some(aggregate) = plan.downcast_ref::<AggregateExec>()
+            && *aggregate.mode() == AggregateMode::Partial
+            && !aggregate.group_expr().has_grouping_set()
+        {
+            let keys = self.compile_operands(&aggregate.group_expr().input_exprs())?;
+            let input_schema = aggregate.input().schema();
+            let aggregates = (aggregate.aggr_expr().iter().zip(aggregate.filter_expr()))
+                .map(|(function, filter)| {
+                    self.compile_aggregate(function, filter.as_ref(), &input_schema)
+                })
+                .collect::<Result<_>>()?;
+            Ok(Root::Aggregation(Aggregation { keys, aggregates }))
+        } else if let Some(sort) = plan.downcast_ref::<SortExec>()
+            && let Some(limit @ 1..=MAX_LIMIT) = sort.fetch()
+        {
+            // The other keys are evaluated at each of several sorts, which must agree.
+            sort.expr().iter().try_for_each(|key| RowExpression::check_support(&key.expr))?;
+            Ok(Root::Ranking(Ranking {
+                ordering: sort.expr().clone(),
+                limit,
+                first_key: self.compile_operand(&sort.expr().first().expr)?,
+                outputs: self.compile_operands(&create_columns(0..plan.schema().fields().len()))?,
+            }))
+        } else {
+            Err(decline(
+                "the root is neither a plain partial aggregate nor a sort with a small limit",
+            ))
+        }
+    }
+
     fn compile_aggregate(
         &mut self,
         function: &Arc<AggregateFunctionExpr>,

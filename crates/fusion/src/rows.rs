@@ -1,5 +1,7 @@
 //! The rows of one segment on their way through the filters and joins.
 
+use std::ops::RangeInclusive;
+
 use datafusion::common::{JoinType, Result};
 use shoal_scan::{ScanContext, Segment};
 use shoal_vector::{Codes, Selection, Vector};
@@ -67,6 +69,11 @@ impl<'a> Rows<'a> {
         &self.selection
     }
 
+    /// See [`Selection::retain_codes`].
+    pub(crate) fn retain_codes(&mut self, codes: &Codes, range: RangeInclusive<u64>) {
+        self.selection.retain_codes(codes, range);
+    }
+
     /// Returns the value of `operand` for each row of the selection, selected or not.
     pub(crate) fn evaluate(&self, operand: &Operand) -> Result<Vector> {
         Ok(match operand {
@@ -93,14 +100,18 @@ impl<'a> Rows<'a> {
 
     fn compact_if_sparse(&mut self) {
         let selected_count = self.selection.get_selected_count();
-        if selected_count * 100 >= self.selection.get_row_count() * MIN_SELECTED_PERCENT {
-            return;
+        if selected_count * 100 < self.selection.get_row_count() * MIN_SELECTED_PERCENT {
+            self.compact();
         }
+    }
+
+    /// Drops the rows that are not selected.
+    pub(crate) fn compact(&mut self) {
         let indices = self.selection.list_indices();
         for rows in self.build_rows.iter_mut().chain(&mut self.segment_indices) {
             *rows = rows.take_rows(&indices);
         }
         self.segment_indices.get_or_insert(indices);
-        self.selection = Selection::new(selected_count);
+        self.selection = Selection::new(self.selection.get_selected_count());
     }
 }

@@ -40,6 +40,11 @@ pub(crate) fn has_limit(operator: &PlanRef) -> bool {
     operator.fetch().is_some() || operator.is::<GlobalLimitExec>()
 }
 
+/// Returns whether the operator is an aggregate or a top-N sort, which usually keep few rows.
+pub fn is_reducing(operator: &PlanRef) -> bool {
+    operator.is::<AggregateExec>() || operator.is::<SortExec>() && operator.fetch().is_some()
+}
+
 /// Returns whether the operator itself calls a function such as `random()`.
 pub(crate) fn has_volatile_expression(operator: &PlanRef) -> bool {
     let outcome = operator.apply_expressions(&mut |expression| {

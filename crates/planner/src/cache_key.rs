@@ -1,12 +1,12 @@
 //! Identifies the fragments whose partial results a worker may cache.
 
 use datafusion::common::Result;
-use datafusion::physical_plan::aggregates::AggregateExec;
+
 use itertools::Itertools;
 use shoal_scan::{TableScanExec, remove_ranges};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::analysis::{has_volatile_expression, list_operators, list_scans};
+use crate::analysis::{has_volatile_expression, is_reducing, list_operators, list_scans};
 use crate::codec::encode_plan;
 use crate::nesting::run_with_stack;
 use crate::{PlanRef, StagedPlan};
@@ -18,14 +18,14 @@ pub(crate) fn add_cache_keys(mut plan: StagedPlan) -> Result<StagedPlan> {
     Ok(plan)
 }
 
-/// Returns a key if `plan` aggregates the splits of one scan, and its encoding holds all else that
+/// Returns a key if `plan` reduces the splits of one scan, and its encoding holds all else that
 /// its output depends on.
 fn compute_cache_key(plan: &PlanRef) -> Result<Option<u128>> {
     let is_self_contained = |operator: &PlanRef| {
         (!operator.children().is_empty() || operator.is::<TableScanExec>())
             && !has_volatile_expression(operator)
     };
-    let is_cacheable = plan.is::<AggregateExec>()
+    let is_cacheable = is_reducing(plan)
         && list_operators(plan).all(is_self_contained)
         && list_scans(plan).filter(|scan| scan.get_splits().is_empty()).exactly_one().is_ok();
     if !is_cacheable {

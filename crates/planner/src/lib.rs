@@ -26,6 +26,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use shoal_core::{QueryGraph, Result, TestSwitch};
 use shoal_sql::convert_error;
 
+pub use analysis::is_reducing;
 pub use fragment::{BucketRule, Fragment, TaskDescriptor, decode_schema};
 pub use hash::assign_buckets;
 pub use operators::{

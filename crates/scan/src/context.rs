@@ -87,10 +87,10 @@ impl ScanContext {
         self.cache.get_used_bytes()
     }
 
-    /// Counts an attempt that aggregates a scan, by whether it read segments or record batches.
-    pub fn record_aggregate(&self, is_fused: bool) {
-        let Counters { fused_aggregates, general_aggregates, .. } = &self.counters;
-        if is_fused { fused_aggregates } else { general_aggregates }.increment(1);
+    /// Counts an attempt that reduces a scan, by whether it read segments or record batches.
+    pub fn record_reduction(&self, is_fused: bool) {
+        let Counters { fused_reductions, general_reductions, .. } = &self.counters;
+        if is_fused { fused_reductions } else { general_reductions }.increment(1);
     }
 
     /// Reads the footer of the file that `split` is a part of.
@@ -139,8 +139,8 @@ pub(crate) struct Counters {
     pub(crate) result_misses: Counter,
     disk_hits: Counter,
     disk_misses: Counter,
-    fused_aggregates: Counter,
-    general_aggregates: Counter,
+    fused_reductions: Counter,
+    general_reductions: Counter,
 }
 
 impl Counters {
@@ -163,8 +163,8 @@ impl Counters {
             result_misses: counter!("shoal_scan_cache_misses_total", "entry" => "result"),
             disk_hits: counter!("shoal_scan_cache_hits_total", "entry" => "disk"),
             disk_misses: counter!("shoal_scan_cache_misses_total", "entry" => "disk"),
-            fused_aggregates: counter!("shoal_scan_aggregates_total", "path" => "fused"),
-            general_aggregates: counter!("shoal_scan_aggregates_total", "path" => "general"),
+            fused_reductions: counter!("shoal_scan_reductions_total", "path" => "fused"),
+            general_reductions: counter!("shoal_scan_reductions_total", "path" => "general"),
         }
     }
 

@@ -62,7 +62,7 @@ fn create_tables(random: &mut StdRng) -> Tables {
     tables
 }
 
-/// Checks `sql`, and returns whether every attempt that aggregates a scan is fused.
+/// Checks `sql`, and returns whether every attempt that reduces a scan is fused.
 async fn check_query(cluster: &mut Cluster, tables: &Tables, sql: &str) -> bool {
     cluster.check_query(tables, sql, false).await;
     let query = tables.plan_query(sql).await;
@@ -70,7 +70,7 @@ async fn check_query(cluster: &mut Cluster, tables: &Tables, sql: &str) -> bool 
     let graph = stages.encode_graph(&query.schema).unwrap();
     let count_attempts = |cluster: &Cluster| {
         ["fused", "general"].map(|path| {
-            cluster.get_counter(&format!("shoal_scan_aggregates_total{{path=\"{path}\"}}"))
+            cluster.get_counter(&format!("shoal_scan_reductions_total{{path=\"{path}\"}}"))
         })
     };
     let [fused_before, general_before] = count_attempts(cluster);
@@ -240,5 +240,21 @@ async fn skips_a_filter_column_in_the_files_that_its_range_contains() {
         "select count(*) from facts where medium > -1000",
     ] {
         cluster.check_query(&tables, sql, false).await;
+    }
+}
+
+#[tokio::test]
+async fn fuses_top_rows_in_every_order() {
+    let mut random = StdRng::seed_from_u64(9);
+    let (tables, mut cluster) = (create_tables(&mut random), Cluster::start());
+    let keys = ["f.flag", "f.money", "f.weight", "f.moment", "f.small - d.small", "f.id"];
+    for (key, direction, nulls) in itertools::iproduct!(keys, ["asc", "desc"], ["first", "last"]) {
+        let limit = [1, 7, 400, 5000].choose(&mut random).unwrap();
+        let sql = format!(
+            "select f.id, f.text, d.text, f.money + 1 from facts f left join dimension d on d.id = f.small \
+             where f.id % 5 > 0 order by {key} {direction} nulls {nulls}, f.text, f.id desc limit {limit}"
+        );
+        cluster.check_query(&tables, &sql, true).await;
+        assert!(check_query(&mut cluster, &tables, &sql).await, "{sql}");
     }
 }

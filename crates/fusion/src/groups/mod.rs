@@ -8,22 +8,24 @@ mod hashed;
 mod slots;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 
 use self::hashed::HashedGroups;
 use self::slots::SlotLayout;
 use crate::accumulators::{Accumulators, Assignment};
-use crate::decline;
 use crate::keys::{IntegerKey, KeyEncoder};
-use crate::program::Program;
+use crate::program::Aggregation;
 use crate::rows::Rows;
+use crate::{Sink, decline};
 
 /// With more groups, aggregating before the shuffle saves little, and DataFusion can spill.
 const MAX_GROUP_COUNT: usize = 1 << 20;
 
 /// The groups of one attempt.
 pub(crate) struct Groups<'a> {
-    program: &'a Program,
+    aggregation: &'a Aggregation,
+    schema: &'a SchemaRef,
     encoders: Vec<KeyEncoder>,
     hashed: (HashedGroups, Accumulators<'a>),
     slotted: Option<(SlotLayout, Accumulators<'a>)>,
@@ -34,13 +36,14 @@ pub(crate) struct Groups<'a> {
 }
 
 impl<'a> Groups<'a> {
-    pub(crate) fn new(program: &'a Program) -> Result<Self> {
+    pub(crate) fn new(aggregation: &'a Aggregation, schema: &'a SchemaRef) -> Result<Self> {
         Ok(Self {
-            program,
-            encoders: program.keys.iter().map(|_| KeyEncoder::default()).collect(),
+            aggregation,
+            schema,
+            encoders: aggregation.keys.iter().map(|_| KeyEncoder::default()).collect(),
             hashed: (
-                HashedGroups::new(program.keys.len()),
-                Accumulators::new(&program.aggregates, 1)?,
+                HashedGroups::new(aggregation.keys.len()),
+                Accumulators::new(&aggregation.aggregates, 1)?,
             ),
             slotted: None,
             results: Vec::new(),
@@ -49,12 +52,44 @@ impl<'a> Groups<'a> {
         })
     }
 
-    /// Adds the selected rows, of which there must be one.
-    pub(crate) fn add_rows(&mut self, rows: &Rows) -> Result<()> {
+    /// Returns slots that cover `keys`, unless there would be too many for `row_count` rows.
+    fn fit_slots(
+        &mut self,
+        keys: &[IntegerKey],
+        row_count: usize,
+    ) -> Result<Option<&mut (SlotLayout, Accumulators<'a>)>> {
+        let current = self.slotted.as_ref().map(|(layout, _)| layout);
+        if !current.is_some_and(|layout| layout.covers(keys)) {
+            let Some(layout) =
+                SlotLayout::plan(current, keys, row_count, self.aggregation.is_native())
+            else {
+                return Ok(None);
+            };
+            self.emit_slots()?;
+            let accumulators =
+                Accumulators::new(&self.aggregation.aggregates, layout.get_lane_count())?;
+            self.slotted = Some((layout, accumulators));
+        }
+        Ok(self.slotted.as_mut())
+    }
+
+    fn emit_slots(&mut self) -> Result<()> {
+        let Some((layout, accumulators)) = self.slotted.take() else { return Ok(()) };
+        let list_keys = |key_index, slots: &[u32]| layout.list_keys(key_index, slots);
+        let batch = create_batch(self.schema, &self.encoders, accumulators, list_keys)?;
+        self.result_row_count += batch.num_rows();
+        self.result_bytes += batch.get_array_memory_size();
+        self.results.push(batch);
+        Ok(())
+    }
+}
+
+impl Sink for Groups<'_> {
+    fn add_rows(&mut self, rows: &mut Rows) -> Result<()> {
         if self.hashed.0.get_count() + self.result_row_count > MAX_GROUP_COUNT {
             return Err(decline("there are many groups"));
         }
-        let keys = self.program.keys.iter().zip(&mut self.encoders);
+        let keys = self.aggregation.keys.iter().zip(&mut self.encoders);
         let keys = keys.map(|(key, encoder)| encoder.encode_key(rows.evaluate(key)?));
         let (keys, selection) = (keys.collect::<Result<Vec<_>>>()?, rows.get_selection());
 
@@ -75,7 +110,7 @@ impl<'a> Groups<'a> {
         accumulators.add_rows(rows, &assignment, groups.get_count())
     }
 
-    pub(crate) fn get_memory_bytes(&self) -> usize {
+    fn get_memory_bytes(&self) -> usize {
         let slot_bytes =
             self.slotted.as_ref().map_or(0, |(_, accumulators)| accumulators.get_memory_bytes());
         let key_bytes = self.encoders.iter().map(KeyEncoder::get_memory_bytes).sum::<usize>();
@@ -86,57 +121,26 @@ impl<'a> Groups<'a> {
             + self.result_bytes
     }
 
-    /// Returns the keys and the partial states of all groups.
-    pub(crate) fn finish(mut self) -> Result<Vec<RecordBatch>> {
+    fn finish(mut self) -> Result<Vec<RecordBatch>> {
         self.emit_slots()?;
-        let Self { program, encoders, hashed: (groups, accumulators), mut results, .. } = self;
+        let Self { schema, encoders, hashed: (groups, accumulators), mut results, .. } = self;
         if groups.get_count() > 0 {
-            results.push(create_batch(program, &encoders, accumulators, |key_index, _| {
+            results.push(create_batch(schema, &encoders, accumulators, |key_index, _| {
                 groups.list_keys(key_index)
             })?);
         }
         Ok(results)
     }
-
-    /// Returns slots that cover `keys`, unless there would be too many for `row_count` rows.
-    fn fit_slots(
-        &mut self,
-        keys: &[IntegerKey],
-        row_count: usize,
-    ) -> Result<Option<&mut (SlotLayout, Accumulators<'a>)>> {
-        let current = self.slotted.as_ref().map(|(layout, _)| layout);
-        if !current.is_some_and(|layout| layout.covers(keys)) {
-            let Some(layout) = SlotLayout::plan(current, keys, row_count, self.program.is_native())
-            else {
-                return Ok(None);
-            };
-            self.emit_slots()?;
-            let accumulators =
-                Accumulators::new(&self.program.aggregates, layout.get_lane_count())?;
-            self.slotted = Some((layout, accumulators));
-        }
-        Ok(self.slotted.as_mut())
-    }
-
-    fn emit_slots(&mut self) -> Result<()> {
-        let Some((layout, accumulators)) = self.slotted.take() else { return Ok(()) };
-        let list_keys = |key_index, slots: &[u32]| layout.list_keys(key_index, slots);
-        let batch = create_batch(self.program, &self.encoders, accumulators, list_keys)?;
-        self.result_row_count += batch.num_rows();
-        self.result_bytes += batch.get_array_memory_size();
-        self.results.push(batch);
-        Ok(())
-    }
 }
 
 /// Returns a row for each group that has rows. `list_keys` returns one key of the given groups.
 fn create_batch(
-    program: &Program,
+    schema: &SchemaRef,
     encoders: &[KeyEncoder],
     accumulators: Accumulators,
     list_keys: impl Fn(usize, &[u32]) -> Vec<i64>,
 ) -> Result<RecordBatch> {
-    let (key_fields, state_fields) = program.schema.fields().split_at(encoders.len());
+    let (key_fields, state_fields) = schema.fields().split_at(encoders.len());
     let groups = accumulators.list_used_groups();
     let decode_keys = |index: usize| {
         encoders[index].decode_keys(&list_keys(index, &groups), key_fields[index].data_type())
@@ -144,5 +148,5 @@ fn create_batch(
     let mut columns = (0..encoders.len()).map(decode_keys).collect::<Result<Vec<_>>>()?;
     columns.extend(accumulators.finish(&groups, state_fields)?);
     let options = RecordBatchOptions::new().with_row_count(Some(groups.len()));
-    Ok(RecordBatch::try_new_with_options(program.schema.clone(), columns, &options)?)
+    Ok(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?)
 }

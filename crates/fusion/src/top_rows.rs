@@ -1,0 +1,151 @@
+//! `ORDER BY … LIMIT`: decodes only the rows whose first key can still be among the first rows.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
+use arrow::buffer::ScalarBuffer;
+use arrow::compute::{SortOptions, concat_batches};
+use arrow::datatypes::SchemaRef;
+use datafusion::common::Result;
+use datafusion::physical_plan::sorts::sort::sort_batch;
+use shoal_vector::loops::{map_values, update_pairs};
+use shoal_vector::{Code, Codes, Values, Vector, with_codes};
+
+use crate::program::Ranking;
+use crate::rows::Rows;
+use crate::{Sink, decline};
+
+/// Candidates are sorted and cut to the limit when they exceed it by this many.
+const MAX_EXCESS_ROW_COUNT: usize = 8192;
+
+pub(crate) struct TopRows<'a> {
+    ranking: &'a Ranking,
+    schema: &'a SchemaRef,
+    /// The lowest ranks so far, at most as many as the limit.
+    best_ranks: Vec<u64>,
+    /// No row of a higher rank is in the result. Rows of this rank may be, by their other keys.
+    threshold: u64,
+    candidates: Vec<RecordBatch>,
+    candidate_count: usize,
+    candidate_bytes: usize,
+}
+
+impl<'a> TopRows<'a> {
+    pub(crate) fn new(ranking: &'a Ranking, schema: &'a SchemaRef) -> Self {
+        let (best_ranks, candidates) = Default::default();
+        Self {
+            ranking,
+            schema,
+            best_ranks,
+            threshold: u64::MAX,
+            candidates,
+            candidate_count: 0,
+            candidate_bytes: 0,
+        }
+    }
+
+    fn sort_candidates(&mut self) -> Result<RecordBatch> {
+        let rows = concat_batches(self.schema, &std::mem::take(&mut self.candidates))?;
+        (self.candidate_count, self.candidate_bytes) = (0, 0);
+        sort_batch(&rows, &self.ranking.ordering, Some(self.ranking.limit))
+    }
+
+    fn add_candidates(&mut self, batch: RecordBatch) -> Result<()> {
+        let batch = compact_strings(batch)?;
+        self.candidate_count += batch.num_rows();
+        self.candidate_bytes += batch.get_array_memory_size();
+        self.candidates.push(batch);
+        Ok(())
+    }
+}
+
+impl Sink for TopRows<'_> {
+    fn add_rows(&mut self, rows: &mut Rows) -> Result<()> {
+        let keys = rows.evaluate(&self.ranking.first_key)?;
+        let ranks =
+            ScalarBuffer::from(compute_ranks(&keys, self.ranking.ordering.first().options)?);
+        let codes = Codes::U64(ranks.clone());
+        rows.retain_codes(&codes, 0..=self.threshold);
+        if rows.get_selection().is_empty() {
+            return Ok(());
+        }
+        self.best_ranks.extend(rows.get_selection().list_indices().gather_from(&ranks));
+        if self.best_ranks.len() >= self.ranking.limit {
+            self.threshold = *self.best_ranks.select_nth_unstable(self.ranking.limit - 1).1;
+            self.best_ranks.truncate(self.ranking.limit);
+            rows.retain_codes(&codes, 0..=self.threshold);
+        }
+
+        rows.compact();
+        let columns =
+            self.ranking.outputs.iter().map(|output| Ok(rows.evaluate(output)?.to_array()?));
+        let options =
+            RecordBatchOptions::new().with_row_count(Some(rows.get_selection().get_row_count()));
+        let batch = RecordBatch::try_new_with_options(
+            self.schema.clone(),
+            columns.collect::<Result<_>>()?,
+            &options,
+        )?;
+        self.add_candidates(batch)?;
+        if self.candidate_count > self.ranking.limit + MAX_EXCESS_ROW_COUNT {
+            let best = self.sort_candidates()?;
+            self.add_candidates(best)?;
+        }
+        Ok(())
+    }
+
+    fn get_memory_bytes(&self) -> usize {
+        self.candidate_bytes + self.best_ranks.capacity() * size_of::<u64>()
+    }
+
+    fn finish(mut self) -> Result<Vec<RecordBatch>> {
+        Ok(vec![self.sort_candidates()?])
+    }
+}
+
+/// Copies the strings of a few rows, which would otherwise keep their whole columns allocated.
+fn compact_strings(batch: RecordBatch) -> Result<RecordBatch> {
+    let (schema, columns, row_count) = batch.into_parts();
+    let compact_column =
+        |column: ArrayRef| match (column.as_string_view_opt(), column.as_binary_view_opt()) {
+            (Some(strings), _) => Arc::new(strings.gc()),
+            (_, Some(binaries)) => Arc::new(binaries.gc()) as ArrayRef,
+            _ => column,
+        };
+    let options = RecordBatchOptions::new().with_row_count(Some(row_count));
+    Ok(RecordBatch::try_new_with_options(
+        schema,
+        columns.into_iter().map(compact_column).collect(),
+        &options,
+    )?)
+}
+
+/// Returns a number for each key, such that no key has a higher one than a key that follows it.
+fn compute_ranks(
+    keys: &Vector,
+    SortOptions { descending, nulls_first }: SortOptions,
+) -> Result<Vec<u64>> {
+    const SIGN_BIT: u64 = 1 << 63;
+    let Some(keys) = keys.as_coded() else { return Err(decline("a sort key has no coded form")) };
+    let direction = if descending { u64::MAX } else { 0 };
+    let mut ranks = match &keys.values {
+        &Values::Integers { base } => with_codes!(&keys.codes, |codes| {
+            map_values(codes, move |code| {
+                (base as u64).wrapping_add(code.widen()) ^ SIGN_BIT ^ direction
+            })
+        }),
+        // This is the order of `f64::total_cmp`, by which Arrow sorts.
+        Values::Floats(floats) => map_values(floats, move |float: f64| {
+            let flipped_bits = if float.is_sign_negative() { u64::MAX } else { SIGN_BIT };
+            float.to_bits() ^ flipped_bits ^ direction
+        }),
+        Values::Strings(_) => return Err(decline("a sort key is a string")),
+    };
+    if keys.has_nulls {
+        let null_rank = if nulls_first { 0 } else { u64::MAX };
+        with_codes!(&keys.codes, |codes| update_pairs(&mut ranks, codes, move |rank, code| {
+            *rank = if code == 0 { null_rank } else { *rank };
+        }));
+    }
+    Ok(ranks)
+}
