@@ -50,8 +50,15 @@ def time_query(
             columns = range(result.nfields)
             values = [[result.get_value(row, i) for i in columns] for row in range(result.ntuples)]
             rows = [[None if value is None else value.decode() for value in row] for row in values]
-            difference = difference or find_difference(expected, len(columns), rows, is_ordered=True)
-    return {"query": query.name, "seconds": seconds, "cpu_seconds": cpu_seconds, "difference": difference}
+            difference = difference or find_difference(
+                expected, len(columns), rows, is_ordered=True
+            )
+    return {
+        "query": query.name,
+        "seconds": seconds,
+        "cpu_seconds": cpu_seconds,
+        "difference": difference,
+    }
 
 
 def time_sort(url: str, dsn: str, reference: duckdb.DuckDBPyConnection) -> dict[str, Any]:
@@ -60,11 +67,14 @@ def time_sort(url: str, dsn: str, reference: duckdb.DuckDBPyConnection) -> dict[
     credentials = b64encode(f"{login.get('user')}:{login.get('password')}".encode()).decode()
     headers = {"Authorization": f"Basic {credentials}", "Content-Type": "application/json"}
     start = time.monotonic()
-    submit = urllib.request.Request(f"{url}/v1/queries", json.dumps({"sql": SORT_SQL}).encode(), headers)
+    submit = urllib.request.Request(
+        f"{url}/v1/queries", json.dumps({"sql": SORT_SQL}).encode(), headers
+    )
     query_id = json.load(urllib.request.urlopen(submit))["query_id"]
     headers["Accept"] = "application/vnd.apache.arrow.stream"
     request = urllib.request.Request(f"{url}/v1/queries/{query_id}/result", headers=headers)
-    row_count, checksum, is_sorted, last_row = 0, 0, True, []
+    row_count, checksum, is_sorted = 0, 0, True
+    last_row: list[pa.RecordBatch] = []
     for batch in pa.ipc.open_stream(urllib.request.urlopen(request)):
         keys = pa.Table.from_batches([*last_row, batch.select(["freight_charge", "shipment_id"])])
         is_sorted &= keys.equals(keys.sort_by([(name, "ascending") for name in keys.column_names]))

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use datafusion::common::{DataFusionError, Result, internal_datafusion_err};
 use datafusion::execution::memory_pool::MemoryReservation;
+use datafusion::physical_plan::aggregates::AggregateExec;
 use futures::FutureExt;
 use futures::future::try_join_all;
 use itertools::Itertools;
@@ -69,8 +70,9 @@ impl Attempt<'_> {
             shared.get_or_try_init(|| self.decode_stage()).await?;
         let leaves = self.assign_splits(list_leaves(&fragment.plan, LeafScope::Attempt))?;
         let memory = &executor.store.memory;
-        let _permit =
-            memory.acquire_permit(assignment.priority.class, self.estimate_memory(&leaves)).await;
+        let _permit = memory
+            .acquire_permit(assignment.priority.class, self.estimate_memory(fragment, &leaves))
+            .await;
         // The attempt's own reads do not wait for those that the stage shares.
         let (template, inputs) = futures::try_join!(
             template.get_or_try_init(|| self.load_template(fragment)),
@@ -132,9 +134,9 @@ impl Attempt<'_> {
         Ok(leaves)
     }
 
-    /// A scan holds compressed columns and a few decoded batches. Shuffled rows are held as they
-    /// arrive, in a sort or a hash table, and as output.
-    fn estimate_memory(&self, leaves: &[PlanRef]) -> u64 {
+    /// A scan holds compressed columns and a few decoded batches, and unless it aggregates them,
+    /// a chunk of output. Shuffled rows are held as they arrive, in an operator, and as output.
+    fn estimate_memory(&self, fragment: &Fragment, leaves: &[PlanRef]) -> u64 {
         let scans = leaves.iter().filter_map(|leaf| leaf.downcast_ref::<TableScanExec>());
         let scanned_bytes: u64 = scans
             .flat_map(|scan| scan.get_splits().iter().map(|split| scan.estimate_cost_bytes(split)))
@@ -143,7 +145,9 @@ impl Attempt<'_> {
         let broadcast_bytes = self.measure_inputs(InputMode::Broadcast);
         let unshared_bytes =
             if broadcast_bytes > broadcast_limit_bytes { broadcast_bytes } else { 0 };
-        scanned_bytes / 2 + 3 * (self.measure_inputs(InputMode::Partitioned) + unshared_bytes)
+        let scan_bytes =
+            if fragment.plan.is::<AggregateExec>() { scanned_bytes / 2 } else { scanned_bytes };
+        scan_bytes + 3 * (self.measure_inputs(InputMode::Partitioned) + unshared_bytes)
     }
 
     fn measure_inputs(&self, mode: InputMode) -> u64 {

@@ -26,6 +26,7 @@ mod store;
 mod writer;
 mod yielding;
 
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -37,7 +38,8 @@ use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use shoal_core::{
-    Assignment, AttemptError, AttemptId, NodeId, OutputLocation, OutputSummary, QueryId, Result,
+    Assignment, AttemptError, AttemptId, Error, ErrorKind, NodeId, OutputLocation, OutputSummary,
+    QueryId, Result,
 };
 use shoal_scan::ScanContext;
 use shoal_sql::{convert_error, create_session_config, create_task_context};
@@ -73,7 +75,7 @@ pub struct ExecutorOptions {
     /// Where outputs, joins, sorts and aggregates write what exceeds that limit.
     pub spill_directory: PathBuf,
     /// The limit for the files of outputs and joins, and again for those of sorts and aggregates.
-    /// The default is half of the free space in `spill_directory`.
+    /// In any case, the former may take only half of the space that is free.
     pub spill_limit_bytes: Option<u64>,
 }
 
@@ -95,10 +97,7 @@ impl Executor {
         scan: Arc<ScanContext>,
         peers: Arc<dyn PeerFetcher>,
     ) -> Result<Self> {
-        let spill_limit_bytes = match options.spill_limit_bytes {
-            Some(limit_bytes) => limit_bytes,
-            None => spill::measure_free_space(&options.spill_directory)? / 2,
-        };
+        let spill_limit_bytes = options.spill_limit_bytes.unwrap_or(u64::MAX);
         let runtime = RuntimeEnvBuilder::new()
             .with_temp_file_path(&options.spill_directory)
             .with_max_temp_directory_size(spill_limit_bytes)
@@ -204,9 +203,13 @@ impl Executor {
 /// Classifies an error of DataFusion as the failure of an attempt.
 fn convert_failure(error: DataFusionError) -> AttemptError {
     let root: &dyn std::error::Error = &error;
-    let mut causes = std::iter::successors(Some(root), |cause| cause.source());
-    match causes.find_map(|cause| cause.downcast_ref()) {
-        Some(LostInputs(outputs)) => AttemptError::InputsLost(outputs.clone()),
-        None => AttemptError::Failed(convert_error(error)),
+    let causes = std::iter::successors(Some(root), |cause| cause.source());
+    if let Some(LostInputs(outputs)) = causes.clone().find_map(|cause| cause.downcast_ref()) {
+        return AttemptError::InputsLost(outputs.clone());
     }
+    // Only spills use local files. The error is transient, because another node's disk may work.
+    if let Some(cause) = causes.into_iter().find_map(|cause| cause.downcast_ref::<io::Error>()) {
+        return Error::new(ErrorKind::Unavailable, format!("cannot spill to disk: {cause}")).into();
+    }
+    AttemptError::Failed(convert_error(error))
 }

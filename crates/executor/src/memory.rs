@@ -21,7 +21,7 @@ use shoal_core::WorkloadClass;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// A node with less than this for each attempt runs fewer attempts than it has threads.
-const MIN_ATTEMPT_BYTES: usize = 48 << 20;
+const MIN_ATTEMPT_BYTES: usize = 64 << 20;
 /// An attempt that needs less than one permit never waits.
 const PERMIT_BYTES: usize = 1 << 20;
 /// Large enough that one of 256 buckets is worth a slice, and small enough to sort in a few
@@ -70,12 +70,12 @@ impl NodeMemory {
             (operator_bytes / (2 * thread_count.max(1))).max(MIN_ATTEMPT_BYTES.min(operator_bytes));
         let limits = SizeLimits {
             attempt_bytes,
-            input_bytes: attempt_bytes / 3,
+            input_bytes: attempt_bytes / 4,
             broadcast_bytes: operator_bytes / 8,
-            chunk_bytes: (attempt_bytes / 8).min(MAX_CHUNK_BYTES),
+            chunk_bytes: (attempt_bytes / 16).min(MAX_CHUNK_BYTES),
         };
         let create_budget = |name, limit_bytes| {
-            let (used_bytes, spill_threshold_bytes) = (0.into(), attempt_bytes / 3);
+            let (used_bytes, spill_threshold_bytes) = (0.into(), attempt_bytes / 4);
             Arc::new(Budget { name, limit_bytes, used_bytes, spill_threshold_bytes, node: None })
         };
         Self {
@@ -202,7 +202,7 @@ mod tests {
 
     const MIB: usize = 1 << 20;
 
-    /// It has 192 MiB for operators and 48 MiB for each attempt.
+    /// It has 192 MiB for operators and 64 MiB for each attempt.
     fn create_node() -> NodeMemory {
         NodeMemory::new(8, 256 << 20, 0)
     }
@@ -236,7 +236,7 @@ mod tests {
     fn large_attempts_delay_only_large_attempts_of_their_class() {
         let node = create_node();
         let acquire = |class, size| node.acquire_permit(class, size).now_or_never();
-        let _running = [(); 4].map(|()| acquire(WorkloadClass::Analyst, u64::MAX).unwrap());
+        let _running = [(); 3].map(|()| acquire(WorkloadClass::Analyst, u64::MAX).unwrap());
         assert!(acquire(WorkloadClass::Analyst, 1 << 20).is_none());
         assert!(acquire(WorkloadClass::Analyst, 1000).is_some());
         assert!(acquire(WorkloadClass::Dashboard, u64::MAX).is_some());

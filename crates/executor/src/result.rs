@@ -19,7 +19,7 @@ use crate::output::ALL_BUCKETS;
 
 /// The most buckets whose first page is fetched ahead of the one being encoded.
 const READ_AHEAD_BUCKET_COUNT: usize = 8;
-const MIN_CHUNK_BYTES: usize = 4 << 20;
+const MIN_CHUNK_BYTES: usize = 2 << 20;
 
 /// A part of a query's result.
 #[derive(Clone, Debug, PartialEq, Eq)]

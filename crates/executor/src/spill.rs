@@ -7,10 +7,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use datafusion::common::{DataFusionError, Result, resources_datafusion_err};
+use bytesize::ByteSize;
+use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::memory_pool::{MemoryPool, MemoryReservation};
 use parking_lot::Mutex;
-use shoal_core::{Error, ErrorKind};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::batches::compact_batch;
@@ -20,6 +20,8 @@ use crate::message::{create_format_error, decode_message, encode_message};
 /// An append-only file, created by the first write. It has no name, so even a crash frees it.
 pub(crate) struct SpillFile {
     directory: Arc<Path>,
+    /// It counts all spill files of the query.
+    budget: Arc<dyn MemoryPool>,
     state: Mutex<State>,
 }
 
@@ -39,7 +41,7 @@ pub(crate) struct Block {
 impl SpillFile {
     pub(crate) fn new(directory: Arc<Path>, budget: &Arc<dyn MemoryPool>) -> Arc<Self> {
         let state = State { file: None, reservation: create_reservation("a spill file", budget) };
-        Arc::new(Self { directory, state: Mutex::new(state) })
+        Arc::new(Self { directory, budget: Arc::clone(budget), state: Mutex::new(state) })
     }
 
     /// Appends one block for each of `batches` with a single write.
@@ -87,12 +89,26 @@ impl SpillFile {
         };
         state.file = Some(Arc::clone(&file));
         let offset = state.reservation.size() as u64;
+        // A query may fill half of the space that it found, and leaves the rest to others.
+        let used_bytes = (self.budget.reserved() + size_bytes) as u64;
+        let free_bytes =
+            measure_free_space(&file).map_err(|error| self.report_write_failure(error))?;
+        if used_bytes > free_bytes {
+            let message = format!(
+                "the query has spilled {} there, and {} are free",
+                ByteSize(used_bytes),
+                ByteSize(free_bytes)
+            );
+            return Err(
+                self.report_write_failure(io::Error::new(io::ErrorKind::StorageFull, message))
+            );
+        }
         state.reservation.try_grow(size_bytes)?;
         Ok((file, offset))
     }
 
     fn report_write_failure(&self, error: io::Error) -> DataFusionError {
-        resources_datafusion_err!("cannot spill to {}: {error}", self.directory.display())
+        io::Error::new(error.kind(), format!("{}: {error}", self.directory.display())).into()
     }
 }
 
@@ -102,16 +118,9 @@ impl Block {
     }
 }
 
-/// Creates `directory` if it is missing, and returns the bytes that may be written to it.
-pub(crate) fn measure_free_space(directory: &Path) -> shoal_core::Result<u64> {
-    let measure = || -> io::Result<u64> {
-        std::fs::create_dir_all(directory)?;
-        let status = nix::sys::statvfs::statvfs(directory)?;
-        // The types of the two differ between platforms.
-        Ok((status.blocks_available() as u128 * status.fragment_size() as u128) as u64)
-    };
-    measure().map_err(|error| {
-        let message = format!("cannot use the spill directory {}: {error}", directory.display());
-        Error::new(ErrorKind::InvalidParameter, message)
-    })
+/// Returns the bytes that may still be written to the file system of `file`.
+fn measure_free_space(file: &File) -> io::Result<u64> {
+    let status = nix::sys::statvfs::fstatvfs(file)?;
+    // The types of the two differ between platforms.
+    Ok((status.blocks_available() as u128 * status.fragment_size() as u128) as u64)
 }

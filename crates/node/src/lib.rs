@@ -8,10 +8,12 @@
 //! | The caller's Tokio runtime | clients, planning and object store requests (`service`) |
 //! | The executor's pool | fragments |
 
+mod allocator;
 mod control;
 mod forwarding;
 mod ledger_store;
 mod membership;
+mod memory_guard;
 mod metadata;
 mod monitoring;
 mod node;
@@ -28,6 +30,7 @@ mod version;
 mod virtual_tables;
 mod waiters;
 
+pub use allocator::Allocator;
 pub use node::{Node, NodeAddresses};
 pub use options::NodeOptions;
 pub use shoal_scheduler::{Mechanism, SchedulerOptions};

@@ -25,7 +25,7 @@ impl ProcessUsage {
     }
 }
 
-fn read_resident_bytes() -> Option<u64> {
+pub(crate) fn read_resident_bytes() -> Option<u64> {
     let status = std::fs::read_to_string("/proc/self/status").ok()?;
     let value = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
     Some(value.trim().strip_suffix(" kB")?.parse::<u64>().ok()? << 10)

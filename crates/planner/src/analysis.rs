@@ -1,6 +1,7 @@
 //! Facts about a plan that decide where it may run.
 
-use arrow::datatypes::Schema;
+use arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::datasource::source::DataSourceExec;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
@@ -14,16 +15,12 @@ use datafusion::physical_plan::memory::LazyMemoryExec;
 use datafusion::physical_plan::placeholder_row::PlaceholderRowExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
-use datafusion::physical_plan::statistics::{StatisticsArgs, StatisticsContext};
 use datafusion::physical_plan::unnest::UnnestExec;
 use shoal_scan::TableScanExec;
 
 use crate::PlanRef;
 use crate::operators::{ConcatExec, ExchangeExec, OperatorExec};
 use crate::skew::SkewOperator;
-
-/// The assumed size of a value of variable length.
-const VARIABLE_WIDTH_BYTES: usize = 32;
 
 /// Returns the operators of `plan` in pre-order.
 pub(crate) fn list_operators(plan: &PlanRef) -> impl Iterator<Item = &PlanRef> {
@@ -103,26 +100,6 @@ pub(crate) fn list_scans(plan: &PlanRef) -> impl Iterator<Item = &TableScanExec>
     list_operators(plan).filter_map(|operator| operator.downcast_ref())
 }
 
-/// Returns the decoded size of all that `plan` reads from tables.
-pub(crate) fn estimate_scanned_bytes(plan: &PlanRef) -> u64 {
-    list_scans(plan)
-        .flat_map(|scan| scan.get_splits().iter().map(|split| scan.estimate_cost_bytes(split)))
-        .sum()
-}
-
-/// Returns the decoded size of the rows that `plan` produces.
-pub(crate) fn estimate_output_bytes(plan: &PlanRef, statistics: &StatisticsContext) -> u64 {
-    let estimate = statistics.compute_arc(plan, &StatisticsArgs::new()).ok();
-    match estimate.and_then(|estimate| estimate.num_rows.get_value().copied()) {
-        Some(row_count) => row_count.saturating_mul(estimate_row_bytes(&plan.schema())) as u64,
-        None if plan.children().is_empty() => estimate_scanned_bytes(plan),
-        None => (plan.children().into_iter())
-            .map(|child| estimate_output_bytes(child, statistics))
-            .fold(0, u64::saturating_add),
-    }
-}
-
-fn estimate_row_bytes(schema: &Schema) -> usize {
-    let widths = schema.fields().iter().map(|field| field.data_type().primitive_width());
-    widths.map(|width| width.unwrap_or(VARIABLE_WIDTH_BYTES)).sum::<usize>().max(1)
+pub(crate) fn read_integer(value: &ScalarValue) -> Option<i64> {
+    value.data_type().is_integer().then(|| value.cast_to(&DataType::Int64).ok()?.try_into().ok())?
 }

@@ -9,6 +9,7 @@
 mod analysis;
 mod cache_key;
 mod codec;
+mod estimates;
 mod fragment;
 mod hash;
 mod nesting;

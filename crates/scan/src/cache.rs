@@ -138,6 +138,10 @@ impl ScanCache {
         Self { entries: Cache::with_options(options, EntryWeighter, hasher, lifecycle) }
     }
 
+    pub(crate) fn set_capacity(&self, capacity_bytes: u64) {
+        self.entries.set_capacity(capacity_bytes);
+    }
+
     pub(crate) fn get_used_bytes(&self) -> u64 {
         self.entries.weight()
     }

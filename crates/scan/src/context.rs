@@ -82,6 +82,11 @@ impl ScanContext {
         })
     }
 
+    /// Changes the most bytes that the memory cache holds, and evicts what exceeds them.
+    pub fn set_cache_capacity(&self, cache_bytes: u64) {
+        self.cache.set_capacity(cache_bytes);
+    }
+
     /// Returns the number of bytes that the cache holds.
     pub fn get_cached_bytes(&self) -> u64 {
         self.cache.get_used_bytes()

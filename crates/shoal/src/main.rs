@@ -9,7 +9,7 @@ mod telemetry;
 use clap::Parser;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: shoal_node::Allocator = shoal_node::Allocator;
 
 /// A leaderless distributed SQL engine for Iceberg tables
 #[derive(Parser)]

@@ -130,9 +130,16 @@ async fn uniform_keys_are_not_hot() {
 }
 
 #[tokio::test]
-async fn small_query_has_no_sample() {
-    let sql = "select rank() over (partition by a.one order by b.v) from facts a full join facts b using (id)";
-    let plan = create_tables().plan_query(sql).await.plan;
-    let stages = plan_stages(plan, &SplitOptions::default()).unwrap().to_string();
-    assert!(!stages.contains("SampleExec"), "{stages}");
+async fn only_large_inputs_are_sampled() {
+    let options = SplitOptions { min_sampled_bytes: 100_000, ..SplitOptions::default() };
+    let tables = create_tables();
+    for (sql, expected) in [
+        ("select id, v from facts order by v", true),
+        ("select id % 2 = 0 from facts order by 1", false),
+        ("select v % 9, sum(id) from facts group by 1 order by 2", false),
+        ("select rank() over (order by sum(id)) from facts group by v % 9", false),
+    ] {
+        let stages = plan_stages(tables.plan_query(sql).await.plan, &options).unwrap().to_string();
+        assert_eq!(stages.contains("SampleExec"), expected, "{stages}");
+    }
 }

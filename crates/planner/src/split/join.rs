@@ -11,10 +11,8 @@ use datafusion::physical_plan::joins::{
 use super::distribution::{Distribution, get_key_columns, project_column};
 use super::{Splitter, Subplan};
 use crate::PlanRef;
-use crate::analysis::{
-    estimate_output_bytes, estimate_scanned_bytes, has_volatile_expression, is_deterministic,
-    list_scans,
-};
+use crate::analysis::{has_volatile_expression, is_deterministic, list_scans};
+use crate::estimates::{estimate_output_bytes, estimate_scanned_bytes};
 use crate::ordering::{rebuild_plan, requires_child_order};
 
 /// An input of up to this size is broadcast even if a shuffle would move fewer bytes, because the

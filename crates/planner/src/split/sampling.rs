@@ -13,7 +13,8 @@ use shoal_scan::TableScanExec;
 use super::columns::{ComputedColumns, select_columns};
 use super::distribution::Distribution;
 use super::{Splitter, Subplan};
-use crate::analysis::{estimate_output_bytes, list_scans};
+use crate::analysis::list_scans;
+use crate::estimates::estimate_typical_bytes;
 use crate::operators::{ExchangeExec, OperatorExec};
 use crate::skew::{
     ChooseCells, Layout, SampledInput, SkewOperator, SortColumn, create_cell_schema,
@@ -41,7 +42,7 @@ impl Splitter<'_> {
 
     pub(super) fn is_worth_sampling(&self, plan: &PlanRef) -> bool {
         self.options.skew_handling == SkewHandling::Forced
-            || estimate_output_bytes(plan, &self.statistics) >= self.options.min_sampled_bytes
+            || estimate_typical_bytes(plan, &self.statistics) >= self.options.min_sampled_bytes
     }
 
     /// Adds `keys` and `order` to `columns`, which the routed rows will not keep.

@@ -11,9 +11,10 @@ use datafusion::physical_plan::projection::ProjectionExec;
 
 use super::columns::ComputedColumns;
 use super::distribution::get_column_index;
-use super::window::{get_builtin, list_uniform_functions, read_integer};
+use super::window::{get_builtin, list_uniform_functions};
 use super::{Splitter, Subplan};
 use crate::PlanRef;
+use crate::analysis::read_integer;
 use crate::operators::OperatorExec;
 use crate::skew::{SkewOperator, TopPerKey};
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::compute::SortOptions;
 use arrow::datatypes::{DataType, Field, Schema};
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::Result;
 use datafusion::logical_expr::{WindowFrameBound, WindowFrameUnits};
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::{Literal, is_not_null, lit};
@@ -21,6 +21,7 @@ use super::distribution::Distribution;
 use super::sampling::{RoutedInput, can_route};
 use super::{Splitter, Subplan};
 use crate::PlanRef;
+use crate::analysis::read_integer;
 use crate::operators::OperatorExec;
 use crate::ordering::sort_plan;
 use crate::skew::{Carry, FinishWindow, Merge, RouteWindow, SkewOperator};
@@ -253,8 +254,4 @@ fn read_offset(bound: &WindowFrameBound) -> Option<i64> {
         WindowFrameBound::CurrentRow => Some(0),
         WindowFrameBound::Following(count) => read_integer(count),
     }
-}
-
-pub(super) fn read_integer(value: &ScalarValue) -> Option<i64> {
-    value.data_type().is_integer().then(|| value.cast_to(&DataType::Int64).ok()?.try_into().ok())?
 }

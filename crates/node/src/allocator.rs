@@ -1,0 +1,144 @@
+//! The process's memory allocator, and the means to keep its resident size near what is in use.
+//!
+//! mimalloc is fastest, but keeps blocks of 84 to 512 KiB in 4 MiB pages for each size and thread.
+//! Shuffles allocate such blocks on one thread and free them on another, which made the resident
+//! size four times the live size (journal/memory.md). In compact mode, large blocks come from the C
+//! library instead, which merges free neighbours.
+
+#![expect(unsafe_code, reason = "an allocator, and calls that tune the two below it")]
+
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use libmimalloc_sys::{mi_collect, mi_is_in_heap_region, mi_option_set, mi_option_use_numa_nodes};
+use mimalloc::MiMalloc;
+
+/// One column of a full record batch of 64-bit values.
+const MAX_SMALL_BYTES: usize = 64 << 10;
+
+/// Never cleared. A thread that frees a block is ordered after the one that allocated it, so it
+/// sees the flag if that one did.
+static IS_COMPACT: AtomicBool = AtomicBool::new(false);
+
+/// The global allocator of a process that runs a node.
+pub struct Allocator;
+
+fn prefers_system(size: usize) -> bool {
+    size > MAX_SMALL_BYTES && IS_COMPACT.load(Relaxed)
+}
+
+// SAFETY: each block is returned to the allocator that it came from, with its layout.
+unsafe impl GlobalAlloc for Allocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        unsafe {
+            if prefers_system(layout.size()) {
+                System.alloc(layout)
+            } else {
+                MiMalloc.alloc(layout)
+            }
+        }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        unsafe {
+            if prefers_system(layout.size()) {
+                System.alloc_zeroed(layout)
+            } else {
+                MiMalloc.alloc_zeroed(layout)
+            }
+        }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        unsafe {
+            if prefers_system(layout.size()) && !mi_is_in_heap_region(block.cast()) {
+                System.dealloc(block, layout);
+            } else {
+                MiMalloc.dealloc(block, layout);
+            }
+        }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        unsafe {
+            if !prefers_system(layout.size().max(size)) {
+                return MiMalloc.realloc(block, layout, size);
+            }
+            if prefers_system(layout.size().min(size)) && !mi_is_in_heap_region(block.cast()) {
+                return System.realloc(block, layout, size);
+            }
+            let moved = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
+            if !moved.is_null() {
+                moved.copy_from_nonoverlapping(block, layout.size().min(size));
+                self.dealloc(block, layout);
+            }
+            moved
+        }
+    }
+}
+
+/// Lets mimalloc keep free pages for 10 s instead of 1 s, which saves page faults between bursts of
+/// queries. The caller must release them when memory is short.
+pub(crate) fn retain_free_memory() {
+    // The bindings have no name for `mi_option_purge_delay`, which precedes this option.
+    let purge_delay = mi_option_use_numa_nodes - 1;
+    // SAFETY: it stores one number, which mimalloc reads whenever it frees a page.
+    unsafe { mi_option_set(purge_delay, 10_000) };
+}
+
+/// Trades some speed for a small resident size, for the rest of the process's life.
+pub(crate) fn enter_compact_mode() {
+    if IS_COMPACT.swap(true, Relaxed) {
+        return;
+    }
+    // One touched byte would make a whole huge page resident.
+    #[cfg(target_os = "linux")]
+    if let Err(error) = nix::sys::prctl::set_thp_disable(true) {
+        tracing::debug!(%error, "cannot disable transparent huge pages");
+    }
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    {
+        use nix::libc::{M_ARENA_MAX, M_MMAP_THRESHOLD, M_TRIM_THRESHOLD, mallopt};
+        // One heap for all threads, which reuses free blocks instead of unmapping each.
+        for (option, value) in
+            [(M_ARENA_MAX, 1), (M_MMAP_THRESHOLD, 32 << 20), (M_TRIM_THRESHOLD, 32 << 20)]
+        {
+            // SAFETY: it takes the heap's lock, and changes only how later blocks are placed.
+            unsafe { mallopt(option, value) };
+        }
+    }
+}
+
+/// Returns free pages to the operating system. Using them again costs a page fault each.
+pub(crate) fn release_free_memory() {
+    // SAFETY: both may be called from any thread at any time.
+    unsafe {
+        mi_collect(true);
+        #[cfg(all(target_os = "linux", target_env = "gnu"))]
+        nix::libc::malloc_trim(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn block_keeps_its_contents_as_it_moves_between_the_allocators() {
+        let create_layout = |size| Layout::from_size_align(size, 64).unwrap();
+        let mut size = 2 * MAX_SMALL_BYTES;
+        unsafe {
+            let mut block = Allocator.alloc_zeroed(create_layout(size));
+            block.write(7);
+            enter_compact_mode();
+            for new_size in [3 * MAX_SMALL_BYTES, 9 * MAX_SMALL_BYTES, 8, MAX_SMALL_BYTES + 1] {
+                block = Allocator.realloc(block, create_layout(size), new_size);
+                size = new_size;
+                assert_eq!(mi_is_in_heap_region(block.cast()), size <= MAX_SMALL_BYTES);
+                assert_eq!((block.read(), block.add(7).read(), block.addr() % 64), (7, 0, 0));
+            }
+            Allocator.dealloc(block, create_layout(size));
+        }
+    }
+}
