@@ -1,6 +1,6 @@
 //! The sizes of subplans, before they run.
 
-use arrow::datatypes::Schema;
+use arrow::datatypes::{DataType, Schema};
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::filter::FilterExec;
@@ -85,7 +85,11 @@ fn bound_key_counts(
 }
 
 fn estimate_bytes(row_count: usize, schema: &Schema) -> u64 {
-    let widths = schema.fields().iter().map(|field| field.data_type().primitive_width());
-    let row_bytes: usize = widths.map(|width| width.unwrap_or(VARIABLE_WIDTH_BYTES)).sum();
+    let estimate_width = |data_type: &DataType| match data_type {
+        DataType::Boolean => 1,
+        other => other.primitive_width().unwrap_or(VARIABLE_WIDTH_BYTES),
+    };
+    let row_bytes: usize =
+        schema.fields().iter().map(|field| estimate_width(field.data_type())).sum();
     row_count.saturating_mul(row_bytes.max(1)) as u64
 }
