@@ -81,6 +81,7 @@ def run_cluster(
     *,
     node_count: int = 2,
     thread_count: int = 2,
+    memory_limit: str | None = None,
     ledger_url: str | None = None,
     environment: Mapping[str, str] | None = None,
     node_arguments: Sequence[str] = (),
@@ -92,6 +93,7 @@ def run_cluster(
         command = [str(get_binary_directory() / "shoal"), "cluster", f"--state-file={state_file}"]
         command += ["--nodes", str(node_count), "--threads", str(thread_count)]
         command += ["--catalog", catalog_url, "--ledger", ledger_url or ledger_directory.as_uri()]
+        command += [f"--memory-limit={memory_limit}"] if memory_limit else []
         command += ["--", *node_arguments]
         with run_server(command, state_file.exists, environment) as process:
             yield Cluster(process, json.loads(state_file.read_text())["nodes"])

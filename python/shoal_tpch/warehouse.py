@@ -4,12 +4,21 @@ import subprocess
 import sysconfig
 from itertools import pairwise
 from pathlib import Path
+from unittest.mock import patch
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 from pyiceberg.catalog import Catalog
 from pyiceberg.catalog.memory import InMemoryCatalog
+from pyiceberg.manifest import (
+    DataFile,
+    DataFileContent,
+    FileFormat,
+    ManifestContent,
+    ManifestWriterV2,
+)
 from pyiceberg.table import Table
+from pyiceberg.typedef import Record
 
 NAMESPACE = "tpch"
 APPEND_COUNT = 4
@@ -56,3 +65,29 @@ def publish_table(table: Table) -> None:
     for name, content in (("v1.metadata.json", metadata), ("version-hint.text", b"1")):
         with table.io.new_output(f"{table.location()}/metadata/{name}").create() as output:
             output.write(content)
+
+
+def commit_deletes(table: Table, rows: pa.Table, equality_ids: list[int] | None = None) -> None:
+    """Commit a delete file, which pyiceberg has no public interface for."""
+    url = f"{table.location()}/data/deletes-{len(table.snapshots())}.parquet"
+    with table.io.new_output(url).create() as output:
+        pq.write_table(rows, output)
+    is_equality = equality_ids is not None
+    delete_file = DataFile.from_args(
+        content=DataFileContent.EQUALITY_DELETES
+        if is_equality
+        else DataFileContent.POSITION_DELETES,
+        file_path=url,
+        file_format=FileFormat.PARQUET,
+        partition=Record(),
+        record_count=rows.num_rows,
+        file_size_in_bytes=len(table.io.new_input(url)),
+        equality_ids=equality_ids,
+    )
+    delete_file.spec_id = 0
+    with (
+        patch.object(ManifestWriterV2, "content", return_value=ManifestContent.DELETES),
+        table.transaction() as transaction,
+        transaction.update_snapshot().fast_append() as append,
+    ):
+        append.append_data_file(delete_file)

@@ -3,25 +3,16 @@
 from collections.abc import Callable, Iterator
 from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
-from unittest.mock import patch
 
 import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from pyiceberg.catalog.sql import SqlCatalog
-from pyiceberg.manifest import (
-    DataFile,
-    DataFileContent,
-    FileFormat,
-    ManifestContent,
-    ManifestWriterV2,
-)
 from pyiceberg.table import Table
-from pyiceberg.typedef import Record
 from pyiceberg.types import LongType, StringType
 
-from shoal_tpch import publish_table
+from shoal_tpch import commit_deletes, publish_table
 
 BUCKET = "tables"
 WAREHOUSE_URL = f"s3://{BUCKET}/warehouse"
@@ -134,41 +125,16 @@ def test_nested_schema_evolution_and_time_travel(catalog, run_query):
     assert run_query(sql) == [("old",)]
 
 
-def commit_deletes(table: Table, filesystem, rows: pa.Table, equality_ids=None) -> None:
-    """Commit a delete file, which pyiceberg has no public interface for."""
-    url = f"{table.location()}/data/deletes-{len(table.snapshots())}.parquet"
-    pq.write_table(rows, url.removeprefix("s3://"), filesystem=filesystem)
-    is_equality = equality_ids is not None
-    delete_file = DataFile.from_args(
-        content=DataFileContent.EQUALITY_DELETES
-        if is_equality
-        else DataFileContent.POSITION_DELETES,
-        file_path=url,
-        file_format=FileFormat.PARQUET,
-        partition=Record(),
-        record_count=rows.num_rows,
-        file_size_in_bytes=len(table.io.new_input(url)),
-        equality_ids=equality_ids,
-    )
-    delete_file.spec_id = 0
-    with (
-        patch.object(ManifestWriterV2, "content", return_value=ManifestContent.DELETES),
-        table.transaction() as transaction,
-        transaction.update_snapshot().fast_append() as append,
-    ):
-        append.append_data_file(delete_file)
-
-
-def test_deletes_apply_on_every_node(catalog, run_query, stand_in):
+def test_deletes_apply_on_every_node(catalog, run_query):
     table = create_table(catalog, "deletes", create_rows().schema)
     for index in range(12):
         table.append(create_rows(index * ROW_COUNT))
     table.delete("id = 5")
-    filesystem, urls = stand_in.create_filesystem(), sorted(list_data_files(table))
-    commit_deletes(table, filesystem, pa.table({"file_path": urls, "pos": range(len(urls))}))
+    urls = sorted(list_data_files(table))
+    commit_deletes(table, pa.table({"file_path": urls, "pos": range(len(urls))}))
     expected = [row for row in convert_to_tuples(table.scan().to_arrow()) if row[1] is not None]
     assert len(expected) > 500
-    commit_deletes(table, filesystem, pa.table({"city": pa.array([None], pa.string())}), [2])
+    commit_deletes(table, pa.table({"city": pa.array([None], pa.string())}), [2])
     publish_table(table)
 
     assert run_query("SELECT * FROM db.deletes ORDER BY id") == expected

@@ -1,0 +1,1 @@
+"""Times small and large queries through each client protocol."""
