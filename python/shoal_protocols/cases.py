@@ -93,7 +93,7 @@ def create_table(catalog: SqlCatalog, name: str, columns: str, row_count: int) -
     rows = relation.to_arrow_table()
     catalog.create_namespace_if_not_exists(name.split(".")[0])
     table = catalog.create_table(name, rows.schema)
-    file_row_count = row_count // FILE_COUNT
-    for index in range(FILE_COUNT if row_count else 0):
-        table.append(rows.slice(index * file_row_count, file_row_count))
+    file_row_count = max(1, row_count // FILE_COUNT)
+    for start in range(0, row_count, file_row_count):
+        table.append(rows.slice(start, file_row_count))
     return table

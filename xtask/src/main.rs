@@ -24,7 +24,8 @@ const USAGE: &str = "usage: cargo xtask <task>
 const SERVER_PACKAGES: &str = "minio-server=2025.01.20.14.49.07 postgresql=18 seaweedfs=4.18";
 
 /// Superset imports rich and cachetools without declaring them, and fails with a later Flask-Caching.
-const SUPERSET_PACKAGES: &str = "apache-superset==6.1.0 psycopg2-binary==2.9.13 flask-caching==2.3.1 rich cachetools";
+const SUPERSET_PACKAGES: &str =
+    "apache-superset==6.1.0 psycopg2-binary==2.9.13 flask-caching==2.3.1 rich cachetools";
 
 fn main() -> Result<()> {
     let repository = Repository::locate()?;

@@ -28,6 +28,11 @@ pub(crate) trait Backend: Send + Sync {
     /// such table.
     async fn pin_table(&self, namespace: &str, name: &str) -> Result<Option<TableState>>;
 
+    /// Like [`Self::pin_table`], for a table that no query is expected to read.
+    async fn inspect_table(&self, namespace: &str, name: &str) -> Result<Option<TableState>> {
+        self.pin_table(namespace, name).await
+    }
+
     /// The levels of a nested namespace are joined by dots.
     async fn list_namespaces(&self) -> Result<Vec<String>>;
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use arrow::datatypes::SchemaRef;
 use futures::{StreamExt, TryStreamExt, stream};
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_storage::Storage;
@@ -85,6 +86,22 @@ impl Catalog {
             }
         };
         Ok(Arc::new(Table::new(table_name, contents)))
+    }
+
+    /// Returns the current columns of a table without reading a manifest, or `None` if there is no
+    /// such table.
+    pub async fn load_schema(&self, namespace: &str, name: &str) -> Result<Option<SchemaRef>> {
+        metrics::counter!("shoal_catalog_schema_loads_total").increment(1);
+        if !is_valid_name(namespace) || !is_valid_name(name) {
+            return Ok(None);
+        }
+        Ok(match self.backend.inspect_table(namespace, name).await? {
+            Some(TableState::Iceberg(metadata)) => {
+                Some(metadata.select_schema(TableVersion::Current)?.arrow_schema.clone())
+            }
+            Some(TableState::Directory(directory)) => Some(directory.schema.clone()),
+            None => None,
+        })
     }
 
     /// Returns every namespace, in order. The levels of a nested one are joined by dots.

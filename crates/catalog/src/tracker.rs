@@ -98,7 +98,8 @@ impl TableTracker {
         Ok(metadata)
     }
 
-    async fn find_current(&self) -> Result<Option<Arc<TableMetadata>>> {
+    /// Like [`Self::pin_metadata`], but starts no polling.
+    pub(crate) async fn find_current(&self) -> Result<Option<Arc<TableMetadata>>> {
         let (mut known, is_recently_observed) = {
             let state = self.state.lock();
             (state.known.clone(), state.is_recently_observed())

@@ -49,13 +49,14 @@ impl Warehouse {
         })
     }
 
+    fn create_tracker(&self, url: &str) -> TableTracker {
+        let directory = MetadataDirectory::new(self.storage.clone(), url);
+        TableTracker::new(directory, self.manifests.clone(), self.runtime.clone())
+    }
+
     async fn pin_metadata(&self, url: &str) -> Result<Option<Arc<TableMetadata>>> {
-        let tracker = self.trackers.get_or_insert_with(url, || {
-            let directory = MetadataDirectory::new(self.storage.clone(), url);
-            let tracker =
-                TableTracker::new(directory, self.manifests.clone(), self.runtime.clone());
-            Result::<_>::Ok(Arc::new(tracker))
-        })?;
+        let create_tracker = || Result::<_>::Ok(Arc::new(self.create_tracker(url)));
+        let tracker = self.trackers.get_or_insert_with(url, create_tracker)?;
         let metadata = tracker.pin_metadata().await?;
         if metadata.is_none() {
             self.trackers.remove(url);
@@ -88,6 +89,17 @@ impl Backend for Warehouse {
             Some(metadata) => Ok(Some(TableState::Iceberg(metadata))),
             None => Ok(self.directories.load_directory(&url).await?.map(TableState::Directory)),
         }
+    }
+
+    /// Tracking every table of a listing would poll them all, and evict those that queries read.
+    async fn inspect_table(&self, namespace: &str, name: &str) -> Result<Option<TableState>> {
+        let url = self.format_table_url(namespace, name);
+        if !self.trackers.contains_key(&url)
+            && let Some(metadata) = self.create_tracker(&url).find_current().await?
+        {
+            return Ok(Some(TableState::Iceberg(metadata)));
+        }
+        self.pin_table(namespace, name).await
     }
 
     async fn list_namespaces(&self) -> Result<Vec<String>> {

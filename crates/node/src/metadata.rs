@@ -2,8 +2,7 @@
 
 use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
-use datafusion::catalog::TableProvider;
-use shoal_catalog::{Catalog, TableVersion};
+use shoal_catalog::Catalog;
 use shoal_core::Result;
 use shoal_pgcatalog::{MetadataSource, TableEntry};
 
@@ -32,12 +31,10 @@ impl MetadataSource for Tables {
     async fn load_schema(
         &self,
         TableEntry { namespace, name, .. }: &TableEntry,
-    ) -> Result<SchemaRef> {
+    ) -> Result<Option<SchemaRef>> {
         match self.virtual_tables.find_schema(namespace, name) {
-            Some(schema) => Ok(schema),
-            None => {
-                Ok(self.catalog.load_table(namespace, name, TableVersion::Current).await?.schema())
-            }
+            None => self.catalog.load_schema(namespace, name).await,
+            schema => Ok(schema),
         }
     }
 }

@@ -1,12 +1,14 @@
 //! What the client protocols call: submit, look up, wait for and cancel a query.
 
-use std::io::Cursor;
+use std::iter::from_fn;
 use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
-use arrow::datatypes::DataType;
+use arrow::buffer::Buffer;
+use arrow::datatypes::{DataType, SchemaRef};
 use arrow::error::ArrowError;
-use arrow::ipc::reader::StreamReader;
+use arrow::ipc::reader::StreamDecoder;
+use arrow::record_batch::RecordBatch;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, StreamExt, TryStreamExt};
@@ -235,14 +237,15 @@ impl NodeService {
 
     async fn read_result(&self, result: SavedResult) -> Result<QueryResult> {
         let chunks = Arc::clone(&self.ledger).read_result(result);
-        let mut readers = chunks.and_then(async |chunk| open_chunk(chunk)).boxed();
-        let first = readers.try_next().await?;
+        let mut chunks =
+            chunks.map(|chunk| decode_chunk(chunk?).map_err(report_undecodable_result)).boxed();
+        let first = chunks.try_next().await?;
         let first =
             first.ok_or_else(|| Error::new(ErrorKind::Corrupt, "the saved result has no chunk"))?;
-        let schema = first.schema();
+        let schema = first.0.clone();
         let batches = stream::iter([Ok(first)])
-            .chain(readers)
-            .map_ok(|reader| stream::iter(reader).map_err(report_undecodable_result))
+            .chain(chunks)
+            .map_ok(|(_, batches)| stream::iter(batches).map(Ok))
             .try_flatten();
         Ok(QueryResult { schema, batches: batches.boxed() })
     }
@@ -268,8 +271,12 @@ fn derive_query_id(user: &str, idempotency_key: &str) -> QueryId {
     QueryId(u128::from_be_bytes(*digest.first_chunk().expect("SHA-256 has 32 bytes")))
 }
 
-fn open_chunk(chunk: Bytes) -> Result<StreamReader<Cursor<Bytes>>> {
-    StreamReader::try_new(Cursor::new(chunk), None).map_err(report_undecodable_result)
+/// The batches share the memory of `chunk`.
+fn decode_chunk(chunk: Bytes) -> Result<(SchemaRef, Vec<RecordBatch>), ArrowError> {
+    let (mut decoder, mut input) = (StreamDecoder::new(), Buffer::from(chunk));
+    let batches = from_fn(|| decoder.decode(&mut input).transpose()).collect::<Result<_, _>>()?;
+    decoder.finish()?;
+    Ok((decoder.schema().ok_or_else(|| ArrowError::IpcError("no schema".to_owned()))?, batches))
 }
 
 fn report_undecodable_result(error: ArrowError) -> Error {

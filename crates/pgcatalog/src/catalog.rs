@@ -56,8 +56,8 @@ pub trait MetadataSource: Send + Sync + 'static {
     /// Returns the namespace and the name of each virtual table.
     fn list_virtual_tables(&self) -> Vec<(String, String)>;
 
-    /// Returns the current columns of `table`.
-    async fn load_schema(&self, table: &TableEntry) -> Result<SchemaRef>;
+    /// Returns the current columns of `table`, or `None` if it has been dropped.
+    async fn load_schema(&self, table: &TableEntry) -> Result<Option<SchemaRef>>;
 }
 
 /// A call of `set_config`, with a valid value.
@@ -134,13 +134,14 @@ impl SystemCatalog {
     /// it does not hide the others.
     pub async fn load_schemas(&self, tables: Vec<TableEntry>) -> Result<Vec<SchemaRef>> {
         let load_schema = |table| async move {
-            match self.source.load_schema(&table).await {
+            let schema = match self.source.load_schema(&table).await {
                 Err(error) if !error.kind.is_transient() => {
                     tracing::debug!(?table, %error, "a table is listed without columns");
-                    Ok(Arc::new(Schema::empty()))
+                    None
                 }
-                result => result,
-            }
+                result => result?,
+            };
+            Result::<_>::Ok(schema.unwrap_or_else(|| Arc::new(Schema::empty())))
         };
         stream::iter(tables)
             .map(load_schema)

@@ -19,9 +19,9 @@ from .tables import TABLES
 TABLES_QUERY = "SELECT schemaname, tablename FROM pg_tables ORDER BY 1, 2"
 
 
-def count_table_lookups(cluster) -> int:
+def count_schema_loads(cluster) -> int:
     lines = requests.get(f"{cluster.get_http_url()}/metrics", timeout=60).text.splitlines()
-    counts = [line.split()[1] for line in lines if line.startswith("shoal_catalog_lookups_total")]
+    counts = [line.split()[1] for line in lines if line.startswith("shoal_catalog_schema_loads")]
     return sum(map(int, counts))
 
 
@@ -42,9 +42,9 @@ def count_table_lookups(cluster) -> int:
 def test_only_the_needed_schemas_are_loaded(cluster, connection, sql, expected_count):
     notices = []
     connection.add_notice_handler(notices.append)
-    initial_count = count_table_lookups(cluster)
+    initial_count = count_schema_loads(cluster)
     assert connection.execute(sql).fetchall()
-    assert count_table_lookups(cluster) - initial_count == expected_count
+    assert count_schema_loads(cluster) - initial_count == expected_count
     assert notices == []
 
 

@@ -103,7 +103,7 @@ def reflect_tables(dsn: str) -> list:
     engine = sqlalchemy.create_engine("postgresql+psycopg://", creator=lambda: psycopg.connect(dsn))
     with engine.connect() as connection:
         inspector = sqlalchemy.inspect(connection)
-        facts = []
+        facts = [sorted({"billing", "freight"} & set(inspector.get_schema_names()))]
         for schema in ["billing", "freight"]:
             facts.append(inspector.get_view_names(schema))
             facts.append([inspector.has_table(name, schema) for name in ["samples", "missing"]])
@@ -152,6 +152,30 @@ def test_adbc_lists_tables_and_binds_parameters(cluster):
             sql = "SELECT table_name FROM information_schema.tables WHERE table_schema = $1"
             cursor.execute(sql, ("billing",))
             assert cursor.fetch_arrow_table() == pa.table({"table_name": ["samples"]})
+
+
+def test_wide_result_is_not_split_into_tiny_flight_messages(cluster):
+    columns = ", ".join(f"n + {index}" for index in range(100))
+    with (
+        dbapi.connect(f"grpc://{cluster.nodes[0]['flight']}", autocommit=True) as connection,
+        connection.cursor() as cursor,
+    ):
+        cursor.execute(f"SELECT {columns} FROM generate_series(1, 5000) AS numbers(n)")
+        row_counts = [batch.num_rows for batch in cursor.fetch_record_batch()]
+    assert sum(row_counts) == 5000
+    assert len(row_counts) <= 4
+
+
+def test_row_limits_cross_the_chunks_of_a_large_result_in_order(cluster):
+    async def fetch_numbers() -> list[int]:
+        connection = await asyncpg.connect(cluster.get_dsn())
+        sql = "SELECT n, repeat('x', (n % 5)::int) FROM generate_series(1, 70000) AS numbers(n)"
+        async with connection.transaction():
+            numbers = [row[0] async for row in connection.cursor(f"{sql} ORDER BY n", prefetch=999)]
+        await connection.close()
+        return numbers
+
+    assert asyncio.run(fetch_numbers()) == list(range(1, 70001))
 
 
 def test_cancel_request_is_passed_to_the_node_of_its_connection(cluster):

@@ -3,6 +3,7 @@
 //! The type of a column is examined once per batch, which yields a [`ValueWriter`]. Writing a value
 //! then costs one indirect call, appends to the output buffer and cannot fail.
 
+mod chunks;
 mod datetime;
 mod nested;
 mod number;
@@ -18,12 +19,10 @@ use arrow::record_batch::RecordBatch;
 use bytes::{BufMut, BytesMut};
 use shoal_core::{Error, ErrorKind, Result};
 
+pub(crate) use self::chunks::{RowChunk, RowWriter, encode_rows};
 pub(crate) use self::datetime::{MICROS_PER_DAY, POSTGRES_EPOCH_DAYS, POSTGRES_EPOCH_MICROS};
 pub(crate) use self::number::{NUMERIC_BASE_DIGITS, NUMERIC_NEGATIVE};
 use crate::types::get_column_type;
-
-/// Rows are handed to the socket whenever this many bytes are encoded.
-pub(crate) const OUTPUT_CHUNK_BYTES: usize = 64 << 10;
 
 /// Appends the value at a row index, which must not be null.
 type ValueWriter = Box<dyn Fn(usize, &mut BytesMut) + Send + Sync>;
@@ -78,14 +77,14 @@ impl ColumnEncoder {
 }
 
 /// Returns an encoder for each column. `schema` is the result's: batches may lack its metadata.
-pub(crate) fn create_encoders(
+fn create_encoders(
     schema: &Schema,
     batch: &RecordBatch,
-    formats: impl IntoIterator<Item = Format>,
+    formats: &[Format],
     zone: Tz,
 ) -> Result<Vec<ColumnEncoder>> {
     (schema.fields().iter().zip(batch.columns()).zip(formats))
-        .map(|((field, array), format)| ColumnEncoder::new(field, array, format, zone))
+        .map(|((field, array), format)| ColumnEncoder::new(field, array, *format, zone))
         .collect()
 }
 

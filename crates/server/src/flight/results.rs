@@ -10,7 +10,7 @@ use arrow_flight::encode::FlightDataEncoderBuilder;
 use arrow_flight::error::FlightError;
 use arrow_flight::sql::{Any, ProstMessageExt, TicketStatementQuery};
 use arrow_flight::{FlightData, FlightDescriptor, FlightEndpoint, FlightInfo, Ticket};
-use futures::stream::BoxStream;
+use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use prost::Message;
 use shoal_core::{QueryId, Result};
@@ -18,6 +18,9 @@ use tonic::Status;
 
 use super::error::{convert_error, report_malformed};
 use crate::QueryResult;
+
+/// Half of the limit that gRPC clients have by default.
+const TARGET_MESSAGE_BYTES: usize = 2 << 20;
 
 pub(super) type FlightDataStream = BoxStream<'static, Result<FlightData, Status>>;
 
@@ -50,14 +53,27 @@ pub(super) fn find_query_id(info: &FlightInfo) -> Result<QueryId> {
 /// A failure ends the stream with an error status, so no client can take it for complete.
 pub(super) fn stream_result(result: QueryResult) -> FlightDataStream {
     let schema = convert_schema(&result.schema);
-    let encoder = FlightDataEncoderBuilder::new().with_schema(schema.clone());
+    let encoder = FlightDataEncoderBuilder::new()
+        .with_schema(schema.clone())
+        .with_max_flight_data_size(usize::MAX);
     let batches = result.batches.map(move |batch| -> Result<_, FlightError> {
-        Ok(convert_batch(&batch.map_err(convert_error)?, &schema)?)
+        let slices = split_batch(&convert_batch(&batch.map_err(convert_error)?, &schema)?)?;
+        Ok(stream::iter(slices).map(Ok))
     });
-    encoder.build(batches).map_err(Status::from).boxed()
+    encoder.build(batches.try_flatten()).map_err(Status::from).boxed()
 }
 
-/// Replaces view types with plain ones. The encoder slices a batch to fit gRPC's message limit, and
+/// The encoder would do this by the size of each column's allocation. The columns of a decoded batch
+/// share one, so it would send a batch of 500 columns in 500 times too many messages.
+fn split_batch(batch: &RecordBatch) -> Result<Vec<RecordBatch>, ArrowError> {
+    let sizes = batch.columns().iter().map(|column| column.to_data().get_slice_memory_size());
+    let slice_count = sizes.sum::<Result<usize, _>>()?.div_ceil(TARGET_MESSAGE_BYTES).max(1);
+    let (row_count, step) = (batch.num_rows(), batch.num_rows().div_ceil(slice_count).max(1));
+    let starts = (0..row_count).step_by(step);
+    Ok(starts.map(|start| batch.slice(start, step.min(row_count - start))).collect())
+}
+
+/// Replaces view types with plain ones. A batch is sliced to fit gRPC's message limit, and
 /// each slice of a view array would carry all its data buffers. Older clients also lack the types.
 pub(super) fn convert_schema(schema: &Schema) -> SchemaRef {
     Arc::new(Schema::new(convert_fields(schema.fields())))

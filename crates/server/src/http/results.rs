@@ -1,7 +1,6 @@
 //! Streams a result as JSON, CSV or Arrow IPC.
 
-use std::iter::repeat;
-use std::ops::Range;
+use std::mem;
 
 use arrow::datatypes::Schema;
 use arrow::ipc::writer::StreamEncoder;
@@ -18,14 +17,17 @@ use shoal_core::{Error, ErrorKind, Result};
 use super::error::ApiError;
 use crate::QueryResult;
 use crate::encoding::{
-    ColumnEncoder, Format, OUTPUT_CHUNK_BYTES, convert_encoding_error, create_encoders,
-    quote_suffix, write_separated,
+    ColumnEncoder, Format, RowWriter, convert_encoding_error, encode_rows, quote_suffix,
+    write_separated,
 };
 use crate::types::format_type_name;
 
 const JSON: &str = "application/json";
 const CSV: &str = "text/csv";
 const ARROW: &str = "application/vnd.apache.arrow.stream";
+
+/// A shorter result is read to its end before the status line is sent.
+const MIN_FIRST_CHUNK_BYTES: usize = 64 << 10;
 
 type Chunks = BoxStream<'static, Result<Bytes>>;
 
@@ -68,8 +70,8 @@ impl ResultFormat {
 /// the final chunk of the transfer encoding, so no client can take the body for complete.
 pub(super) async fn stream_result(result: QueryResult, format: ResultFormat) -> Result<Response> {
     let (content_type, mut chunks) = match format {
-        ResultFormat::Json => (JSON, TextStream::encode(result, Format::Json)),
-        ResultFormat::Csv => ("text/csv; charset=utf-8", TextStream::encode(result, Format::Text)),
+        ResultFormat::Json => (JSON, encode_text(result, Format::Json).await?),
+        ResultFormat::Csv => ("text/csv; charset=utf-8", encode_text(result, Format::Text).await?),
         ResultFormat::Arrow => (ARROW, encode_arrow(result)?),
     };
     let first_chunk = chunks.try_next().await?;
@@ -103,65 +105,37 @@ fn encode_arrow(result: QueryResult) -> Result<Chunks> {
 }
 
 /// Encodes JSON if `format` is [`Format::Json`], and otherwise CSV.
-struct TextStream {
-    result: QueryResult,
-    format: Format,
-    columns: Vec<ColumnEncoder>,
-    remaining_rows: Range<usize>,
-    has_rows: bool,
-    output: BytesMut,
+async fn encode_text(result: QueryResult, format: Format) -> Result<Chunks> {
+    let (mut head, write_row, tail): (_, RowWriter, _) = match format {
+        Format::Json => (create_json_header(&result.schema), write_json_row, Some("]}")),
+        _ => (create_csv_header(&result.schema), write_csv_row, None),
+    };
+    let formats = vec![format; result.schema.fields().len()];
+    let utc = "+00:00".parse().map_err(convert_encoding_error)?;
+    let mut chunks =
+        encode_rows(result, formats, utc, write_row).map_ok(|chunk| chunk.bytes).fuse();
+    // No comma precedes the first row of JSON.
+    let mut skipped_bytes = usize::from(format == Format::Json);
+    while head.len() < MIN_FIRST_CHUNK_BYTES && let Some(chunk) = chunks.try_next().await? {
+        head.extend_from_slice(&chunk[mem::take(&mut skipped_bytes)..]);
+    }
+    let tail = stream::iter(tail.map(|text| Ok(Bytes::from(text))));
+    Ok(stream::iter([Ok(head.freeze())]).chain(chunks).chain(tail).boxed())
 }
 
-impl TextStream {
-    fn encode(result: QueryResult, format: Format) -> Chunks {
-        let output = match format {
-            Format::Json => create_json_header(&result.schema),
-            _ => create_csv_header(&result.schema),
-        };
-        let columns = Vec::new();
-        let state = Self { result, format, columns, remaining_rows: 0..0, has_rows: false, output };
-        stream::try_unfold(Some(state), async |state| {
-            let Some(mut state) = state else { return Ok(None) };
-            let has_more = state.fill_output().await?;
-            Ok(Some((state.output.split().freeze(), has_more.then_some(state))))
-        })
-        .boxed()
-    }
+fn write_json_row(columns: &[ColumnEncoder], row: usize, output: &mut BytesMut) {
+    output.put_slice(b",[");
+    write_separated(columns, output, |column, output| column.write_json(row, output));
+    output.put_u8(b']');
+}
 
-    /// Returns `false` once the end of the document is in `output`.
-    async fn fill_output(&mut self) -> Result<bool> {
-        while self.output.len() < OUTPUT_CHUNK_BYTES {
-            if let Some(row) = self.remaining_rows.next() {
-                self.write_row(row);
-            } else if let Some(batch) = self.result.batches.try_next().await? {
-                let utc = "+00:00".parse().map_err(convert_encoding_error)?;
-                self.columns =
-                    create_encoders(&self.result.schema, &batch, repeat(self.format), utc)?;
-                self.remaining_rows = 0..batch.num_rows();
-            } else {
-                self.output.put_slice(if self.format == Format::Json { b"]}" } else { b"" });
-                return Ok(false);
-            }
+fn write_csv_row(columns: &[ColumnEncoder], row: usize, output: &mut BytesMut) {
+    write_separated(columns, output, |column, output| {
+        if !column.is_null(row) {
+            write_csv_field(output, |output| column.write_value(row, output));
         }
-        Ok(true)
-    }
-
-    fn write_row(&mut self, row: usize) {
-        let output = &mut self.output;
-        if self.format == Format::Json {
-            output.put_slice(if self.has_rows { b",[" } else { b"[" });
-            write_separated(&self.columns, output, |column, output| column.write_json(row, output));
-            output.put_u8(b']');
-        } else {
-            write_separated(&self.columns, output, |column, output| {
-                if !column.is_null(row) {
-                    write_csv_field(output, |output| column.write_value(row, output));
-                }
-            });
-            output.put_u8(b'\n');
-        }
-        self.has_rows = true;
-    }
+    });
+    output.put_u8(b'\n');
 }
 
 fn create_json_header(schema: &Schema) -> BytesMut {
@@ -185,7 +159,9 @@ fn write_csv_field(output: &mut BytesMut, write_text: impl FnOnce(&mut BytesMut)
     let start = output.len();
     write_text(output);
     let text = &output[start..];
-    if text.is_empty() || text.iter().any(|byte| b",\"\n\r".contains(byte)) {
+    // Without an early exit, the loop is vectorised.
+    let is_special = |byte: &u8| matches!(byte, b',' | b'"' | b'\n' | b'\r');
+    if text.iter().fold(text.is_empty(), |found, byte| found | is_special(byte)) {
         quote_suffix(output, start, b'"');
     }
 }

@@ -6,7 +6,8 @@ use arrow::array::timezone::Tz;
 use arrow::array::{ArrayRef, StringArray};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::record_batch::RecordBatch;
-use bytes::{BufMut, BytesMut};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use pgwire::messages::data::{FieldDescription, MESSAGE_TYPE_BYTE_DATA_ROW, RowDescription};
 use shoal_core::{Error, ErrorKind, Result};
@@ -14,35 +15,36 @@ use shoal_pgcatalog::CancelSignal;
 
 use super::wire::{Failure, Wire, escape_nul};
 use crate::QueryResult;
-use crate::encoding::{ColumnEncoder, Format, convert_encoding_error, create_encoders};
+use crate::encoding::{ColumnEncoder, Format, RowChunk, convert_encoding_error, encode_rows};
 use crate::types::{get_column_type, get_type_modifier, get_type_size};
 
 /// The protocol counts columns in a signed 16-bit integer.
 const MAX_COLUMN_COUNT: usize = i16::MAX as usize;
 
-/// A position in a result. It holds one batch at a time.
+/// A position in a result.
 pub(super) struct RowCursor {
-    result: QueryResult,
+    schema: SchemaRef,
     formats: Vec<Format>,
-    zone: Tz,
-    columns: Vec<ColumnEncoder>,
-    remaining_rows: std::ops::Range<usize>,
+    chunks: BoxStream<'static, Result<RowChunk>>,
+    /// The `DataRow` messages of the current chunk that have not been written.
+    remainder: RowChunk,
 }
 
 impl RowCursor {
     /// `formats` has an entry for each column.
-    pub(super) fn new(mut result: QueryResult, formats: Vec<Format>, zone: Tz) -> Self {
+    pub(super) fn new(result: QueryResult, formats: Vec<Format>, zone: Tz) -> Self {
+        let schema = result.schema.clone();
         // A client may execute a portal again after its last row.
-        result.batches = result.batches.fuse().boxed();
-        Self { result, formats, zone, columns: Vec::new(), remaining_rows: 0..0 }
+        let chunks = encode_rows(result, formats.clone(), zone, write_row).fuse().boxed();
+        Self { schema, formats, chunks, remainder: RowChunk::default() }
     }
 
     pub(super) fn get_schema(&self) -> &SchemaRef {
-        &self.result.schema
+        &self.schema
     }
 
     pub(super) fn describe_rows(&self) -> Result<RowDescription> {
-        describe_rows(&self.result.schema, &self.formats)
+        describe_rows(&self.schema, &self.formats)
     }
 
     /// Returns the number of rows written, which is less than `max_rows` only at the end.
@@ -54,25 +56,28 @@ impl RowCursor {
     ) -> Result<u64, Failure> {
         let mut row_count = 0;
         while row_count < max_rows {
-            if let Some(row) = self.remaining_rows.next() {
-                write_row(&self.columns, row, &mut wire.output);
-                row_count += 1;
-                if wire.is_output_full() {
-                    wire.flush().await?;
-                    if cancel.take_request() {
-                        let message = "the client cancelled the transfer of the result";
-                        return Err(Error::new(ErrorKind::Cancelled, message).into());
-                    }
-                }
-            } else if let Some(batch) = self.result.batches.try_next().await? {
-                let formats = self.formats.iter().copied();
-                self.columns = create_encoders(&self.result.schema, &batch, formats, self.zone)?;
-                self.remaining_rows = 0..batch.num_rows();
-            } else {
-                break;
+            if self.remainder.row_count == 0 {
+                let Some(chunk) = self.chunks.try_next().await? else { break };
+                self.remainder = chunk;
             }
+            if row_count > 0 && cancel.take_request() {
+                let message = "the client cancelled the transfer of the result";
+                return Err(Error::new(ErrorKind::Cancelled, message).into());
+            }
+            let count = (max_rows - row_count).min(self.remainder.row_count as u64);
+            wire.write_encoded(&self.take_messages(count as usize)).await?;
+            row_count += count;
         }
         Ok(row_count)
+    }
+
+    fn take_messages(&mut self, count: usize) -> Bytes {
+        let RowChunk { bytes, row_count } = &mut self.remainder;
+        *row_count -= count;
+        // A message is a type byte, then a length that counts itself.
+        let skip_message = |start: usize, _| start + 1 + (&bytes[start + 1..]).get_u32() as usize;
+        let length = if *row_count == 0 { bytes.len() } else { (0..count).fold(0, skip_message) };
+        bytes.split_to(length)
     }
 }
 

@@ -9,7 +9,8 @@ use pgwire::tokio::server::MaybeTls;
 use shoal_core::{Error, ErrorKind, Result};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::encoding::OUTPUT_CHUNK_BYTES;
+/// Messages are handed to the socket whenever this many bytes are buffered.
+const OUTPUT_CHUNK_BYTES: usize = 64 << 10;
 
 /// Bounds a message with its parameter values. SQL text has a lower limit of its own.
 pub(super) const MAX_MESSAGE_BYTES: usize = 16 << 20;
@@ -51,7 +52,7 @@ pub(super) struct Wire {
     stream: MaybeTls,
     input: BytesMut,
     /// Holds only whole messages. It is flushed before each wait for the client.
-    pub(super) output: BytesMut,
+    output: BytesMut,
 }
 
 impl Wire {
@@ -142,12 +143,18 @@ impl Wire {
         self.stream.shutdown().await
     }
 
-    pub(super) fn is_output_full(&self) -> bool {
-        self.output.len() >= OUTPUT_CHUNK_BYTES
+    /// Writes whole `messages`, without copying them if they are many.
+    pub(super) async fn write_encoded(&mut self, messages: &[u8]) -> io::Result<()> {
+        if self.output.len() + messages.len() < OUTPUT_CHUNK_BYTES {
+            self.output.extend_from_slice(messages);
+            return Ok(());
+        }
+        self.flush().await?;
+        self.stream.write_all(messages).await
     }
 
-    pub(super) async fn flush_if_full(&mut self) -> io::Result<()> {
-        if self.is_output_full() { self.flush().await } else { Ok(()) }
+    async fn flush_if_full(&mut self) -> io::Result<()> {
+        if self.output.len() >= OUTPUT_CHUNK_BYTES { self.flush().await } else { Ok(()) }
     }
 
     pub(super) async fn flush(&mut self) -> io::Result<()> {

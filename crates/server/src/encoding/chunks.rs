@@ -1,0 +1,85 @@
+//! Encodes the rows of a large result in parallel, a bounded distance ahead of the client.
+//!
+//! One thread formats about four million short rows a second, which is less than a client reads,
+//! and on an asynchronous worker it would delay the node's other queries.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::timezone::Tz;
+use bytes::{Bytes, BytesMut};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use shoal_core::{Error, Result};
+use tokio::sync::Semaphore;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{ColumnEncoder, Format, create_encoders};
+use crate::QueryResult;
+
+/// The number of values in a chunk, which takes about a millisecond to encode.
+const CHUNK_VALUE_COUNT: usize = 32 << 10;
+/// A smaller chunk is encoded in less time than another thread needs to wake up.
+const MIN_PARALLEL_VALUE_COUNT: usize = 4 << 10;
+/// A guess, which saves most reallocations.
+const BYTES_PER_VALUE: usize = 16;
+const READ_AHEAD_CHUNK_COUNT: usize = 8;
+
+/// Limits the threads that encode for all the clients of a node.
+static THREAD_PERMITS: Semaphore = Semaphore::const_new(4);
+
+/// Appends the row at an index, with the protocol's framing.
+pub(crate) type RowWriter = fn(&[ColumnEncoder], usize, &mut BytesMut);
+
+/// Consecutive encoded rows.
+#[derive(Default)]
+pub(crate) struct RowChunk {
+    pub(crate) bytes: Bytes,
+    pub(crate) row_count: usize,
+}
+
+/// Returns the rows in order, in chunks that are not empty. `formats` has an entry for each column.
+pub(crate) fn encode_rows(
+    QueryResult { schema, batches }: QueryResult,
+    formats: Vec<Format>,
+    zone: Tz,
+    write_row: RowWriter,
+) -> BoxStream<'static, Result<RowChunk>> {
+    let jobs = batches.map(move |batch| {
+        let batch = batch?;
+        let columns = Arc::<[_]>::from(create_encoders(&schema, &batch, &formats, zone)?);
+        let (row_count, step) =
+            (batch.num_rows(), CHUNK_VALUE_COUNT.div_ceil(columns.len().max(1)));
+        let ranges =
+            (0..row_count).step_by(step).map(move |start| start..row_count.min(start + step));
+        Result::<_>::Ok(
+            stream::iter(ranges)
+                .map(move |rows| Ok(encode_chunk(columns.clone(), rows, write_row))),
+        )
+    });
+    // Unlike `try_buffered`, this reports an error only after the rows that precede it.
+    let chunks = jobs.try_flatten().map(async |job: Result<_>| job?.await);
+    chunks.buffered(READ_AHEAD_CHUNK_COUNT).boxed()
+}
+
+async fn encode_chunk(
+    columns: Arc<[ColumnEncoder]>,
+    rows: Range<usize>,
+    write_row: RowWriter,
+) -> Result<RowChunk> {
+    let (row_count, value_count) = (rows.len(), rows.len() * columns.len());
+    let encode = move || {
+        let mut output = BytesMut::with_capacity(value_count * BYTES_PER_VALUE);
+        rows.for_each(|row| write_row(&columns, row, &mut output));
+        RowChunk { bytes: output.freeze(), row_count }
+    };
+    if value_count < MIN_PARALLEL_VALUE_COUNT {
+        return Ok(encode());
+    }
+    // A task of its own returns the permit even if the client has stopped reading.
+    let task = AbortOnDropHandle::new(tokio::spawn(async {
+        let _permit = THREAD_PERMITS.acquire().await;
+        tokio::task::spawn_blocking(encode).await
+    }));
+    task.await.flatten().map_err(|error| Error::internal(format!("cannot encode rows: {error}")))
+}
