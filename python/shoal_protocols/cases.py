@@ -68,7 +68,9 @@ def create_warehouse(directory: Path, row_count: int) -> None:
         return
     shutil.rmtree(directory, ignore_errors=True)
     catalog = SqlCatalog("protocols", uri="sqlite:///:memory:", warehouse=directory.as_uri())
-    wide_columns = ", ".join(f"(hash(id + {n}) % 10000)::int AS c{n}" for n in range(WIDE_COLUMN_COUNT))
+    wide_columns = ", ".join(
+        f"(hash(id + {n}) % 10000)::int AS c{n}" for n in range(WIDE_COLUMN_COUNT)
+    )
     string_column = f"repeat(md5(id::text), {STRING_BYTES // 32}) AS text"
     for name, columns, count in [
         ("data.events", EVENT_COLUMNS, row_count),

@@ -116,7 +116,9 @@ async fn encode_text(result: QueryResult, format: Format) -> Result<Chunks> {
         encode_rows(result, formats, utc, write_row).map_ok(|chunk| chunk.bytes).fuse();
     // No comma precedes the first row of JSON.
     let mut skipped_bytes = usize::from(format == Format::Json);
-    while head.len() < MIN_FIRST_CHUNK_BYTES && let Some(chunk) = chunks.try_next().await? {
+    while head.len() < MIN_FIRST_CHUNK_BYTES
+        && let Some(chunk) = chunks.try_next().await?
+    {
         head.extend_from_slice(&chunk[mem::take(&mut skipped_bytes)..]);
     }
     let tail = stream::iter(tail.map(|text| Ok(Bytes::from(text))));
