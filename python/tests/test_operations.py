@@ -14,7 +14,7 @@ import pyarrow.parquet as pq
 import pytest
 import requests
 
-from shoal_check.cluster import Cluster
+from shoal_check.cluster import REPOSITORY_ROOT, Cluster
 
 TIMEOUT_SECONDS = 120
 FILE_COUNT = 12
@@ -42,7 +42,8 @@ def warehouse_url(tmp_path_factory) -> str:
 def node_arguments(tmp_path_factory) -> list[str]:
     path = tmp_path_factory.mktemp("config") / "shoal.toml"
     path.write_text(CONFIG)
-    return ["--config", str(path)]
+    # A loaded machine would otherwise cause hand-offs and refusals.
+    return ["--config", str(path), "--disable", "avoidance,admission"]
 
 
 @pytest.fixture(scope="module")
@@ -156,6 +157,10 @@ def test_query_log_outlasts_the_cluster(start_cluster, warehouse_url, node_argum
             "SELECT query_id, state, error_code FROM system.query_log"
             " WHERE log_date >= current_date - 1 AND user_name <> 'root' ORDER BY started_at",
         )
+        manual = (REPOSITORY_ROOT / "docs" / "operations.md").read_text()
+        running, hourly = re.findall(r"```sql\n(.*?)```", manual, re.DOTALL)
+        assert run_query(cluster, "root", running) == []
+        assert [count for _, count, _ in run_query(cluster, "root", hourly)] == [1]
 
     assert rows == [(succeeded_id, "succeeded", None), (failed_id, "failed", "22012")]
     assert succeeded_id in pq.read_table(tmp_path / "system" / "query_log")["query_id"].to_pylist()
@@ -232,6 +237,8 @@ def test_nodes_of_two_builds_share_results_but_never_a_plan(binary_directory, tm
             orphan_id = post_query(old_url, ENDLESS_QUERY)
 
         error = fetch_result(new_url, orphan_id)["error"]
+        failures = post_query(new_url, "SELECT query_id FROM system.queries WHERE state = 'failed'")
+        assert fetch_result(new_url, failures)["rows"] == [[orphan_id]]
 
     assert error["code"] == "57P02"
     assert version.split()[1] in error["message"]

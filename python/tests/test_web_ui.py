@@ -35,7 +35,9 @@ def cluster(start_cluster, tmp_path_factory) -> Iterator[Cluster]:
     for index in range(6):
         pq.write_table(pa.table({"name": ["a", MARKUP]}), table_directory / f"{index}.parquet")
     (directory / "shoal.toml").write_text(CONFIG)
-    arguments = ["--config", str(directory / "shoal.toml")]
+    arguments = ["--config", str(directory / "shoal.toml"), "--test-switch", "duplicate-tasks"]
+    # A loaded machine would otherwise cause hand-offs and refusals.
+    arguments += ["--disable", "avoidance,admission"]
     with start_cluster((directory / "warehouse").as_uri(), node_arguments=arguments) as cluster:
         yield cluster
 
@@ -84,6 +86,7 @@ def test_markup_is_shown_as_text_on_both_pages(cluster, page):
     expect(page.locator("#query-sql")).to_have_text(sql)
     expect(page.locator("#query-origin")).to_contain_text(f"sales.{TABLE_NAME}")
     expect(page.locator("#timeline .attempt.won.critical").first).to_be_visible()
+    expect(page.locator("#timeline .attempt.speculative").first).to_be_visible()
     page.get_by_text("Plan", exact=True).click()
     expect(page.locator("#stages pre")).to_contain_text(TABLE_NAME)
 

@@ -88,8 +88,9 @@ impl History {
 
     /// Adds a query that has just finished. It takes time linear in the number of attempts.
     pub fn record_outcome(&self, manifest: &Manifest, profile: QueryProfile) {
-        // After a hand-off both drivers learn the outcome, and only one may count it.
-        if manifest.driver != self.node_id {
+        // After a hand-off both drivers learn the outcome, and only one may count it. The profile
+        // has no stages if this node failed a query that had no driver.
+        if manifest.driver != self.node_id && !profile.stages.is_empty() {
             return;
         }
         let mut record = self.summarize_query(&manifest.header, &profile);

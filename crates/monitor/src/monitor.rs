@@ -198,14 +198,15 @@ impl Monitor {
         self.node.list_members().into_iter().map(|(id, _)| id).collect()
     }
 
-    /// Returns `None` if the member fails or takes longer than [`COLLECTION_TIMEOUT`].
+    /// Returns `None` if the member fails or is a peer that exceeds [`COLLECTION_TIMEOUT`].
     pub(crate) async fn ask_member<T: DeserializeOwned>(
         &self,
         member: NodeId,
         request: &Request,
     ) -> Option<T> {
-        let reply = tokio::time::timeout(COLLECTION_TIMEOUT, self.call_member(member, request));
-        let reply = reply.await.ok()?;
+        let is_local = member == self.history.get_node_id();
+        let timeout = if is_local { Duration::MAX } else { COLLECTION_TIMEOUT };
+        let reply = tokio::time::timeout(timeout, self.call_member(member, request)).await.ok()?;
         reply.inspect_err(|error| tracing::debug!(%member, %error, "a member did not answer")).ok()
     }
 
