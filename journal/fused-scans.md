@@ -59,6 +59,20 @@ A scatter of 10,000 rows into 30 skewed groups, in nanoseconds a row, best of 60
 | Float sum | 1.28 | 0.52 | 0.45 |
 | Count and sum in one loop | 0.97 | 0.63 | 0.58 |
 
+## Cold starts and huge pages
+
+Started cold at 2,000 queries a minute, those eight nodes refused 80 queries. Clearing pages was 39%
+of the CPU in the first three seconds, and the stalls made half of all store reads look late, so they
+were hedged. mimalloc asks for transparent huge pages, and each first touch costs a fault in the host
+too. Alternating runs of 8 s:
+
+| Huge pages | Cold p99 | Hedges | Warm CPU per query |
+|---|---|---|---|
+| On | 1,393 ms; refusals (43 of 340) | 946; 943 | 73 to 80 ms |
+| Off | 758 ms; 765 ms | 507; 507 | 85 ms (one run) |
+
+Every failover is a small cold start, and the tail is what counts, so they are off.
+
 ## What failed, and wrong guesses
 
 - I expected 15 ms after fusing, and got 72. The estimate assumed warm CPU caches. Streaming 45 MB

@@ -87,15 +87,20 @@ pub(crate) fn retain_free_memory() {
     unsafe { mi_option_set(purge_delay, 10_000) };
 }
 
+/// Huge pages save a tenth of a warm node's CPU time. But in a virtual machine the first touch of
+/// one can stall a thread for 8 ms, which doubled the latency of cold starts or made them refuse
+/// queries (journal/fused-scans.md). One touched byte also makes a whole page resident.
+pub(crate) fn disable_huge_pages() {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = nix::sys::prctl::set_thp_disable(true) {
+        tracing::debug!(%error, "cannot disable transparent huge pages");
+    }
+}
+
 /// Trades some speed for a small resident size, for the rest of the process's life.
 pub(crate) fn enter_compact_mode() {
     if IS_COMPACT.swap(true, Relaxed) {
         return;
-    }
-    // One touched byte would make a whole huge page resident.
-    #[cfg(target_os = "linux")]
-    if let Err(error) = nix::sys::prctl::set_thp_disable(true) {
-        tracing::debug!(%error, "cannot disable transparent huge pages");
     }
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     {

@@ -11,7 +11,9 @@ use std::{io, thread};
 use shoal_scan::ScanContext;
 
 use crate::NodeOptions;
-use crate::allocator::{enter_compact_mode, release_free_memory, retain_free_memory};
+use crate::allocator::{
+    disable_huge_pages, enter_compact_mode, release_free_memory, retain_free_memory,
+};
 use crate::process::read_resident_bytes;
 
 /// A smaller node, plus this much for each thread, has no room for what mimalloc retains.
@@ -30,6 +32,7 @@ const MAX_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Starts a thread that runs until `scan` is dropped. It does nothing without `/proc`.
 pub(crate) fn start_memory_guard(options: &NodeOptions, scan: &Arc<ScanContext>) -> io::Result<()> {
+    disable_huge_pages();
     let limit_bytes = options.memory_limit_bytes;
     if limit_bytes < MIN_SPACIOUS_BYTES + SPACIOUS_BYTES_PER_THREAD * options.thread_count as u64 {
         enter_compact_mode();
