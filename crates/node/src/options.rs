@@ -39,6 +39,8 @@ pub struct NodeOptions {
     pub thread_count: usize,
     /// The memory for caches and queries together.
     pub memory_limit_bytes: u64,
+    /// The most table data in memory, if that is less than its share of `memory_limit_bytes`.
+    pub memory_cache_bytes: Option<u64>,
     /// Where table data is cached and operators spill. Without it, there is no disk cache, and
     /// they spill to the system's temporary directory.
     pub cache_directory: Option<PathBuf>,
@@ -54,7 +56,10 @@ pub struct NodeOptions {
 
 impl NodeOptions {
     pub(crate) fn get_scan_cache_bytes(&self) -> u64 {
-        if TestSwitch::NoCaches.is_enabled() { 0 } else { self.memory_limit_bytes / 100 * 35 }
+        if TestSwitch::NoCaches.is_enabled() {
+            return 0;
+        }
+        (self.memory_limit_bytes / 100 * 35).min(self.memory_cache_bytes.unwrap_or(u64::MAX))
     }
 
     pub(crate) fn get_disk_cache_directory(&self) -> Option<PathBuf> {

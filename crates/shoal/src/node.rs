@@ -59,6 +59,9 @@ pub(crate) struct NodeArguments {
     /// Memory for caches and queries, such as 512MiB or 2GiB
     #[arg(long, value_name = "SIZE", default_value = "4GiB")]
     memory_limit: ByteSize,
+    /// The most table data in memory; it never takes over 35% of --memory-limit [default: that share]
+    #[arg(long, value_name = "SIZE")]
+    memory_cache_limit: Option<ByteSize>,
     /// Directory for the disk cache and spilled data [default: no disk cache; the temporary directory]
     #[arg(long, value_name = "DIR")]
     cache_dir: Option<PathBuf>,
@@ -114,6 +117,7 @@ pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
         peer_secret: config.peer_secret,
         thread_count: arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?.get(),
         memory_limit_bytes: arguments.memory_limit.as_u64(),
+        memory_cache_bytes: arguments.memory_cache_limit.map(|size| size.as_u64()),
         cache_directory: arguments.cache_dir,
         disk_cache_bytes: arguments
             .disk_cache_limit
