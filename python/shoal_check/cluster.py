@@ -38,9 +38,11 @@ def run_server(
     is_ready: Callable[[], bool],
     environment: Mapping[str, str] | None = None,
     user: str | None = None,
+    working_directory: Path | None = None,
 ) -> Iterator[subprocess.Popen[bytes]]:
     """Run `command` for the duration of the block, which starts once `is_ready` returns true."""
-    process = subprocess.Popen(command, env={**os.environ, **(environment or {})}, user=user)
+    environment = {**os.environ, **(environment or {})}
+    process = subprocess.Popen(command, env=environment, user=user, cwd=working_directory)
     try:
         deadline = time.monotonic() + START_TIMEOUT_SECONDS
         while not is_ready():

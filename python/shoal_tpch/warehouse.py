@@ -24,11 +24,14 @@ NAMESPACE = "tpch"
 APPEND_COUNT = 4
 
 
+def get_generator_path() -> Path:
+    return Path(sysconfig.get_path("scripts")) / "tpchgen-cli"
+
+
 def generate_tables(scale_factor: float, output_directory: Path) -> dict[str, Path]:
     """Write one Parquet file per table, and return the paths by table name."""
-    program = Path(sysconfig.get_path("scripts")) / "tpchgen-cli"
     options = [f"--scale-factor={scale_factor}", f"--output-dir={output_directory}"]
-    subprocess.run([program, "parquet", *options], check=True)
+    subprocess.run([get_generator_path(), "parquet", *options], check=True)
     return {path.stem: path for path in sorted(output_directory.glob("*.parquet"))}
 
 

@@ -17,6 +17,7 @@ pub mod monitor;
 pub mod nodes;
 pub mod options;
 pub mod output;
+pub mod peers;
 pub mod process;
 pub mod record;
 mod relay;

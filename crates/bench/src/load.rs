@@ -11,9 +11,8 @@ use tokio::time::sleep_until;
 use tokio_util::sync::CancellationToken;
 
 use crate::capacity::{CapacitySearch, is_sustained};
-use crate::driver::{ClientOptions, RateStep, StartTime, Traffic, drive_traffic};
+use crate::driver::{ClientOptions, RateStep, StartTime, Target, Traffic, drive_traffic};
 use crate::lake::commit_changes_until;
-use crate::nodes::NodeDirectory;
 use crate::output::{OutputDirectory, RunSummary, Step};
 use crate::process::{measure_cpu_seconds, raise_file_descriptor_limit};
 use crate::record::{RequestRecord, write_records};
@@ -46,12 +45,15 @@ pub struct LoadOptions {
     /// Find the highest rate with a dashboard p99 under 3 s, starting from --rate
     #[arg(long, conflicts_with = "steps")]
     search_capacity: bool,
+    /// Lengthen each later step of --search-capacity until it has about this many dashboard queries
+    #[arg(long, value_name = "N", default_value_t = 0, requires = "search_capacity")]
+    min_step_queries: u32,
     /// Resubmit a refused query at once, at the next node, up to this many times
     #[arg(long, value_name = "N", default_value_t = 0)]
     refusal_retries: usize,
     /// The interval between changes to the lake. 0s makes none
     #[arg(long, value_name = "TIME", default_value = "3s", value_parser = parse_duration)]
-    commit_every: Duration,
+    pub(crate) commit_every: Duration,
     /// Compact the newest partition after every so many changes. 0 never does
     #[arg(long, value_name = "N", default_value_t = 0)]
     compact_every: u32,
@@ -102,7 +104,7 @@ impl LoadOptions {
 pub async fn measure_load(
     options: &LoadOptions,
     lake: &Lake,
-    directory: NodeDirectory,
+    target: impl Into<Target>,
     password: Option<String>,
     start: StartTime,
     output: &OutputDirectory,
@@ -110,7 +112,8 @@ pub async fn measure_load(
     raise_file_descriptor_limit()?;
     eprintln!("Warming up for {:?}, then measuring", options.warm_up);
     let (sender, receiver) = unbounded_channel();
-    let load = Load { options, lake, directory, password, records: sender, steps: Vec::new() };
+    let target = target.into();
+    let load = Load { options, lake, target, password, records: sender, steps: Vec::new() };
     let end = CancellationToken::new();
     let offer_load = async {
         let _end = end.drop_guard_ref();
@@ -159,7 +162,7 @@ fn list_public_arguments() -> Vec<String> {
 struct Load<'a> {
     options: &'a LoadOptions,
     lake: &'a Lake,
-    directory: NodeDirectory,
+    target: Target,
     password: Option<String>,
     records: UnboundedSender<RequestRecord>,
     /// The steps that have been measured.
@@ -177,6 +180,8 @@ impl Load<'_> {
         let mut search = CapacitySearch::new(rate);
         while let Some(dashboard_rate) = search.choose_next_rate(is_sustained(latencies)) {
             eprintln!("Trying {dashboard_rate} dashboard queries a minute");
+            let min_duration = Duration::from_mins(self.options.min_step_queries.into());
+            let duration = duration.max(min_duration / dashboard_rate);
             let steps = vec![RateStep { duration, dashboard_rate }];
             latencies = self.offer_steps(StartTime::now(), Duration::ZERO, steps).await?;
         }
@@ -234,8 +239,7 @@ impl Load<'_> {
             }
             Ok(latencies)
         };
-        let traffic =
-            drive_traffic(&traffic, &self.lake.spec, self.directory.clone(), start, sender);
+        let traffic = drive_traffic(&traffic, &self.lake.spec, self.target.clone(), start, sender);
         Ok(tokio::try_join!(traffic, collect_latencies)?.1)
     }
 }

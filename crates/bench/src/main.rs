@@ -15,6 +15,7 @@ use shoal_bench::monitor::Monitor;
 use shoal_bench::nodes::{NodeDirectory, StateFile};
 use shoal_bench::options::RunOptions;
 use shoal_bench::output::{OutputDirectory, RunSummary};
+use shoal_bench::peers::{TrinoOptions, generate_dashboard_queries, measure_trino};
 use shoal_bench::process::listen_for_shutdown;
 use shoal_bench::report::Report;
 use shoal_bench::run::run_benchmark;
@@ -67,6 +68,25 @@ enum Command {
         #[command(flatten)]
         options: LoadOptions,
     },
+    /// Drive a running Trino, and record every request
+    Trino {
+        #[command(flatten)]
+        output: OutputDirectory,
+        #[command(flatten)]
+        options: TrinoOptions,
+    },
+    /// Print never-repeating dashboard queries, as JSON lines
+    Queries {
+        /// The directory of the lake that they read
+        #[arg(long, value_name = "DIR")]
+        lake: PathBuf,
+        /// The number of queries
+        #[arg(long, value_name = "N")]
+        count: usize,
+        /// The seed of their predicates
+        #[arg(long, value_name = "N", default_value_t = 1)]
+        seed: u64,
+    },
     /// Check the answers of a recorded run against DuckDB, and update its report
     Check {
         #[command(flatten)]
@@ -116,6 +136,16 @@ async fn main() -> Result<ExitCode> {
                 monitor.measure_during(start.instant + options.warm_up, load).await?;
             output.write_summary(&RunSummary { nodes, ..summary })?;
             report_run(&output)?
+        }
+        Command::Trino { output, options } => {
+            measure_trino(&options, &output).await?;
+            report_run(&output)?
+        }
+        Command::Queries { lake, count, seed } => {
+            for query in generate_dashboard_queries(&Lake::open(&lake)?, seed).take(count) {
+                println!("{}", serde_json::to_string(&query)?);
+            }
+            true
         }
         Command::Check { output, checker } => check_run(&output, &checker).await?,
         Command::Report { output } => report_run(&output)?,

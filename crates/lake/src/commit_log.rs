@@ -54,3 +54,13 @@ impl CommitRecord {
             .with_context(|| format!("cannot append to {}", path.display()))
     }
 }
+
+impl Lake {
+    /// Returns every commit so far, oldest first.
+    pub fn read_commit_log(&self) -> Result<Vec<CommitRecord>> {
+        let path = self.directory.join(COMMIT_LOG_FILE);
+        let text = std::fs::read_to_string(&path)
+            .with_context(|| format!("cannot read {}", path.display()))?;
+        text.lines().map(|line| Ok(serde_json::from_str(line)?)).collect()
+    }
+}

@@ -6,6 +6,7 @@ mod request;
 mod schedule;
 #[cfg(test)]
 mod tests;
+mod trino;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +22,7 @@ use tokio::time::{Instant, sleep_until};
 
 pub use self::request::ClientOptions;
 use self::request::ClusterClient;
+pub use self::trino::TrinoClient;
 use crate::nodes::NodeDirectory;
 use crate::record::{Class, RequestRecord, get_wall_clock_micros};
 
@@ -85,17 +87,52 @@ impl StartTime {
     }
 }
 
+/// The engine under load.
+#[derive(Clone)]
+pub enum Target {
+    /// These nodes.
+    Shoal(NodeDirectory),
+    /// A Trino cluster.
+    Trino(Arc<TrinoClient>),
+}
+
+impl From<NodeDirectory> for Target {
+    fn from(directory: NodeDirectory) -> Self {
+        Self::Shoal(directory)
+    }
+}
+
+#[derive(Clone)]
+enum Client {
+    Shoal { client: Arc<ClusterClient>, is_checked: bool },
+    Trino { client: Arc<TrinoClient>, request_timeout: Duration },
+}
+
+impl Client {
+    fn new(target: Target, traffic: &Traffic) -> Result<Self> {
+        Ok(match target {
+            Target::Shoal(directory) => {
+                ensure!(!directory.read().is_empty(), "the list of nodes is empty");
+                let client = Arc::new(ClusterClient::new(directory, traffic.client.clone())?);
+                Self::Shoal { client, is_checked: traffic.is_checked }
+            }
+            Target::Trino(client) => {
+                Self::Trino { client, request_timeout: traffic.client.request_timeout }
+            }
+        })
+    }
+}
+
 /// Offers `traffic` from `start` on, sends one record per request to `records`, and returns when
 /// every request has ended.
 pub async fn drive_traffic(
     traffic: &Traffic,
     spec: &LakeSpec,
-    directory: NodeDirectory,
+    target: impl Into<Target>,
     start: StartTime,
     records: UnboundedSender<RequestRecord>,
 ) -> Result<()> {
-    ensure!(!directory.read().is_empty(), "the list of nodes is empty");
-    let client = Arc::new(ClusterClient::new(directory, traffic.client.clone())?);
+    let client = Client::new(target.into(), traffic)?;
     let mut workload = Workload::new(spec, traffic.seed, traffic.mode);
     let mut random = StdRng::seed_from_u64(traffic.seed);
     let arrivals =
@@ -123,12 +160,7 @@ pub async fn drive_traffic(
                 scheduled_micros,
                 ..Default::default()
             };
-            requests.spawn(run_request(
-                client.clone(),
-                record,
-                traffic.is_checked,
-                records.clone(),
-            ));
+            requests.spawn(run_request(client.clone(), record, records.clone()));
         }
         while let Some(outcome) = requests.try_join_next() {
             outcome??;
@@ -139,18 +171,24 @@ pub async fn drive_traffic(
 }
 
 async fn run_request(
-    client: Arc<ClusterClient>,
+    client: Client,
     mut record: RequestRecord,
-    is_checked: bool,
     records: UnboundedSender<RequestRecord>,
 ) -> Result<()> {
-    client.execute_request(&mut record).await;
-    if is_checked
-        && record.error.is_none()
-        && let Err(error) = client.complete_record(&mut record).await
-    {
-        // The answer stays in the record, where the checker fails it as unverifiable.
-        eprintln!("warning: {error:#}");
+    match client {
+        Client::Trino { client, request_timeout } => {
+            client.execute_request(&mut record, request_timeout).await;
+        }
+        Client::Shoal { client, is_checked } => {
+            client.execute_request(&mut record).await;
+            if is_checked
+                && record.error.is_none()
+                && let Err(error) = client.complete_record(&mut record).await
+            {
+                // The answer stays in the record, where the checker fails it as unverifiable.
+                eprintln!("warning: {error:#}");
+            }
+        }
     }
     Ok(records.send(record)?)
 }

@@ -1,0 +1,62 @@
+//! The commands through which `python -m shoal_peers` gives other engines this crate's workload.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use shoal_lake::{Lake, Workload, WorkloadMode, WorkloadQuery};
+use tokio::time::sleep_until;
+
+use crate::driver::{StartTime, Target, TrinoClient};
+use crate::load::{LoadOptions, measure_load};
+use crate::monitor::NodeUsage;
+use crate::output::OutputDirectory;
+use crate::process::measure_cpu_seconds;
+
+/// The options of `shoal-bench trino`.
+#[derive(Clone, Debug, clap::Args)]
+pub struct TrinoOptions {
+    /// The coordinator. Its catalog `lake` must have the current snapshots of --lake
+    #[arg(long)]
+    url: String,
+    /// A session property, such as retry_policy=TASK
+    #[arg(long, value_name = "NAME=VALUE")]
+    session: Vec<String>,
+    /// The IDs of Trino's processes on this machine, for their CPU time
+    #[arg(long, value_name = "IDS", value_delimiter = ',', required = true)]
+    pids: Vec<u32>,
+    /// The directory of the lake that Trino reads
+    #[arg(long, value_name = "DIR")]
+    lake: PathBuf,
+    #[command(flatten)]
+    load: LoadOptions,
+}
+
+/// Offers the load to Trino, and leaves the record and the summary in `output`.
+pub async fn measure_trino(options: &TrinoOptions, output: &OutputDirectory) -> Result<()> {
+    let TrinoOptions { url, session, pids, lake, load } = options;
+    ensure!(load.commit_every.is_zero(), "Trino reads fixed snapshots: set --commit-every 0s");
+    let lake = Lake::open(lake)?;
+    let commits = lake.read_commit_log()?.into_iter();
+    let snapshots = commits.map(|commit| (commit.table, commit.snapshot_id)).collect();
+    let target = Target::Trino(Arc::new(TrinoClient::new(url, session, snapshots)?));
+    output.prepare()?;
+
+    let start = StartTime::now();
+    let sum_cpu_seconds = || pids.iter().copied().map(measure_cpu_seconds).sum::<f64>();
+    let (mut summary, baseline_cpu_seconds) =
+        tokio::try_join!(measure_load(load, &lake, target, None, start, output), async {
+            sleep_until(start.instant + load.warm_up).await;
+            Ok(sum_cpu_seconds())
+        })?;
+    let cpu_seconds = Some(sum_cpu_seconds() - baseline_cpu_seconds);
+    summary.nodes.insert("trino".to_owned(), NodeUsage { cpu_seconds, ..Default::default() });
+    output.write_summary(&summary)
+}
+
+/// Returns an endless sequence of never-repeating dashboard queries with one time range.
+pub fn generate_dashboard_queries(lake: &Lake, seed: u64) -> impl Iterator<Item = WorkloadQuery> {
+    let mut workload = Workload::new(&lake.spec, seed, WorkloadMode::NeverRepeating);
+    (0..).flat_map(move |index| workload.generate_refresh(index, Duration::ZERO))
+}
