@@ -29,7 +29,7 @@ SERVERS = {
     "vending_rest": catalog_servers.run_vending_rest,
     "rest": catalog_servers.run_seaweedfs,
 }
-NODE_COUNT = 2
+CLUSTER_SIZE = 2
 
 
 @dataclass
@@ -97,7 +97,7 @@ def get_lake(start_lake, stand_in, minio, tmp_path_factory) -> Iterator[Callable
         def get(kind: str) -> Lake:
             store = minio if kind == "vending_rest" else stand_in
             server = stack.enter_context(SERVERS[kind](store, tmp_path_factory.mktemp(kind)))
-            return stack.enter_context(start_lake(server, NODE_COUNT))
+            return stack.enter_context(start_lake(server, CLUSTER_SIZE))
 
         # SeaweedFS accepts writes 15 s after its start, so it starts first and is tested last.
         get("rest")
@@ -119,7 +119,7 @@ def test_each_commit_is_visible_to_the_next_query_at_any_node(lake, namespace):
     assert lake.list_ids(f"{namespace}.t") == []
     for value in range(3):
         lake.append_ids(table, value)
-        for node_index in range(NODE_COUNT):
+        for node_index in range(CLUSTER_SIZE):
             assert lake.list_ids(f"{namespace}.t", node_index) == list(range(value + 1))
 
 
@@ -212,10 +212,10 @@ def test_every_node_fetches_vended_credentials_and_none_is_stored(get_lake, name
 
     def has_worker_read() -> bool:
         assert lake.list_ids(f"{namespace}.spread") == list(range(6))
-        return server.vend_counts["spread"] >= NODE_COUNT
+        return server.vend_counts["spread"] >= CLUSTER_SIZE
 
     wait_until(has_worker_read)
-    assert server.vend_counts["spread"] == NODE_COUNT
+    assert server.vend_counts["spread"] == CLUSTER_SIZE
     assert_no_secret_is_stored(lake.directory, server.issued_secrets)
 
 
@@ -228,7 +228,7 @@ def test_tokens_and_vended_credentials_are_renewed(get_lake, namespace, monkeypa
     def is_renewed() -> bool:
         server.valid_tokens.clear()
         assert lake.list_ids(f"{namespace}.renewed") == [1]
-        return server.vend_counts["renewed"] > NODE_COUNT
+        return server.vend_counts["renewed"] > CLUSTER_SIZE
 
     wait_until(is_renewed)
 

@@ -6,12 +6,11 @@ import re
 import signal
 import subprocess
 import sys
-import time
-from collections.abc import Callable
 from pathlib import Path
 
 import psycopg
 import pytest
+from nodes import wait_until
 
 TIMEOUT_SECONDS = 600
 
@@ -23,13 +22,6 @@ def is_running(pid: int) -> bool:
     except (FileNotFoundError, ProcessLookupError):
         return False
     return state != "Z"
-
-
-def wait_until(condition: Callable[[], bool]) -> None:
-    deadline = time.monotonic() + 60
-    while not condition():
-        assert time.monotonic() < deadline, "the condition did not hold within 60 s"
-        time.sleep(0.05)
 
 
 def run_program(*command: str | Path, **options) -> subprocess.CompletedProcess:

@@ -168,9 +168,11 @@ def test_mutated_sessions_end(node, port):
 def test_datagrams_are_rejected(node):
     metric = "shoal_cluster_gossip_rejections_total"
     with socket.socket(type=socket.SOCK_DGRAM) as sender:
-        for count, length in enumerate([0, 1, 12, 28, 1400, 60_000], 1):
+        for length in [0, 1, 12, 28, 1400, 60_000]:
+            # Nodes of other tests may also gossip to this port number.
+            count = get_metric(node, metric)
             sender.sendto(bytes(length), split_address(node["peer"]))
-            wait_until(lambda count=count: get_metric(node, metric) == count)
+            wait_until(lambda count=count: get_metric(node, metric) > count)
 
 
 @pytest.mark.parametrize("node", ["open"], indirect=True)
@@ -199,6 +201,19 @@ class TestLimits:
             connection.execute(sql)
         response = requests.post(f"http://{node['http']}/v1/queries", json={"sql": sql})
         assert response.json()["error"]["code"] == "54000"
+
+    def test_mutated_catalog_queries_are_answered(self, node):
+        corpus = [
+            b"SELECT format_type(oid, 8), typname::regtype FROM pg_type WHERE typname ~ '^(int.)$'",
+            b"SELECT '\"pg_catalog\".pg_class'::regclass::oid, ('{1,2}'::oid[])[2]",
+            b"SELECT ARRAY(SELECT nspname FROM pg_namespace ORDER BY 1 LIMIT 2 OFFSET 1)",
+        ]
+        with psycopg.connect(get_dsn(node), autocommit=True) as connection:
+            row_counts = set()
+            for sql in generate_inputs(corpus):
+                row_counts.add(connection.pgconn.exec_(sql).ntuples)
+                assert not connection.closed, sql
+        assert len(row_counts) > 1
 
     def test_http_request(self, node):
         head = HTTP_HEAD + b"Connection: close\r\n"

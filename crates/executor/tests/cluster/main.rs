@@ -4,6 +4,7 @@ mod equivalence;
 mod failures;
 mod fragment_cache;
 mod fusion;
+mod fuzz;
 mod harness;
 mod memory;
 mod random_queries;

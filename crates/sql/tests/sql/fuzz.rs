@@ -23,12 +23,16 @@ const STATEMENTS: [&str; 12] = [
 ];
 
 /// An expression in which `?` stands for a string, and valid values of that string.
-const LITERALS: [(&str, &[&str]); 14] = [
+const LITERALS: [(&str, &[&str]); 18] = [
     ("?::timestamptz", &["2024-02-29 01:02:03.456789+05:30", "1969-12-31T23:59:59Z"]),
     ("?::date + 1", &["2024-02-29", "0001-01-01"]),
     ("?::time", &["23:59:59.999"]),
     ("?::interval * 2", &["1 year 2 mons -3 days 04:05:06.7", "1.5 weeks ago", "P1Y2M3DT4H"]),
     ("?::numeric(20, 4)", &["-1234.5678e2", " .5 "]),
+    ("?::float8", &["-1.5e-300", "Infinity"]),
+    ("?::uuid", &["123e4567-e89b-12d3-a456-426614174000"]),
+    ("json_extract_scalar(?, '$.a[1]')", &[r#"{"a": [1.5, "b\u00e9", {"c": null}]}"#]),
+    ("json_extract_scalar('{\"a\": [1]}', ?)", &["$.a[0]", r#"$["a"].b"#]),
     ("?::text[]", &[r#"{a,"b \" c",NULL, d }"#]),
     ("?::int[]", &["{1,-2,NULL}"]),
     ("?::bytea", &[r"\x00ff", r"a\001\\"]),

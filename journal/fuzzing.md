@@ -1,0 +1,33 @@
+# Fuzzing
+
+## Problem
+
+One process serves every user, so an input that aborts it or hangs a thread harms all of them.
+
+## Method
+
+`cargo fuzz` needs an instrumented build of DataFusion, and its targets would not run in the test
+suite. Seeded mutation in ordinary tests has no coverage feedback, and runs on every change. One
+mutation earned most of the findings: repeating a short span up to 200 times. It suggested a second,
+systematic pass against a real node, with about 90 fragments of SQL each repeated 100, 500 and up to
+60,000 times, and a third with huge size arguments.
+
+## Findings
+
+The default counts found nothing. Thirty to forty times as many inputs did.
+
+| Input | Effect | Fix |
+|---|---|---|
+| `FROM t JOIN t JOIN t …`, without `ON` | Stack overflow: sqlparser recurses there without counting | Joins are counted before parsing, and size the stack |
+| `EXPLAIN EXPLAIN …`, 100 times | Stack overflow. The existing test, with 100,000, passed because its token count bought a large stack | Statements other than queries get stack for the parser's recursion limit |
+| 500 `INTERSECT`s | Stack overflow in an unoptimised build, at a site that was not identified | 16 MiB stacks for runtime threads |
+| A select list of 60,000 items | Over 15 s of planning | PostgreSQL's limit of 1,664 |
+| `repeat('x', 2000000000)`, `array_repeat`, `array_resize`, `lpad` | Abort on a failed allocation, or over 15 s | A limit on the result, estimated from the arguments |
+| A damaged manifest | Endless loop in `arrow-avro` 60.2, when a block has bytes after its last record | We read the blocks, and it decodes records. Its asynchronous reader does not loop, but ignores those bytes |
+
+## Left open
+
+`replace`, `regexp_replace` and repeated `||` can still build values that the memory pool does not
+see. `replace(repeat('x', 100000), 'x', repeat('y', 100000))` took 3 GB before the address space
+limit of the test stopped it. A general
+remedy is an allocator that charges each query, and a way to unwind from it.
