@@ -129,7 +129,9 @@ impl KeyEncoder {
         if !columns.is_empty() {
             return Ok(self.converter.convert_columns(columns)?);
         }
-        let (mut rows, parser) = (self.converter.empty_rows(row_count, 0), self.converter.parser());
+        // With an allocation, because `memcmp` is slow on the dangling pointer of an empty vector.
+        let (mut rows, parser) =
+            (self.converter.empty_rows(row_count, 64), self.converter.parser());
         (0..row_count).for_each(|_| rows.push(parser.parse(&[])));
         Ok(rows)
     }

@@ -50,7 +50,7 @@ pub(super) struct HotRow {
     pub(super) cell: usize,
 }
 
-/// What happens to rows that are equal in the order columns.
+/// What happens to rows that are equal in the order columns. Without any, rows always separate.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Peers {
     ShareCell,
@@ -110,6 +110,24 @@ impl Router {
         if !keys.is_empty() {
             self.counters.row_count.fetch_add(hot_rows.len() as u64, Relaxed);
         }
+        if self.layout.order.is_empty() {
+            for hot in &mut hot_rows {
+                hot.cell += self.rotate_among(self.hot_keys[hot.key_index].cells.len());
+            }
+        } else {
+            self.find_ranges(batch, &mut hot_rows, peers)?;
+        }
+        hot_rows.iter().for_each(|hot| buckets[hot.row as usize] = self.cell_buckets[hot.cell]);
+        Ok(Routes { buckets, hot_rows })
+    }
+
+    /// Sets the cell of each of `hot_rows` by its order columns.
+    fn find_ranges(
+        &mut self,
+        batch: &RecordBatch,
+        hot_rows: &mut [HotRow],
+        peers: Peers,
+    ) -> Result<()> {
         let order = self.layout.order.iter().map(|key| Arc::clone(batch.column(key.column)));
         let rows = hot_rows.iter().map(|hot| hot.row).collect();
         let values = Columns::take_rows(&order.collect_vec(), rows)?;
@@ -125,9 +143,8 @@ impl Router {
                     search_range(start + 1..last, |cell| self.lower_bounds.row(cell) < value) - 1;
                 hot.cell = first + self.rotate_among(last + 1 - first);
             }
-            buckets[hot.row as usize] = self.cell_buckets[hot.cell];
         }
-        Ok(Routes { buckets, hot_rows })
+        Ok(())
     }
 
     /// Returns a pseudorandom number below `count`.

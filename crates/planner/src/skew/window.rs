@@ -81,9 +81,7 @@ impl RouteWindow {
 
 impl Transform for WindowRouter {
     fn push_batch(&mut self, batch: RecordBatch) -> Result<Option<Columns>> {
-        let has_order = !self.router.layout.order.is_empty();
-        let peers = if has_order { Peers::ShareCell } else { Peers::MaySeparate };
-        let Routes { buckets, hot_rows } = self.router.route_batch(&batch, peers)?;
+        let Routes { buckets, hot_rows } = self.router.route_batch(&batch, Peers::ShareCell)?;
         let mut cells = vec![0; batch.num_rows()];
         if !hot_rows.is_empty() {
             hot_rows.iter().for_each(|hot| cells[hot.row as usize] = hot.cell as u32 + 1);
