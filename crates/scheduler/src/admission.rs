@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use shoal_core::{Error, ErrorKind, NodeId, QueryId, Result, WorkloadClass};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::window::{Window, find_median};
+use crate::window::{Window, find_median, find_percentile};
 use crate::{Mechanism, SchedulerOptions};
 
 /// Leaves a third of a dashboard's 3 s for the catalog, the ledger and the error of the estimate.
@@ -19,16 +19,19 @@ const MAX_ANALYST_WAIT: Duration = Duration::from_secs(30);
 /// A queue that stays long is not a burst, and a short one keeps the cluster as busy. The limit
 /// then falls to this share.
 const SUSTAINED_OVERLOAD_SHARE: f64 = 0.3;
+/// The limit is doubled until a node has seen this many queries finish. The first ones all wait for
+/// the same cold reads, which says little about the wait of the next.
+const WARM_UP_QUERY_COUNT: usize = 128;
 /// So few queries are never an overload, however heavy the recent ones were.
 const MIN_QUERY_LIMIT: usize = 24;
 /// Bounds the memory of waiting queries, however light the recent ones were.
 const MAX_QUERY_LIMIT: usize = 2048;
 
 /// The compute time of a query on one node, until some have been measured.
-const INITIAL_COMPUTE_TIME: Duration = Duration::from_millis(4);
+const INITIAL_COMPUTE_TIME: Duration = Duration::from_millis(8);
 const PLANNING_TIME: Duration = Duration::from_millis(4);
 /// Covers messages, planning and the other class's share, until a long queue has been timed.
-const OVERHEAD_FACTOR: f64 = 1.25;
+const OVERHEAD_FACTOR: f64 = 1.4;
 const MIN_COMPUTE_SAMPLES: usize = 8;
 /// Throughput is measured over two consecutive runs of this many queries. The higher one counts, so
 /// that a stall that has ended refuses nothing.
@@ -75,6 +78,9 @@ pub(crate) struct QueryQueue {
     /// Of queries that found their data in the cache. The cost of filling it does not recur.
     compute_times: Window<Duration, 63>,
     mean_compute_time: Duration,
+    /// What peers reported as their [`Self::estimate_compute_time`] for one query.
+    peer_compute_times: Window<Duration, 9>,
+    finished_count: usize,
     /// When the latest queries finished, and how long each took.
     completions: Window<(Instant, Duration), { 2 * RUN_LENGTH + 1 }>,
     /// The time that each unfinished query adds to the wait of a new one.
@@ -99,6 +105,8 @@ impl QueryQueue {
             entries: BTreeMap::new(),
             compute_times: Window::default(),
             mean_compute_time: INITIAL_COMPUTE_TIME,
+            peer_compute_times: Window::default(),
+            finished_count: 0,
             completions: Window::default(),
             service_interval: INITIAL_COMPUTE_TIME / thread_count,
             is_overloaded: false,
@@ -109,6 +117,10 @@ impl QueryQueue {
     /// Returns how long this node computes for `query_count` typical queries.
     pub(crate) fn estimate_compute_time(&self, query_count: usize) -> Duration {
         self.mean_compute_time * query_count as u32 / self.thread_count
+    }
+
+    pub(crate) fn record_peer_compute_time(&mut self, compute_time: Duration) {
+        self.peer_compute_times.push(compute_time);
     }
 
     /// Adds a query, or notes that its driver is alive.
@@ -130,6 +142,7 @@ impl QueryQueue {
         compute_time: Option<Duration>,
     ) {
         let Some(entry) = self.entries.remove(&id) else { return };
+        self.finished_count += 1;
         self.completions.push((now, now - entry.arrived_at));
         if let Some(compute_time) = compute_time {
             self.compute_times.push(compute_time);
@@ -152,8 +165,11 @@ impl QueryQueue {
         let duration = find_median(self.completions.iter().map(|(_, duration)| duration))?;
         let mut times = self.completions.iter().step_by(RUN_LENGTH).map(|(time, _)| time);
         let (last, middle, first) = (times.next()?, times.next()?, times.next()?);
+        if self.is_overloaded {
+            return Some((last - first) / (2 * RUN_LENGTH as u32));
+        }
         let interval = (last - middle).min(middle - first) / RUN_LENGTH as u32;
-        (self.is_overloaded || duration > max_wait / 4).then_some(interval)
+        (duration > max_wait / 4).then_some(interval)
     }
 
     fn get_max_wait(&self) -> Duration {
@@ -168,7 +184,10 @@ impl QueryQueue {
     fn update_estimates(&mut self, now: Instant) {
         let max_wait = self.get_max_wait();
         let observed = self.measure_completion_interval(now);
-        let computed = self.estimate_compute_time(1).mul_f64(OVERHEAD_FACTOR);
+        // The busiest nodes set the pace. Clients that retry find the most lenient node, so all
+        // must go by them.
+        let busiest = find_percentile(self.peer_compute_times.iter(), 80).unwrap_or_default();
+        let computed = self.estimate_compute_time(1).max(busiest).mul_f64(OVERHEAD_FACTOR);
         self.service_interval = computed.max(observed.unwrap_or_default());
 
         let wait = self.service_interval * self.entries.len() as u32;
@@ -211,7 +230,8 @@ impl QueryQueue {
         // No estimate is updated while nothing finishes, as on cold caches or in a store outage.
         let median_age = find_median(self.entries.values().map(|entry| now - entry.arrived_at));
         let wait = wait.max(median_age.unwrap_or_default());
-        let max_wait = self.get_max_wait().mul_f64(limit_share);
+        let warm_up_factor = if self.finished_count < WARM_UP_QUERY_COUNT { 2 } else { 1 };
+        let max_wait = self.get_max_wait().mul_f64(limit_share) * warm_up_factor;
         let has_room = query_count < MIN_QUERY_LIMIT
             || (query_count < MAX_QUERY_LIMIT && wait < max_wait)
             || (wait < 2 * max_wait && self.is_below_fair_share(derive_user_key(&request.user)));
@@ -266,7 +286,7 @@ mod tests {
         fn new(class: WorkloadClass, thread_count: u32, compute_millis: &[u64]) -> Self {
             let queue = QueryQueue::new(class, thread_count);
             let mut fixture = Self { queue, now: get_start_time(), query_count: 0 };
-            for &millis in compute_millis.iter().cycle().take(MIN_COMPUTE_SAMPLES) {
+            for &millis in compute_millis.iter().cycle().take(WARM_UP_QUERY_COUNT) {
                 fixture.admit_query("maria");
                 fixture.finish_oldest(millis);
             }
@@ -316,9 +336,16 @@ mod tests {
 
     #[test]
     fn burst_is_limited_by_class_and_threads() {
-        assert_eq!(Fixture::new(Dashboard, 1, &[40]).fill_queue(), 40);
-        assert_eq!(Fixture::new(Dashboard, 2, &[40]).fill_queue(), 80);
-        assert_eq!(Fixture::new(Analyst, 1, &[40]).fill_queue(), 600);
+        assert_eq!(Fixture::new(Dashboard, 1, &[40]).fill_queue(), 36);
+        assert_eq!(Fixture::new(Dashboard, 2, &[40]).fill_queue(), 72);
+        assert_eq!(Fixture::new(Analyst, 1, &[40]).fill_queue(), 536);
+    }
+
+    #[test]
+    fn lightly_loaded_node_admits_only_what_its_peers_can_finish() {
+        let mut fixture = Fixture::new(Dashboard, 1, &[10]);
+        (0..9).for_each(|_| fixture.queue.record_peer_compute_time(Duration::from_millis(40)));
+        assert_eq!(fixture.fill_queue(), 36);
     }
 
     #[test]
@@ -333,13 +360,13 @@ mod tests {
 
     #[test]
     fn sustained_overload_shortens_the_queue_until_it_ends() {
-        let mut fixture = Fixture::new(Dashboard, 1, &[8]);
-        assert_eq!(fixture.sustain_overload(10, 8), 60);
+        let mut fixture = Fixture::new(Dashboard, 1, &[7]);
+        assert_eq!(fixture.sustain_overload(10, 7), 60);
         while !fixture.queue.entries.is_empty() {
-            fixture.finish_oldest(8);
+            fixture.finish_oldest(7);
         }
         fixture.now += Duration::from_secs(1);
-        assert_eq!(fixture.fill_queue(), 200);
+        assert_eq!(fixture.fill_queue(), 205);
     }
 
     #[test]

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use shoal_core::NodeId;
 
+use crate::admission::QueryQueue;
 use crate::context::Context;
 use crate::durable::Request;
 use crate::health::Health;
@@ -134,6 +135,7 @@ impl Monitor {
     pub(crate) fn handle_message(
         &mut self,
         context: &mut Context,
+        dashboards: &mut QueryQueue,
         from: NodeId,
         message: ToMonitor,
     ) {
@@ -141,9 +143,16 @@ impl Monitor {
         match message {
             ToMonitor::Probe { due_after } => {
                 let measurements = self.health.get_measurements();
-                context.send_to_monitor(from, ToMonitor::Echo { due_after, measurements });
+                let dashboard_time = dashboards.estimate_compute_time(1);
+                context.send_to_monitor(
+                    from,
+                    ToMonitor::Echo { due_after, measurements, dashboard_time },
+                );
             }
-            ToMonitor::Echo { due_after, measurements } => {
+            ToMonitor::Echo { due_after, measurements, dashboard_time } => {
+                if !context.peers.is_avoided(from) {
+                    dashboards.record_peer_compute_time(dashboard_time);
+                }
                 let round_trip = (now - self.started_at).saturating_sub(due_after);
                 self.health.record_echo(now, from, round_trip, measurements);
             }

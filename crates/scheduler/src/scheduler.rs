@@ -285,7 +285,10 @@ impl Scheduler {
         let context = &mut self.context;
         let (query_id, body) = match subject {
             Subject::Query(query_id, body) => (query_id, body),
-            Subject::Health(message) => return self.monitor.handle_message(context, from, message),
+            Subject::Health(message) => {
+                let dashboards = self.worker.get_dashboard_queue();
+                return self.monitor.handle_message(context, dashboards, from, message);
+            }
         };
         match body {
             Body::ToWorker(message) => {

@@ -91,6 +91,9 @@ impl World {
         if Fragment::decode(&assignment.fragment).is_failing {
             return Err(Error::new(ErrorKind::DivisionByZero, "division by zero").into());
         }
+        if self.nodes[&node_id].is_disk_full {
+            return Err(Error::new(ErrorKind::OutOfMemory, "no spill space").into());
+        }
         if !assignment.descriptors.is_empty() && !self.can_reach_store(node_id) {
             return Err(create_error("the table's store did not answer").into());
         }

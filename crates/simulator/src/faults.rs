@@ -95,6 +95,7 @@ impl World {
                 self.checker.record_long_pause(node.paused_until);
             }
             FaultKind::SlowNode => node.slow_until = until,
+            FaultKind::FullDisk => node.is_disk_full = true,
             FaultKind::Drain => {
                 node.is_draining = true;
                 self.schedule_step(node_id, Duration::ZERO, Step::Event(Event::DrainStarted));

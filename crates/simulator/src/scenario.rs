@@ -27,6 +27,8 @@ pub(crate) enum FaultKind {
     /// A pause that outlasts the retention period.
     LongPause,
     SlowNode,
+    /// Every attempt on the process fails for lack of spill space.
+    FullDisk,
     Drain,
     RestartCluster,
     Partition,
@@ -38,13 +40,14 @@ pub(crate) enum FaultKind {
     StoreOutage,
 }
 
-const FAULT_KINDS: [FaultKind; 14] = [
+const FAULT_KINDS: [FaultKind; 15] = [
     FaultKind::Kill,
     FaultKind::PowerLoss,
     FaultKind::CrashBetweenActions,
     FaultKind::Pause,
     FaultKind::LongPause,
     FaultKind::SlowNode,
+    FaultKind::FullDisk,
     FaultKind::Drain,
     FaultKind::RestartCluster,
     FaultKind::Partition,
@@ -99,6 +102,15 @@ impl Scenario {
     /// Returns whether nothing happens that could excuse failing a query.
     pub(crate) fn is_harmless(&self) -> bool {
         self.faults.is_empty() && self.store_fault_rate == 0.0
+    }
+
+    /// Returns whether some node has spill space and can be reached, throughout the run.
+    pub(crate) fn has_spill_space(&self) -> bool {
+        let is_only_fault = self.faults.iter().all(|&(_, kind)| kind == FaultKind::FullDisk);
+        let is_reliable =
+            self.message_loss_rate + self.message_delay_rate + self.store_fault_rate == 0.0;
+        !self.has_fault(FaultKind::FullDisk)
+            || (is_only_fault && is_reliable && self.faults.len() < self.node_count.min(3))
     }
 
     pub(crate) fn has_fault(&self, kind: FaultKind) -> bool {

@@ -25,7 +25,9 @@ impl LeaseTable {
     pub(crate) fn handle_claim(&mut self, context: &mut Context, worker: NodeId, claim: Claim) {
         self.answers.record_answer(context.now, worker);
         let mut leases = Vec::new();
-        let is_welcome = !context.peers.is_avoided(worker) && !self.is_closed();
+        let is_welcome = !context.peers.is_avoided(worker)
+            && !self.exhausted_workers.contains(&worker)
+            && !self.is_closed();
         while is_welcome && leases.len() < claim.batch_count as usize {
             let is_idle = leases.len() < claim.idle_thread_count as usize;
             let Some((key, kind)) = self.choose_batch(context, worker, is_idle) else { break };

@@ -66,6 +66,8 @@ pub(crate) struct LeaseTable {
     open_offers: BTreeMap<NodeId, (OfferKind, Instant)>,
     answers: OfferAnswers,
     evacuation_count: u32,
+    /// The nodes on which an attempt ran out of memory or spill space.
+    exhausted_workers: BTreeSet<NodeId>,
     /// Whether the last look found something to steal or to copy.
     needs_help: bool,
     /// The index, among the eligible nodes, of the next one to ask for help.
@@ -143,6 +145,7 @@ impl LeaseTable {
             open_offers: BTreeMap::new(),
             answers: OfferAnswers::default(),
             evacuation_count: 0,
+            exhausted_workers: BTreeSet::new(),
             needs_help: false,
             help_cursor: query_id.0 as u16 as usize,
             blamed_holders: BTreeMap::new(),
@@ -214,6 +217,10 @@ impl LeaseTable {
             return;
         }
         self.update_fingerprints(context);
+        // Trying an exhausted worker again is better than waiting for the others to return.
+        if self.are_all_workers_exhausted(context) {
+            self.exhausted_workers.clear();
+        }
 
         // A lost output is recomputed only if an unfinished stage needs it.
         let graph = Arc::clone(&self.graph);
@@ -228,8 +235,11 @@ impl LeaseTable {
                 stage.inputs.iter().all(|input| self.stages[input.stage as usize].is_complete());
             let is_runnable = is_pending && has_inputs;
             self.stages[index].is_runnable = is_runnable;
-            self.stages[index]
-                .unplace_queues(|home| !is_runnable || !context.peers.is_eligible(home));
+            self.stages[index].unplace_queues(|home| {
+                !is_runnable
+                    || !context.peers.is_eligible(home)
+                    || self.exhausted_workers.contains(&home)
+            });
             if is_runnable {
                 self.place_tasks(context, index);
             }

@@ -72,7 +72,9 @@ impl LeaseTable {
             let members = context.peers.get_members(self.group);
             stage.usual_homes = choose_homes(members, tasks, &[], is_balanced);
         }
-        choose_homes(context.peers.get_eligible(self.group), tasks, &stage.usual_homes, is_balanced)
+        let mut peers = context.peers.get_eligible(self.group).to_vec();
+        peers.retain(|peer| !self.exhausted_workers.contains(&peer.id));
+        choose_homes(&peers, tasks, &stage.usual_homes, is_balanced)
     }
 
     /// Sets the cost of each bucket to the bytes that the producers wrote for it.
@@ -109,14 +111,20 @@ impl LeaseTable {
         let stage = &self.stages[index];
         let total_cost: u64 = buckets.iter().map(|&bucket| stage.costs[bucket as usize]).sum();
         let width = (total_cost / stage.estimator.estimate_cost(MIN_WORK_PER_NODE).max(1)) as usize;
-        if (width <= 1 || stage.costs.len() == 1) && context.peers.is_eligible(context.node_id) {
+        if (width <= 1 || stage.costs.len() == 1)
+            && context.peers.is_eligible(context.node_id)
+            && !self.exhausted_workers.contains(&context.node_id)
+        {
             return vec![context.node_id; buckets.len()];
         }
-        let homes = context.peers.rank_homes(
+        let width = width.clamp(1, buckets.len());
+        let mut homes = context.peers.rank_homes(
             self.group,
             self.query_id.0 as u64 ^ stage.fragment_hash,
-            width.clamp(1, buckets.len()),
+            width + self.exhausted_workers.len(),
         );
+        homes.retain(|home| !self.exhausted_workers.contains(home));
+        homes.truncate(width);
         let mut preceding_cost = 0;
         let choose_home = |&bucket: &TaskIndex| {
             let cost = stage.costs[bucket as usize];

@@ -17,7 +17,8 @@ use crate::{Action, FinishedAttempt};
 const LEASE_TERM: Duration = Duration::from_secs(2);
 /// A task that was running on this many nodes when they died is presumed to have crashed them.
 const MAX_TASK_CRASHES: u32 = 3;
-/// A task fails its query when this many attempts have ended with a transient error.
+/// A task fails its query when this many attempts have ended with a transient error, or for
+/// lack of memory.
 const MAX_TASK_ERRORS: u32 = 4;
 
 impl LeaseTable {
@@ -65,18 +66,42 @@ impl LeaseTable {
                 let lease = self.end_lease(context.now, key, attempt_id, AttemptOutcome::Failed);
                 self.handle_inputs_lost(context, lease.worker, &locations);
             }
-            Err(AttemptError::Failed(error)) => {
-                if !error.kind.is_transient()
-                    || self.count_failure(key, |counts| &mut counts.error_count) >= MAX_TASK_ERRORS
-                {
-                    self.failure.get_or_insert(error);
-                    return;
-                }
-                let lease = self.end_lease(context.now, key, attempt_id, AttemptOutcome::Failed);
-                context.peers.avoid(lease.worker, context.now);
-                self.update_stages(context);
-            }
+            Err(AttemptError::Failed(error)) => self.retry_or_fail(context, key, attempt_id, error),
         }
+    }
+
+    /// Runs a failed batch on other nodes if the error may be its worker's fault.
+    fn retry_or_fail(
+        &mut self,
+        context: &mut Context,
+        key: BatchKey,
+        attempt_id: AttemptId,
+        error: Error,
+    ) {
+        // The worker's disk may be full, or its memory taken by other queries.
+        let is_exhausted = error.kind == ErrorKind::OutOfMemory;
+        if !(is_exhausted || error.kind.is_transient())
+            || self.count_failure(key, |counts| &mut counts.error_count) >= MAX_TASK_ERRORS
+        {
+            self.failure.get_or_insert(error);
+            return;
+        }
+        let lease = self.end_lease(context.now, key, attempt_id, AttemptOutcome::Failed);
+        if is_exhausted {
+            self.exhausted_workers.insert(lease.worker);
+            if self.are_all_workers_exhausted(context) {
+                self.failure.get_or_insert(error);
+                return;
+            }
+        } else {
+            context.peers.avoid(lease.worker, context.now);
+        }
+        self.update_stages(context);
+    }
+
+    pub(super) fn are_all_workers_exhausted(&self, context: &Context) -> bool {
+        let eligible = context.peers.get_eligible(self.group);
+        eligible.iter().all(|peer| self.exhausted_workers.contains(&peer.id))
     }
 
     fn accept_winner(

@@ -109,6 +109,10 @@ impl Worker {
         !self.attempts.is_empty()
     }
 
+    pub(crate) fn get_dashboard_queue(&mut self) -> &mut QueryQueue {
+        &mut self.queues[WorkloadClass::Dashboard as usize]
+    }
+
     pub(crate) fn check_admission(
         &mut self,
         now: Instant,
