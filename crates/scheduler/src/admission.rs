@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use serde::{Deserialize, Serialize};
 use shoal_core::{Error, ErrorKind, NodeId, QueryId, Result, WorkloadClass};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -70,6 +71,14 @@ pub enum AdmissionPhase {
     AfterPlanning,
 }
 
+/// One node's view of its queue, for its peers.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct QueueReport {
+    /// How long the node computes for a typical query.
+    compute_time: Duration,
+    is_overloaded: bool,
+}
+
 /// The unfinished queries of one class, as far as this node takes part in them.
 pub(crate) struct QueryQueue {
     class: WorkloadClass,
@@ -78,8 +87,8 @@ pub(crate) struct QueryQueue {
     /// Of queries that found their data in the cache. The cost of filling it does not recur.
     compute_times: Window<Duration, 63>,
     mean_compute_time: Duration,
-    /// What peers reported as their [`Self::estimate_compute_time`] for one query.
-    peer_compute_times: Window<Duration, 9>,
+    /// Clients that retry find the most lenient node, so each node goes by its peers' view too.
+    peer_reports: Window<QueueReport, 9>,
     finished_count: usize,
     /// When the latest queries finished, and how long each took.
     completions: Window<(Instant, Duration), { 2 * RUN_LENGTH + 1 }>,
@@ -105,7 +114,7 @@ impl QueryQueue {
             entries: BTreeMap::new(),
             compute_times: Window::default(),
             mean_compute_time: INITIAL_COMPUTE_TIME,
-            peer_compute_times: Window::default(),
+            peer_reports: Window::default(),
             finished_count: 0,
             completions: Window::default(),
             service_interval: INITIAL_COMPUTE_TIME / thread_count,
@@ -119,8 +128,19 @@ impl QueryQueue {
         self.mean_compute_time * query_count as u32 / self.thread_count
     }
 
-    pub(crate) fn record_peer_compute_time(&mut self, compute_time: Duration) {
-        self.peer_compute_times.push(compute_time);
+    pub(crate) fn create_report(&self) -> QueueReport {
+        let is_overloaded = self.is_overloaded && !self.entries.is_empty();
+        QueueReport { compute_time: self.estimate_compute_time(1), is_overloaded }
+    }
+
+    pub(crate) fn record_peer_report(&mut self, report: QueueReport) {
+        self.peer_reports.push(report);
+    }
+
+    /// Returns whether this node or most of its peers see a sustained overload.
+    fn is_group_overloaded(&self) -> bool {
+        let reports = self.peer_reports.iter().map(|report| report.is_overloaded);
+        self.is_overloaded || find_median(reports).unwrap_or(false)
     }
 
     /// Adds a query, or notes that its driver is alive.
@@ -184,9 +204,8 @@ impl QueryQueue {
     fn update_estimates(&mut self, now: Instant) {
         let max_wait = self.get_max_wait();
         let observed = self.measure_completion_interval(now);
-        // The busiest nodes set the pace. Clients that retry find the most lenient node, so all
-        // must go by them.
-        let busiest = find_percentile(self.peer_compute_times.iter(), 80).unwrap_or_default();
+        let peer_times = self.peer_reports.iter().map(|report| report.compute_time);
+        let busiest = find_percentile(peer_times, 80).unwrap_or_default();
         let computed = self.estimate_compute_time(1).max(busiest).mul_f64(OVERHEAD_FACTOR);
         self.service_interval = computed.max(observed.unwrap_or_default());
 
@@ -215,11 +234,11 @@ impl QueryQueue {
         self.entries.retain(|_, entry| now < entry.heard_at + MAX_DRIVER_SILENCE);
         self.update_estimates(now);
         let (planning_count, limit_share) = match request.phase {
-            AdmissionPhase::BeforePlanning { planning_count } if self.is_overloaded => {
+            AdmissionPhase::BeforePlanning { planning_count } if self.is_group_overloaded() => {
                 (planning_count, SUSTAINED_OVERLOAD_SHARE)
             }
             AdmissionPhase::BeforePlanning { planning_count } => (planning_count, 1.0),
-            AdmissionPhase::AfterPlanning if self.is_overloaded => {
+            AdmissionPhase::AfterPlanning if self.is_group_overloaded() => {
                 (0, 1.5 * SUSTAINED_OVERLOAD_SHARE)
             }
             AdmissionPhase::AfterPlanning => (0, 1.0),
@@ -343,9 +362,12 @@ mod tests {
 
     #[test]
     fn lightly_loaded_node_admits_only_what_its_peers_can_finish() {
-        let mut fixture = Fixture::new(Dashboard, 1, &[10]);
-        (0..9).for_each(|_| fixture.queue.record_peer_compute_time(Duration::from_millis(40)));
-        assert_eq!(fixture.fill_queue(), 36);
+        for (is_overloaded, expected) in [(false, 143), (true, 43)] {
+            let mut fixture = Fixture::new(Dashboard, 1, &[1]);
+            let report = QueueReport { compute_time: Duration::from_millis(10), is_overloaded };
+            (0..9).for_each(|_| fixture.queue.record_peer_report(report));
+            assert_eq!(fixture.fill_queue(), expected);
+        }
     }
 
     #[test]

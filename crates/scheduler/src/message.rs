@@ -11,7 +11,7 @@ use shoal_core::{
 use shoal_ledger::QueryHeader;
 
 use crate::FinishedAttempt;
-use crate::admission::{UserKey, derive_user_key};
+use crate::admission::{QueueReport, UserKey, derive_user_key};
 use crate::health::Measurements;
 
 /// A message. Only nodes of the same build exchange them.
@@ -28,8 +28,8 @@ pub(crate) enum Subject {
 pub(crate) enum ToMonitor {
     /// Carries the time at which it was due, by the sender's uptime.
     Probe { due_after: Duration },
-    /// The reply to a probe. `dashboard_time` is how long the sender computes for a typical one.
-    Echo { due_after: Duration, measurements: Measurements, dashboard_time: Duration },
+    /// The reply to a probe.
+    Echo { due_after: Duration, measurements: Measurements, dashboards: QueueReport },
     /// The sender is slow, draining or cut off from the store.
     Unavailable,
     /// The sender takes work, whatever was said before.

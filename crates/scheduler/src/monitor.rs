@@ -143,15 +143,13 @@ impl Monitor {
         match message {
             ToMonitor::Probe { due_after } => {
                 let measurements = self.health.get_measurements();
-                let dashboard_time = dashboards.estimate_compute_time(1);
-                context.send_to_monitor(
-                    from,
-                    ToMonitor::Echo { due_after, measurements, dashboard_time },
-                );
+                let dashboards = dashboards.create_report();
+                context
+                    .send_to_monitor(from, ToMonitor::Echo { due_after, measurements, dashboards });
             }
-            ToMonitor::Echo { due_after, measurements, dashboard_time } => {
+            ToMonitor::Echo { due_after, measurements, dashboards: report } => {
                 if !context.peers.is_avoided(from) {
-                    dashboards.record_peer_compute_time(dashboard_time);
+                    dashboards.record_peer_report(report);
                 }
                 let round_trip = (now - self.started_at).saturating_sub(due_after);
                 self.health.record_echo(now, from, round_trip, measurements);
