@@ -54,6 +54,8 @@ def load_tpch_queries(workspace: Workspace) -> list[Query]:
     # The specification scales this fraction. The order of its many rows has ties.
     fraction = f"{0.0001 / workspace.options.scale_factor:.10f}"
     texts[11] = re.sub(r"0\.00010*\b", fraction, texts[11])
+    # As in the specification: Trino does not group by an alias.
+    texts[15] = re.sub(r"GROUP BY\s+supplier_no", "GROUP BY l_suppkey", texts[15])
     return [Query(f"Q{number}", sql, number != 11) for number, sql in sorted(texts.items())]
 
 

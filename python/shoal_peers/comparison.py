@@ -138,7 +138,7 @@ class Comparison:
             self._results.add_value(CAPACITY.format(workload), name, capacity)
         if "half-capacity" in measures:
             rate = self._get_figure(CAPACITY.format("never-repeating"), name) / 2
-            arguments = ["--warm-up=0s"] if name == "shoal-cold" else []
+            arguments = ["--warm-up=0s"] if name == "shoal-cold" else ["--ramp-up"]
             flags = self._list_cache_flags(name, "dashboards")
             report = open_loop.run_shoal_load(workspace, f"{name}-half", rate, arguments, flags)
             self._results.add_value(HALF_CAPACITY_P99, name, report.get_worst_p99_millis())
@@ -159,7 +159,7 @@ class Comparison:
             arguments = [f"--workload={workload}"]
             return open_loop.find_cold_capacity(workspace, run_name, rate, arguments)
         rate = self._get_figure(THROUGHPUT, name)
-        arguments = self._list_search_arguments(workload)
+        arguments = [*self._list_search_arguments(workload), "--ramp-up"]
         flags = self._list_cache_flags(name, "dashboards")
         return open_loop.run_shoal_load(workspace, run_name, rate, arguments, flags).get_capacity()
 

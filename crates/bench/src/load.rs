@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use humantime::parse_duration;
-use shoal_lake::{Lake, WorkloadMode};
+use shoal_lake::{Lake, Workload, WorkloadMode};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::time::sleep_until;
 use tokio_util::sync::CancellationToken;
@@ -113,7 +113,8 @@ pub async fn measure_load(
     eprintln!("Warming up for {:?}, then measuring", options.warm_up);
     let (sender, receiver) = unbounded_channel();
     let target = target.into();
-    let load = Load { options, lake, target, password, records: sender, steps: Vec::new() };
+    let workload = Workload::new(&lake.spec, options.seed, options.workload);
+    let load = Load { options, workload, target, password, records: sender, steps: Vec::new() };
     let end = CancellationToken::new();
     let offer_load = async {
         let _end = end.drop_guard_ref();
@@ -161,7 +162,8 @@ fn list_public_arguments() -> Vec<String> {
 
 struct Load<'a> {
     options: &'a LoadOptions,
-    lake: &'a Lake,
+    /// One for all steps, so that they share their dashboards and nothing else repeats.
+    workload: Workload,
     target: Target,
     password: Option<String>,
     records: UnboundedSender<RequestRecord>,
@@ -196,7 +198,10 @@ impl Load<'_> {
         mut steps: Vec<RateStep>,
     ) -> Result<Vec<f64>> {
         let options = self.options;
-        // A new seed keeps a later call from repeating queries.
+        let time_offset = self.steps.first().map_or(Duration::ZERO, |first| {
+            let micros = start.get_micros_after(options.warm_up).abs_diff(first.start_micros);
+            Duration::from_micros(micros)
+        });
         let seed = options.seed.wrapping_add(self.steps.len() as u64);
         let mut elapsed = warm_up;
         for &RateStep { duration, dashboard_rate } in &steps {
@@ -214,7 +219,7 @@ impl Load<'_> {
         let traffic = Traffic {
             steps,
             analyst_rate: options.analyst_rate,
-            mode: options.workload,
+            time_offset,
             seed,
             client: ClientOptions {
                 password: self.password.clone(),
@@ -239,7 +244,8 @@ impl Load<'_> {
             }
             Ok(latencies)
         };
-        let traffic = drive_traffic(&traffic, &self.lake.spec, self.target.clone(), start, sender);
+        let traffic =
+            drive_traffic(&traffic, &mut self.workload, self.target.clone(), start, sender);
         Ok(tokio::try_join!(traffic, collect_latencies)?.1)
     }
 }

@@ -14,7 +14,7 @@ use shoal_bench::process::{get_core_count, listen_for_shutdown};
 use shoal_bench::record::RequestRecord;
 use shoal_bench::report::{Quantiles, format_millis};
 use shoal_bench::stand_in::{CATALOG_URL, create_buckets, create_launch_options};
-use shoal_lake::{Lake, LakeSpec, WorkloadMode};
+use shoal_lake::{Lake, LakeSpec, Workload, WorkloadMode};
 use shoal_store::{Profile, StoreOptions, StoreServer};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::time::interval_at;
@@ -85,7 +85,7 @@ async fn run_in_directory(directory: &Path, duration: Duration) -> Result<()> {
     let traffic = Traffic {
         steps: vec![RateStep { duration, dashboard_rate: 60 * core_count.max(4) as u32 }],
         analyst_rate: 0,
-        mode: WorkloadMode::Repeating,
+        time_offset: Duration::ZERO,
         seed: 1,
         client: ClientOptions::default(),
         is_checked: false,
@@ -122,10 +122,11 @@ async fn serve_dashboards(
         (_, index) => println!("Replaced node {index} with a new one, whose caches are empty"),
     };
 
+    let mut workload = Workload::new(&lake.spec, traffic.seed, WorkloadMode::Repeating);
     let start = StartTime::now();
     let (sender, receiver) = unbounded_channel();
     tokio::try_join!(
-        drive_traffic(traffic, &lake.spec, cluster.get_directory(), start, sender),
+        drive_traffic(traffic, &mut workload, cluster.get_directory(), start, sender),
         commit_changes(lake, COMMIT_INTERVAL, traffic.get_duration().min(MAX_SCENARIO_DURATION)),
         inject_faults(cluster, last_index, &faults, start.instant, traffic.seed, announce_fault),
         print_latencies(receiver, start, outcomes),

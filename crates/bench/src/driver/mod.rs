@@ -15,7 +15,7 @@ use anyhow::{Result, ensure};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
-use shoal_lake::{DASHBOARD_COUNT, LakeSpec, Workload, WorkloadMode};
+use shoal_lake::{DASHBOARD_COUNT, Workload};
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -42,9 +42,9 @@ pub struct Traffic {
     pub steps: Vec<RateStep>,
     /// Analysts' queries a minute.
     pub analyst_rate: u32,
-    /// Whether dashboards repeat their predicates.
-    pub mode: WorkloadMode,
-    /// Determines the arrival times and the SQL.
+    /// How long the workload has run before. The dashboards' time ranges slide on from there.
+    pub time_offset: Duration,
+    /// Determines the arrival times.
     pub seed: u64,
     /// How clients log in and retry.
     pub client: ClientOptions,
@@ -127,13 +127,12 @@ impl Client {
 /// every request has ended.
 pub async fn drive_traffic(
     traffic: &Traffic,
-    spec: &LakeSpec,
+    workload: &mut Workload,
     target: impl Into<Target>,
     start: StartTime,
     records: UnboundedSender<RequestRecord>,
 ) -> Result<()> {
     let client = Client::new(target.into(), traffic)?;
-    let mut workload = Workload::new(spec, traffic.seed, traffic.mode);
     let mut random = StdRng::seed_from_u64(traffic.seed);
     let arrivals =
         schedule::list_arrivals(&traffic.steps, traffic.analyst_rate.into(), random.random());
@@ -142,7 +141,8 @@ pub async fn drive_traffic(
     for (time, class) in arrivals {
         let mut queries = match class {
             Class::Dashboard => {
-                workload.generate_refresh(random.random_range(0..DASHBOARD_COUNT), time)
+                let index = random.random_range(0..DASHBOARD_COUNT);
+                workload.generate_refresh(index, traffic.time_offset + time)
             }
             Class::Analyst => vec![workload.generate_analyst_query()],
         };
