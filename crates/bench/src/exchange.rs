@@ -18,7 +18,7 @@ use crate::nodes::{HttpClient, NodeInfo};
 pub(crate) const BUCKET: &str = "bench";
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How long the stand-in may be unreachable once it has answered. It ends with the load driver.
-const OUTAGE_TIMEOUT: Duration = Duration::from_secs(20);
+const OUTAGE_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long machines wait for each other to start, which includes generating the lake.
 const START_TIMEOUT: Duration = Duration::from_secs(1800);
 

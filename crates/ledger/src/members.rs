@@ -49,8 +49,9 @@ impl Ledger {
         let sent_at = self.store.get_uptime();
         self.store.put(&key, Bytes::new()).await?;
         let written_by = self.store.get_uptime();
+        let entries = self.store.list_contended(keys::MEMBERS).await?;
         let (own, others): (Vec<_>, Vec<_>) =
-            self.store.list(keys::MEMBERS).await?.into_iter().partition(|entry| entry.key == key);
+            entries.into_iter().partition(|entry| entry.key == key);
         let own = own.first().ok_or_else(|| {
             let message = format!("{} is not listed after its write", self.store.get_url(&key));
             Error::new(ErrorKind::Unavailable, message)

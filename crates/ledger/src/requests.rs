@@ -108,6 +108,13 @@ impl HedgedStore {
         self.run(directory, hedge_delay, OPERATION_TIMEOUT, || self.store.list(directory)).await
     }
 
+    /// Like [`Self::list`], for a listing that all nodes may request at once. Early hedges would
+    /// multiply the load that delays it.
+    pub(crate) async fn list_contended(&self, directory: &str) -> Result<Vec<ListEntry>> {
+        let list = || self.store.list(directory);
+        self.run(directory, OPERATION_TIMEOUT / 2, 2 * OPERATION_TIMEOUT, list).await
+    }
+
     /// Lists a directory of any size.
     pub(crate) async fn list_bulk(&self, directory: &str) -> Result<Vec<ListEntry>> {
         let list = || self.store.list(directory);

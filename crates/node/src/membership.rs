@@ -18,6 +18,9 @@ use crate::version::format_version_suffix;
 
 /// Nodes that start together may miss each other's first registration.
 const FIRST_REGISTRATION_DELAY: Duration = Duration::from_millis(500);
+/// A registration lists every member, so the interval between two is at least this for each member.
+/// That limits a cluster that starts at once to about 50 listings a second.
+const REGISTRATION_DELAY_PER_MEMBER: Duration = Duration::from_millis(30);
 /// How often the known registrations are announced again, which heals a partition.
 const ANNOUNCE_INTERVAL: Duration = Duration::from_secs(5);
 /// The cluster as a whole collects garbage this many times in a retention period.
@@ -40,11 +43,15 @@ pub(crate) async fn maintain_registration(
 ) {
     let mut interval = FIRST_REGISTRATION_DELAY;
     loop {
-        for _ in 0..interval.as_secs() / ANNOUNCE_INTERVAL.as_secs() {
+        interval = interval.max(REGISTRATION_DELAY_PER_MEMBER * seeds.len() as u32);
+        // The jitter keeps nodes that started together from listing together.
+        let mut delay = interval.min(REGISTRATION_INTERVAL).mul_f64(rand::random_range(0.5..1.0));
+        while delay > ANNOUNCE_INTERVAL {
             sleep(ANNOUNCE_INTERVAL).await;
             cluster.announce(seeds.clone());
+            delay -= ANNOUNCE_INTERVAL;
         }
-        sleep(interval.min(FIRST_REGISTRATION_DELAY)).await;
+        sleep(delay).await;
         match join_cluster(&ledger, &cluster).await {
             Ok(registered) => {
                 seeds = registered;
