@@ -72,6 +72,7 @@ def test_http_runs_a_catalog_query(cluster):
         ("SELECT (SELECT relname FROM pg_class)", errors.CardinalityViolation),
         ("SELECT 1 / relchecks FROM pg_class", errors.DivisionByZero),
         ("SELECT * FROM pg_class, freight.shipments", errors.FeatureNotSupported),
+        ("SELECT (1, NULL) = (1, NULL) FROM pg_class", errors.FeatureNotSupported),
         ("SELECT set_config('TimeZone', 'Nowhere', false)", errors.InvalidParameterValue),
         (
             "WITH RECURSIVE t(s) AS (SELECT repeat('x', 1000000) UNION ALL SELECT s FROM t)"

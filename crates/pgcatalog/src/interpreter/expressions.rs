@@ -2,6 +2,7 @@
 //! subqueries, evaluate their operands lazily, or must preserve a catalog type.
 
 use std::cmp::Ordering;
+use std::rc::Rc;
 
 use datafusion::sql::sqlparser::ast::{
     self, AccessExpr, BinaryOperator, CaseWhen, CastKind, Expr, Subscript, UnaryOperator,
@@ -11,7 +12,10 @@ use shoal_core::{Error, ErrorKind, Result};
 use shoal_sql::names::fold_identifier;
 
 use super::casts::find_common_type;
-use super::{Compiler, Expression, Relation, create_invalid_query_error, create_unsupported_error};
+use super::{
+    Compiler, Expression, Frame, Relation, cache_result, create_invalid_query_error,
+    create_unsupported_error,
+};
 use crate::value::{Column, SqlType, Value};
 
 type OrderingTest = fn(Ordering) -> bool;
@@ -94,7 +98,10 @@ impl Compiler {
             Expr::Subquery(query) => self.compile_scalar_subquery(query),
             Expr::Array(array) => {
                 let (elements, element_type) = self.compile_unified(&array.elem)?;
-                Ok(self.collect_values(element_type.to_array(), elements))
+                let context = self.context.clone();
+                Ok(Expression::from_call(element_type.to_array(), elements, move |values| {
+                    context.charge_value(Value::Array(values.into()))
+                }))
             }
             Expr::Tuple(fields) => {
                 let fields = self.compile_all(fields)?;
@@ -102,7 +109,7 @@ impl Compiler {
                     name: format!("f{number}"),
                     sql_type: field.sql_type.resolve_unknown(),
                 });
-                Ok(self.collect_values(SqlType::Record(columns.collect()), fields))
+                Ok(Expression::from_call(SqlType::Record(columns.collect()), fields, pack_row))
             }
             Expr::Function(function) => match self.compile_function(function)? {
                 Some(call) => Ok(call),
@@ -278,13 +285,6 @@ impl Compiler {
         Ok(value)
     }
 
-    fn collect_values(&self, sql_type: SqlType, elements: Vec<Expression>) -> Expression {
-        let context = self.context.clone();
-        Expression::from_call(sql_type, elements, move |values| {
-            context.charge_value(Value::Array(values.into()))
-        })
-    }
-
     fn compile_scalar_subquery(&mut self, query: &ast::Query) -> Result<Expression> {
         let Relation { columns, produce_rows } = self.compile_query(query)?;
         Ok(Expression::from_closure(get_only_type(&columns)?, move |frame| {
@@ -304,20 +304,27 @@ impl Compiler {
         let (Relation { columns, produce_rows }, dependencies) =
             self.track_dependencies(|compiler| compiler.compile_query(query))?;
         let context = self.context.clone();
-        let evaluate = std::rc::Rc::new(move |frame: &super::Frame| {
-            context.charge_value(produce_rows(frame)?.iter().map(|row| pack_row(row)).collect())
+        let evaluate = Rc::new(move |frame: &Frame| {
+            context
+                .charge_value(produce_rows(frame)?.iter().map(|row| pack_row(row)).try_collect()?)
         });
-        let evaluate =
-            if dependencies.is_correlated { evaluate } else { super::cache_result(evaluate) };
+        let evaluate = if dependencies.is_correlated { evaluate } else { cache_result(evaluate) };
         Ok(Expression::from_closure(pack_columns(&columns).to_array(), move |frame| {
             evaluate(frame)
         }))
     }
 }
 
-/// Returns the only value of `row`, or else a record.
-pub(super) fn pack_row(row: &[Value]) -> Value {
-    if let [value] = row { value.clone() } else { Value::Array(row.into()) }
+/// Returns the only value of `row`, or else a record. Records are compared like arrays, which is
+/// right only if no field is NULL.
+pub(super) fn pack_row(row: &[Value]) -> Result<Value> {
+    match row {
+        [value] => Ok(value.clone()),
+        _ if row.iter().any(Value::is_null) => {
+            Err(create_unsupported_error("a row that holds NULL"))
+        }
+        _ => Ok(Value::Array(row.into())),
+    }
 }
 
 /// Returns the type of [`pack_row`]'s result.

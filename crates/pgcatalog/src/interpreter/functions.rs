@@ -68,7 +68,7 @@ impl Compiler {
     ) -> Result<Expression> {
         let sql_type = pack_columns(&columns);
         let packed = Relation::new(Vec::new(), move |frame| {
-            Ok(produce_rows(frame)?.iter().map(|row| [pack_row(row)].into()).collect())
+            produce_rows(frame)?.iter().map(|row| Ok([pack_row(row)?].into())).collect()
         });
         let slot = self.allocate_slot()?;
         self.get_scope()?.generators.push((slot, packed));

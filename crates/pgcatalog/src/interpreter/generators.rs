@@ -35,7 +35,9 @@ impl Compiler {
                     (vec![(name, element)], |it| enumerate_elements(it, |value, _| [value].into()))
                 }
                 ("generate_subscripts", Some(_), 2) => (vec![(name, SqlType::Integer)], |it| {
-                    enumerate_elements(it, |_, number| [number].into())
+                    let is_first_dimension = it[1] == Value::Integer(1);
+                    let subscripts = enumerate_elements(it, |_, number| [number].into());
+                    Box::new(subscripts.filter(move |_| is_first_dimension))
                 }),
                 ("_pg_expandarray", Some(element), 1) => {
                     (vec![("x", element), ("n", SqlType::Integer)], |it| {

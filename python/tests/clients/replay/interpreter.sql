@@ -57,7 +57,7 @@ WITH RECURSIVE chain (oid, depth) AS (
     SELECT oid, 0 FROM pg_type WHERE typname = '_int4'
     UNION SELECT t.typelem, depth + 1 FROM chain JOIN pg_type t ON t.oid = chain.oid WHERE t.typelem <> 0)
 SELECT oid::regtype, depth FROM chain ORDER BY depth;
-SELECT unnest(ARRAY[5, 6, 7]), generate_subscripts(ARRAY['a'], 1), part, number
+SELECT unnest(ARRAY[5, 6, 7]), generate_subscripts(ARRAY['a'], 1), generate_subscripts(ARRAY[1], 2), part, number
 FROM pg_namespace, unnest(string_to_array(nspname, 'i')) WITH ORDINALITY AS parts (part, number)
 WHERE nspname = 'freight' ORDER BY number, 1;
 
