@@ -92,7 +92,9 @@ impl World {
             return Err(Error::new(ErrorKind::DivisionByZero, "division by zero").into());
         }
         if self.nodes[&node_id].is_disk_full {
-            return Err(Error::new(ErrorKind::OutOfMemory, "no spill space").into());
+            // The executor reports a failed write as transient, and a reached limit as 53200.
+            let kinds = [ErrorKind::Unavailable, ErrorKind::OutOfMemory];
+            return Err(Error::new(kinds[node_id.0 as usize % 2], "no spill space").into());
         }
         if !assignment.descriptors.is_empty() && !self.can_reach_store(node_id) {
             return Err(create_error("the table's store did not answer").into());

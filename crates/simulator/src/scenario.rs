@@ -101,7 +101,8 @@ impl Scenario {
 
     /// Returns whether nothing happens that could excuse failing a query.
     pub(crate) fn is_harmless(&self) -> bool {
-        self.faults.is_empty() && self.store_fault_rate == 0.0
+        let has_only_full_disks = self.has_fault(FaultKind::FullDisk) && self.has_spill_space();
+        has_only_full_disks || (self.faults.is_empty() && self.store_fault_rate == 0.0)
     }
 
     /// Returns whether some node has spill space and can be reached, throughout the run.

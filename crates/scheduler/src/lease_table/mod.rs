@@ -66,7 +66,8 @@ pub(crate) struct LeaseTable {
     open_offers: BTreeMap<NodeId, (OfferKind, Instant)>,
     answers: OfferAnswers,
     evacuation_count: u32,
-    /// The nodes on which an attempt ran out of memory or spill space.
+    /// The nodes on which an attempt ran out of memory or spill space, and this node if one of its
+    /// attempts ended with a transient error.
     exhausted_workers: BTreeSet<NodeId>,
     /// Whether the last look found something to steal or to copy.
     needs_help: bool,

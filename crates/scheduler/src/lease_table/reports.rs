@@ -87,14 +87,15 @@ impl LeaseTable {
             return;
         }
         let lease = self.end_lease(context.now, key, attempt_id, AttemptOutcome::Failed);
-        if is_exhausted {
+        // `Peers::avoid` ignores this node, whose own disk may be the one that failed.
+        if is_exhausted || lease.worker == context.node_id {
             self.exhausted_workers.insert(lease.worker);
-            if self.are_all_workers_exhausted(context) {
-                self.failure.get_or_insert(error);
-                return;
-            }
         } else {
             context.peers.avoid(lease.worker, context.now);
+        }
+        if is_exhausted && self.are_all_workers_exhausted(context) {
+            self.failure.get_or_insert(error);
+            return;
         }
         self.update_stages(context);
     }
