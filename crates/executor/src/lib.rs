@@ -23,6 +23,7 @@ mod slowdown;
 mod spill;
 mod stage;
 mod store;
+mod window;
 mod writer;
 mod yielding;
 

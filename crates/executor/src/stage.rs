@@ -22,6 +22,7 @@ use tokio::sync::OnceCell;
 
 use crate::fused::FusedStage;
 use crate::join::SpillingJoin;
+use crate::window::PartitionedWindow;
 use crate::yielding::YieldExec;
 
 /// Which attempts read the same rows from a leaf.
@@ -131,7 +132,11 @@ fn copy_plan(
     } else {
         let copies = children.iter().map(|child| copy_plan(child, scope, can_share_builds, leaves));
         let copy = copy_operator(plan, copies.collect::<Result<_>>()?)?;
-        if scope == LeafScope::Attempt { SpillingJoin::wrap_join(copy)? } else { copy }
+        if scope == LeafScope::Attempt {
+            PartitionedWindow::wrap_window(SpillingJoin::wrap_join(copy)?)?
+        } else {
+            copy
+        }
     };
     // A join can produce many batches without polling a leaf.
     let is_join = scope == LeafScope::Stage && children.len() == 2;

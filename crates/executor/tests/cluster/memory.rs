@@ -60,6 +60,14 @@ async fn sorted_result_spills() {
 }
 
 #[tokio::test]
+async fn window_holds_only_a_few_partitions() {
+    let (tables, mut cluster) = start_cluster();
+    let sql = "select sum(value * n) from (select value, count(*) over (partition by value / 5000) n \
+        from generate_series(1, 400000) t (value))";
+    cluster.check_strategies(&tables, sql, false, &[SplitOptions::default()]).await;
+}
+
+#[tokio::test]
 async fn aggregate_spills() {
     let (tables, mut cluster) = start_cluster();
     let sql = "select count(*) from (select distinct value * 7 % 600000 from generate_series(1, 700000) t (value))";
@@ -87,6 +95,7 @@ async fn exceeding_a_limit_fails_only_that_query() {
     let (tables, mut cluster) = start_cluster();
     for sql in [
         "select cardinality(array_agg(value)) from generate_series(1, 100000000) t (value)",
+        "select max(n) from (select sum(value) over () n from generate_series(1, 100000000) t (value))",
         "select random(), random(), random() from generate_series(1, 100000000)",
     ] {
         let graph = create_graph(&tables, sql).await;
