@@ -5,8 +5,10 @@ use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
+use reqwest::Method;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -25,6 +27,9 @@ use crate::process::Process;
 pub const CATALOG_URL: &str = "s3://lake/warehouse";
 /// In its own bucket, so that throttled scans do not throttle the ledger.
 const LEDGER_URL: &str = "s3://ledger/shoal";
+
+/// Long, because a timeout ends the run and the machine may be overloaded.
+const COUNTERS_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The stand-in of a benchmark.
 #[derive(Clone, Debug, clap::Args)]
@@ -160,7 +165,9 @@ impl StandInProcess {
     }
 
     pub(crate) async fn measure_usage(&self) -> Result<StoreUsage> {
-        let response = HttpClient::new()?.get(&self.address.to_string(), "/_shoal/counters").await;
+        let (http, address) = (HttpClient::new()?, self.address.to_string());
+        let request = http.create_request(Method::GET, &address, "/_shoal/counters");
+        let response = request.timeout(COUNTERS_TIMEOUT).send().await;
         let document = response.context("cannot read the stand-in's counters")?.json().await?;
         let mut counters = BTreeMap::from_iter(flatten_numbers("", &document));
         counters.retain(|name, _| !name.starts_with(&format!("buckets.{}.", exchange::BUCKET)));
