@@ -51,7 +51,7 @@ impl DiskCache {
             FsDeviceBuilder::new(directory).with_capacity(capacity_bytes as usize).build()?;
         let entries = HybridCacheBuilder::new()
             .with_policy(HybridCachePolicy::WriteOnInsertion)
-            .memory(0)
+            .memory(1)
             .with_shards(1)
             .storage()
             .with_engine_config(
