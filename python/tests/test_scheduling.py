@@ -5,22 +5,12 @@ import signal
 import subprocess
 from collections.abc import Iterator
 from contextlib import ExitStack
-from urllib.error import HTTPError
-from urllib.request import urlopen
 
 import psycopg
 import pytest
-from test_security import (
-    LONG_QUERY,
-    PASSWORDS,
-    TIMEOUT_SECONDS,
-    get_dsn,
-    get_metric,
-    run_node,
-    send_request,
-    submit_query,
-    wait_until,
-)
+import requests
+from nodes import TIMEOUT_SECONDS, get_metric, run_node, wait_until
+from test_security import LONG_QUERY, PASSWORDS
 
 CONFIG = f"""
 [users.maria]
@@ -51,13 +41,19 @@ def nodes(binary_directory, tmp_path) -> Iterator[list[dict]]:
         yield nodes
 
 
-def is_ready(node: dict) -> bool:
-    try:
-        with urlopen(f"http://{node['http']}/health/ready", timeout=TIMEOUT_SECONDS):
-            return True
-    except HTTPError as error:
-        error.close()
-        return False
+def get_dsn(node: dict, user: str) -> str:
+    return f"postgresql://{user}:{PASSWORDS[user]}@{node['pg']}/shoal"
+
+
+def send_request(node: dict, user: str, method: str, path: str, **options) -> requests.Response:
+    url, credentials = f"http://{node['http']}{path}", (user, PASSWORDS[user])
+    return requests.request(method, url, auth=credentials, timeout=TIMEOUT_SECONDS, **options)
+
+
+def submit_query(node: dict, user: str, sql: str) -> dict:
+    response = send_request(node, user, "POST", "/v1/queries", json={"sql": sql})
+    assert response.status_code == 202, response.text
+    return response.json()
 
 
 def test_draining_node_forwards_a_query_with_its_settings_parameters_and_grants(nodes):
@@ -68,23 +64,23 @@ def test_draining_node_forwards_a_query_with_its_settings_parameters_and_grants(
         # The node does not exit while it drives this query.
         submit_query(draining, "omar", LONG_QUERY)
         os.kill(draining["pid"], signal.SIGTERM)
-        wait_until(lambda: not is_ready(draining))
+        wait_until(lambda: not send_request(draining, "omar", "GET", "/health/ready").ok)
 
         assert connection.execute(sql, ["a'b"]).fetchall() == [(200, "a'b", "Asia/Tokyo")]
         with pytest.raises(psycopg.errors.InsufficientPrivilege):
             connection.execute("SELECT count(*) FROM freight.shipments")
 
-    request = {"sql": "SELECT count(*) FROM freight.carriers"}
-    assert send_request(draining, "maria", "POST", "", request)[1]["driver"] == substitute["id"]
+    status = submit_query(draining, "maria", "SELECT count(*) FROM freight.carriers")
+    assert status["driver"] == substitute["id"]
 
 
 def test_user_at_max_queries_is_refused_until_one_ends(nodes):
-    query_id = submit_query(nodes[0], "omar", LONG_QUERY)
+    query_id = submit_query(nodes[0], "omar", LONG_QUERY)["query_id"]
 
-    status, document = send_request(nodes[0], "omar", "POST", "", {"sql": LONG_QUERY})
-    assert status == 429
-    assert "max_queries (1)" in document["error"]["message"]
+    response = send_request(nodes[0], "omar", "POST", "/v1/queries", json={"sql": LONG_QUERY})
+    assert response.status_code == 429
+    assert "max_queries (1)" in response.json()["error"]["message"]
     submit_query(nodes[0], "maria", "SELECT count(*) FROM freight.carriers")
 
-    send_request(nodes[0], "omar", "DELETE", f"/{query_id}")
+    send_request(nodes[0], "omar", "DELETE", f"/v1/queries/{query_id}")
     submit_query(nodes[0], "omar", LONG_QUERY)

@@ -3,7 +3,10 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 
-use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::expressions::InListExpr;
+use datafusion::physical_expr::{
+    PhysicalExpr, PhysicalExprRef, conjunction_opt, split_conjunction,
+};
 use datafusion::physical_optimizer::pruning::{PruningPredicate, PruningPredicateBuilder};
 use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
@@ -75,11 +78,20 @@ impl SharedScan {
     }
 
     fn get_pruning_predicate(&self) -> Option<&PruningPredicate> {
+        // The builder would spend long on a list that it then ignores.
+        let is_long_list = |conjunct: &PhysicalExprRef| {
+            conjunct
+                .downcast_ref::<InListExpr>()
+                .is_some_and(|list| list.len() > MAX_PRUNING_LIST_LENGTH)
+        };
         let build_predicate = || {
+            let conjuncts = split_conjunction(self.predicate.as_ref()?).into_iter();
             PruningPredicateBuilder::new()
                 .with_file_schema(self.spec.schema.clone())
                 .with_max_in_list_size(MAX_PRUNING_LIST_LENGTH)
-                .build(self.predicate.clone()?)
+                .build(conjunction_opt(
+                    conjuncts.filter(|conjunct| !is_long_list(conjunct)).cloned(),
+                )?)
         };
         self.pruning_predicate.get_or_init(build_predicate).as_deref()
     }
