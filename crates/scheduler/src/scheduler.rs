@@ -296,7 +296,15 @@ impl Scheduler {
                 self.worker.handle_message(context, from, query_id, message);
             }
             Body::ToDriver(message) => match self.drivers.get_mut(&query_id) {
-                Some(driver) => driver.handle_message(context, from, message),
+                Some(driver) => {
+                    // A long pause may have released the query, and nothing would then free an
+                    // output that comes with a report.
+                    if matches!(message, ToDriver::Report(..)) {
+                        let label = QueryLabel::from(&**driver.get_header());
+                        self.worker.retain_query(context.now, query_id, label, context.node_id);
+                    }
+                    driver.handle_message(context, from, message);
+                }
                 None => self.reply_without_driver(from, query_id, message),
             },
             Body::ToWatcher(message) => self.handle_watcher_message(from, query_id, message),
