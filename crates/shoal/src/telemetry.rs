@@ -8,7 +8,8 @@ use shoal_monitor::{LATENCY_BUCKETS_SECONDS, LATENCY_METRIC};
 use tracing_subscriber::EnvFilter;
 
 const FILTER_VARIABLE: &str = "SHOAL_LOG";
-const DEFAULT_FILTER: &str = "warn,shoal=info";
+/// rustls warns of each malformed handshake, with which anyone could fill the log.
+const DEFAULT_FILTER: &str = "warn,rustls=error,shoal=info";
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub(crate) enum LogFormat {
