@@ -21,6 +21,8 @@ The default counts found nothing. Thirty to forty times as many inputs did.
 | `FROM t JOIN t JOIN t …`, without `ON` | Stack overflow: sqlparser recurses there without counting | Joins are counted before parsing, and size the stack |
 | `EXPLAIN EXPLAIN …`, 100 times | Stack overflow. The existing test, with 100,000, passed because its token count bought a large stack | Statements other than queries get stack for the parser's recursion limit |
 | 500 `INTERSECT`s | Stack overflow in an unoptimised build, at a site that was not identified | 16 MiB stacks for runtime threads |
+| A chain of 81 `::varchar(1)` | Stack overflow in an unoptimised build: each cast becomes several levels | Four times the stack for each level |
+| `coalesce` nested 60 deep in its first argument | Over 15 s of planning, since each level copies its operand | It counts as 8 levels |
 | A select list of 60,000 items | Over 15 s of planning | PostgreSQL's limit of 1,664 |
 | `repeat('x', 2000000000)`, `array_repeat`, `array_resize`, `lpad` | Abort on a failed allocation, or over 15 s | A limit on the result, estimated from the arguments |
 | A damaged manifest | Endless loop in `arrow-avro` 60.2, when a block has bytes after its last record | We read the blocks, and it decodes records. Its asynchronous reader does not loop, but ignores those bytes |
@@ -31,3 +33,6 @@ The default counts found nothing. Thirty to forty times as many inputs did.
 see. `replace(repeat('x', 100000), 'x', repeat('y', 100000))` took 3 GB before the address space
 limit of the test stopped it. A general
 remedy is an allocator that charges each query, and a way to unwind from it.
+
+Planning has no timeout. Correlated scalar subqueries nested 60 deep took over 15 s in an unoptimised
+build.

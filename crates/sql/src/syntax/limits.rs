@@ -39,7 +39,8 @@ pub(super) const PARSER_RECURSION_LIMIT: usize = 2 * MAX_NESTING_DEPTH;
 const BASE_STACK_BYTES: usize = 256 << 10;
 const STACK_BYTES_PER_TOKEN: usize = 512;
 const STACK_BYTES_PER_RECURSION: usize = 128 << 10;
-const STACK_BYTES_PER_LEVEL: usize = if cfg!(debug_assertions) { 128 << 10 } else { 16 << 10 };
+/// Normalisation may turn one level into several, as for a cast to `varchar(n)`.
+const STACK_BYTES_PER_LEVEL: usize = if cfg!(debug_assertions) { 512 << 10 } else { 64 << 10 };
 
 pub(super) fn check_length(sql: &str) -> Result<()> {
     if sql.len() > MAX_SQL_BYTES {
@@ -184,12 +185,13 @@ fn count_levels(expr: &Expr) -> usize {
         | Expr::AllOp { .. }
         | Expr::Tuple(_)
         | Expr::CompoundFieldAccess { .. } => true,
-        Expr::Function(call) => {
-            matches!(
-                fold_object_name(&call.name).pop().as_deref(),
-                Some("avg" | "max_by" | "min_by" | "nullif" | "regr_r2" | "row")
-            )
-        }
+        Expr::Function(call) => match fold_object_name(&call.name).pop().as_deref() {
+            // It copies all operands but the last, in which generated SQL nests it.
+            Some("coalesce" | "ifnull" | "nvl") => return MAX_NESTING_DEPTH / 16,
+            name => {
+                matches!(name, Some("avg" | "max_by" | "min_by" | "nullif" | "regr_r2" | "row"))
+            }
+        },
         _ => false,
     };
     if is_copying || is_copying_macro(expr) { MAX_NESTING_DEPTH / 8 } else { 1 }

@@ -66,6 +66,7 @@ fn oversized_statements_are_refused() {
         format!("SELECT 1::int{}", "[]".repeat(count)),
         format!("SELECT {}1{}", "(".repeat(count), ")".repeat(count)),
         format!("SELECT {}1{}", "avg(".repeat(60), ")".repeat(60)),
+        format!("SELECT {}a{}", "coalesce(".repeat(60), ", 1)".repeat(60)),
         format!("SELECT {}a", "NOT ".repeat(count)),
         format!("SELECT {}1", "CASE WHEN ".repeat(count)),
         format!("SELECT 1{}", " UNION SELECT 1".repeat(count / 2)),
@@ -117,6 +118,7 @@ async fn large_statements_within_the_limits_are_planned() {
     for sql in [
         format!("SELECT id FROM freight.shipments WHERE false{chain}"),
         format!("SELECT id{} FROM freight.shipments", " + id".repeat(depth)),
+        format!("SELECT status{} FROM freight.shipments", "::varchar(1)".repeat(depth)),
         format!("SELECT 1{}", " UNION ALL SELECT 1".repeat(200)),
         format!("{}SELECT 1{}", "SELECT * FROM (".repeat(depth), ") t".repeat(depth)),
     ] {
