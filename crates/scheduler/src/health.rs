@@ -113,9 +113,8 @@ impl Health {
         })
     }
 
-    /// Returns the highest healthy latency of a small read.
-    pub(crate) fn compute_store_limit(&self) -> Duration {
-        let resource = Resource::StoreLink;
+    /// Returns the highest healthy latency of a link.
+    pub(crate) fn compute_latency_limit(&self, resource: Resource) -> Duration {
         let typical = self.find_typical(resource).unwrap_or_default();
         Duration::from_secs_f32(resource.compute_limit(typical))
     }

@@ -3,6 +3,7 @@
 //! Each driver could find a slow node by itself, but only by making one query late. In a large
 //! cluster that is more queries than p99 allows, so the verdict is sent to all of them.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use shoal_core::NodeId;
@@ -10,7 +11,7 @@ use shoal_core::NodeId;
 use crate::admission::QueryQueue;
 use crate::context::Context;
 use crate::durable::Request;
-use crate::health::Health;
+use crate::health::{Health, Resource};
 use crate::message::ToMonitor;
 use crate::peers::mix_bits;
 use crate::{Action, Mechanism};
@@ -25,8 +26,6 @@ const MAX_STORE_PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const CPU_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// An unavailable node repeats its notice well within the period for which it is avoided.
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
-/// Several drivers may suspect a node at once, and one reply answers them all.
-const MIN_REFUTATION_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) struct Monitor {
     health: Health,
@@ -38,7 +37,8 @@ pub(crate) struct Monitor {
     next_cpu_probe_at: Option<Instant>,
     /// `None` while the group knows this node as available.
     next_notice_at: Option<Instant>,
-    next_refutation_at: Instant,
+    /// The nodes that said that this one did not answer. They are told otherwise after a fast probe.
+    suspecting_nodes: BTreeSet<NodeId>,
     probe_count: u64,
 }
 
@@ -52,7 +52,7 @@ impl Monitor {
             next_store_probe_at: Some(now),
             next_cpu_probe_at: Some(now),
             next_notice_at: None,
-            next_refutation_at: now,
+            suspecting_nodes: BTreeSet::new(),
             probe_count: 0,
         }
     }
@@ -92,7 +92,7 @@ impl Monitor {
             self.probe_peer(context);
         }
         if self.next_store_probe_at.take_if(|due| *due <= now).is_some() {
-            let timeout = self.health.compute_store_limit().mul_f32(1.2);
+            let timeout = self.health.compute_latency_limit(Resource::StoreLink).mul_f32(1.2);
             context.call_ledger(Request::Probe { timeout: timeout.min(MAX_STORE_PROBE_TIMEOUT) });
         }
         let needs_cpu_probe = self.is_slow() || (!has_attempts && self.health.may_be_throttled());
@@ -122,7 +122,7 @@ impl Monitor {
     }
 
     pub(crate) fn handle_store_latency(&mut self, now: Instant, latency: Duration) {
-        let is_suspicious = latency > self.health.compute_store_limit();
+        let is_suspicious = latency > self.health.compute_latency_limit(Resource::StoreLink);
         self.health.record_store_latency(now, latency);
         let is_urgent = is_suspicious && !self.is_slow();
         self.next_store_probe_at = Some(if is_urgent { now } else { now + STORE_PROBE_INTERVAL });
@@ -153,6 +153,9 @@ impl Monitor {
                 }
                 let round_trip = (now - self.started_at).saturating_sub(due_after);
                 self.health.record_echo(now, from, round_trip, measurements);
+                if round_trip <= self.health.compute_latency_limit(Resource::PeerLink) {
+                    self.refute_suspicions(context);
+                }
             }
             ToMonitor::Unavailable => context.peers.avoid(from, now),
             ToMonitor::Available => context.peers.stop_avoiding(from, now),
@@ -160,11 +163,21 @@ impl Monitor {
                 context.peers.suspect(suspect, now);
             }
             ToMonitor::Suspect(_) => {
-                if self.next_notice_at.is_none() && self.next_refutation_at <= now {
-                    self.next_refutation_at = now + MIN_REFUTATION_INTERVAL;
-                    context.send_to_neighbours(ToMonitor::Available);
-                    context.send_to_monitor(from, ToMonitor::Available);
+                self.mark_active(context);
+                if self.suspecting_nodes.is_empty() {
+                    self.next_peer_probe_at = now;
                 }
+                self.suspecting_nodes.insert(from);
+            }
+        }
+    }
+
+    fn refute_suspicions(&mut self, context: &mut Context) {
+        let mut receivers = std::mem::take(&mut self.suspecting_nodes);
+        if !receivers.is_empty() && self.next_notice_at.is_none() {
+            receivers.extend(context.peers.list_neighbours());
+            for receiver in receivers {
+                context.send_to_monitor(receiver, ToMonitor::Available);
             }
         }
     }
