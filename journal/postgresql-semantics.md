@@ -29,3 +29,22 @@ A second comparison with PostgreSQL 18 found these. None of the fixes has been t
 - **Sorts were removed below `array_agg`, and pushed into a union and then found insufficient.** One rule does both, and neither crosses a limit. A logical `LIMIT` of the largest value would turn the sort into a top-k, and dropping the plan's sanity check would only hide the second fault. So a physical limit without a bound is inserted before that rule and removed after it.
 - **Interval and float keys** are rewritten in a pass over the logical plan. Option 1's objection doesn't apply, because no type changes. Grouping by a normalised interval would print `36:00:00` as `1 day 12:00:00`, so a group returns one of its own values.
 - **A wrong guess:** we had listed "rows that aren't constructors compare NULLs as equal" as a difference. PostgreSQL does the same. The real fault was that `ROW(…)` was not treated as a constructor.
+
+## A comparison by function
+
+A third comparison ran about 700 expressions and small queries, written from PostgreSQL's list of
+functions and clauses, on both servers. 103 had another value, such as `array_remove`, which removed
+only the first occurrence, `encode(…, 'base64')`, which had no padding, and `0b101`, which was 0 with
+an alias. After the fixes 22 remained, of which 4 were fixed later and the rest are documented.
+
+- **Most fixes are definitions in SQL**, one row of a table each. A kernel for each would have been
+  ten times the code.
+- **Regular expressions.** Translating the syntax is enough to test for a match. To extract one,
+  PostgreSQL takes the longest, so a second, anchored search with `MatchKind::All` extends the first.
+  Mixed greedy and non-greedy patterns follow another rule again, and are refused.
+- **Moving frames.** The two-stack queue for `sum` now holds the partial states of any aggregate,
+  which fixed `stddev` and `corr` and made `string_agg` possible. It is slower per row; not measured.
+- **Not fixed: a float sum that overflows.** Telling it from a sum of infinities takes a second
+  aggregate in every query that sums floats.
+- **Not fixed: `variance` in `numeric`.** Exact sums of squares are easy, but a result with 18
+  fractional digits overflows for a column of epoch milliseconds, where the float is right to 15 digits.

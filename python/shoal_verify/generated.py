@@ -32,6 +32,8 @@ class Generator:
         self._seed = seed
         self._reference = connect_reference()
         self._reference.execute("SET threads = 1; SET TimeZone = 'UTC'")
+        # With this optimiser, DuckDB 2.0.1 finds no row in some right joins under EXISTS.
+        self._reference.execute("SET disabled_optimizers = 'build_side_probe_side'")
         for table in TABLES:
             self._reference.from_arrow(generate_rows(table, seed)).create(table.name)
 

@@ -14,6 +14,7 @@ from shoal_verify.cases import Case, check_case
 from shoal_verify.takeover import check_after_takeover
 
 CONNECTION_COUNT = 3
+MEMORY_LIMIT = "4GiB"
 
 
 @dataclass(frozen=True)
@@ -21,6 +22,9 @@ class Mode:
     node_count: int = 3
     switches: tuple[str, ...] = ()
     kills_driver: bool = False
+    #: How often each query runs. The fragment cache answers from the third run.
+    run_count: int = 1
+    has_disk_cache: bool = False
 
 
 MODES = {
@@ -28,6 +32,8 @@ MODES = {
     "many-nodes": Mode(node_count=8),
     "tiny-tasks": Mode(switches=("tiny-tasks", "shuffle-joins")),
     "no-pruning-or-caches": Mode(switches=("no-pruning", "no-caches")),
+    "warm-caches": Mode(node_count=1, run_count=3),
+    "disk-cache": Mode(node_count=1, has_disk_cache=True),
     "no-fusion": Mode(node_count=2, switches=("no-fusion",)),
     "duplicate-tasks": Mode(switches=("duplicate-tasks",)),
     "forced-skew": Mode(switches=("force-skew", "shuffle-joins")),
@@ -48,17 +54,29 @@ class Target:
         if self.mode.kills_driver:
             return check_after_takeover(self.node_arguments, self.dsns, cases)
         with ThreadPoolExecutor(CONNECTION_COUNT) as pool:
-            return list(pool.map(check_case, cycle(self.dsns), cases))
+            return list(pool.map(self._check_runs, cycle(self.dsns), cases))
+
+    def _check_runs(self, dsn: str, case: Case) -> Failure | None:
+        return next(filter(None, (check_case(dsn, case) for _ in range(self.mode.run_count))), None)
 
 
 @contextmanager
 def start_target(mode: Mode, catalog_url: str) -> Iterator[Target]:
-    switches = [f"--test-switch={switch}" for switch in mode.switches]
-    with TemporaryDirectory(prefix="shoal-ledger-") as directory:
-        ledger_url = Path(directory).as_uri()
+    arguments = [f"--test-switch={switch}" for switch in mode.switches]
+    with TemporaryDirectory(prefix="shoal-target-") as directory:
+        ledger_directory = Path(directory, "ledger")
+        ledger_directory.mkdir()
+        ledger_url = ledger_directory.as_uri()
+        if mode.has_disk_cache:
+            arguments += [f"--cache-dir={directory}/cache", "--disk-cache-limit=256MiB"]
+            arguments += ["--memory-cache-limit=256KiB"]
         with run_cluster(
-            catalog_url, node_count=mode.node_count, ledger_url=ledger_url, node_arguments=switches
+            catalog_url,
+            node_count=mode.node_count,
+            ledger_url=ledger_url,
+            memory_limit=MEMORY_LIMIT,
+            node_arguments=arguments,
         ) as cluster:
             dsns = [cluster.get_dsn(index) for index in range(mode.node_count)]
             urls = [f"--catalog={catalog_url}", f"--ledger={ledger_url}"]
-            yield Target(mode, dsns, [*urls, *switches])
+            yield Target(mode, dsns, [*urls, *arguments])

@@ -3,7 +3,6 @@
 `python -m shoal_verify` runs larger sets.
 """
 
-import re
 from collections.abc import Iterator
 from contextlib import closing
 from random import Random
@@ -16,7 +15,6 @@ from shoal_verify import MODES, Case, Target, generated, logic, start_target
 
 SEED = 0
 QUERIES_PER_MODE = 30
-TABLE_NAME = re.compile(r"\b(orders|customers|extremes)\b")
 
 
 @pytest.fixture(scope="module")
@@ -46,10 +44,10 @@ def list_failures(target: Target, cases: list[Case]) -> list[str]:
 def test_records_give_their_expected_results(target: Target, mode_name: str):
     cases = logic.list_cases(logic.list_files())
     assert len(cases) > 200
-    if target.mode.node_count > 1:
-        # A query without a table is one task in any mode, so each of these modes runs only some.
+    if mode_name != "one-node":
+        # Most other records read no table, and are one task in any mode.
         sample = cases[list(MODES).index(mode_name) :: len(MODES)]
-        cases = [case for case in cases if case in sample or TABLE_NAME.search(case.sql)]
+        cases = [case for case in cases if case in sample or case.name.startswith("distribution")]
     assert list_failures(target, cases) == []
 
 

@@ -28,6 +28,8 @@ pub(crate) fn estimate_scanned_bytes(plan: &PlanRef) -> u64 {
 pub(crate) fn estimate_output_bytes(plan: &PlanRef, statistics: &StatisticsContext) -> u64 {
     let estimate = statistics.compute_arc(plan, &StatisticsArgs::new()).ok();
     let row_count = estimate.and_then(|estimate| estimate.num_rows.get_value().copied());
+    // DataFusion expects no rows from an anti join whose keys have the same range.
+    let row_count = row_count.filter(|&row_count| row_count > 0);
     match row_count.into_iter().chain(bound_group_count(plan, statistics)).min() {
         Some(row_count) => estimate_bytes(row_count, &plan.schema()),
         None if plan.children().is_empty() => estimate_scanned_bytes(plan),

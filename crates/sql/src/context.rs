@@ -5,6 +5,10 @@ use std::sync::{Arc, LazyLock};
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
 use datafusion::optimizer::{Optimizer, OptimizerRule};
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_optimizer::ensure_requirements::EnsureRequirements;
+use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
+use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
 use datafusion::prelude::SessionConfig;
 use shoal_core::TestSwitch;
 
@@ -12,7 +16,8 @@ use crate::bounded_functions::bound_function;
 use crate::decorrelation::{self, RuleWithBarriers};
 use crate::filter_pushdown::GuardedPushDownFilter;
 use crate::kernels::{self, moving_frame};
-use crate::sort_barriers::create_physical_rules;
+use crate::projection_pushdown::GuardedProjectionPushdown;
+use crate::sort_barriers::EnsureRequirementsWithBarriers;
 
 /// The size of record batches under [`TestSwitch::TinyTasks`]. No bitmap word is this long.
 const TINY_BATCH_ROW_COUNT: usize = 13;
@@ -38,6 +43,19 @@ fn create_logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
             *rule = Arc::new(GuardedPushDownFilter);
         } else if decorrelation::RULE_NAMES.contains(&rule.name()) {
             *rule = Arc::new(RuleWithBarriers(Arc::clone(rule)));
+        }
+    }
+    rules
+}
+
+/// As [`create_logical_rules`], for the physical rules.
+fn create_physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
+    let mut rules = PhysicalOptimizer::new().rules;
+    for rule in &mut rules {
+        if rule.name() == EnsureRequirements::new().name() {
+            *rule = Arc::new(EnsureRequirementsWithBarriers);
+        } else if rule.name() == ProjectionPushdown::new().name() {
+            *rule = Arc::new(GuardedProjectionPushdown);
         }
     }
     rules

@@ -15,6 +15,7 @@ mod kernels;
 mod lateral;
 pub mod names;
 mod planner;
+mod projection_pushdown;
 mod provider;
 mod scalar;
 mod session;

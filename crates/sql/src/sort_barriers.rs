@@ -2,8 +2,9 @@
 //!
 //! Its `EnsureRequirements` rule removes a sort that no operator requires, although `array_agg`
 //! and `row_number() OVER ()` observe it. The rule also pushes a sort into the branches of a union,
-//! where it can lose keys that the merge above still requires. It does neither across a limit, so a
-//! limit without a bound serves as a barrier while the rule runs.
+//! where it can lose keys that the merge above still requires, and below a hash join, which
+//! then has to run in one task. It does none of this across a limit, so a limit without a bound
+//! serves as a barrier while the rule runs.
 
 use std::sync::Arc;
 
@@ -12,10 +13,10 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::config::ConfigOptions;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::ensure_requirements::EnsureRequirements;
-use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
+use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::union::UnionExec;
@@ -27,17 +28,8 @@ type PlanRef = Arc<dyn ExecutionPlan>;
 const ORDER_DEPENDENT_AGGREGATES: [&str; 5] =
     ["array_agg", "first_value", "last_value", "nth_value", "string_agg"];
 
-/// Returns DataFusion's physical optimiser rules, with barriers around `EnsureRequirements`.
-pub(crate) fn create_physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
-    let mut rules = PhysicalOptimizer::new().rules;
-    for rule in rules.iter_mut().filter(|rule| rule.name() == EnsureRequirements::new().name()) {
-        *rule = Arc::new(EnsureRequirementsWithBarriers);
-    }
-    rules
-}
-
 #[derive(Debug)]
-struct EnsureRequirementsWithBarriers;
+pub(crate) struct EnsureRequirementsWithBarriers;
 
 impl PhysicalOptimizerRule for EnsureRequirementsWithBarriers {
     fn optimize(&self, plan: PlanRef, config: &ConfigOptions) -> Result<PlanRef> {
@@ -57,7 +49,7 @@ impl PhysicalOptimizerRule for EnsureRequirementsWithBarriers {
 
 fn insert_barrier(plan: PlanRef) -> Result<Transformed<PlanRef>> {
     let create_barrier = |input| -> PlanRef { Arc::new(GlobalLimitExec::new(input, 0, None)) };
-    if plan.is::<UnionExec>() {
+    if plan.is::<UnionExec>() || plan.is::<HashJoinExec>() {
         Ok(Transformed::yes(create_barrier(plan)))
     } else if observes_input_order(&plan) && has_sort(plan.children()[0]) {
         let input = create_barrier(Arc::clone(plan.children()[0]));

@@ -25,6 +25,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::limit::{GlobalLimitExec, LocalLimitExec};
@@ -111,7 +112,7 @@ impl Subplan {
 /// A `MATERIALIZED` common table expression. It becomes a stage when it is first read.
 enum MaterializedCte {
     Unread { body: PlanRef },
-    Staged { exchange: PlanRef },
+    Staged { exchange: PlanRef, is_single: bool },
 }
 
 struct Splitter<'a> {
@@ -137,9 +138,7 @@ impl Splitter<'_> {
             self.materialized_ctes.insert(cte.buffer().id(), MaterializedCte::Unread { body });
             self.split(plan.children()[1], is_ordered)
         } else if let Some(scan) = plan.downcast_ref::<MaterializedCteScanExec>() {
-            let exchange = self.read_materialized_cte(scan.id())?;
-            let renamed = ConcatExec::new(vec![exchange], plan.schema(), None);
-            Ok(Subplan::in_single_task(Arc::new(renamed)))
+            self.read_materialized_cte(scan)
         } else if list_operators(plan).any(|operator| operator.is::<WorkTableExec>()) {
             // The loop of a recursive query cannot contain an exchange.
             self.split_into_single_task(plan, is_ordered)
@@ -244,18 +243,25 @@ impl Splitter<'_> {
         Ok(Subplan { plan: rebuild_plan(plan, children)?, distribution })
     }
 
-    fn read_materialized_cte(&mut self, id: u64) -> Result<PlanRef> {
+    /// The rows of a body that runs in several tasks stay divided, so that their readers do too.
+    fn read_materialized_cte(&mut self, scan: &MaterializedCteScanExec) -> Result<Subplan> {
+        let id = scan.id();
         let cte = (self.materialized_ctes.remove(&id))
             .ok_or_else(|| internal_datafusion_err!("materialized CTE {id} is not defined"))?;
-        let exchange = match cte {
-            MaterializedCte::Staged { exchange } => exchange,
-            MaterializedCte::Unread { body } => {
-                let rows = self.split(&body, false)?;
-                self.add_exchange(rows, Vec::new(), 1, InputMode::Partitioned)
-            }
+        let (exchange, is_single) = match cte {
+            MaterializedCte::Staged { exchange, is_single } => (exchange, is_single),
+            MaterializedCte::Unread { body } => match self.split(&body, false)? {
+                rows if rows.is_single() => {
+                    (self.add_exchange(rows, Vec::new(), 1, InputMode::Partitioned), true)
+                }
+                rows => (self.spread(rows), false),
+            },
         };
-        let staged = MaterializedCte::Staged { exchange: Arc::clone(&exchange) };
+        let staged = MaterializedCte::Staged { exchange: Arc::clone(&exchange), is_single };
         self.materialized_ctes.insert(id, staged);
-        Ok(exchange)
+        let plan = Arc::new(ConcatExec::new(vec![exchange], scan.schema(), None));
+        let distribution =
+            if is_single { Distribution::Single } else { Distribution::Buckets(Vec::new()) };
+        Ok(Subplan { plan, distribution })
     }
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result};
+use datafusion::functions_aggregate::approx_distinct::approx_distinct_udaf;
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
 use datafusion::functions_aggregate::regr::regr_sxx_udaf;
@@ -18,8 +19,8 @@ use itertools::Itertools;
 
 use super::comparisons::get_constant_elements;
 use super::conversions::lift_conversion;
-use super::keys::{encode_interval, select_interval};
-use super::types::{Category, INTERVAL, Operand, create_decimal_type};
+use super::keys::{encode_interval, normalize_keys, select_interval};
+use super::types::{Category, INTERVAL, Operand, TEXT, create_decimal_type};
 use super::{Binder, call_builtin, create_signature_error};
 use crate::kernels::moving_frame::find_moving_variant;
 use crate::kernels::{IDENTITY, interval, lists};
@@ -40,6 +41,14 @@ impl Binder {
         };
         if name == "regr_r2" {
             return bind_determination(call);
+        }
+        // DataFusion has no sketch of floats.
+        if let ("approx_distinct", [argument]) = (name, arguments)
+            && argument.get_type(schema)?.is_floating()
+        {
+            let mut value = argument.clone();
+            normalize_keys([&mut value], schema)?;
+            return Ok(replace_function(&call, approx_distinct_udaf(), cast(value, TEXT)));
         }
         let ("avg" | "max" | "min" | "sum", [argument]) = (name, arguments) else {
             return Ok(use_moving_variant(call));

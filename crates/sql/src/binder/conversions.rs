@@ -1,9 +1,9 @@
 //! Casts, explicit and implicit.
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::ScalarFunction;
-use datafusion::logical_expr::{Case, Expr, ExprSchemable, cast, ident, lit};
+use datafusion::logical_expr::{Case, Expr, ExprSchemable, cast, ident, lit, try_cast};
 use itertools::Itertools;
 use shoal_core::ErrorKind;
 
@@ -20,6 +20,25 @@ use crate::kernels::{bytes, datetime, floats, lists, numeric, text};
 impl Binder {
     pub(super) fn bind_cast(&self, operand: Operand, target: &DataType) -> Result<Expr> {
         self.convert(operand, target).map(|expr| name_cast(expr, target))
+    }
+
+    /// Binds `TRY_CAST`, whose result is that of `CAST`, or NULL where Arrow's cast fails.
+    pub(super) fn bind_try_cast(&self, operand: Operand, target: &DataType) -> Result<Expr> {
+        let expr = match (operand.get_category(), Category::from_type(target)) {
+            (Category::Decimal | Category::Float, Category::Integer) => {
+                try_cast(self.bind_builtin("round", vec![operand])?, target.clone())
+            }
+            (Category::Text, Category::TimestampTz) => {
+                let zone = self.session.get_time_zone().into();
+                let zoned = DataType::Timestamp(TimeUnit::Microsecond, Some(zone));
+                cast(try_cast(operand.expr, zoned), target.clone())
+            }
+            (from, to) if to == Category::Text || from.is_datetime() && to.is_datetime() => {
+                self.convert(operand, target)?
+            }
+            _ => try_cast(operand.expr, target.clone()),
+        };
+        Ok(name_cast(expr, target))
     }
 
     /// Converts `operand` to exactly `target`. A literal stays a literal where it can.
@@ -310,7 +329,7 @@ pub(super) fn lift_conversion(conversion: Expr, array: Expr) -> Result<Expr> {
 /// DataFusion identifies an aggregate or a group key by its name, and leaves casts out of names.
 pub(super) fn name_cast(expr: Expr, target: &DataType) -> Expr {
     match expr {
-        Expr::Cast(_) | Expr::ScalarFunction(_) if !is_constant(&expr) => {
+        Expr::Cast(_) | Expr::TryCast(_) | Expr::ScalarFunction(_) if !is_constant(&expr) => {
             let name = format!("{}::{target}", expr.schema_name());
             expr.alias(name)
         }

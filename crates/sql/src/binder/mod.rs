@@ -12,6 +12,7 @@ mod builtins;
 mod comparisons;
 mod conversions;
 mod datetime;
+mod false_keys;
 mod functions;
 mod joins;
 mod keys;
@@ -134,6 +135,9 @@ impl Binder {
             }
             Expr::Cast(cast) => {
                 self.bind_cast(Operand::new(*cast.expr, schema)?, cast.field.data_type())
+            }
+            Expr::TryCast(cast) => {
+                self.bind_try_cast(Operand::new(*cast.expr, schema)?, cast.field.data_type())
             }
             Expr::OuterReferenceColumn(_, ref column) => {
                 Ok(joins::find_merged_column(&column.name, schema).unwrap_or(expr))

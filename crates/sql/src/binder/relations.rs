@@ -25,8 +25,8 @@ use shoal_core::ErrorKind;
 
 use super::arrays::collect_rows;
 use super::types::{
-    Category, INTERVAL, Operand, TIMESTAMP, create_timestamptz_type, find_common_type,
-    normalize_type,
+    Category, INEXACT_SCALE, INTERVAL, Operand, TIMESTAMP, create_decimal_type,
+    create_timestamptz_type, find_common_type, normalize_type,
 };
 use super::{Binder, call_builtin, create_signature_error, evaluate_constant, markers};
 use crate::TableVersion;
@@ -67,7 +67,7 @@ impl RelationPlanner for Binder {
                     sample,
                 })?;
                 match alias.name.value.as_str() {
-                    markers::RECURSIVE_TERM => remove_field_metadata(plan)?,
+                    markers::RECURSIVE_TERM => normalize_recursive_term(plan)?,
                     _ => restore_aliases(plan)?,
                 }
             }
@@ -286,14 +286,20 @@ pub(super) fn bind_scalar_subquery(mut subquery: Subquery) -> Result<Expr> {
 }
 
 /// The operands of a recursive `UNION` must have equal metadata, which a table's field IDs prevent.
-/// An extension type, such as `uuid`, is kept.
-fn remove_field_metadata(plan: LogicalPlan) -> Result<LogicalPlan> {
+/// An extension type, such as `uuid`, is kept. Decimals get one type, which no iteration changes.
+fn normalize_recursive_term(plan: LogicalPlan) -> Result<LogicalPlan> {
     let columns = list_columns(&plan).into_iter().zip(plan.schema().iter());
     let columns = columns.map(|(column, (qualifier, field))| {
-        if field.metadata().is_empty() || field.extension_type_name().is_some() {
-            return Ok(column);
-        }
-        let copy = IDENTITY.call([column], field.data_type())?;
+        let copy = match *field.data_type() {
+            DataType::Decimal128(_, scale) => {
+                let data_type = create_decimal_type(scale.max(INEXACT_SCALE));
+                IDENTITY.call([cast(column, data_type.clone())], &data_type)?
+            }
+            _ if field.metadata().is_empty() || field.extension_type_name().is_some() => {
+                return Ok(column);
+            }
+            _ => IDENTITY.call([column], field.data_type())?,
+        };
         Ok(copy.alias_qualified(qualifier.cloned(), field.name()))
     });
     let columns: Vec<_> = columns.collect::<Result<_>>()?;

@@ -237,6 +237,7 @@ fn normalize_expr(expr: Expr) -> Result<Expr> {
         }
         Expr::UnaryOp { op: UnaryOperator::Minus, expr } => create_call(markers::NEGATE, [*expr]),
         Expr::Between { .. }
+        | Expr::Cast { kind: CastKind::TryCast, .. }
         | Expr::Case { .. }
         | Expr::InList { .. }
         | Expr::InSubquery { .. }
@@ -387,6 +388,8 @@ fn normalize_function(mut function: Function) -> Result<Expr> {
         parts.remove(0);
         function.name.0.remove(0);
     }
+    // DataFusion renames such an aggregate when it answers it from statistics.
+    function.filter.take_if(|condition| **condition == Expr::value(Value::Boolean(true)));
     if let Some(WindowType::WindowSpec(window)) = &mut function.over {
         restore_frame_offsets(window);
     }
@@ -409,7 +412,9 @@ fn normalize_function(mut function: Function) -> Result<Expr> {
             let name = Ident::new(if name == "bool_and" { "min" } else { "max" }).into();
             normalize_function(Function { name, ..function })
         }
-        "approx_distinct" => Ok(aggregates::normalize_approximate_distinct(function)),
+        "approx_distinct" => {
+            Ok(create_call(markers::BIND, [aggregates::normalize_approximate_distinct(function)]))
+        }
         "count_if" => aggregates::normalize_count_if(function),
         "approx_percentile" => aggregates::normalize_approximate_percentile(function),
         "max_by" => aggregates::normalize_extremum(function, OrderBySort::Desc),

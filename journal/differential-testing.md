@@ -1,0 +1,88 @@
+# Differential testing
+
+## Problem
+
+The executor's tests compare a split plan with DataFusion's unsplit one, and the SQL tests hold
+cases that someone thought of. Neither can find a query that the front end or DataFusion's optimiser
+gets wrong unexpectedly, and neither ran on a real cluster.
+
+## Design
+
+| Question | Choice | Why |
+|---|---|---|
+| Reference for generated queries | DuckDB, with integer division and PostgreSQL's NULL order | It runs in the client process and shares no code with Shoal. |
+| Rounding errors | Generate only exact values: floats are multiples of 0.25, and an inner `avg` is floored | A tolerance works only for the last operator. An inexact value that is then grouped, joined on or sorted changes which rows exist. |
+| Ties | A `LIMIT` sorts by all columns, and a select has at most one window that counts rows | Each query has one answer, so the comparison needs no knowledge of the query. |
+| Minimising | Record the random decisions as a tree, edit it and generate again | Every edit gives a valid, typed query. Most failures came down to one line without manual work. |
+| Forcing rare paths | Process-wide switches, like fail points | An option passed through five crates for each switch would have been more code than the switches. |
+| Killing the driver | A node that never saves a result accepts 32 queries and is killed | Queries take milliseconds, so a kill by the clock would almost always come too late. |
+| Running sqllogictest files | A runner in Python, over the PostgreSQL protocol | The earlier one in Rust ran in one process and expected Arrow's text, so neither a cluster nor PostgreSQL could run its files. |
+
+The first version had two false alarms of its own: DuckDB rounds when it unifies `DECIMAL(38, 1)` with
+a larger scale, so all generated decimals now have scale 2. DuckDB was also simply wrong, in 2 of
+50,000 queries: it returned no rows for `WHERE EXISTS (SELECT 1 FROM a RIGHT JOIN b ON a.k = b.k AND
+a.flag)` with eight rows in `b`. One of its optimisers is now off. A disagreement still has to be read.
+
+## Wrong answers that generated queries found
+
+All were in DataFusion, and all are independent of splitting.
+
+| Query | Cause |
+|---|---|
+| `EXISTS (… a JOIN b … WHERE t.x = a.id AND t.x = b.id)` | Decorrelation finds inner columns by unqualified name, and compared `a.id` twice |
+| `SELECT * FROM (SELECT 2 AS c, count(*) FROM t) s WHERE c = 1` returned a row | A condition without columns was pushed below the aggregate |
+| `sum(float)` over a moving frame stayed NaN | Rows leave the frame by subtraction |
+| `ORDER BY`, `PARTITION BY`, `nullif`, `CASE` and `count(DISTINCT)` separated `-0.0` from `0.0` | They compare bit patterns |
+| `max(x) OVER (ORDER BY x DESC) … ORDER BY 1 LIMIT 5` returned NULLs | A running maximum is assumed to be sorted, although it may start with NULL |
+| `SELECT rank() OVER (…), k … GROUP BY k ORDER BY 1, 2` left ties unsorted | A projection doesn't update the indexes of unique keys, so the rank was taken for one |
+| A projection above a filtered self-join failed with a type error | It was moved below a filter that had a projection of its own, and read other columns. With equal names and types it would have been silent. |
+
+The unsorted ties come from an ordinary dashboard query, and appeared once in 50,000. A barrier during optimisation
+cannot fix it, because a running sort makes the same decision, and no operator that can be serialised
+drops the keys. So the sort's first key is wrapped in a function that matches no existing order.
+
+The first fix for decorrelation gave each occurrence of a column its own name. The optimiser could
+then no longer factor the common term out of an `OR`, and TPC-DS query 41 was refused.
+
+Refusals were far more common than wrong answers: 536 against 6 in the first 8,000 queries. Half came
+from the Parquet field IDs in a table's Arrow schema, which made every recursive CTE over a table
+fail. The SQL tests had missed it because they read `VALUES`. Most of the later ones were subqueries
+over an uncorrelated aggregate, which the decorrelation rules now don't see.
+
+A wrong step: materialising every shared CTE, as PostgreSQL does, gave right answers and put the joins
+of 13 TPC-DS queries into a single task, because the planner gathered a materialised CTE. Only the
+list of single-task operators showed it. Its rows now stay divided.
+
+## Defects put back
+
+Each defect was put back behind an environment variable in one build, and the tests were run with it.
+[table-correctness.md](table-correctness.md) has those of tables, and `cargo xtask plant-bugs` those
+of the protocol: a lost output, mixed attempts, and a takeover that plans again.
+
+| Defect | A test that failed |
+|---|---|
+| Integers wrap; a cast truncates | `numbers.slt` |
+| Sums wrap; DataFusion's `percentile_cont` | `aggregates.slt` |
+| The session's zone is ignored | `time_zones.slt` |
+| DataFusion's `to_char` and `extract` | `timestamps.slt` |
+| DataFusion's `= ANY`; `EXCEPT ALL` ignores counts | `predicates.slt` |
+| The preserved side of a join is broadcast | `distribution.slt` |
+| A task gets a part of a join's build side | `distribution.slt` |
+| `NOT IN` is shuffled; `-0.0` has its own hash | `distribution.slt`, only with `tiny-tasks` and `shuffle-joins` |
+| Scalar subqueries use shared state; every stage counts as deterministic | `distribution.slt` |
+| Every task of a union runs its constant branch | The executor's `equivalence::set_operations_and_ctes` |
+| `ORDER BY … LIMIT` is applied in each task only | The executor's `equivalence::ordered_results` |
+
+Five safeguards could be removed without any answer changing. Their queries are in `distribution.slt`,
+and the explanations below come from reading the code.
+
+| Safeguard | Why it is redundant today |
+|---|---|
+| Work stealing between scan partitions is off | Shoal's scan is not DataFusion's. |
+| Dynamic filters are off | Shoal's scan doesn't accept them. |
+| No limit is put inside an aggregate | The planner handles such an aggregate itself. |
+| Only inner and right joins share a hash table | The planner never broadcasts a preserved side. |
+| A series always yields a column | Not established. |
+
+Window `FILTER` and `IGNORE NULLS` have tests, but their defect is in older versions of DataFusion and
+was not put back.
