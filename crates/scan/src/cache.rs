@@ -20,6 +20,8 @@ use crate::{Constant, Split};
 /// A shard admits no entry larger than itself, so shards stay larger than a large column chunk.
 const MIN_SHARD_BYTES: u64 = 128 << 20;
 const MAX_SHARD_COUNT: u64 = 16;
+/// Enough for a million distinct strings, the size of many writers' row groups.
+const MAX_COLUMN_BYTES: u64 = 96 << 20;
 /// Sizes the history of evicted keys.
 const TYPICAL_ENTRY_BYTES: u64 = 32 << 10;
 /// The memory that an entry takes in addition to its contents.
@@ -148,6 +150,11 @@ impl ScanCache {
 
     pub(crate) fn get_column(&self, key: ColumnKey) -> Option<CachedVectors> {
         self.entries.get(&Key::Column(key)).map(Entry::into_vectors)
+    }
+
+    /// A larger column is not retained while it is decoded, which bounds a scan's memory.
+    pub(crate) fn get_max_column_bytes(&self) -> usize {
+        MAX_COLUMN_BYTES.min(self.entries.capacity() / 8) as usize
     }
 
     /// Returns whether the cache admitted the column.

@@ -20,8 +20,6 @@ use crate::{ScanContext, ScanSpec, Segment, Split};
 const MAX_SEGMENT_ROW_COUNT: u64 = 32 << 10;
 /// A row group of wide rows has smaller segments, of about this size before compression.
 const MAX_SEGMENT_BYTES: u64 = 16 << 20;
-/// A column is retained while it is decoded only up to this size, which bounds a scan's memory.
-const MAX_CACHED_COLUMN_BYTES: usize = 32 << 20;
 
 /// Reads one row group.
 pub(crate) struct RowGroupDecoder {
@@ -149,7 +147,7 @@ impl RowGroupDecoder {
         let vector = Vector::from_array(&array);
 
         *memory_bytes += vector.get_memory_bytes();
-        if *memory_bytes > MAX_CACHED_COLUMN_BYTES {
+        if *memory_bytes > context.cache.get_max_column_bytes() {
             vectors.clear();
             return Ok(vector);
         }

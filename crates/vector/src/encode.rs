@@ -22,15 +22,18 @@ const RECENT_VIEW_COUNT: usize = 512;
 impl Vector {
     /// Encodes `array` in its most compact form.
     pub fn from_array(array: &ArrayRef) -> Self {
-        let max_string_count = (array.len() / MIN_STRING_REPETITIONS).max(SMALL_DICTIONARY_LENGTH);
-        encode_array(array, max_string_count)
+        // It gives up early on strings that rarely repeat.
+        let get_max_string_count = |row_count: usize| {
+            SMALL_DICTIONARY_LENGTH + (array.len() / MIN_STRING_REPETITIONS).min(row_count * 3 / 4)
+        };
+        encode_array(array, get_max_string_count)
             .map_or_else(|| Self::Plain(array.clone()), Self::Coded)
     }
 
     /// Returns this vector with a dictionary if it holds strings, however distinct they are.
     pub fn encode_strings(self) -> Self {
         match &self {
-            Self::Plain(array) => encode_array(array, usize::MAX).map_or(self, Self::Coded),
+            Self::Plain(array) => encode_array(array, |_| usize::MAX).map_or(self, Self::Coded),
             Self::Coded(_) => self,
         }
     }
@@ -47,7 +50,11 @@ impl CodedVector {
     }
 }
 
-fn encode_array(array: &ArrayRef, max_string_count: usize) -> Option<CodedVector> {
+/// `get_max_string_count` returns how many distinct strings some number of first rows may have.
+fn encode_array(
+    array: &ArrayRef,
+    get_max_string_count: impl Fn(usize) -> usize,
+) -> Option<CodedVector> {
     let nulls = array.nulls().filter(|nulls| nulls.null_count() > 0);
     let validity = nulls.map(|nulls| unpack_mask(nulls.inner()));
     let validity = validity.as_deref();
@@ -55,7 +62,7 @@ fn encode_array(array: &ArrayRef, max_string_count: usize) -> Option<CodedVector
         DataType::Float64 => encode_floats(array.as_primitive(), validity),
         DataType::Utf8 | DataType::Utf8View => {
             let strings = cast(array, &DataType::Utf8View).ok()?;
-            encode_strings(strings.as_string_view(), validity, max_string_count)?
+            encode_strings(strings.as_string_view(), validity, get_max_string_count)?
         }
         data_type => {
             let (data, length) = (array.to_data(), array.len());
@@ -125,7 +132,7 @@ fn encode_floats(array: &Float64Array, validity: Option<&[bool]>) -> Encoding {
 fn encode_strings(
     array: &StringViewArray,
     validity: Option<&[bool]>,
-    max_string_count: usize,
+    get_max_string_count: impl Fn(usize) -> usize,
 ) -> Option<Encoding> {
     // Strings are numbered from 1 in order of appearance.
 
@@ -142,7 +149,7 @@ fn encode_strings(
         if recent.0 != view {
             let (string, new_number) = (array.value(row_index), by_contents.len() as u32 + 1);
             *recent = (view, *by_contents.entry(string).or_insert(new_number));
-            if by_contents.len() > max_string_count {
+            if by_contents.len() > get_max_string_count(row_index) {
                 return None;
             }
         }

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use arrow::array::{BinaryViewArray, RecordBatch};
+use arrow::array::{BinaryViewArray, RecordBatch, StringViewArray};
 use futures::FutureExt;
 use futures::executor::block_on;
 use futures::future::try_join_all;
@@ -202,4 +202,16 @@ fn reads_the_disk_cache_after_a_restart_unless_it_is_damaged() {
         }
     }
     assert!(count_requests() > 0);
+}
+
+#[test]
+fn caches_a_million_distinct_strings() {
+    let fixture = Fixture::with_cache_bytes(1 << 30);
+    let strings = (0..1 << 20).map(|index| format!("tracking number {index}"));
+    let batch = create_batch(vec![Arc::new(StringViewArray::from_iter_values(strings))]);
+    let (spec, splits) = (ScanSpec::new("test", batch.schema()), [fixture.write_file(&batch)]);
+    for _ in 0..2 {
+        assert_eq!(fixture.read_splits(&spec, &splits).unwrap().num_rows(), 1 << 20);
+    }
+    assert_eq!(fixture.get_counter("cache_misses_total{entry=\"column\"}"), 1);
 }
