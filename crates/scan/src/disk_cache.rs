@@ -4,6 +4,7 @@
 //! entry that cannot be read is a miss, and one that cannot be written is dropped.
 
 use std::fs::{self, File};
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -21,13 +22,17 @@ use crate::cache::FileKey;
 const BLOCK_BYTES: u64 = 32 << 20;
 /// Eviction needs spare blocks.
 const MIN_BLOCK_COUNT: u64 = 4;
+/// Nothing is inserted while the disk has less free space, which exceeds all queued writes. The
+/// flusher of foyer 0.22 panics if one write fails while another of its batch is in flight.
+const MIN_FREE_BYTES: u64 = 2 * BLOCK_BYTES;
 
 type OpenError = Box<dyn std::error::Error + Send + Sync>;
 
 /// A cache in a directory that one process uses at a time.
 pub struct DiskCache {
     entries: HybridCache<u128, Bytes>,
-    _lock: File,
+    locked_directory: File,
+    min_free_bytes: u64,
 }
 
 /// A part of a Parquet file.
@@ -41,9 +46,11 @@ impl DiskCache {
     /// disk's free space to others.
     pub async fn open(directory: &Path, limit_bytes: u64) -> Result<Self, OpenError> {
         fs::create_dir_all(directory)?;
-        let lock = File::open(directory)?;
-        lock.try_lock()?;
-        let capacity_bytes = limit_bytes.min(measure_usable_bytes(directory)? / 2);
+        let locked_directory = File::open(directory)?;
+        locked_directory.try_lock()?;
+        check_writable(directory)?;
+        let usable_bytes = measure_free_bytes(&locked_directory)? + measure_file_bytes(directory)?;
+        let capacity_bytes = limit_bytes.min(usable_bytes / 2);
         if capacity_bytes < MIN_BLOCK_COUNT * BLOCK_BYTES {
             return Err(format!("only {capacity_bytes} bytes may be used").into());
         }
@@ -58,7 +65,11 @@ impl DiskCache {
                 BlockEngineConfig::new(device).with_block_size(BLOCK_BYTES as usize),
             )
             .with_recover_mode(RecoverMode::Quiet);
-        Ok(Self { entries: entries.build().await?, _lock: lock })
+        Ok(Self {
+            entries: entries.build().await?,
+            locked_directory,
+            min_free_bytes: MIN_FREE_BYTES,
+        })
     }
 
     /// Waits until the entries that were inserted are on disk.
@@ -75,7 +86,9 @@ impl DiskCache {
     }
 
     pub(crate) fn insert_part(&self, file: FileKey, part: &FilePart, contents: Bytes) {
-        self.entries.insert(compute_key(file, part), contents);
+        if measure_free_bytes(&self.locked_directory).unwrap_or(0) >= self.min_free_bytes {
+            self.entries.insert(compute_key(file, part), contents);
+        }
     }
 }
 
@@ -91,12 +104,37 @@ fn compute_key(file: FileKey, part: &FilePart) -> u128 {
     )
 }
 
-/// Returns the free space of the disk, plus what the files in `directory` occupy.
-fn measure_usable_bytes(directory: &Path) -> Result<u64, OpenError> {
-    let statistics = nix::sys::statvfs::statvfs(directory)?;
-    let mut usable_bytes = statistics.blocks_available() as u64 * statistics.fragment_size() as u64;
-    for entry in fs::read_dir(directory)? {
-        usable_bytes += entry?.metadata()?.blocks() * 512;
+/// Opening the files of an earlier process writes nothing, so it would not notice a full quota.
+fn check_writable(directory: &Path) -> io::Result<()> {
+    let path = directory.join("probe");
+    fs::write(&path, [0]).and(fs::remove_file(&path))
+}
+
+fn measure_free_bytes(directory: &File) -> io::Result<u64> {
+    let statistics = nix::sys::statvfs::fstatvfs(directory)?;
+    Ok(statistics.blocks_available() as u64 * statistics.fragment_size() as u64)
+}
+
+/// Returns the space that the files in `directory` occupy.
+fn measure_file_bytes(directory: &Path) -> io::Result<u64> {
+    fs::read_dir(directory)?.map(|entry| Ok(entry?.metadata()?.blocks() * 512)).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn inserts_only_while_the_disk_has_free_space() {
+        let directory = tempfile::tempdir().unwrap();
+        let limit_bytes = MIN_BLOCK_COUNT * BLOCK_BYTES;
+        let mut cache = DiskCache::open(directory.path(), limit_bytes).await.unwrap();
+        let contents = Bytes::from_static(b"footer");
+        for (min_free_bytes, expected) in [(u64::MAX, None), (0, Some(contents.clone()))] {
+            cache.min_free_bytes = min_free_bytes;
+            cache.insert_part(FileKey(1), &FilePart::Footer, contents.clone());
+            cache.flush().await;
+            assert_eq!(cache.read_part(FileKey(1), &FilePart::Footer).await, expected);
+        }
     }
-    Ok(usable_bytes)
 }
