@@ -5,9 +5,12 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use shoal_planner::{SkewHandling, SplitOptions, plan_stages};
+use shoal_core::{InputMode, QueryGraph, StageInput};
+use shoal_planner::{SkewHandling, SplitOptions, plan_stages, split_plan};
 
-use crate::harness::{Cluster, list_strategies};
+use crate::harness::{
+    Cluster, QUERY_ID, StageOutputs, create_assignment, list_strategies, run_attempt,
+};
 use crate::tables::Tables;
 
 const ROW_COUNT: i64 = 24_000;
@@ -127,6 +130,64 @@ async fn uniform_keys_are_not_hot() {
         from facts a join facts b on a.id = b.v)";
     cluster.check_strategies(&tables, sql, false, &[create_options(SkewHandling::Adaptive)]).await;
     assert_eq!(count_hot_keys(&cluster), 0);
+}
+
+/// Replaces the outputs of the stage at `index` by those of other batches.
+async fn rerun_stage(
+    cluster: &mut Cluster,
+    graph: &QueryGraph,
+    outputs: &mut StageOutputs,
+    index: usize,
+) {
+    assert!(graph.stages[index].is_deterministic);
+    for (location, _) in &outputs[index] {
+        cluster.executors[location.holder.0 as usize].remove_output(QUERY_ID, location.attempt_id);
+    }
+    let mut earlier = outputs[..index].to_vec();
+    cluster.run_next_stage(graph, &mut earlier).await.unwrap();
+    outputs[index] = earlier.remove(index);
+}
+
+/// The scheduler may then recompute a lost output without restarting the stage that reads it.
+#[tokio::test]
+async fn consumers_may_mix_runs_of_the_routed_stages() {
+    let (tables, mut cluster) = (create_tables(), Cluster::start());
+    for sql in [
+        "select a.id, b.v from facts a full join facts b on a.one = b.id",
+        "select a.id, b.v from facts a left join facts b on a.missing = b.id",
+        "select id, lag(v) over w, sum(v) over w from facts window w as (partition by three order by id)",
+    ] {
+        let query = tables.plan_query(sql).await;
+        let graph =
+            split_plan(query.plan, &query.schema, &create_options(SkewHandling::Adaptive)).unwrap();
+        let mut expected = cluster.run_graph(&graph).await.unwrap();
+        let is_routed = |input: &StageInput| {
+            graph.stages[input.stage as usize].is_deterministic
+                && input.mode == InputMode::Partitioned
+        };
+        let consumer = graph
+            .stages
+            .iter()
+            .position(|stage| stage.tasks.get_count() > 1 && stage.inputs.iter().any(is_routed))
+            .unwrap();
+        let mut outputs = StageOutputs::new();
+        while outputs.len() < consumer {
+            cluster.run_next_stage(&graph, &mut outputs).await.unwrap();
+        }
+        let mut finished = Vec::new();
+        for tasks in [0..8, 8..graph.stages[consumer].tasks.get_count()] {
+            let assignment = create_assignment(&graph, &outputs, tasks.collect());
+            finished.push(run_attempt(&cluster.executors, 0, assignment, false).await.unwrap());
+            for input in &graph.stages[consumer].inputs {
+                rerun_stage(&mut cluster, &graph, &mut outputs, input.stage as usize).await;
+            }
+        }
+        outputs.push(finished);
+        let mut actual = cluster.finish_graph(&graph, outputs).await.unwrap();
+        expected.sort();
+        actual.sort();
+        assert!(actual == expected, "{sql}");
+    }
 }
 
 #[tokio::test]

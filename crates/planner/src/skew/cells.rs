@@ -112,9 +112,10 @@ impl ChooseCells {
         rows.sort_unstable_by_key(get_key);
         let mut groups =
             rows.chunk_by_mut(|left, right| get_key(left) == get_key(right)).collect_vec();
-        groups
-            .iter_mut()
-            .for_each(|rows| rows.sort_unstable_by_key(|row| values.row(row.index as usize)));
+        // A total order, so that the cells do not depend on the order in which samples arrive.
+        let get_rank =
+            |row: &SampleRow| (values.row(row.index as usize), row.side, row.weight.to_bits());
+        groups.iter_mut().for_each(|rows| rows.sort_unstable_by_key(get_rank));
         let candidates = groups.iter().map(|rows| self.assess_key(rows)).collect_vec();
         let total_work: f64 = candidates.iter().map(|key| key.work).sum();
         let cell_work = total_work / f64::from(self.bucket_count) * CELL_SHARE;

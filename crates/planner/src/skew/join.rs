@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::router::{HotRow, Peers, Router, Routes};
 use super::transform::{Columns, Transform};
+use crate::hash::select_bucket;
 
 /// The bits of a tag that hold the index of the cell in its key. The others hold the key's index + 1.
 const CELL_BIT_COUNT: u32 = 16;
@@ -52,9 +53,10 @@ impl JoinRouter {
     fn spread_nulls(&mut self, batch: &RecordBatch, buckets: &mut [u32]) {
         let keys = self.router.layout.keys.iter().map(|&key| batch.column(key).logical_nulls());
         let valid = keys.fold(None, |all, key| NullBuffer::union(all.as_ref(), key.as_ref()));
-        for row in valid.map(|valid| !valid.inner()).iter().flat_map(|nulls| nulls.set_indices()) {
-            buckets[row] =
-                self.router.rotate_among(self.router.layout.bucket_count as usize) as u32;
+        let Some(valid) = valid.filter(|valid| valid.null_count() > 0) else { return };
+        let numbers = self.router.draw_numbers(batch);
+        for row in (!valid.inner()).set_indices() {
+            buckets[row] = select_bucket(numbers[row], self.router.layout.bucket_count);
         }
     }
 }

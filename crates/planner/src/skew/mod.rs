@@ -7,8 +7,8 @@
 //! ```
 //!
 //! A *cell* is a part of one hot key, with a bucket of its own. Other keys go to the bucket of their
-//! hash. The stage that chooses the cells is nondeterministic, so its attempt enters the fingerprint
-//! of all that is routed by them. A bad sample costs balance and never rows.
+//! hash. The sample is nondeterministic, so its attempts enter the fingerprint of the cells and of
+//! all that is routed by them. A bad sample costs balance and never rows.
 //!
 //! The operators name their inputs by column index. `split` adds the projections around them.
 
@@ -78,6 +78,9 @@ pub(crate) struct Layout {
     pub(crate) keys: Vec<usize>,
     /// The order in which a hot key is divided into ranges.
     pub(crate) order: Vec<SortColumn>,
+    /// The columns whose hash selects among the buckets that a row may go to. Without any, a counter
+    /// does, and a rerun puts rows in other buckets.
+    pub(crate) spread: Vec<usize>,
     pub(crate) bucket_count: u32,
 }
 
@@ -142,9 +145,18 @@ fn select_columns(batch: &RecordBatch, columns: &[usize]) -> Vec<ArrayRef> {
 }
 
 impl SkewOperator {
-    /// The others depend on the order of their input, or on which tasks share a batch.
+    /// Returns whether a consumer computes the same from any run of the operator. Boundary rows,
+    /// duplicates and the rows that a filter fails to drop depend on batching, and change no result.
     pub(crate) fn is_deterministic(&self) -> bool {
-        matches!(self, Self::DropReplicas)
+        match self {
+            Self::ChooseCells(_) | Self::DropReplicas | Self::TopPerKey(..) => true,
+            Self::RouteSort(layout) | Self::RouteJoin(layout, _) => !layout.spread.is_empty(),
+            Self::RouteWindow(layout, _) => !layout.spread.is_empty() || !layout.order.is_empty(),
+            Self::Sample
+            | Self::FinishWindow(_)
+            | Self::RoutePercentiles(_)
+            | Self::SelectPercentiles(_) => false,
+        }
     }
 }
 

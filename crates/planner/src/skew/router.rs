@@ -27,8 +27,8 @@ pub(super) struct Router {
     order_encoder: KeyEncoder,
     lower_bounds: Rows,
     counters: Arc<HotKeyCounters>,
-    /// Counts the rows that may go to any of several cells.
-    rotation: usize,
+    /// The rows that [`Self::draw_numbers`] has seen.
+    drawn_count: u64,
 }
 
 pub(super) struct HotKey {
@@ -94,7 +94,7 @@ impl Router {
             lower_bounds: order_encoder.encode_batch(cells)?,
             order_encoder,
             counters,
-            rotation: 0,
+            drawn_count: 0,
         })
     }
 
@@ -111,8 +111,10 @@ impl Router {
             self.counters.row_count.fetch_add(hot_rows.len() as u64, Relaxed);
         }
         if self.layout.order.is_empty() {
+            let numbers = self.draw_numbers(batch);
             for hot in &mut hot_rows {
-                hot.cell += self.rotate_among(self.hot_keys[hot.key_index].cells.len());
+                let count = self.hot_keys[hot.key_index].cells.len() as u32;
+                hot.cell += select_bucket(numbers[hot.row as usize], count) as usize;
             }
         } else {
             self.find_ranges(batch, &mut hot_rows, peers)?;
@@ -132,6 +134,7 @@ impl Router {
         let rows = hot_rows.iter().map(|hot| hot.row).collect();
         let values = Columns::take_rows(&order.collect_vec(), rows)?;
         let values = self.order_encoder.encode_columns(&values.arrays, values.row_count)?;
+        let mut numbers = None;
         for (hot, value) in hot_rows.iter_mut().zip(&values) {
             let Range { start, end } = self.hot_keys[hot.key_index].cells;
             // The first cell has no lower bound.
@@ -141,16 +144,22 @@ impl Router {
             if peers == Peers::MaySeparate && last > start && self.lower_bounds.row(last) == value {
                 let first =
                     search_range(start + 1..last, |cell| self.lower_bounds.row(cell) < value) - 1;
-                hot.cell = first + self.rotate_among(last + 1 - first);
+                let number =
+                    numbers.get_or_insert_with(|| self.draw_numbers(batch))[hot.row as usize];
+                hot.cell = first + select_bucket(number, (last + 1 - first) as u32) as usize;
             }
         }
         Ok(())
     }
 
-    /// Returns a pseudorandom number below `count`.
-    pub(super) fn rotate_among(&mut self, count: usize) -> usize {
-        self.rotation += 1;
-        select_bucket(self.rotation as u64, count as u32) as usize
+    /// Returns, for each row, the number from which [`select_bucket`] chooses among equal options.
+    pub(super) fn draw_numbers(&mut self, batch: &RecordBatch) -> Vec<u64> {
+        if !self.layout.spread.is_empty() {
+            return hash_rows(&select_columns(batch, &self.layout.spread), batch.num_rows());
+        }
+        let first = self.drawn_count;
+        self.drawn_count += batch.num_rows() as u64;
+        (first..self.drawn_count).collect()
     }
 
     /// Returns the rows of hot keys, each with the first cell of its key.

@@ -27,8 +27,8 @@ impl ComputedColumns {
         Self { input: Arc::clone(input), expressions: list_columns(&input.schema()) }
     }
 
-    pub(super) fn get_input_count(&self) -> usize {
-        self.input.schema().fields().len()
+    pub(super) fn get_input(&self) -> &PlanRef {
+        &self.input
     }
 
     /// Returns the index of the column that has the value of `expression`.
@@ -45,7 +45,7 @@ impl ComputedColumns {
     }
 
     pub(super) fn into_plan(self) -> Result<PlanRef> {
-        if self.expressions.len() == self.get_input_count() {
+        if self.expressions.len() == self.input.schema().fields().len() {
             return Ok(self.input);
         }
         project_expressions(self.input, self.expressions)

@@ -3,17 +3,18 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use datafusion::common::Result;
+use datafusion::common::{HashSet, Result};
+use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr::{PhysicalExprRef, PhysicalSortExpr};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use itertools::Itertools;
 use shoal_core::{InputMode, StageInput};
 use shoal_scan::TableScanExec;
 
-use super::columns::{ComputedColumns, select_columns};
+use super::columns::{ComputedColumns, list_columns, list_output_expressions, select_columns};
 use super::distribution::Distribution;
 use super::{Splitter, Subplan};
-use crate::analysis::list_scans;
+use crate::analysis::{list_operators, list_scans};
 use crate::estimates::estimate_typical_bytes;
 use crate::operators::{ExchangeExec, OperatorExec};
 use crate::skew::{
@@ -52,8 +53,10 @@ impl Splitter<'_> {
         keys: &[PhysicalExprRef],
         order: &[PhysicalSortExpr],
     ) -> Layout {
+        let routed_by = keys.iter().chain(order.iter().map(|key| &key.expr));
         Layout {
-            column_count: columns.get_input_count(),
+            column_count: columns.get_input().schema().fields().len(),
+            spread: list_independent_columns(columns.get_input(), routed_by),
             keys: keys.iter().map(|key| columns.add_column(key)).collect(),
             order: columns.add_sort_columns(order),
             bucket_count: self.bucket_count,
@@ -184,6 +187,29 @@ pub(super) fn can_route(
     };
     keys.iter().all(|key| has_type(key, |kind| !kind.is_floating()))
         && order.iter().all(|key| has_type(&key.expr, |_| true))
+}
+
+/// Returns the columns of `input` that are likely to vary among rows with equal `keys`. Text is often
+/// one of a few categories, and the columns that a join adds often depend on its key.
+fn list_independent_columns<'a>(
+    input: &PlanRef,
+    keys: impl Iterator<Item = &'a PhysicalExprRef>,
+) -> Vec<usize> {
+    if list_operators(input).any(|plan| plan.children().len() > 1 || plan.is::<ExchangeExec>()) {
+        return Vec::new();
+    }
+    let schema = input.schema();
+    // A key may be a cast of another column.
+    let sources = list_output_expressions(input).unwrap_or_else(|| list_columns(&schema));
+    let key_sources: HashSet<_> = keys
+        .flat_map(collect_columns)
+        .flat_map(|key| collect_columns(&sources[key.index()]))
+        .collect();
+    let is_independent = |&column: &usize| {
+        schema.field(column).data_type().is_primitive()
+            && !collect_columns(&sources[column]).is_subset(&key_sources)
+    };
+    (0..sources.len()).filter(is_independent).collect()
 }
 
 /// Returns `scan` with evenly spaced splits.
