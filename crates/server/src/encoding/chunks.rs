@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use arrow::array::timezone::Tz;
 use bytes::{Bytes, BytesMut};
+use futures::future::{self, BoxFuture};
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use shoal_core::{Error, Result};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
@@ -62,11 +63,12 @@ pub(crate) fn encode_rows(
     chunks.buffered(READ_AHEAD_CHUNK_COUNT).boxed()
 }
 
-async fn encode_chunk(
+/// Starts at once: `buffered` does not poll a new future while it has older results to return.
+fn encode_chunk(
     columns: Arc<[ColumnEncoder]>,
     rows: Range<usize>,
     write_row: RowWriter,
-) -> Result<RowChunk> {
+) -> BoxFuture<'static, Result<RowChunk>> {
     let (row_count, value_count) = (rows.len(), rows.len() * columns.len());
     let encode = move || {
         let mut output = BytesMut::with_capacity(value_count * BYTES_PER_VALUE);
@@ -74,12 +76,13 @@ async fn encode_chunk(
         RowChunk { bytes: output.freeze(), row_count }
     };
     if value_count < MIN_PARALLEL_VALUE_COUNT {
-        return Ok(encode());
+        return future::ok(encode()).boxed();
     }
     // A task of its own returns the permit even if the client has stopped reading.
     let task = AbortOnDropHandle::new(tokio::spawn(async {
         let _permit = THREAD_PERMITS.acquire().await;
         tokio::task::spawn_blocking(encode).await
     }));
-    task.await.flatten().map_err(|error| Error::internal(format!("cannot encode rows: {error}")))
+    let convert_error = |error| Error::internal(format!("cannot encode rows: {error}"));
+    task.map(move |outcome| outcome.flatten().map_err(convert_error)).boxed()
 }
