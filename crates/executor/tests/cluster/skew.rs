@@ -191,6 +191,18 @@ async fn consumers_may_mix_runs_of_the_routed_stages() {
 }
 
 #[tokio::test]
+async fn groups_above_a_filtered_window_are_aggregated_before_they_move() {
+    let sql = "select one, count(*) from (select one, v, lag(v) over (partition by one order by id) p \
+        from facts where v % 2 = 0) where v > p and p % 3 = 0 group by one order by 2 desc limit 5";
+    let options = SplitOptions { min_sampled_bytes: 400_000, ..SplitOptions::default() };
+    let stages =
+        plan_stages(create_tables().plan_query(sql).await.plan, &options).unwrap().to_string();
+    let window_stage =
+        stages.split("Stage ").find(|stage| stage.contains("WindowAggExec")).unwrap();
+    assert!(window_stage.contains("AggregateExec: mode=Partial"), "{stages}");
+}
+
+#[tokio::test]
 async fn only_large_inputs_are_sampled() {
     let options = SplitOptions { min_sampled_bytes: 100_000, ..SplitOptions::default() };
     let tables = create_tables();

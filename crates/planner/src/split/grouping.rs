@@ -16,6 +16,7 @@ use super::exchange::restore_order;
 use super::window::{DivisibleWindow, list_window_functions};
 use super::{Splitter, Subplan};
 use crate::PlanRef;
+use crate::estimates::estimate_scanned_bytes;
 use crate::ordering::{
     has_order, reads_rows_in_order, rebuild_plan, requires_child_order, strip_sort,
 };
@@ -33,7 +34,11 @@ impl Splitter<'_> {
         let handles_skew = *aggregate.mode() == AggregateMode::Single
             && self.should_handle_skew(aggregate.input());
         if requires_child_order(plan, 0, is_ordered) {
-            return if handles_skew && can_ignore_input_order(plan, aggregate, is_ordered) {
+            // Not the estimated input: filters above a window make that far too small.
+            let is_large = estimate_scanned_bytes(plan) >= self.options.min_sampled_bytes;
+            return if (handles_skew || is_large)
+                && can_ignore_input_order(plan, aggregate, is_ordered)
+            {
                 self.split_unordered_aggregate(plan, aggregate, is_ordered)
             } else {
                 self.split_ordered_groups(plan, keys, is_ordered)
@@ -181,7 +186,8 @@ pub(super) fn has_whole_groups(input: &Subplan, keys: &[PhysicalExprRef]) -> boo
 }
 
 fn can_ignore_input_order(plan: &PlanRef, aggregate: &AggregateExec, is_ordered: bool) -> bool {
-    aggregate.aggr_expr().iter().all(|function| function.order_bys().is_empty())
+    *aggregate.mode() == AggregateMode::Single
+        && aggregate.aggr_expr().iter().all(|function| function.order_bys().is_empty())
         && !reads_rows_in_order(plan)
         && (!is_ordered || plan.output_ordering().is_some())
 }
