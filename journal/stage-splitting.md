@@ -73,5 +73,5 @@ A longer run of 1,200 random queries gave no wrong rows. DataFusion's own planne
 
 ## Not done
 
-Hot keys and NULL join keys go to one bucket. A sort without a limit runs in one task. Stored outputs
-and hash joins do not spill. Join strategies use estimates and are not revised at run time.
+Join strategies use estimates and are not revised at run time. [skew.md](skew.md) covers hot keys and
+sorts, and [memory.md](memory.md) spilling.
