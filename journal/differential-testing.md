@@ -19,9 +19,9 @@ gets wrong unexpectedly, and neither ran on a real cluster.
 | Running sqllogictest files | A runner in Python, over the PostgreSQL protocol | The earlier one in Rust ran in one process and expected Arrow's text, so neither a cluster nor PostgreSQL could run its files. |
 
 The first version had two false alarms of its own: DuckDB rounds when it unifies `DECIMAL(38, 1)` with
-a larger scale, so all generated decimals now have scale 2. DuckDB was also simply wrong, in 2 of
-50,000 queries: it returned no rows for `WHERE EXISTS (SELECT 1 FROM a RIGHT JOIN b ON a.k = b.k AND
-a.flag)` with eight rows in `b`. One of its optimisers is now off. A disagreement still has to be read.
+a larger scale, so all generated decimals now have scale 2. DuckDB was also simply wrong, in 3 of
+about 85,000 queries: it returned no rows for `WHERE EXISTS (SELECT 1 FROM a RIGHT JOIN b ON a.k = b.k AND
+a.flag)` with eight rows in `b`. Its statistics propagation is now off. A disagreement still has to be read.
 
 ## Wrong answers that generated queries found
 
@@ -52,6 +52,20 @@ over an uncorrelated aggregate, which the decorrelation rules now don't see.
 A wrong step: materialising every shared CTE, as PostgreSQL does, gave right answers and put the joins
 of 13 TPC-DS queries into a single task, because the planner gathered a materialised CTE. Only the
 list of single-task operators showed it. Its rows now stay divided.
+
+## What still fails
+
+The last run, of seed 3, had no wrong answer from Shoal, and these errors in its first 40,000 queries:
+
+| Queries | Error | Cause |
+|---|---|---|
+| 520, 3975, 12549, 16646 | DataFusion's check of a plan's orderings fails | Two of its rules disagree on an order, mostly above one row or a constant |
+| 17325 | A column's name changes during optimisation | `count(…) FILTER` above a one-row aggregate |
+| 22954 | A correlated subquery is refused | It reads a sorted, limited join of an empty CTE |
+| 30260, 30300, 38310, 44550 | Out of memory at 4 GiB a node, or a timeout | Only with `tiny-tasks`. Three have millions of intermediate rows in batches of 13. The sort of 6,000 rows in 30300 asked for 472 MiB, which is unexplained. |
+
+The generator's estimate of a result's size was once wrong by so much that the client took 77 GB. A
+result is now counted before it is fetched.
 
 ## Defects put back
 

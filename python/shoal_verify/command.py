@@ -67,7 +67,7 @@ def run_generated(
         for start in range(0, len(indexes), CHUNK_SIZE):
             chunk = indexes[start : start + CHUNK_SIZE]
             cases = generator.list_cases(chunk)
-            counts["refused by DuckDB"] += len(chunk) - len(cases)
+            counts["skipped"] += len(chunk) - len(cases)
             for case, failure in zip(cases, target.check_cases(cases), strict=True):
                 counts["failed" if failure else "agreed"] += 1
                 if failure:

@@ -14,6 +14,7 @@ from shoal_verify.modes import Target
 
 NAMESPACE = "generated"
 MAX_MINIMISATION_STEPS = 600
+MAX_ROW_COUNT = 200_000
 
 
 def write_warehouse(directory: Path, seed: int) -> None:
@@ -31,9 +32,9 @@ class Generator:
     def __init__(self, seed: int) -> None:
         self._seed = seed
         self._reference = connect_reference()
-        self._reference.execute("SET threads = 1; SET TimeZone = 'UTC'")
-        # With this optimiser, DuckDB 2.0.1 finds no row in some right joins under EXISTS.
-        self._reference.execute("SET disabled_optimizers = 'build_side_probe_side'")
+        self._reference.execute("SET threads = 1; SET memory_limit = '2GiB'; SET TimeZone = 'UTC'")
+        # With this optimiser, DuckDB 2.0.1 finds no row in some outer joins under EXISTS.
+        self._reference.execute("SET disabled_optimizers = 'statistics_propagation'")
         for table in TABLES:
             self._reference.from_arrow(generate_rows(table, seed)).create(table.name)
 
@@ -44,8 +45,10 @@ class Generator:
         return generate_query(Random(f"{self._seed} {index}"))
 
     def create_case(self, name: str, query: Query) -> Case | None:
-        """Return None if DuckDB refuses `query`."""
+        """Return None if DuckDB refuses `query`, or its result is too large to compare."""
         try:
+            if self._reference.sql(query.sql).limit(1, offset=MAX_ROW_COUNT).fetchall():
+                return None
             expected = fetch_expected_result(self._reference, query.sql)
         except duckdb.Error:
             return None
