@@ -125,6 +125,7 @@ impl StandInProcess {
         copy_directory(&options.lake.generate_data_files()?, &create_buckets(&root)?)?;
         let arguments = [
             "--listen=127.0.0.1:0".to_owned(),
+            "--immutable=.avro,.metadata.json".to_owned(),
             format!("--upstream={upstream}"),
             format!("--replica-count={replica_count}"),
             format!("--seed={}", rand::random::<u64>()),

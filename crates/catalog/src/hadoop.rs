@@ -98,12 +98,6 @@ impl MetadataDirectory {
         }
     }
 
-    /// Returns whether `known` has a successor, with one request. `false` proves nothing.
-    pub(crate) async fn probe_successor(&self, known: &MetadataFile) -> Result<bool> {
-        let url = self.format_url(known.version + 1, known.suffix);
-        Ok(self.storage.head_optional(&url).await?.is_some())
-    }
-
     /// Reads the successor of `known`, with one request. `None` proves nothing.
     pub(crate) async fn read_successor(
         &self,

@@ -198,29 +198,34 @@ impl TableTracker {
         Some((age / POLL_INTERVAL_DIVISOR).clamp(min_interval, MAX_POLL_INTERVAL))
     }
 
-    /// Makes the successor of `known`, if there is one, the starting point of lookups. That costs
-    /// two requests. A tracker that is further behind makes a full lookup.
+    /// Makes the last successor of `known`, if there is one, the starting point of lookups. Every
+    /// node does this at every commit, so it costs only one request for each version and one more.
     async fn follow_successor(&self, known: &Version) -> Result<()> {
         let (started_at, is_recently_observed) =
             (Instant::now(), self.state.lock().is_recently_observed());
-        let Some((file, bytes)) = self.directory.read_successor(&known.file).await? else {
+        let Some(mut last) = self.directory.read_successor(&known.file).await? else {
             if is_recently_observed {
                 self.state.lock().observed_at = Some(started_at);
             }
             return Ok(());
         };
-        let successor = self.open_version(file.clone(), bytes, Some(known)).await?;
-        {
+        for _ in 0..MAX_PROBE_STEPS {
+            if !is_recently_observed {
+                break;
+            }
+            if let Some(next) = self.directory.read_successor(&last.0).await? {
+                last = next;
+                continue;
+            }
+            let successor = self.open_version(last.0, last.1, Some(known)).await?;
             // The successor is younger than the last observation, which therefore covers it too.
             let mut state = self.state.lock();
             if state.known.as_ref().is_some_and(|it| Arc::ptr_eq(&it.metadata, &known.metadata)) {
                 (state.known, state.updated_at) = (Some(successor), Some(Instant::now()));
             }
+            return Ok(());
         }
-        if !is_recently_observed || self.directory.probe_successor(&file).await? {
-            self.find_current().await?;
-        }
-        Ok(())
+        self.find_current().await.map(drop)
     }
 }
 

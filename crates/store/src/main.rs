@@ -43,6 +43,9 @@ struct Arguments {
     /// other request to this stand-in.
     #[arg(long, value_name = "HOST:PORT")]
     upstream: Option<String>,
+    /// Keep the upstream objects whose keys end in one of these, which must never change.
+    #[arg(long, value_name = "SUFFIXES", value_delimiter = ',', requires = "upstream")]
+    immutable: Vec<String>,
     /// The number of replicas, which share each partition's read rate equally.
     #[arg(long, value_name = "N", default_value = "1", requires = "upstream")]
     replica_count: NonZeroU32,
@@ -56,9 +59,14 @@ async fn main() -> anyhow::Result<()> {
     if let Some(rate) = &mut profile.partition_reads_per_second {
         *rate /= f64::from(arguments.replica_count.get());
     }
-    let has_aliases = arguments.aliases;
-    let mut options =
-        StoreOptions { seed, has_aliases, upstream, ..StoreOptions::new(&root, profile) };
+    let (has_aliases, immutable_suffixes) = (arguments.aliases, arguments.immutable);
+    let mut options = StoreOptions {
+        seed,
+        has_aliases,
+        upstream,
+        immutable_suffixes,
+        ..StoreOptions::new(&root, profile)
+    };
     options.thread_count = threads.unwrap_or(options.thread_count);
     options.listen = (listen.to_socket_addrs().ok().and_then(|mut addresses| addresses.next()))
         .with_context(|| format!("--listen {listen} does not resolve to HOST:PORT"))?;

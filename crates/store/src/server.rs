@@ -43,6 +43,8 @@ pub struct StoreOptions {
     /// The `HOST:PORT` of another stand-in. If set, this one is a read replica: it serves reads of
     /// the objects in `root`, which must be immutable, and forwards every other request.
     pub upstream: Option<String>,
+    /// A replica keeps the upstream objects whose keys end in one of these. They must never change.
+    pub immutable_suffixes: Vec<String>,
 }
 
 impl StoreOptions {
@@ -57,6 +59,7 @@ impl StoreOptions {
             thread_count: core_count.min(MAX_DEFAULT_THREAD_COUNT),
             has_aliases: false,
             upstream: None,
+            immutable_suffixes: Vec::new(),
         }
     }
 }
@@ -76,10 +79,10 @@ impl StoreServer {
     pub fn start(options: StoreOptions) -> io::Result<Self> {
         raise_file_descriptor_limit();
         let backend = Backend::open(options.root, options.has_aliases)?;
-        let upstream = options.upstream.as_deref().map(Upstream::new).transpose()?;
+        let upstream = options.upstream.map(|it| Upstream::new(&it, options.immutable_suffixes));
         let simulator = Arc::new(Simulator::new(options.seed));
         simulator.set_profile(options.profile)?;
-        let service = Arc::new(Service::new(backend, simulator.clone(), upstream));
+        let service = Arc::new(Service::new(backend, simulator.clone(), upstream.transpose()?));
 
         let socket =
             if options.listen.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;

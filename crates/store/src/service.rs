@@ -65,7 +65,9 @@ impl Service {
 
         let arrival = Instant::now();
         let summary = RequestSummary::new(&head);
+        let cached_reply = self.upstream.as_ref().and_then(|it| it.find_cached_reply(&head));
         if let Some(upstream) = &self.upstream
+            && cached_reply.is_none()
             && !self.backend.is_read_of_existing_object(&summary)
         {
             return upstream.forward_request(head, body).await;
@@ -79,7 +81,10 @@ impl Service {
             Some(Fault::InternalError) => render_error(s3_error!(InternalError)),
             Some(Fault::Conflict) => render_error(s3_error!(ConditionalRequestConflict)),
             _ if operation.is_write() => apply_write(execution, plan, arrival).await,
-            _ => execution.await,
+            _ => match cached_reply {
+                Some(response) => Ok(response),
+                None => execution.await,
+            },
         };
         wait_until(arrival + plan.reply_after).await;
 

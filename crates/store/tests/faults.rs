@@ -223,6 +223,7 @@ async fn replica_serves_its_own_objects_and_aliases_and_forwards_the_rest() {
     fs::write(root.path().join("lake/data.parquet"), "local").unwrap();
     let options = StoreOptions {
         has_aliases: true,
+        immutable_suffixes: vec!["key".to_owned()],
         upstream: Some(upstream.server.get_address().to_string()),
         ..StoreOptions::new(root.path(), Profile::INSTANT)
     };
@@ -236,4 +237,8 @@ async fn replica_serves_its_own_objects_and_aliases_and_forwards_the_rest() {
     assert_eq!(replica.get_text("lake/key").await, "new");
     assert!(upstream.get_path("lake/key").exists() && !replica.get_path("lake/key").exists());
     assert_eq!(replica.server.get_counters().get_request_count(), 1);
+
+    let upstream_count = upstream.server.get_counters().get_request_count();
+    assert_eq!(replica.get_text("lake/key").await, "new");
+    assert_eq!(upstream.server.get_counters().get_request_count(), upstream_count);
 }
