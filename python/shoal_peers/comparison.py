@@ -136,8 +136,9 @@ class Comparison:
         for workload in (it for it in WORKLOADS if it in measures):
             capacity = self._find_shoal_capacity(name, workload)
             self._results.add_value(CAPACITY.format(workload), name, capacity)
-        if "half-capacity" in measures:
-            rate = self._get_figure(CAPACITY.format("never-repeating"), name) / 2
+        if "half-capacity" in measures and (
+            rate := self._get_figure(CAPACITY.format("never-repeating"), name) / 2
+        ):
             arguments = ["--warm-up=0s"] if name == "shoal-cold" else ["--ramp-up"]
             flags = self._list_cache_flags(name, "dashboards")
             report = open_loop.run_shoal_load(workspace, f"{name}-half", rate, arguments, flags)

@@ -12,7 +12,7 @@ use crate::driver::{StartTime, Target, TrinoClient};
 use crate::load::{LoadOptions, measure_load};
 use crate::monitor::NodeUsage;
 use crate::output::OutputDirectory;
-use crate::process::measure_cpu_seconds;
+use crate::process::{get_core_count, measure_cpu_seconds};
 
 /// The options of `shoal-bench trino`.
 #[derive(Clone, Debug, clap::Args)]
@@ -52,6 +52,7 @@ pub async fn measure_trino(options: &TrinoOptions, output: &OutputDirectory) -> 
         })?;
     let cpu_seconds = Some(sum_cpu_seconds() - baseline_cpu_seconds);
     summary.nodes.insert("trino".to_owned(), NodeUsage { cpu_seconds, ..Default::default() });
+    summary.provisioned_core_count = Some(get_core_count());
     output.write_summary(&summary)
 }
 
