@@ -72,7 +72,7 @@ impl Driver {
 
         let mut table = LeaseTable::new(context, &header, graph);
         if let Some(checkpoint) = checkpoint {
-            table.restore_checkpoint(context, checkpoint);
+            table.restore_checkpoint(context, checkpoint, query.epoch.driver);
         }
         let mut driver = Self::new(context, header, epoch, table);
         driver.watchers.insert(query.epoch.driver);

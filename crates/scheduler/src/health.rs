@@ -77,6 +77,10 @@ impl Health {
         self.slow_since.is_some()
     }
 
+    pub(crate) fn is_peer_link_slow(&self) -> bool {
+        self.exceeds_limit(Resource::PeerLink, 1.0)
+    }
+
     pub(crate) fn record_slowdown(&mut self, now: Instant, slowdown: f32) {
         self.slowdowns.push(slowdown);
         self.update_verdict(now);
@@ -140,6 +144,12 @@ impl Health {
         self.echoes.iter().map(|echo| echo.round_trip_seconds)
     }
 
+    fn exceeds_limit(&self, resource: Resource, share: f32) -> bool {
+        self.find_typical(resource).is_some_and(|typical| {
+            self.find_evidence(resource) > share * resource.compute_limit(typical)
+        })
+    }
+
     fn update_verdict(&mut self, now: Instant) {
         self.measurements = Measurements([
             summarize_samples(self.slowdowns.iter(), 50),
@@ -147,11 +157,8 @@ impl Health {
             summarize_samples(self.store_latencies.iter(), 50),
         ]);
         let share = if self.is_slow() { RECOVERY_SHARE } else { 1.0 };
-        let slow_resource = Resource::ALL.into_iter().find(|&resource| {
-            self.find_typical(resource).is_some_and(|typical| {
-                self.find_evidence(resource) > share * resource.compute_limit(typical)
-            })
-        });
+        let slow_resource =
+            Resource::ALL.into_iter().find(|&resource| self.exceeds_limit(resource, share));
         match (slow_resource, self.slow_since) {
             (Some(resource), None) if !self.is_needed => {
                 let measurement = self.find_evidence(resource);

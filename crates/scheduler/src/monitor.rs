@@ -61,6 +61,10 @@ impl Monitor {
         self.health.is_slow()
     }
 
+    pub(crate) fn is_peer_link_slow(&self) -> bool {
+        self.health.is_peer_link_slow()
+    }
+
     /// Starts or prolongs probing, because the node has a query.
     pub(crate) fn mark_active(&mut self, context: &Context) {
         if !self.is_probing(context.now) {

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shoal_core::{AttemptError, Error, ErrorKind, NodeId, QueryId, QueryProfile, Result};
+use shoal_core::{
+    AttemptError, Error, ErrorKind, NodeId, QueryId, QueryProfile, Result, WorkloadClass,
+};
 use shoal_ledger::{Lookup, Manifest, Outcome, QueryHeader, SavedResult, report_unknown_query};
 
 use crate::context::Context;
@@ -122,9 +124,7 @@ impl Scheduler {
         let is_available = self.is_available();
         self.monitor.publish_availability(&mut self.context, is_available);
         if self.is_slow() && !was_slow {
-            // A query that has moved once is itself the likelier cause, and must not travel on.
-            let drivers = self.drivers.values_mut().filter(|driver| driver.is_first());
-            drivers.for_each(|driver| driver.hand_off(&mut self.context));
+            self.hand_off_when_slow();
         }
         loop {
             while let Some(message) = self.context.loopback.pop_front() {
@@ -139,6 +139,17 @@ impl Scheduler {
             }
         }
         self.next_timeout = self.compute_timeout();
+    }
+
+    /// A query that has moved once is itself the likelier cause, and so is an analyst's shuffle of a
+    /// slow peer link. Those would only take the problem with them.
+    fn hand_off_when_slow(&mut self) {
+        for driver in self.drivers.values_mut().filter(|driver| driver.is_first()) {
+            let is_dashboard = driver.get_header().priority.class == WorkloadClass::Dashboard;
+            if is_dashboard || !self.monitor.is_peer_link_slow() {
+                driver.hand_off(&mut self.context);
+            }
+        }
     }
 
     fn advance_clock(&mut self, now: Instant) {

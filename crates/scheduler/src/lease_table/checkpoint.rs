@@ -1,7 +1,7 @@
 //! The part of the lease table that a later driver can use: which tasks are finished, and where.
 
 use serde::{Deserialize, Serialize};
-use shoal_core::{AttemptId, Fingerprint};
+use shoal_core::{AttemptId, Fingerprint, NodeId, WorkloadClass};
 
 use super::LeaseTable;
 use super::stage::Output;
@@ -31,12 +31,24 @@ impl LeaseTable {
     }
 
     /// Adopts the outputs whose producers are alive. Call it on a new table.
-    pub(crate) fn restore_checkpoint(&mut self, context: &Context, checkpoint: Checkpoint) {
+    pub(crate) fn restore_checkpoint(
+        &mut self,
+        context: &Context,
+        checkpoint: Checkpoint,
+        previous_driver: NodeId,
+    ) {
+        // An analyst's outputs cost more to recompute than to fetch from a slow node.
+        let is_analyst = self.priority.class == WorkloadClass::Analyst;
+        let has_survived = |&Output { producer, .. }: &Output| {
+            let is_alive =
+                context.peers.is_member(producer) && !context.peers.is_unreachable(producer);
+            context.peers.is_eligible(producer)
+                || (is_analyst && is_alive && producer != previous_driver)
+        };
         for (stage, saved) in self.stages.iter_mut().zip(checkpoint.stages) {
             stage.fingerprint = saved.fingerprint;
             stage.result_fingerprint = saved.result_fingerprint;
             let mut is_covered = vec![false; stage.costs.len()];
-            let has_survived = |output: &Output| context.peers.is_eligible(output.producer);
             let have_all_survived = saved.outputs.iter().all(|(_, output)| has_survived(output));
             for (attempt_id, output) in saved.outputs {
                 if has_survived(&output) && (have_all_survived || !output.has_skipped_tasks) {
