@@ -25,14 +25,14 @@ The default counts found nothing. Thirty to forty times as many inputs did.
 | `coalesce` nested 60 deep in its first argument | Over 15 s of planning, since each level copies its operand | It counts as 8 levels |
 | A select list of 60,000 items | Over 15 s of planning | PostgreSQL's limit of 1,664 |
 | `repeat('x', 2000000000)`, `array_repeat`, `array_resize`, `lpad` | Abort on a failed allocation, or over 15 s | A limit on the result, estimated from the arguments |
+| `replace(repeat('x', 100000), 'x', repeat('y', 100000))` | 3 GB before the test's address space limit stopped it | The same limit, from a count of the matches. An estimate from lengths alone would refuse ordinary calls |
+| Subqueries nested in expressions, directly or through a chain of `WITH` queries; a chain in which each reads the previous one twice | Planning time roughly doubles at each level: 1.1 s and 1.5 s of CPU at 10 levels, unoptimised | A limit on the expanded size. One on syntactic depth would miss both chains |
 | A damaged manifest | Endless loop in `arrow-avro` 60.2, when a block has bytes after its last record | We read the blocks, and it decodes records. Its asynchronous reader does not loop, but ignores those bytes |
 
 ## Left open
 
-`replace`, `regexp_replace` and repeated `||` can still build values that the memory pool does not
-see. `replace(repeat('x', 100000), 'x', repeat('y', 100000))` took 3 GB before the address space
-limit of the test stopped it. A general
-remedy is an allocator that charges each query, and a way to unwind from it.
+`||`, `concat`, `array_replace` and a long constant in every row can still build values that the
+memory pool does not see. A general remedy is an allocator that charges each query, and a way to
+unwind from it.
 
-Planning has no timeout. Correlated scalar subqueries nested 60 deep took over 15 s in an unoptimised
-build.
+Planning has no timeout.

@@ -5,7 +5,7 @@
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use arrow::array::{Array, AsArray};
+use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
 use arrow::datatypes::{
     DataType, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, TimeUnit,
@@ -19,7 +19,7 @@ use shoal_core::ErrorKind;
 use crate::error::wrap_error;
 
 /// For the results of one call on one record batch.
-const MAX_RESULT_BYTES: f64 = (256 << 20) as f64;
+pub(crate) const MAX_RESULT_BYTES: usize = 256 << 20;
 
 const ELEMENT_BYTES: f64 = 8.0;
 const NANOS_PER_DAY: f64 = 86_400e9;
@@ -27,12 +27,13 @@ const NANOS_PER_DAY: f64 = 86_400e9;
 /// Estimates the bytes of one result from the [`Measure`] of each argument.
 type Estimator = fn(&[Measure]) -> f64;
 
-/// One value. NULL has zero in both fields.
+/// One value. NULL has the default in every field.
 #[derive(Clone, Copy, Default)]
-struct Measure {
-    /// A number, or a time or duration in nanoseconds.
+struct Measure<'a> {
+    /// A number, a time or duration in nanoseconds, or the mean element count of the lists.
     number: f64,
     bytes: f64,
+    text: &'a str,
 }
 
 /// Wraps `function` if it is one that needs a limit.
@@ -42,9 +43,33 @@ pub(crate) fn bound_function(function: &mut Arc<ScalarUDF>) {
         "lpad" | "rpad" => |row| row[1].number,
         "array_resize" => |row| row[1].number * row.get(2).map_or(ELEMENT_BYTES, |it| it.bytes),
         "range" | "generate_series" => |row| ELEMENT_BYTES * count_steps(row),
+        "replace" => count_added_bytes,
+        "array_to_string" => |row| row[0].number * row[1..].iter().map(|it| it.bytes).sum::<f64>(),
         _ => return,
     };
     *function = Arc::new(BoundedFunction { inner: function.clone(), estimate_bytes }.into());
+}
+
+/// Fails if the results of `function_name` for one record batch exceed [`MAX_RESULT_BYTES`].
+pub(crate) fn check_result_bytes(function_name: &str, size_bytes: usize) -> Result<()> {
+    if size_bytes > MAX_RESULT_BYTES {
+        let message = format!(
+            "{function_name} would return at least {size_bytes} bytes for one batch of rows; \
+             the limit is {MAX_RESULT_BYTES}"
+        );
+        return Err(wrap_error(ErrorKind::LimitExceeded, message));
+    }
+    Ok(())
+}
+
+/// Returns by how much `replace` lengthens its first argument.
+fn count_added_bytes(row: &[Measure]) -> f64 {
+    match row {
+        [source, from, to] if to.bytes > from.bytes => {
+            source.text.matches(from.text).count() as f64 * (to.bytes - from.bytes)
+        }
+        _ => 0.0,
+    }
 }
 
 /// The function itself refuses a step of zero.
@@ -81,7 +106,8 @@ impl ScalarUDFImpl for BoundedFunction {
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let columns = call.args.iter().map(measure_values).collect::<Result<Vec<_>>>()?;
+        let arrays = call.args.iter().map(convert_argument).collect::<Result<Vec<_>>>()?;
+        let columns = arrays.iter().map(measure_values).collect::<Result<Vec<_>>>()?;
         let (mut row, mut total_bytes) = (Vec::new(), 0.0);
         for index in 0..call.number_rows {
             row.clear();
@@ -89,14 +115,7 @@ impl ScalarUDFImpl for BoundedFunction {
             row.extend(columns.iter().map(|column| column[index % column.len()]));
             total_bytes += (self.estimate_bytes)(&row).max(0.0);
         }
-        if total_bytes > MAX_RESULT_BYTES {
-            let message = format!(
-                "{} would return {total_bytes:.0} bytes for one batch of rows; \
-                 the limit is {MAX_RESULT_BYTES}",
-                self.name()
-            );
-            return Err(wrap_error(ErrorKind::LimitExceeded, message));
-        }
+        check_result_bytes(self.name(), total_bytes as usize)?;
         self.inner.invoke_with_args(call)
     }
 }
@@ -115,21 +134,27 @@ impl Hash for BoundedFunction {
     }
 }
 
-fn measure_values(argument: &ColumnarValue) -> Result<Vec<Measure>> {
+/// Returns an array with one value for a constant, in which any text is `Utf8View`.
+fn convert_argument(argument: &ColumnarValue) -> Result<ArrayRef> {
     let values = argument.to_array(1)?;
-    let measure_number =
-        |number: Option<f64>| Measure { number: number.unwrap_or(0.0), bytes: ELEMENT_BYTES };
+    Ok(if values.data_type().is_string() { cast(&values, &DataType::Utf8View)? } else { values })
+}
+
+fn measure_values(values: &ArrayRef) -> Result<Vec<Measure<'_>>> {
+    let measure_number = |number: Option<f64>| Measure {
+        number: number.unwrap_or(0.0),
+        bytes: ELEMENT_BYTES,
+        text: "",
+    };
     let nanos_per_unit = match values.data_type() {
         DataType::Date32 => NANOS_PER_DAY,
         DataType::Timestamp(TimeUnit::Nanosecond, _) => 1.0,
         data_type if data_type.is_integer() => 1.0,
-        DataType::Utf8 | DataType::LargeUtf8 | DataType::Utf8View => {
-            let texts = cast(&values, &DataType::Utf8View)?;
-            let measure_text = |text: Option<&str>| Measure {
-                number: 0.0,
-                bytes: text.map_or(0, str::len) as f64,
-            };
-            return Ok(texts.as_string_view().iter().map(measure_text).collect());
+        DataType::Utf8View => {
+            let texts = values.as_string_view().iter().map(Option::unwrap_or_default);
+            return Ok(texts
+                .map(|text| Measure { number: 0.0, bytes: text.len() as f64, text })
+                .collect());
         }
         _ => {
             if let Some(intervals) = values.as_primitive_opt::<IntervalMonthDayNanoType>() {
@@ -139,12 +164,20 @@ fn measure_values(argument: &ColumnarValue) -> Result<Vec<Measure>> {
                     .collect());
             }
             let mean_bytes = values.to_data().get_slice_memory_size()? as f64 / values.len() as f64;
-            return Ok(vec![Measure { number: 0.0, bytes: mean_bytes.max(ELEMENT_BYTES) }]);
+            let number = count_elements(values) as f64 / values.len() as f64;
+            return Ok(vec![Measure { number, bytes: mean_bytes.max(ELEMENT_BYTES), text: "" }]);
         }
     };
-    let numbers = cast(&cast(&values, &DataType::Int64)?, &DataType::Float64)?;
+    let numbers = cast(&cast(values, &DataType::Int64)?, &DataType::Float64)?;
     let numbers = numbers.as_primitive::<Float64Type>().iter();
     Ok(numbers.map(|number| measure_number(number.map(|it| it * nanos_per_unit))).collect())
+}
+
+/// Counts the innermost elements of `values`, or returns 0 if they are not lists.
+fn count_elements(values: &ArrayRef) -> usize {
+    let Some(lists) = values.as_list_opt::<i32>() else { return 0 };
+    let [start, end] = [0, lists.len()].map(|index| lists.value_offsets()[index] as usize);
+    count_elements(&lists.values().slice(start, end - start)).max(end - start)
 }
 
 fn count_nanos(interval: IntervalMonthDayNano) -> f64 {

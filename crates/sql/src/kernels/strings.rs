@@ -11,6 +11,7 @@ use shoal_core::ErrorKind;
 
 use super::text::format_each;
 use super::{Arguments, Kernel};
+use crate::bounded_functions::check_result_bytes;
 use crate::error::wrap_error;
 
 /// `(pattern, text…) -> text`.
@@ -102,12 +103,15 @@ fn format_rows(arguments: &Arguments) -> Result<ArrayRef> {
     let columns = (1..arguments.values.len() - 1).map(|index| arguments.get_texts(index));
     let columns: Vec<_> = columns.collect::<Result<_>>()?;
     let (mut results, mut text) = (StringViewBuilder::new(), String::new());
+    let mut total_bytes = 0;
     let compile = |pattern: &str| compile_pattern(pattern, columns.len());
     arguments.for_each_compiled(0, compile, |row, items| {
         text.clear();
         for item in items.into_iter().flatten() {
             write_item(&mut text, item, &columns, row)?;
+            check_result_bytes("format", total_bytes + text.len())?;
         }
+        total_bytes += text.len();
         results.append_option(items.map(|_| &text));
         Ok(())
     })?;

@@ -14,6 +14,7 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use shoal_core::{Error, ErrorKind, Result};
 
+use super::expansion::check_expanded_size;
 use super::macros::is_copying_macro;
 use super::{break_on_error, fold_object_name};
 
@@ -94,7 +95,8 @@ pub(super) fn create_nesting_error() -> Error {
 /// Balances long `AND` and `OR` chains, then measures `tree` against the limits.
 pub(super) fn check_tree(tree: &mut ast::Query) -> Result<TreeSize> {
     let mut size = TreeSize::default();
-    tree.visit(&mut size).break_value().map_or(Ok(size), Err)
+    tree.visit(&mut size).break_value().map_or_else(|| check_expanded_size(tree), Err)?;
+    Ok(size)
 }
 
 #[derive(Default)]

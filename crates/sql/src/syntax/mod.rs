@@ -7,6 +7,7 @@ mod column_names;
 mod commands;
 mod ctes;
 mod cursors;
+mod expansion;
 mod joins;
 mod limits;
 mod macros;

@@ -88,6 +88,34 @@ fn oversized_statements_are_refused() {
     }
 }
 
+#[test]
+fn queries_that_expand_exponentially_are_refused() {
+    let nest_subqueries = |depth| {
+        format!(
+            "{}SELECT 1 FROM t{}",
+            "SELECT 1 FROM t WHERE a IN (".repeat(depth),
+            ")".repeat(depth)
+        )
+    };
+    let chain_ctes = |body: &str, length: usize| {
+        let define =
+            |index| format!(", c{} AS ({})", index + 1, body.replace('?', &format!("c{index}")));
+        let definitions: String = (0..length).map(define).collect();
+        format!("WITH c0 AS (SELECT 1){definitions} SELECT * FROM c{length}")
+    };
+    for sql in [
+        nest_subqueries(13),
+        chain_ctes("SELECT (SELECT max(a) FROM ?)", 30),
+        chain_ctes("SELECT 1 FROM ? a, ? b", 30),
+    ] {
+        let error = parse(&sql).expect_err(&sql);
+        assert!(error.to_string().contains("expands to over 16384"), "{sql}: {error}");
+    }
+    for sql in [nest_subqueries(12), chain_ctes("SELECT (SELECT 1) FROM ? JOIN t USING (a)", 100)] {
+        assert!(parse(&sql).is_ok(), "{sql}");
+    }
+}
+
 #[tokio::test]
 async fn oversized_function_results_are_refused() {
     for expression in [
@@ -98,6 +126,10 @@ async fn oversized_function_results_are_refused() {
         "array_repeat(ARRAY[1, 2], 2000000000)",
         "array_resize(ARRAY[1], 2000000000, 1)",
         "range(1, 2000000000)",
+        "replace(repeat('x', 100000), 'x', repeat('y', 100000))",
+        "array_to_string(range(1, 100000 + n), repeat(',', 100000))",
+        r"regexp_replace(repeat('x', 10000 + n::int), '.+', repeat('\&', 100000))",
+        "format(repeat('%1$s', 10000), repeat('x', 100000 + n::int))",
     ] {
         let sql = format!("SELECT {expression} FROM generate_series(1, 2) AS numbers(n)");
         let error = run_query(&create_session(), &sql, &[]).await.unwrap_err();

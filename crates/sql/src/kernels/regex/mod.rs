@@ -12,6 +12,7 @@ use regex_automata::{Anchored, Input, MatchKind};
 
 use self::syntax::{create_pattern_error, translate_pattern, translate_similar_pattern};
 use super::{Arguments, Kernel};
+use crate::bounded_functions::{MAX_RESULT_BYTES, check_result_bytes};
 
 /// `(pattern, flags) -> text`: the pattern for DataFusion's operators, which only test for a match.
 pub(crate) const TRANSLATE: Kernel = Kernel::new("pg.translate_regex", |arguments| {
@@ -141,28 +142,46 @@ fn for_each_row(
 fn replace_matches(arguments: &Arguments) -> Result<ArrayRef> {
     let replacements = arguments.get_texts(3)?;
     let (mut results, mut output) = (StringViewBuilder::new(), String::new());
+    let mut added_bytes = 0;
     for_each_row(arguments, |index, row| {
-        let Some((text, pattern)) = row.filter(|_| replacements.is_valid(index)) else {
+        let is_needed = replacements.is_valid(index) && added_bytes <= MAX_RESULT_BYTES;
+        let Some((text, pattern)) = row.filter(|_| is_needed) else {
             return results.append_null();
         };
         output.clear();
+        let max_bytes = text.len() + MAX_RESULT_BYTES - added_bytes;
         let (mut start, match_count) = (0, if pattern.is_global { usize::MAX } else { 1 });
         for groups in pattern.find_matches(text).take(match_count) {
             let Some(span) = groups.get_group(0) else { break };
             output.push_str(&text[start..span.start]);
-            write_replacement(&mut output, replacements.value(index), text, &groups);
+            write_replacement(&mut output, replacements.value(index), text, &groups, max_bytes);
+            if output.len() > max_bytes {
+                added_bytes += output.len() - text.len();
+                return;
+            }
             start = span.end;
         }
         output.push_str(&text[start..]);
+        added_bytes += output.len().saturating_sub(text.len());
         results.append_value(&output);
     })?;
+    check_result_bytes("regexp_replace", added_bytes)?;
     Ok(Arc::new(results.finish()))
 }
 
-/// `\1` to `\9` stand for a group of the match in `text`, and `\&` for all of it.
-fn write_replacement(output: &mut String, replacement: &str, text: &str, groups: &Captures) {
+/// `\1` to `\9` stand for a group of the match in `text`, and `\&` for all of it. It stops once
+/// `output` is longer than `max_bytes`.
+fn write_replacement(
+    output: &mut String,
+    replacement: &str,
+    text: &str,
+    groups: &Captures,
+    max_bytes: usize,
+) {
     let mut characters = replacement.chars().peekable();
-    while let Some(character) = characters.next() {
+    while let Some(character) = characters.next()
+        && output.len() <= max_bytes
+    {
         let is_escaped = |next: &char| character == '\\' && matches!(next, '1'..='9' | '&' | '\\');
         match characters.next_if(is_escaped) {
             None | Some('\\') => output.push(character),
