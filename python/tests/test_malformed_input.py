@@ -207,6 +207,12 @@ class TestLimits:
             b"SELECT format_type(oid, 8), typname::regtype FROM pg_type WHERE typname ~ '^(int.)$'",
             b"SELECT '\"pg_catalog\".pg_class'::regclass::oid, ('{1,2}'::oid[])[2]",
             b"SELECT ARRAY(SELECT nspname FROM pg_namespace ORDER BY 1 LIMIT 2 OFFSET 1)",
+            b"SELECT n.nspname, count(*), string_agg(relname, ',' ORDER BY 1) FROM pg_class c "
+            b"LEFT JOIN pg_namespace n ON n.oid = c.relnamespace GROUP BY 1 HAVING count(*) > 0",
+            b"WITH t(a) AS (VALUES (1), (2)) SELECT a * 3 / 2 % 5 - 1 FROM t UNION "
+            b"SELECT typlen FROM pg_type WHERE oid = ANY('{20,23}') ORDER BY 1 DESC",
+            b"SELECT substring(nspname, 2, 3), parse_ident('a.\"b\"'), quote_ident(nspname), i "
+            b"FROM pg_namespace, generate_series(1, 3) s(i) WHERE nspname LIKE 'pg\\_%'",
         ]
         with psycopg.connect(get_dsn(node), autocommit=True) as connection:
             row_counts = set()

@@ -124,3 +124,28 @@ fn measure_free_space(file: &File) -> io::Result<u64> {
     // The types of the two differ between platforms.
     Ok((status.blocks_available() as u128 * status.fragment_size() as u128) as u64)
 }
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{ArrayRef, StringArray};
+    use datafusion::execution::memory_pool::UnboundedMemoryPool;
+
+    use super::*;
+
+    #[test]
+    fn fuzz_blocks() {
+        let names: ArrayRef = Arc::new(StringArray::from(vec![Some("a"), None]));
+        let batch = RecordBatch::try_from_iter([("name", names)]).unwrap();
+        let budget: Arc<dyn MemoryPool> = Arc::new(UnboundedMemoryPool::default());
+        let spill_file = SpillFile::new(std::env::temp_dir().into(), &budget);
+        let block = spill_file.write_blocks([batch].into_iter()).unwrap().remove(0);
+        let file = spill_file.state.lock().file.clone().unwrap();
+        let mut valid = vec![0; block.size_bytes as usize];
+        file.read_exact_at(&mut valid, 0).unwrap();
+        for input in shoal_fuzz::generate_inputs(&[&valid], 1000) {
+            file.write_all_at(&input, 0).unwrap();
+            file.set_len(input.len() as u64).unwrap();
+            assert_eq!(spill_file.read_block(&block).is_ok(), input.starts_with(&valid));
+        }
+    }
+}

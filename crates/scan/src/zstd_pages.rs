@@ -102,4 +102,20 @@ mod tests {
             assert!(decompress_frames(b"levels", &frames).unwrap() == expected);
         }
     }
+
+    #[test]
+    fn fuzz_frames() {
+        let contents = b"freight, shipments and invoices".repeat(100);
+        let sized = zstd::bulk::compress(&contents, 1).unwrap();
+        let corpus = [zstd::encode_all(&contents[..], 1).unwrap(), sized];
+        for input in shoal_fuzz::generate_inputs(&corpus, 3000) {
+            if let Ok(page) = decompress_frames(b"levels", &input) {
+                assert!(page.starts_with(b"levels"));
+            }
+            // A failure leaves no state in the thread's context.
+            for valid in &corpus {
+                assert!(decompress_frames(b"", valid).unwrap() == contents);
+            }
+        }
+    }
 }

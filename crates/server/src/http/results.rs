@@ -167,3 +167,18 @@ fn write_csv_field(output: &mut BytesMut, write_text: impl FnOnce(&mut BytesMut)
         quote_suffix(output, start, b'"');
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_media_ranges() {
+        for input in
+            shoal_fuzz::generate_inputs(&["text/csv; charset=utf-8; q=0.5", "*/*;q=1"], 2000)
+        {
+            let range = ResultFormat::parse_media_range(&input.to_text());
+            assert!(range.is_none_or(|(_, quality)| quality > 0.0));
+        }
+    }
+}

@@ -280,3 +280,41 @@ fn read_text_element(rest: &mut &[u8]) -> Option<Option<Vec<u8>>> {
     *rest = quoted;
     Some(Some(element))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_parameters() {
+        let cases: [(Type, Format, &[u8]); _] = [
+            (Type::NUMERIC, Format::Text, b"-1234.5678e2"),
+            (Type::BYTEA, Format::Text, br"\x00ff"),
+            (Type::BYTEA, Format::Text, br"a\001\\"),
+            (Type::DATE, Format::Text, b"2024-02-29 +02"),
+            (Type::TIME, Format::Text, b"23:59:59.999+02"),
+            (Type::TIMESTAMP, Format::Text, b"2024-02-29 01:02:03.456789Z"),
+            (Type::TIMESTAMPTZ, Format::Text, b"2024-02-29 01:02:03+05:30"),
+            (Type::INTERVAL, Format::Text, b"1 year 3 days -04:05:06.7"),
+            (Type::TEXT_ARRAY, Format::Text, br#"{a,"b \" c",NULL, d }"#),
+            (Type::NUMERIC_ARRAY, Format::Text, b"{1.5,-2e3,NULL,0.001}"),
+            (Type::NUMERIC, Format::Binary, b"\0\x02\0\0\x40\0\0\x02\0\x01\x09\xc4"),
+            (Type::DATE, Format::Binary, &[1; 4]),
+            (Type::TIMESTAMPTZ, Format::Binary, &[1; 8]),
+            (Type::INTERVAL, Format::Binary, &[0; 16]),
+            (
+                Type::INT2_ARRAY,
+                Format::Binary,
+                b"\0\0\0\x01\0\0\0\x01\0\0\0\x15\0\0\0\x02\0\0\0\x01\0\0\0\x02\0\x07\xff\xff\xff\xff",
+            ),
+        ];
+        let zone = "+01:00".parse().unwrap();
+        for (value_type, format, valid) in cases {
+            let decode = |bytes: &[u8]| decode_value(&value_type, format, Some(bytes), zone);
+            assert!(decode(valid).is_some(), "{value_type}");
+            for input in shoal_fuzz::generate_inputs(&[valid], 2000) {
+                assert!(decode(&input).is_none_or(|value| value.to_array().is_ok()));
+            }
+        }
+    }
+}

@@ -23,7 +23,7 @@ const STATEMENTS: [&str; 12] = [
 ];
 
 /// An expression in which `?` stands for a string, and valid values of that string.
-const LITERALS: [(&str, &[&str]); 18] = [
+const LITERALS: &[(&str, &[&str])] = &[
     ("?::timestamptz", &["2024-02-29 01:02:03.456789+05:30", "1969-12-31T23:59:59Z"]),
     ("?::date + 1", &["2024-02-29", "0001-01-01"]),
     ("?::time", &["23:59:59.999"]),
@@ -45,6 +45,18 @@ const LITERALS: [(&str, &[&str]); 18] = [
     ("to_timestamp(?, 'YYYY-MM-DD HH24:MI:SS.US TZH')", &["2024-02-29 13:02:03.000004 +02"]),
     ("to_date('29 Feb 2024 060', ?)", &["DD Mon YYYY DDD"]),
     ("'a%b_c' SIMILAR TO ?", &[r"(a|b)\%[b-c]_{1,2}%"]),
+    (
+        "regexp_replace('ab é1', ?, '<\\1>', 'g')",
+        &[r"(?i)\m([[:alpha:]-]{1,2})|[^]\d]+\y", "a.*?$"],
+    ),
+    ("regexp_replace('ab é1', '(a)|(é)', ?, 'g')", &[r"\1\\ \&\2"]),
+    ("regexp_split_to_array('ab é1', 'B*', ?)", &["in"]),
+    ("'a%b' LIKE ? ESCAPE '#'", &[r"a#%\_##"]),
+    ("format(?, 'a', NULL, 1)", &["%-5s %2$L %1$10I %%"]),
+    ("date_format(timestamp '2024-02-29 13:02:03', ?)", &["%Y-%m-%d at %H:%i:%s"]),
+    ("format_datetime(timestamp '2024-02-29 13:02:03', ?)", &["yyyy-MM-dd'T'HH:mm:ss.SSS''"]),
+    ("date_parse(?, '%Y-%m-%d %H:%i')", &["2024-02-29 13:02"]),
+    ("json_parse(?)", &[r#"{"a \" b": [1, {"c": "\\"}]}"#]),
 ];
 
 const SETTINGS: [(&str, &str); 5] = [
@@ -80,7 +92,7 @@ async fn fuzz_statements() {
 #[tokio::test]
 async fn fuzz_literals() {
     let planner = SqlPlanner::new();
-    for (expression, corpus) in LITERALS {
+    for &(expression, corpus) in LITERALS {
         let format_query = |text: &str| {
             format!(
                 "SELECT {}",
