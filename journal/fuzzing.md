@@ -35,4 +35,5 @@ The default counts found nothing. Thirty to forty times as many inputs did.
 memory pool does not see. A general remedy is an allocator that charges each query, and a way to
 unwind from it.
 
-Planning has no timeout.
+Planning has no timeout. The slowest statement found within the limits, a chain of 13 `WITH` queries
+that each read the previous one twice, takes 17 s of CPU in an unoptimised build.
