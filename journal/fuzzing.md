@@ -31,7 +31,7 @@ The default counts found nothing. Thirty to forty times as many inputs did.
 
 ## Left open
 
-`||`, `concat`, `array_replace` and a long constant in every row can still build values that the
+`||`, `concat`, `concat_ws`, `array_replace` and a long constant in every row can still build values that the
 memory pool does not see. A general remedy is an allocator that charges each query, and a way to
 unwind from it.
 

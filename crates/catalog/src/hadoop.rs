@@ -219,3 +219,19 @@ fn parse_file_name(name: &str) -> Option<(u64, &'static str)> {
 fn parse_version(text: &str) -> Option<u64> {
     text.parse::<u64>().ok().filter(|&version| version < u64::MAX && version.to_string() == text)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_file_names() {
+        let corpus = ["v1.metadata.json", "v907.gz.metadata.json"];
+        for input in shoal_fuzz::generate_inputs(&corpus, 5000) {
+            let name = input.to_text();
+            if let Some((version, suffix)) = parse_file_name(&name) {
+                assert_eq!(format!("v{version}{suffix}"), name);
+            }
+        }
+    }
+}

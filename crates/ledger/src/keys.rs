@@ -66,3 +66,22 @@ pub(crate) fn get_file_name(key: &str) -> &str {
 pub(crate) fn is_checkpoint(key: &str) -> bool {
     key.ends_with(".checkpoint")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_keys() {
+        let corpus = [format!("{PROGRESS}/{}/12.epoch", QueryId(u128::MAX / 3))];
+        for input in shoal_fuzz::generate_inputs(&corpus, 5000) {
+            let key = input.to_text();
+            if let Some(query_id) = parse_query_id(&key) {
+                assert!(key.to_lowercase().contains(&query_id.to_string()));
+            }
+            if let Some(epoch) = parse_epoch(&key) {
+                assert!(key.contains(&format!("{epoch}.")));
+            }
+        }
+    }
+}

@@ -141,3 +141,16 @@ fn classify_local_error(error: &(dyn std::error::Error + 'static)) -> ErrorKind 
 fn parse_status(message: &str) -> Option<u16> {
     message.split_once("status code: ")?.1.get(..3)?.parse().ok()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_status_messages() {
+        for input in shoal_fuzz::generate_inputs(&["non-2xx status code: 503 Slow Down"], 5000) {
+            let message = input.to_text();
+            assert!(parse_status(&message).is_none_or(|code| message.contains(&code.to_string())));
+        }
+    }
+}

@@ -96,3 +96,31 @@ fn check_decoded_size(data: &FlightData) -> Result<()> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
+    use arrow_flight::utils::batches_to_flight_data;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn fuzz_handles() {
+        let columns: [(_, ArrayRef); 2] = [
+            ("$1", Arc::new(Int64Array::from(vec![7]))),
+            ("$2", Arc::new(StringArray::from(vec!["rail"]))),
+        ];
+        let batch = RecordBatch::try_from_iter(columns).unwrap();
+        let parameters = batches_to_flight_data(&batch.schema(), [&batch]).unwrap();
+        let corpus = [StatementHandle { sql: "SELECT $1, $2".into(), parameters }.encode_to_vec()];
+        let mut decoded_count = 0;
+        for input in shoal_fuzz::generate_inputs(&corpus, 20_000) {
+            if let Ok(handle) = StatementHandle::parse(input.to_vec().into()) {
+                decoded_count += usize::from(handle.decode_parameters().await.is_ok());
+            }
+        }
+        assert!(decoded_count > 0);
+    }
+}
