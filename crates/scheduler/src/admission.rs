@@ -15,11 +15,11 @@ use crate::window::{Window, find_median, find_percentile};
 use crate::{Mechanism, SchedulerOptions};
 
 /// Leaves the rest of a dashboard's 3 s for the catalog, the ledger and the error of the estimate.
-const MAX_DASHBOARD_WAIT: Duration = Duration::from_millis(1700);
+const MAX_DASHBOARD_WAIT: Duration = Duration::from_secs(2);
 const MAX_ANALYST_WAIT: Duration = Duration::from_secs(30);
 /// A queue that stays long is not a burst, and a short one keeps the cluster as busy. The limit
 /// then falls to this share.
-const SUSTAINED_OVERLOAD_SHARE: f64 = 0.35;
+const SUSTAINED_OVERLOAD_SHARE: f64 = 0.3;
 /// The limit is doubled until a node has seen this many queries finish. The first ones all wait for
 /// the same cold reads, which says little about the wait of the next.
 const WARM_UP_QUERY_COUNT: usize = 128;
@@ -29,7 +29,7 @@ const MIN_QUERY_LIMIT: usize = 24;
 const MAX_QUERY_LIMIT: usize = 2048;
 
 /// The compute time of a query on one node, until some have been measured.
-const INITIAL_COMPUTE_TIME: Duration = Duration::from_millis(7);
+const INITIAL_COMPUTE_TIME: Duration = Duration::from_millis(8);
 const PLANNING_TIME: Duration = Duration::from_millis(4);
 /// Covers messages, planning and the other class's share, until a long queue has been timed.
 const OVERHEAD_FACTOR: f64 = 1.4;
@@ -355,14 +355,14 @@ mod tests {
 
     #[test]
     fn burst_is_limited_by_class_and_threads() {
-        assert_eq!(Fixture::new(Dashboard, 1, &[40]).fill_queue(), 31);
-        assert_eq!(Fixture::new(Dashboard, 2, &[40]).fill_queue(), 61);
+        assert_eq!(Fixture::new(Dashboard, 1, &[40]).fill_queue(), 36);
+        assert_eq!(Fixture::new(Dashboard, 2, &[40]).fill_queue(), 72);
         assert_eq!(Fixture::new(Analyst, 1, &[40]).fill_queue(), 536);
     }
 
     #[test]
     fn lightly_loaded_node_admits_only_what_its_peers_can_finish() {
-        for (is_overloaded, expected) in [(false, 122), (true, 43)] {
+        for (is_overloaded, expected) in [(false, 143), (true, 43)] {
             let mut fixture = Fixture::new(Dashboard, 1, &[1]);
             let report = QueueReport { compute_time: Duration::from_millis(10), is_overloaded };
             (0..9).for_each(|_| fixture.queue.record_peer_report(report));
@@ -390,7 +390,7 @@ mod tests {
             fixture.finish_oldest(7);
         }
         fixture.now += Duration::from_secs(1);
-        assert_eq!(fixture.fill_queue(), 174);
+        assert_eq!(fixture.fill_queue(), 205);
     }
 
     #[test]
