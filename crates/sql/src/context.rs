@@ -6,6 +6,7 @@ use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
 use datafusion::optimizer::{Optimizer, OptimizerRule};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_optimizer::aggregate_statistics::AggregateStatistics;
 use datafusion::physical_optimizer::ensure_requirements::EnsureRequirements;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
@@ -16,6 +17,7 @@ use crate::bounded_functions::bound_function;
 use crate::decorrelation::{self, RuleWithBarriers};
 use crate::filter_pushdown::GuardedPushDownFilter;
 use crate::kernels::{self, moving_frame};
+use crate::missing_sorts::AddMissingSorts;
 use crate::projection_pushdown::GuardedProjectionPushdown;
 use crate::sort_barriers::EnsureRequirementsWithBarriers;
 
@@ -51,6 +53,8 @@ fn create_logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
 /// As [`create_logical_rules`], for the physical rules.
 fn create_physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
     let mut rules = PhysicalOptimizer::new().rules;
+    // This rule answers an aggregate that has a `FILTER` from the statistics of one further down.
+    rules.retain(|rule| rule.name() != AggregateStatistics::new().name());
     for rule in &mut rules {
         if rule.name() == EnsureRequirements::new().name() {
             *rule = Arc::new(EnsureRequirementsWithBarriers);
@@ -58,6 +62,7 @@ fn create_physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> 
             *rule = Arc::new(GuardedProjectionPushdown);
         }
     }
+    rules.push(Arc::new(AddMissingSorts));
     rules
 }
 

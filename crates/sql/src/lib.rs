@@ -13,6 +13,7 @@ mod error;
 mod filter_pushdown;
 mod kernels;
 mod lateral;
+mod missing_sorts;
 pub mod names;
 mod planner;
 mod projection_pushdown;

@@ -3,9 +3,9 @@
 use std::fmt;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{Array, ArrayRef, RecordBatch, RecordBatchOptions};
 use arrow::compute::BatchCoalescer;
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, internal_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
@@ -57,10 +57,23 @@ impl RowSource {
                 };
                 coalescer.push_batch(cast_batch(slice, &coalescer.schema())?)?;
             }
-            Ok(coalescer.next_completed_batch().map(|batch| (batch, (coalescer, slices))))
+            let batch = coalescer.next_completed_batch().map(shrink_batch).transpose()?;
+            Ok(batch.map(|batch| (batch, (coalescer, slices))))
         });
         batches.boxed()
     }
+}
+
+/// Releases the unused capacity of string buffers. `BatchCoalescer` allocates up to 1 MiB for each
+/// column of each batch, however few rows it has, and the memory pool is charged for all of it.
+fn shrink_batch(batch: RecordBatch) -> Result<RecordBatch> {
+    let (schema, mut columns, row_count) = batch.into_parts();
+    let is_view = |column: &&mut ArrayRef| {
+        matches!(column.data_type(), DataType::Utf8View | DataType::BinaryView)
+    };
+    columns.iter_mut().filter(is_view).for_each(Array::shrink_to_fit);
+    let options = RecordBatchOptions::new().with_row_count(Some(row_count));
+    Ok(RecordBatch::try_new_with_options(schema, columns, &options)?)
 }
 
 impl fmt::Debug for RowSource {
@@ -144,5 +157,30 @@ impl ExecutionPlan for ExchangeExec {
         };
         let batches = rows.execute(&[], self.schema(), context)?;
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::StringViewArray;
+    use arrow::compute::concat_batches;
+    use futures::executor::block_on;
+
+    use super::*;
+
+    #[test]
+    fn small_batches_hold_no_unused_string_capacity() {
+        let strings = (0..1_000).map(|index| format!("longer than an inline view {index}"));
+        let column: ArrayRef = Arc::new(StringViewArray::from_iter_values(strings));
+        // The coalescer copies strings only if they fill a small part of their buffers.
+        let rows = RecordBatch::try_from_iter([("text", column)]).unwrap().slice(0, 200);
+        let source = RowSource::Loaded(Arc::new([rows.clone()]));
+
+        let batches: Vec<_> =
+            block_on(source.read_batches(rows.schema(), 10).try_collect()).unwrap();
+
+        assert_eq!(concat_batches(&rows.schema(), &batches).unwrap(), rows);
+        let max_size_bytes = batches.iter().map(RecordBatch::get_array_memory_size).max().unwrap();
+        assert!(max_size_bytes < 2_000, "a batch of 10 rows holds {max_size_bytes} bytes");
     }
 }

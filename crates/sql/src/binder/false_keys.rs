@@ -9,6 +9,8 @@ use std::mem;
 
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, Result};
+use datafusion::datasource::source_as_provider;
+use datafusion::functions_table::generate_series::GenerateSeriesTable;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
 
 use crate::kernels::IDENTITY;
@@ -18,8 +20,20 @@ pub(super) fn may_have_false_key(plan: &LogicalPlan) -> Result<bool> {
     let groups = |node: &LogicalPlan| {
         Ok(matches!(node, LogicalPlan::Aggregate(_) | LogicalPlan::Distinct(_)))
     };
+    // An aggregate keeps the order of an input that is sorted by its keys.
     plan.exists(|node| {
-        Ok(matches!(node, LogicalPlan::Sort(_) | LogicalPlan::Window(_)) && node.exists(groups)?)
+        Ok(creates_order(node)? && node.exists(groups)?
+            || groups(node)? && node.exists(creates_order)?)
+    })
+}
+
+fn creates_order(node: &LogicalPlan) -> Result<bool> {
+    Ok(match node {
+        LogicalPlan::Sort(_) | LogicalPlan::Window(_) => true,
+        LogicalPlan::TableScan(scan) => {
+            source_as_provider(&scan.source).is_ok_and(|table| table.is::<GenerateSeriesTable>())
+        }
+        _ => false,
     })
 }
 

@@ -12,12 +12,15 @@ use datafusion::sql::sqlparser::ast::{
     self, Distinct, Expr, Ident, OrderByExpr, OrderByKind, Select, SelectItem, SetExpr, Value,
     VisitMut, VisitorMut,
 };
+use itertools::Itertools;
 
 use super::fold_identifier;
 use super::normalize::{create_call, create_marked_query, create_string};
 use crate::binder::markers;
 
-/// Replaces each sort expression that repeats a select item with that item's position.
+/// Replaces each sort expression that repeats or names a select item with that item's position.
+///
+/// If two input columns have the item's name too, DataFusion would look for it in an outer query.
 pub(super) fn resolve_sort_keys(query: &mut ast::Query) {
     let Some((select, keys)) = get_sorted_select(query) else { return };
     // Positions are unknown after a wildcard.
@@ -29,11 +32,34 @@ pub(super) fn resolve_sort_keys(query: &mut ast::Query) {
         while let Expr::Nested(inner) = &key.expr {
             key.expr = (**inner).clone();
         }
-        if !matches!(key.expr, Expr::Identifier(_) | Expr::Value(_))
-            && let Some(index) = items.clone().position(|item| *item == key.expr)
-        {
+        let index = match &key.expr {
+            Expr::Identifier(name) => find_output_column(select, name),
+            Expr::Value(_) => None,
+            expr => items.clone().position(|item| item == expr),
+        };
+        if let Some(index) = index {
             key.expr = Expr::value(Value::Number((index + 1).to_string(), false));
         }
+    }
+}
+
+/// Returns the index of the select item called `name`, if there is only one and no wildcard.
+fn find_output_column(select: &Select, name: &Ident) -> Option<usize> {
+    let names = select.projection.iter().map(|item| match item {
+        SelectItem::ExprWithAlias { alias, .. } => Some(Some(alias)),
+        SelectItem::UnnamedExpr(expr) => Some(get_column_name(expr)),
+        _ => None,
+    });
+    let (names, name) = (names.collect::<Option<Vec<_>>>()?, fold_identifier(name));
+    let is_match = |other: Option<&Ident>| other.is_some_and(|it| fold_identifier(it) == name);
+    names.into_iter().positions(is_match).exactly_one().ok()
+}
+
+fn get_column_name(expr: &Expr) -> Option<&Ident> {
+    match expr {
+        Expr::Identifier(name) => Some(name),
+        Expr::CompoundIdentifier(parts) => parts.last(),
+        _ => None,
     }
 }
 
@@ -139,11 +165,7 @@ impl<F: FnMut(String, &mut Expr)> VisitorMut for NameVisitor<F> {
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
         self.skipped_depth -= usize::from(matches!(expr, Expr::CompoundFieldAccess { .. }));
-        let identifier = match expr {
-            Expr::Identifier(name) => Some(&*name),
-            Expr::CompoundIdentifier(parts) => parts.last(),
-            _ => None,
-        };
+        let identifier = get_column_name(expr);
         if let Some(name) = identifier.filter(|_| self.skipped_depth == 0).map(fold_identifier) {
             (self.visit)(name, expr);
         }
