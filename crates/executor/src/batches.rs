@@ -31,6 +31,10 @@ impl BatchGroup {
         self.size_bytes
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+
     pub(crate) fn has_maximum_rows(&self) -> bool {
         self.row_count >= MAX_GROUP_ROW_COUNT
     }

@@ -18,7 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::PeerFetcher;
 use crate::message::{create_format_error, decode_message};
 use crate::output::BucketRange;
-use crate::serve::{Page, Request, Selection, Trailer, read_page};
+use crate::serve::{MIN_PART_BYTES, Page, Request, Selection, Trailer, read_page};
 use crate::store::QueryStore;
 
 /// For an input that fits in memory.
@@ -77,7 +77,9 @@ impl Fetcher {
         output: OutputLocation,
         buckets: BucketRange,
     ) -> BatchStream {
-        let batches = self.read_outputs(&[output], &[buckets], STREAMING);
+        // Pages are requested one at a time, so only the parts of one are read in parallel.
+        let page_bytes = self.store.memory.limits.result_thread_count * MIN_PART_BYTES;
+        let batches = self.read_outputs(&[output], &[buckets], Pacing { page_bytes, ..STREAMING });
         read_ahead(batches, &Handle::current())
     }
 

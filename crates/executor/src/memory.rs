@@ -27,6 +27,7 @@ const PERMIT_BYTES: usize = 1 << 20;
 /// Large enough that one of 256 buckets is worth a slice, and small enough to sort in a few
 /// milliseconds.
 const MAX_CHUNK_BYTES: usize = 8 << 20;
+const MAX_RESULT_THREAD_COUNT: usize = 4;
 
 /// The sizes that follow from a node's memory limit and thread count.
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +40,8 @@ pub(crate) struct SizeLimits {
     pub(crate) broadcast_bytes: usize,
     /// The size of the unit in which an output is sorted by bucket and stored.
     pub(crate) chunk_bytes: usize,
+    /// The threads that decompress one result, and those that encode it. Each holds a few MiB.
+    pub(crate) result_thread_count: usize,
 }
 
 pub(crate) struct NodeMemory {
@@ -73,6 +76,7 @@ impl NodeMemory {
             input_bytes: attempt_bytes / 4,
             broadcast_bytes: operator_bytes / 8,
             chunk_bytes: (attempt_bytes / 16).min(MAX_CHUNK_BYTES),
+            result_thread_count: thread_count.clamp(1, MAX_RESULT_THREAD_COUNT),
         };
         let create_budget = |name, limit_bytes| {
             let (used_bytes, spill_threshold_bytes) = (0.into(), attempt_bytes / 4);

@@ -1,6 +1,7 @@
 //! Turns the outputs of the last stage into the chunks that the ledger saves.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
@@ -16,6 +17,7 @@ use shoal_planner::{BatchStream, cast_batch, decode_schema};
 use crate::batches::BatchGroup;
 use crate::fetch::Fetcher;
 use crate::output::ALL_BUCKETS;
+use crate::serve::run_blocking_if;
 
 /// The most buckets whose first page is fetched ahead of the one being encoded.
 const READ_AHEAD_BUCKET_COUNT: usize = 8;
@@ -35,14 +37,20 @@ pub(crate) fn read_result(
     schema: Bytes,
     outputs: Vec<OutputLocation>,
 ) -> BoxStream<'static, Result<ResultChunk>> {
+    let thread_count = fetcher.store.memory.limits.result_thread_count;
     let open_chunks = async move {
-        let state = (read_rows(fetcher, &outputs).await?, decode_schema(&schema)?, true);
-        Ok(stream::try_unfold(state, |(mut batches, schema, is_first)| async move {
-            Ok(match read_chunk_rows(&mut batches).await? {
-                None if !is_first => None,
-                rows => Some((encode_chunk(rows, &schema)?, (batches, schema, false))),
-            })
-        }))
+        let (batches, schema) = (read_rows(fetcher, &outputs).await?, decode_schema(&schema)?);
+        let groups = stream::try_unfold((batches, true), async |(mut batches, is_first)| {
+            let group = read_chunk_rows(&mut batches).await?;
+            // An empty result has one chunk, for its schema.
+            Ok((is_first || !group.is_empty()).then_some((group, (batches, false))))
+        });
+        let chunks = groups.map_ok(move |group| {
+            let (schema, is_slow) =
+                (Arc::clone(&schema), group.get_size_bytes() >= MIN_CHUNK_BYTES);
+            run_blocking_if(is_slow, move || encode_chunk(group, &schema))
+        });
+        Ok(chunks.try_buffered(thread_count))
     };
     open_chunks.try_flatten_stream().boxed()
 }
@@ -67,17 +75,18 @@ async fn read_rows(fetcher: Fetcher, outputs: &[OutputLocation]) -> Result<Batch
     Ok(stream::iter(streams).flatten().fuse().boxed())
 }
 
-async fn read_chunk_rows(batches: &mut BatchStream) -> Result<Option<RecordBatch>> {
+async fn read_chunk_rows(batches: &mut BatchStream) -> Result<BatchGroup> {
     let mut group = BatchGroup::default();
     while group.get_size_bytes() < MIN_CHUNK_BYTES
         && let Some(rows) = batches.try_next().await?
     {
         group.push(rows);
     }
-    group.take_concatenated()
+    Ok(group)
 }
 
-fn encode_chunk(rows: Option<RecordBatch>, schema: &SchemaRef) -> Result<ResultChunk> {
+fn encode_chunk(mut group: BatchGroup, schema: &SchemaRef) -> Result<ResultChunk> {
+    let rows = group.take_concatenated()?;
     let row_count = rows.as_ref().map_or(0, RecordBatch::num_rows) as u64;
     let mut writer = StreamWriter::try_new(Vec::new(), schema)?;
     if let Some(rows) = rows {

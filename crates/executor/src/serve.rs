@@ -1,10 +1,12 @@
 //! The holder's end of a fetch.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use datafusion::common::{Result, internal_datafusion_err};
+use futures::future::try_join_all;
 use itertools::{Either, Itertools};
 use serde::{Deserialize, Serialize};
 use shoal_core::{AttemptId, QueryId};
@@ -16,6 +18,8 @@ use crate::store::QueryStore;
 
 /// A larger page is encoded on a blocking thread, so that it does not delay other requests.
 const MAX_INLINE_PAGE_BYTES: usize = 256 << 10;
+/// The spilled rows of a page are decompressed in parallel, in parts of at least this size.
+pub(crate) const MIN_PART_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Request {
@@ -68,19 +72,47 @@ pub(crate) async fn read_page(store: &QueryStore, request: Request) -> Result<Pa
         let lists = outputs.iter().map(|output| output.list_buckets()).collect();
         return Ok((Vec::new(), Trailer::BucketLists(lists)));
     };
-    let is_spilled = list_slices(&outputs, &buckets).any(|slice| slice.is_spilled());
-    let read_rows = move || {
-        let (mut batches, mut size_bytes) = (Vec::new(), 0);
-        for (index, slice) in list_slices(&outputs, &buckets).enumerate().skip(first_slice) {
-            if size_bytes >= page_bytes {
-                return Ok((batches, Trailer::NextPage { first_slice: index }));
-            }
-            size_bytes += slice.estimate_bytes();
-            batches.extend(slice.read_batches()?);
+    let (parts, trailer) = divide_page(list_slices(&outputs, &buckets), first_slice, page_bytes);
+    let source = Arc::new((outputs, buckets));
+    let reads = parts.into_iter().map(|PagePart { slices, is_spilled, .. }| {
+        let source = Arc::clone(&source);
+        run_blocking_if(is_spilled, move || {
+            let slices = list_slices(&source.0, &source.1).take(slices.end).skip(slices.start);
+            slices.map(|slice| slice.read_batches()).flatten_ok().collect::<Result<Vec<_>>>()
+        })
+    });
+    Ok((try_join_all(reads).await?.into_iter().flatten().collect(), trailer))
+}
+
+/// Consecutive slices of a page, which one thread reads.
+struct PagePart {
+    slices: Range<usize>,
+    size_bytes: usize,
+    is_spilled: bool,
+}
+
+fn divide_page<'a>(
+    slices: impl Iterator<Item = Slice<'a>>,
+    first_slice: usize,
+    page_bytes: usize,
+) -> (Vec<PagePart>, Trailer) {
+    let (mut parts, mut total_bytes) = (Vec::<PagePart>::new(), 0);
+    for (index, slice) in slices.enumerate().skip(first_slice) {
+        if total_bytes >= page_bytes {
+            return (parts, Trailer::NextPage { first_slice: index });
         }
-        Ok((batches, Trailer::LastPage))
-    };
-    run_blocking_if(is_spilled, read_rows).await
+        let (size_bytes, is_spilled) = (slice.estimate_bytes(), slice.is_spilled());
+        total_bytes += size_bytes;
+        match parts.last_mut().filter(|part| part.size_bytes < MIN_PART_BYTES) {
+            Some(part) => {
+                part.slices.end += 1;
+                part.size_bytes += size_bytes;
+                part.is_spilled |= is_spilled;
+            }
+            None => parts.push(PagePart { slices: index..index + 1, size_bytes, is_spilled }),
+        }
+    }
+    (parts, Trailer::LastPage)
 }
 
 fn list_slices<'a>(
@@ -90,7 +122,8 @@ fn list_slices<'a>(
     outputs.iter().flat_map(|output| output.slice_buckets(buckets))
 }
 
-async fn run_blocking_if<T: Send + 'static>(
+/// Runs `work` on a blocking thread if it `is_slow`, and otherwise on the calling thread.
+pub(crate) async fn run_blocking_if<T: Send + 'static>(
     is_slow: bool,
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
@@ -98,5 +131,5 @@ async fn run_blocking_if<T: Send + 'static>(
         return work();
     }
     (tokio::task::spawn_blocking(work).await)
-        .map_err(|error| internal_datafusion_err!("cannot read a shuffle page: {error}"))?
+        .map_err(|error| internal_datafusion_err!("cannot read or encode output rows: {error}"))?
 }
