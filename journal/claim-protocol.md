@@ -42,6 +42,4 @@ claim IDs also prevents that, but drops every grant that arrives after its claim
 **Help goes first to a fixed backup node,** not to each task's second home. A batch holds tasks with
 many second homes, so no one node would be warm for it.
 
-The thresholds (60 ms before a steal; three times the median plus 50 ms before a copy) come from the
-store's latency profile and have not been tuned. Fan-out is every home node; a bounded fan-out has
-not been built. `docs/benchmarks.md` has the counts of steals and copies that were made and won.
+`tail-latency.md` has the thresholds, the bounded fan-out and their measurements.

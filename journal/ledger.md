@@ -11,8 +11,7 @@ task. Yet a query must survive its driver, and have exactly one outcome.
 Two tiers. The store holds what cannot be recomputed: what the query is (the accept record) and
 how it ended (the manifest). Leases live in the driver's memory. Checkpoints only save work.
 
-A write per claim was rejected on the arithmetic above. It has not been built, so the rate at which
-it collapses is not measured.
+A write per claim was rejected on the arithmetic above. `tail-latency.md` has its measurement.
 
 ## Choices within it
 
