@@ -63,9 +63,12 @@ pub enum ClusterEvent {
         /// What it sent.
         payload: Bytes,
     },
-    /// A connection to the peer was refused, closed or stalled, or its address is unknown.
-    /// Messages to it may have been lost. It may still be alive.
+    /// A connection to the peer was refused or closed, as when its process has exited. Messages to
+    /// it may have been lost.
     PeerUnreachable(NodeId),
+    /// A connection to the peer timed out, or there is no address or route. Messages to it may have
+    /// been lost, and it may only be paused or cut off.
+    PeerSilent(NodeId),
 }
 
 /// Answers the [`Cluster::request`] calls of peers.

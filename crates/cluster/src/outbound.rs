@@ -152,7 +152,13 @@ async fn run_link(
         for responder in connection.responders.into_inner().into_values() {
             let _ = responder.send(Err(error.clone()));
         }
-        let _ = state.events.send(ClusterEvent::PeerUnreachable(peer)).await;
+        let event = match cause.kind() {
+            io::ErrorKind::TimedOut
+            | io::ErrorKind::HostUnreachable
+            | io::ErrorKind::NetworkUnreachable => ClusterEvent::PeerSilent(peer),
+            _ => ClusterEvent::PeerUnreachable(peer),
+        };
+        let _ = state.events.send(event).await;
 
         sleep(RECONNECT_DELAY).await;
         let mut links = state.links.lock();
@@ -182,7 +188,9 @@ impl Connection {
         address: Option<SocketAddr>,
         queue: &mut Queue,
     ) -> io::Result<Infallible> {
-        let address = address.ok_or_else(|| io::Error::other("its address is unknown"))?;
+        let address = address.ok_or_else(|| {
+            io::Error::new(io::ErrorKind::HostUnreachable, "its address is unknown")
+        })?;
         let stream = handshake::connect(state, peer, address, channel).await?;
         metrics::counter!("shoal_cluster_connections_opened_total").increment(1);
         let (reader, writer) = tokio::io::split(stream);

@@ -228,6 +228,7 @@ impl ControlLoop {
             ClusterEvent::PeerUnreachable(node_id) => {
                 self.handle_event(Event::PeerUnreachable(node_id))
             }
+            ClusterEvent::PeerSilent(node_id) => self.handle_event(Event::PeerSilent(node_id)),
             ClusterEvent::Message { from, payload } => match postcard::from_bytes(&payload) {
                 Ok(message) => self.handle_event(Event::MessageReceived { from, message }),
                 Err(error) => tracing::warn!(%from, %error, "ignored a malformed peer message"),

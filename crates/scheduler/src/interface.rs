@@ -32,6 +32,8 @@ pub enum Event {
     MembersChanged(Vec<Peer>),
     /// A connection to the node was refused or reset.
     PeerUnreachable(NodeId),
+    /// A connection to the node timed out, which is no evidence that it died.
+    PeerSilent(NodeId),
     /// A peer sent a message.
     MessageReceived {
         /// The sender.

@@ -198,6 +198,10 @@ impl Scheduler {
                     .for_each(|watcher| watcher.handle_driver_gone(context, node_id));
                 self.handle_node_lost(node_id);
             }
+            Event::PeerSilent(node_id) => {
+                context.peers.avoid(node_id, context.now);
+                self.handle_node_lost(node_id);
+            }
             Event::MessageReceived { from, message } => {
                 context.peers.mark_heard(from);
                 self.handle_message(from, message);

@@ -17,6 +17,8 @@ use crate::scenario::{FAULTS_END, FaultKind, Scenario, draw_duration, draw_log_m
 use crate::store::{Objects, Operation, Reply, ReplySender, create_error};
 use crate::timeline::{Time, Timeline};
 
+/// The share of the messages into a partition at which the connection times out.
+const CONNECTION_TIMEOUT_RATE: f64 = 0.05;
 const GOSSIP_INTERVAL: Duration = Duration::from_secs(1);
 const GOSSIP_TIMEOUT: Duration = Duration::from_secs(4);
 /// Once all queries have ended, the cluster must be idle and the ledger clean within this time.
@@ -307,6 +309,9 @@ impl World {
                 Duration::from_millis(1),
                 Step::Event(Event::PeerUnreachable(to)),
             );
+        }
+        if !self.can_send(from, to) && self.draw_fault(CONNECTION_TIMEOUT_RATE) {
+            return self.schedule_step(from, Duration::ZERO, Step::Event(Event::PeerSilent(to)));
         }
         if !self.can_send(from, to) || self.draw_fault(self.scenario.message_loss_rate) {
             return;

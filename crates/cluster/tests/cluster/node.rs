@@ -101,6 +101,11 @@ impl Node {
         self.wait_for_event(|event| (event == expected).then_some(())).await;
     }
 
+    pub(crate) async fn wait_for_silent(&mut self, peer: NodeId) {
+        let expected = ClusterEvent::PeerSilent(peer);
+        self.wait_for_event(|event| (event == expected).then_some(())).await;
+    }
+
     pub(crate) async fn receive_message(&mut self) -> (NodeId, Bytes) {
         self.wait_for_event(|event| match event {
             ClusterEvent::Message { from, payload } => Some((from, payload)),

@@ -127,14 +127,14 @@ async fn unacknowledged_messages_report_a_silent_peer() {
     second.receive_message().await;
     let _pause = second.pause().await;
     first.cluster.send(SECOND, "stalled".into());
-    first.wait_for_unreachable(SECOND).await;
+    first.wait_for_silent(SECOND).await;
 }
 
 #[tokio::test]
-async fn unknown_peer_is_unreachable() {
+async fn unknown_peer_is_silent() {
     let mut node = Node::start(1).await;
     node.cluster.send(SECOND, "ping".into());
-    node.wait_for_unreachable(SECOND).await;
+    node.wait_for_silent(SECOND).await;
     let error = node.cluster.request(SECOND, "echo".into()).await.unwrap_err();
     assert_eq!(error.kind, ErrorKind::Unavailable);
 }
