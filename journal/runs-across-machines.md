@@ -43,3 +43,18 @@ each node listed all registrations at 0, 0.5, 2.5 and 10 s, and hedged every lis
 300 ms, so the slower the store became, the more it was asked for. It was unreachable for 35 s, and
 the nodes would have repeated that, in step, every minute. The interval now grows with the member
 count and has jitter, and this listing is hedged only after 4 s.
+
+**1,000 nodes following commits.** The next run formed and served, but latency rose to seconds every
+30 s, and twice the store's one authority stopped answering; the second time, the run ended. The
+period was that of compaction. A compaction is a second commit right after another, and a poller that
+found itself two versions behind made a full lookup: two rounds of four requests, each sent twice
+(`catalog-check.md`), at every node, for three tables. Every node also fetched every metadata file and
+manifest list through the authority's network tunnel, a single thread, which reached 95% of a core.
+Hedges and retries then kept it saturated. The poller now reads successive versions with one request
+each, and replicas keep immutable metadata. The two changes were not measured apart. Nodes still do
+not reduce their duplicates and polls when the store is slow.
+
+**The ratio of 1.5.** A rehearsal with one minute of health and 70 s of faults gave 1.35, which
+suggested that the full run would pass. It gave 1.85: ten minutes contain 14 moves of the slow set
+and 10 kills, and the worst of 541 windows decides. A run with 400,000 rows a task, which would have
+met the 2 ms that a task should take, was prepared and not made: the budget allowed one attempt.
