@@ -129,6 +129,65 @@ during the load, so the final check has few left.
    is that another program had taken a dead node's port. Nodes now have a loopback address of their
    own, and such a reply is a violation of `replies`.
 
+### The 30-minute run
+
+A second checker, who had written none of the engine or the suite, ran a rehearsal and then the full
+run, once each, with the fourth run's machines and rates. That checker also wrote the fixes of
+findings 8 to 10, which nobody else has reviewed. The rehearsal's audit used the same hosts.
+
+| | Fifth: `0307643` before its rebase | Sixth: `28ba236` |
+|---|---|---|
+| Load and faults together | 300 s | 1,805 s |
+| Accepted queries; reads of rows | 2,184; 5,492 | 12,163; 30,743 |
+| Kills, pauses, drains | 128, 41, 19 | 705, 288, 141 |
+| Power losses, group partitions, full file systems, each counted per VM | 25, 8, 7 | 117, 58, 49 |
+| Store partitions, store outages, snapshot expiries | 33, 1, 11 | 175, 8, 57 |
+| Drivers replaced in mid-query; takeovers from a live driver | 98; 45 | 588; 256 |
+| Wrong, stale, conflicting, late or unreadable results | 0 | 0 |
+| Succeeded, of all that should have | 1,999 of 2,000 | 11,153 of 11,159 |
+| Succeeded, of those that lost a driver | 50 of 51 | 437 of 443 |
+| Succeeded, of the dashboard queries that met a new fault | 808 of 808 | 5,177 of 5,177 |
+| Left out: intended errors, statement timeouts, cancellations | 59, 44, 27 | 319, 316, 122 |
+| Left out: `58P01` after an expiry; of these, lost a driver | 54; 41 | 247; 186 |
+| From the loss to the outcome: median, maximum | 7.5 s, 35.6 s | 7.0 s, 44.1 s |
+| Violations | `no_crash`, `success_share` | `success_share` |
+
+The sixth run **misses the 99%**, with 98.6%. The expiries flatter that share: they end 29% of the
+queries that lose a driver, and presumably the longest ones, before these can meet more deaths. The
+hosts started 45 s after the load, and the network and power faults 55 s later.
+
+| Seconds to the first reply that names a new driver | Within 2 s | Median | Maximum |
+|---|---|---|---|
+| Kill | 316 of 385 | 0.7 | 30.5 |
+| Drain | 47 of 58 | 0.6 | 20.1 |
+| Pause | 77 of 135 | 1.7 | 15.5 |
+| Group partition | 21 of 28 | 1.3 | 34.9 |
+| Store partition | 20 of 93 | 4.1 | 16.5 |
+| Power loss, eight times of all ten VMs | 19 of 112 | 4.1 | 17.0 |
+
+These are upper bounds: they include store outages, and 3 s for each poll that meets a paused node.
+At `28ba236` the simulator passed 100,000 seeds, and caught each of the six planted bugs by seed 17.
+
+8. **A driver with a full disk retried its own batch until the query failed.** Two fixes had crossed:
+   the executor began to report a failed spill as transient, while the scheduler moved a batch off the
+   driver only after `53200`. With both errors modelled, seed 3318 failed. Fixed in `0307643`.
+9. **The disk cache's flusher panicked on a full disk** (fifth run, once). foyer 0.22 abandons the other
+   writes of a batch when one fails, and then expects their buffer to be free. Its I/O engine cannot be
+   wrapped, because the trait's argument types are not exported, and preallocated files would not help
+   under a quota. Since `d378f28` nothing is inserted while the disk is nearly full. A write that
+   fails for another reason can still end the flusher.
+10. **A driver behind a partition was counted as dead** (sixth run, three of the six failures). The
+    transport reported timeouts and unknown addresses with the event that the scheduler documents as
+    "refused or reset", so the two sides took a query from each other until the cap failed it. One such
+    query had lost a single node. The simulator sent that event only for refusals and at random. I
+    inferred the cause from the nodes' logs and the code. `176c0b8` separates the two events. It passes
+    100,000 seeds and the 40-second suite, but **has not had a 30-minute run**.
+11. **The cap on dead drivers fails innocent queries** (the other three, and one in the fifth run). Four
+    drivers of each really died within 26 s, one of them in a power loss. That alone is 0.7%, so 99% has
+    little margin even after finding 10, and 99.9% is out of reach at this rate of deaths. I did not
+    raise the cap or exempt restarts of the cluster, since a query that crashes every worker looks the
+    same. A remedy needs evidence of which query caused a crash.
+
 ## Bugs planted in the engine
 
 Five of the simulator's six bugs, each in a dev build, on 8 nodes for 60 s with 160,000 rows. The
