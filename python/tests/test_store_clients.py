@@ -63,6 +63,19 @@ def test_pyarrow_writes_and_reads_thousands_of_objects(server, profile):
     assert_faults_match_profile(server, profile)
 
 
+def test_pyarrow_retries_a_failed_read_of_one_byte(start_stand_in):
+    with start_stand_in("instant") as server:
+        server.create_bucket("lake")
+        filesystem = server.create_filesystem()
+        with filesystem.open_output_stream("lake/byte") as stream:
+            stream.write(b"x")
+        profile = {"error_probability": 0.02}
+        requests.put(f"{server.endpoint}/_shoal/profile", json=profile, timeout=60)
+        for _ in range(300):
+            assert filesystem.open_input_file("lake/byte").read() == b"x"
+        assert_faults_match_profile(server, profile)
+
+
 def test_pyiceberg_writes_and_reads_thousands_of_files(server, profile, tmp_path):
     catalog = SqlCatalog(
         "test",

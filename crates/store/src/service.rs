@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
 use hyper::body::Incoming;
-use hyper::header::CONTENT_LENGTH;
+use hyper::header::{CONTENT_LENGTH, RANGE};
 use hyper::http::request::Parts;
 use hyper::{Request, Response};
 use s3s::dto::StreamingBlob;
@@ -74,6 +74,7 @@ impl Service {
         }
         let (operation, bucket) = (summary.operation, summary.bucket.to_owned());
         let plan = self.simulator.plan_request(&summary, body.len() as u64, arrival);
+        let is_ranged = head.headers.contains_key(RANGE);
         let execution = execute_request(self.s3.clone(), operation, head, body);
         let reply = match plan.fault {
             Some(Fault::Outage) => self.simulate_outage().await,
@@ -89,6 +90,13 @@ impl Service {
         wait_until(arrival + plan.reply_after).await;
 
         let response = reply?;
+        // PyArrow reads an error's body into the buffer for the range, and does not retry if that
+        // overflows.
+        if is_ranged && response.status().is_server_error() {
+            let mut bare = Response::new(Body::empty());
+            *bare.status_mut() = response.status();
+            return Ok(bare);
+        }
         if operation != Operation::GetObject || !response.status().is_success() {
             return Ok(response);
         }
