@@ -46,6 +46,11 @@ minute (300 for the first row), no analysts. One run each, so differences under 
 | Accumulating by slot, in lanes, and skipping the time column | 68 ms; the compute threads went from 42 to 32 ms, while a scheduler change in the same build added to the rest |
 | The fragment cache, on the repeating workload | 51 ms |
 
+On the final build, three runs each in turn (`docs/benchmarks.md`), the median CPU per query was 684 ms
+at the baseline, 262 ms without fusion and 116 ms with it. So the caches and the scheduler's changes
+gain 2.6 times together, and fusion 2.3 times by itself. The fused top-N sort, the disk cache and
+shared chunk reads were not timed by themselves.
+
 With every cache off, one zstd context for each thread and a direct-mapped table for string
 dictionaries removed 6% of the profile (`ZSTD_createDCtx` 4.4%, and 1.6% of the encoder).
 
@@ -83,8 +88,11 @@ Every failover is a small cold start, and the tail is what counts, so they are o
   so the slots need no table at all.
 - Clamping indices so that gathers vectorise made them slower: 0.59 ns against 0.32.
 - Raising mimalloc's purge delay to 10 s gained nothing: 73 and 80 ms without, 75 and 76 with.
+  That was with huge pages. The delay stayed, and has not been measured without them.
 - The partial state of `avg` had a count of 0 for a group of NULLs, where DataFusion has NULL. The
   seeded comparison with DataFusion found it on its first run.
+- A limit of 32 MiB for one cached column looked generous, but a million strings exceed it. A point
+  lookup in pyiceberg's default row groups took 85 ms instead of 5.
 - A fragment cache for each small file would have merged a million rows for a top-N panel, more
   than computing it. Hence groups of files, and no caching of results that reduce little.
 
