@@ -53,16 +53,25 @@ A wrong step: materialising every shared CTE, as PostgreSQL does, gave right ans
 of 13 TPC-DS queries into a single task, because the planner gathered a materialised CTE. Only the
 list of single-task operators showed it. Its rows now stay divided.
 
-## What still fails
+## The last failures of seed 3
 
-The last run, of seed 3, had no wrong answer from Shoal, and these errors in its first 40,000 queries:
+A first run of seed 3 had 11 failures. The minimised planner errors are in `tests/sql/optimizer.slt`,
+and each of its records failed before its fix. [The manual](../docs/differential-testing.md#results)
+has the result of the rerun.
 
-| Queries | Error | Cause |
+| Queries | Cause | Outcome |
 |---|---|---|
-| 520, 3975, 12549, 16646 | DataFusion's check of a plan's orderings fails | Two of its rules disagree on an order, mostly above one row or a constant |
-| 17325 | A column's name changes during optimisation | `count(…) FILTER` above a one-row aggregate |
-| 22954 | A correlated subquery is refused | It reads a sorted, limited join of an empty CTE |
-| 30260, 30300, 38310, 44550 | Out of memory at 4 GiB a node, or a timeout | Only with `tiny-tasks`. Three have millions of intermediate rows in batches of 13. The sort of 6,000 rows in 30300 asked for 472 MiB, which is unexplained. |
+| 520, 3975, 12549 | One rule omits a sort because of a constant or a cast, and a later one hides the order | A last rule adds the missing sorts. |
+| 16646 | An aggregate keeps the order of a series, and a window's sort was omitted | Its keys are wrapped, as above. |
+| 17325 | The statistics rule skipped an aggregate with `FILTER` and answered from the one below it | The rule is removed. Scans have only estimates, so no table query used it. |
+| 22954 | `ORDER BY c0` was bound to the outer query, because both sides of a join had a `c0` | A name of an output column becomes its position. |
+| 30300, 38310 | Arrow's `BatchCoalescer` gave each exchange batch of 13 rows a string buffer of 1 MiB | The unused capacity is released. |
+| 42954 | DuckDB returned a row that `NOT EXISTS` excludes | It agrees with statistics propagation off. |
+| 44550 | A timeout with `tiny-tasks` | **Not fixed.** Its result has 1.3 million rows, so the limit below now skips it. |
+| 30260 | A nested-loop left join of 3,514 by 12,249 rows runs in one task | **Not fixed.** With `tiny-tasks` it now fits in memory, but on a loaded machine it reached the timeout of 120 s in two runs of three. |
+
+Larger batches or a longer timeout would make 30260 pass reliably, by weakening the test. Its join condition
+compares two constants and the query needs only one row of the result; the planner uses neither fact.
 
 The generator's estimate of a result's size was once wrong by so much that the client took 77 GB. A
 result is now counted before it is fetched.
@@ -84,6 +93,8 @@ of the protocol: a lost output, mixed attempts, and a takeover that plans again.
 | A task gets a part of a join's build side | `distribution.slt` |
 | `NOT IN` is shuffled; `-0.0` has its own hash | `distribution.slt`, only with `tiny-tasks` and `shuffle-joins` |
 | Scalar subqueries use shared state; every stage counts as deterministic | `distribution.slt` |
+| Serialisation drops a window's `FILTER` | `distribution.slt` |
+| Serialisation drops `IGNORE NULLS` | `extensions/trino.slt` |
 | Every task of a union runs its constant branch | The executor's `equivalence::set_operations_and_ctes` |
 | `ORDER BY … LIMIT` is applied in each task only | The executor's `equivalence::ordered_results` |
 
@@ -97,6 +108,3 @@ and the explanations below come from reading the code.
 | No limit is put inside an aggregate | The planner handles such an aggregate itself. |
 | Only inner and right joins share a hash table | The planner never broadcasts a preserved side. |
 | A series always yields a column | Not established. |
-
-Window `FILTER` and `IGNORE NULLS` have tests, but their defect is in older versions of DataFusion and
-was not put back.

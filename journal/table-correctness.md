@@ -51,8 +51,9 @@ writer that leaves the hint at N, and creates and deletes N + 1 between two poll
 
 `scan::` is `crates/scan/tests/scan`, `catalog::` is `crates/catalog/tests/catalog`, and `python::` is
 `python/tests/test_tables.py`. The defects were put back into the code, in three batches, and each made
-the Rust test that names it fail. That was not done for the rows that need another design to fail
-(rows × keys, serialisation, page skipping and promotion), nor for page checksums.
+the Rust test that names it fail. Dropping deletes in serialisation made the Python test fail. That
+was not done for the rows that need another design to fail (rows × keys, page skipping and
+promotion), nor for page checksums.
 
 | Wrong result | Test |
 |---|---|
