@@ -10,7 +10,7 @@ use shoal_ledger::{Epoch, Manifest, Outcome, QueryHeader, RunningQuery, SavedRes
 use crate::Action;
 use crate::context::Context;
 use crate::durable::{Inheritance, Request};
-use crate::lease_table::LeaseTable;
+use crate::lease_table::{LeaseTable, QUARANTINE_CRASH_COUNT};
 use crate::message::{ToDriver, ToWatcher, ToWorker};
 
 /// Most dashboard queries end before their first checkpoint.
@@ -73,6 +73,9 @@ impl Driver {
         let mut table = LeaseTable::new(context, &header, graph);
         if let Some(checkpoint) = checkpoint {
             table.restore_checkpoint(context, checkpoint, query.epoch.driver);
+        }
+        if epoch.crash_count >= QUARANTINE_CRASH_COUNT {
+            table.quarantine_query(context.node_id);
         }
         let mut driver = Self::new(context, header, epoch, table);
         driver.watchers.insert(query.epoch.driver);

@@ -102,7 +102,7 @@ pub(crate) enum OfferKind {
     Help,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Claim {
     /// The most batches that the worker takes.
     pub(crate) batch_count: u32,

@@ -11,6 +11,7 @@ use shoal_ledger::{Manifest, Outcome, RunningQuery, TakeoverReason};
 use crate::context::Context;
 use crate::driver::STALE_DRIVER_SILENCE;
 use crate::durable::Request;
+use crate::lease_table::MAX_DRIVER_CRASHES;
 use crate::message::{ToDriver, ToWatcher};
 
 const PING_INTERVAL: Duration = Duration::from_millis(200);
@@ -18,8 +19,6 @@ const PING_TIMEOUT: Duration = Duration::from_secs(1);
 /// After this many losses, unanswered pings no longer justify a takeover by themselves, so
 /// that the two sides of a partition do not take a query from each other in turn.
 const MAX_FAST_TAKEOVERS: u32 = 2;
-/// A query whose driver crashes once more than this is presumed to be the cause, and fails.
-const MAX_DRIVER_CRASHES: u32 = 3;
 
 pub(crate) struct Watcher {
     query_id: QueryId,
@@ -167,7 +166,7 @@ impl Watcher {
             let version = &query.header.engine_version;
             let reason = format!("version {version} planned it, and this is {engine_version}");
             self.fail_query(context, &query, &reason);
-        } else if epoch.crash_count <= MAX_DRIVER_CRASHES {
+        } else if epoch.crash_count < MAX_DRIVER_CRASHES {
             self.state = State::TakingOver;
             context.call_ledger(Request::TakeOver { query: Box::new(query), epoch });
         } else if query.driver_silence >= STALE_DRIVER_SILENCE {

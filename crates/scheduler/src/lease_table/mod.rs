@@ -12,6 +12,7 @@
 
 mod checkpoint;
 mod claims;
+mod crashes;
 mod estimator;
 mod help;
 mod placement;
@@ -19,6 +20,8 @@ mod profile;
 mod reports;
 mod responses;
 mod stage;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -32,6 +35,7 @@ use shoal_ledger::QueryHeader;
 use xxhash_rust::xxh3::Xxh3;
 
 pub(crate) use self::checkpoint::Checkpoint;
+pub(crate) use self::crashes::{MAX_DRIVER_CRASHES, QUARANTINE_CRASH_COUNT};
 pub(crate) use self::estimator::ScanRates;
 pub(crate) use self::help::CopyBudget;
 use self::profile::ProfileRecorder;
@@ -67,8 +71,10 @@ pub(crate) struct LeaseTable {
     answers: OfferAnswers,
     evacuation_count: u32,
     /// The nodes on which an attempt ran out of memory or spill space, and this node if one of its
-    /// attempts ended with a transient error.
+    /// attempts ended with a transient error or the query is quarantined.
     exhausted_workers: BTreeSet<NodeId>,
+    /// For a quarantined query, the number of workers that died while they held a lease.
+    quarantine_crash_count: Option<u32>,
     /// Whether the last look found something to steal or to copy.
     needs_help: bool,
     /// The index, among the eligible nodes, of the next one to ask for help.
@@ -147,6 +153,7 @@ impl LeaseTable {
             answers: OfferAnswers::default(),
             evacuation_count: 0,
             exhausted_workers: BTreeSet::new(),
+            quarantine_crash_count: None,
             needs_help: false,
             help_cursor: query_id.0 as u16 as usize,
             blamed_holders: BTreeMap::new(),

@@ -15,8 +15,6 @@ use crate::{Action, FinishedAttempt};
 
 /// Speculation masks a dead worker long before this. Expiry only frees the lease.
 const LEASE_TERM: Duration = Duration::from_secs(2);
-/// A task that was running on this many nodes when they died is presumed to have crashed them.
-const MAX_TASK_CRASHES: u32 = 3;
 /// A task fails its query when this many attempts have ended with a transient error, or for
 /// lack of memory.
 const MAX_TASK_ERRORS: u32 = 4;
@@ -183,7 +181,11 @@ impl LeaseTable {
     }
 
     /// Increments a failure count of each task of a batch, and returns the highest.
-    fn count_failure(&mut self, key: BatchKey, select: fn(&mut FailureCounts) -> &mut u32) -> u32 {
+    pub(super) fn count_failure(
+        &mut self,
+        key: BatchKey,
+        select: fn(&mut FailureCounts) -> &mut u32,
+    ) -> u32 {
         let failures = &mut self.stages[key.0 as usize].failures;
         let increment = |&task| {
             let count = select(failures.entry(task).or_default());
@@ -219,17 +221,10 @@ impl LeaseTable {
             return;
         }
         self.open_offers.remove(&node_id);
-        let has_crashed = context.peers.is_unreachable(node_id);
+        if context.peers.is_unreachable(node_id) {
+            self.record_crash(node_id);
+        }
         for (key, lease) in self.find_leases(|lease| lease.worker == node_id) {
-            if has_crashed
-                && self.count_failure(key, |counts| &mut counts.crash_count) >= MAX_TASK_CRASHES
-            {
-                let message = format!(
-                    "{MAX_TASK_CRASHES} nodes died while running one task of stage {}",
-                    key.0
-                );
-                self.failure.get_or_insert(Error::new(ErrorKind::DriverLost, message));
-            }
             self.end_lease(context.now, key, lease.attempt_id, AttemptOutcome::Failed);
         }
         self.discard_outputs(context, |_, output| output.holder == node_id);
