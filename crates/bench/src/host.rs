@@ -96,7 +96,7 @@ impl<'a> Host<'a> {
         let seed = self.options.load.seed;
         let faults = inject_faults(
             &self.cluster,
-            self.cluster.get_node_count(),
+            self.options.faults.count_candidates(self.cluster.get_node_count()),
             &self.fault_plan,
             measurement_start,
             seed,

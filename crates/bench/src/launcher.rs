@@ -96,7 +96,7 @@ pub struct LaunchOptions {
     pub thread_count: Option<usize>,
     /// Memory per node. By default the nodes divide most of the memory.
     pub memory_limit_bytes: Option<u64>,
-    /// More arguments for every `shoal node`.
+    /// More arguments for every `shoal node`, in which `{index}` stands for the node's index.
     pub node_arguments: Vec<String>,
     /// Variables added to the inherited environment.
     pub environment: Vec<(String, String)>,
@@ -272,7 +272,8 @@ async fn start_node(options: &LaunchOptions, index: usize, has_flight: bool) -> 
     }
     command.args(["--threads", &options.get_thread_count().to_string()]);
     command.args(["--memory-limit", &format!("{}KiB", options.get_memory_limit_bytes()? >> 10)]);
-    command.args(&options.node_arguments);
+    let index_text = index.to_string();
+    command.args(options.node_arguments.iter().map(|it| it.replace("{index}", &index_text)));
     command.stdout(Stdio::piped());
     let log_path =
         options.log_directory.as_ref().map(|path| path.join(format!("node-{index}.log")));

@@ -38,7 +38,7 @@ pub struct RunOptions {
     /// TOML to put at the start of the nodes' --config
     #[arg(long, value_name = "FILE")]
     pub(crate) node_config: Option<PathBuf>,
-    /// More arguments for every `shoal node`
+    /// More arguments for every `shoal node`, in which {index} stands for the node's index
     #[arg(last = true)]
     pub(crate) node_arguments: Vec<String>,
     #[command(flatten)]

@@ -70,6 +70,9 @@ pub struct FaultOptions {
     /// When the first node restarts
     #[arg(long, value_name = "TIME", default_value = "10s", value_parser = parse_duration)]
     pub restart_from: Duration,
+    /// Never kill, pause or slow the last COUNT nodes, so that a leak in them can accumulate
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    pub spared_nodes: usize,
 }
 
 /// What is slow about a slow node.
@@ -91,6 +94,11 @@ impl FaultOptions {
             SlowKind::PeerLink => Some(Link::Peers),
             SlowKind::StoreLink => Some(Link::Store),
         }
+    }
+
+    /// Returns how many of `node_count` nodes may be chosen for a fault.
+    pub(crate) fn count_candidates(&self, node_count: usize) -> usize {
+        node_count.saturating_sub(self.spared_nodes)
     }
 
     /// Returns each fault of a run of length `duration`, with its start time.
@@ -127,7 +135,7 @@ impl FaultOptions {
             plan.extend(times.map(|time| (time, self.create_slow_fault(duration - time))));
         }
         // Whether there are enough nodes does not depend on the seed.
-        choose_victims(&plan, node_count, 0)?;
+        choose_victims(&plan, self.count_candidates(node_count), 0)?;
         Ok(plan)
     }
 
@@ -357,6 +365,8 @@ mod tests {
         assert!(plan_faults("--kill-at 10s,70s", 60).is_err());
         assert!(plan_faults("--kill-every 0s", 60).is_err());
         assert!(plan_faults("--kill-at 10s --kill-count 5", 60).is_err());
+        assert!(plan_faults("--kill-at 10s --kill-count 3 --spared-nodes 1", 60).is_ok());
+        assert!(plan_faults("--kill-at 10s --kill-count 3 --spared-nodes 2", 60).is_err());
         assert!(plan_faults("--restart-every 20s", 60).is_err());
     }
 }
