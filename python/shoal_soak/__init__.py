@@ -1,0 +1,1 @@
+"""Checks that a long `shoal-bench run` neither leaks resources nor slows down."""
