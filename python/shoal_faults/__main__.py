@@ -14,8 +14,9 @@ from shoal_faults.check import find_violations
 from shoal_faults.fault_log import merge_fault_logs
 from shoal_faults.figures import compute_figures
 from shoal_faults.lake import REFERENCE_DIRECTORY
+from shoal_faults.options import add_load_arguments, create_load_options
 from shoal_faults.record import RECORD_FILE, read_record
-from shoal_faults.run import RunOptions, add_load_arguments, record_run
+from shoal_faults.run import record_run
 
 MAX_PRINTED_VIOLATIONS = 20
 MIN_NODE_COUNT = 2
@@ -58,16 +59,8 @@ def main() -> int:
         if not arguments.check_only:
             print(f"recording the run in {directory}", file=sys.stderr)
             directory.mkdir(parents=True, exist_ok=True)
-            options = RunOptions(
-                binary_directory=arguments.binaries,
-                output_directory=directory,
-                node_count=arguments.nodes,
-                duration_seconds=arguments.duration,
-                seed=arguments.seed,
-                row_count=arguments.rows,
-                queries_per_second=arguments.rate,
-            )
-            record_run(options)
+            options = create_load_options(arguments)
+            record_run(arguments.binaries, directory, arguments.nodes, options)
         record = read_record(directory / RECORD_FILE)
         merge_fault_logs(record, arguments.fault_log)
     except OSError as error:

@@ -7,6 +7,7 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import closing
 from functools import partial
 from pathlib import Path
+from random import Random
 
 from shoal_faults.client import WAIT_TIMEOUT_SECONDS, Client
 from shoal_faults.endpoint import Endpoint
@@ -59,7 +60,7 @@ def _audit_query(
     nodes: list[Endpoint], recorder: Recorder, query: Query, query_id: str, has_outcome: bool
 ) -> None:
     """Request the status, by idempotency key if there is one, and the result at another node."""
-    client, index = Client(query, recorder), query.index
+    client, index = Client(query, recorder, Random(query.index)), query.index
     node, other_node = nodes[index % len(nodes)], nodes[(index + 1) % len(nodes)]
     if query.idempotency_key:
         client.submit_http(node)

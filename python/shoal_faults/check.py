@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from shoal_faults.answers import check_answers
-from shoal_faults.history import QueryHistory, build_histories
+from shoal_faults.history import FATAL_KINDS, QueryHistory, build_histories
 from shoal_faults.promises import QUERY_CHECKS
 from shoal_faults.record import Record
 
@@ -45,6 +45,24 @@ def find_violations(
     return violations
 
 
+def group_by_driver_loss(histories: list[QueryHistory]) -> dict[str, list[QueryHistory]]:
+    """The narrower groups keep a brief fault that a driver survives from raising the share."""
+    return {
+        "all": histories,
+        "lost_a_driver": [history for history in histories if history.driver_losses],
+        "driver_replaced": [
+            history
+            for history in histories
+            if any(loss.replaced_micros for loss in history.driver_losses)
+        ],
+        "driver_died": [
+            history
+            for history in histories
+            if any(loss.fault.kind in FATAL_KINDS for loss in history.driver_losses)
+        ],
+    }
+
+
 def count_successes(histories: list[QueryHistory]) -> tuple[int, int]:
     """Return how many accepted queries succeeded, and how many should have."""
     expected = [history for history in histories if history.should_succeed()]
@@ -70,15 +88,10 @@ def _check_nodes(record: Record) -> Iterator[Violation]:
 
 
 def _check_success_share(histories: list[QueryHistory]) -> Iterator[Violation]:
-    reachable = [history for history in histories if not history.is_failed_by_outage()]
-    groups = {
-        "accepted queries": reachable,
-        "queries that lost a driver": [history for history in reachable if history.driver_losses],
-    }
-    for name, group in groups.items():
+    for name, group in group_by_driver_loss(histories).items():
         success_count, expected_count = count_successes(group)
         if success_count < MIN_SUCCESS_SHARE * expected_count:
-            detail = f"{success_count} of {expected_count} {name} succeeded"
+            detail = f"{success_count} of {expected_count} queries succeeded in the group {name}"
             yield Violation("success_share", f"{detail}, expected {MIN_SUCCESS_SHARE:.0%}")
 
 

@@ -4,10 +4,11 @@ import json
 import os
 import socket
 from base64 import b64encode
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from contextlib import closing
 from http import HTTPStatus
-from http.client import HTTPConnection, HTTPException
+from http.client import HTTPConnection, HTTPException, HTTPResponse
+from random import Random
 from typing import Any
 
 import psycopg
@@ -15,15 +16,19 @@ import pyarrow as pa
 from psycopg.errors import Diagnostic
 
 from shoal_faults import flight
+from shoal_faults.decoding import MEDIA_TYPES, decode_body, decode_table, format_rows
 from shoal_faults.endpoint import Endpoint
 from shoal_faults.record import (
+    BUSY,
     CONNECTION_ERROR,
     UNAVAILABLE,
+    Encoding,
     Exchange,
     Operation,
     Protocol,
     Query,
     Recorder,
+    Rows,
     get_micros,
 )
 
@@ -41,29 +46,51 @@ AUTHORIZATION = {"Authorization": f"Basic {b64encode(f'{USER}:{PASSWORD}'.encode
 
 def is_ready(node: Endpoint) -> bool:
     try:
-        return _request_http(node, "GET", "/health/ready", None, 1)[0] == HTTPStatus.OK
+        return (
+            _request_http(node, "GET", "/health/ready", None, 1, "json")[0].status == HTTPStatus.OK
+        )
     except (OSError, HTTPException):
         return False
 
 
 def _request_http(
-    node: Endpoint, method: str, path: str, body: str | None, timeout_seconds: float
-) -> tuple[int, bytes]:
+    node: Endpoint,
+    method: str,
+    path: str,
+    body: str | None,
+    timeout_seconds: float,
+    encoding: Encoding,
+) -> tuple[HTTPResponse, bytes]:
+    headers = {"Content-Type": MEDIA_TYPES["json"], "Accept": MEDIA_TYPES[encoding]}
     with closing(HTTPConnection(node.addresses["http"], timeout=timeout_seconds)) as connection:
-        connection.request(method, path, body, AUTHORIZATION | {"Content-Type": "application/json"})
+        connection.request(method, path, body, AUTHORIZATION | headers)
         connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
             connection.sock.setsockopt(socket.IPPROTO_TCP, option, KEEPALIVE_SECONDS)
         response = connection.getresponse()
-        return response.status, response.read()
+        return response, response.read()
+
+
+def _parse_document(response: HTTPResponse, body: bytes) -> dict[str, Any]:
+    """Return the fields of a status document or an error response, or raise `ValueError`."""
+    document = json.loads(body)
+    error = document.get("error") or {}
+    is_refusal = response.status == HTTPStatus.TOO_MANY_REQUESTS and "Retry-After" in response.msg
+    if error.get("code") == BUSY and not is_refusal:
+        raise ValueError("expected status 429 with Retry-After")
+    names = ("query_id", "state", "driver", "snapshots", "manifest_url")
+    fields = {name: document.get(name) for name in names}
+    return fields | {"error_code": error.get("code"), "error_message": error.get("message")}
 
 
 class Client:
-    """Sends the requests of one query. It never retries."""
+    """Sends the requests of one query. It never retries. `random` chooses the encodings."""
 
-    def __init__(self, query: Query, recorder: Recorder) -> None:
+    def __init__(self, query: Query, recorder: Recorder, random: Random) -> None:
         self.query = query
         self._recorder = recorder
+        self._random = random
+        self._flight_ticket = b""
         self._workload_class = "analyst" if query.is_long else "dashboard"
 
     def submit_http(self, node: Endpoint) -> Exchange:
@@ -127,16 +154,19 @@ class Client:
     def _run_flight(
         self, address: str, sql: str, settings: dict[str, str], handle_id: Callable[[str], None]
     ) -> dict[str, Any]:
+        """Once any node has issued a ticket for the query, later reads present that instead."""
         headers = AUTHORIZATION | {f"shoal-set-{name}": value for name, value in settings.items()}
+        encoding: Encoding = "ticket" if self._flight_ticket else "statement"
         try:
-            table = flight.fetch_table(address, sql, headers, WAIT_TIMEOUT_SECONDS, handle_id)
+            with closing(flight.Connection(address, headers, WAIT_TIMEOUT_SECONDS)) as connection:
+                if not self._flight_ticket:
+                    query_id, self._flight_ticket = connection.submit_query(sql)
+                    handle_id(query_id)
+                table = connection.fetch_table(self._flight_ticket)
         except (pa.ArrowException, OSError) as error:
             code, message = flight.parse_error(error)
             return {"error_code": code or CONNECTION_ERROR, "error_message": message}
-        received_micros = get_micros()
-        rows = zip(*(column.to_pylist() for column in table.columns), strict=True)
-        digest = self._add_result(table.num_columns, rows)
-        return {"result_digest": digest, "received_micros": received_micros}
+        return {"received_micros": get_micros()} | self._add_result(encoding, *decode_table(table))
 
     def _run_postgres(
         self, address: str, sql: str, settings: dict[str, str], handle_id: Callable[[str], None]
@@ -145,6 +175,8 @@ class Client:
             if (message := notice.message_primary or "").startswith(QUERY_ID_PREFIX):
                 handle_id(message.removeprefix(QUERY_ID_PREFIX))
 
+        # psycopg uses the extended protocol for binary rows, and the simple one for text.
+        encoding: Encoding = "binary" if self._random.getrandbits(1) else "text"
         try:
             connection = psycopg.connect(
                 f"postgresql://{USER}@{address}/shoal",
@@ -159,17 +191,13 @@ class Client:
             )
             with closing(connection):
                 connection.add_notice_handler(handle_notice)
-                result = connection.execute(sql.encode()).pgresult
+                cursor = connection.execute(sql.encode(), binary=encoding == "binary")
                 received_micros = get_micros()
+                column_count, rows = len(cursor.description or ()), format_rows(cursor.fetchall())
         except psycopg.Error as error:
             message = error.diag.message_primary or str(error)
             return {"error_code": error.sqlstate or CONNECTION_ERROR, "error_message": message}
-        assert result is not None
-        columns = range(result.nfields)
-        values = ([result.get_value(row, i) for i in columns] for row in range(result.ntuples))
-        rows = [[None if value is None else value.decode() for value in row] for row in values]
-        digest = self._recorder.add_result(result.nfields, rows)
-        return {"result_digest": digest, "received_micros": received_micros}
+        return {"received_micros": received_micros} | self._add_result(encoding, column_count, rows)
 
     def _send_http(
         self,
@@ -180,29 +208,29 @@ class Client:
         body: str | None,
         timeout_seconds: float = WAIT_TIMEOUT_SECONDS,
     ) -> Exchange:
+        encoding = self._random.choice(list(MEDIA_TYPES)) if operation == "result" else "json"
         sent_micros = get_micros()
         try:
-            status, reply = _request_http(node, method, f"/v1/queries{path}", body, timeout_seconds)
-            received_micros, document = get_micros(), json.loads(reply)
+            response, reply = _request_http(
+                node, method, f"/v1/queries{path}", body, timeout_seconds, encoding
+            )
         except (OSError, HTTPException) as error:
             fields: dict[str, Any] = {"error_code": CONNECTION_ERROR, "error_message": repr(error)}
-        except json.JSONDecodeError:
-            fields = {"error_code": "malformed", "error_message": f"{status} {reply[:200]!r}"}
-        else:
-            fields = {"received_micros": received_micros} | self._parse_reply(document)
+            return self._add_exchange(node, operation, "http", sent_micros, fields)
+        fields = {"received_micros": get_micros()}
+        try:
+            if operation == "result" and response.status == HTTPStatus.OK:
+                fields |= self._add_result(encoding, *decode_body(reply, encoding))
+            else:
+                fields |= _parse_document(response, reply)
+        except (OSError, ValueError) as error:
+            message = f"{error}: {response.status} {reply[:200]!r}"
+            fields |= {"error_code": "malformed", "error_message": message}
         return self._add_exchange(node, operation, "http", sent_micros, fields)
 
-    def _parse_reply(self, document: dict[str, Any]) -> dict[str, Any]:
-        if "rows" in document:
-            return {"result_digest": self._add_result(len(document["columns"]), document["rows"])}
-        names = ("query_id", "state", "driver", "snapshots", "manifest_url")
-        error = document.get("error") or {}
-        fields = {name: document.get(name) for name in names}
-        return fields | {"error_code": error.get("code"), "error_message": error.get("message")}
-
-    def _add_result(self, column_count: int, values: Iterable[Iterable[object]]) -> str:
-        rows = [[None if value is None else str(value) for value in row] for row in values]
-        return self._recorder.add_result(column_count, rows)
+    def _add_result(self, encoding: Encoding, column_count: int, rows: Rows) -> dict[str, Any]:
+        digest = self._recorder.add_result(column_count, rows)
+        return {"result_digest": digest, "encoding": encoding}
 
     def _add_exchange(
         self,

@@ -21,9 +21,13 @@ def prepare_disk(directory: Path, state: str, random: Random) -> list[str]:
         for path in directory.iterdir():
             shutil.rmtree(path) if path.is_dir() else path.unlink()
     elif state == "corrupt":
-        for path in filter(Path.is_file, sorted(directory.rglob("*"))):
-            _corrupt_file(path, random)
+        corrupt_files(directory, random)
     return FULL_DISK_PREFIX if state == "full" else []
+
+
+def corrupt_files(directory: Path, random: Random) -> None:
+    for path in filter(Path.is_file, sorted(directory.rglob("*"))):
+        _corrupt_file(path, random)
 
 
 def _corrupt_file(path: Path, random: Random) -> None:

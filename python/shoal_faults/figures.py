@@ -4,13 +4,14 @@ import math
 from collections import Counter, defaultdict
 from typing import Any
 
-from shoal_faults.check import count_successes, count_takeovers
+from shoal_faults.check import count_successes, count_takeovers, group_by_driver_loss
 from shoal_faults.history import QueryHistory, build_histories
-from shoal_faults.record import MICROS_PER_SECOND, Record
+from shoal_faults.record import BUSY, MICROS_PER_SECOND, Record
 
 PERCENTILES = {"p50": 0.5, "p90": 0.9, "p99": 0.99, "max": 1.0}
 #: A driver that is replaced during one of these faults is still alive.
-NON_FATAL_KINDS = {"pause", "store_partition", "peer_partition", "group_partition"}
+NON_FATAL_KINDS = {"pause", "slow", "store_partition", "peer_partition", "group_partition"}
+TAKEOVER_GOAL_MICROS = 2 * MICROS_PER_SECOND
 
 
 def compute_figures(record: Record) -> dict[str, Any]:
@@ -27,9 +28,7 @@ def compute_figures(record: Record) -> dict[str, Any]:
         for history in orphaned
         if history.first_outcome
     ]
-    groups = {
-        "all": histories,
-        "lost_a_driver": orphaned,
+    groups = group_by_driver_loss(histories) | {
         "dashboard": [history for history in histories if not history.query.is_long],
         "dashboard_met_a_fault": [h for h in histories if h.new_faults and not h.query.is_long],
         "dashboard_lost_a_driver": [history for history in orphaned if not history.query.is_long],
@@ -45,7 +44,10 @@ def compute_figures(record: Record) -> dict[str, Any]:
         "accepted_count": len(histories),
         "exchange_count": len(record.exchanges),
         "result_reads": Counter(exchange.protocol for exchange in reads),
+        "result_encodings": Counter(exchange.encoding for exchange in reads),
+        "refusals": Counter(it.protocol for it in record.exchanges if it.error_code == BUSY),
         "outcomes": Counter(map(_describe_outcome, histories)),
+        "outcomes_after_a_loss": Counter(map(_describe_outcome, orphaned)),
         "faults": Counter(fault.kind for fault in record.faults),
         "restart_disks": Counter(fault.mode for fault in record.faults if fault.kind == "kill"),
         "expiry_count": len(record.expiries),
@@ -54,6 +56,10 @@ def compute_figures(record: Record) -> dict[str, Any]:
         "driver_losses": Counter(loss.fault.kind for loss in losses),
         "successes": {name: "{} of {}".format(*count_successes(g)) for name, g in groups.items()},
         "seconds_to_new_driver": {k: _summarize_durations(v) for k, v in takeover_micros.items()},
+        "new_driver_within_2_seconds": {
+            kind: f"{sum(micros <= TAKEOVER_GOAL_MICROS for micros in delays)} of {len(delays)}"
+            for kind, delays in takeover_micros.items()
+        },
         "seconds_from_loss_to_outcome": _summarize_durations(outcome_micros),
         "seconds_of_long_queries": _summarize_durations(long_query_micros),
     }

@@ -1,7 +1,7 @@
 """The part of Arrow Flight SQL that runs one statement, on PyArrow's Flight client."""
 
 import re
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 
 import pyarrow as pa
 from pyarrow import flight
@@ -17,21 +17,27 @@ CHANNEL_OPTIONS = [
 ]
 
 
-def fetch_table(
-    address: str,
-    sql: str,
-    headers: Mapping[str, str],
-    timeout_seconds: float,
-    on_accept: Callable[[str], None],
-) -> pa.Table:
-    """Pass the query's ID to `on_accept`, then wait for its rows."""
-    pairs = [(name.lower().encode(), value.encode()) for name, value in headers.items()]
-    options = flight.FlightCallOptions(timeout=timeout_seconds, headers=pairs)
-    command = _encode_field(1, COMMAND_TYPE_URL) + _encode_field(2, _encode_field(1, sql.encode()))
-    with flight.FlightClient(f"grpc://{address}", generic_options=CHANNEL_OPTIONS) as client:
-        info = client.get_flight_info(flight.FlightDescriptor.for_command(command), options)
-        on_accept(info.app_metadata.decode())
-        return client.do_get(info.endpoints[0].ticket, options).read_all()
+class Connection:
+    """A channel to one node. Every call has the same headers and timeout."""
+
+    def __init__(self, address: str, headers: Mapping[str, str], timeout_seconds: float) -> None:
+        pairs = [(name.lower().encode(), value.encode()) for name, value in headers.items()]
+        self._options = flight.FlightCallOptions(timeout=timeout_seconds, headers=pairs)
+        self._client = flight.FlightClient(f"grpc://{address}", generic_options=CHANNEL_OPTIONS)
+
+    def submit_query(self, sql: str) -> tuple[str, bytes]:
+        """Return the query's ID and its ticket."""
+        statement = _encode_field(1, sql.encode())
+        command = _encode_field(1, COMMAND_TYPE_URL) + _encode_field(2, statement)
+        descriptor = flight.FlightDescriptor.for_command(command)
+        info = self._client.get_flight_info(descriptor, self._options)
+        return info.app_metadata.decode(), info.endpoints[0].ticket.ticket
+
+    def fetch_table(self, ticket: bytes) -> pa.Table:
+        return self._client.do_get(flight.Ticket(ticket), self._options).read_all()
+
+    def close(self) -> None:
+        self._client.close()
 
 
 def parse_error(error: Exception) -> tuple[str | None, str]:

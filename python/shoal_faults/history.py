@@ -17,6 +17,11 @@ from shoal_faults.record import (
     Record,
 )
 
+#: These faults end a node's process without warning.
+FATAL_KINDS = {"kill", "power_loss", "cluster_restart"}
+#: These leave it able to drive its queries.
+DISK_KINDS = {"full_disk", "cache_corruption"}
+
 
 @dataclass(frozen=True)
 class DriverLoss:
@@ -101,7 +106,7 @@ class QueryHistory:
         statuses = [exchange for exchange in self.exchanges if exchange.driver]
         before = [status for status in statuses if status.received_micros <= fault.started_micros]
         driver = before[-1].driver if before else None
-        if not driver or driver not in fault.node_ids or fault.kind == "full_disk":
+        if not driver or driver not in fault.node_ids or fault.kind in DISK_KINDS:
             return None
         after = statuses[len(before) :]
         earlier_drivers = {status.driver for status in before}

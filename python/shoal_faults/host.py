@@ -34,7 +34,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--nodes", type=int, default=2, help="single-threaded nodes")
     add("--first-port", type=int, default=7000, help="PostgreSQL, HTTP, Flight, peer, and so on")
     add("--seed", type=int, default=1, help="the seed of the faults, with --advertise")
-    add("--mean-gap", type=float, default=22, help="seconds between two faults of one node")
+    add("--mean-gap", type=float, default=18, help="seconds between two faults of one node")
     add("--until", type=float, default=0, metavar="UNIX_TIME", help="no faults from then on")
     return parser.parse_args()
 

@@ -19,7 +19,7 @@ FAULTS: dict[FaultKind, FaultProfile] = NODE_FAULTS | {
 }
 #: For runs in which this process injects no other fault.
 MEAN_OUTAGE_GAP_SECONDS = 180
-MEAN_GAP_SECONDS = 1.5
+MEAN_GAP_SECONDS = 1.3
 TARGET_TIMEOUT_SECONDS = 3
 #: The engine fails a query that loses many drivers, on the presumption that it crashes them.
 MAX_FAULTS_PER_QUERY = 2

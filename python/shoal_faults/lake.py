@@ -8,6 +8,7 @@ import itertools
 import json
 import random
 import threading
+import time
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -20,6 +21,7 @@ from pyiceberg.table import Table
 from pyiceberg.typedef import Properties
 
 from shoal_check.history import COMMIT_LOG_FILE
+from shoal_faults.options import LoadOptions
 from shoal_faults.processes import CATALOG_URL, STORE_DIRECTORY, get_object_path
 from shoal_faults.record import Expiry, Recorder, get_micros
 
@@ -52,10 +54,11 @@ class StandInFileIO(PyArrowFileIO):
 class LakeWriter:
     """Creates `faults.shipments` and `faults.shippers`, and commits changes to them."""
 
-    def __init__(
-        self, output_directory: Path, row_count: int, seed: int, recorder: Recorder
-    ) -> None:
+    def __init__(self, output_directory: Path, options: LoadOptions, recorder: Recorder) -> None:
+        row_count, seed = options.row_count, options.seed
         self._recorder = recorder
+        self._file_retention_seconds = options.file_retention_seconds
+        self._unreferenced_since: dict[Path, float] = {}
         self._reference_directory = output_directory / REFERENCE_DIRECTORY
         self._output_directory = output_directory
         self._lake_directory = get_object_path(output_directory, CATALOG_URL)
@@ -109,7 +112,7 @@ class LakeWriter:
         self._shipments.overwrite(self._shipments.scan(row_filter).to_arrow(), row_filter)
 
     def _expire_snapshots(self, table: Table) -> None:
-        """Keep only the current snapshot, and delete the files of those that queries still read."""
+        """Keep only the current snapshot, and delete other files after their retention."""
         table.maintenance.expire_snapshots().older_than(datetime.now(UTC)).commit()
         self._publish_metadata(table.refresh())
         snapshot = table.current_snapshot()
@@ -117,15 +120,20 @@ class LakeWriter:
         manifests = [manifest.manifest_path for manifest in snapshot.manifests(table.io)]
         urls = [snapshot.manifest_list, *manifests, *self._live_files[".".join(table.name())]]
         live_names = {Path(url).name for url in urls}
-        paths = [
-            path
+        now = time.monotonic()
+        self._unreferenced_since = {
+            path: self._unreferenced_since.get(path, now)
             for path in get_object_path(self._output_directory, table.location()).rglob("*")
             if path.suffix in (".avro", ".parquet") and path.name not in live_names
-        ]
+        }
+        cutoff = now - self._file_retention_seconds
+        paths = [path for path, since in self._unreferenced_since.items() if since <= cutoff]
         started_micros = get_micros()
         for path in paths:
             path.unlink()
-        self._recorder.add_event(Expiry(started_micros, get_micros(), [p.name for p in paths]))
+        # With a retention, the expiry excuses no failure.
+        names = [] if self._file_retention_seconds else [path.name for path in paths]
+        self._recorder.add_event(Expiry(started_micros, get_micros(), names))
 
     def _generate_shipments(self, row_count: int, region_expression: str) -> pa.Table:
         """Shipper 0 has 30% of the rows."""

@@ -9,7 +9,7 @@ from random import Random
 
 from shoal_faults.client import Client
 from shoal_faults.endpoint import Endpoint
-from shoal_faults.record import PROTOCOLS, RETRYABLE_ERRORS, Exchange, Recorder
+from shoal_faults.record import PROTOCOLS, RETRYABLE_ERRORS, Exchange, Query, Recorder
 from shoal_faults.tasks import TaskGroup
 from shoal_faults.workload import create_query
 
@@ -19,6 +19,9 @@ CANCEL_SHARE = 0.05
 DETACHED_SHARE = 0.4
 POLL_INTERVAL_SECONDS = 0.05
 RETRY_DELAY_SECONDS = 0.2
+BURST_INTERVAL_SECONDS = 60
+#: Bursts have indexes of their own, so that they do not change the other queries of a seed.
+FIRST_BURST_INDEX = 1_000_000_000
 
 
 @dataclass(eq=False)
@@ -50,17 +53,28 @@ class Load:
     ) -> None:
         """Long queries are skipped while `max_long_count` run, which prevents an overload."""
         for index in itertools.count():
-            random = Random(f"query {self._seed} {index}")
+            random = self._create_random("query", index)
             if stop.wait(random.expovariate(queries_per_second)):
                 return
             query = create_query(index, random.random() < LONG_SHARE, random)
             if not query.is_long or len(self.list_running_long_queries()) < max_long_count:
-                self._recorder.add_event(query)
-                client = Client(query, self._recorder)
-                self.tasks.start_task(partial(self._run_client, client, random))
+                self._start_client(query, random)
+
+    def submit_bursts_until(self, stop: threading.Event, burst_size: int) -> None:
+        """Overload the cluster with dashboard queries, so that it has to refuse some."""
+        indexes = itertools.count(FIRST_BURST_INDEX)
+        while not stop.wait(BURST_INTERVAL_SECONDS):
+            for index in itertools.islice(indexes, burst_size):
+                random = self._create_random("query", index)
+                self._start_client(create_query(index, False, random), random)
 
     def list_running_long_queries(self) -> list[AcceptedQuery]:
         return [query for query in list(self.running.values()) if query.client.query.is_long]
+
+    def _start_client(self, query: Query, random: Random) -> None:
+        self._recorder.add_event(query)
+        client = Client(query, self._recorder, self._create_random("encodings", query.index))
+        self.tasks.start_task(partial(self._run_client, client, random))
 
     def _run_client(self, client: Client, random: Random) -> None:
         is_keyed = client.query.idempotency_key is not None

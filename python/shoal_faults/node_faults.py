@@ -3,6 +3,7 @@
 import signal
 import subprocess
 import threading
+import time
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from random import Random
@@ -13,6 +14,9 @@ from shoal_faults.record import MICROS_PER_SECOND, Fault, FaultKind, Recorder, g
 
 #: Kubernetes's default grace period.
 DRAIN_TIMEOUT_SECONDS = 30
+#: The duty cycle of a slow node: a tenth of each 20 ms.
+SLOW_RUNNING_SECONDS = 0.002
+SLOW_STOPPED_SECONDS = 0.018
 
 
 @dataclass(frozen=True)
@@ -31,7 +35,9 @@ class FaultProfile:
 NODE_FAULTS: dict[FaultKind, FaultProfile] = {
     "kill": FaultProfile(26, [0, 1, 3], DISK_STATES),
     "pause": FaultProfile(10, [1.2, 1.5, 2, 3, 10, 10, 35, 70], []),
+    "slow": FaultProfile(5, [2, 5, 14], []),
     "drain": FaultProfile(5, [0], []),
+    "cache_corruption": FaultProfile(2, [0], []),
     "store_partition": FaultProfile(6, [2, 5, 12, 12, 30], ["hang", "reset"]),
     "peer_partition": FaultProfile(6, [2, 5, 12, 12, 30], ["hang", "reset"]),
 }
@@ -53,6 +59,8 @@ def fail_node(
     elif kind == "drain":
         node.expected_status = node.expected_status or 0
         process.terminate()
+    elif kind == "cache_corruption":
+        cluster.corrupt_cache(node)
     else:
         process.send_signal(signal.SIGUSR1 if mode == "reset" else signal.SIGSTOP)
     started_micros = get_micros()
@@ -61,7 +69,10 @@ def fail_node(
     # It is recorded at both ends, because this machine may lose power in between.
     recorder.add_event(fault)
 
-    stop.wait(duration_seconds)
+    if kind == "slow":
+        _run_duty_cycle(process, stop, duration_seconds)
+    else:
+        stop.wait(duration_seconds)
     if kind == "drain":
         with suppress(subprocess.TimeoutExpired):
             process.wait(DRAIN_TIMEOUT_SECONDS)
@@ -74,3 +85,13 @@ def fail_node(
         process.send_signal(signal.SIGUSR2 if mode == "reset" else signal.SIGCONT)
         node.has_fault = node.expected_status is not None
     recorder.add_event(replace(fault, ended_micros=get_micros()))
+
+
+def _run_duty_cycle(
+    process: subprocess.Popen[bytes], stop: threading.Event, duration_seconds: float
+) -> None:
+    deadline = time.monotonic() + duration_seconds
+    while time.monotonic() < deadline and not stop.wait(SLOW_STOPPED_SECONDS):
+        process.send_signal(signal.SIGCONT)
+        time.sleep(SLOW_RUNNING_SECONDS)
+        process.send_signal(signal.SIGSTOP)

@@ -16,7 +16,7 @@ from pathlib import Path
 from random import Random
 from typing import BinaryIO
 
-from shoal_faults.disks import prepare_disk
+from shoal_faults.disks import corrupt_files, prepare_disk
 from shoal_faults.endpoint import Endpoint
 from shoal_faults.record import FaultKind, NodeExit, NodeStart, Recorder, get_micros
 
@@ -160,6 +160,12 @@ class Cluster:
                 node.kill()
                 node.process.wait()
                 self.nodes[node.slot_index] = self._start_node(node.slot_index, disk_state)
+
+    def corrupt_cache(self, node: Node) -> None:
+        """Damage the disk cache under the running node."""
+        directory = self._options.cache_directory / str(node.slot_index) / "tables"
+        with self._slot_locks[node.slot_index]:
+            corrupt_files(directory, Random(len(self._started_nodes)))
 
     def kill_all_nodes(self) -> list[Node]:
         """Wait for nodes that are starting, so that none survives."""

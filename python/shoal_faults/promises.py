@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterator
 
 from shoal_faults.history import QueryHistory, measure_reachable_seconds
 from shoal_faults.record import (
+    BUSY,
     CANCELLED,
     DRIVER_LOST,
     RETRYABLE_ERRORS,
@@ -89,6 +90,15 @@ def check_replies(history: QueryHistory, _audit: Audit) -> Iterator[str]:
                 yield f"no reply for {seconds:.1f} s: {describe_exchange(reply)}"
 
 
+def check_admission(history: QueryHistory, _audit: Audit) -> Iterator[str]:
+    """Only a new query is refused: no reattach or repeated key of an accepted one is."""
+    for reply in history.exchanges:
+        is_accepted = history.accept and history.accept.received_micros < reply.sent_micros
+        is_new = reply.operation == "submit" and not is_accepted and not reply.query_id
+        if reply.error_code == BUSY and not is_new:
+            yield f"busy error for an accepted query: {describe_exchange(reply)}"
+
+
 def check_failure_cause(history: QueryHistory, _audit: Audit) -> Iterator[str]:
     """A query fails only by its own error, a cancel, a timeout, a fault or an expiry."""
     status, query = history.final_status, history.query
@@ -144,6 +154,7 @@ QUERY_CHECKS: dict[str, Callable[[QueryHistory, Audit], Iterator[str]]] = {
     "single_outcome": check_single_outcome,
     "deadline": check_deadline,
     "replies": check_replies,
+    "admission": check_admission,
     "failure_cause": check_failure_cause,
     "dashboard": check_dashboard,
     "durability": check_durability,

@@ -13,21 +13,26 @@ MICROS_PER_SECOND = 1_000_000
 
 #: The `error_code` of an exchange whose connection was refused, broke or timed out.
 CONNECTION_ERROR = "connection"
+BUSY = "53000"
 UNAVAILABLE = "58030"
 CANCELLED = "57014"
 DRIVER_LOST = "57P02"
 UNKNOWN_QUERY = "42704"
 MISSING_FILE = "58P01"
 #: Errors that say nothing about a query's outcome: the client repeats its request.
-RETRYABLE_ERRORS = frozenset({CONNECTION_ERROR, UNAVAILABLE, "53000", "53300"})
+RETRYABLE_ERRORS = frozenset({CONNECTION_ERROR, UNAVAILABLE, BUSY, "53300"})
 
 Protocol = Literal["postgres", "http", "flight"]
 PROTOCOLS: tuple[Protocol, ...] = get_args(Protocol)
+#: How rows are requested. `ticket` is a reattach with the Flight ticket from the submit.
+Encoding = Literal["text", "binary", "json", "csv", "arrow", "statement", "ticket"]
 Operation = Literal["submit", "status", "result", "cancel"]
 FaultKind = Literal[
     "kill",
     "pause",
+    "slow",
     "drain",
+    "cache_corruption",
     "store_partition",
     "peer_partition",
     "group_partition",
@@ -80,6 +85,7 @@ class Exchange:
     error_code: str | None = None
     error_message: str | None = None
     result_digest: str | None = None
+    encoding: Encoding | None = None
 
     def has_final_state(self) -> bool:
         return self.state not in (None, "running")
@@ -113,7 +119,7 @@ class Fault:
 
 @dataclass(frozen=True)
 class Expiry:
-    """A snapshot expiry, and the names of the files that it deleted."""
+    """A snapshot expiry, and the names of the deleted files that queries may still read."""
 
     started_micros: int
     ended_micros: int

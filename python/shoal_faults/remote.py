@@ -17,8 +17,9 @@ from shoal_faults.history import build_histories
 from shoal_faults.injector import inject_store_outages
 from shoal_faults.lake import REFERENCE_DIRECTORY, LakeWriter
 from shoal_faults.load import Load
+from shoal_faults.options import add_load_arguments, create_load_options
 from shoal_faults.record import RECORD_FILE, Recorder, read_record
-from shoal_faults.run import add_load_arguments, await_recovery, start_load
+from shoal_faults.run import await_recovery, start_load
 from shoal_faults.tasks import wait_until
 
 READY_TIMEOUT_SECONDS = 90
@@ -48,12 +49,13 @@ def run_load(arguments: argparse.Namespace) -> None:
     if (directory / RECORD_FILE).exists():
         raise SystemExit(f"error: --output {directory} already has a record")
     with closing(Recorder(directory / RECORD_FILE)) as recorder:
-        writer = LakeWriter(directory, arguments.rows, arguments.seed, recorder)
+        options = create_load_options(arguments)
+        writer = LakeWriter(directory, options, recorder)
         load = Load(arguments.nodes, recorder, arguments.seed)
         try:
             # Faults cannot be aimed at drivers here, so more of the nodes must be drivers.
             max_long_count = max(2, len(arguments.nodes) // 2)
-            with start_load(writer, load, arguments.rate, max_long_count) as sources:
+            with start_load(writer, load, options, max_long_count) as sources:
                 sources.start_task(
                     lambda: inject_store_outages(
                         arguments.store, recorder, sources.stop, arguments.seed

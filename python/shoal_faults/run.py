@@ -1,10 +1,8 @@
 """One run on this machine: load and faults, recovery, and the audit on new nodes."""
 
-import argparse
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager
-from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
@@ -13,6 +11,7 @@ from shoal_faults.client import WAIT_TIMEOUT_SECONDS
 from shoal_faults.injector import FAULTS, Injector
 from shoal_faults.lake import LakeWriter
 from shoal_faults.load import AcceptedQuery, Load
+from shoal_faults.options import LoadOptions
 from shoal_faults.processes import LEDGER_URL, Cluster, NodeOptions, Store, get_object_path
 from shoal_faults.record import RECORD_FILE, Recorder, Recovery
 from shoal_faults.tasks import TaskGroup, wait_until
@@ -23,33 +22,16 @@ RECOVERY_TIMEOUT_SECONDS = 75
 FIRST_ROUND_TIMEOUT_SECONDS = 120
 
 
-@dataclass(frozen=True)
-class RunOptions:
-    binary_directory: Path
-    output_directory: Path
-    node_count: int
-    duration_seconds: float
-    seed: int
-    row_count: int
-    queries_per_second: float
-
-
-def add_load_arguments(parser: argparse.ArgumentParser) -> None:
-    add = parser.add_argument
-    add("--duration", type=float, default=120, help="seconds of load and faults")
-    add("--seed", type=int, default=1, help="the seed of the data, the queries and the faults")
-    add("--rows", type=int, default=1_500_000, help="rows of the large table")
-    add("--rate", type=float, default=5, help="queries a second")
-
-
-def record_run(options: RunOptions) -> None:
-    """Write the record, the lake and the nodes' logs to `options.output_directory`."""
-    directory, seed = options.output_directory, options.seed
+def record_run(
+    binary_directory: Path, directory: Path, node_count: int, options: LoadOptions
+) -> None:
+    """Write the record, the lake and the nodes' logs to `directory`."""
+    seed = options.seed
     with ExitStack() as stack:
         recorder = stack.enter_context(closing(Recorder(directory / RECORD_FILE)))
-        store = stack.enter_context(closing(Store(options.binary_directory, directory, seed)))
-        writer = LakeWriter(directory, options.row_count, seed, recorder)
-        program = options.binary_directory / "shoal"
+        store = stack.enter_context(closing(Store(binary_directory, directory, seed)))
+        writer = LakeWriter(directory, options, recorder)
+        program = binary_directory / "shoal"
         cluster = Cluster(
             NodeOptions(program, store.address, directory / "caches", directory / "node-logs"),
             recorder,
@@ -58,7 +40,7 @@ def record_run(options: RunOptions) -> None:
         # In reverse order: clients that still wait for a reply end only when their nodes do.
         stack.callback(load.tasks.join_tasks)
         stack.callback(cluster.close)
-        cluster.start_nodes(options.node_count)
+        cluster.start_nodes(node_count)
 
         _run_load(options, writer, load, Injector(cluster, store, load, recorder, seed))
         await_recovery(directory, load, recorder)
@@ -68,15 +50,16 @@ def record_run(options: RunOptions) -> None:
 
 @contextmanager
 def start_load(
-    writer: LakeWriter, load: Load, queries_per_second: float, max_long_count: int
+    writer: LakeWriter, load: Load, options: LoadOptions, max_long_count: int
 ) -> Iterator[TaskGroup]:
     """Commit snapshots and submit queries until the block ends."""
     sources = TaskGroup()
     try:
         sources.start_task(partial(writer.commit_until, sources.stop))
         sources.start_task(
-            partial(load.submit_until, sources.stop, queries_per_second, max_long_count)
+            partial(load.submit_until, sources.stop, options.queries_per_second, max_long_count)
         )
+        sources.start_task(partial(load.submit_bursts_until, sources.stop, options.burst_size))
         yield sources
     finally:
         sources.join_tasks()
@@ -101,13 +84,11 @@ def await_recovery(output_directory: Path, load: Load, recorder: Recorder) -> No
         list(pool.map(request_statuses, queries))
 
 
-def _run_load(options: RunOptions, writer: LakeWriter, load: Load, injector: Injector) -> None:
+def _run_load(options: LoadOptions, writer: LakeWriter, load: Load, injector: Injector) -> None:
     with ExitStack() as stack:
         stack.callback(injector.tasks.join_tasks)
-        max_long_count = max(2, options.node_count // 4)
-        sources = stack.enter_context(
-            start_load(writer, load, options.queries_per_second, max_long_count)
-        )
+        max_long_count = max(2, len(load.nodes) // 4)
+        sources = stack.enter_context(start_load(writer, load, options, max_long_count))
         max_fault_seconds = options.duration_seconds / 3
         sources.start_task(partial(injector.inject_until, sources.stop, max_fault_seconds))
         sources.stop.wait(options.duration_seconds)

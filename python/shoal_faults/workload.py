@@ -27,6 +27,30 @@ SHORT_TEMPLATES = {
         WHERE region BETWEEN {region} AND {region} + 9 AND amount >= {bound}
         GROUP BY segment ORDER BY segment""",
     ),
+    # Only the range changes, so the fragment cache answers for the files that lie inside it.
+    "sliding_range": (
+        5,
+        """SELECT amount % 7, count(*), min(id), max(id), sum(amount) FROM faults.shipments
+        WHERE region >= {region} AND region < {region} + 11 GROUP BY 1 ORDER BY 1""",
+    ),
+    # The text never changes, so a cache key without the snapshot of `shippers` gives stale rows.
+    "repeated_semi_join": (
+        4,
+        """SELECT region, count(*), sum(amount) FILTER (WHERE amount > 500) FROM faults.shipments
+        WHERE shipper_id IN (SELECT shipper_id FROM faults.shippers WHERE segment LIKE '%1%')
+        GROUP BY region ORDER BY region""",
+    ),
+    "newest_rows": (
+        3,
+        """SELECT id, region, nullif(shipper_id, 0) FROM faults.shipments
+        WHERE amount NOT IN ({bound}, {bound} + 100, 999) ORDER BY id DESC LIMIT 25""",
+    ),
+    "distinct_shippers": (
+        3,
+        """SELECT region, count(DISTINCT shipper_id), count(*) FROM faults.shipments
+        WHERE region IN ({region}, {region} + 3, {region} + 7) AND amount >= {bound}
+        GROUP BY ROLLUP (region) ORDER BY region NULLS LAST""",
+    ),
     "division_by_zero": (
         1,
         "SELECT sum(amount / shipper_id) FROM faults.shipments WHERE amount >= {bound}",
@@ -80,7 +104,7 @@ LONG_TEMPLATES = {
     ),
     # Every row crosses five shuffles, each keyed on the result of the one before.
     "shuffle_chain": (
-        4,
+        7,
         "WITH step0 AS (SELECT id, amount, order_id AS rank FROM faults.shipments"
         + " WHERE amount >= {bound})"
         + "".join(
@@ -91,9 +115,57 @@ LONG_TEMPLATES = {
         )
         + " SELECT amount % 8, count(*), sum(rank * amount) FROM step5 GROUP BY 1 ORDER BY 1",
     ),
+    # 30% of the preserved side's keys are NULL.
+    "outer_join": (
+        3,
+        """SELECT a.region, count(*), count(b.id), sum(a.amount + coalesce(b.amount, 7))
+        FROM faults.shipments a LEFT JOIN faults.shipments b
+            ON CASE WHEN a.shipper_id > 0 THEN a.order_id * 3 END = b.id AND b.amount >= {bound}
+        WHERE NOT EXISTS (
+            SELECT 1 FROM faults.shipments c WHERE c.order_id = a.order_id AND c.amount > 900)
+        GROUP BY 1 ORDER BY 1""",
+    ),
+    # The hot shipper is divided into ranges at run time, on which all drivers must agree.
+    "hot_key_ranges": (
+        4,
+        """WITH medians AS (
+            SELECT shipper_id, percentile_disc(0.5) WITHIN GROUP (ORDER BY order_id) AS median
+            FROM faults.shipments WHERE amount >= {bound} GROUP BY shipper_id
+        ), steps AS (
+            SELECT shipper_id, order_id,
+                amount * lag(amount, 2) OVER (PARTITION BY shipper_id ORDER BY id) AS product
+            FROM faults.shipments
+        )
+        SELECT s.shipper_id % 9, count(product), sum(product) FILTER (WHERE order_id > median)
+        FROM steps s JOIN medians m ON s.shipper_id = m.shipper_id GROUP BY 1 ORDER BY 1""",
+    ),
+    # Two attempts may choose other rows and break ties differently, which changes no total unless
+    # they are mixed. `now()` has one value, also after a takeover.
+    "arbitrary_rows": (
+        3,
+        """WITH chosen AS (
+            SELECT id, region, CASE WHEN amount >= 0 THEN now() END AS started_at
+            FROM faults.shipments WHERE amount >= {bound} LIMIT 900000
+        ), numbered AS (
+            SELECT id, started_at, row_number() OVER (ORDER BY region) AS row_index FROM chosen
+        )
+        SELECT row_index % 5, count(DISTINCT id), sum(row_index), count(DISTINCT started_at)
+        FROM numbered GROUP BY 1 ORDER BY 1""",
+    ),
+    "top_per_key_except": (
+        3,
+        """WITH ranked AS (
+            SELECT id, rank() OVER (PARTITION BY order_id ORDER BY amount DESC) AS amount_rank
+            FROM faults.shipments
+        ), remaining AS (
+            SELECT id FROM ranked WHERE amount_rank <= 2
+            EXCEPT SELECT order_id * 2 FROM faults.shipments WHERE amount >= {bound} * 9
+        )
+        SELECT id % 6, count(*), sum(id) FROM remaining GROUP BY 1 ORDER BY 1""",
+    ),
     # With a million rows or more, the result is saved in files and not inside the manifest.
     "large_result": (
-        1,
+        2,
         """SELECT order_id, md5(CAST(order_id AS text)), sum(amount) FROM faults.shipments
         WHERE order_id % 12 = {region} % 12 GROUP BY order_id ORDER BY order_id""",
     ),

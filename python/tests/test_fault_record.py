@@ -195,12 +195,35 @@ def test_unexplained_failure_is_reported(lake_directory, code, state, expected):
     assert find_promises(record, lake_directory) - {"coverage"} == expected
 
 
-@pytest.mark.parametrize(("code", "expected"), [("58030", set()), ("57P02", {"success_share"})])
-def test_store_outage_excuses_only_its_own_error(lake_directory, code, expected):
+@pytest.mark.parametrize("code", ["58030", "57P02"])
+def test_failure_in_a_store_outage_has_a_cause_but_lowers_the_share(lake_directory, code):
     record = create_record()
     record.faults.append(Fault("store_outage", [], 13 * SECOND, 14 * SECOND, "hang"))
     fail_query(record, code)
-    assert find_promises(record, lake_directory) - {"coverage"} == expected
+    assert find_promises(record, lake_directory) - {"coverage"} == {"success_share"}
+
+
+@pytest.mark.parametrize(
+    ("operation", "seconds", "expected"),
+    [("submit", 9, set()), ("submit", 12, {"admission"}), ("result", 12, {"admission"})],
+)
+def test_only_a_new_query_may_be_refused(lake_directory, operation, seconds, expected):
+    record = create_record()
+    record.exchanges.append(create_exchange(operation, "c", seconds, error_code="53000"))
+    assert find_promises(record, lake_directory) == expected
+
+
+@pytest.mark.parametrize(
+    ("kind", "last_driver", "expected"),
+    [("kill", "b", [1, 1, 1]), ("pause", "b", [1, 1, 0]), ("pause", "a", [1, 0, 0])],
+)
+def test_surviving_driver_counts_only_in_the_wider_groups(kind, last_driver, expected):
+    record = create_record()
+    record.faults = [replace(record.faults[0], kind=kind)]
+    change_exchanges(record, [TAKEOVER, STATUS, AUDIT_STATUS], driver=last_driver)
+    successes = compute_figures(record)["successes"]
+    names = ["lost_a_driver", "driver_replaced", "driver_died"]
+    assert [successes[name] for name in names] == [f"{count} of {count}" for count in expected]
 
 
 @pytest.mark.parametrize(

@@ -5,10 +5,11 @@ import os
 import subprocess
 import sys
 from pathlib import Path
+from typing import get_args
 
 from shoal_faults.disks import DISK_STATES
 from shoal_faults.injector import FAULTS
-from shoal_faults.record import PROTOCOLS
+from shoal_faults.record import PROTOCOLS, Encoding
 
 TIMEOUT_SECONDS = 600
 
@@ -28,7 +29,7 @@ def test_promises_hold_under_every_kind_of_fault(binary_directory, tmp_path):
     arguments = [f"--{name}={value}" for name, value in options.items()]
 
     result = subprocess.run(
-        [sys.executable, "-m", "shoal_faults", *arguments],
+        [sys.executable, "-m", "shoal_faults", "--delete-files-in-use", *arguments],
         cwd=Path(__file__).parents[1],
         capture_output=True,
         text=True,
@@ -42,5 +43,6 @@ def test_promises_hold_under_every_kind_of_fault(binary_directory, tmp_path):
     assert figures["restart_disks"].keys() == set(DISK_STATES)
     assert figures["outcomes"]["succeeded"] > 0
     assert figures["result_reads"].keys() == set(PROTOCOLS)
+    assert figures["result_encodings"].keys() == set(get_args(Encoding))
     assert figures["expiry_count"] > 0
     assert figures["seconds_to_new_driver"]
