@@ -24,6 +24,9 @@ pub struct LoadOptions {
     /// Dashboard queries a minute, in refreshes of 8 panels
     #[arg(long, value_name = "N", default_value_t = 1920)]
     rate: u32,
+    /// Synchronise the refreshes: those of each interval of this length all arrive at its start
+    #[arg(long, value_name = "TIME", value_parser = parse_interval)]
+    burst_every: Option<Duration>,
     /// Analysts' queries a minute
     #[arg(long, value_name = "N", default_value_t = 20)]
     analyst_rate: u32,
@@ -73,6 +76,10 @@ pub struct LoadOptions {
 
 fn parse_mode(text: &str) -> serde_json::Result<WorkloadMode> {
     serde_json::from_value(text.into())
+}
+
+fn parse_interval(text: &str) -> Result<Duration> {
+    Some(parse_duration(text)?).filter(|time| !time.is_zero()).context("TIME must not be zero")
 }
 
 fn parse_step(text: &str) -> Result<(Duration, f64)> {
@@ -218,6 +225,7 @@ impl Load<'_> {
         steps.splice(..0, warm_up_steps);
         let traffic = Traffic {
             steps,
+            burst_interval: options.burst_every,
             analyst_rate: options.analyst_rate,
             time_offset,
             seed,

@@ -32,6 +32,9 @@ enum Command {
         output: OutputDirectory,
         #[command(flatten)]
         checker: Checker,
+        /// Leave the answers unchecked, for a later `shoal-bench check`
+        #[arg(long)]
+        defer_check: bool,
         #[command(flatten)]
         options: Box<RunOptions>,
     },
@@ -104,13 +107,13 @@ enum Command {
 #[tokio::main]
 async fn main() -> Result<ExitCode> {
     let is_success = match Command::parse() {
-        Command::Run { output, checker, options } => {
+        Command::Run { output, checker, defer_check, options } => {
             checker.verify_installation().await?;
             let lake = options.lake.open_or_generate(CATALOG_URL)?;
             tokio::select! {
                 outcome = async {
                     run_benchmark(&options, &lake, &output).await?;
-                    check_run(&output, &checker).await
+                    if defer_check { report_run(&output) } else { check_run(&output, &checker).await }
                 } => outcome?,
                 () = listen_for_shutdown()? => bail!("interrupted by a signal"),
             }

@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use itertools::Itertools;
 use parking_lot::RwLock;
-use prometheus_parse::{Scrape, Value};
+use prometheus_parse::{Sample, Scrape, Value};
 use reqwest::{Method, RequestBuilder};
 use serde::{Deserialize, Serialize};
 
@@ -56,25 +57,50 @@ impl StateFile {
     }
 }
 
-/// The counters and gauges of one node, keyed by series: `name` or `name{label="value"}`.
+/// The counters, gauges and buckets of one node, keyed by series: `name` or `name{label="value"}`.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct Metrics(pub BTreeMap<String, f64>);
 
 impl Metrics {
     fn parse(text: &str) -> Result<Self> {
         let scrape = Scrape::parse(text.lines().map(|line| Ok(line.to_owned())))?;
-        let series = scrape.samples.into_iter().filter_map(|sample| {
-            let (Value::Counter(value) | Value::Gauge(value) | Value::Untyped(value)) =
-                sample.value
-            else {
-                return None;
-            };
-            Some(match sample.labels.is_empty() {
-                true => (sample.metric, value),
-                false => (format!("{}{{{}}}", sample.metric, sample.labels), value),
-            })
+        let mut series = BTreeMap::new();
+        for Sample { metric, labels, value, .. } in scrape.samples {
+            match value {
+                Value::Counter(value) | Value::Gauge(value) | Value::Untyped(value) => {
+                    let key =
+                        if labels.is_empty() { metric } else { format!("{metric}{{{labels}}}") };
+                    series.insert(key, value);
+                }
+                Value::Histogram(buckets) => series.extend(buckets.iter().map(|bucket| {
+                    let bound = bucket.less_than;
+                    (format!("{metric}_bucket{{{labels},le=\"{bound}\"}}"), bucket.count)
+                })),
+                _ => {}
+            }
+        }
+        Ok(Self(series))
+    }
+
+    /// Returns the median of the histograms whose bucket series start with `prefix`, interpolated
+    /// within its bucket, or `None` if they have no samples.
+    pub fn estimate_median(&self, prefix: &str) -> Option<f64> {
+        let buckets = self.0.iter().filter_map(|(series, &count)| {
+            let (_, bound) = series.strip_prefix(prefix)?.rsplit_once("le=\"")?;
+            Some((bound.strip_suffix("\"}")?.parse::<f64>().ok()?, count))
         });
-        Ok(Self(series.collect()))
+        let cumulative_counts = (buckets.chain([(0.0, 0.0)]))
+            .sorted_by(|left, right| left.0.total_cmp(&right.0))
+            .coalesce(|left, right| match left.0 == right.0 {
+                true => Ok((left.0, left.1 + right.1)),
+                false => Err((left, right)),
+            })
+            .collect_vec();
+        let rank = cumulative_counts.last()?.1 / 2.0;
+        let ((lower_bound, lower_count), (upper_bound, upper_count)) =
+            cumulative_counts.into_iter().tuple_windows().find(|&(_, (_, count))| count > rank)?;
+        let share = (rank - lower_count) / (upper_count - lower_count);
+        Some(lower_bound + share * (upper_bound - lower_bound))
     }
 
     /// Returns one series, or the sum over all labels if `selector` is a bare name.
@@ -86,10 +112,12 @@ impl Metrics {
         selected.fold(0.0, |sum, (_, value)| sum + value)
     }
 
-    /// Returns how much each counter has grown since `baseline`. Gauges are left out.
+    /// Returns how much each counter and bucket has grown since `baseline`. Gauges are left out.
     pub fn subtract_counters(&self, baseline: &Self) -> Self {
-        let is_counter =
-            |series: &str| series.split('{').next().is_some_and(|name| name.ends_with("_total"));
+        let is_counter = |series: &str| {
+            let name = series.split('{').next().unwrap_or_default();
+            name.ends_with("_total") || name.ends_with("_bucket")
+        };
         let counters = self.0.iter().filter(|(series, _)| is_counter(series));
         let subtract = |(series, value): (&String, &f64)| {
             (series.clone(), value - baseline.0.get(series).unwrap_or(&0.0))
@@ -177,5 +205,20 @@ mod tests {
         let growth = metrics.subtract_counters(&baseline);
         assert_eq!(growth.sum_series("won_total"), 4.0);
         assert_eq!(growth.0.len(), 2);
+    }
+
+    #[test]
+    fn estimates_the_median_of_one_histogram_and_of_their_sum() {
+        let mut text = "# TYPE cpu histogram\n".to_owned();
+        for (kind, counts) in [("scan", [0, 8, 8]), ("bucket", [12, 12, 16])] {
+            for (bound, count) in ["2", "10", "+Inf"].into_iter().zip(counts) {
+                text += &format!("cpu_bucket{{kind=\"{kind}\",le=\"{bound}\"}} {count}\n");
+            }
+        }
+        let metrics = Metrics::parse(&text).unwrap();
+        let growth = metrics.subtract_counters(&Metrics::default());
+        assert_eq!(growth.estimate_median("cpu_bucket{kind=\"scan\""), Some(6.0));
+        assert_eq!(growth.estimate_median("cpu_bucket"), Some(2.0));
+        assert_eq!(metrics.subtract_counters(&metrics).estimate_median("cpu_bucket"), None);
     }
 }

@@ -24,6 +24,7 @@ use crate::pipeline::{Pipeline, Source, run_pipelines};
 use crate::resources::AttemptResources;
 use crate::stage::{LeafScope, PreparedStage, Template, list_leaves};
 use crate::store::{QueryEntry, StoredOutput};
+use crate::task_time::record_task_cpu_time;
 use crate::writer::{OutputMemory, OutputWriter, Partitioner};
 use crate::{Executor, convert_failure};
 
@@ -94,6 +95,9 @@ impl Attempt<'_> {
         );
         let context = resources.create_context(&executor.context, &query.memory);
         let compute = AssertUnwindSafe(run_pipelines(pipelines, context, writer)).catch_unwind();
+        #[cfg(feature = "stragglers")]
+        let compute = crate::stragglers::inject_straggler(assignment.attempt_id, compute);
+        let compute = record_task_cpu_time(assignment, compute);
         let (outcome, compute_time) = executor.pool.spawn(assignment.priority, compute).await;
         let written = outcome
             .unwrap_or_else(|panic| Err(describe_panic(&*panic)))

@@ -23,6 +23,9 @@ mod slowdown;
 mod spill;
 mod stage;
 mod store;
+#[cfg(feature = "stragglers")]
+mod stragglers;
+mod task_time;
 mod window;
 mod writer;
 mod yielding;

@@ -84,6 +84,7 @@ async fn run_in_directory(directory: &Path, duration: Duration) -> Result<()> {
 
     let traffic = Traffic {
         steps: vec![RateStep { duration, dashboard_rate: 60 * core_count.max(4) as u32 }],
+        burst_interval: None,
         analyst_rate: 0,
         time_offset: Duration::ZERO,
         seed: 1,

@@ -10,6 +10,9 @@ use tracing_subscriber::EnvFilter;
 const FILTER_VARIABLE: &str = "SHOAL_LOG";
 /// rustls warns of each malformed handshake, with which anyone could fill the log.
 const DEFAULT_FILTER: &str = "warn,rustls=error,shoal=info";
+const TASK_CPU_BUCKETS_SECONDS: &[f64] = &[
+    0.0001, 0.00025, 0.0005, 0.001, 0.0015, 0.002, 0.003, 0.004, 0.006, 0.01, 0.025, 0.1, 1.0, 10.0,
+];
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub(crate) enum LogFormat {
@@ -32,9 +35,12 @@ pub(crate) fn install_logger(format: LogFormat) -> Result<()> {
     Ok(())
 }
 
-/// Latency is exported in buckets, because quantiles cannot be combined across nodes.
+/// Times are exported in buckets, because quantiles cannot be combined across nodes.
 pub(crate) fn install_metrics_recorder() -> Result<PrometheusHandle> {
     let latency = Matcher::Full(LATENCY_METRIC.to_owned());
-    let builder = PrometheusBuilder::new().set_buckets_for_metric(latency, LATENCY_BUCKETS_SECONDS);
-    Ok(builder?.install_recorder()?)
+    let task_cpu = Matcher::Full("shoal_task_cpu_seconds".to_owned());
+    let builder = PrometheusBuilder::new()
+        .set_buckets_for_metric(latency, LATENCY_BUCKETS_SECONDS)?
+        .set_buckets_for_metric(task_cpu, TASK_CPU_BUCKETS_SECONDS)?;
+    Ok(builder.install_recorder()?)
 }

@@ -40,6 +40,8 @@ pub struct RateStep {
 pub struct Traffic {
     /// The consecutive periods of the schedule.
     pub steps: Vec<RateStep>,
+    /// If set, refreshes arrive together at this interval, and not as a Poisson process.
+    pub burst_interval: Option<Duration>,
     /// Analysts' queries a minute.
     pub analyst_rate: u32,
     /// How long the workload has run before. The dashboards' time ranges slide on from there.
@@ -134,8 +136,12 @@ pub async fn drive_traffic(
 ) -> Result<()> {
     let client = Client::new(target.into(), traffic)?;
     let mut random = StdRng::seed_from_u64(traffic.seed);
-    let arrivals =
-        schedule::list_arrivals(&traffic.steps, traffic.analyst_rate.into(), random.random());
+    let arrivals = schedule::list_arrivals(
+        &traffic.steps,
+        traffic.burst_interval,
+        traffic.analyst_rate.into(),
+        random.random(),
+    );
 
     let mut requests = JoinSet::new();
     for (time, class) in arrivals {

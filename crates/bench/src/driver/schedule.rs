@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Exp1;
@@ -11,9 +11,11 @@ use rand_distr::Exp1;
 use super::RateStep;
 use crate::record::Class;
 
-/// Returns the ordered merge of two Poisson processes: refreshes and analysts' queries.
+/// Returns the ordered merge of refreshes and analysts' queries. Both are Poisson processes, unless
+/// `burst_interval` synchronises the refreshes.
 pub(super) fn list_arrivals(
     steps: &[RateStep],
+    burst_interval: Option<Duration>,
     analyst_queries_per_minute: f64,
     seed: u64,
 ) -> impl Iterator<Item = (Duration, Class)> + use<> {
@@ -22,7 +24,11 @@ pub(super) fn list_arrivals(
         (step.duration, f64::from(step.dashboard_rate) / shoal_lake::PANEL_COUNT as f64)
     });
     let analyst_rates = steps.iter().map(|step| (step.duration, analyst_queries_per_minute));
-    let refreshes = list_poisson_times(refresh_rates.collect(), seeds.random());
+    let refresh_seed = seeds.random();
+    let refreshes = match burst_interval {
+        Some(interval) => Either::Left(list_burst_times(refresh_rates, interval).into_iter()),
+        None => Either::Right(list_poisson_times(refresh_rates.collect(), refresh_seed)),
+    };
     let analysts = list_poisson_times(analyst_rates.collect(), seeds.random());
     refreshes
         .map(|time| (time, Class::Dashboard))
@@ -50,6 +56,26 @@ fn list_poisson_times(
     })
 }
 
+/// Like [`list_poisson_times`], with a burst at the start of each period and after every `interval`
+/// within it. The events of a burst are 1 µs apart, because a refresh is identified by its time.
+fn list_burst_times(
+    periods: impl Iterator<Item = (Duration, f64)>,
+    interval: Duration,
+) -> Vec<Duration> {
+    let (mut times, mut start, mut expected_count) = (Vec::new(), Duration::ZERO, 0.0);
+    for (duration, events_per_minute) in periods {
+        let period_end = start + duration;
+        while start < period_end {
+            let length = interval.min(period_end - start);
+            expected_count += events_per_minute * length.as_secs_f64() / 60.0;
+            let event_count = expected_count.round() as u64 - times.len() as u64;
+            times.extend((0..event_count).map(|index| start + Duration::from_micros(index)));
+            start += length;
+        }
+    }
+    times
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -58,7 +84,7 @@ mod tests {
         let create_step =
             |dashboard_rate| RateStep { duration: Duration::from_mins(20), dashboard_rate };
         let steps = [8.0, 0.0, 16.0].map(|factor| create_step((factor * refresh_rate) as u32));
-        list_arrivals(&steps, analyst_rate, 7).collect()
+        list_arrivals(&steps, None, analyst_rate, 7).collect()
     }
 
     #[test]
@@ -68,6 +94,18 @@ mod tests {
         let counts = arrivals.iter().counts_by(|(_, class)| *class);
         assert!(counts[&Class::Dashboard].abs_diff(14_400) < 500, "{counts:?}");
         assert!(counts[&Class::Analyst].abs_diff(4_800) < 300, "{counts:?}");
+    }
+
+    #[test]
+    fn synchronised_refreshes_keep_the_rate_of_each_step() {
+        let steps = [(10, 240), (3, 1600)].map(|(seconds, dashboard_rate)| RateStep {
+            duration: Duration::from_secs(seconds),
+            dashboard_rate,
+        });
+        let arrivals = list_arrivals(&steps, Some(Duration::from_secs(5)), 0.0, 7).collect_vec();
+        assert!(arrivals.iter().all_unique());
+        let bursts = arrivals.iter().map(|(time, _)| time.as_millis()).dedup_with_count();
+        assert_eq!(bursts.collect_vec(), [(3, 0), (2, 5000), (10, 10_000)]);
     }
 
     #[test]

@@ -184,7 +184,8 @@ impl Report {
             ("Counters of the stand-in", &self.run.store_counters),
         ];
         for (title, counters) in sections {
-            let rows = counters.iter().map(|(name, total)| {
+            let totals = counters.iter().filter(|(name, _)| !name.contains("_bucket{"));
+            let rows = totals.map(|(name, total)| {
                 format!("`{name}` | {total} | {:.2}", total / self.answer_count as f64)
             });
             write_table(output, title, "Counter | Total | Per answered query", rows)?;

@@ -43,6 +43,9 @@ pub struct Report {
     node_cpu_seconds: Option<f64>,
     /// Divided by answered queries of both classes, so that failing fast cannot lower it.
     cpu_seconds_per_query: Option<f64>,
+    median_task_cpu_millis: Option<f64>,
+    /// The same without the tasks that read shuffle buckets.
+    median_scan_task_cpu_millis: Option<f64>,
     /// The sums over all nodes.
     counters: Metrics,
     /// The dashboard windows that start at second 0, 1, 2 and so on.
@@ -83,13 +86,18 @@ impl Report {
                 "Before the first fault: p99 {p99}; the worst window has {ratio:.2} times that\n"
             )
         });
+        let task_millis = self.median_task_cpu_millis.zip(self.median_scan_task_cpu_millis);
+        let task_cpu = task_millis.map(|(all, scans)| {
+            format!("Median task CPU: {all:.2} ms; of scan tasks alone: {scans:.2} ms\n")
+        });
         format!(
-            "{}{}Queries: {} offered, {} answered; {}\n\
+            "{}{}{}Queries: {} offered, {} answered; {}\n\
              Dashboards: p50 {}, p99 {}; windows of {} s\n\
              Worst-window p99: {}\n\
              CPU-seconds per query: {cpu}",
             capacity.unwrap_or_default(),
             ratio.unwrap_or_default(),
+            task_cpu.unwrap_or_default(),
             self.dispatch_lag.count,
             self.answer_count,
             self.describe_verdict(),
@@ -139,6 +147,12 @@ impl Report {
         let templates = records.iter().into_group_map_by(|record| record.template.clone());
         let answer_count = records.iter().filter(|record| record.error.is_none()).count();
         let node_cpu_seconds: Option<f64> = run.nodes.values().map(|node| node.cpu_seconds).sum();
+        let counters = sum_counters(&run);
+        let estimate_task_millis = |labels| {
+            let median =
+                counters.estimate_median(&format!("shoal_task_cpu_seconds_bucket{labels}"));
+            median.map(|seconds| 1e3 * seconds)
+        };
         Self {
             window_seconds,
             worst_window: windows[worst_window_start_second],
@@ -167,7 +181,9 @@ impl Report {
             reattached_count: records.iter().filter(|record| record.is_reattached).count(),
             node_cpu_seconds,
             cpu_seconds_per_query: node_cpu_seconds.map(|seconds| seconds / answer_count as f64),
-            counters: sum_counters(&run),
+            median_task_cpu_millis: estimate_task_millis(""),
+            median_scan_task_cpu_millis: estimate_task_millis(r#"{kind="scan""#),
+            counters,
             windows,
             seconds: timeline.compute_windows(1),
             run,
