@@ -6,6 +6,7 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredential};
 use object_store::azure::{AzureConfigKey, AzureCredential, MicrosoftAzureBuilder, split_sas};
 use object_store::client::SpawnedReqwestConnector;
 use object_store::gcp::{GcpCredential, GoogleCloudStorageBuilder, GoogleConfigKey};
+use object_store::list::PaginatedListStore;
 use object_store::local::LocalFileSystem;
 use object_store::{ClientConfigKey, ObjectStore, RetryConfig, StaticCredentialProvider};
 use shoal_core::{Error, ErrorKind, Result};
@@ -17,6 +18,25 @@ use crate::location::{Location, Provider};
 /// Replaces the client's 30 s, which a large read may exceed. Callers apply tighter timeouts.
 const CLIENT_TIMEOUT: &str = "600s";
 
+pub(crate) struct Client {
+    pub(crate) store: Arc<dyn ObjectStore>,
+    /// The same client. `None` for a local disk, whose listings have no pages.
+    pub(crate) paginator: Option<Arc<dyn PaginatedListStore>>,
+}
+
+impl Client {
+    fn from_remote(store: impl ObjectStore + PaginatedListStore) -> Self {
+        let store = Arc::new(store);
+        Self { store: store.clone(), paginator: Some(store) }
+    }
+}
+
+/// Returns whether `bucket` has the suffix that AWS reserves for S3 Express One Zone. Such a bucket
+/// has an endpoint of its own, and no `start-after` in listings.
+pub(crate) fn is_directory_bucket(bucket: &str) -> bool {
+    bucket.ends_with("--x-s3")
+}
+
 /// Creates a client that sends exactly one request per call, on `runtime`.
 ///
 /// `credentials` take precedence over `s3_options`, and those over the environment.
@@ -25,7 +45,7 @@ pub(crate) fn create_client(
     s3_options: &[(AmazonS3ConfigKey, String)],
     credentials: Option<&Credentials>,
     runtime: &Handle,
-) -> Result<Arc<dyn ObjectStore>> {
+) -> Result<Client> {
     let bucket = location.authority;
     let retry = RetryConfig { max_retries: 0, ..RetryConfig::default() };
     let connector = SpawnedReqwestConnector::new(runtime.clone());
@@ -34,7 +54,9 @@ pub(crate) fn create_client(
         Error::new(ErrorKind::InvalidParameter, message)
     };
     Ok(match location.provider {
-        Provider::Local => Arc::new(LocalFileSystem::new().with_fsync(true)),
+        Provider::Local => {
+            Client { store: Arc::new(LocalFileSystem::new().with_fsync(true)), paginator: None }
+        }
         Provider::S3 => {
             let mut builder = AmazonS3Builder::from_env()
                 .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), CLIENT_TIMEOUT);
@@ -64,8 +86,11 @@ pub(crate) fn create_client(
                 }
             }
             check_http_is_allowed(&builder)?;
-            let builder = builder.with_bucket_name(bucket).with_retry(retry);
-            Arc::new(builder.with_http_connector(connector).build().map_err(reject)?)
+            // Sessions of S3 Express are requested from AWS, whatever the endpoint is.
+            let is_express = is_directory_bucket(bucket) && get_endpoint(&builder).is_none();
+            let builder =
+                builder.with_bucket_name(bucket).with_s3_express(is_express).with_retry(retry);
+            Client::from_remote(builder.with_http_connector(connector).build().map_err(reject)?)
         }
         Provider::Google => {
             let mut builder = GoogleCloudStorageBuilder::from_env()
@@ -76,7 +101,7 @@ pub(crate) fn create_client(
                 let provider = StaticCredentialProvider::new(GcpCredential { bearer: token });
                 builder = builder.with_credentials(Arc::new(provider));
             }
-            Arc::new(builder.with_http_connector(connector).build().map_err(reject)?)
+            Client::from_remote(builder.with_http_connector(connector).build().map_err(reject)?)
         }
         Provider::Azure => {
             let mut builder = MicrosoftAzureBuilder::from_env()
@@ -88,19 +113,21 @@ pub(crate) fn create_client(
                 builder =
                     builder.with_credentials(Arc::new(StaticCredentialProvider::new(credential)));
             }
-            Arc::new(builder.with_http_connector(connector).build().map_err(reject)?)
+            Client::from_remote(builder.with_http_connector(connector).build().map_err(reject)?)
         }
     })
 }
 
+fn get_endpoint(builder: &AmazonS3Builder) -> Option<String> {
+    let keys = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
+    keys.iter().find_map(|key| builder.get_config_value(key))
+}
+
 /// Reports the misconfiguration that the client would report as "builder error" on each request.
 fn check_http_is_allowed(builder: &AmazonS3Builder) -> Result<()> {
-    let endpoint = builder
-        .get_config_value(&AmazonS3ConfigKey::S3Endpoint)
-        .or_else(|| builder.get_config_value(&AmazonS3ConfigKey::Endpoint));
     let allow_http =
         builder.get_config_value(&AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp));
-    if endpoint.is_some_and(|endpoint| endpoint.starts_with("http://"))
+    if get_endpoint(builder).is_some_and(|endpoint| endpoint.starts_with("http://"))
         && allow_http.is_none_or(|value| value == "false")
     {
         let message = "the S3 endpoint starts with http://, which requires AWS_ALLOW_HTTP=true";

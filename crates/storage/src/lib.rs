@@ -2,6 +2,8 @@
 //! and hedging that keep an object store's tail latency out of a query's.
 
 mod client;
+mod error;
+mod listing;
 mod location;
 mod policy;
 mod request;
@@ -20,9 +22,12 @@ use shoal_core::{Error, ErrorKind, Result};
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::client::Client;
+pub use crate::error::classify_error;
+use crate::listing::ListScope;
 use crate::location::{Location, Provider};
 use crate::policy::{Policy, RequestClass};
-pub use crate::request::{classify_error, get_e_tag};
+pub use crate::request::get_e_tag;
 use crate::vending::Vending;
 pub use crate::vending::{CredentialVendor, Credentials, VendedCredentials};
 
@@ -48,7 +53,7 @@ struct Inner {
 struct Bucket {
     provider: Provider,
     authority: String,
-    store: Arc<dyn ObjectStore>,
+    client: Client,
     policy: Policy,
 }
 
@@ -104,7 +109,7 @@ impl Storage {
     /// retries or hedging, so the caller can reason about writes with an unknown outcome.
     pub fn resolve(&self, url: &str) -> Result<(Arc<dyn ObjectStore>, Path)> {
         let location = Location::parse(url)?;
-        Ok((self.get_bucket(&location)?.store.clone(), location.path))
+        Ok((self.get_bucket(&location)?.client.store.clone(), location.path))
     }
 
     /// Reads a whole object.
@@ -188,10 +193,7 @@ impl Storage {
         start_after: Option<&'static str>,
     ) -> Result<Vec<ObjectMeta>> {
         self.spawn(url, |bucket, path| async move {
-            bucket
-                .policy
-                .run(RequestClass::List, || request::list(&*bucket.store, &path, start_after))
-                .await
+            Ok(bucket.list_directory(&path, ListScope::Descendants { start_after }).await?.objects)
         })
         .await
     }
@@ -199,15 +201,17 @@ impl Storage {
     /// Lists the objects and subdirectories directly in the directory `url`, in key order.
     pub async fn list_children(&self, url: &str) -> Result<ListResult> {
         self.spawn(url, |bucket, path| async move {
-            let send = || request::list_children(&*bucket.store, &path);
-            bucket.policy.run(RequestClass::List, send).await
+            bucket.list_directory(&path, ListScope::Children).await
         })
         .await
     }
 
     async fn head(&self, url: &str) -> Result<ObjectMeta> {
         self.spawn(url, |bucket, path| async move {
-            bucket.policy.run(RequestClass::Metadata, || request::head(&*bucket.store, &path)).await
+            bucket
+                .policy
+                .run(RequestClass::Metadata, || request::head(&*bucket.client.store, &path))
+                .await
         })
         .await
     }
@@ -234,7 +238,10 @@ impl Storage {
         range: Option<GetRange>,
     ) -> Result<(Bytes, Option<String>)> {
         self.spawn(url, |bucket, path| async move {
-            bucket.policy.run(class, || request::get(&*bucket.store, &path, range.clone())).await
+            bucket
+                .policy
+                .run(class, || request::get(&*bucket.client.store, &path, range.clone()))
+                .await
         })
         .await
     }
@@ -289,7 +296,7 @@ impl Storage {
         Ok(Arc::new(Bucket {
             provider: location.provider,
             authority: location.authority.to_owned(),
-            store: client::create_client(location, s3_options, credentials, runtime)?,
+            client: client::create_client(location, s3_options, credentials, runtime)?,
             // A second read of a slow disk only makes it slower.
             policy: Policy::new(location.provider != Provider::Local && self.is_hedging_enabled()),
         }))

@@ -8,6 +8,8 @@ use shoal_core::ErrorKind;
 use shoal_storage::Storage;
 use shoal_store::{Fault, Profile, StoreOptions, StoreServer};
 use tempfile::TempDir;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 
 const CONTENT: &[u8] = b"0123456789";
@@ -109,6 +111,42 @@ async fn reads_survive_errors_truncation_and_throttling() {
     let counters = fixture.server.get_counters();
     assert!(counters.get_fault_count(Fault::InternalError) > 0);
     assert!(counters.get_fault_count(Fault::TruncatedBody) > 0);
+}
+
+#[tokio::test]
+async fn listing_repeats_only_the_page_that_failed() {
+    let fixture =
+        Fixture::start(Profile { error_probability: 0.5, ..Profile::INSTANT }, Handle::current());
+    fixture.storage.set_hedging(false);
+    for index in 0..4500 {
+        fs::write(fixture.root.path().join(format!("lake/table2/{index}")), "").unwrap();
+    }
+    assert_eq!(fixture.storage.list("s3://lake/table2").await.unwrap().len(), 4501);
+    let counters = fixture.server.get_counters();
+    assert_eq!(counters.get_request_count() - counters.get_fault_count(Fault::InternalError), 5);
+}
+
+/// The stand-in has no regions and accepts any credentials, so a socket replays S3's responses.
+#[tokio::test]
+async fn wrong_region_and_expired_token_are_not_retried() {
+    for (status, code, expected) in [
+        (301, "PermanentRedirect", ErrorKind::InvalidParameter),
+        (400, "ExpiredToken", ErrorKind::PermissionDenied),
+    ] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        let storage = Storage::with_s3_endpoint(Handle::current(), &endpoint);
+        let respond = async {
+            let (mut socket, _) = listener.accept().await.unwrap();
+            socket.readable().await.unwrap();
+            let body = format!("<Code>{code}</Code><Message></Message><Token-0>secret</Token-0>");
+            let head = format!("HTTP/1.1 {status} Error\r\ncontent-length: {}", body.len());
+            socket.write_all(format!("{head}\r\n\r\n{body}").as_bytes()).await.unwrap();
+            socket
+        };
+        let error = tokio::join!(storage.read("s3://lake/a"), respond).0.unwrap_err();
+        assert!(error.kind == expected && !error.message.contains("secret"), "{error:?}");
+    }
 }
 
 #[tokio::test]

@@ -1,0 +1,62 @@
+//! Classifies the errors of `object_store`.
+
+use std::error::Error as StdError;
+use std::io;
+
+use object_store::RetryError;
+use shoal_core::{Error, ErrorKind};
+
+/// The codes with which S3 rejects a session token. Their status is 400.
+const REJECTED_TOKEN_CODES: [&str; 3] = ["ExpiredToken", "InvalidToken", "TokenRefreshRequired"];
+
+/// Maps an error to its kind. Only [`ErrorKind::Unavailable`] is worth retrying.
+pub fn classify_error(error: object_store::Error) -> Error {
+    use object_store::Error as Source;
+    let mut message = error.to_string();
+    // The rest of S3's error document may repeat the request's session token.
+    message.truncate(message.find("</Message>").unwrap_or(message.len()));
+    let kind = match &error {
+        Source::NotFound { .. } => ErrorKind::MissingFile,
+        Source::PermissionDenied { .. } | Source::Unauthenticated { .. } => {
+            ErrorKind::PermissionDenied
+        }
+        Source::NotSupported { .. } | Source::NotImplemented { .. } => ErrorKind::Unsupported,
+        Source::InvalidPath { .. } => ErrorKind::InvalidParameter,
+        Source::Generic { store: "LocalFileSystem", .. } => classify_local_error(&error),
+        // S3 answers a suffix range of an empty object with 200.
+        _ if message.contains("non-partial response when range requested") => ErrorKind::Corrupt,
+        // S3 answers 301 for a bucket in another region. The error has no status.
+        _ if message.contains("redirect without LOCATION") => ErrorKind::InvalidParameter,
+        _ => find_source(&error).map_or(ErrorKind::Unavailable, classify_response),
+    };
+    Error::new(kind, message)
+}
+
+fn classify_response(error: &RetryError) -> ErrorKind {
+    let has_code = |code| error.body().is_some_and(|it| it.contains(&format!("<Code>{code}<")));
+    match error.status().map(|status| status.as_u16()) {
+        Some(400) if has_code("RequestTimeout") => ErrorKind::Unavailable,
+        Some(400) if REJECTED_TOKEN_CODES.into_iter().any(has_code) => ErrorKind::PermissionDenied,
+        Some(401 | 403) => ErrorKind::PermissionDenied,
+        Some(404) => ErrorKind::MissingFile,
+        Some(416) => ErrorKind::Corrupt,
+        // S3 reports a failure that follows the headers in the body of a 200.
+        Some(200 | 408 | 409 | 429 | 500..) | None => ErrorKind::Unavailable,
+        Some(_) => ErrorKind::InvalidParameter,
+    }
+}
+
+fn classify_local_error(error: &object_store::Error) -> ErrorKind {
+    match find_source(error).map(io::Error::kind) {
+        Some(io::ErrorKind::PermissionDenied) => ErrorKind::PermissionDenied,
+        Some(io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => ErrorKind::MissingFile,
+        Some(_) => ErrorKind::Unavailable,
+        // The range lies outside the file.
+        None => ErrorKind::Corrupt,
+    }
+}
+
+fn find_source<T: StdError + 'static>(error: &object_store::Error) -> Option<&T> {
+    std::iter::successors(error.source(), |&error| error.source())
+        .find_map(|error| error.downcast_ref())
+}
