@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use futures::{StreamExt, TryStreamExt, stream};
-use shoal_core::{Error, ErrorKind, Result};
+use shoal_core::{Error, ErrorKind, Result, TableVersion};
 use shoal_storage::Storage;
 use tokio::runtime::Handle;
 
 use crate::backend::{Backend, TableState, is_valid_name, open_backend};
 use crate::iceberg::{ManifestCache, PinnedSnapshot};
 use crate::table::Contents;
-use crate::{CatalogOptions, Table, TableVersion, create_unsupported_error};
+use crate::{CatalogOptions, Table, create_unsupported_error};
 
 const MAX_CONCURRENT_LISTINGS: usize = 8;
 

@@ -25,7 +25,6 @@ mod tracker;
 mod warehouse;
 
 pub use catalog::Catalog;
-pub use iceberg::TableVersion;
 pub use options::CatalogOptions;
 pub use table::Table;
 

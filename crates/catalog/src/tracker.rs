@@ -6,12 +6,12 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use shoal_core::{ErrorKind, Result};
+use shoal_core::{ErrorKind, Result, TableVersion};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
 use crate::hadoop::{Discovery, MetadataDirectory, MetadataFile};
-use crate::iceberg::{ManifestCache, TableMetadata, TableVersion};
+use crate::iceberg::{ManifestCache, TableMetadata};
 use crate::run_decoder;
 
 /// A lookup that has not caught up after this many steps lists the directory.
@@ -258,7 +258,7 @@ async fn prefetch_snapshot(
             total_bytes = total_bytes.saturating_add(manifest.size);
             total_bytes <= MAX_PREFETCH_BYTES
         })
-        .map(|manifest| cache.load_manifest(metadata, manifest))
+        .map(|manifest| cache.load_manifest(metadata, &list, manifest))
         .collect();
     join_all(loads).await.into_iter().try_for_each(|manifest| manifest.map(drop))
 }

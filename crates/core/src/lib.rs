@@ -15,5 +15,5 @@ pub use grants::{Grants, TablePattern};
 pub use graph::{InputMode, QueryGraph, ScanTask, Stage, StageIndex, StageInput, TaskIndex, Tasks};
 pub use ids::{AttemptId, Fingerprint, NodeId, QueryId};
 pub use profile::{AttemptKind, AttemptOutcome, AttemptProfile, QueryProfile, StageProfile};
-pub use query::{Priority, QueryState, QueryStatus, Snapshots, WorkloadClass};
+pub use query::{Priority, QueryState, QueryStatus, Snapshots, TableVersion, WorkloadClass};
 pub use test_switch::TestSwitch;

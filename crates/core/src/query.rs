@@ -11,6 +11,20 @@ use crate::{Error, ErrorKind, NodeId, QueryId};
 /// The snapshot ID that a query pinned for each table, keyed by `<namespace>.<table>`.
 pub type Snapshots = BTreeMap<String, String>;
 
+/// Selects a snapshot of a table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum TableVersion {
+    /// The current snapshot, with the current schema.
+    Current,
+    /// The snapshot with this ID, with the schema that it was written with.
+    Snapshot(i64),
+    /// The snapshot that was current at a time, with the schema that it was written with.
+    AsOf {
+        /// Microseconds since the Unix epoch.
+        micros: i64,
+    },
+}
+
 /// The class that decides a query's priority. The lesser class runs first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]

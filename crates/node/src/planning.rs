@@ -11,13 +11,12 @@ use datafusion::datasource::memory::MemorySourceConfig;
 use datafusion::scalar::ScalarValue;
 use parking_lot::Mutex;
 use shoal_catalog::Catalog;
-use shoal_core::{Result, Snapshots};
+use shoal_core::{Result, Snapshots, TableVersion};
 use shoal_pgcatalog::{Backends, SystemCatalog};
 use shoal_planner::{SplitOptions, StagedPlan, plan_stages};
 use shoal_server::QueryRequest;
 use shoal_sql::{
-    Description, PlannedQuery, Query, Session, SqlPlanner, TableName, TableResolver, TableVersion,
-    convert_error,
+    Description, PlannedQuery, Query, Session, SqlPlanner, TableName, TableResolver, convert_error,
 };
 
 use crate::VirtualTables;
@@ -127,15 +126,14 @@ impl TableResolver for SnapshotRecorder<'_> {
         {
             return Ok(table);
         }
-        let version = match name.version {
-            TableVersion::Current => shoal_catalog::TableVersion::Current,
-            TableVersion::Snapshot(id) => shoal_catalog::TableVersion::Snapshot(id),
-            TableVersion::AsOf { micros } => shoal_catalog::TableVersion::AsOf { micros },
-        };
         self.session.get_grants().check_table(&name.namespace, &name.name)?;
         let started_at = Instant::now();
-        let table =
-            self.planner.tables.catalog.load_table(&name.namespace, &name.name, version).await?;
+        let table = self
+            .planner
+            .tables
+            .catalog
+            .load_table(&name.namespace, &name.name, name.version)
+            .await?;
         self.names.lock().insert((name.namespace.clone(), name.name.clone()));
         let mut catalog_time = self.catalog_time.lock();
         *catalog_time = started_at.elapsed().max(*catalog_time);

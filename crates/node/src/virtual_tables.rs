@@ -15,8 +15,8 @@ use datafusion::common::DataFusionError;
 use datafusion::datasource::memory::MemorySourceConfig;
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
-use shoal_core::Result;
-use shoal_sql::{Session, TableName, TableVersion};
+use shoal_core::{Result, TableVersion};
+use shoal_sql::{Session, TableName};
 
 /// A table that is not in the catalog, such as `system.nodes`.
 #[async_trait]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, FieldRef, Fields, TimeUnit};
 use parking_lot::Mutex;
 use parquet::arrow::parquet_to_arrow_schema;
-use parquet::basic::Type as PhysicalType;
+use parquet::basic::{ConvertedType, Type as PhysicalType};
 use parquet::errors::Result;
 use parquet::schema::types::{ColumnDescPtr, SchemaDescPtr};
 
@@ -44,13 +44,18 @@ fn choose_decoded_type<'a>(
         DataType::Map(entries, is_sorted) => {
             DataType::Map(choose_decoded_type(entries, columns), *is_sorted)
         }
-        primitive => match (primitive, columns.next().map(|column| column.physical_type())) {
-            (DataType::Utf8, _) => DataType::Utf8View,
-            (DataType::Binary, _) => DataType::BinaryView,
-            // Nanoseconds, the default, overflow outside the years 1677 to 2262.
-            (_, Some(PhysicalType::INT96)) => DataType::Timestamp(TimeUnit::Microsecond, None),
-            _ => primitive.clone(),
-        },
+        primitive => {
+            match (primitive, columns.next().map(|it| (it.physical_type(), it.converted_type()))) {
+                // The symbols of Avro, Protobuf and Thrift enums are text.
+                (DataType::Utf8, _) | (_, Some((_, ConvertedType::ENUM))) => DataType::Utf8View,
+                (DataType::Binary, _) => DataType::BinaryView,
+                // Nanoseconds, the default, overflow outside the years 1677 to 2262.
+                (_, Some((PhysicalType::INT96, _))) => {
+                    DataType::Timestamp(TimeUnit::Microsecond, None)
+                }
+                _ => primitive.clone(),
+            }
+        }
     };
     Arc::new(field.as_ref().clone().with_data_type(data_type))
 }

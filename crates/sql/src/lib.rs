@@ -33,4 +33,4 @@ pub use scalar::ScalarExpression;
 pub use session::{SERVER_VERSION, Session, Setting};
 pub use statement::{CursorCommand, Query, Reattach, Statement};
 pub use syntax::{MAX_NESTING_DEPTH, MAX_SQL_BYTES, parse};
-pub use tables::{TableName, TableResolver, TableVersion};
+pub use tables::{TableName, TableResolver};

@@ -11,7 +11,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::sql::planner::{PlannerContext, SqlToRel};
 use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
-use shoal_core::{Error, ErrorKind, Result};
+use shoal_core::{Error, ErrorKind, Result, TableVersion};
 
 use crate::binder::Binder;
 use crate::context::get_shared_state;
@@ -20,7 +20,7 @@ use crate::lateral::inline_lateral_joins;
 use crate::provider::QueryContext;
 use crate::subqueries::hoist_subqueries;
 use crate::tables::{TableSources, VersionClause, resolve_tables};
-use crate::{Query, Session, TableResolver, TableVersion, convert_error};
+use crate::{Query, Session, TableResolver, convert_error};
 
 /// What a client learns of a prepared statement before it supplies parameters.
 #[derive(Clone, Debug)]

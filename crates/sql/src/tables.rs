@@ -12,21 +12,7 @@ use datafusion::logical_expr::TableSource;
 use datafusion::sql::sqlparser::ast;
 use futures::future::join_all;
 use itertools::Itertools;
-use shoal_core::{Error, ErrorKind, Result};
-
-/// Which snapshot of a table to read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum TableVersion {
-    /// The snapshot that is current when the query is accepted.
-    Current,
-    /// `FOR VERSION AS OF <snapshot id>`.
-    Snapshot(i64),
-    /// `FOR TIMESTAMP AS OF <timestamp>`.
-    AsOf {
-        /// Unix time in microseconds.
-        micros: i64,
-    },
-}
+use shoal_core::{Error, ErrorKind, Result, TableVersion};
 
 /// A fully qualified table and its version. It displays as `<namespace>.<name>`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

@@ -1,6 +1,6 @@
 //! Decides which objects of a directory are data files, and whether it is a plain directory at all.
 
-use object_store::ListResult;
+use object_store::{ListResult, ObjectMeta};
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_storage::{Storage, get_e_tag};
 
@@ -15,17 +15,17 @@ pub(super) async fn list_data_files(storage: &Storage, url: &str) -> Result<Vec<
     metrics::counter!("shoal_catalog_directory_listings_total").increment(1);
     let (_, directory) = storage.resolve(url)?;
     let mut files = Vec::new();
-    for object in storage.list(url).await? {
+    let objects = storage.list(url).await?;
+    for object in &objects {
         let path = object.location.as_ref().strip_prefix(directory.as_ref());
         let Some(path) = path.and_then(|path| path.strip_prefix('/')) else { continue };
         if let Some(format) = path.split('/').rev().skip(1).find_map(detect_table_format) {
             return Err(create_unsupported_error(url, format));
         }
-        // An empty object is a directory marker, unless it claims to be a data file.
-        if path.split('/').any(is_hidden) || (object.size == 0 && !path.ends_with(".parquet")) {
+        if path.split('/').any(is_hidden) || is_directory_marker(object, &objects) {
             continue;
         }
-        let e_tag = get_e_tag(&object).map(Into::into);
+        let e_tag = get_e_tag(object).map(Into::into);
         files.push(ListedFile { url: format!("{url}/{path}").into(), size: object.size, e_tag });
     }
     if files.len() > MAX_FILE_COUNT {
@@ -33,6 +33,17 @@ pub(super) async fn list_data_files(storage: &Storage, url: &str) -> Result<Vec<
         return Err(Error::new(ErrorKind::LimitExceeded, message));
     }
     Ok(files)
+}
+
+/// An empty object is a marker unless it is named like a data file. A listing drops the final slash
+/// of a key, so the marker of a directory named `*.parquet` is known only by the keys below it.
+fn is_directory_marker(object: &ObjectMeta, sorted_objects: &[ObjectMeta]) -> bool {
+    let has_descendant = || {
+        let prefix = format!("{}/", object.location);
+        let index = sorted_objects.partition_point(|other| other.location.as_ref() < &*prefix);
+        sorted_objects.get(index).is_some_and(|other| other.location.as_ref().starts_with(&prefix))
+    };
+    object.size == 0 && (object.location.extension() != Some("parquet") || has_descendant())
 }
 
 /// Returns whether a directory with these `children` looks like a table, without listing deeper.

@@ -9,7 +9,7 @@ use tokio::runtime::Handle;
 use super::avro::DecodeResult;
 use super::{Manifest, ManifestFile, ManifestList, Snapshot, TableMetadata};
 use crate::memory::{MemoryCache, create_cache};
-use crate::{create_unsupported_error, run_decoder};
+use crate::{create_corrupt_error, create_unsupported_error, run_decoder};
 
 /// Manifest lists get one part in this many of the memory limit. A separate allowance keeps the
 /// lists of superseded snapshots from evicting manifests.
@@ -37,6 +37,38 @@ impl ManifestCache {
         metadata: &Arc<TableMetadata>,
         snapshot: &Snapshot,
     ) -> Result<Arc<ManifestList>> {
+        let list = self.load_unchecked_list(metadata, snapshot).await?;
+        if self.is_truncated(metadata, snapshot, &list).await? {
+            let url = snapshot.manifest_list.as_ref().unwrap_or(&metadata.url);
+            let cause = "the file is truncated: the snapshot's summary has more files and rows";
+            return Err(create_corrupt_error(url, cause));
+        }
+        Ok(list)
+    }
+
+    /// A list that ends at an earlier block is valid Avro, so only the totals reveal it. But a
+    /// writer derives them from the parent's, and one miscount stays in all later snapshots.
+    async fn is_truncated(
+        &self,
+        metadata: &Arc<TableMetadata>,
+        snapshot: &Snapshot,
+        list: &ManifestList,
+    ) -> Result<bool> {
+        let is_miscounted = snapshot.summary.is_some_and(|it| it.deleted_duplicate_files > 0);
+        if !list.is_below_totals || is_miscounted {
+            return Ok(false);
+        }
+        match metadata.find_parent(snapshot) {
+            Some(parent) => Ok(!self.load_unchecked_list(metadata, parent).await?.is_below_totals),
+            None => Ok(snapshot.parent_snapshot_id.is_none() || list.manifests.is_empty()),
+        }
+    }
+
+    async fn load_unchecked_list(
+        &self,
+        metadata: &Arc<TableMetadata>,
+        snapshot: &Snapshot,
+    ) -> Result<Arc<ManifestList>> {
         let Some(url) = &snapshot.manifest_list else {
             return ManifestList::from_inline_manifests(snapshot, metadata).map(Arc::new);
         };
@@ -46,14 +78,18 @@ impl ManifestCache {
         let load = async {
             metrics::counter!("shoal_catalog_manifest_list_loads_total").increment(1);
             let (metadata, totals) = (metadata.clone(), snapshot.summary.unwrap_or_default());
-            self.load_file(url, move |bytes| ManifestList::decode(bytes, totals, &metadata)).await
+            let types = metadata.get_column_types(snapshot);
+            let decode = move |bytes: &[u8]| ManifestList::decode(bytes, totals, &metadata, types);
+            self.load_file(url, decode).await
         };
         self.lists.get_or_insert_async(&(url.clone(), snapshot.snapshot_id), load).await
     }
 
+    /// The index of `file` is valid for every `list` that has it.
     pub(crate) async fn load_manifest(
         &self,
         metadata: &Arc<TableMetadata>,
+        list: &ManifestList,
         file: &ManifestFile,
     ) -> Result<Arc<Manifest>> {
         if let Some(manifest) = self.manifests.get(file) {
@@ -62,8 +98,10 @@ impl ManifestCache {
         let load = async {
             metrics::counter!("shoal_catalog_manifest_loads_total").increment(1);
             let (metadata, owned_file) = (metadata.clone(), file.clone());
-            self.load_file(&file.url, move |bytes| Manifest::decode(bytes, &owned_file, &metadata))
-                .await
+            let types = list.column_types.clone();
+            let decode =
+                move |bytes: &[u8]| Manifest::decode(bytes, &owned_file, &metadata, &types);
+            self.load_file(&file.url, decode).await
         };
         // Boxed, so that the future of a cache hit stays small.
         let manifest = Box::pin(self.manifests.get_or_insert_async(file, load)).await;

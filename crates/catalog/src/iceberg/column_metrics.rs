@@ -5,6 +5,7 @@ use arrow::datatypes::{DataType, Int32Type};
 use rustc_hash::FxHashMap;
 
 use super::avro::{DecodeResult, Records, get_element_range, get_value};
+use super::schema::ColumnTypes;
 use crate::pruning::{Bounds, BoundsIndexBuilder, Dimension, Key, KeyRange, decode_bound};
 
 /// The statistics of one column in one file. An absent statistic is unknown, never zero.
@@ -68,7 +69,7 @@ pub(super) fn index_metrics(
     index: &mut BoundsIndexBuilder,
     files: &Records,
     rows: &[usize],
-    column_types: &FxHashMap<i32, DataType>,
+    column_types: &ColumnTypes,
 ) -> DecodeResult<()> {
     let read_counts = |name| MetricMaps::<Int64Array>::read(files, name, Records::get_numbers);
     let read_bounds = |name| MetricMaps::<BinaryArray>::read(files, name, Records::get_bytes);

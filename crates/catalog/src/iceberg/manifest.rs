@@ -15,6 +15,7 @@ use super::avro::{
 use super::column_metrics::index_metrics;
 use super::delete_entry::{DeleteEntry, read_delete_entries};
 use super::partition::{PartitionField, Transform};
+use super::schema::ColumnTypes;
 use super::{ManifestFile, TableMetadata};
 use crate::memory::MemorySize;
 use crate::pruning::{BoundsIndex, BoundsIndexBuilder};
@@ -79,6 +80,7 @@ impl Manifest {
         bytes: &[u8],
         manifest: &ManifestFile,
         metadata: &TableMetadata,
+        column_types: &ColumnTypes,
     ) -> DecodeResult<Self> {
         let entries = Records::decode(bytes)?;
         entries.require_fields(&["status", "data_file"])?;
@@ -118,8 +120,8 @@ impl Manifest {
 
         let mut files = read_files(&records, &rows, &scopes)?;
         let mut index = BoundsIndexBuilder::new(rows.len());
-        index_partitions(&mut index, &mut files, &partitions, fields, metadata);
-        index_metrics(&mut index, &records, &rows, &metadata.column_types)?;
+        index_partitions(&mut index, &mut files, &partitions, fields, column_types);
+        index_metrics(&mut index, &records, &rows, column_types)?;
         Ok(Self { files, bounds: index.build(), deletes: Vec::new() })
     }
 }
@@ -234,10 +236,10 @@ fn index_partitions(
     files: &mut [DataFile],
     partitions: &[Vec<Constant>],
     fields: &[PartitionField],
-    metadata: &TableMetadata,
+    column_types: &ColumnTypes,
 ) {
     for (field_index, field) in fields.iter().enumerate() {
-        let bound_field = field.bind(&metadata.column_types);
+        let bound_field = field.bind(column_types);
         for (container, (file, values)) in files.iter_mut().zip(partitions).enumerate() {
             let value = &values[field_index];
             if let Some(bound_field) = &bound_field {

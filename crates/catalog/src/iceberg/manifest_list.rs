@@ -9,6 +9,7 @@ use shoal_core::Result;
 use super::avro::{DecodeError, DecodeResult, Records, get_element_range, get_value};
 use super::metadata::SnapshotTotals;
 use super::partition::FieldSummary;
+use super::schema::ColumnTypes;
 use super::{Snapshot, TableMetadata};
 use crate::create_corrupt_error;
 use crate::memory::MemorySize;
@@ -40,8 +41,12 @@ pub(crate) struct ManifestList {
     pub manifests: Vec<ManifestFile>,
     /// Has a container for each of `manifests`.
     pub bounds: BoundsIndex,
+    /// The types with which `bounds` and the manifests are indexed.
+    pub column_types: Arc<ColumnTypes>,
     /// The number of rows in the data files. Format 1 may omit it.
     pub row_count: Option<u64>,
+    /// Whether the snapshot's summary counts more files and rows.
+    pub is_below_totals: bool,
 }
 
 impl ManifestList {
@@ -49,6 +54,7 @@ impl ManifestList {
         bytes: &[u8],
         totals: SnapshotTotals,
         metadata: &TableMetadata,
+        column_types: Arc<ColumnTypes>,
     ) -> DecodeResult<Self> {
         let records = Records::decode(bytes)?;
         records.require_fields(&["manifest_path", "manifest_length", "partition_spec_id"])?;
@@ -76,10 +82,10 @@ impl ManifestList {
             live_row_count: row_counts.get_count(row),
         };
         let manifests: Vec<_> = rows.iter().map(create_manifest_file).collect();
-        check_totals(&manifests, totals)?;
-        let bounds = index_summaries(&records, &rows, &manifests, metadata)?;
+        let is_below_totals = is_below_totals(&manifests, totals);
+        let bounds = index_summaries(&records, &rows, &manifests, metadata, &column_types)?;
         let row_count = sum_counts(&manifests, false, |manifest| manifest.live_row_count);
-        Ok(Self { manifests, bounds, row_count })
+        Ok(Self { manifests, bounds, column_types, row_count, is_below_totals })
     }
 
     /// Creates the list of a snapshot that names its manifests in the metadata file.
@@ -94,7 +100,13 @@ impl ManifestList {
         let create_manifest_file =
             |url: &String| ManifestFile { url: url.as_str().into(), ..ManifestFile::default() };
         let manifests = urls.iter().map(create_manifest_file).collect();
-        Ok(Self { manifests, bounds: BoundsIndexBuilder::new(urls.len()).build(), row_count: None })
+        Ok(Self {
+            manifests,
+            bounds: BoundsIndexBuilder::new(urls.len()).build(),
+            column_types: metadata.get_column_types(snapshot),
+            row_count: None,
+            is_below_totals: false,
+        })
     }
 }
 
@@ -105,28 +117,18 @@ impl MemorySize for ManifestList {
     }
 }
 
-/// Detects a list that was truncated at a block boundary, which leaves a valid Avro file.
-///
-/// Writers maintain the totals incrementally and some get one wrong, so only a list that falls
-/// short in both files and rows is refused.
-fn check_totals(manifests: &[ManifestFile], totals: SnapshotTotals) -> DecodeResult<()> {
-    let deleted_rows = totals.total_position_deletes.saturating_add(totals.total_equality_deletes);
-    for (has_deletes, content, total_files, total_rows) in [
-        (false, "data", totals.total_data_files, totals.total_records),
-        (true, "delete", totals.total_delete_files, deleted_rows),
-    ] {
+/// Returns whether `manifests` have both fewer files and fewer rows than `totals`, among either the
+/// data or the deletes. Some writers get one of the two totals wrong.
+fn is_below_totals(manifests: &[ManifestFile], totals: SnapshotTotals) -> bool {
+    let is_below = |has_deletes, total_files, total_rows| {
         let file_count = sum_counts(manifests, has_deletes, |manifest| manifest.live_file_count);
         let row_count = sum_counts(manifests, has_deletes, |manifest| manifest.live_row_count);
-        if let Some(file_count) = file_count.filter(|&count| count < total_files)
+        file_count.is_some_and(|count| count < total_files)
             && row_count.is_none_or(|count| count < total_rows)
-        {
-            return Err(DecodeError::Corrupt(format!(
-                "the file is truncated: it has {file_count} {content} files, but the snapshot's \
-                 summary has {total_files}"
-            )));
-        }
-    }
-    Ok(())
+    };
+    let deleted_rows = totals.total_position_deletes.saturating_add(totals.total_equality_deletes);
+    is_below(false, totals.total_data_files, totals.total_records)
+        || is_below(true, totals.total_delete_files, deleted_rows)
 }
 
 /// Sums a count over the delete manifests or the data manifests, if all of them have it.
@@ -171,6 +173,7 @@ fn index_summaries(
     rows: &[usize],
     manifests: &[ManifestFile],
     metadata: &TableMetadata,
+    column_types: &ColumnTypes,
 ) -> DecodeResult<BoundsIndex> {
     let mut index = BoundsIndexBuilder::new(rows.len());
     let Some((summaries, offsets)) = records.get_record_lists("partitions") else {
@@ -188,7 +191,7 @@ fn index_summaries(
             continue;
         }
         for (element, field) in elements.zip(fields) {
-            let Some(field) = field.bind(&metadata.column_types) else { continue };
+            let Some(field) = field.bind(column_types) else { continue };
             let summary = FieldSummary {
                 contains_null: get_value(&null_flags, element),
                 contains_nan: get_value(&nan_flags, element),

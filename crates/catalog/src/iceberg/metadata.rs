@@ -2,35 +2,22 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::io::Read;
+use std::sync::Arc;
 
-use arrow::datatypes::{DataType, FieldRef};
+use arrow::datatypes::FieldRef;
 use flate2::read::MultiGzDecoder;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer};
-use shoal_core::{Error, ErrorKind, Result};
+use shoal_core::{Error, ErrorKind, Result, TableVersion};
 use shoal_scan::{MappedField, contains_field_id};
 
 use super::partition::{PartitionField, PartitionSpec};
-use super::schema::{IcebergSchema, TableSchema};
+use super::schema::{ColumnTypes, IcebergSchema, TableSchema, convert_schemas};
 use crate::pruning::Dimension;
 use crate::{create_corrupt_error, create_unsupported_error};
 
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 const MAX_DECOMPRESSED_BYTES: u64 = 512 << 20;
-
-/// Selects a snapshot of a table.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum TableVersion {
-    /// The current snapshot, with the current schema.
-    Current,
-    /// The snapshot with this ID, with the schema that it was written with.
-    Snapshot(i64),
-    /// The snapshot that was current at a time, with the schema that it was written with.
-    AsOf {
-        /// Microseconds since the Unix epoch.
-        micros: i64,
-    },
-}
 
 /// The fields of the JSON document that a reader needs. Format 1 may have `schema` and
 /// `partition-spec` without the lists that replaced them.
@@ -61,6 +48,7 @@ pub(crate) struct Snapshot {
     /// The key that the manifest list is encrypted with.
     pub key_id: Option<String>,
     schema_id: Option<i32>,
+    pub parent_snapshot_id: Option<i128>,
 }
 
 /// The live files and rows of a snapshot, according to its optional summary.
@@ -77,6 +65,9 @@ pub(crate) struct SnapshotTotals {
     pub total_position_deletes: u64,
     #[serde(deserialize_with = "deserialize_total")]
     pub total_equality_deletes: u64,
+    /// Files that were listed twice and removed. Java subtracts them from the totals only once.
+    #[serde(deserialize_with = "deserialize_total")]
+    pub deleted_duplicate_files: u64,
 }
 
 #[derive(Debug, Deserialize)]
@@ -108,8 +99,6 @@ pub(crate) struct TableMetadata {
     current_snapshot_id: Option<i64>,
     snapshots: FxHashMap<i64, Snapshot>,
     snapshot_log: Vec<SnapshotLogEntry>,
-    /// The widest type of each column of any schema that filters can prune by, by field ID.
-    pub column_types: FxHashMap<i32, DataType>,
     pub name_mapping: Vec<MappedField>,
 }
 
@@ -132,14 +121,13 @@ impl TableMetadata {
         let legacy_schema_id = document.schema.as_ref().map(|schema| schema.schema_id);
         let current_schema_id = (document.current_schema_id.or(legacy_schema_id))
             .ok_or_else(|| create_corrupt_error(url, "missing field `current-schema-id`"))?;
-        let mut schemas = document.schemas.unwrap_or_else(|| Vec::from_iter(document.schema));
-        schemas.sort_by_key(|schema| schema.schema_id);
+        let schemas = document.schemas.unwrap_or_else(|| Vec::from_iter(document.schema));
         let legacy_spec =
             document.partition_spec.map(|fields| PartitionSpec { spec_id: 0, fields });
         let snapshots = document.snapshots.into_iter().flatten();
         Ok(Self {
             url: url.to_owned(),
-            schemas: schemas.iter().map(|it| (it.schema_id, it.convert_to_arrow())).collect(),
+            schemas: convert_schemas(&schemas),
             current_schema_id,
             partition_specs: document.partition_specs.unwrap_or(Vec::from_iter(legacy_spec)),
             // Java writes -1 for a table that has no snapshot.
@@ -149,13 +137,17 @@ impl TableMetadata {
                 .map(|id| id as i64),
             snapshots: snapshots.map(|snapshot| (snapshot.snapshot_id, snapshot)).collect(),
             snapshot_log: document.snapshot_log.unwrap_or_default(),
-            column_types: collect_column_types(&schemas),
             name_mapping,
         })
     }
 
     pub(crate) fn has_snapshot(&self, snapshot_id: i64) -> bool {
         self.snapshots.contains_key(&snapshot_id)
+    }
+
+    /// Returns the parent of `snapshot`, unless it has none or that has expired.
+    pub(super) fn find_parent(&self, snapshot: &Snapshot) -> Option<&Snapshot> {
+        self.snapshots.get(&(snapshot.parent_snapshot_id? as i64))
     }
 
     /// Returns the snapshot that `version` selects, or `None` for a table that was never written.
@@ -204,12 +196,20 @@ impl TableMetadata {
         Ok(&spec.ok_or_else(|| format!("no partition spec has ID {spec_id}"))?.fields)
     }
 
+    /// Returns the types with which the bounds and partition values of `snapshot` are decoded.
+    ///
+    /// They are those of its own schema: `CREATE OR REPLACE TABLE` keeps a column's field ID
+    /// whatever its new type is, but keeps no manifest.
+    pub(super) fn get_column_types(&self, snapshot: &Snapshot) -> Arc<ColumnTypes> {
+        let schema = self.schemas.get(&snapshot.schema_id.unwrap_or(self.current_schema_id));
+        schema.map(|schema| schema.column_types.clone()).unwrap_or_default()
+    }
+
     /// Returns the hash buckets that the index of a manifest of this table may have.
-    pub(crate) fn get_bucket_dimensions(&self) -> Vec<Dimension> {
+    pub(super) fn get_bucket_dimensions(&self, column_types: &ColumnTypes) -> Vec<Dimension> {
         let fields = self.partition_specs.iter().flat_map(|spec| &spec.fields);
-        let mut dimensions: Vec<_> = fields
-            .filter_map(|field| field.bind(&self.column_types)?.get_bucket_dimension())
-            .collect();
+        let mut dimensions: Vec<_> =
+            fields.filter_map(|field| field.bind(column_types)?.get_bucket_dimension()).collect();
         dimensions.sort_unstable();
         dimensions.dedup();
         dimensions
@@ -225,19 +225,6 @@ impl TableMetadata {
             Error::new(ErrorKind::InvalidParameter, message)
         })
     }
-}
-
-/// Leaves out a date that was promoted to a timestamp: its bounds and partition values, and the
-/// indexes that were cached before the promotion, are in another unit than the filter's constants.
-fn collect_column_types(schemas: &[IcebergSchema]) -> FxHashMap<i32, DataType> {
-    let list_columns = || schemas.iter().flat_map(IcebergSchema::get_ordered_columns);
-    let mut types: FxHashMap<_, _> = list_columns().collect();
-    for (id, data_type) in list_columns() {
-        if types.get(&id).is_some_and(|widest| *widest != data_type && data_type.is_temporal()) {
-            types.remove(&id);
-        }
-    }
-    types
 }
 
 fn parse_document(url: &str, bytes: &[u8]) -> Result<Document> {

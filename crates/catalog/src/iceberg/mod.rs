@@ -17,7 +17,6 @@ mod snapshot;
 pub(crate) use cache::ManifestCache;
 pub(crate) use manifest::Manifest;
 pub(crate) use manifest_list::{ManifestFile, ManifestList};
-pub use metadata::TableVersion;
 pub(crate) use metadata::{Snapshot, TableMetadata};
 pub(crate) use partition::{PartitionField, Transform};
 pub(crate) use schema::TableSchema;

@@ -5,11 +5,10 @@
 
 use arrow::datatypes::{DataType, TimeUnit};
 use chrono::NaiveDate;
-use rustc_hash::FxHashMap;
 use serde::Deserialize;
 use shoal_scan::Constant;
 
-use super::schema::parse_type_argument;
+use super::schema::{ColumnTypes, parse_type_argument};
 use crate::pruning::{
     Bounds, BoundsIndexBuilder, Dimension, Key, KeyRange, MICROS_PER_DAY, compute_bucket,
     decode_bound, encode_constant, is_byte_type,
@@ -68,10 +67,7 @@ impl From<String> for Transform {
 
 impl PartitionField {
     /// Returns `None` if this field says nothing about a column that filters can prune by.
-    pub(crate) fn bind<'a>(
-        &self,
-        column_types: &'a FxHashMap<i32, DataType>,
-    ) -> Option<BoundField<'a>> {
+    pub(crate) fn bind<'a>(&self, column_types: &'a ColumnTypes) -> Option<BoundField<'a>> {
         let Self { source_id, transform } = *self;
         let source_type = column_types.get(&source_id)?;
         let is_usable = match transform {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef, TimeUnit};
 use datafusion::parquet::arrow::PARQUET_FIELD_ID_META_KEY;
+use rustc_hash::FxHashMap;
 use serde::Deserialize;
 use serde_json::Value;
 use shoal_scan::Constant;
@@ -55,13 +56,32 @@ pub(crate) struct TableSchema {
     /// For each top-level column that cannot be read, by field ID, the feature that it needs. Such
     /// a column is `BinaryView` in `arrow_schema`, and fails only the queries that use it.
     pub unsupported_columns: BTreeMap<i32, String>,
+    pub column_types: Arc<ColumnTypes>,
 }
+
+/// The type of each column that filters can prune by, by field ID.
+pub(crate) type ColumnTypes = FxHashMap<i32, DataType>;
 
 /// The error names an unsupported feature.
 type ConversionResult<T> = Result<T, String>;
 
+/// Converts all schemas of a table. The keys are their IDs.
+pub(super) fn convert_schemas(schemas: &[IcebergSchema]) -> BTreeMap<i32, TableSchema> {
+    let columns = schemas.iter().flat_map(IcebergSchema::get_ordered_columns);
+    let dates: ColumnTypes = columns.filter(|(_, it)| *it == DataType::Date32).collect();
+    // The older bounds and partition values of such a column, and their indexes, are in days.
+    let is_promoted_date = |(id, data_type): &(i32, DataType)| {
+        matches!(data_type, DataType::Timestamp(_, None)) && dates.contains_key(id)
+    };
+    let convert_schema = |schema: &IcebergSchema| {
+        let column_types = schema.get_ordered_columns().filter(|it| !is_promoted_date(it));
+        (schema.schema_id, schema.convert_to_arrow(column_types.collect()))
+    };
+    schemas.iter().map(convert_schema).collect()
+}
+
 impl IcebergSchema {
-    pub(super) fn convert_to_arrow(&self) -> TableSchema {
+    fn convert_to_arrow(&self, column_types: ColumnTypes) -> TableSchema {
         let mut converter = Converter::default();
         let mut unsupported_columns = BTreeMap::new();
         let convert_column = |field: &IcebergField| {
@@ -73,11 +93,16 @@ impl IcebergSchema {
         };
         let columns: Fields = self.fields.iter().map(convert_column).collect();
         let arrow_schema = Arc::new(Schema::new(columns));
-        TableSchema { arrow_schema, defaults: converter.defaults, unsupported_columns }
+        TableSchema {
+            arrow_schema,
+            defaults: converter.defaults,
+            unsupported_columns,
+            column_types: Arc::new(column_types),
+        }
     }
 
     /// Returns the ID and type of each top-level column whose bounds are ordered like its values.
-    pub(super) fn get_ordered_columns(&self) -> impl Iterator<Item = (i32, DataType)> {
+    fn get_ordered_columns(&self) -> impl Iterator<Item = (i32, DataType)> {
         self.fields.iter().filter_map(|field| match &field.r#type {
             IcebergType::Primitive(name) if !is_geospatial(name) => {
                 Some((field.id, parse_primitive_type(name)?))

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::common::Statistics;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use shoal_core::Result;
+use shoal_core::{Result, TableVersion};
 use shoal_scan::{ScanSpec, contains_field_id, get_field_id};
 
 use super::delete_index::DeleteIndex;
-use super::{Manifest, ManifestCache, ManifestList, TableMetadata, TableSchema, TableVersion};
-use crate::pruning::{Predicate, compile_filters};
+use super::schema::ColumnTypes;
+use super::{Manifest, ManifestCache, ManifestList, TableMetadata, TableSchema};
+use crate::pruning::{Predicate, compile_filters, has_same_keys};
 use crate::scan_plan::ScanPlan;
 use crate::statistics::StatisticsBuilder;
 use crate::{create_corrupt_error, create_unsupported_error};
@@ -69,7 +70,7 @@ impl PinnedSnapshot {
         let Some((_, list)) = &self.snapshot else { return Ok(()) };
         plan.spec.name_mapping = self.metadata.name_mapping.clone();
         plan.spec.defaults = self.schema.defaults.clone();
-        let predicate = self.compile_predicate(plan);
+        let predicate = self.compile_predicate(plan, &list.column_types);
         // A delete manifest is pruned only with partitions in which no row passes the filters.
         let selection = predicate.select_containers(&list.bounds);
         let (delete_indexes, data_indexes) =
@@ -104,13 +105,15 @@ impl PinnedSnapshot {
         Ok(())
     }
 
-    fn compile_predicate(&self, plan: &ScanPlan) -> Predicate {
+    fn compile_predicate(&self, plan: &ScanPlan, column_types: &ColumnTypes) -> Predicate {
+        // A rollback to before a `CREATE OR REPLACE TABLE` keeps the replacement's schema.
         let is_indexed = |field: &Field| {
-            get_field_id(field).is_some_and(|id| self.metadata.column_types.contains_key(&id))
+            let indexed_type = get_field_id(field).and_then(|id| column_types.get(&id));
+            indexed_type.is_some_and(|indexed_type| has_same_keys(indexed_type, field.data_type()))
         };
         let columns = self.get_schema().fields().iter().filter(|field| is_indexed(field));
         let schema = Schema::new(Vec::from_iter(columns.cloned()));
-        compile_filters(plan.filters, &schema, &self.metadata.get_bucket_dimensions())
+        compile_filters(plan.filters, &schema, &self.metadata.get_bucket_dimensions(column_types))
     }
 
     fn load_manifests(
@@ -120,7 +123,7 @@ impl PinnedSnapshot {
         concurrency: usize,
     ) -> impl Stream<Item = Result<Arc<Manifest>>> {
         let load_manifest =
-            |index: usize| self.cache.load_manifest(&self.metadata, &list.manifests[index]);
+            |index: usize| self.cache.load_manifest(&self.metadata, list, &list.manifests[index]);
         stream::iter(indexes).map(load_manifest).buffered(concurrency)
     }
 

@@ -61,6 +61,16 @@ pub(crate) fn is_byte_type(data_type: &DataType) -> bool {
     matches!(data_type, Utf8 | Utf8View | BinaryView | FixedSizeBinary(_))
 }
 
+/// Returns whether a value of type `from` keeps its key when it is read as type `to`.
+pub(crate) fn has_same_keys(from: &DataType, to: &DataType) -> bool {
+    use DataType::*;
+    match (from, to) {
+        (Int32, Int64) | (Float32, Float64) => true,
+        (Decimal128(_, from_scale), Decimal128(_, to_scale)) => from_scale == to_scale,
+        _ => from == to,
+    }
+}
+
 /// Returns the key of `value`, or `None` if it has none or is not a value of `data_type`.
 pub(crate) fn encode_constant(value: &Constant, data_type: &DataType) -> Option<Key> {
     match (value, data_type) {

@@ -12,6 +12,7 @@ mod predicate;
 pub(crate) use bounds::{Bounds, BoundsIndex, BoundsIndexBuilder, Dimension};
 pub(crate) use compiler::compile_filters;
 pub(crate) use key::{
-    Key, KeyRange, MICROS_PER_DAY, compute_bucket, decode_bound, encode_constant, is_byte_type,
+    Key, KeyRange, MICROS_PER_DAY, compute_bucket, decode_bound, encode_constant, has_same_keys,
+    is_byte_type,
 };
 pub(crate) use predicate::Predicate;

@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int16Array, Int64Array, RecordBatch, StringArray, StructArray};
 use arrow::datatypes::Field;
-use shoal_catalog::TableVersion;
-use shoal_core::ErrorKind;
+use datafusion::parquet::data_type::ByteArrayType;
+use datafusion::parquet::file::writer::SerializedFileWriter;
+use datafusion::parquet::schema::parser::parse_message_type;
+use shoal_core::{ErrorKind, TableVersion};
 
 use crate::warehouse::{Warehouse, assert_error, plan_files, run_query};
 use crate::writer::{TableWriter, create_batch, write_parquet};
@@ -50,6 +52,33 @@ async fn hidden_files_and_markers_are_not_data() {
         write_text(&warehouse, "e.parquet", text);
         assert_error(warehouse.run_query("t", SELECT_ALL).await, ErrorKind::Corrupt, "e.parquet");
     }
+}
+
+#[tokio::test]
+async fn marker_of_a_directory_that_is_named_like_a_file_is_not_data() {
+    let warehouse = Warehouse::with_s3().await;
+    write_id(&warehouse, "2026.parquet/a.parquet", 1);
+    write_id(&warehouse, "2026.parquet-old/a.parquet", 2);
+    warehouse.upload_table("t").await;
+    let marker = "store/lake/db/t/2026.parquet/.shoal-directory-marker";
+    fs::write(warehouse.directory.path().join(marker), "").unwrap();
+    assert_eq!(warehouse.run_query("t", SELECT_ALL).await.unwrap(), ["1", "2"]);
+}
+
+#[tokio::test]
+async fn enum_column_is_text() {
+    let warehouse = Warehouse::new().await;
+    write_text(&warehouse, "a.parquet", "");
+    let file = fs::File::create(warehouse.get_table_directory("t").join("a.parquet")).unwrap();
+    let schema = parse_message_type("message m { required binary state (ENUM); }").unwrap();
+    let mut writer = SerializedFileWriter::new(file, schema.into(), Arc::default()).unwrap();
+    let mut row_group = writer.next_row_group().unwrap();
+    let mut column = row_group.next_column().unwrap().unwrap();
+    column.typed::<ByteArrayType>().write_batch(&["SENT".into()], None, None).unwrap();
+    column.close().unwrap();
+    row_group.close().unwrap();
+    writer.close().unwrap();
+    assert_eq!(warehouse.run_query("t", "SELECT * FROM t").await.unwrap(), ["SENT"]);
 }
 
 #[tokio::test]

@@ -6,8 +6,7 @@ use std::sync::Arc;
 use apache_avro::types::Value as Avro;
 use arrow::array::{ArrayRef, BinaryArray, Date32Array, Int32Array, TimestampNanosecondArray};
 use serde_json::json;
-use shoal_catalog::TableVersion;
-use shoal_core::ErrorKind;
+use shoal_core::{ErrorKind, TableVersion};
 
 use crate::warehouse::{Warehouse, assert_error, create_session, plan_files, run_query};
 use crate::writer::{Entry, NewManifest, TableWriter, create_batch};
@@ -55,6 +54,58 @@ async fn manifest_list_that_ends_at_an_earlier_block_is_an_error() {
             0 => assert_eq!(outcome.unwrap(), ["1"]),
             _ => assert_error(outcome, ErrorKind::Corrupt, "snap-3.avro: the file is truncated"),
         }
+    }
+}
+
+#[tokio::test]
+async fn totals_that_a_writer_miscounted_do_not_refuse_a_table() {
+    let right = json!({"total-data-files": "1", "total-records": "10"});
+    let wrong = json!({"total-data-files": "2", "total-records": "20"});
+    let mut deduplicated = wrong.clone();
+    deduplicated["deleted-duplicate-files"] = "1".into();
+    for (parent_summary, summary, is_readable) in [
+        (Some(&right), &deduplicated, true),
+        (Some(&deduplicated), &wrong, true),
+        (None, &wrong, true),
+        (Some(&right), &wrong, false),
+    ] {
+        let warehouse = Warehouse::new().await;
+        let mut writer = TableWriter::new(&warehouse, "t", &[(1, "id", "int")]);
+        writer.append_files(vec![write_integer(&writer, 7)]);
+        writer.commit_snapshot();
+        let snapshots = writer.document["snapshots"].as_array_mut().unwrap();
+        snapshots[1]["summary"] = summary.clone();
+        snapshots[1]["parent-snapshot-id"] = 1.into();
+        match parent_summary {
+            Some(summary) => snapshots[0]["summary"] = summary.clone(),
+            None => drop(snapshots.remove(0)),
+        }
+        writer.commit_document();
+        let outcome = warehouse.run_query("t", "SELECT * FROM t").await;
+        match is_readable {
+            true => assert_eq!(outcome.unwrap(), ["7"]),
+            false => assert_error(outcome, ErrorKind::Corrupt, "the file is truncated"),
+        }
+    }
+}
+
+/// `CREATE OR REPLACE TABLE` keeps the field ID of a name, and reuses the ID of an equal schema.
+#[tokio::test]
+async fn replaced_table_is_pruned_with_the_types_of_each_snapshot() {
+    let warehouse = Warehouse::new().await;
+    let mut writer = TableWriter::new(&warehouse, "t", &[(1, "id", "int")]);
+    writer.append_files(vec![write_integer(&writer, 7)]);
+    writer.commit_schema(&[(1, "id", "float")]);
+    writer.manifests.clear();
+    writer.commit_snapshot();
+    let original = warehouse.catalog.load_table("db", "t", TableVersion::Snapshot(1)).await;
+
+    writer.document["current-schema-id"] = 0.into();
+    writer.append_files(vec![write_integer(&writer, 7)]);
+    for table in [original, warehouse.load_table("t").await] {
+        let session = create_session(table.unwrap());
+        assert_eq!(run_query(&session, "SELECT * FROM t WHERE id = 7").await.unwrap(), ["7"]);
+        assert_eq!(plan_files(&session, "SELECT * FROM t WHERE id = 8").await, [""; 0]);
     }
 }
 

@@ -4,8 +4,7 @@ use std::fs;
 use std::io::Write;
 
 use flate2::write::GzEncoder;
-use shoal_catalog::TableVersion;
-use shoal_core::ErrorKind;
+use shoal_core::{ErrorKind, TableVersion};
 
 use crate::warehouse::Warehouse;
 use crate::writer::TableWriter;

@@ -13,8 +13,8 @@ use datafusion::catalog::TableProvider;
 use datafusion::common::stats::Precision;
 use metrics::{Counter, Gauge, Histogram, Key, KeyName, Metadata, Recorder, SharedString, Unit};
 use serde_json::json;
-use shoal_catalog::{Catalog, TableVersion};
-use shoal_core::ErrorKind;
+use shoal_catalog::Catalog;
+use shoal_core::{ErrorKind, TableVersion};
 use shoal_storage::Storage;
 use tokio::runtime::Handle;
 

@@ -21,7 +21,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::sql::sqlparser::ast::{self, SetExpr, TableFactor};
 use itertools::Itertools;
-use shoal_core::ErrorKind;
+use shoal_core::{ErrorKind, TableVersion};
 
 use super::arrays::collect_rows;
 use super::types::{
@@ -29,7 +29,6 @@ use super::types::{
     create_timestamptz_type, find_common_type, normalize_type,
 };
 use super::{Binder, call_builtin, create_signature_error, evaluate_constant, markers};
-use crate::TableVersion;
 use crate::error::wrap_error;
 use crate::kernels::{IDENTITY, lists};
 use crate::tables::VersionClause;

@@ -2,8 +2,8 @@
 
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::physical_plan::displayable;
-use shoal_core::ErrorKind;
-use shoal_sql::{SqlPlanner, TableVersion};
+use shoal_core::{ErrorKind, TableVersion};
+use shoal_sql::SqlPlanner;
 
 use crate::support::{TestCatalog, create_session, parse_query, plan_query, run_query};
 
