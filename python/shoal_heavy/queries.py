@@ -5,50 +5,53 @@ from dataclasses import dataclass
 
 @dataclass(frozen=True)
 class Query:
-    """`reference_sql` has the result of `sql`, and needs little memory in DuckDB."""
+    """`reference_sql` has the result of `sql`, and needs little memory in DuckDB.
+
+    Both are templates, in which each run replaces `$namespace` and `$min_charge`.
+    """
 
     name: str
     sql: str
     reference_sql: str | None = None
 
 
-CHARGES = "s.freight_charge BETWEEN 30 AND 5000"
+CHARGES = "s.freight_charge BETWEEN $min_charge AND 5000"
 
 # The analyst templates of `shoal-bench` over all days, and a join whose key alone is skewed.
 SKEW_QUERIES = [
     Query(
         "group_by",
         f"""SELECT s.shipper_id, s.origin_id, s.destination_id, count(*), sum(s.freight_charge) r
-        FROM freight.shipments s WHERE {CHARGES}
+        FROM $namespace.shipments s WHERE {CHARGES}
         GROUP BY 1, 2, 3 ORDER BY r DESC, 1, 2, 3 LIMIT 100""",
     ),
     Query(
         "count_distinct",
         f"""SELECT s.shipper_id, count(DISTINCT s.consignee_id) n
-        FROM freight.shipments s WHERE {CHARGES} GROUP BY 1 ORDER BY n DESC, 1 LIMIT 50""",
+        FROM $namespace.shipments s WHERE {CHARGES} GROUP BY 1 ORDER BY n DESC, 1 LIMIT 50""",
     ),
     Query(
         "two_distinct",
         f"""SELECT s.shipper_id, count(DISTINCT s.shipment_id) n, count(DISTINCT s.origin_id)
-        FROM freight.shipments s WHERE {CHARGES} GROUP BY 1 ORDER BY n DESC, 1 LIMIT 50""",
+        FROM $namespace.shipments s WHERE {CHARGES} GROUP BY 1 ORDER BY n DESC, 1 LIMIT 50""",
     ),
     Query(
         "fact_join",
         f"""SELECT s.transport_mode, i.payment_status, count(*), sum(i.amount - s.freight_charge)
-        FROM freight.shipments s JOIN freight.invoices i ON i.shipment_id = s.shipment_id
+        FROM $namespace.shipments s JOIN $namespace.invoices i ON i.shipment_id = s.shipment_id
         WHERE {CHARGES} GROUP BY 1, 2 ORDER BY 1, 2""",
     ),
     Query(
         "hot_key_join",
         f"""SELECT s.service_level, count(*), count(*) FILTER (WHERE s.freight_charge > i.amount)
-        FROM freight.shipments s LEFT JOIN freight.invoices i ON i.shipment_id = s.shipper_id
+        FROM $namespace.shipments s LEFT JOIN $namespace.invoices i ON i.shipment_id = s.shipper_id
         WHERE {CHARGES} GROUP BY 1 ORDER BY 1""",
     ),
     Query(
         "aggregate_join",
-        f"""WITH b AS (SELECT shipper_id, max(amount) largest FROM freight.invoices GROUP BY 1)
+        f"""WITH b AS (SELECT shipper_id, max(amount) largest FROM $namespace.invoices GROUP BY 1)
         SELECT s.service_level, count(*), count(*) FILTER (WHERE s.freight_charge > b.largest)
-        FROM freight.shipments s LEFT JOIN b ON b.shipper_id = s.shipper_id
+        FROM $namespace.shipments s LEFT JOIN b ON b.shipper_id = s.shipper_id
         WHERE {CHARGES} GROUP BY 1 ORDER BY 1""",
     ),
     Query(
@@ -56,7 +59,7 @@ SKEW_QUERIES = [
         f"""SELECT shipper_id, count(*) n, max(freight_charge - previous_charge)
         FROM (SELECT s.shipper_id, s.freight_charge, lag(s.freight_charge) OVER
             (PARTITION BY s.shipper_id ORDER BY s.created_at, s.shipment_id) previous_charge
-          FROM freight.shipments s WHERE {CHARGES}) t
+          FROM $namespace.shipments s WHERE {CHARGES}) t
         WHERE freight_charge > previous_charge GROUP BY 1 ORDER BY n DESC, 1 LIMIT 50""",
     ),
     Query(
@@ -64,14 +67,14 @@ SKEW_QUERIES = [
         f"""SELECT s.shipper_id, count(*) n,
           percentile_cont(0.5) WITHIN GROUP (ORDER BY s.weight_kg),
           percentile_cont(0.75) WITHIN GROUP (ORDER BY s.weight_kg)
-        FROM freight.shipments s WHERE {CHARGES} GROUP BY 1 ORDER BY n DESC, 1 LIMIT 50""",
+        FROM $namespace.shipments s WHERE {CHARGES} GROUP BY 1 ORDER BY n DESC, 1 LIMIT 50""",
     ),
     Query(
         "top_per_key",
         f"""SELECT * FROM (SELECT s.shipper_id, s.shipment_id, s.tracking_number, s.freight_charge,
             row_number() OVER
               (PARTITION BY s.shipper_id ORDER BY s.freight_charge DESC, s.shipment_id) n
-          FROM freight.shipments s WHERE {CHARGES}) t
+          FROM $namespace.shipments s WHERE {CHARGES}) t
         WHERE n <= 3 ORDER BY freight_charge DESC, shipment_id LIMIT 200""",
     ),
 ]
@@ -98,17 +101,21 @@ MEMORY_QUERIES = [
     Query(
         "join",
         f"""SELECT {summarize_columns("a")}, {summarize_columns("b")}
-        FROM freight.shipments a JOIN freight.shipments b USING (shipment_id)""",
-        f"SELECT {summarize_columns('a')}, {summarize_columns('a')} FROM freight.shipments a",
+        FROM $namespace.shipments a JOIN $namespace.shipments b USING (shipment_id)""",
+        f"SELECT {summarize_columns('a')}, {summarize_columns('a')} FROM $namespace.shipments a",
     ),
     Query(
         "group_by",
         f"""SELECT {summarize_columns("a")}, max(n)
-        FROM (SELECT {", ".join(COLUMNS)}, count(*) n FROM freight.shipments
+        FROM (SELECT {", ".join(COLUMNS)}, count(*) n FROM $namespace.shipments
           GROUP BY {", ".join(COLUMNS)}) a""",
-        f"SELECT {summarize_columns('a')}, 1 FROM freight.shipments a",
+        f"SELECT {summarize_columns('a')}, 1 FROM $namespace.shipments a",
     ),
 ]
 
-SORT_SQL = "SELECT * FROM freight.shipments ORDER BY freight_charge, shipment_id"
-SORT_REFERENCE_SQL = "SELECT count(*), sum(shipment_id) FROM freight.shipments"
+# The result is summarised by whether it is sorted, its row count and a checksum.
+SORT_QUERY = Query(
+    "sort",
+    "SELECT * FROM $namespace.shipments ORDER BY freight_charge, shipment_id",
+    "SELECT true, count(*), sum(shipment_id) FROM $namespace.shipments",
+)
