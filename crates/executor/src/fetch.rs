@@ -16,8 +16,9 @@ use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::PeerFetcher;
-use crate::message::{create_format_error, decode_message};
+use crate::message::create_format_error;
 use crate::output::BucketRange;
+use crate::packing::decode_page;
 use crate::serve::{MIN_PART_BYTES, Page, Request, Selection, Trailer, read_page};
 use crate::store::QueryStore;
 
@@ -176,7 +177,7 @@ impl Fetcher {
         let response = (self.peers.fetch(holder, request.into()).await)
             .map_err(|error| DataFusionError::External(error.into()))?;
         metrics::counter!("shoal_executor_fetched_bytes_total").increment(response.len() as u64);
-        decode_message(response)
+        decode_page(response)
     }
 }
 

@@ -14,6 +14,7 @@ mod join;
 mod memory;
 mod message;
 mod output;
+mod packing;
 mod pipeline;
 mod pool;
 mod resources;

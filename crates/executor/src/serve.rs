@@ -11,9 +11,10 @@ use itertools::{Either, Itertools};
 use serde::{Deserialize, Serialize};
 use shoal_core::{AttemptId, QueryId};
 
-use crate::batches::{compact_batch, concatenate_batches};
-use crate::message::{create_format_error, encode_message};
+use crate::batches::concatenate_batches;
+use crate::message::create_format_error;
 use crate::output::{BucketRange, Output, Slice};
+use crate::packing::encode_page;
 use crate::store::QueryStore;
 
 /// A larger page is encoded on a blocking thread, so that it does not delay other requests.
@@ -51,11 +52,8 @@ pub(crate) async fn serve_fetch(store: &QueryStore, request: &[u8]) -> Result<By
     let request = postcard::from_bytes(request).map_err(create_format_error)?;
     let (batches, trailer) = read_page(store, request).await?;
     let value_count: usize = batches.iter().map(|rows| rows.num_rows() * rows.num_columns()).sum();
-    let encode_page = move || {
-        let rows = concatenate_batches(&batches)?.as_ref().map(compact_batch).transpose()?;
-        encode_message(&rows, &trailer)
-    };
-    run_blocking_if(value_count * size_of::<u128>() > MAX_INLINE_PAGE_BYTES, encode_page).await
+    let encode = move || encode_page(concatenate_batches(&batches)?, &trailer);
+    run_blocking_if(value_count * size_of::<u128>() > MAX_INLINE_PAGE_BYTES, encode).await
 }
 
 /// Answers a request from this node's outputs.
