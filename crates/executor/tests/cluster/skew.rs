@@ -124,6 +124,27 @@ async fn sort_by_a_hot_value_is_balanced() {
 }
 
 #[tokio::test]
+async fn ranges_of_a_column_that_clusters_the_files_are_balanced() {
+    let (tables, mut cluster) = (create_tables(), Cluster::start());
+    for keys in ["", "partition by one"] {
+        let sql =
+            format!("select sum(p) from (select lag(v) over ({keys} order by id) p from facts)");
+        cluster
+            .check_strategies(&tables, &sql, false, &[create_options(SkewHandling::Adaptive)])
+            .await;
+        assert!(measure_imbalance(&cluster) < 1.3, "{}: {sql}", measure_imbalance(&cluster));
+    }
+}
+
+#[tokio::test]
+async fn cells_of_many_hot_keys_fill_the_buckets_evenly() {
+    let (tables, mut cluster) = (create_tables(), Cluster::start());
+    let sql = "select sum(a.id - b.v) from facts a join facts b on 24000 / (a.v + 1) = b.id";
+    cluster.check_strategies(&tables, sql, false, &[create_options(SkewHandling::Adaptive)]).await;
+    assert!(measure_imbalance(&cluster) < 1.3, "{}", measure_imbalance(&cluster));
+}
+
+#[tokio::test]
 async fn uniform_keys_are_not_hot() {
     let (tables, mut cluster) = (create_tables(), Cluster::start());
     let sql = "select sum(n) from (select rank() over (partition by a.v order by b.v) n \

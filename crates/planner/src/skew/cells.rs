@@ -18,11 +18,15 @@ use serde::{Deserialize, Serialize};
 use super::transform::{Columns, read_all_rows};
 use super::{KeyEncoder, SortColumn};
 use crate::PlanRef;
+use crate::hash::assign_buckets;
 use crate::operators::BatchStream;
 
 /// A key that is sampled less often may be rare, whatever its weight.
 const MIN_SAMPLE_COUNT: usize = 8;
-/// A cell has about this share of the work of a mean bucket. A key with less is not hot.
+/// A key is hot if it has more than this share of the work of a mean bucket. Hashing would put
+/// several such keys in one bucket.
+const HOT_SHARE: f64 = 0.25;
+/// A cell has at most this share.
 const CELL_SHARE: f64 = 0.5;
 
 /// Returns the schema of the cells for samples of `keys` and order columns with `fields`.
@@ -75,6 +79,14 @@ struct Candidate<'a> {
     duplicate_count: f64,
 }
 
+/// A hot key and the cells that it gets.
+struct DividedKey<'a> {
+    rows: &'a [SampleRow],
+    side: usize,
+    cell_count: u32,
+    cell_work: f64,
+}
+
 impl ChooseCells {
     pub(super) fn execute(
         self,
@@ -117,28 +129,45 @@ impl ChooseCells {
             |row: &SampleRow| (values.row(row.index as usize), row.side, row.weight.to_bits());
         groups.iter_mut().for_each(|rows| rows.sort_unstable_by_key(get_rank));
         let candidates = groups.iter().map(|rows| self.assess_key(rows)).collect_vec();
-        let total_work: f64 = candidates.iter().map(|key| key.work).sum();
-        let cell_work = total_work / f64::from(self.bucket_count) * CELL_SHARE;
+        let key_columns = &sample.columns()[..self.key_count];
+        let hashed_buckets = assign_buckets(key_columns, sample.num_rows(), self.bucket_count, 0);
+        let (hot_keys, mut loads) = self.divide_hot_keys(&candidates, &hashed_buckets);
 
         let (mut bounds, mut buckets, mut sides) = (Vec::new(), Vec::new(), Vec::new());
-        let hot_keys = candidates.iter().filter_map(|key| {
-            let is_hot = self.is_forced || key.work.max(key.duplicate_count) > cell_work;
-            Some((key, key.side.filter(|_| is_hot)?))
-        });
         // A replica's tag has 16 bits for the index of its key.
-        for ((key, side), key_index) in hot_keys.zip(0..u32::from(u16::MAX)) {
-            let min_count = if self.is_forced { 3 } else { 1 };
-            let count =
-                ((key.work / cell_work).ceil() as u32).max(min_count).min(self.bucket_count);
-            bounds.extend(select_quantiles(key.rows, count));
-            // The scheduler runs adjacent buckets together, so the cells of a key are spaced out.
-            let get_bucket =
-                |cell| (key_index + cell * self.bucket_count / count) % self.bucket_count;
-            buckets.extend((0..count).map(get_bucket));
-            sides.resize(bounds.len(), side as u32);
+        for key in hot_keys.iter().take(u16::MAX.into()) {
+            bounds.extend(select_quantiles(key.rows, key.cell_count));
+            buckets.extend(place_cells(key, &mut loads));
+            sides.resize(bounds.len(), key.side as u32);
         }
         let cells = Columns::take_rows(sample.columns(), bounds)?;
         Ok(cells.append(UInt32Array::from(buckets)).append(UInt32Array::from(sides)))
+    }
+
+    /// Returns the hot keys, those with the largest cells first, and the work of the other keys in
+    /// each bucket. `hashed_buckets` has the bucket of each sampled row.
+    fn divide_hot_keys<'a>(
+        &self,
+        candidates: &[Candidate<'a>],
+        hashed_buckets: &[u32],
+    ) -> (Vec<DividedKey<'a>>, Vec<f64>) {
+        let total_work: f64 = candidates.iter().map(|key| key.work).sum();
+        let bucket_work = total_work / f64::from(self.bucket_count);
+        let min_cell_count = if self.is_forced { 3 } else { 1 };
+        let (mut hot_keys, mut loads) = (Vec::new(), vec![0.0; self.bucket_count as usize]);
+        for &Candidate { rows, side, work, duplicate_count } in candidates {
+            let is_hot = self.is_forced || work.max(duplicate_count) > HOT_SHARE * bucket_work;
+            if let Some(side) = side.filter(|_| is_hot) {
+                let cell_count = (work / (CELL_SHARE * bucket_work)).ceil() as u32;
+                let cell_count = cell_count.max(min_cell_count).min(self.bucket_count);
+                let cell_work = work / f64::from(cell_count);
+                hot_keys.push(DividedKey { rows, side, cell_count, cell_work });
+            } else {
+                loads[hashed_buckets[rows[0].index as usize] as usize] += work;
+            }
+        }
+        hot_keys.sort_by(|left, right| right.cell_work.total_cmp(&left.cell_work));
+        (hot_keys, loads)
     }
 
     fn assess_key<'a>(&self, rows: &'a [SampleRow]) -> Candidate<'a> {
@@ -169,6 +198,21 @@ impl ChooseCells {
             duplicate_count: deduplicated.map_or(0.0, |side| weights[side]),
         }
     }
+}
+
+/// Adds each cell of `key` to the bucket with the least of `loads` in its own range of buckets, and
+/// returns those buckets. The cells are thus apart, as a percentile requires, and in order, as a
+/// sort does. A batch of adjacent buckets, or a later sample of the first few, gets its share.
+fn place_cells(key: &DividedKey, loads: &mut [f64]) -> Vec<u32> {
+    let cell_count = key.cell_count as usize;
+    let place_cell = |cell: usize| {
+        let [start, end] = [cell, cell + 1].map(|cell| cell * loads.len() / cell_count);
+        let bucket = (start..end).min_by(|&left, &right| loads[left].total_cmp(&loads[right]));
+        let bucket = bucket.expect("a key has no more cells than there are buckets");
+        loads[bucket] += key.cell_work;
+        bucket as u32
+    };
+    (0..cell_count).map(place_cell).collect()
 }
 
 /// Returns the first row of each of `count` ranges of equal weight.

@@ -38,6 +38,8 @@ pub(crate) use self::carry::{Carry, Merge};
 pub(crate) use self::cells::{ChooseCells, SampledInput, create_cell_schema};
 pub(crate) use self::join::RouteJoin;
 pub(crate) use self::percentile::{Percentile, SelectPercentiles};
+pub(crate) use self::sample::MAX_SAMPLE_ROW_COUNT;
+use self::sample::Sampler;
 pub(crate) use self::top_per_key::TopPerKey;
 use self::transform::{run_routed, run_transform};
 pub(crate) use self::window::{FinishWindow, RouteWindow};
@@ -58,6 +60,7 @@ pub struct HotKeyCounters {
 /// The second input of each `Route` is the cells, and its last output column is the bucket.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum SkewOperator {
+    /// Samples the first rows of each attempt.
     Sample,
     ChooseCells(ChooseCells),
     RouteSort(Layout),
@@ -68,6 +71,9 @@ pub(crate) enum SkewOperator {
     RoutePercentiles(Layout),
     SelectPercentiles(SelectPercentiles),
     TopPerKey(Layout, TopPerKey),
+    SampleAll {
+        max_row_count: usize,
+    },
 }
 
 /// The columns by which an input is routed.
@@ -153,6 +159,7 @@ impl SkewOperator {
             Self::RouteSort(layout) | Self::RouteJoin(layout, _) => !layout.spread.is_empty(),
             Self::RouteWindow(layout, _) => !layout.spread.is_empty() || !layout.order.is_empty(),
             Self::Sample
+            | Self::SampleAll { .. }
             | Self::FinishWindow(_)
             | Self::RoutePercentiles(_)
             | Self::SelectPercentiles(_) => false,
@@ -169,7 +176,10 @@ impl StreamOperator for SkewOperator {
     ) -> Result<BatchStream> {
         let input = &inputs[0];
         match self.clone() {
-            Self::Sample => run_transform(input, schema, context, sample::Sampler::default()),
+            Self::Sample => run_transform(input, schema, context, Sampler::for_prefix()),
+            Self::SampleAll { max_row_count } => {
+                run_transform(input, schema, context, Sampler::for_all_rows(max_row_count))
+            }
             Self::ChooseCells(choice) => Ok(choice.execute(inputs.to_vec(), schema, context)),
             Self::RouteSort(layout) => run_routed(inputs, schema, context, layout, Ok),
             Self::RouteJoin(layout, route) => {
@@ -205,7 +215,7 @@ impl StreamOperator for SkewOperator {
 impl fmt::Display for SkewOperator {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
-            Self::Sample => write!(formatter, "SampleExec"),
+            Self::Sample | Self::SampleAll { .. } => write!(formatter, "SampleExec"),
             Self::ChooseCells(_) => write!(formatter, "ChooseCellsExec"),
             Self::RouteSort(layout) => write!(formatter, "RouteSortExec: {layout}"),
             Self::RouteJoin(layout, _) => write!(formatter, "RouteJoinExec: {layout}"),

@@ -7,13 +7,15 @@ use datafusion::common::Result;
 use super::transform::{Columns, Transform};
 use crate::hash::select_bucket;
 
-const MAX_SAMPLE_ROW_COUNT: usize = 4096;
-/// All other tasks of the stage wait for the sample, so it reads only the start of a large split.
-const MAX_INPUT_ROW_COUNT: u64 = 256 << 10;
+/// The most rows that one attempt samples.
+pub(crate) const MAX_SAMPLE_ROW_COUNT: usize = 4096;
+/// All other tasks of the stage wait for a sample of keys, so it reads only the start of its input.
+const MAX_PREFIX_ROW_COUNT: u64 = 256 << 10;
 
-/// Keeps one in `2^level` rows, and raises the level whenever it has too many.
-#[derive(Default)]
+/// Keeps one in `2^level` rows, and raises the level whenever it has more than `max_row_count`.
 pub(super) struct Sampler {
+    max_row_count: usize,
+    max_input_row_count: u64,
     input_row_count: u64,
     level: u32,
     batches: Vec<RecordBatch>,
@@ -22,6 +24,25 @@ pub(super) struct Sampler {
 }
 
 impl Sampler {
+    pub(super) fn for_prefix() -> Self {
+        Self {
+            max_input_row_count: MAX_PREFIX_ROW_COUNT,
+            ..Self::for_all_rows(MAX_SAMPLE_ROW_COUNT)
+        }
+    }
+
+    pub(super) fn for_all_rows(max_row_count: usize) -> Self {
+        let (input_row_count, level, batches, row_levels) = Default::default();
+        Self {
+            max_row_count,
+            max_input_row_count: u64::MAX,
+            input_row_count,
+            level,
+            batches,
+            row_levels,
+        }
+    }
+
     fn add_rows(&mut self, batch: &RecordBatch, levels: impl Iterator<Item = u32>) -> Result<()> {
         let (levels, rows): (Vec<_>, Vec<_>) =
             levels.zip(0..).filter(|&(level, _)| level >= self.level).unzip();
@@ -46,7 +67,7 @@ impl Transform for Sampler {
             select_bucket(select_bucket(position, u32::MAX).into(), u32::MAX).leading_zeros()
         };
         self.add_rows(&batch, positions.map(get_level))?;
-        while self.row_levels.len() > MAX_SAMPLE_ROW_COUNT
+        while self.row_levels.len() > self.max_row_count
             && let Some(rows) = self.take_rows()?
         {
             self.level += 1;
@@ -64,6 +85,6 @@ impl Transform for Sampler {
     }
 
     fn is_satisfied(&self) -> bool {
-        self.input_row_count >= MAX_INPUT_ROW_COUNT
+        self.input_row_count >= self.max_input_row_count
     }
 }

@@ -18,7 +18,8 @@ use crate::analysis::{list_operators, list_scans};
 use crate::estimates::estimate_typical_bytes;
 use crate::operators::{ExchangeExec, OperatorExec};
 use crate::skew::{
-    ChooseCells, Layout, SampledInput, SkewOperator, SortColumn, create_cell_schema,
+    ChooseCells, Layout, MAX_SAMPLE_ROW_COUNT, SampledInput, SkewOperator, SortColumn,
+    create_cell_schema,
 };
 use crate::stages::{PlannedStage, PlannedTasks};
 use crate::{BucketRule, Fragment, PlanRef, SkewHandling};
@@ -28,6 +29,20 @@ const SAMPLING_INTERVAL: usize = 32;
 /// Files are often clustered by time, so one would not stand for the others. Buckets are not.
 const MIN_SAMPLED_SPLIT_COUNT: usize = 4;
 const MAX_SAMPLED_TASK_COUNT: usize = 32;
+/// With fewer, the rows between two sampled splits can exceed a bucket.
+const DENSE_SPLITS_PER_BUCKET: usize = 2;
+/// The most rows in a dense sample, which one task sorts.
+const MAX_DENSE_ROW_COUNT: usize = 256 << 10;
+
+/// How many splits of a scan a sample reads.
+#[derive(Clone, Copy)]
+pub(super) enum Density {
+    /// Enough to find frequent keys.
+    Sparse,
+    /// Enough to divide the range of a column by which files are clustered, such as a time. It may
+    /// repeat the whole scan, which pays only before a sort.
+    Dense,
+}
 
 /// A subplan with the columns by which it will be routed.
 pub(super) struct RoutedInput {
@@ -69,10 +84,11 @@ impl Splitter<'_> {
         &mut self,
         inputs: &[(&RoutedInput, SampledInput)],
         ignores_nulls: bool,
+        density: Density,
     ) -> Result<PlanRef> {
         let (mut samples, mut sampled_inputs) = (Vec::new(), Vec::new());
         for &(input, sampled_input) in inputs {
-            let (sample, scale) = self.add_sample_stage(input)?;
+            let (sample, scale) = self.add_sample_stage(input, density)?;
             samples.push(sample);
             sampled_inputs.push(SampledInput { scale, ..sampled_input });
         }
@@ -103,7 +119,10 @@ impl Splitter<'_> {
         appended: &[Field],
     ) -> Result<Subplan> {
         let sampled = SampledInput { scale: 1.0, can_divide: true, is_deduplicated: false };
-        let cells = self.add_cell_stages(&[(&input, sampled)], false)?;
+        let is_sorted =
+            !matches!(route, SkewOperator::RoutePercentiles(_)) && !input.layout.order.is_empty();
+        let density = if is_sorted { Density::Dense } else { Density::Sparse };
+        let cells = self.add_cell_stages(&[(&input, sampled)], false, density)?;
         Ok(append_route(input, cells, route, appended))
     }
 
@@ -120,35 +139,60 @@ impl Splitter<'_> {
     fn add_sample_stage(
         &mut self,
         RoutedInput { rows, layout }: &RoutedInput,
+        density: Density,
     ) -> Result<(PlanRef, f64)> {
         let columns = layout.keys.iter().copied().chain(layout.order.iter().map(|key| key.column));
         let keys = select_columns(Arc::clone(&rows.plan), columns)?;
         let weight = Field::new("weight", DataType::UInt64, false);
         let schema = extend_schema(&keys.schema(), keys.schema().fields().len(), &[weight]);
-        let plan = OperatorExec::create_plan(SkewOperator::Sample, vec![keys], Arc::clone(&schema));
-        let (tasks, scale) = match &rows.distribution {
-            Distribution::Scan(scans) => {
-                let scans = scans.iter().flat_map(list_scans).collect_vec();
-                let sampled = scans.iter().map(|scan| sample_splits(scan)).collect_vec();
-                let scale = count_rows(scans.into_iter()) / count_rows(sampled.iter());
-                (
-                    PlannedTasks::Scan(
-                        sampled.into_iter().map(|scan| Arc::new(scan) as _).collect(),
-                    ),
-                    scale,
-                )
-            }
+        let (tasks, scale, sample) = match &rows.distribution {
+            Distribution::Scan(scans) => self.sample_scans(scans, density),
             _ => {
                 let count = (self.bucket_count / SAMPLING_INTERVAL as u32)
                     .clamp(1, MAX_SAMPLED_TASK_COUNT as u32);
-                (PlannedTasks::Buckets(count), f64::from(self.bucket_count) / f64::from(count))
+                let scale = f64::from(self.bucket_count) / f64::from(count);
+                (PlannedTasks::Buckets(count), scale, density.create_sampler(count as usize))
             }
         };
+        let plan = OperatorExec::create_plan(sample, vec![keys], Arc::clone(&schema));
         let stage = self.push_stage(PlannedStage { fragment: Fragment::new(plan), tasks });
         Ok((
             Arc::new(ExchangeExec::new(StageInput { stage, mode: InputMode::Partitioned }, schema)),
             scale,
         ))
+    }
+
+    /// Returns the tasks of a sample of `scans`, their scale, and the operator that they run.
+    fn sample_scans(
+        &self,
+        scans: &[PlanRef],
+        density: Density,
+    ) -> (PlannedTasks, f64, SkewOperator) {
+        let scans = scans.iter().flat_map(list_scans).collect_vec();
+        let sample_scan = |scan: &&TableScanExec| {
+            let split_count = match density {
+                Density::Sparse => (scan.get_splits().len() / SAMPLING_INTERVAL)
+                    .clamp(MIN_SAMPLED_SPLIT_COUNT, MAX_SAMPLED_TASK_COUNT),
+                Density::Dense => DENSE_SPLITS_PER_BUCKET * self.bucket_count as usize,
+            };
+            sample_splits(scan, split_count)
+        };
+        let sampled = scans.iter().map(sample_scan).collect_vec();
+        let scale = count_rows(scans.into_iter()) / count_rows(sampled.iter());
+        let sampler = density.create_sampler(sampled.iter().map(|it| it.get_splits().len()).sum());
+        let tasks = sampled.into_iter().map(|scan| Arc::new(scan) as _).collect();
+        (PlannedTasks::Scan(tasks), scale, sampler)
+    }
+}
+
+impl Density {
+    fn create_sampler(self, task_count: usize) -> SkewOperator {
+        let max_row_count =
+            (MAX_DENSE_ROW_COUNT / task_count.max(1)).clamp(1, MAX_SAMPLE_ROW_COUNT);
+        match self {
+            Self::Sparse => SkewOperator::Sample,
+            Self::Dense => SkewOperator::SampleAll { max_row_count },
+        }
     }
 }
 
@@ -212,12 +256,10 @@ fn list_independent_columns<'a>(
     (0..sources.len()).filter(is_independent).collect()
 }
 
-/// Returns `scan` with evenly spaced splits.
-fn sample_splits(scan: &TableScanExec) -> TableScanExec {
+/// Returns `scan` with at most `max_count` evenly spaced splits.
+fn sample_splits(scan: &TableScanExec, max_count: usize) -> TableScanExec {
     let splits = scan.get_splits();
-    let count = (splits.len() / SAMPLING_INTERVAL)
-        .clamp(MIN_SAMPLED_SPLIT_COUNT, MAX_SAMPLED_TASK_COUNT)
-        .min(splits.len());
+    let count = splits.len().min(max_count);
     let select = |index: usize| splits[(2 * index + 1) * splits.len() / (2 * count)].clone();
     scan.with_splits((0..count).map(select).collect())
 }

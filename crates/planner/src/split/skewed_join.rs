@@ -13,7 +13,7 @@ use datafusion::physical_plan::joins::{HashJoinExec, PartitionMode};
 use super::columns::{ComputedColumns, create_column, select_columns};
 use super::distribution::{Distribution, get_key_columns};
 use super::join::{Join, SIDES};
-use super::sampling::{RoutedInput, append_route, can_route};
+use super::sampling::{Density, RoutedInput, append_route, can_route};
 use super::{Splitter, Subplan};
 use crate::PlanRef;
 use crate::analysis::is_deterministic;
@@ -59,7 +59,7 @@ impl Splitter<'_> {
         let sampled_sides: Vec<_> = (0..2).filter(|&side| !inputs[side].rows.is_single()).collect();
         let sampled: Vec<_> =
             sampled_sides.iter().map(|&side| (&inputs[side], roles[side])).collect();
-        let cells = self.add_cell_stages(&sampled, spreads_nulls(join))?;
+        let cells = self.add_cell_stages(&sampled, spreads_nulls(join), Density::Sparse)?;
 
         let mut tagged = Vec::new();
         for (side, input) in std::iter::zip(SIDES, inputs) {
