@@ -2,13 +2,19 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions, make_array};
+use arrow::array::{
+    ArrayRef, AsArray, GenericByteViewArray, RecordBatch, RecordBatchOptions, make_array,
+};
+use arrow::buffer::Buffer;
 use arrow::compute::concat_batches;
-use arrow::datatypes::DataType;
+use arrow::datatypes::{ByteViewType, DataType};
 use datafusion::common::Result;
 
 /// More rows would take too long to process between two preemption points.
 const MAX_GROUP_ROW_COUNT: usize = 64 << 10;
+/// The buffers of a string column may exceed its values by this factor, plus a page.
+const MAX_CAPACITY_FACTOR: usize = 4;
+const PAGE_BYTES: usize = 4 << 10;
 
 /// Consecutive batches that will become one.
 #[derive(Default)]
@@ -23,7 +29,7 @@ impl BatchGroup {
         if rows.num_rows() > 0 {
             self.row_count += rows.num_rows();
             self.size_bytes += measure_batch(&rows);
-            self.batches.push(rows);
+            self.batches.push(trim_batch(rows));
         }
     }
 
@@ -64,6 +70,24 @@ pub(crate) fn measure_batch(batch: &RecordBatch) -> usize {
     batch.columns().iter().map(measure_column).sum()
 }
 
+/// Returns `batch` with string buffers near the size that [`measure_batch`] counts, for those who
+/// hold it by that size. A filter or a join gives even a few rows 1 MiB for each string column.
+pub(crate) fn trim_batch(batch: RecordBatch) -> RecordBatch {
+    let trim_column = |column: &ArrayRef| {
+        let trimmed = (column.as_string_view_opt().and_then(trim_views))
+            .or_else(|| column.as_binary_view_opt().and_then(trim_views));
+        Ok(trimmed.unwrap_or_else(|| Arc::clone(column)))
+    };
+    map_columns(&batch, trim_column).expect("the columns keep their types and lengths")
+}
+
+fn trim_views<T: ByteViewType>(column: &GenericByteViewArray<T>) -> Option<ArrayRef> {
+    let capacity: usize = column.data_buffers().iter().map(Buffer::capacity).sum();
+    let is_sparse = capacity > PAGE_BYTES
+        && capacity - PAGE_BYTES > MAX_CAPACITY_FACTOR * column.total_buffer_bytes_used();
+    is_sparse.then(|| Arc::new(column.gc()) as _)
+}
+
 /// Copies the strings that `batch` refers to. A view array otherwise keeps whole Parquet pages in
 /// memory, and IPC would send them.
 pub(crate) fn compact_batch(batch: &RecordBatch) -> Result<RecordBatch> {
@@ -96,9 +120,18 @@ pub(crate) fn map_columns(
 
 #[cfg(test)]
 mod tests {
-    use arrow::array::{StringViewArray, StructArray};
+    use arrow::array::{StringViewArray, StringViewBuilder, StructArray};
 
     use super::*;
+
+    #[test]
+    fn group_holds_little_more_than_its_size() {
+        let mut text = StringViewBuilder::with_capacity(1).with_fixed_block_size(1 << 20);
+        text.append_value("longer than an inline view");
+        let mut group = BatchGroup::default();
+        group.push(RecordBatch::try_from_iter([("text", Arc::new(text.finish()) as _)]).unwrap());
+        assert!(group.batches[0].get_array_memory_size() < group.get_size_bytes() + PAGE_BYTES);
+    }
 
     #[test]
     fn compaction_releases_unreferenced_strings_at_any_depth() {

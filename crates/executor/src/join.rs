@@ -18,7 +18,7 @@ use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use shoal_planner::{BatchStream, OperatorExec, PlanRef, RowSource, StreamOperator, has_order};
 
-use crate::batches::measure_batch;
+use crate::batches::{measure_batch, trim_batch};
 use crate::output::Output;
 use crate::resources::AttemptResources;
 use crate::stage::replace_children;
@@ -66,7 +66,7 @@ impl SpillingJoin {
             let mut buffered = VecDeque::new();
             let mut outcome = Ok(());
             while outcome.is_ok()
-                && let Some(batch) = build.try_next().await?
+                && let Some(batch) = build.try_next().await?.map(trim_batch)
             {
                 let size_bytes = batch.get_array_memory_size().min(2 * measure_batch(&batch));
                 outcome = reservation.try_grow(2 * size_bytes + TABLE_ROW_BYTES * batch.num_rows());

@@ -17,7 +17,7 @@ use datafusion::physical_plan::windows::WindowAggExec;
 use futures::{StreamExt, TryStreamExt, stream};
 use shoal_planner::{BatchStream, OperatorExec, PlanRef, RowSource, StreamOperator};
 
-use crate::batches::measure_batch;
+use crate::batches::{measure_batch, trim_batch};
 use crate::memory::create_reservation;
 use crate::stage::replace_children;
 use crate::yielding::YieldExec;
@@ -94,7 +94,7 @@ impl PartitionReader {
     async fn read_partitions(&mut self) -> Result<Vec<RecordBatch>> {
         self.reservation.free();
         let mut batches = Vec::from_iter(self.remainder.take());
-        while let Some(batch) = self.input.try_next().await? {
+        while let Some(batch) = self.input.try_next().await?.map(trim_batch) {
             self.reservation.try_grow(MEMORY_FACTOR * measure_batch(&batch))?;
             let keys = self.keys.iter().map(|key| key.evaluate_to_sort_column(&batch));
             let ranges =
