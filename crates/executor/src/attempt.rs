@@ -12,9 +12,10 @@ use futures::FutureExt;
 use futures::future::try_join_all;
 use itertools::Itertools;
 use shoal_core::{
-    Assignment, AttemptError, ErrorKind, InputMode, InputOutputs, OutputSummary, TaskIndex,
+    Assignment, AttemptError, ErrorKind, InputMode, InputOutputs, OutputSummary, StageIndex,
+    TaskIndex,
 };
-use shoal_planner::{BucketRule, ExchangeExec, Fragment, PlanRef, TaskDescriptor};
+use shoal_planner::{BucketRule, Exchange, Fragment, PlanRef, RowSource, TaskDescriptor};
 use shoal_scan::{ReusePlan, Split, TableScanExec, declare_ranges};
 use tokio::sync::OnceCell;
 
@@ -216,8 +217,10 @@ impl Attempt<'_> {
             if let Some(scan) = leaf.downcast_ref::<TableScanExec>() {
                 let loaded = scan.prefetch(&self.executor.scan).await;
                 Ok(Arc::new(loaded.map_err(|error| DataFusionError::External(error.into()))?) as _)
-            } else if let Some(exchange) = leaf.downcast_ref::<ExchangeExec>() {
-                Ok(Arc::new(self.load_exchange(exchange, buckets, shared_reservation).await?) as _)
+            } else if let Some(exchange) = Exchange::from_plan(leaf) {
+                let input = exchange.get_input();
+                let rows = self.load_exchange(input.stage, buckets, shared_reservation).await?;
+                Ok(Exchange::create_leaf(input, leaf.schema(), Some(rows)))
             } else {
                 Ok(Arc::clone(leaf))
             }
@@ -227,11 +230,10 @@ impl Attempt<'_> {
 
     async fn load_exchange(
         &self,
-        exchange: &ExchangeExec,
+        stage: StageIndex,
         buckets: &[BucketRange],
         shared_reservation: Option<&MemoryReservation>,
-    ) -> Result<ExchangeExec> {
-        let stage = exchange.get_input().stage;
+    ) -> Result<RowSource> {
         let InputOutputs { outputs, size_bytes, .. } =
             (self.assignment.inputs.iter().find(|input| input.stage == stage)).ok_or_else(
                 || internal_datafusion_err!("the assignment lacks input stage {stage}"),
@@ -244,11 +246,11 @@ impl Attempt<'_> {
             None => self.measure_inputs(InputMode::Partitioned) <= limits.input_bytes as u64,
         };
         let fetcher = self.executor.create_fetcher(self.assignment.query_id);
-        Ok(exchange.with_rows(if has_memory {
+        Ok(if has_memory {
             fetcher.load_rows(outputs, buckets).await?
         } else {
             fetcher.stream_rows(outputs.clone(), buckets.to_vec())
-        }))
+        })
     }
 }
 

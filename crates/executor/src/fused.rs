@@ -5,17 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use arrow::array::RecordBatch;
-use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::common::{DataFusionError, Result, internal_datafusion_err};
+use arrow::datatypes::SchemaRef;
+use datafusion::common::{DataFusionError, Result};
+use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryConsumer;
-use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::physical_expr::PhysicalExprRef;
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-
 use shoal_fusion::FusedPipeline;
-use shoal_planner::PlanRef;
+use shoal_planner::{BatchStream, OperatorExec, PlanRef, StreamOperator};
 use shoal_scan::{ScanContext, TableScanExec};
 use tokio::sync::OnceCell;
 
@@ -39,7 +35,9 @@ impl FusedStage {
 
     /// Returns an operator that is equivalent to `pipeline`, whose own leaf is `scan`.
     pub(crate) fn wrap_pipeline(self: &Arc<Self>, pipeline: PlanRef, scan: PlanRef) -> PlanRef {
-        Arc::new(FusedExec { stage: Arc::clone(self), pipeline, scan })
+        let attempt =
+            FusedAttempt { stage: Arc::clone(self), pipeline: Arc::clone(&pipeline), scan };
+        OperatorExec::create_replacement(attempt, Vec::new(), &pipeline)
     }
 
     async fn run(
@@ -74,64 +72,38 @@ impl FusedStage {
 }
 
 #[derive(Clone)]
-struct FusedExec {
+struct FusedAttempt {
     stage: Arc<FusedStage>,
     pipeline: PlanRef,
     scan: PlanRef,
 }
 
-impl FusedExec {
-    async fn start(self, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+impl FusedAttempt {
+    async fn start(self, context: Arc<TaskContext>) -> Result<BatchStream> {
         let scan_context = ScanContext::find(&context)?;
         let scan = self.scan.downcast_ref().expect("the leaf of a fusible stage is a scan");
         let rows = self.stage.run(scan, &scan_context, &context).await;
         scan_context.record_reduction(rows.is_some());
-        let Some(rows) = rows else { return self.pipeline.execute(0, context) };
-        Ok(Box::pin(RecordBatchStreamAdapter::new(
-            self.pipeline.schema(),
-            stream::iter(rows).map(Ok),
-        )))
+        Ok(match rows {
+            Some(rows) => stream::iter(rows).map(Ok).boxed(),
+            None => self.pipeline.execute(0, context)?.boxed(),
+        })
     }
 }
 
-impl fmt::Debug for FusedExec {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str(self.name())
-    }
-}
-
-impl DisplayAs for FusedExec {
-    fn fmt_as(&self, _: DisplayFormatType, formatter: &mut fmt::Formatter) -> fmt::Result {
-        fmt::Debug::fmt(self, formatter)
-    }
-}
-
-impl ExecutionPlan for FusedExec {
-    fn name(&self) -> &str {
-        "FusedExec"
-    }
-
-    fn properties(&self) -> &Arc<PlanProperties> {
-        self.pipeline.properties()
-    }
-
-    fn children(&self) -> Vec<&PlanRef> {
-        Vec::new()
-    }
-
-    fn apply_expressions(
+impl StreamOperator for FusedAttempt {
+    fn execute(
         &self,
-        _: &mut dyn FnMut(&PhysicalExprRef) -> Result<TreeNodeRecursion>,
-    ) -> Result<TreeNodeRecursion> {
-        Ok(TreeNodeRecursion::Continue)
+        _: &[PlanRef],
+        _: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<BatchStream> {
+        Ok(self.clone().start(context).try_flatten_stream().boxed())
     }
+}
 
-    fn with_new_children(self: Arc<Self>, _: Vec<PlanRef>) -> Result<PlanRef> {
-        Err(internal_datafusion_err!("FusedExec has no children"))
-    }
-
-    fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let batches = self.clone().start(context).try_flatten_stream();
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+impl fmt::Display for FusedAttempt {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("FusedAttempt")
     }
 }

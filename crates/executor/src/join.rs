@@ -23,7 +23,7 @@ use crate::output::Output;
 use crate::resources::AttemptResources;
 use crate::stage::replace_children;
 use crate::writer::Partitioner;
-use crate::yielding::{YieldExec, yield_between_batches};
+use crate::yielding::{Yield, yield_between_batches};
 
 const PARTITION_COUNT: u32 = 32;
 /// A partition that is still too large after this many passes consists of a few keys.
@@ -216,7 +216,7 @@ struct SingleUse(Mutex<Option<BatchStream>>);
 impl SingleUse {
     fn create_leaf(batches: BatchStream, original: &PlanRef) -> PlanRef {
         let leaf = OperatorExec::create_plan(Self(Some(batches).into()), vec![], original.schema());
-        YieldExec::replace_operator(original, leaf)
+        Yield::replace_operator(original, leaf)
     }
 }
 

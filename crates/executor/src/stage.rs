@@ -16,14 +16,14 @@ use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::work_table::WorkTableExec;
 use shoal_core::{InputMode, TestSwitch};
-use shoal_planner::{ExchangeExec, Fragment, PlanRef};
+use shoal_planner::{Exchange, Fragment, PlanRef};
 use shoal_scan::TableScanExec;
 use tokio::sync::OnceCell;
 
 use crate::fused::FusedStage;
 use crate::join::SpillingJoin;
 use crate::window::PartitionedWindow;
-use crate::yielding::YieldExec;
+use crate::yielding::Yield;
 
 /// Which attempts read the same rows from a leaf.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -37,7 +37,7 @@ pub(crate) enum LeafScope {
 fn get_leaf_scope(leaf: &PlanRef) -> LeafScope {
     let is_per_attempt = if let Some(scan) = leaf.downcast_ref::<TableScanExec>() {
         scan.get_splits().is_empty()
-    } else if let Some(exchange) = leaf.downcast_ref::<ExchangeExec>() {
+    } else if let Some(exchange) = Exchange::from_plan(leaf) {
         exchange.get_input().mode == InputMode::Partitioned
     } else {
         leaf.is::<WorkTableExec>()
@@ -124,7 +124,7 @@ fn copy_plan(
             return Ok(Arc::clone(plan));
         }
         let loaded = leaves.next().expect("list_leaves returned one entry for each leaf");
-        return Ok(YieldExec::replace_operator(plan, loaded));
+        return Ok(Yield::replace_operator(plan, loaded));
     }
     let copy = if can_share_builds && has_shared_build(plan) {
         let probe = copy_plan(children[1], scope, can_share_builds, leaves)?;
@@ -140,7 +140,7 @@ fn copy_plan(
     };
     // A join can produce many batches without polling a leaf.
     let is_join = scope == LeafScope::Stage && children.len() == 2;
-    Ok(if is_join { YieldExec::replace_operator(plan, copy) } else { copy })
+    Ok(if is_join { Yield::replace_operator(plan, copy) } else { copy })
 }
 
 /// Returns `operator` over `children`, sharing no state with the original.
@@ -171,5 +171,5 @@ fn has_shared_build(plan: &PlanRef) -> bool {
 
 /// A broadcast input that is too large to load may also be too large for a table that cannot spill.
 fn is_streamed(leaf: &PlanRef) -> bool {
-    leaf.downcast_ref().is_some_and(ExchangeExec::is_streamed)
+    Exchange::from_plan(leaf).is_some_and(Exchange::is_streamed)
 }

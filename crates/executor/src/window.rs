@@ -20,7 +20,7 @@ use shoal_planner::{BatchStream, OperatorExec, PlanRef, RowSource, StreamOperato
 use crate::batches::{measure_batch, trim_batch};
 use crate::memory::create_reservation;
 use crate::stage::replace_children;
-use crate::yielding::YieldExec;
+use crate::yielding::Yield;
 
 /// The window holds its input, a concatenated copy, and its results as scalars.
 const MEMORY_FACTOR: usize = 3;
@@ -37,7 +37,7 @@ impl PartitionedWindow {
         let operator = Self { window: Arc::clone(&plan), keys: window.partition_by_sort_keys()? };
         let wrapped =
             OperatorExec::create_plan(operator, vec![Arc::clone(window.input())], plan.schema());
-        Ok(YieldExec::replace_operator(&plan, wrapped))
+        Ok(Yield::replace_operator(&plan, wrapped))
     }
 }
 
@@ -66,7 +66,7 @@ impl StreamOperator for PartitionedWindow {
                 vec![],
                 original.schema(),
             );
-            replace_children(&window, vec![YieldExec::replace_operator(original, rows)])?
+            replace_children(&window, vec![Yield::replace_operator(original, rows)])?
                 .execute(0, Arc::clone(&context))
         };
         Ok(groups.map(evaluate_group).try_flatten().boxed())

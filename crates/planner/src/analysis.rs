@@ -19,7 +19,7 @@ use datafusion::physical_plan::unnest::UnnestExec;
 use shoal_scan::TableScanExec;
 
 use crate::PlanRef;
-use crate::operators::{ConcatExec, ExchangeExec, OperatorExec};
+use crate::operators::{Concat, Exchange, OperatorExec};
 use crate::skew::SkewOperator;
 
 /// Returns the operators of `plan` in pre-order.
@@ -71,7 +71,7 @@ pub(crate) fn is_deterministic(plan: &PlanRef) -> bool {
 
 fn is_deterministic_operator(operator: &PlanRef) -> bool {
     operator.is::<TableScanExec>()
-        || operator.is::<ExchangeExec>()
+        || operator.is::<OperatorExec<Exchange>>()
         || operator.is::<FilterExec>()
         || operator.is::<ProjectionExec>()
         || operator.is::<HashJoinExec>()
@@ -79,7 +79,7 @@ fn is_deterministic_operator(operator: &PlanRef) -> bool {
         || operator.is::<CrossJoinExec>()
         || operator.is::<SortExec>()
         || operator.is::<UnnestExec>()
-        || operator.is::<ConcatExec>()
+        || operator.is::<OperatorExec<Concat>>()
         || operator.is::<DataSourceExec>()
         || operator.is::<LazyMemoryExec>()
         || operator.is::<PlaceholderRowExec>()

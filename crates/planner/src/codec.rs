@@ -23,7 +23,7 @@ use shoal_scan::{ScanSpec, Split, TableScanExec};
 use crate::PlanRef;
 use crate::fragment::{decode_schema, encode_schema};
 use crate::nesting::{NestingConverter, run_with_stack};
-use crate::operators::{ConcatExec, ExchangeExec, OperatorExec};
+use crate::operators::{Concat, Exchange, OperatorExec};
 use crate::skew::SkewOperator;
 
 /// An operator without its children. Fragments are stored in the ledger: only append variants.
@@ -79,9 +79,9 @@ fn describe_operator(plan: &PlanRef) -> Result<Operator> {
             predicate: scan.get_predicate().map(encode_expression).transpose()?,
             splits: scan.get_splits().to_vec(),
         }
-    } else if let Some(exchange) = plan.downcast_ref::<ExchangeExec>() {
+    } else if let Some(exchange) = Exchange::from_plan(plan) {
         Operator::Exchange(exchange.get_input())
-    } else if plan.is::<ConcatExec>() {
+    } else if plan.is::<OperatorExec<Concat>>() {
         let keys = plan.output_ordering().into_iter().flatten().map(|key| {
             let SortOptions { descending, nulls_first } = key.options;
             Ok(SortKey { expression: encode_expression(&key.expr)?, descending, nulls_first })
@@ -110,14 +110,14 @@ fn create_operator(
             let predicate = predicate.map(decode).transpose()?;
             Arc::new(TableScanExec::new(spec, predicate, splits, Statistics::new_unknown(&schema)))
         }
-        Operator::Exchange(input) => Arc::new(ExchangeExec::new(input, schema)),
+        Operator::Exchange(input) => Exchange::create_leaf(input, schema, None),
         Operator::Concat { ordering } => {
             let keys = ordering.into_iter().map(|key| {
                 let options = SortOptions::new(key.descending, key.nulls_first);
                 Ok(PhysicalSortExpr::new(decode(key.expression)?, options))
             });
             let ordering = LexOrdering::new(keys.collect::<Result<Vec<_>>>()?);
-            Arc::new(ConcatExec::new(inputs.to_vec(), schema, ordering))
+            OperatorExec::create_sorted_plan(Concat, inputs.to_vec(), schema, ordering)
         }
         Operator::RecursiveQuery { name, is_distinct } => {
             let step = restore_work_table_projection(Arc::clone(&inputs[1]), &name, &schema)?;

@@ -30,9 +30,7 @@ use shoal_sql::convert_error;
 pub use analysis::is_reducing;
 pub use fragment::{BucketRule, Fragment, TaskDescriptor, decode_schema};
 pub use hash::assign_buckets;
-pub use operators::{
-    BatchStream, ExchangeExec, OperatorExec, RowSource, StreamOperator, cast_batch,
-};
+pub use operators::{BatchStream, Exchange, OperatorExec, RowSource, StreamOperator, cast_batch};
 pub use ordering::has_order;
 pub use skew::HotKeyCounters;
 pub use stages::StagedPlan;

@@ -24,7 +24,7 @@ use shoal_scan::TableScanExec;
 
 use crate::PlanRef;
 use crate::nesting::run_with_stack;
-use crate::operators::ConcatExec;
+use crate::operators::{Concat, OperatorExec};
 use crate::ordering::{has_order, rebuild_plan, sort_plan, strip_sort};
 
 /// Returns an equivalent plan in which every operator has one partition.
@@ -44,7 +44,7 @@ fn normalize_operator(plan: PlanRef) -> Result<PlanRef> {
     let fetch = plan.fetch().filter(|_| !(is_partitioned && has_order(&plan)));
 
     if plan.is::<UnionExec>() || plan.is::<InterleaveExec>() {
-        Ok(Arc::new(ConcatExec::new(children, plan.schema(), None)))
+        Ok(OperatorExec::create_plan(Concat, children, plan.schema()))
     } else if let Some(merge) = plan.downcast_ref::<SortPreservingMergeExec>() {
         merge_partitions(children.remove(0), merge.expr(), fetch)
     } else if let Some(sort) = plan.downcast_ref::<SortExec>() {
@@ -113,6 +113,6 @@ fn normalize_series(series: &LazyMemoryExec) -> Result<PlanRef> {
         Arc::new(ProjectionExec::try_new(Vec::<ProjectionExpr>::new(), values)?)
     } else {
         let ordering = series.properties().output_ordering().cloned();
-        Arc::new(ConcatExec::new(vec![values], series.schema(), ordering))
+        OperatorExec::create_sorted_plan(Concat, vec![values], series.schema(), ordering)
     })
 }

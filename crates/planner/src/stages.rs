@@ -12,7 +12,7 @@ use shoal_sql::convert_error;
 use crate::PlanRef;
 use crate::analysis::{is_deterministic, list_operators, list_scans};
 use crate::fragment::{BucketRule, Fragment, TaskDescriptor, encode_schema};
-use crate::operators::ExchangeExec;
+use crate::operators::Exchange;
 
 /// The stages of a query, each after its inputs. It displays as the text of `EXPLAIN`.
 #[derive(Debug)]
@@ -52,7 +52,7 @@ impl StagedPlan {
 impl PlannedStage {
     fn encode(&self) -> Result<Stage> {
         let inputs = list_operators(&self.fragment.plan)
-            .filter_map(|operator| operator.downcast_ref().map(ExchangeExec::get_input))
+            .filter_map(|operator| Exchange::from_plan(operator).map(Exchange::get_input))
             .unique_by(|input| input.stage)
             .collect();
         let tasks = match &self.tasks {

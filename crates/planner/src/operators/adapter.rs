@@ -8,19 +8,24 @@ use arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::physical_expr::{EquivalenceProperties, PhysicalExprRef};
+use datafusion::physical_expr::{EquivalenceProperties, LexOrdering, PhysicalExprRef};
+use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
+use datafusion::physical_plan::{
+    DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
+};
 use futures::stream::BoxStream;
 
-use super::create_properties;
 use crate::PlanRef;
 
 /// Record batches without their schema.
 pub type BatchStream = BoxStream<'static, Result<RecordBatch>>;
 
-/// An operator without state between executions, which promises no order of its rows.
+/// An operator without state between executions.
 pub trait StreamOperator: fmt::Display + Send + Sync + 'static {
+    /// Whether the rows keep the order of the input.
+    const MAINTAINS_ORDER: bool = false;
+
     /// Returns the rows of one execution. They have `schema`.
     fn execute(
         &self,
@@ -38,9 +43,31 @@ pub struct OperatorExec<T> {
 }
 
 impl<T: StreamOperator> OperatorExec<T> {
-    /// Returns `operator` over `inputs`, with the output `schema`.
+    /// Returns `operator` over `inputs`, with the output `schema` and no order.
     pub fn create_plan(operator: T, inputs: Vec<PlanRef>, schema: SchemaRef) -> PlanRef {
-        let properties = create_properties(EquivalenceProperties::new(schema));
+        Self::create_sorted_plan(operator, inputs, schema, None)
+    }
+
+    /// Like [`Self::create_plan`]. The caller guarantees that the rows have `ordering`.
+    pub(crate) fn create_sorted_plan(
+        operator: T,
+        inputs: Vec<PlanRef>,
+        schema: SchemaRef,
+        ordering: Option<LexOrdering>,
+    ) -> PlanRef {
+        let properties = Arc::new(PlanProperties::new(
+            EquivalenceProperties::new_with_orderings(schema, ordering),
+            Partitioning::UnknownPartitioning(1),
+            EmissionType::Incremental,
+            Boundedness::Bounded,
+        ));
+        Arc::new(Self { operator: Arc::new(operator), inputs, properties })
+    }
+
+    /// Returns `operator` over `inputs`, as a replacement for `original`. It shares the properties
+    /// of `original`, so that the operators above need not recompute theirs.
+    pub fn create_replacement(operator: T, inputs: Vec<PlanRef>, original: &PlanRef) -> PlanRef {
+        let properties = Arc::clone(original.properties());
         Arc::new(Self { operator: Arc::new(operator), inputs, properties })
     }
 
@@ -73,6 +100,10 @@ impl<T: StreamOperator> ExecutionPlan for OperatorExec<T> {
 
     fn children(&self) -> Vec<&PlanRef> {
         self.inputs.iter().collect()
+    }
+
+    fn maintains_input_order(&self) -> Vec<bool> {
+        vec![T::MAINTAINS_ORDER; self.inputs.len()]
     }
 
     fn apply_expressions(

@@ -5,73 +5,34 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
-use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::physical_expr::{EquivalenceProperties, LexOrdering, PhysicalExprRef};
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
+use datafusion::execution::TaskContext;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{cast_batch, create_properties};
+use super::{BatchStream, StreamOperator, cast_batch};
 use crate::PlanRef;
 
 /// Runs its inputs one after another.
 ///
 /// DataFusion's `UnionExec` has a partition for each input, and merging those spawns tasks.
-#[derive(Debug)]
-pub(crate) struct ConcatExec {
-    inputs: Vec<PlanRef>,
-    properties: Arc<PlanProperties>,
-}
+pub(crate) struct Concat;
 
-impl ConcatExec {
-    /// Creates the operator. The caller guarantees that the concatenated rows have `ordering`.
-    pub(crate) fn new(
-        inputs: Vec<PlanRef>,
-        schema: SchemaRef,
-        ordering: Option<LexOrdering>,
-    ) -> Self {
-        let equivalences = EquivalenceProperties::new_with_orderings(schema, ordering);
-        Self { inputs, properties: create_properties(equivalences) }
-    }
-}
-
-impl DisplayAs for ConcatExec {
-    fn fmt_as(&self, _: DisplayFormatType, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str(self.name())
-    }
-}
-
-impl ExecutionPlan for ConcatExec {
-    fn name(&self) -> &str {
-        "ConcatExec"
-    }
-
-    fn properties(&self) -> &Arc<PlanProperties> {
-        &self.properties
-    }
-
-    fn children(&self) -> Vec<&PlanRef> {
-        self.inputs.iter().collect()
-    }
-
-    fn apply_expressions(
+impl StreamOperator for Concat {
+    fn execute(
         &self,
-        _: &mut dyn FnMut(&PhysicalExprRef) -> Result<TreeNodeRecursion>,
-    ) -> Result<TreeNodeRecursion> {
-        Ok(TreeNodeRecursion::Continue)
-    }
-
-    fn with_new_children(self: Arc<Self>, inputs: Vec<PlanRef>) -> Result<PlanRef> {
-        Ok(Arc::new(Self { inputs, properties: Arc::clone(&self.properties) }))
-    }
-
-    fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let schema = self.schema();
-        let batches = stream::iter(self.inputs.clone())
+        inputs: &[PlanRef],
+        schema: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<BatchStream> {
+        let batches = stream::iter(Vec::from(inputs))
             .map(move |input| input.execute(0, Arc::clone(&context)))
             .try_flatten()
             .map(move |batch| cast_batch(batch?, &schema));
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+        Ok(batches.boxed())
+    }
+}
+
+impl fmt::Display for Concat {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("ConcatExec")
     }
 }

@@ -6,24 +6,18 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, RecordBatch, RecordBatchOptions};
 use arrow::compute::BatchCoalescer;
 use arrow::datatypes::{DataType, SchemaRef};
-use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, internal_err};
-use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::physical_expr::{EquivalenceProperties, PhysicalExprRef};
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
+use datafusion::execution::TaskContext;
 use futures::{StreamExt, TryStreamExt, stream};
 use shoal_core::StageInput;
 
-use super::{BatchStream, StreamOperator, cast_batch, create_properties};
+use super::{BatchStream, OperatorExec, StreamOperator, cast_batch};
 use crate::PlanRef;
 
 /// Returns the rows of a producer stage, once the executor has supplied them.
-#[derive(Debug)]
-pub struct ExchangeExec {
+pub struct Exchange {
     input: StageInput,
     rows: Option<RowSource>,
-    properties: Arc<PlanProperties>,
 }
 
 /// Rows that can be read any number of times, as a recursive query does.
@@ -76,15 +70,9 @@ fn shrink_batch(batch: RecordBatch) -> Result<RecordBatch> {
     Ok(RecordBatch::try_new_with_options(schema, columns, &options)?)
 }
 
-impl fmt::Debug for RowSource {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str("RowSource")
-    }
-}
-
 impl fmt::Display for RowSource {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        fmt::Debug::fmt(self, formatter)
+        formatter.write_str("RowSource")
     }
 }
 
@@ -99,10 +87,15 @@ impl StreamOperator for RowSource {
     }
 }
 
-impl ExchangeExec {
-    pub(crate) fn new(input: StageInput, schema: SchemaRef) -> Self {
-        let properties = create_properties(EquivalenceProperties::new(schema));
-        Self { input, rows: None, properties }
+impl Exchange {
+    /// Returns a leaf that produces `rows` each time that it is executed. A planned one has none.
+    pub fn create_leaf(input: StageInput, schema: SchemaRef, rows: Option<RowSource>) -> PlanRef {
+        OperatorExec::create_plan(Self { input, rows }, Vec::new(), schema)
+    }
+
+    /// Returns the operator of `plan`, if it is an exchange.
+    pub fn from_plan(plan: &PlanRef) -> Option<&Self> {
+        OperatorExec::find_operator(plan)
     }
 
     /// Returns the edge that this leaf reads.
@@ -114,49 +107,25 @@ impl ExchangeExec {
     pub fn is_streamed(&self) -> bool {
         matches!(self.rows, Some(RowSource::Streamed(_)))
     }
-
-    /// Returns a copy that produces `rows` each time that it is executed.
-    pub fn with_rows(&self, rows: RowSource) -> Self {
-        Self { input: self.input, rows: Some(rows), properties: Arc::clone(&self.properties) }
-    }
 }
 
-impl DisplayAs for ExchangeExec {
-    fn fmt_as(&self, _: DisplayFormatType, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "ExchangeExec: stage={}, mode={:?}", self.input.stage, self.input.mode)
-    }
-}
-
-impl ExecutionPlan for ExchangeExec {
-    fn name(&self) -> &str {
-        "ExchangeExec"
-    }
-
-    fn properties(&self) -> &Arc<PlanProperties> {
-        &self.properties
-    }
-
-    fn children(&self) -> Vec<&PlanRef> {
-        Vec::new()
-    }
-
-    fn apply_expressions(
+impl StreamOperator for Exchange {
+    fn execute(
         &self,
-        _: &mut dyn FnMut(&PhysicalExprRef) -> Result<TreeNodeRecursion>,
-    ) -> Result<TreeNodeRecursion> {
-        Ok(TreeNodeRecursion::Continue)
-    }
-
-    fn with_new_children(self: Arc<Self>, _: Vec<PlanRef>) -> Result<PlanRef> {
-        Ok(self)
-    }
-
-    fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        _: &[PlanRef],
+        schema: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<BatchStream> {
         let Some(rows) = &self.rows else {
             return internal_err!("the rows of stage {} were not supplied", self.input.stage);
         };
-        let batches = rows.execute(&[], self.schema(), context)?;
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+        rows.execute(&[], schema, context)
+    }
+}
+
+impl fmt::Display for Exchange {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "ExchangeExec: stage={}, mode={:?}", self.input.stage, self.input.mode)
     }
 }
 

@@ -10,13 +10,10 @@ use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
-use datafusion::physical_expr::EquivalenceProperties;
-use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
-use datafusion::physical_plan::{Partitioning, PlanProperties};
 
 pub use adapter::{BatchStream, OperatorExec, StreamOperator};
-pub(crate) use concat::ConcatExec;
-pub use exchange::{ExchangeExec, RowSource};
+pub(crate) use concat::Concat;
+pub use exchange::{Exchange, RowSource};
 
 /// Returns `batch` with the names and types of `schema`. Columns of equal type are not copied.
 pub fn cast_batch(batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
@@ -29,13 +26,4 @@ pub fn cast_batch(batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch>
         .collect::<Result<_, _>>()?;
     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
     Ok(RecordBatch::try_new_with_options(Arc::clone(schema), columns, &options)?)
-}
-
-fn create_properties(equivalences: EquivalenceProperties) -> Arc<PlanProperties> {
-    Arc::new(PlanProperties::new(
-        equivalences,
-        Partitioning::UnknownPartitioning(1),
-        EmissionType::Incremental,
-        Boundedness::Bounded,
-    ))
 }

@@ -19,7 +19,7 @@ use super::columns::{
 };
 use crate::PlanRef;
 use crate::analysis::has_volatile_expression;
-use crate::operators::ConcatExec;
+use crate::operators::{Concat, OperatorExec};
 
 /// Each distinct argument costs another pass over the rows.
 const MAX_ARGUMENT_COUNT: usize = 8;
@@ -98,11 +98,11 @@ pub(super) fn expand_distinct(
         }
     }
     // It restores the names, and the precision of sums.
-    Ok(Some(Arc::new(ConcatExec::new(
+    Ok(Some(OperatorExec::create_plan(
+        Concat,
         vec![project_expressions(outer, columns)?],
         plan.schema(),
-        None,
-    ))))
+    )))
 }
 
 fn is_count(function: &AggregateFunctionExpr) -> bool {

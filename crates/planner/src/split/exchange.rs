@@ -1,7 +1,5 @@
 //! Ends a stage and returns the leaf that reads it.
 
-use std::sync::Arc;
-
 use datafusion::physical_expr::PhysicalExprRef;
 use datafusion::physical_plan::ExecutionPlanProperties;
 use shoal_core::{InputMode, StageIndex, StageInput};
@@ -9,7 +7,7 @@ use shoal_core::{InputMode, StageIndex, StageInput};
 use super::columns::list_columns;
 use super::distribution::{Distribution, get_key_columns};
 use super::{Splitter, Subplan};
-use crate::operators::ExchangeExec;
+use crate::operators::Exchange;
 use crate::ordering::sort_plan;
 use crate::stages::{PlannedStage, PlannedTasks};
 use crate::{Fragment, PlanRef};
@@ -69,7 +67,7 @@ impl Splitter<'_> {
     ) -> PlanRef {
         let schema = input.plan.schema();
         let stage = self.add_stage(input, keys, bucket_count);
-        Arc::new(ExchangeExec::new(StageInput { stage, mode }, schema))
+        Exchange::create_leaf(StageInput { stage, mode }, schema, None)
     }
 
     pub(super) fn add_stage(

@@ -45,7 +45,7 @@ use self::top_per_key::RankLimit;
 use crate::analysis::{has_limit, list_operators};
 use crate::estimates::estimate_scanned_bytes;
 use crate::nesting::run_with_stack;
-use crate::operators::ConcatExec;
+use crate::operators::{Concat, OperatorExec};
 use crate::ordering::{has_order, rebuild_plan, requires_child_order, sort_plan};
 use crate::stages::{PlannedStage, StagedPlan};
 use crate::{PlanRef, SplitOptions};
@@ -159,7 +159,7 @@ impl Splitter<'_> {
             self.split_aggregate(plan, aggregate, is_ordered)
         } else if let Some(keys) = get_window_keys(plan) {
             self.split_window(plan, keys, is_ordered)
-        } else if plan.is::<ConcatExec>() {
+        } else if plan.is::<OperatorExec<Concat>>() {
             self.split_union(plan)
         } else {
             self.split_into_single_task(plan, is_ordered)
@@ -259,7 +259,7 @@ impl Splitter<'_> {
         };
         let staged = MaterializedCte::Staged { exchange: Arc::clone(&exchange), is_single };
         self.materialized_ctes.insert(id, staged);
-        let plan = Arc::new(ConcatExec::new(vec![exchange], scan.schema(), None));
+        let plan = OperatorExec::create_plan(Concat, vec![exchange], scan.schema());
         let distribution =
             if is_single { Distribution::Single } else { Distribution::Buckets(Vec::new()) };
         Ok(Subplan { plan, distribution })

@@ -30,7 +30,7 @@ use super::sampling::{RoutedInput, can_route, extend_schema};
 use super::{Splitter, Subplan};
 use crate::PlanRef;
 use crate::analysis::{has_limit, has_volatile_expression};
-use crate::operators::{ConcatExec, OperatorExec};
+use crate::operators::{Concat, OperatorExec};
 use crate::ordering::{has_order, sort_plan};
 use crate::skew::{Percentile, SelectPercentiles, SkewOperator};
 
@@ -202,7 +202,7 @@ impl<'a> PercentileQuery<'a> {
         for predicate in expressions.split_off(schema.fields().len()).into_iter().rev() {
             plan = Arc::new(FilterExec::try_new(predicate, plan)?);
         }
-        Ok(Arc::new(ConcatExec::new(vec![project_expressions(plan, expressions)?], schema, None)))
+        Ok(OperatorExec::create_plan(Concat, vec![project_expressions(plan, expressions)?], schema))
     }
 }
 

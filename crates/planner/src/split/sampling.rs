@@ -16,7 +16,7 @@ use super::distribution::Distribution;
 use super::{Splitter, Subplan};
 use crate::analysis::{list_operators, list_scans};
 use crate::estimates::estimate_typical_bytes;
-use crate::operators::{ExchangeExec, OperatorExec};
+use crate::operators::{Exchange, OperatorExec};
 use crate::skew::{
     ChooseCells, Layout, MAX_SAMPLE_ROW_COUNT, SampledInput, SkewOperator, SortColumn,
     create_cell_schema,
@@ -132,7 +132,7 @@ impl Splitter<'_> {
         let schema = extend_schema(&schema, schema.fields().len() - 1, &[]);
         let stage = self.add_stage(input, Vec::new(), self.bucket_count);
         self.get_last_fragment().bucket_rule = BucketRule::LastColumn;
-        Arc::new(ExchangeExec::new(StageInput { stage, mode: InputMode::Partitioned }, schema))
+        Exchange::create_leaf(StageInput { stage, mode: InputMode::Partitioned }, schema, None)
     }
 
     /// Returns the leaf that reads the sample, and the ratio of all tasks to the sampled ones.
@@ -157,7 +157,7 @@ impl Splitter<'_> {
         let plan = OperatorExec::create_plan(sample, vec![keys], Arc::clone(&schema));
         let stage = self.push_stage(PlannedStage { fragment: Fragment::new(plan), tasks });
         Ok((
-            Arc::new(ExchangeExec::new(StageInput { stage, mode: InputMode::Partitioned }, schema)),
+            Exchange::create_leaf(StageInput { stage, mode: InputMode::Partitioned }, schema, None),
             scale,
         ))
     }
@@ -239,7 +239,9 @@ fn list_independent_columns<'a>(
     input: &PlanRef,
     keys: impl Iterator<Item = &'a PhysicalExprRef>,
 ) -> Vec<usize> {
-    if list_operators(input).any(|plan| plan.children().len() > 1 || plan.is::<ExchangeExec>()) {
+    if list_operators(input)
+        .any(|plan| plan.children().len() > 1 || plan.is::<OperatorExec<Exchange>>())
+    {
         return Vec::new();
     }
     let schema = input.schema();

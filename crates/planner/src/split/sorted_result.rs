@@ -9,7 +9,7 @@ use super::distribution::Distribution;
 use super::sampling::{RoutedInput, can_route};
 use super::{Splitter, Subplan};
 use crate::analysis::has_limit;
-use crate::operators::ExchangeExec;
+use crate::operators::Exchange;
 use crate::ordering::sort_plan;
 use crate::skew::SkewOperator;
 use crate::stages::PlannedTasks;
@@ -48,7 +48,7 @@ impl Splitter<'_> {
 
     /// If `sort` reads the last stage, and that has several tasks, removes and returns that stage.
     fn undo_gather(&mut self, sort: &SortExec) -> Option<Subplan> {
-        let stage = sort.input().downcast_ref::<ExchangeExec>()?.get_input().stage as usize;
+        let stage = Exchange::from_plan(sort.input())?.get_input().stage as usize;
         let is_last = stage + 1 == self.stages.len();
         let stage = self.stages.pop_if(|stage| {
             is_last
