@@ -150,6 +150,8 @@ impl Budget {
     fn try_add(&self, reservation: &MemoryReservation, additional: usize) -> Result<()> {
         let should_spill = self.node.is_none()
             && reservation.consumer().can_spill()
+            // A sort fails if it is refused one batch while it has nothing to spill.
+            && reservation.size() > 0
             && reservation.size() + additional > self.spill_threshold_bytes;
         let limit_bytes = if should_spill { self.limit_bytes / 3 } else { self.limit_bytes };
         let add = |used: usize| used.checked_add(additional).filter(|&sum| sum <= limit_bytes);
@@ -234,6 +236,14 @@ mod tests {
         first.try_grow(1).unwrap_err();
         second.try_grow(16 * MIB).unwrap();
         second.try_grow(1).unwrap_err();
+    }
+
+    #[test]
+    fn operator_with_nothing_to_spill_may_exceed_its_share() {
+        let pool = create_node().create_query_memory().operators;
+        let sort = MemoryConsumer::new("sort").with_can_spill(true).register(&pool);
+        sort.try_grow(65 * MIB).unwrap();
+        sort.try_grow(1).unwrap_err();
     }
 
     #[test]
