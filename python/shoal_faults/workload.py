@@ -104,7 +104,7 @@ LONG_TEMPLATES = {
     ),
     # Every row crosses five shuffles, each keyed on the result of the one before.
     "shuffle_chain": (
-        7,
+        8,
         "WITH step0 AS (SELECT id, amount, order_id AS rank FROM faults.shipments"
         + " WHERE amount >= {bound})"
         + "".join(
@@ -151,6 +151,20 @@ LONG_TEMPLATES = {
         )
         SELECT row_index % 5, count(DISTINCT id), sum(row_index), count(DISTINCT started_at)
         FROM numbered GROUP BY 1 ORDER BY 1""",
+    ),
+    # Rows are shuffled by a number that depends on how an attempt broke ties. The sums do not.
+    "tied_ranks": (
+        4,
+        """WITH ranked AS (
+            SELECT id, amount,
+                row_number() OVER (PARTITION BY shipper_id ORDER BY amount % 4) AS row_index
+            FROM faults.shipments WHERE amount >= {bound}
+        ), regrouped AS (
+            SELECT id, amount, row_index, count(*) OVER (PARTITION BY row_index) AS row_count
+            FROM ranked
+        )
+        SELECT amount % 4, sum(id), sum(amount), sum(row_index), sum(row_count)
+        FROM regrouped GROUP BY 1 ORDER BY 1""",
     ),
     "top_per_key_except": (
         3,
