@@ -18,8 +18,8 @@ use shoal_executor::Executor;
 use shoal_ledger::{Ledger, Manifest, QueryHeader};
 use shoal_monitor::History;
 use shoal_scheduler::{
-    Action, AdmissionPhase, AdmissionRequest, Event, FinishedAttempt, Progress, Scheduler,
-    SchedulerOptions, Submission,
+    Action, AdmissionRequest, Event, FinishedAttempt, Progress, Scheduler, SchedulerOptions,
+    Submission,
 };
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -27,6 +27,7 @@ use tokio::task::{AbortHandle, JoinSet};
 
 use crate::ENGINE_VERSION;
 use crate::membership::convert_member;
+use crate::reservation::Reservation;
 use crate::waiters::{AcceptSender, OutcomeSender, Waiters};
 
 /// What the rest of the node may know of the scheduler without asking it.
@@ -41,8 +42,8 @@ pub(crate) struct NodeState {
 
 enum Command {
     Event(Event),
-    CheckAdmission(AdmissionRequest, oneshot::Sender<Result<()>>),
-    Submit(Submission, AcceptSender),
+    ReserveSlot(AdmissionRequest, oneshot::Sender<Result<Reservation>>),
+    Submit(Submission, Reservation, AcceptSender),
     WaitForOutcome(QueryId, OutcomeSender),
     Cancel(Arc<QueryHeader>, NodeId, OutcomeSender),
     Inspect(Box<dyn FnOnce(&Scheduler) + Send>),
@@ -56,14 +57,18 @@ pub(crate) struct ControlHandle {
 }
 
 impl ControlHandle {
-    /// See [`Scheduler::check_admission`].
-    pub(crate) async fn check_admission(&self, request: AdmissionRequest) -> Result<()> {
-        self.call(|sender| Command::CheckAdmission(request, sender)).await
+    /// See [`Scheduler::reserve_slot`].
+    pub(crate) async fn reserve_slot(&self, request: AdmissionRequest) -> Result<Reservation> {
+        self.call(|sender| Command::ReserveSlot(request, sender)).await
     }
 
     /// Returns once the ledger has a durable record of the query, or with the busy error.
-    pub(crate) async fn submit_query(&self, submission: Submission) -> Result<Progress> {
-        self.call(|sender| Command::Submit(submission, sender)).await
+    pub(crate) async fn submit_query(
+        &self,
+        submission: Submission,
+        reservation: Reservation,
+    ) -> Result<Progress> {
+        self.call(|sender| Command::Submit(submission, reservation, sender)).await
     }
 
     pub(crate) async fn wait_for_outcome(&self, query_id: QueryId) -> Result<Arc<Manifest>> {
@@ -100,10 +105,12 @@ impl ControlHandle {
         let (sender, receiver) = oneshot::channel();
         // A failed send drops `sender`, which the next line reports.
         let _ = self.commands.send(create_command(sender));
-        receiver
-            .await
-            .map_err(|_| Error::new(ErrorKind::Unavailable, "the node is shutting down"))?
+        receiver.await.map_err(|_| report_shutdown())?
     }
+}
+
+pub(crate) fn report_shutdown() -> Error {
+    Error::new(ErrorKind::Unavailable, "the node is shutting down")
 }
 
 pub(crate) struct ControlLoop {
@@ -190,10 +197,11 @@ impl ControlLoop {
     fn handle_command(&mut self, command: Command) {
         match command {
             Command::Event(event) => self.handle_event(event),
-            Command::CheckAdmission(request, sender) => {
-                drop(sender.send(self.scheduler.check_admission(Instant::now(), &request)));
+            Command::ReserveSlot(request, sender) => drop(sender.send(self.reserve_slot(&request))),
+            // The slot is released after the offers, so that the query is always counted.
+            Command::Submit(submission, _reservation, sender) => {
+                self.submit_query(submission, sender)
             }
-            Command::Submit(submission, sender) => self.submit_query(submission, sender),
             Command::WaitForOutcome(query_id, sender) => {
                 match self.waiters.get_recent_manifest(query_id) {
                     Some(manifest) => drop(sender.send(Ok(manifest))),
@@ -211,11 +219,17 @@ impl ControlLoop {
         }
     }
 
+    fn reserve_slot(&mut self, request: &AdmissionRequest) -> Result<Reservation> {
+        let id = self.scheduler.reserve_slot(Instant::now(), request)?;
+        let confirmation = self.waiters.add_reservation_waiter(id);
+        self.perform_actions();
+        Ok(Reservation { id, confirmation, control: self.get_handle() })
+    }
+
     fn submit_query(&mut self, submission: Submission, sender: AcceptSender) {
         let QueryHeader { query_id, priority, user, .. } = &*submission.header;
-        let phase = AdmissionPhase::AfterPlanning;
-        let request = AdmissionRequest { class: priority.class, user: user.clone(), phase };
-        if let Err(error) = self.scheduler.check_admission(Instant::now(), &request) {
+        let request = AdmissionRequest { class: priority.class, user: user.clone() };
+        if let Err(error) = self.scheduler.check_planned_query(Instant::now(), &request) {
             return drop(sender.send(Err(error)));
         }
         self.waiters.add_accept_waiter(*query_id, sender);
@@ -253,14 +267,18 @@ impl ControlLoop {
         if let Some(slowdown) = self.executor.sample_slowdown() {
             self.scheduler.handle_event(Instant::now(), Event::SlowdownMeasured(slowdown));
         }
-        while let Some(action) = self.scheduler.poll_action() {
-            self.perform_action(action);
-        }
+        self.perform_actions();
         let (is_available, is_idle) = (self.scheduler.is_available(), self.scheduler.is_idle());
         self.state.send_if_modified(|state| {
             let updated = NodeState { is_available, is_idle, ..*state };
             std::mem::replace(state, updated) != updated
         });
+    }
+
+    fn perform_actions(&mut self) {
+        while let Some(action) = self.scheduler.poll_action() {
+            self.perform_action(action);
+        }
     }
 
     fn perform_action(&mut self, action: Action) {
@@ -269,6 +287,7 @@ impl ControlLoop {
                 let payload = postcard::to_stdvec(&message).expect("messages have a known length");
                 self.cluster.send(to, payload.into());
             }
+            Action::ResolveReservation(id, result) => self.waiters.resolve_reservation(id, result),
             Action::StartAttempt { assignment, inline_limit_bytes } => {
                 self.start_attempt(assignment, inline_limit_bytes);
             }

@@ -24,6 +24,7 @@ mod peer_requests;
 mod planning;
 mod process;
 mod profiles;
+mod reservation;
 mod service;
 mod system_tables;
 mod version;

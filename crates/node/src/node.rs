@@ -144,7 +144,6 @@ impl Node {
             ),
             monitor: monitor.clone(),
             metrics: metrics.clone(),
-            planning_permits: Default::default(),
         });
         cluster.set_request_handler(Arc::new(RequestRouter {
             executor: Arc::downgrade(&executor),

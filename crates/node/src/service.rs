@@ -21,7 +21,7 @@ use shoal_ledger::{
 use shoal_monitor::{Monitor, Overview, PlanningTimes, QueryRecord, QueryReport};
 use shoal_pgcatalog::{Backends, SystemCatalog};
 use shoal_planner::SplitOptions;
-use shoal_scheduler::{AdmissionPhase, AdmissionRequest, Progress, Submission};
+use shoal_scheduler::{AdmissionRequest, Progress, Submission};
 use shoal_server::{QueryRequest, QueryResult, QueryService};
 use shoal_sql::{Description, Query, Session};
 
@@ -43,8 +43,6 @@ pub(crate) struct NodeService {
     pub(crate) monitor: Arc<Monitor>,
     pub(crate) backends: Arc<Backends>,
     pub(crate) metrics: PrometheusHandle,
-    /// For each class, a value of which every query that is being planned holds a clone.
-    pub(crate) planning_permits: [Arc<()>; 2],
 }
 
 #[async_trait]
@@ -139,21 +137,14 @@ impl NodeService {
         {
             return Ok(progress);
         }
-        let permit = self.admit_query(&request.session).await?;
-        let submission = self.plan_submission(request, keyed_id).await?;
-        drop(permit);
-        self.control.submit_query(submission).await
-    }
-
-    /// Refuses the query if the cluster is busy. The returned value counts it as waiting until it
-    /// is dropped, because the scheduler does not see a query that is still being planned.
-    async fn admit_query(&self, session: &Session) -> Result<Arc<()>> {
+        let session = &request.session;
         let (class, user) = (session.get_workload_class(), session.get_user().to_owned());
-        let permits = &self.planning_permits[class as usize];
-        let phase =
-            AdmissionPhase::BeforePlanning { planning_count: Arc::strong_count(permits) - 1 };
-        self.control.check_admission(AdmissionRequest { class, user, phase }).await?;
-        Ok(Arc::clone(permits))
+        let mut reservation = self.control.reserve_slot(AdmissionRequest { class, user }).await?;
+        let ((), submission) = futures::try_join!(
+            reservation.wait_for_confirmation(),
+            self.plan_submission(request, keyed_id),
+        )?;
+        self.control.submit_query(submission, reservation).await
     }
 
     async fn plan_query(&self, request: &QueryRequest) -> Result<PinnedPlan> {

@@ -7,9 +7,9 @@ use shoal_core::{AttemptId, NodeId, QueryId};
 
 use crate::durable::Request;
 use crate::lease_table::{CopyBudget, ScanRates};
-use crate::message::{Body, Subject, ToMonitor};
+use crate::message::{Body, Subject, ToAdmission, ToMonitor};
 use crate::peers::Peers;
-use crate::{Action, LedgerRequest, Message, SchedulerOptions};
+use crate::{Action, LedgerRequest, Message, ReservationId, SchedulerOptions};
 
 pub(crate) struct Context {
     pub(crate) node_id: NodeId,
@@ -49,6 +49,15 @@ impl Context {
 
     pub(crate) fn send_to_monitor(&mut self, to: NodeId, message: ToMonitor) {
         self.send_message(to, Message(Subject::Health(message)));
+    }
+
+    pub(crate) fn send_to_admission(
+        &mut self,
+        to: NodeId,
+        id: ReservationId,
+        message: ToAdmission,
+    ) {
+        self.send_message(to, Message(Subject::Admission(id, message)));
     }
 
     pub(crate) fn send_to_neighbours(&mut self, message: ToMonitor) {

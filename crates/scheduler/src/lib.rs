@@ -35,7 +35,7 @@ mod watcher;
 mod window;
 mod worker;
 
-pub use admission::{AdmissionPhase, AdmissionRequest};
+pub use admission::{AdmissionRequest, ReservationId};
 pub use durable::{LedgerRequest, LedgerResponse};
 pub use interface::{Action, Event, FinishedAttempt, Progress, Submission};
 pub use message::Message;

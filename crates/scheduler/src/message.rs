@@ -11,7 +11,7 @@ use shoal_core::{
 use shoal_ledger::QueryHeader;
 
 use crate::FinishedAttempt;
-use crate::admission::{QueueReport, UserKey, derive_user_key};
+use crate::admission::{QueueReport, ReservationId, UserKey, derive_user_key};
 use crate::health::Measurements;
 
 /// A message. Only nodes of the same build exchange them.
@@ -22,6 +22,17 @@ pub struct Message(pub(crate) Subject);
 pub(crate) enum Subject {
     Query(QueryId, Body),
     Health(ToMonitor),
+    Admission(ReservationId, ToAdmission),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ToAdmission {
+    /// Asks the grantor for a slot, for a query of this user.
+    Reserve(UserKey),
+    /// The slot, or the busy error.
+    Reply(shoal_core::Result<()>),
+    /// The query has been offered to its workers, or never will be.
+    Release,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

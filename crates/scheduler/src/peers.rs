@@ -241,6 +241,11 @@ impl Peers {
         find_highest(self.eligible.iter(), key).unwrap_or(self.local.id)
     }
 
+    /// Returns the node at which the local group reserves slots for new queries.
+    pub(crate) fn find_grantor(&self) -> NodeId {
+        find_highest(self.get_eligible(self.get_local_group()).iter(), 0).unwrap_or(self.local.id)
+    }
+
     /// Returns a nearby node that can drive a query in this node's stead.
     pub(crate) fn find_substitute(&self, key: u64) -> Option<NodeId> {
         self.find_other_home(self.get_local_group(), key, self.local.id)

@@ -10,6 +10,7 @@ use shoal_core::{
 };
 use shoal_ledger::{Lookup, Manifest, Outcome, QueryHeader, SavedResult, report_unknown_query};
 
+use crate::admission::{Admission, ReservationId, check_planned_query, count_refusal};
 use crate::context::Context;
 use crate::driver::Driver;
 use crate::durable::{Request, Response, Takeover};
@@ -33,6 +34,7 @@ pub struct Scheduler {
     /// A query has a driver or a watcher here, never both.
     drivers: BTreeMap<QueryId, Driver>,
     watchers: BTreeMap<QueryId, Watcher>,
+    admission: Admission,
     worker: Worker,
     sweeper: Sweeper,
     monitor: Monitor,
@@ -56,6 +58,7 @@ impl Scheduler {
             engine_version,
             drivers: BTreeMap::new(),
             watchers: BTreeMap::new(),
+            admission: Admission::default(),
             worker: Worker::new(local.thread_count),
             sweeper: Sweeper::new(&context),
             monitor: Monitor::new(now),
@@ -73,8 +76,25 @@ impl Scheduler {
     }
 
     /// Returns the busy error if a new query would be late, or would make the admitted ones late.
-    pub fn check_admission(&mut self, now: Instant, request: &AdmissionRequest) -> Result<()> {
-        self.worker.check_admission(now, request, &self.context.options)
+    /// Otherwise the query may be planned, and an [`Action::ResolveReservation`] follows.
+    pub fn reserve_slot(
+        &mut self,
+        now: Instant,
+        request: &AdmissionRequest,
+    ) -> Result<ReservationId> {
+        self.advance_clock(now);
+        let id =
+            (self.admission.reserve_slot(&mut self.context, self.worker.get_queues(), request))
+                .inspect_err(|_| count_refusal(request.class))?;
+        self.next_timeout = self.compute_timeout();
+        Ok(id)
+    }
+
+    /// Returns the busy error if the queue has filled while the query was planned.
+    pub fn check_planned_query(&mut self, now: Instant, request: &AdmissionRequest) -> Result<()> {
+        self.advance_clock(now);
+        check_planned_query(&self.context, self.worker.get_queues(), request)
+            .inspect_err(|_| count_refusal(request.class))
     }
 
     /// Returns a node to which an unavailable node should pass a new query, chosen by `key`.
@@ -170,6 +190,7 @@ impl Scheduler {
         let sweeper = self.sweeper.poll_timeout(&self.context, self.is_store_unreachable);
         let due = drivers
             .chain(watchers)
+            .chain([self.admission.poll_timeout()])
             .chain([sweeper, self.worker.poll_timeout(now), self.monitor.poll_timeout(now)])
             .flatten()
             .min();
@@ -180,6 +201,9 @@ impl Scheduler {
         let context = &mut self.context;
         match event {
             Event::Submitted(submission) => self.handle_submission(submission),
+            Event::PlanningEnded(id) => {
+                self.admission.release_slot(context, self.worker.get_queues(), id)
+            }
             Event::OutcomeRequested(query_id) => self.watch_for_manifest(query_id),
             Event::Cancelled { header, driver } => self.cancel_query(&header, driver),
             Event::DrainStarted => {
@@ -220,6 +244,7 @@ impl Scheduler {
             Event::Timeout => {
                 self.drivers.values_mut().for_each(|driver| driver.handle_timeout(context));
                 self.watchers.values_mut().for_each(|watcher| watcher.handle_timeout(context));
+                self.admission.handle_timeout(context);
                 self.worker.handle_timeout(context);
                 self.monitor.handle_timeout(context, self.worker.has_attempts());
                 self.sweeper.handle_timeout(context, self.is_store_unreachable);
@@ -300,6 +325,10 @@ impl Scheduler {
         let context = &mut self.context;
         let (query_id, body) = match subject {
             Subject::Query(query_id, body) => (query_id, body),
+            Subject::Admission(id, message) => {
+                let queues = self.worker.get_queues();
+                return self.admission.handle_message(context, queues, id, message);
+            }
             Subject::Health(message) => {
                 let dashboards = self.worker.get_dashboard_queue();
                 return self.monitor.handle_message(context, dashboards, from, message);

@@ -271,6 +271,7 @@ impl World {
         self.trace(format_args!("{node_id} -> {action:?}"));
         let node = self.nodes.get_mut(&node_id).expect("the acting node is alive");
         match action {
+            Action::ResolveReservation(..) => unreachable!("simulated clients reserve no slots"),
             Action::Send { to, message } => self.send_message(node_id, to, &message),
             Action::StartAttempt { assignment, inline_limit_bytes } => {
                 self.start_attempt(node_id, assignment, inline_limit_bytes)?;

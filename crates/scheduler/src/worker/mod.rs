@@ -8,12 +8,12 @@ use shoal_core::{
     Assignment, AttemptError, AttemptId, NodeId, Priority, QueryId, StageIndex, WorkloadClass,
 };
 
-use crate::admission::{QueryQueue, UserKey, derive_user_key, refuse_query};
+use crate::admission::{QueryQueue, QueryQueues, UserKey};
 use crate::context::Context;
 use crate::message::{
     Claim, Grant, GrantedLease, OfferKind, QueryLabel, Renewal, ToDriver, ToWorker,
 };
-use crate::{Action, AdmissionRequest, FinishedAttempt, SchedulerOptions};
+use crate::{Action, FinishedAttempt};
 
 pub(crate) const RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
 /// Outputs outlive their driver by this long, so that the next driver can use them.
@@ -40,8 +40,7 @@ pub(crate) struct Worker {
     granted_sequences: BTreeMap<NodeId, u64>,
     /// The offers of home tasks that were received during this event.
     unanswered_offers: Vec<OfferKey>,
-    /// Indexed by class.
-    queues: [QueryQueue; 2],
+    queues: QueryQueues,
     /// The compute time that each user with an analyst's query has received, from a common origin.
     user_service: BTreeMap<UserKey, Duration>,
 }
@@ -113,22 +112,8 @@ impl Worker {
         &mut self.queues[WorkloadClass::Dashboard as usize]
     }
 
-    pub(crate) fn check_admission(
-        &mut self,
-        now: Instant,
-        request: &AdmissionRequest,
-        options: &SchedulerOptions,
-    ) -> shoal_core::Result<()> {
-        let AdmissionRequest { class, user, .. } = request;
-        self.queues[*class as usize].check_admission(now, request, options)?;
-        let Some(&limit) = options.user_query_limits.get(user) else { return Ok(()) };
-        let counts =
-            self.queues.iter().map(|queue| queue.count_user_queries(derive_user_key(user)));
-        if counts.sum::<usize>() < limit {
-            return Ok(());
-        }
-        let message = format!("user {user:?} already has max_queries ({limit}) unfinished queries");
-        Err(refuse_query(*class, message))
+    pub(crate) fn get_queues(&mut self) -> &mut QueryQueues {
+        &mut self.queues
     }
 
     pub(crate) fn handle_message(

@@ -1,10 +1,10 @@
 use shoal_core::{Fingerprint, OutputSummary};
 
 use super::*;
-use crate::Message;
 use crate::message::{Body, Subject};
 use crate::peers::Peers;
 use crate::testing::{create_peer, get_start_time};
+use crate::{Message, SchedulerOptions};
 
 const DRIVER: NodeId = NodeId(2);
 

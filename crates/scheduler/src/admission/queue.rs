@@ -1,18 +1,13 @@
-//! Decides whether this node accepts another query, from the queries that are unfinished.
-//!
-//! A query is offered to most nodes of its group, and they all hear when it finishes. So each of
-//! them can count the group's queue without asking anyone, and the count rises within a round trip
-//! of an admission anywhere. That keeps the nodes from all admitting into the same free capacity.
+//! Estimates how long a new query would wait, from the queries that are unfinished.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use shoal_core::{Error, ErrorKind, NodeId, QueryId, Result, WorkloadClass};
-use xxhash_rust::xxh3::xxh3_64;
 
+use super::{ReservationId, UserKey};
 use crate::window::{Window, find_median, find_percentile};
-use crate::{Mechanism, SchedulerOptions};
 
 /// Leaves the rest of a dashboard's 3 s for the catalog, the ledger and the error of the estimate.
 const MAX_DASHBOARD_WAIT: Duration = Duration::from_secs(2);
@@ -40,37 +35,6 @@ const RUN_LENGTH: usize = 32;
 /// A live driver sends each worker a message more often.
 const MAX_DRIVER_SILENCE: Duration = Duration::from_secs(6);
 
-/// Identifies a user among the nodes.
-pub(crate) type UserKey = u64;
-
-pub(crate) fn derive_user_key(user: &str) -> UserKey {
-    xxh3_64(user.as_bytes())
-}
-
-/// A query that asks to be admitted.
-#[derive(Clone, Debug)]
-pub struct AdmissionRequest {
-    /// Its class.
-    pub class: WorkloadClass,
-    /// Its user.
-    pub user: String,
-    /// When it asks.
-    pub phase: AdmissionPhase,
-}
-
-/// A query asks twice. The first check saves the work of planning it. The second sees the queries
-/// that other nodes admitted meanwhile.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum AdmissionPhase {
-    /// It has just arrived.
-    BeforePlanning {
-        /// The queries of its class that this node is planning.
-        planning_count: usize,
-    },
-    /// Its accept record is about to be written.
-    AfterPlanning,
-}
-
 /// One node's view of its queue, for its peers.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct QueueReport {
@@ -84,6 +48,8 @@ pub(crate) struct QueryQueue {
     class: WorkloadClass,
     thread_count: u32,
     entries: BTreeMap<QueryId, Entry>,
+    /// The queries that are being planned, each with its expiry time.
+    reservations: BTreeMap<ReservationId, Option<Instant>>,
     /// Of queries that found their data in the cache. The cost of filling it does not recur.
     compute_times: Window<Duration, 63>,
     mean_compute_time: Duration,
@@ -112,6 +78,7 @@ impl QueryQueue {
             class,
             thread_count,
             entries: BTreeMap::new(),
+            reservations: BTreeMap::new(),
             compute_times: Window::default(),
             mean_compute_time: INITIAL_COMPUTE_TIME,
             peer_reports: Window::default(),
@@ -152,6 +119,7 @@ impl QueryQueue {
 
     pub(crate) fn remove_driver(&mut self, driver: NodeId) {
         self.entries.retain(|_, entry| entry.driver != driver);
+        self.reservations.retain(|id, _| id.node_id != driver);
     }
 
     /// Removes a query on which this node spent `compute_time`, if it was warm.
@@ -224,49 +192,70 @@ impl QueryQueue {
         }
     }
 
-    /// Returns the busy error unless the query would finish in time, within its user's limit.
-    pub(crate) fn check_admission(
+    /// Counts a query that is about to be planned, or returns the busy error. A query of this node
+    /// has no `expires_at`, because its release cannot be lost.
+    pub(super) fn reserve_slot(
         &mut self,
         now: Instant,
-        request: &AdmissionRequest,
-        options: &SchedulerOptions,
+        id: ReservationId,
+        user: UserKey,
+        expires_at: Option<Instant>,
     ) -> Result<()> {
-        self.entries.retain(|_, entry| now < entry.heard_at + MAX_DRIVER_SILENCE);
+        self.expire_entries(now);
         self.update_estimates(now);
-        let (planning_count, limit_share) = match request.phase {
-            AdmissionPhase::BeforePlanning { planning_count } if self.is_group_overloaded() => {
-                (planning_count, SUSTAINED_OVERLOAD_SHARE)
-            }
-            AdmissionPhase::BeforePlanning { planning_count } => (planning_count, 1.0),
-            AdmissionPhase::AfterPlanning if self.is_group_overloaded() => {
-                (0, 1.5 * SUSTAINED_OVERLOAD_SHARE)
-            }
-            AdmissionPhase::AfterPlanning => (0, 1.0),
-        };
-        let query_count = self.entries.len() + planning_count;
-        let wait =
-            self.service_interval * query_count as u32 + PLANNING_TIME * planning_count as u32;
+        let planning = self.reservations.keys().filter(|other| other.node_id == id.node_id);
+        let planning_time = PLANNING_TIME * planning.count() as u32;
+        let share = if self.is_group_overloaded() { SUSTAINED_OVERLOAD_SHARE } else { 1.0 };
+        let max_wait = self.get_burst_limit().mul_f64(share).saturating_sub(planning_time);
+        self.check_wait(now, user, self.entries.len() + self.reservations.len(), max_wait)?;
+        self.reservations.insert(id, expires_at);
+        Ok(())
+    }
+
+    pub(super) fn release_slot(&mut self, id: ReservationId) {
+        self.reservations.remove(&id);
+    }
+
+    pub(super) fn check_planned_query(&mut self, now: Instant, user: UserKey) -> Result<()> {
+        self.expire_entries(now);
+        self.update_estimates(now);
+        self.check_wait(now, user, self.entries.len(), self.get_burst_limit())
+    }
+
+    fn expire_entries(&mut self, now: Instant) {
+        self.entries.retain(|_, entry| now < entry.heard_at + MAX_DRIVER_SILENCE);
+        self.reservations.retain(|_, expires_at| expires_at.is_none_or(|time| now < time));
+    }
+
+    fn get_burst_limit(&self) -> Duration {
+        self.get_max_wait() * if self.finished_count < WARM_UP_QUERY_COUNT { 2 } else { 1 }
+    }
+
+    /// Returns the busy error if a query would wait over `max_wait` behind `query_count` others.
+    fn check_wait(
+        &self,
+        now: Instant,
+        user: UserKey,
+        query_count: usize,
+        max_wait: Duration,
+    ) -> Result<()> {
         // No estimate is updated while nothing finishes, as on cold caches or in a store outage.
         let median_age = find_median(self.entries.values().map(|entry| now - entry.arrived_at));
-        let wait = wait.max(median_age.unwrap_or_default());
-        let warm_up_factor = if self.finished_count < WARM_UP_QUERY_COUNT { 2 } else { 1 };
-        let max_wait = self.get_max_wait().mul_f64(limit_share) * warm_up_factor;
+        let wait = (self.service_interval * query_count as u32).max(median_age.unwrap_or_default());
         let has_room = query_count < MIN_QUERY_LIMIT
             || (query_count < MAX_QUERY_LIMIT && wait < max_wait)
-            || (wait < 2 * max_wait && self.is_below_fair_share(derive_user_key(&request.user)));
-        if has_room || !options.is_enabled(Mechanism::Admission) {
+            || (wait < 2 * max_wait && self.is_below_fair_share(user));
+        if has_room {
             return Ok(());
         }
         let (class, seconds) = (self.class, wait.as_secs_f64());
-        Err(refuse_query(
-            class,
-            format!(
-                "the cluster is busy: {query_count} {class} queries are waiting, with about {seconds:.1} s of work"
-            ),
-        ))
+        let message = format!(
+            "the cluster is busy: {query_count} {class} queries are waiting, with about {seconds:.1} s of work"
+        );
+        Err(Error::new(ErrorKind::Busy, message))
     }
 
-    pub(crate) fn count_user_queries(&self, user: UserKey) -> usize {
+    pub(super) fn count_user_queries(&self, user: UserKey) -> usize {
         self.entries.values().filter(|entry| entry.user == user).count()
     }
 
@@ -283,16 +272,12 @@ impl QueryQueue {
     }
 }
 
-pub(crate) fn refuse_query(class: WorkloadClass, message: String) -> Error {
-    metrics::counter!("shoal_queries_refused_total", "class" => class.get_name()).increment(1);
-    Error::new(ErrorKind::Busy, message)
-}
-
 #[cfg(test)]
 mod tests {
     use WorkloadClass::{Analyst, Dashboard};
 
     use super::*;
+    use crate::admission::derive_user_key;
     use crate::testing::get_start_time;
 
     struct Fixture {
@@ -313,13 +298,12 @@ mod tests {
         }
 
         fn admit_query(&mut self, user: &str) -> bool {
-            let phase = AdmissionPhase::BeforePlanning { planning_count: 0 };
-            let request = AdmissionRequest { class: self.queue.class, user: user.into(), phase };
-            if let Err(error) = self.queue.check_admission(self.now, &request, &Default::default())
-            {
+            let id = ReservationId { node_id: NodeId(1), class: self.queue.class, sequence: 0 };
+            if let Err(error) = self.queue.reserve_slot(self.now, id, derive_user_key(user), None) {
                 assert_eq!(error.kind, ErrorKind::Busy);
                 return false;
             }
+            self.queue.release_slot(id);
             self.query_count += 1;
             let query_id = QueryId(self.query_count);
             self.queue.add_query(self.now, query_id, derive_user_key(user), NodeId(1));
