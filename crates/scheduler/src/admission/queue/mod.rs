@@ -1,6 +1,7 @@
 //! Estimates how long a new query would wait, from the queries that are unfinished.
 
 use std::collections::BTreeMap;
+use std::iter::repeat;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
@@ -32,6 +33,11 @@ const MIN_COMPUTE_SAMPLES: usize = 8;
 /// Throughput is measured over two consecutive runs of this many queries. The higher one counts, so
 /// that a stall that has ended refuses nothing.
 const RUN_LENGTH: usize = 32;
+/// With fewer unfinished queries, nodes may be idle between two completions.
+const MIN_BACKLOG_LENGTH: usize = 16;
+/// The shares of its limit at which a queue counts as full, and as long. Nodes' limits differ.
+const FULL_RATIO: f64 = 0.85;
+const LONG_RATIO: f64 = 0.6;
 /// A live driver sends each worker a message more often.
 const MAX_DRIVER_SILENCE: Duration = Duration::from_secs(6);
 
@@ -56,13 +62,23 @@ pub(crate) struct QueryQueue {
     /// Clients that retry find the most lenient node, so each node goes by its peers' view too.
     peer_reports: Window<QueueReport, 9>,
     finished_count: usize,
-    /// When the latest queries finished, and how long each took.
-    completions: Window<(Instant, Duration), { 2 * RUN_LENGTH + 1 }>,
+    /// The latest of those that followed another completion while the queue was long.
+    completions: Window<Completion, { 2 * RUN_LENGTH }>,
+    /// When the latest query finished, if it left a long queue.
+    backlogged_since: Option<Instant>,
     /// The time that each unfinished query adds to the wait of a new one.
     service_interval: Duration,
     is_overloaded: bool,
-    /// Since when the wait has contradicted `is_overloaded`.
-    contradicted_since: Option<Instant>,
+    /// When the queue became full, or under overload, when it last was.
+    full_at: Option<Instant>,
+}
+
+#[derive(Clone, Copy)]
+struct Completion {
+    finished_at: Instant,
+    /// The time since the previous completion.
+    interval: Duration,
+    latency: Duration,
 }
 
 struct Entry {
@@ -84,9 +100,10 @@ impl QueryQueue {
             peer_reports: Window::default(),
             finished_count: 0,
             completions: Window::default(),
+            backlogged_since: None,
             service_interval: INITIAL_COMPUTE_TIME / thread_count,
             is_overloaded: false,
-            contradicted_since: None,
+            full_at: None,
         }
     }
 
@@ -131,7 +148,11 @@ impl QueryQueue {
     ) {
         let Some(entry) = self.entries.remove(&id) else { return };
         self.finished_count += 1;
-        self.completions.push((now, now - entry.arrived_at));
+        if let Some(since) = self.backlogged_since {
+            let (interval, latency) = (now - since, now - entry.arrived_at);
+            self.completions.push(Completion { finished_at: now, interval, latency });
+        }
+        self.backlogged_since = (self.entries.len() >= MIN_BACKLOG_LENGTH).then_some(now);
         if let Some(compute_time) = compute_time {
             self.compute_times.push(compute_time);
         }
@@ -149,15 +170,18 @@ impl QueryQueue {
     /// only show how often they arrive.
     fn measure_completion_interval(&mut self, now: Instant) -> Option<Duration> {
         let max_wait = self.get_max_wait();
-        self.completions.retain(|&(finished_at, _)| now < finished_at + 2 * max_wait);
-        let duration = find_median(self.completions.iter().map(|(_, duration)| duration))?;
-        let mut times = self.completions.iter().step_by(RUN_LENGTH).map(|(time, _)| time);
-        let (last, middle, first) = (times.next()?, times.next()?, times.next()?);
-        if self.is_overloaded {
-            return Some((last - first) / (2 * RUN_LENGTH as u32));
+        self.completions.retain(|completion| now < completion.finished_at + 3 * max_wait);
+        let latency = find_median(self.completions.iter().map(|completion| completion.latency))?;
+        let list_intervals = || self.completions.iter().map(|completion| completion.interval);
+        if list_intervals().len() < 2 * RUN_LENGTH {
+            return None;
         }
-        let interval = (last - middle).min(middle - first) / RUN_LENGTH as u32;
-        (duration > max_wait / 4).then_some(interval)
+        let later = list_intervals().take(RUN_LENGTH).sum::<Duration>() / RUN_LENGTH as u32;
+        let earlier = list_intervals().skip(RUN_LENGTH).sum::<Duration>() / RUN_LENGTH as u32;
+        if self.is_overloaded {
+            return Some((earlier + later) / 2);
+        }
+        (latency > max_wait / 4).then_some(earlier.min(later))
     }
 
     fn get_max_wait(&self) -> Duration {
@@ -170,25 +194,32 @@ impl QueryQueue {
     /// Compute time is known before a queue forms. The throughput of a long queue also reflects whatever
     /// else limits the cluster, such as a busier node or the store.
     fn update_estimates(&mut self, now: Instant) {
-        let max_wait = self.get_max_wait();
         let observed = self.measure_completion_interval(now);
         let peer_times = self.peer_reports.iter().map(|report| report.compute_time);
         let busiest = find_percentile(peer_times, 80).unwrap_or_default();
         let computed = self.estimate_compute_time(1).max(busiest).mul_f64(OVERHEAD_FACTOR);
         self.service_interval = computed.max(observed.unwrap_or_default());
+        self.update_overload_verdict(now);
+    }
 
-        let wait = self.service_interval * self.entries.len() as u32;
-        let is_contradicted = if self.is_overloaded {
-            wait < max_wait.mul_f64(0.8 * SUSTAINED_OVERLOAD_SHARE)
-        } else {
-            wait > max_wait * 2 / 3
-        };
-        let period = if self.is_overloaded { max_wait / 2 } else { max_wait };
-        if !is_contradicted {
-            self.contradicted_since = None;
-        } else if now >= *self.contradicted_since.get_or_insert(now) + period {
-            self.is_overloaded = !self.is_overloaded;
-            self.contradicted_since = None;
+    /// An overload begins when a queue that was full has stayed long, and is full again after its
+    /// maximum wait. A burst or a stall fills it only once. It ends when the shorter queue has had
+    /// room for half of that time.
+    fn update_overload_verdict(&mut self, now: Instant) {
+        let max_wait = self.get_max_wait();
+        let share = if self.is_overloaded { SUSTAINED_OVERLOAD_SHARE } else { 1.0 };
+        let query_limit = share * max_wait.div_duration_f64(self.service_interval);
+        let fill_ratio = self.entries.len() as f64 / query_limit.max(MIN_QUERY_LIMIT as f64);
+        let is_full = fill_ratio >= FULL_RATIO;
+        if self.is_overloaded {
+            if is_full {
+                self.full_at = Some(now);
+            }
+            self.is_overloaded = self.full_at.take_if(|time| now >= *time + max_wait / 2).is_none();
+        } else if is_full && now >= *self.full_at.get_or_insert(now) + max_wait {
+            (self.is_overloaded, self.full_at) = (true, Some(now));
+        } else if fill_ratio < LONG_RATIO {
+            self.full_at = None;
         }
     }
 
@@ -240,7 +271,8 @@ impl QueryQueue {
         max_wait: Duration,
     ) -> Result<()> {
         // No estimate is updated while nothing finishes, as on cold caches or in a store outage.
-        let median_age = find_median(self.entries.values().map(|entry| now - entry.arrived_at));
+        let ages = self.entries.values().map(|entry| now - entry.arrived_at);
+        let median_age = find_median(ages.chain(repeat(Duration::ZERO)).take(query_count));
         let wait = (self.service_interval * query_count as u32).max(median_age.unwrap_or_default());
         let has_room = query_count < MIN_QUERY_LIMIT
             || (query_count < MAX_QUERY_LIMIT && wait < max_wait)
@@ -273,137 +305,4 @@ impl QueryQueue {
 }
 
 #[cfg(test)]
-mod tests {
-    use WorkloadClass::{Analyst, Dashboard};
-
-    use super::*;
-    use crate::admission::derive_user_key;
-    use crate::testing::get_start_time;
-
-    struct Fixture {
-        queue: QueryQueue,
-        now: Instant,
-        query_count: u128,
-    }
-
-    impl Fixture {
-        fn new(class: WorkloadClass, thread_count: u32, compute_millis: &[u64]) -> Self {
-            let queue = QueryQueue::new(class, thread_count);
-            let mut fixture = Self { queue, now: get_start_time(), query_count: 0 };
-            for &millis in compute_millis.iter().cycle().take(WARM_UP_QUERY_COUNT) {
-                fixture.admit_query("maria");
-                fixture.finish_oldest(millis);
-            }
-            fixture
-        }
-
-        fn admit_query(&mut self, user: &str) -> bool {
-            let id = ReservationId { node_id: NodeId(1), class: self.queue.class, sequence: 0 };
-            if let Err(error) = self.queue.reserve_slot(self.now, id, derive_user_key(user), None) {
-                assert_eq!(error.kind, ErrorKind::Busy);
-                return false;
-            }
-            self.queue.release_slot(id);
-            self.query_count += 1;
-            let query_id = QueryId(self.query_count);
-            self.queue.add_query(self.now, query_id, derive_user_key(user), NodeId(1));
-            true
-        }
-
-        /// Returns the length of the full queue.
-        fn fill_queue(&mut self) -> usize {
-            while self.admit_query("maria") {}
-            self.queue.entries.len()
-        }
-
-        fn finish_oldest(&mut self, compute_millis: u64) {
-            let query_id = *self.queue.entries.keys().next().unwrap();
-            self.queue.finish_query(
-                self.now,
-                query_id,
-                Some(Duration::from_millis(compute_millis)),
-            );
-        }
-
-        /// Finishes a query every `interval_millis` for 20 s, and refills the queue after each.
-        fn sustain_overload(&mut self, interval_millis: u64, compute_millis: u64) -> usize {
-            for _ in 0..20_000 / interval_millis {
-                self.fill_queue();
-                self.now += Duration::from_millis(interval_millis);
-                self.queue.entries.values_mut().for_each(|entry| entry.heard_at = self.now);
-                self.finish_oldest(compute_millis);
-            }
-            self.fill_queue()
-        }
-    }
-
-    #[test]
-    fn burst_is_limited_by_class_and_threads() {
-        assert_eq!(Fixture::new(Dashboard, 1, &[40]).fill_queue(), 36);
-        assert_eq!(Fixture::new(Dashboard, 2, &[40]).fill_queue(), 72);
-        assert_eq!(Fixture::new(Analyst, 1, &[40]).fill_queue(), 536);
-    }
-
-    #[test]
-    fn lightly_loaded_node_admits_only_what_its_peers_can_finish() {
-        for (is_overloaded, expected) in [(false, 143), (true, 43)] {
-            let mut fixture = Fixture::new(Dashboard, 1, &[1]);
-            let report = QueueReport { compute_time: Duration::from_millis(10), is_overloaded };
-            (0..9).for_each(|_| fixture.queue.record_peer_report(report));
-            assert_eq!(fixture.fill_queue(), expected);
-        }
-    }
-
-    #[test]
-    fn heavy_query_counts_as_three_typical_ones() {
-        let fill_queue =
-            |millis| Fixture::new(Dashboard, 1, &[10, 10, 10, 10, millis]).fill_queue();
-        assert_eq!(fill_queue(600_000), fill_queue(30));
-    }
-
-    #[test]
-    fn new_node_admits_a_refresh_of_forty_dashboards() {
-        assert!(Fixture::new(Dashboard, 1, &[]).fill_queue() > 40 * 8);
-    }
-
-    #[test]
-    fn sustained_overload_shortens_the_queue_until_it_ends() {
-        let mut fixture = Fixture::new(Dashboard, 1, &[7]);
-        assert_eq!(fixture.sustain_overload(10, 7), 60);
-        while !fixture.queue.entries.is_empty() {
-            fixture.finish_oldest(7);
-        }
-        fixture.now += Duration::from_secs(1);
-        assert_eq!(fixture.fill_queue(), 205);
-    }
-
-    #[test]
-    fn queue_follows_a_bottleneck_other_than_compute_time() {
-        let query_count = Fixture::new(Dashboard, 1, &[2]).sustain_overload(10, 2);
-        assert!((50..=70).contains(&query_count), "{query_count}");
-    }
-
-    #[test]
-    fn analyst_with_few_queries_is_admitted_to_a_full_queue() {
-        let mut fixture = Fixture::new(Analyst, 1, &[400]);
-        fixture.fill_queue();
-        assert!(fixture.admit_query("omar"));
-        assert!(!fixture.admit_query("maria"));
-    }
-
-    #[test]
-    fn queue_that_does_not_move_admits_nothing() {
-        let mut fixture = Fixture::new(Dashboard, 1, &[1]);
-        (0..MIN_QUERY_LIMIT).for_each(|_| assert!(fixture.admit_query("maria")));
-        fixture.now += MAX_DASHBOARD_WAIT;
-        assert!(!fixture.admit_query("maria"));
-    }
-
-    #[test]
-    fn queries_of_a_silent_driver_stop_counting() {
-        let mut fixture = Fixture::new(Dashboard, 1, &[40]);
-        fixture.fill_queue();
-        fixture.now += MAX_DRIVER_SILENCE;
-        assert!(fixture.admit_query("maria"));
-    }
-}
+mod tests;
