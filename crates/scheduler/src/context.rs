@@ -61,7 +61,7 @@ impl Context {
     }
 
     pub(crate) fn send_to_neighbours(&mut self, message: ToMonitor) {
-        for neighbour in self.peers.list_neighbours() {
+        for neighbour in self.peers.list_notice_receivers(self.now) {
             self.send_to_monitor(neighbour, message);
         }
     }

@@ -162,6 +162,11 @@ impl Driver {
         self.table.list_workers().chain(self.watchers.iter().copied())
     }
 
+    /// See [`LeaseTable::send_warm_ups`].
+    pub(crate) fn send_warm_ups(&self, context: &mut Context) {
+        self.table.send_warm_ups(context);
+    }
+
     /// Asks the standby to take over. This driver continues, and the first manifest wins.
     pub(crate) fn hand_off(&mut self, context: &mut Context) {
         self.message_standby(context, ToWatcher::HandOff);
@@ -189,6 +194,7 @@ impl Driver {
             ToDriver::Report(attempt_id, result) => {
                 self.table.handle_report(context, attempt_id, result)
             }
+            ToDriver::RequestWarmUp => self.table.handle_warm_up_request(from),
             ToDriver::Ping => {
                 self.watchers.insert(from);
                 context.send(from, self.get_query_id(), ToWatcher::Pong { is_driving: true });

@@ -1,12 +1,13 @@
 //! One node's part in running queries, as a state machine without sockets, threads or a clock.
 //!
-//! Every node plays five roles at once:
+//! Every node plays six roles at once:
 //!
 //! - The **driver** of a query keeps its lease table, checkpoints it and commits the outcome.
 //! - The **worker** claims batches of tasks from any driver when it has a free thread.
 //! - A **watcher** follows another node's query, and takes it over if its driver is lost.
 //! - The **sweeper** looks in the ledger for queries that have neither a driver nor a watcher.
 //! - The **monitor** compares the node with its peers, and withdraws it while it is slow.
+//! - The **warmer** caches the data of tasks that the node would run if their first home failed.
 //!
 //! Pass each [`Event`] to [`Scheduler::handle_event`], then perform every [`Action`] from
 //! [`Scheduler::poll_action`], then arrange for an [`Event::Timeout`] at
@@ -31,6 +32,7 @@ mod scheduler;
 mod sweeper;
 #[cfg(test)]
 mod testing;
+mod warmer;
 mod watcher;
 mod window;
 mod worker;

@@ -13,6 +13,7 @@ use shoal_ledger::QueryHeader;
 use crate::FinishedAttempt;
 use crate::admission::{QueueReport, ReservationId, UserKey, derive_user_key};
 use crate::health::Measurements;
+use crate::warmer::WarmUp;
 
 /// A message. Only nodes of the same build exchange them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,6 +64,8 @@ pub(crate) enum Body {
     ToWatcher(ToWatcher),
     /// The query has a manifest.
     Finished,
+    /// The reply to [`ToDriver::RequestWarmUp`], once the query has succeeded.
+    WarmUp(WarmUp),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -90,6 +93,8 @@ pub(crate) enum ToDriver {
     Report(AttemptId, Result<FinishedAttempt, AttemptError>),
     /// A watcher asks whether the receiver still drives the query.
     Ping,
+    /// The sender has time for a warm-up.
+    RequestWarmUp,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -121,6 +126,8 @@ pub(crate) struct Claim {
     pub(crate) idle_thread_count: u32,
     /// The stages whose fragments the worker already has.
     pub(crate) known_stages: Vec<StageIndex>,
+    /// Whether the worker's recent warm-ups found their data cached.
+    pub(crate) is_warm: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

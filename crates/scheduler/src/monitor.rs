@@ -179,7 +179,7 @@ impl Monitor {
     fn refute_suspicions(&mut self, context: &mut Context) {
         let mut receivers = std::mem::take(&mut self.suspecting_nodes);
         if !receivers.is_empty() && self.next_notice_at.is_none() {
-            receivers.extend(context.peers.list_neighbours());
+            receivers.extend(context.peers.list_notice_receivers(context.now));
             for receiver in receivers {
                 context.send_to_monitor(receiver, ToMonitor::Available);
             }

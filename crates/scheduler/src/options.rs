@@ -31,6 +31,8 @@ pub enum Mechanism {
     Speculation,
     /// Slow and silent nodes are detected, get no work and pass their queries on.
     Avoidance,
+    /// Second homes cache a dashboard's data, and share its tasks with the first.
+    Warming,
     /// A late store request is sent again.
     Hedging,
     /// Tasks overflow from a node that hashing gives more than its share.
@@ -44,10 +46,11 @@ pub enum Mechanism {
 }
 
 impl Mechanism {
-    const NAMES: [(&str, Self); 8] = [
+    const NAMES: [(&str, Self); 9] = [
         ("stealing", Self::Stealing),
         ("speculation", Self::Speculation),
         ("avoidance", Self::Avoidance),
+        ("warming", Self::Warming),
         ("hedging", Self::Hedging),
         ("balancing", Self::Balancing),
         ("grouping", Self::Grouping),

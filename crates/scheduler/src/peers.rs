@@ -1,7 +1,7 @@
 //! This node's view of the cluster: who is alive, whom to avoid, and which nodes form a group.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use shoal_core::NodeId;
@@ -15,6 +15,7 @@ const UNREACHABLE_PERIOD: Duration = Duration::from_secs(60);
 /// Suspicions are ignored once one member in this many is avoided: the fault is then elsewhere.
 const MEMBERS_PER_SUSPECT: usize = 6;
 const REFUTATION_MEMORY: Duration = Duration::from_secs(15);
+const DRIVER_MEMORY: Duration = Duration::from_secs(300);
 /// The smallest groups have between this many nodes and twice as many, on average.
 const MIN_GROUP_SIZE: usize = 32;
 
@@ -57,6 +58,11 @@ impl Group {
         Self { key: self.key.wrapping_add(offset), ..self }
     }
 
+    /// Returns the part of the cluster's `total` that a group of this size has on average.
+    pub(crate) fn compute_share(self, total: u64) -> u64 {
+        total >> self.prefix_bits
+    }
+
     fn get_prefix(self, key: u64) -> u64 {
         key.unbounded_shr(u64::BITS - self.prefix_bits)
     }
@@ -87,6 +93,10 @@ pub(crate) struct Peers {
     avoided_until: BTreeMap<NodeId, Instant>,
     unreachable_until: BTreeMap<NodeId, Instant>,
     refutations: Window<Instant, 8>,
+    /// The members that last said that they have cached the tasks of which they are second homes.
+    warm_members: BTreeSet<NodeId>,
+    /// Until when drivers count as using this node, by the bits that their group keys share with its.
+    drivers_until: BTreeMap<u32, Instant>,
 }
 
 impl Peers {
@@ -100,6 +110,8 @@ impl Peers {
             avoided_until: BTreeMap::new(),
             unreachable_until: BTreeMap::new(),
             refutations: Window::default(),
+            warm_members: BTreeSet::new(),
+            drivers_until: BTreeMap::new(),
         }
     }
 
@@ -113,6 +125,7 @@ impl Peers {
         let previous = std::mem::replace(&mut self.members, members);
         self.ordered_members = self.members.values().copied().collect();
         self.ordered_members.sort_by_key(Peer::get_group_key);
+        self.warm_members.retain(|id| self.members.contains_key(id));
         self.update_eligible();
         previous.into_keys().filter(|&id| !self.is_member(id)).collect()
     }
@@ -125,7 +138,8 @@ impl Peers {
 
     /// Avoids a node on weak evidence, unless many are avoided already. Returns whether it did.
     pub(crate) fn suspect(&mut self, id: NodeId, now: Instant) -> bool {
-        let is_plausible = self.can_spare_node();
+        let key = self.members.get(&id).unwrap_or(&self.local).get_group_key();
+        let is_plausible = self.can_spare_member(Group { key, ..self.get_local_group() });
         if is_plausible {
             self.avoid(id, now);
         }
@@ -134,7 +148,11 @@ impl Peers {
 
     /// Returns whether so few nodes of the local group are avoided that one more may be.
     pub(crate) fn can_spare_node(&self) -> bool {
-        let group = self.get_members(self.get_local_group());
+        self.can_spare_member(self.get_local_group())
+    }
+
+    fn can_spare_member(&self, group: Group) -> bool {
+        let group = self.get_members(group);
         let avoided_count = group.iter().filter(|peer| self.is_avoided(peer.id)).count();
         avoided_count < group.len().div_ceil(MEMBERS_PER_SUSPECT)
     }
@@ -200,6 +218,18 @@ impl Peers {
         }
     }
 
+    pub(crate) fn is_warm(&self, id: NodeId) -> bool {
+        self.warm_members.contains(&id)
+    }
+
+    pub(crate) fn set_warm(&mut self, id: NodeId, is_warm: bool) {
+        if is_warm {
+            self.warm_members.insert(id);
+        } else {
+            self.warm_members.remove(&id);
+        }
+    }
+
     pub(crate) fn is_unreachable(&self, id: NodeId) -> bool {
         self.unreachable_until.contains_key(&id)
     }
@@ -220,7 +250,29 @@ impl Peers {
 
     /// Returns the other members of the local group, avoided ones included.
     pub(crate) fn list_neighbours(&self) -> Vec<NodeId> {
-        let group = self.get_local_group().select_peers(&self.ordered_members);
+        self.list_other_members(self.get_local_group())
+    }
+
+    /// Notes that `driver` offered this node the tasks of a dashboard.
+    pub(crate) fn record_driver(&mut self, driver: NodeId, now: Instant) {
+        if let Some(peer) = self.members.get(&driver) {
+            let shared_bits = (peer.get_group_key() ^ self.local.get_group_key()).leading_zeros();
+            self.drivers_until.insert(shared_bits, now + DRIVER_MEMORY);
+        }
+    }
+
+    /// Returns the other members of the smallest group that holds this node's recent drivers. It is
+    /// wider than the local group if their queries are.
+    pub(crate) fn list_notice_receivers(&self, now: Instant) -> Vec<NodeId> {
+        let local = self.get_local_group();
+        let recent = self.drivers_until.range(..local.prefix_bits).find(|&(_, &until)| until > now);
+        self.list_other_members(
+            recent.map_or(local, |(&prefix_bits, _)| Group { prefix_bits, ..local }),
+        )
+    }
+
+    fn list_other_members(&self, group: Group) -> Vec<NodeId> {
+        let group = group.select_peers(&self.ordered_members);
         group.iter().map(|peer| peer.id).filter(|&id| id != self.local.id).collect()
     }
 
@@ -274,7 +326,7 @@ impl Peers {
     }
 }
 
-fn find_highest<'a>(peers: impl Iterator<Item = &'a Peer>, key: u64) -> Option<NodeId> {
+pub(crate) fn find_highest<'a>(peers: impl Iterator<Item = &'a Peer>, key: u64) -> Option<NodeId> {
     peers.max_by_key(|peer| compute_score(peer, key)).map(|peer| peer.id)
 }
 

@@ -14,10 +14,11 @@ use crate::admission::{Admission, ReservationId, check_planned_query, count_refu
 use crate::context::Context;
 use crate::driver::Driver;
 use crate::durable::{Request, Response, Takeover};
-use crate::message::{Body, QueryLabel, Subject, ToDriver, ToWatcher, ToWorker};
+use crate::message::{Body, OfferKind, QueryLabel, Subject, ToDriver, ToWatcher, ToWorker};
 use crate::monitor::Monitor;
 use crate::peers::Peers;
 use crate::sweeper::Sweeper;
+use crate::warmer::Warmer;
 use crate::watcher::Watcher;
 use crate::worker::Worker;
 use crate::{
@@ -36,6 +37,7 @@ pub struct Scheduler {
     watchers: BTreeMap<QueryId, Watcher>,
     admission: Admission,
     worker: Worker,
+    warmer: Warmer,
     sweeper: Sweeper,
     monitor: Monitor,
     /// The queries whose accept record is being written, each with its deferred clean-up.
@@ -60,6 +62,7 @@ impl Scheduler {
             watchers: BTreeMap::new(),
             admission: Admission::default(),
             worker: Worker::new(local.thread_count),
+            warmer: Warmer::new(now),
             sweeper: Sweeper::new(&context),
             monitor: Monitor::new(now),
             pending_accepts: BTreeMap::new(),
@@ -231,9 +234,12 @@ impl Scheduler {
                 self.handle_message(from, message);
             }
             Event::AttemptLoaded(attempt_id) => {
+                self.warmer.handle_attempt_loaded(context.now, attempt_id);
                 self.worker.handle_attempt_loaded(context.now, attempt_id)
             }
             Event::AttemptFinished(attempt_id, result) => {
+                let compute_time = result.as_ref().ok().map(|it| it.summary.compute_time);
+                self.warmer.handle_attempt_finished(context, attempt_id, compute_time);
                 self.worker.handle_attempt_finished(context, attempt_id, result);
             }
             Event::SlowdownMeasured(slowdown) => {
@@ -322,6 +328,7 @@ impl Scheduler {
     }
 
     fn handle_message(&mut self, from: NodeId, Message(subject): Message) {
+        let is_available = self.is_available();
         let context = &mut self.context;
         let (query_id, body) = match subject {
             Subject::Query(query_id, body) => (query_id, body),
@@ -337,6 +344,14 @@ impl Scheduler {
         match body {
             Body::ToWorker(message) => {
                 self.monitor.mark_active(context);
+                if let ToWorker::Offer(label, OfferKind::Home) = &message
+                    && label.priority.class == WorkloadClass::Dashboard
+                {
+                    context.peers.record_driver(from, context.now);
+                    if is_available {
+                        self.warmer.handle_offer(context, from, query_id);
+                    }
+                }
                 self.worker.handle_message(context, from, query_id, message);
             }
             Body::ToDriver(message) => match self.drivers.get_mut(&query_id) {
@@ -352,6 +367,7 @@ impl Scheduler {
                 None => self.reply_without_driver(from, query_id, message),
             },
             Body::ToWatcher(message) => self.handle_watcher_message(from, query_id, message),
+            Body::WarmUp(warm_up) => self.warmer.start_warm_up(context, query_id, warm_up),
             Body::Finished => self.handle_finished_hint(query_id),
         }
     }
@@ -366,7 +382,11 @@ impl Scheduler {
                     || self.watchers.get(&query_id).is_some_and(Watcher::is_taking_over);
                 ToWatcher::Pong { is_driving }.into()
             }
-            ToDriver::Claim(_) | ToDriver::Decline | ToDriver::Defer(_) | ToDriver::Report(..) => {
+            ToDriver::Claim(_)
+            | ToDriver::Decline
+            | ToDriver::Defer(_)
+            | ToDriver::RequestWarmUp
+            | ToDriver::Report(..) => {
                 return;
             }
         };
@@ -524,6 +544,9 @@ impl Scheduler {
             self.context.send(node_id, query_id, Body::Finished);
         }
         self.worker.release_query(&mut self.context, query_id);
+        if let (Some(driver), Outcome::Succeeded(_)) = (&driver, &manifest.outcome) {
+            driver.send_warm_ups(&mut self.context);
+        }
 
         // A watcher without clients reads the manifest only if the driver may not have cleaned up.
         let is_reader = watcher.is_none_or(|watcher| watcher.requested_at.is_some());

@@ -24,10 +24,12 @@ const MAX_INLINE_OUTPUT_BYTES: u64 = 512 << 10;
 impl LeaseTable {
     pub(crate) fn handle_claim(&mut self, context: &mut Context, worker: NodeId, claim: Claim) {
         self.answers.record_answer(context.now, worker);
+        context.peers.set_warm(worker, claim.is_warm);
         let mut leases = Vec::new();
         let is_welcome = !context.peers.is_avoided(worker)
             && !self.exhausted_workers.contains(&worker)
             && !self.is_closed();
+        self.refill_queue(context, worker);
         while is_welcome && leases.len() < claim.batch_count as usize {
             let is_idle = leases.len() < claim.idle_thread_count as usize;
             let Some((key, kind)) = self.choose_batch(context, worker, is_idle) else { break };
@@ -38,7 +40,8 @@ impl LeaseTable {
         }
 
         let has_home_tasks = self.stages.iter().any(|stage| stage.queues.contains_key(&worker))
-            || self.find_stolen_batch(worker).is_some();
+            || self.find_stolen_batch(worker).is_some()
+            || !self.list_shared_queues(context, worker).is_empty();
         let has_unused_idle_thread = leases.len() < claim.idle_thread_count as usize;
         let next_offer = if is_welcome && has_home_tasks {
             Some(OfferKind::Home)

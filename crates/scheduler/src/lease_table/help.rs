@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 
 use shoal_core::{NodeId, Tasks, TestSwitch, WorkloadClass};
 
-use super::stage::HomeQueue;
 use super::{Batch, BatchKey, Lease, LeaseTable};
 use crate::Mechanism;
 use crate::context::Context;
@@ -137,11 +136,8 @@ impl LeaseTable {
         let stages = self.stages.iter().enumerate().filter(move |_| is_enabled);
         stages.flat_map(move |(index, stage)| {
             stage.queues.iter().filter_map(move |(&home, queue)| {
-                let HomeQueue { cost, claim_expected_at, .. } = *queue;
-                let compute_time = stage.estimator.estimate_time(cost);
-                // A home that is overdue is expected to take as long again.
-                let claim_delay =
-                    (claim_expected_at - context.now).max(context.now - claim_expected_at);
+                let compute_time = stage.estimator.estimate_time(queue.cost);
+                let claim_delay = queue.estimate_claim_delay(context.now);
                 let wait = claim_delay + compute_time / context.peers.get_thread_count(home);
                 let stolen_time = compute_time.min(self.get_max_batch_time()) / 2;
                 let threshold = STEAL_MARGIN * self.estimate_help_time(index, stolen_time);

@@ -15,10 +15,12 @@ mod claims;
 mod crashes;
 mod estimator;
 mod help;
+mod homes;
 mod placement;
 mod profile;
 mod reports;
 mod responses;
+mod second_homes;
 mod stage;
 #[cfg(test)]
 mod tests;
@@ -75,6 +77,9 @@ pub(crate) struct LeaseTable {
     exhausted_workers: BTreeSet<NodeId>,
     /// For a quarantined query, the number of workers that died while they held a lease.
     quarantine_crash_count: Option<u32>,
+    /// The nodes whose scan tasks were moved to their other homes, because a batch was late.
+    late_workers: BTreeSet<NodeId>,
+    warm_up_requesters: BTreeSet<NodeId>,
     /// Whether the last look found something to steal or to copy.
     needs_help: bool,
     /// The index, among the eligible nodes, of the next one to ask for help.
@@ -154,6 +159,8 @@ impl LeaseTable {
             evacuation_count: 0,
             exhausted_workers: BTreeSet::new(),
             quarantine_crash_count: None,
+            late_workers: BTreeSet::new(),
+            warm_up_requesters: BTreeSet::new(),
             needs_help: false,
             help_cursor: query_id.0 as u16 as usize,
             blamed_holders: BTreeMap::new(),
@@ -215,6 +222,7 @@ impl LeaseTable {
         }
         self.expire_leases(context);
         self.evacuate_avoided_workers(context);
+        self.redistribute_late_batches(context);
         self.update_stages(context);
         self.request_help(context);
     }

@@ -24,7 +24,7 @@ const REFUTATION_BACKOFF: f64 = 1.5;
 /// How often one query may discard work because of avoided nodes. It relies on copies after that.
 const MAX_EVACUATIONS: u32 = 3;
 /// An older attempt has done too much to discard, and is copied instead.
-const MAX_RESTARTED_AGE: Duration = Duration::from_secs(1);
+pub(super) const MAX_RESTARTED_AGE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct OfferAnswers {
@@ -110,7 +110,10 @@ impl LeaseTable {
         if leases.is_empty() {
             return;
         }
-        self.evacuation_count += 1;
+        // Restarting a batch on warm nodes is too cheap to need a limit.
+        if !stalled_inputs.is_empty() || !self.has_warm_second_homes(context) {
+            self.evacuation_count += 1;
+        }
         metrics::counter!("shoal_leases_evacuated_total").increment(leases.len() as u64);
         for (key, lease) in leases {
             self.end_lease(now, key, lease.attempt_id, AttemptOutcome::Revoked);

@@ -8,6 +8,7 @@ use shoal_core::{AttemptId, Fingerprint, NodeId, OutputLocation, Stage, TaskInde
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::estimator::{Estimator, ScanRates};
+use super::homes::ScanHomes;
 
 /// Bounds a batch of tiny files, whose cost is mostly requests.
 const MAX_BATCH_TASKS: usize = 1024;
@@ -27,8 +28,8 @@ pub(super) struct StageState {
     pub(super) outputs: BTreeMap<AttemptId, Output>,
     /// The cost of each task, in bytes. It is set when the task is placed.
     pub(super) costs: Vec<u64>,
-    /// The home of each scan task while no node is avoided. It is set with `costs`.
-    pub(super) usual_homes: Vec<NodeId>,
+    /// It is set with the `costs` of a scan.
+    pub(super) homes: ScanHomes,
     pub(super) estimator: Estimator,
     /// The failures of each task that has had any.
     pub(super) failures: BTreeMap<TaskIndex, FailureCounts>,
@@ -38,10 +39,17 @@ pub(super) struct StageState {
 
 /// The tasks that wait for their home to claim them.
 pub(super) struct HomeQueue {
-    tasks: VecDeque<TaskIndex>,
+    pub(super) tasks: VecDeque<TaskIndex>,
     pub(super) cost: u64,
     /// When the home said that it would claim, or else when it last did or the queue was created.
     pub(super) claim_expected_at: Instant,
+}
+
+impl HomeQueue {
+    /// Returns the time until the next claim. A home that is overdue is expected to take as long again.
+    pub(super) fn estimate_claim_delay(&self, now: Instant) -> Duration {
+        (self.claim_expected_at - now).max(now - self.claim_expected_at)
+    }
 }
 
 /// The output of a winning attempt.
@@ -85,7 +93,7 @@ impl StageState {
             outputs: BTreeMap::new(),
             costs: vec![0; task_count as usize],
             estimator: Estimator::new(&stage.tasks, scan_rates),
-            usual_homes: Vec::new(),
+            homes: ScanHomes::default(),
             failures: BTreeMap::new(),
             covered_count: 0,
             is_sealed: false,
@@ -162,6 +170,38 @@ impl StageState {
         let queue = self.queues.entry(home).or_insert(empty);
         queue.tasks.push_back(task);
         queue.cost += self.costs[task as usize];
+    }
+
+    /// Returns the compute time of the tasks that are queued at `home`.
+    pub(super) fn estimate_queue_time(&self, home: NodeId) -> Duration {
+        self.estimator.estimate_time(self.queues.get(&home).map_or(0, |queue| queue.cost))
+    }
+
+    /// Moves tasks whose other home is `to` from the queue of `from`, until the queue of `to` would
+    /// run for `duration`. Returns their number.
+    pub(super) fn move_shared_tasks(
+        &mut self,
+        from: NodeId,
+        to: NodeId,
+        duration: Duration,
+        now: Instant,
+    ) -> u64 {
+        let mut queue = self.queues.remove(&from).expect("the caller chose an existing queue");
+        let task_count = queue.tasks.len();
+        queue.tasks.retain(|&task| {
+            let is_moved =
+                self.homes.get_pair(task).contains(&to) && self.estimate_queue_time(to) < duration;
+            if is_moved {
+                queue.cost -= self.costs[task as usize];
+                self.enqueue_task(to, task, now);
+            }
+            !is_moved
+        });
+        let moved_count = task_count - queue.tasks.len();
+        if !queue.tasks.is_empty() {
+            self.queues.insert(from, queue);
+        }
+        moved_count as u64
     }
 
     pub(super) fn unplace_queues(&mut self, is_selected: impl Fn(NodeId) -> bool) {

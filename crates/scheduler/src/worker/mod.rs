@@ -338,7 +338,8 @@ impl Worker {
                     });
                     let known_stages =
                         self.queries[&key.query_id].fragments.keys().copied().collect();
-                    let claim = Claim { batch_count, idle_thread_count, known_stages };
+                    let is_warm = context.peers.is_warm(context.node_id);
+                    let claim = Claim { batch_count, idle_thread_count, known_stages, is_warm };
                     context.send(key.driver, key.query_id, ToDriver::Claim(claim));
                 }
             }

@@ -1,0 +1,217 @@
+//! The two homes of each task of a scan, and the choice between them.
+//!
+//! They are the top two by rendezvous hash among all members of the group, avoided ones included.
+//! So every driver uses the same two nodes for a file range, and only those need to cache it.
+
+use shoal_core::{NodeId, ScanTask, TaskIndex};
+
+use crate::Peer;
+use crate::peers::compute_score;
+
+/// The fixed cost of opening a range of a file, expressed as bytes of scanning.
+const SCAN_OVERHEAD_BYTES: u64 = 32 << 10;
+/// A node takes this multiple of an even share of a scan before tasks overflow from it.
+const MAX_LOAD_FACTOR: f64 = 1.08;
+/// That limit is rounded up to one of this many values in each doubling.
+const CAPACITY_STEP_COUNT: f64 = 16.0;
+/// An imbalance below this is cheaper than caching a task on a second node.
+const LOAD_TOLERANCE_BYTES: u64 = 256 << 10;
+/// Even passes move tasks to nodes with room. Odd ones move them to full nodes, which may then be
+/// able to pass others on.
+const BALANCING_PASS_COUNT: usize = 7;
+
+/// How suitable a node is for the tasks that are homed on it. The greater is preferred.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Suitability {
+    Ineligible,
+    /// It is still filling its cache.
+    Cold,
+    /// It was late with a batch of this query.
+    Late,
+    Ready,
+}
+
+#[derive(Default)]
+pub(super) struct ScanHomes {
+    members: Vec<Peer>,
+    /// For each task, indexes of `members`. The first is used while all members are ready.
+    pairs: Vec<[usize; 2]>,
+    /// The tasks and their costs, smallest first, so that what overflows is small and much the same
+    /// in each query. It is empty if balancing is off.
+    balancing_order: Vec<(usize, u64)>,
+}
+
+impl ScanHomes {
+    pub(super) fn new(members: &[Peer], tasks: &[ScanTask], is_balanced: bool) -> Self {
+        let mut pairs: Vec<_> =
+            tasks.iter().map(|task| find_top_two(members, task.locality_key)).collect();
+        let mut balancing_order: Vec<_> =
+            tasks.iter().map(measure_task).enumerate().filter(|_| is_balanced).collect();
+        balancing_order.sort_unstable_by_key(|&(index, cost)| (cost, tasks[index].locality_key));
+        let homes = Self { members: members.to_vec(), pairs: Vec::new(), balancing_order };
+        homes.balance_loads(&mut pairs, &vec![Suitability::Ready; members.len()]);
+        Self { pairs, ..homes }
+    }
+
+    /// Returns whether the stage is not a scan, or has not been placed.
+    pub(super) fn is_empty(&self) -> bool {
+        self.pairs.is_empty()
+    }
+
+    /// Returns the first and the second home of `task`. They are equal in a cluster of one node.
+    pub(super) fn get_pair(&self, task: TaskIndex) -> [NodeId; 2] {
+        self.pairs[task as usize].map(|index| self.members[index].id)
+    }
+
+    /// Returns the more suitable home of each task, or `None` if both are ineligible. If
+    /// `is_rebalanced`, a node that gains tasks passes some of its own to their second homes.
+    pub(super) fn choose_homes(
+        &self,
+        rate_node: impl Fn(NodeId) -> Suitability,
+        is_rebalanced: bool,
+    ) -> Vec<Option<NodeId>> {
+        let ratings: Vec<_> = self.members.iter().map(|peer| rate_node(peer.id)).collect();
+        let mut pairs = self.pairs.clone();
+        for pair in pairs.iter_mut().filter(|[first, second]| ratings[*second] > ratings[*first]) {
+            pair.reverse();
+        }
+        if is_rebalanced && pairs != self.pairs {
+            self.balance_loads(&mut pairs, &ratings);
+        }
+        let get_home = |[home, _]: [usize; 2]| {
+            (ratings[home] != Suitability::Ineligible).then_some(self.members[home].id)
+        };
+        pairs.into_iter().map(get_home).collect()
+    }
+
+    /// Reverses pairs whose first node is over its capacity. Hashing alone overloads the same nodes
+    /// in every query, because dashboards read the same files.
+    fn balance_loads(&self, pairs: &mut [[usize; 2]], ratings: &[Suitability]) {
+        let is_ready = |index: usize| ratings[index] == Suitability::Ready;
+        let count_threads = |index: usize| u64::from(self.members[index].thread_count.max(1));
+        let ready_members = (0..self.members.len()).filter(|&index| is_ready(index));
+        let thread_bytes = self.compute_thread_capacity(ready_members.map(count_threads).sum());
+        let compute_capacity = |index| thread_bytes * count_threads(index) + LOAD_TOLERANCE_BYTES;
+
+        let mut loads = vec![0; self.members.len()];
+        self.balancing_order.iter().for_each(|&(task, cost)| loads[pairs[task][0]] += cost);
+        for pass in 0..BALANCING_PASS_COUNT {
+            for &(task, cost) in &self.balancing_order {
+                let [from, to] = pairs[task];
+                if loads[from] <= compute_capacity(from) || !is_ready(to) {
+                    continue;
+                }
+                let new_load = loads[to] + cost;
+                let is_no_worse =
+                    (new_load - cost / 4) / count_threads(to) < loads[from] / count_threads(from);
+                if new_load <= compute_capacity(to) || (pass % 2 == 1 && is_no_worse) {
+                    (loads[from], loads[to]) = (loads[from] - cost, new_load);
+                    pairs[task].reverse();
+                }
+            }
+        }
+    }
+
+    /// Any change of the capacity moves some tasks, so it changes in steps, and not with each
+    /// appended file. Their unit is the largest task, so that they are the same for all columns.
+    fn compute_thread_capacity(&self, thread_count: u64) -> u64 {
+        let unit = self.balancing_order.last().map_or(1, |&(_, cost)| cost) as f64;
+        let total = self.balancing_order.iter().map(|&(_, cost)| cost).sum::<u64>() as f64;
+        let units = MAX_LOAD_FACTOR * total / thread_count.max(1) as f64 / unit;
+        (unit * ((units.log2() * CAPACITY_STEP_COUNT).ceil() / CAPACITY_STEP_COUNT).exp2()) as u64
+    }
+}
+
+pub(super) fn measure_task(task: &ScanTask) -> u64 {
+    task.cost_bytes + SCAN_OVERHEAD_BYTES
+}
+
+/// Returns the indexes of the two members with the highest scores for `key`.
+fn find_top_two(members: &[Peer], key: u64) -> [usize; 2] {
+    let mut top = [(0, 0); 2];
+    for (index, peer) in members.iter().enumerate() {
+        let entry = (compute_score(peer, key), index);
+        if entry > top[1] {
+            top = [top[0].max(entry), top[0].min(entry)];
+        }
+    }
+    top.map(|(_, index)| index)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter::zip;
+    use std::ops::Range;
+
+    use super::*;
+    use crate::peers::mix_bits;
+    use crate::testing::create_peer;
+
+    /// One task in twenty is five times as large as the others.
+    fn create_tasks(keys: Range<u64>) -> Vec<ScanTask> {
+        let create_task = |key| ScanTask {
+            descriptor: Default::default(),
+            locality_key: mix_bits(key + 1000),
+            cost_bytes: if key % 20 == 0 { 20_000_000 } else { 4_000_000 }
+                + mix_bits(key) % 100_000,
+        };
+        keys.map(create_task).collect()
+    }
+
+    fn create_homes(keys: Range<u64>, is_balanced: bool) -> ScanHomes {
+        let peers: Vec<_> = (0..40).map(create_peer).collect();
+        ScanHomes::new(&peers, &create_tasks(keys), is_balanced)
+    }
+
+    /// The first `ineligible_count` nodes are ineligible.
+    fn place_tasks(
+        homes: &ScanHomes,
+        ineligible_count: u64,
+        is_rebalanced: bool,
+    ) -> Vec<Option<NodeId>> {
+        let rate_node = |id: NodeId| match id.0 < ineligible_count {
+            true => Suitability::Ineligible,
+            false => Suitability::Ready,
+        };
+        homes.choose_homes(rate_node, is_rebalanced)
+    }
+
+    fn measure_imbalance(placed: &[Option<NodeId>]) -> f64 {
+        let mut loads = [0; 40];
+        for (home, task) in zip(placed, create_tasks(0..placed.len() as u64)) {
+            loads[home.unwrap().0 as usize] += measure_task(&task);
+        }
+        40.0 * *loads.iter().max().unwrap() as f64 / loads.iter().sum::<u64>() as f64
+    }
+
+    #[test]
+    fn bounded_loads_remove_the_imbalance_of_hashing() {
+        assert!(measure_imbalance(&place_tasks(&create_homes(0..520, false), 0, false)) > 1.5);
+        let imbalance = measure_imbalance(&place_tasks(&create_homes(0..520, true), 0, false));
+        assert!(imbalance < 1.12, "{imbalance}");
+    }
+
+    #[test]
+    fn sliding_time_range_moves_few_tasks() {
+        let [before, after] =
+            [0..520, 5..525].map(|keys| place_tasks(&create_homes(keys, true), 0, false));
+        let moved_count = zip(&before[5..], &after).filter(|(old, new)| old != new).count();
+        assert!(moved_count < 26, "{moved_count}");
+    }
+
+    #[test]
+    fn only_tasks_of_an_ineligible_node_move_and_only_to_their_second_homes() {
+        let homes = create_homes(0..520, true);
+        for (task, home) in zip(0.., place_tasks(&homes, 6, false)) {
+            assert_eq!(home, homes.get_pair(task).into_iter().find(|id| id.0 >= 6));
+        }
+    }
+
+    #[test]
+    fn rebalancing_spreads_the_load_of_an_ineligible_node() {
+        let homes = create_homes(0..520, true);
+        let [plain, rebalanced] =
+            [false, true].map(|flag| measure_imbalance(&place_tasks(&homes, 1, flag)));
+        assert!(rebalanced < plain, "{rebalanced} {plain}");
+    }
+}

@@ -1,0 +1,217 @@
+//! Keeps the data of this node's second-home tasks in its cache, so that it can replace a slow or
+//! dead node without a cold read.
+//!
+//! A *warm-up* repeats the scan tasks of a finished dashboard query that are homed on this node
+//! but ran on another. It has the lowest priority of its class, and its outputs are discarded.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shoal_core::{
+    Assignment, AttemptId, Fingerprint, NodeId, Priority, QueryId, StageIndex, TaskIndex,
+    WorkloadClass,
+};
+
+use crate::context::Context;
+use crate::message::ToDriver;
+use crate::window::Window;
+use crate::{Action, Mechanism};
+
+const PRIORITY: Priority =
+    Priority { class: WorkloadClass::Dashboard, accepted_at_micros: u64::MAX };
+/// In the long run, warm-ups get one part in this many of the node's compute time. That bounds the
+/// waste if the cache is too small to keep what they load.
+const DUTY_CYCLE_DIVISOR: u32 = 50;
+/// The compute time of each thread that may be spent ahead of that share, to fill an empty cache.
+const MAX_BURST: Duration = Duration::from_secs(30);
+/// A query that fails or loses its driver does not answer a request.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// A longer load has read the store.
+const COLD_LOAD_THRESHOLD: Duration = Duration::from_millis(20);
+/// Up to this many offers are skipped before a request, or it would always meet the first panel of
+/// a refresh.
+const SKIP_CYCLE_LENGTH: u32 = 8;
+/// Queries read different columns, so one warm-up without cache misses proves little.
+const HISTORY_LENGTH: usize = 12;
+
+/// The tasks of one warm-up.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct WarmUp {
+    pub(crate) fragments: BTreeMap<StageIndex, (Bytes, Fingerprint)>,
+    pub(crate) batches: Vec<WarmUpBatch>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct WarmUpBatch {
+    pub(crate) stage: StageIndex,
+    pub(crate) tasks: Vec<TaskIndex>,
+    pub(crate) descriptors: Vec<Bytes>,
+}
+
+pub(crate) struct Warmer {
+    run: Option<Run>,
+    requested_query: Option<QueryId>,
+    next_request_at: Instant,
+    request_count: u32,
+    skipped_offer_count: u32,
+    /// When the compute time of past warm-ups will be within the duty cycle.
+    budget_restored_at: Instant,
+    /// Whether each recent warm-up read the store.
+    history: Window<bool, HISTORY_LENGTH>,
+}
+
+struct Run {
+    query_id: QueryId,
+    remaining: WarmUp,
+    /// The running attempts, and when each started.
+    attempts: BTreeMap<AttemptId, Instant>,
+    batch_count: usize,
+    cold_batch_count: usize,
+}
+
+impl Warmer {
+    pub(crate) fn new(now: Instant) -> Self {
+        Self {
+            run: None,
+            requested_query: None,
+            next_request_at: now,
+            request_count: 0,
+            skipped_offer_count: 0,
+            budget_restored_at: now,
+            history: Window::default(),
+        }
+    }
+
+    /// Asks the driver of a dashboard query for a warm-up, if one is due.
+    pub(crate) fn handle_offer(
+        &mut self,
+        context: &mut Context,
+        driver: NodeId,
+        query_id: QueryId,
+    ) {
+        if self.run.is_some()
+            || context.now < self.next_request_at
+            || context.peers.get_member_count() < 2
+            || !context.options.is_enabled(Mechanism::Warming)
+        {
+            return;
+        }
+        self.skipped_offer_count += 1;
+        if self.skipped_offer_count < SKIP_CYCLE_LENGTH - self.request_count % SKIP_CYCLE_LENGTH {
+            return;
+        }
+        self.skipped_offer_count = 0;
+        self.request_count = self.request_count.wrapping_add(1);
+        self.requested_query = Some(query_id);
+        self.next_request_at = context.now + REQUEST_TIMEOUT;
+        context.send(driver, query_id, ToDriver::RequestWarmUp);
+    }
+
+    pub(crate) fn start_warm_up(
+        &mut self,
+        context: &mut Context,
+        query_id: QueryId,
+        warm_up: WarmUp,
+    ) {
+        if self.requested_query.take_if(|requested| *requested == query_id).is_none() {
+            return;
+        }
+        self.next_request_at = context.now;
+        let batch_count = warm_up.batches.len();
+        if batch_count > 0 {
+            let attempts = BTreeMap::new();
+            let run =
+                Run { query_id, remaining: warm_up, attempts, batch_count, cold_batch_count: 0 };
+            self.run.insert(run).start_attempts(context);
+        }
+    }
+
+    /// Ignores the attempts of the worker, like the next method.
+    pub(crate) fn handle_attempt_loaded(&mut self, now: Instant, attempt_id: AttemptId) {
+        if let Some(run) = &mut self.run
+            && let Some(&started_at) = run.attempts.get(&attempt_id)
+        {
+            run.cold_batch_count += usize::from(now > started_at + COLD_LOAD_THRESHOLD);
+        }
+    }
+
+    /// `compute_time` is `None` if the attempt failed.
+    pub(crate) fn handle_attempt_finished(
+        &mut self,
+        context: &mut Context,
+        attempt_id: AttemptId,
+        compute_time: Option<Duration>,
+    ) {
+        let Some(run) = &mut self.run else { return };
+        if run.attempts.remove(&attempt_id).is_none() {
+            return;
+        }
+        context.emit(Action::AbortAttempt(run.query_id, attempt_id));
+        if let Some(compute_time) = compute_time {
+            let thread_count = context.peers.get_thread_count(context.node_id);
+            let period = DUTY_CYCLE_DIVISOR * compute_time / thread_count;
+            self.budget_restored_at = self.budget_restored_at.max(context.now) + period;
+            // A warm node uses half of its share, so that it regains the budget for a burst.
+            self.next_request_at = self.next_request_at.max(context.now) + 2 * period;
+        } else {
+            run.remaining.batches.clear();
+            run.cold_batch_count = run.batch_count;
+        }
+        run.start_attempts(context);
+        if let Some(run) = self.run.take_if(|run| run.attempts.is_empty()) {
+            self.finish_run(context, &run);
+        }
+    }
+
+    fn finish_run(&mut self, context: &mut Context, run: &Run) {
+        context.emit(Action::ReleaseQuery(run.query_id));
+        // A newly committed file makes one batch cold, and a missing column all of them.
+        let is_cold = 2 * run.cold_batch_count > run.batch_count;
+        let cache = if is_cold { "cold" } else { "warm" };
+        metrics::counter!("shoal_warm_ups_total", "cache" => cache).increment(1);
+        self.history.push(is_cold);
+
+        let warm_count = self.history.iter().filter(|is_cold| !is_cold).count();
+        let was_warm = context.peers.is_warm(context.node_id);
+        let is_warm = warm_count >= if was_warm { HISTORY_LENGTH / 2 } else { HISTORY_LENGTH - 2 };
+        context.peers.set_warm(context.node_id, is_warm);
+        metrics::gauge!("shoal_node_warm").set(u8::from(is_warm));
+        if is_warm != was_warm {
+            tracing::info!(is_warm, "the state of the second-home cache changed");
+        }
+
+        if is_cold || !is_warm {
+            let deficit = self.budget_restored_at - context.now;
+            self.next_request_at =
+                context.now + deficit.saturating_sub(DUTY_CYCLE_DIVISOR * MAX_BURST);
+        }
+    }
+}
+
+impl Run {
+    /// Uses at most half of the threads, because analysts rank below even a warm-up.
+    fn start_attempts(&mut self, context: &mut Context) {
+        let attempt_limit = context.peers.get_thread_count(context.node_id).div_ceil(2) as usize;
+        while self.attempts.len() < attempt_limit
+            && let Some(WarmUpBatch { stage, tasks, descriptors }) = self.remaining.batches.pop()
+        {
+            let attempt_id = context.create_attempt_id();
+            self.attempts.insert(attempt_id, context.now);
+            let (fragment, fingerprint) = self.remaining.fragments[&stage].clone();
+            let assignment = Assignment {
+                query_id: self.query_id,
+                attempt_id,
+                priority: PRIORITY,
+                stage,
+                fragment,
+                fingerprint,
+                tasks,
+                descriptors,
+                inputs: Vec::new(),
+            };
+            context.emit(Action::StartAttempt { assignment, inline_limit_bytes: None });
+        }
+    }
+}
