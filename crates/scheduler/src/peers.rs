@@ -384,6 +384,16 @@ mod tests {
     }
 
     #[test]
+    fn notices_reach_the_drivers_of_wider_queries() {
+        let (mut peers, now) = (create_peers(400), get_start_time());
+        let neighbours = peers.list_neighbours();
+        let wider = peers.list_other_members(peers.get_local_group().widen().unwrap());
+        peers.record_driver(*wider.iter().find(|id| !neighbours.contains(id)).unwrap(), now);
+        assert_eq!(peers.list_notice_receivers(now), wider);
+        assert_eq!(peers.list_notice_receivers(now + DRIVER_MEMORY), neighbours);
+    }
+
+    #[test]
     fn suspicions_exclude_at_most_a_sixth_of_the_nodes() {
         let mut peers = create_peers(18);
         (2..=18).for_each(|index| _ = peers.suspect(NodeId(index), get_start_time()));

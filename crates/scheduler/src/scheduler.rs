@@ -73,6 +73,11 @@ impl Scheduler {
         }
     }
 
+    /// Skips the first warm-ups, for simulations with too few queries to complete them.
+    pub fn assume_warm_cache(&mut self) {
+        self.context.peers.set_warm(self.context.node_id, true);
+    }
+
     /// Returns whether this node takes work from other nodes, and should take new queries.
     pub fn is_available(&self) -> bool {
         !self.is_store_unreachable && !self.is_draining && !self.is_slow()

@@ -215,3 +215,72 @@ impl Run {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::peers::Peers;
+    use crate::testing::{create_peer, get_start_time};
+
+    const OFFER_INTERVAL: Duration = Duration::from_millis(100);
+    const COMPUTE_TIME: Duration = Duration::from_millis(200);
+    const COLD_LOAD_TIME: Duration = Duration::from_millis(100);
+
+    struct TestNode {
+        context: Context,
+        warmer: Warmer,
+    }
+
+    impl TestNode {
+        fn new() -> Self {
+            let mut peers = Peers::new(create_peer(1));
+            peers.set_members(vec![create_peer(2)]);
+            let context = Context::new(peers, Default::default(), get_start_time());
+            Self { warmer: Warmer::new(context.now), context }
+        }
+
+        /// Offers queries for `seconds`, and returns the compute time of the warm-ups.
+        fn run_queries(&mut self, seconds: u64, load_time: Duration) -> Duration {
+            let Self { context, warmer } = self;
+            let (end, mut total) = (context.now + Duration::from_secs(seconds), Duration::ZERO);
+            while context.now < end {
+                context.now += OFFER_INTERVAL;
+                warmer.handle_offer(context, NodeId(2), QueryId(1));
+                let warm_up = WarmUp {
+                    fragments: [(0, (Bytes::new(), Fingerprint(0)))].into(),
+                    batches: vec![WarmUpBatch { stage: 0, tasks: vec![0], descriptors: Vec::new() }],
+                };
+                warmer.start_warm_up(context, QueryId(1), warm_up);
+                if let Some(Action::StartAttempt { assignment, .. }) = context.actions.pop_back() {
+                    warmer.handle_attempt_loaded(context.now + load_time, assignment.attempt_id);
+                    context.now += load_time + COMPUTE_TIME;
+                    warmer.handle_attempt_finished(context, assignment.attempt_id, Some(COMPUTE_TIME));
+                    assert!(matches!(context.actions.back(), Some(Action::ReleaseQuery(_))));
+                    total += COMPUTE_TIME;
+                }
+                context.actions.clear();
+            }
+            total
+        }
+
+        fn is_warm(&self) -> bool {
+            self.context.peers.is_warm(NodeId(1))
+        }
+    }
+
+    #[test]
+    fn node_is_warm_while_its_warm_ups_do_not_read_the_store() {
+        let mut node = TestNode::new();
+        for (load_time, expected) in [(COLD_LOAD_TIME, false), (Duration::ZERO, true), (COLD_LOAD_TIME, false)] {
+            node.run_queries(30, load_time);
+            assert_eq!(node.is_warm(), expected);
+        }
+    }
+
+    #[test]
+    fn cache_that_keeps_nothing_costs_a_bounded_share_of_time() {
+        let mut node = TestNode::new();
+        assert!(node.run_queries(200, COLD_LOAD_TIME) > MAX_BURST);
+        assert!(node.run_queries(1000, COLD_LOAD_TIME) < Duration::from_secs(21));
+    }
+}

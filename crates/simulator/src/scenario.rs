@@ -114,6 +114,11 @@ impl Scenario {
             || (is_only_fault && is_reliable && self.faults.len() < self.node_count.min(3))
     }
 
+    /// In half of the scenarios, the nodes of all machines but one start with warm caches.
+    pub(crate) fn starts_warm(&self, machine: usize) -> bool {
+        self.query_count.is_multiple_of(2) && machine != 2
+    }
+
     pub(crate) fn has_fault(&self, kind: FaultKind) -> bool {
         self.faults.iter().any(|&(_, other)| other == kind)
     }

@@ -158,7 +158,10 @@ impl World {
             thread_count: self.random.random_range(1..=3),
         };
         let clock_rate = 1.0 + self.scenario.max_clock_drift * self.random.random_range(-1.0..1.0);
-        let node = Node::new(peer, machine, self.get_now(), clock_rate);
+        let mut node = Node::new(peer, machine, self.get_now(), clock_rate);
+        if self.scenario.starts_warm(machine) {
+            node.scheduler.assume_warm_cache();
+        }
         self.trace(format_args!("{id} starts on machine {machine}"));
         node.spawn_task(|ledger| async move {
             Step::Registered(ledger.register_member(&id.to_string()).await.map(drop))

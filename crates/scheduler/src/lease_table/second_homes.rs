@@ -205,3 +205,6 @@ impl LeaseTable {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -9,16 +9,16 @@ use crate::message::Claim;
 use crate::peers::Peers;
 use crate::testing::{create_peer, get_start_time};
 
-const NODE_COUNT: u64 = 12;
+pub(super) const NODE_COUNT: u64 = 12;
 
 /// The driver of a query with one scan stage.
-struct TestDriver {
-    context: Context,
-    table: LeaseTable,
+pub(super) struct TestDriver {
+    pub(super) context: Context,
+    pub(super) table: LeaseTable,
 }
 
 impl TestDriver {
-    fn new(node_index: u64, task_count: u64) -> Self {
+    pub(super) fn new(node_index: u64, task_count: u64) -> Self {
         let mut peers = Peers::new(create_peer(node_index));
         peers.set_members((1..=NODE_COUNT).map(create_peer).collect());
         let context = Context::new(peers, Default::default(), get_start_time());

@@ -1,0 +1,72 @@
+use shoal_core::OutputSummary;
+
+use super::*;
+use crate::FinishedAttempt;
+use crate::lease_table::tests::{NODE_COUNT, TestDriver};
+use crate::message::Claim;
+
+const TASK_COUNT: usize = 240;
+const TASK_TIME: Duration = Duration::from_millis(50);
+const VICTIM: NodeId = NodeId(1);
+
+/// Starts a dashboard. The nodes from `first_warm_index` on are warm.
+fn start_dashboard(first_warm_index: u64) -> TestDriver {
+    let mut driver = TestDriver::new(NODE_COUNT, TASK_COUNT as u64);
+    driver.table.priority.class = WorkloadClass::Dashboard;
+    (first_warm_index..=NODE_COUNT).for_each(|it| driver.context.peers.set_warm(NodeId(it), true));
+    driver.table.update_stages(&mut driver.context);
+    driver
+}
+
+impl TestDriver {
+    fn claim_batch(&mut self, worker: NodeId) {
+        let is_warm = self.context.peers.is_warm(worker);
+        let claim = Claim { batch_count: 1, is_warm, ..Default::default() };
+        self.table.handle_claim(&mut self.context, worker, claim);
+    }
+
+    /// Has all nodes but [`VICTIM`] run what they can claim. Returns whether the scan is complete.
+    fn run_without_victim(&mut self) -> bool {
+        for worker in (1..=NODE_COUNT).map(NodeId).filter(|&id| id != VICTIM) {
+            self.claim_batch(worker);
+            while let [(key, lease)] = self.table.find_leases(|lease| lease.worker == worker)[..] {
+                let homes = &self.table.stages[0].homes;
+                let tasks = &self.table.batches[&key].tasks;
+                assert!(tasks.iter().all(|&task| homes.get_pair(task).contains(&worker)));
+                let compute_time = TASK_TIME * tasks.len() as u32;
+                let summary = OutputSummary { compute_time, ..Default::default() };
+                let finished = FinishedAttempt { summary, inline_output: None };
+                self.table.handle_report(&mut self.context, lease.attempt_id, Ok(finished));
+                self.claim_batch(worker);
+            }
+        }
+        self.table.stages[0].is_complete()
+    }
+}
+
+#[test]
+fn only_warm_second_homes_take_a_lagging_queue() {
+    assert!(start_dashboard(1).run_without_victim());
+    assert!(!start_dashboard(NODE_COUNT + 1).run_without_victim());
+}
+
+#[test]
+fn late_batch_moves_to_its_second_homes() {
+    for (age, expected) in [(2 * TASK_TIME, false), (4 * TASK_TIME, true)] {
+        let mut driver = start_dashboard(1);
+        driver.claim_batch(VICTIM);
+        assert!(!driver.run_without_victim());
+        driver.context.now += age;
+        driver.table.handle_timeout(&mut driver.context);
+        assert_eq!(driver.run_without_victim(), expected);
+    }
+}
+
+#[test]
+fn cold_node_gets_an_offer_but_no_task_unless_many_are_cold() {
+    for (first_warm_index, has_tasks) in [(2, false), (6, true)] {
+        let table = start_dashboard(first_warm_index).table;
+        assert!(table.open_offers.contains_key(&VICTIM));
+        assert_eq!(table.stages[0].queues.contains_key(&VICTIM), has_tasks);
+    }
+}
