@@ -248,13 +248,21 @@ mod tests {
                 warmer.handle_offer(context, NodeId(2), QueryId(1));
                 let warm_up = WarmUp {
                     fragments: [(0, (Bytes::new(), Fingerprint(0)))].into(),
-                    batches: vec![WarmUpBatch { stage: 0, tasks: vec![0], descriptors: Vec::new() }],
+                    batches: vec![WarmUpBatch {
+                        stage: 0,
+                        tasks: vec![0],
+                        descriptors: Vec::new(),
+                    }],
                 };
                 warmer.start_warm_up(context, QueryId(1), warm_up);
                 if let Some(Action::StartAttempt { assignment, .. }) = context.actions.pop_back() {
                     warmer.handle_attempt_loaded(context.now + load_time, assignment.attempt_id);
                     context.now += load_time + COMPUTE_TIME;
-                    warmer.handle_attempt_finished(context, assignment.attempt_id, Some(COMPUTE_TIME));
+                    warmer.handle_attempt_finished(
+                        context,
+                        assignment.attempt_id,
+                        Some(COMPUTE_TIME),
+                    );
                     assert!(matches!(context.actions.back(), Some(Action::ReleaseQuery(_))));
                     total += COMPUTE_TIME;
                 }
@@ -271,7 +279,9 @@ mod tests {
     #[test]
     fn node_is_warm_while_its_warm_ups_do_not_read_the_store() {
         let mut node = TestNode::new();
-        for (load_time, expected) in [(COLD_LOAD_TIME, false), (Duration::ZERO, true), (COLD_LOAD_TIME, false)] {
+        for (load_time, expected) in
+            [(COLD_LOAD_TIME, false), (Duration::ZERO, true), (COLD_LOAD_TIME, false)]
+        {
             node.run_queries(30, load_time);
             assert_eq!(node.is_warm(), expected);
         }

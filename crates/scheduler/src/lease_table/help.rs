@@ -17,6 +17,8 @@ use crate::worker::RENEWAL_INTERVAL;
 const COLD_READ_PENALTY: Duration = Duration::from_millis(150);
 /// Decoding a file multiplies the compute time of a scan by about this much.
 const COLD_COMPUTE_FACTOR: u32 = 5;
+/// Warm second homes take over at no cost, so a cold node helps only if they have failed to.
+const LAST_RESORT_PENALTY: Duration = Duration::from_millis(750);
 /// A bucket's inputs are as near to a helper as to its home, so help costs only its messages.
 const BUCKET_PENALTY: Duration = Duration::from_millis(30);
 /// A steal must promise to be this many times faster than waiting, because both are estimates and
@@ -149,6 +151,7 @@ impl LeaseTable {
     /// Returns how long another node takes for work that its home computes in `compute_time`.
     fn estimate_help_time(&self, index: usize, compute_time: Duration) -> Duration {
         match self.graph.stages[index].tasks {
+            Tasks::Scan(_) if self.is_group_warm => LAST_RESORT_PENALTY,
             Tasks::Scan(_) => COLD_READ_PENALTY + COLD_COMPUTE_FACTOR * compute_time,
             Tasks::Buckets(_) => BUCKET_PENALTY + compute_time,
         }

@@ -77,6 +77,8 @@ pub(crate) struct LeaseTable {
     exhausted_workers: BTreeSet<NodeId>,
     /// For a quarantined query, the number of workers that died while they held a lease.
     quarantine_crash_count: Option<u32>,
+    /// The latest result of [`Self::has_warm_second_homes`].
+    is_group_warm: bool,
     /// The nodes whose scan tasks were moved to their other homes, because a batch was late.
     late_workers: BTreeSet<NodeId>,
     warm_up_requesters: BTreeSet<NodeId>,
@@ -159,6 +161,7 @@ impl LeaseTable {
             evacuation_count: 0,
             exhausted_workers: BTreeSet::new(),
             quarantine_crash_count: None,
+            is_group_warm: false,
             late_workers: BTreeSet::new(),
             warm_up_requesters: BTreeSet::new(),
             needs_help: false,
@@ -233,6 +236,7 @@ impl LeaseTable {
             return;
         }
         self.update_fingerprints(context);
+        self.is_group_warm = self.has_warm_second_homes(context);
         // Trying an exhausted worker again is better than waiting for the others to return.
         if self.are_all_workers_exhausted(context) {
             self.exhausted_workers.clear();

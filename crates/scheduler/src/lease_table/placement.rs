@@ -17,7 +17,7 @@ use crate::{Mechanism, Peer};
 const MIN_WORK_PER_NODE: Duration = Duration::from_millis(15);
 /// A query gets a larger group while each thread would scan more than this. Below it, the fixed
 /// costs on more nodes, their messages and the merge of their outputs outweigh the gain.
-const MAX_BYTES_PER_THREAD: u64 = 640 << 20;
+const MAX_BYTES_PER_THREAD: u64 = 1 << 30;
 /// A node that drives many queries has more than its share of the clients, so it sends each further
 /// this many to another group.
 const QUERIES_PER_GROUP: usize = 8;
@@ -74,12 +74,11 @@ impl LeaseTable {
         scan_tasks: &[ScanTask],
         tasks: &[TaskIndex],
     ) -> Vec<NodeId> {
-        let is_group_warm = self.has_warm_second_homes(context);
         let rate_node = |node_id| match self.rate_node(context, node_id) {
-            Suitability::Cold if !is_group_warm => Suitability::Ready,
+            Suitability::Cold if !self.is_group_warm => Suitability::Ready,
             suitability => suitability,
         };
-        let homes = self.stages[index].homes.choose_homes(rate_node, is_group_warm);
+        let homes = self.stages[index].homes.choose_homes(rate_node, self.is_group_warm);
         let find_fallback = |task: usize| {
             let eligible = context.peers.get_eligible(self.group).iter();
             let usable = eligible.filter(|peer| !self.exhausted_workers.contains(&peer.id));

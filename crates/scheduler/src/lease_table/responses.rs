@@ -111,7 +111,7 @@ impl LeaseTable {
             return;
         }
         // Restarting a batch on warm nodes is too cheap to need a limit.
-        if !stalled_inputs.is_empty() || !self.has_warm_second_homes(context) {
+        if !stalled_inputs.is_empty() || !self.is_group_warm {
             self.evacuation_count += 1;
         }
         metrics::counter!("shoal_leases_evacuated_total").increment(leases.len() as u64);

@@ -107,18 +107,15 @@ impl LeaseTable {
     /// Revokes late scan batches, so that their tasks run in parallel on their other homes. The
     /// caller must then call [`Self::update_stages`].
     pub(super) fn redistribute_late_batches(&mut self, context: &mut Context) {
+        if !self.is_group_warm || !context.options.is_enabled(Mechanism::Speculation) {
+            return;
+        }
         let batches = self.batches.iter();
         let late_workers: BTreeSet<_> = batches
             .filter(|&(key, batch)| self.is_batch_late(context, key.0 as usize, batch))
             .map(|(_, batch)| batch.leases[0].worker)
             .filter(|worker| !self.late_workers.contains(worker))
             .collect();
-        if late_workers.is_empty()
-            || !context.options.is_enabled(Mechanism::Speculation)
-            || !self.has_warm_second_homes(context)
-        {
-            return;
-        }
         let room = self.compute_bypass_limit(context).saturating_sub(self.late_workers.len());
         for worker in late_workers.into_iter().take(room) {
             self.late_workers.insert(worker);
