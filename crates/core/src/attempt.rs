@@ -61,6 +61,9 @@ pub struct OutputSummary {
     pub bucket_bytes: Vec<u64>,
     /// The number of rows in all buckets.
     pub row_count: u64,
+    /// Set for most outputs of a nondeterministic stage. Two sets of outputs whose digests have the
+    /// same wrapping sum hold the same rows in the same buckets.
+    pub digest: Option<u64>,
     /// The time that the attempt occupied a compute thread.
     pub compute_time: Duration,
     /// Set if the consumer reads any this many rows of the stage, as for `LIMIT` without an order.

@@ -37,7 +37,7 @@ pub struct Stage {
     ///
     /// It is false if a rerun could produce other rows or put them in other buckets: volatile
     /// functions, `LIMIT`, ties in a window, floating-point sums. Recomputing any output of such a
-    /// stage then discards everything that was derived from it.
+    /// stage then discards everything that was derived from it, unless the rows are the same.
     pub is_deterministic: bool,
 }
 

@@ -15,7 +15,9 @@ use shoal_core::{
     Assignment, AttemptError, ErrorKind, InputMode, InputOutputs, OutputSummary, StageIndex,
     TaskIndex,
 };
-use shoal_planner::{BucketRule, Exchange, Fragment, PlanRef, RowSource, TaskDescriptor};
+use shoal_planner::{
+    BucketRule, Exchange, Fragment, PlanRef, RowSource, TaskDescriptor, is_deterministic,
+};
 use shoal_scan::{ReusePlan, Split, TableScanExec, declare_ranges};
 use tokio::sync::OnceCell;
 
@@ -93,7 +95,8 @@ impl Attempt<'_> {
             memory.limits.chunk_bytes,
             Some(OutputMemory::new(&query.memory)),
             Arc::clone(&query.spill_file),
-        );
+        )
+        .with_digest(!is_deterministic(&fragment.plan));
         let context = resources.create_context(&executor.context, &query.memory);
         let compute = AssertUnwindSafe(run_pipelines(pipelines, context, writer)).catch_unwind();
         #[cfg(feature = "stragglers")]
@@ -107,6 +110,7 @@ impl Attempt<'_> {
         let summary = OutputSummary {
             bucket_bytes: written.output.estimate_bucket_bytes(fragment.bucket_count),
             row_count: written.output.get_row_count(),
+            digest: written.digest,
             compute_time,
             row_limit: fragment.row_limit,
             spilled_bytes: written.spilled_bytes + resources.spilled_bytes.load(Relaxed),

@@ -8,7 +8,7 @@ use arrow::datatypes::UInt32Type;
 use datafusion::common::Result;
 use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::physical_expr::PhysicalExprRef;
-use shoal_planner::assign_buckets;
+use shoal_planner::{assign_buckets, compute_digest};
 
 use crate::batches::{BatchGroup, compact_batch, map_columns};
 use crate::memory::{QueryMemory, create_reservation};
@@ -58,6 +58,7 @@ pub(crate) struct OutputWriter {
     /// Without it, all chunks go to disk.
     memory: Option<OutputMemory>,
     spill_file: Arc<SpillFile>,
+    digest: Option<u64>,
     pending: BatchGroup,
     output: Output,
     spilled_bytes: u64,
@@ -67,6 +68,7 @@ pub(crate) struct WrittenOutput {
     pub(crate) output: Output,
     pub(crate) memory: Option<OutputMemory>,
     pub(crate) spilled_bytes: u64,
+    pub(crate) digest: Option<u64>,
 }
 
 impl OutputWriter {
@@ -76,8 +78,22 @@ impl OutputWriter {
         memory: Option<OutputMemory>,
         spill_file: Arc<SpillFile>,
     ) -> Self {
-        let (pending, output, spilled_bytes) = Default::default();
-        Self { bucket_count, chunk_bytes, memory, spill_file, pending, output, spilled_bytes }
+        let (digest, pending, output, spilled_bytes) = Default::default();
+        Self {
+            bucket_count,
+            chunk_bytes,
+            memory,
+            spill_file,
+            digest,
+            pending,
+            output,
+            spilled_bytes,
+        }
+    }
+
+    /// Computes [`shoal_core::OutputSummary::digest`] as well, if `is_enabled`.
+    pub(crate) fn with_digest(self, is_enabled: bool) -> Self {
+        Self { digest: is_enabled.then_some(0), ..self }
     }
 
     /// `partitioner` must be the same in all calls until the next [`Self::flush_chunk`].
@@ -100,6 +116,8 @@ impl OutputWriter {
     pub(crate) fn flush_chunk(&mut self, partitioner: &Partitioner) -> Result<()> {
         let Some(rows) = self.pending.take_concatenated()? else { return Ok(()) };
         let (rows, offsets) = partitioner.order_rows(rows, self.bucket_count)?;
+        self.digest =
+            self.digest.and_then(|sum| Some(sum.wrapping_add(compute_digest(&rows, &offsets)?)));
         let rows = compact_batch(&rows)?;
         let size_bytes = rows.get_array_memory_size();
         let mut chunk = Chunk::new(rows, offsets);
@@ -119,8 +137,8 @@ impl OutputWriter {
 
     /// Returns the chunks that have been flushed.
     pub(crate) fn finish(self) -> WrittenOutput {
-        let Self { output, memory, spilled_bytes, .. } = self;
-        WrittenOutput { output, memory, spilled_bytes }
+        let Self { output, memory, spilled_bytes, digest, .. } = self;
+        WrittenOutput { output, memory, spilled_bytes, digest }
     }
 }
 

@@ -56,7 +56,7 @@ pub(crate) fn has_volatile_expression(operator: &PlanRef) -> bool {
 
 /// Returns whether every run of `plan` gives the same rows, in whatever order its inputs arrive.
 /// An operator or aggregate function that is not listed here is assumed not to.
-pub(crate) fn is_deterministic(plan: &PlanRef) -> bool {
+pub fn is_deterministic(plan: &PlanRef) -> bool {
     list_operators(plan).all(|operator| {
         let is_listed = match operator.downcast_ref::<AggregateExec>() {
             Some(aggregate) => {

@@ -9,6 +9,7 @@
 mod analysis;
 mod cache_key;
 mod codec;
+mod digest;
 mod estimates;
 mod fragment;
 mod hash;
@@ -27,7 +28,8 @@ use datafusion::physical_plan::ExecutionPlan;
 use shoal_core::{QueryGraph, Result, TestSwitch};
 use shoal_sql::convert_error;
 
-pub use analysis::is_reducing;
+pub use analysis::{is_deterministic, is_reducing};
+pub use digest::compute_digest;
 pub use fragment::{BucketRule, Fragment, TaskDescriptor, decode_schema};
 pub use hash::assign_buckets;
 pub use operators::{BatchStream, Exchange, OperatorExec, RowSource, StreamOperator, cast_batch};

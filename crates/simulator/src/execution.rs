@@ -149,6 +149,7 @@ impl World {
         let summary = OutputSummary {
             bucket_bytes: buckets.iter().map(|rows| rows.len() as u64 * ROW_BYTES).collect(),
             row_count,
+            digest: Fragment::decode(&assignment.fragment).compute_digest(&buckets),
             compute_time: Fragment::decode(&assignment.fragment).task_time
                 * assignment.tasks.len() as u32,
             row_limit: Fragment::decode(&assignment.fragment).row_limit,

@@ -66,13 +66,21 @@ impl Fragment {
         }
         let mut buckets = vec![Vec::new(); self.bucket_count as usize];
         for mut row in rows {
-            if !self.is_deterministic {
+            // Reruns of every other stage often agree, like those of a window with few ties.
+            if !self.is_deterministic && (self.stage % 2 == 1 || random.random_bool(0.1)) {
                 row.noise = random.random();
             }
             let hash = xxh3_64_with_seed(&(row.id ^ row.noise).to_le_bytes(), self.stage.into());
             buckets[(hash % u64::from(self.bucket_count)) as usize].push(row);
         }
         buckets
+    }
+
+    /// Every third stage has no digest, like one with nested columns.
+    pub(crate) fn compute_digest(self, buckets: &[Vec<Row>]) -> Option<u64> {
+        let hash_row = |row: &Row| xxh3_64_with_seed(&row.id.to_le_bytes(), row.noise);
+        let digest = buckets.iter().flatten().map(hash_row).fold(0, u64::wrapping_add);
+        (self.stage % 3 != 2).then_some(digest)
     }
 }
 

@@ -1,11 +1,16 @@
 //! The part of the lease table that a later driver can use: which tasks are finished, and where.
 
 use serde::{Deserialize, Serialize};
-use shoal_core::{AttemptId, Fingerprint, NodeId, WorkloadClass};
+use shoal_core::{
+    AttemptId, Fingerprint, InputMode, NodeId, StageIndex, StageInput, Tasks, WorkloadClass,
+};
 
 use super::LeaseTable;
 use super::stage::Output;
+use crate::Action;
 use crate::context::Context;
+
+pub(super) const MAX_DECISION_BYTES: u64 = 64 << 10;
 
 /// Leases are left out: they end with their driver, and their batches are short.
 #[derive(Debug, Serialize, Deserialize)]
@@ -21,6 +26,15 @@ struct StageCheckpoint {
 }
 
 impl LeaseTable {
+    /// Returns whether a stage has one task and is broadcast, like the choice of hot keys or a
+    /// scalar subquery. Checkpoints hold its output if that is small: it runs on the driver, and a
+    /// later driver that computed another one would have to discard all that depends on it.
+    pub(super) fn is_decision(&self, stage: StageIndex) -> bool {
+        let input = StageInput { stage, mode: InputMode::Broadcast };
+        self.graph.stages[stage as usize].tasks == Tasks::Buckets(1)
+            && self.graph.stages.iter().any(|consumer| consumer.inputs.contains(&input))
+    }
+
     pub(crate) fn create_checkpoint(&self) -> Checkpoint {
         let stages = self.stages.iter().map(|stage| StageCheckpoint {
             fingerprint: stage.fingerprint,
@@ -30,19 +44,20 @@ impl LeaseTable {
         Checkpoint { stages: stages.collect() }
     }
 
-    /// Adopts the outputs whose producers are alive. Call it on a new table.
+    /// Adopts the outputs that survive. Call it on a new table.
     pub(crate) fn restore_checkpoint(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         checkpoint: Checkpoint,
         previous_driver: NodeId,
     ) {
         // An analyst's outputs cost more to recompute than to fetch from a slow node.
         let is_analyst = self.priority.class == WorkloadClass::Analyst;
-        let has_survived = |&Output { producer, .. }: &Output| {
+        let has_survived = |output @ &Output { producer, .. }: &Output| {
             let is_alive =
                 context.peers.is_member(producer) && !context.peers.is_unreachable(producer);
-            context.peers.is_eligible(producer)
+            output.is_self_contained()
+                || context.peers.is_eligible(producer)
                 || (is_analyst && is_alive && producer != previous_driver)
         };
         for (stage, saved) in self.stages.iter_mut().zip(checkpoint.stages) {
@@ -56,7 +71,16 @@ impl LeaseTable {
                     metrics::counter!("shoal_tasks_inherited_total")
                         .increment(output.tasks.len() as u64);
                     self.workers.insert(output.producer);
-                    stage.add_output(attempt_id, Output { holder: output.producer, ..output });
+                    let mut holder = output.producer;
+                    if let Some(contents) = output.contents.clone() {
+                        context.actions.push_back(Action::ImportOutput(
+                            self.query_id,
+                            attempt_id,
+                            contents,
+                        ));
+                        holder = context.node_id;
+                    }
+                    stage.add_output(attempt_id, Output { holder, ..output });
                 }
             }
             stage.unplaced.retain(|&task| !is_covered[task as usize]);

@@ -8,6 +8,7 @@ use shoal_core::{
     WorkloadClass,
 };
 
+use super::checkpoint::MAX_DECISION_BYTES;
 use super::stage::QueueEnd;
 use super::{Batch, BatchKey, Lease, LeaseKind, LeaseTable};
 use crate::context::Context;
@@ -179,14 +180,19 @@ impl LeaseTable {
         // Each batch may use its share of half the budget, which leaves some for later stages.
         let inline_share =
             self.inline_budget_bytes / 2 * tasks.len() as u64 / state.costs.len() as u64;
+        let inline_limit_bytes = if self.is_decision(index) {
+            Some(MAX_DECISION_BYTES)
+        } else {
+            (worker != context.node_id && !TestSwitch::TinyTasks.is_enabled())
+                .then_some(inline_share.min(MAX_INLINE_OUTPUT_BYTES))
+        };
         GrantedLease {
             attempt_id,
             stage: index,
             fingerprint: state.fingerprint.expect("a runnable stage has a fingerprint"),
             descriptors,
             inputs: stage.inputs.iter().map(|&input| self.locate_input(input, &tasks)).collect(),
-            inline_limit_bytes: (worker != context.node_id && !TestSwitch::TinyTasks.is_enabled())
-                .then_some(inline_share.min(MAX_INLINE_OUTPUT_BYTES)),
+            inline_limit_bytes,
             tasks,
         }
     }

@@ -119,7 +119,8 @@ impl LeaseTable {
         let FinishedAttempt { summary, inline_output } = finished;
         self.profile.record_win(context.now, attempt_id, &summary);
         let mut holder = winner.worker;
-        if let Some(encoded) = inline_output {
+        let contents = inline_output.clone().filter(|_| self.is_decision(key.0));
+        if let Some(encoded) = inline_output.filter(|_| holder != context.node_id) {
             self.inline_budget_bytes =
                 self.inline_budget_bytes.saturating_sub(encoded.len() as u64);
             context.emit(Action::ImportOutput(self.query_id, attempt_id, encoded));
@@ -148,6 +149,8 @@ impl LeaseTable {
             bucket_bytes: summary.bucket_bytes,
             row_count: summary.row_count,
             has_skipped_tasks: has_enough_rows,
+            digest: summary.digest,
+            contents,
         };
         stage.add_output(attempt_id, output);
 
@@ -227,7 +230,9 @@ impl LeaseTable {
         for (key, lease) in self.find_leases(|lease| lease.worker == node_id) {
             self.end_lease(context.now, key, lease.attempt_id, AttemptOutcome::Failed);
         }
-        self.discard_outputs(context, |_, output| output.holder == node_id);
+        self.discard_outputs(context, |_, output| {
+            output.holder == node_id && !output.is_self_contained()
+        });
     }
 
     /// Recomputes outputs that `consumer` could not fetch, on nodes that it may be able to reach.

@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shoal_core::{AttemptId, Fingerprint, NodeId, OutputLocation, Stage, TaskIndex, TestSwitch};
-use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_64_with_seed};
 
 use super::estimator::{Estimator, ScanRates};
 use super::homes::ScanHomes;
+use crate::peers::mix_bits;
 
 /// Bounds a batch of tiny files, whose cost is mostly requests.
 const MAX_BATCH_TASKS: usize = 1024;
@@ -65,6 +67,16 @@ pub(super) struct Output {
     /// Whether `tasks` includes tasks that never ran, because the stage's outputs had enough rows
     /// for a `LIMIT`. Such an output is valid only together with all the others.
     pub(super) has_skipped_tasks: bool,
+    pub(super) digest: Option<u64>,
+    /// The encoded rows of a [decision](super::LeaseTable::is_decision).
+    pub(super) contents: Option<Bytes>,
+}
+
+impl Output {
+    /// Returns whether the output is usable without its producer.
+    pub(super) fn is_self_contained(&self) -> bool {
+        self.contents.is_some() || self.bucket_bytes.iter().all(|&bytes| bytes == 0)
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -145,10 +157,13 @@ impl StageState {
         };
         let mut hasher = Xxh3::with_seed(fingerprint.0);
         if !is_deterministic {
-            for attempt_id in self.outputs.keys() {
-                hasher.update(&attempt_id.driver.0.to_le_bytes());
-                hasher.update(&attempt_id.sequence.to_le_bytes());
-            }
+            // An output without a digest is assumed to differ from every other attempt's.
+            let digests = self.outputs.iter().map(|(id, output)| {
+                output.digest.unwrap_or_else(|| {
+                    xxh3_64_with_seed(&id.sequence.to_le_bytes(), mix_bits(id.driver.0))
+                })
+            });
+            hasher.update(&digests.fold(0, u64::wrapping_add).to_le_bytes());
         }
         self.result_fingerprint = Some(Fingerprint(hasher.digest()));
         self.is_sealed = true;

@@ -1,7 +1,7 @@
 //! What a lease table does when nodes die.
 
 use bytes::Bytes;
-use shoal_core::{OutputSummary, ScanTask, Stage, Tasks, WorkloadClass};
+use shoal_core::{InputMode, OutputSummary, ScanTask, Stage, StageInput, Tasks, WorkloadClass};
 
 use super::*;
 use crate::FinishedAttempt;
@@ -11,7 +11,6 @@ use crate::testing::{create_peer, get_start_time};
 
 pub(super) const NODE_COUNT: u64 = 12;
 
-/// The driver of a query with one scan stage.
 pub(super) struct TestDriver {
     pub(super) context: Context,
     pub(super) table: LeaseTable,
@@ -19,39 +18,41 @@ pub(super) struct TestDriver {
 
 impl TestDriver {
     pub(super) fn new(node_index: u64, task_count: u64) -> Self {
+        Self::with_stages(node_index, vec![create_scan(task_count)])
+    }
+
+    fn with_stages(node_index: u64, stages: Vec<Stage>) -> Self {
         let mut peers = Peers::new(create_peer(node_index));
         peers.set_members((1..=NODE_COUNT).map(create_peer).collect());
         let context = Context::new(peers, Default::default(), get_start_time());
-        let create_task =
-            |locality_key| ScanTask { descriptor: Bytes::new(), locality_key, cost_bytes: 1 << 30 };
-        let stage = Stage {
-            fragment: Bytes::new(),
-            tasks: Tasks::Scan((0..task_count).map(create_task).collect()),
-            inputs: Vec::new(),
-            is_deterministic: true,
-        };
-        let graph = QueryGraph { stages: vec![stage], result_schema: Bytes::new() };
+        let graph = QueryGraph { stages, result_schema: Bytes::new() };
         Self { table: LeaseTable::new(&context, &create_header(), Arc::new(graph)), context }
     }
 
     /// Has some home claim one batch.
     fn lease_batch(&mut self) -> Option<(BatchKey, Lease)> {
         self.table.update_stages(&mut self.context);
-        let worker = *self.table.stages[0].queues.keys().next_back()?;
+        let worker = *self.table.stages.iter().find_map(|stage| stage.queues.keys().next_back())?;
         let claim = Claim { batch_count: 1, ..Default::default() };
         self.table.handle_claim(&mut self.context, worker, claim);
         Some(self.table.find_leases(|lease| lease.worker == worker)[0])
     }
 
+    /// Returns the worker of each task of the batch.
+    fn run_batch(&mut self, task_digest: u64) -> Option<Vec<NodeId>> {
+        let (key, lease) = self.lease_batch()?;
+        let task_count = self.table.batches[&key].tasks.len();
+        let digest = Some(task_digest * task_count as u64);
+        let summary = OutputSummary { bucket_bytes: vec![1], digest, ..Default::default() };
+        let inline_output = self.table.is_decision(key.0).then(Bytes::new);
+        let finished = FinishedAttempt { summary, inline_output };
+        self.table.handle_report(&mut self.context, lease.attempt_id, Ok(finished));
+        Some(vec![lease.worker; task_count])
+    }
+
     /// Returns the worker of each remaining task.
     fn finish_query(&mut self) -> Vec<NodeId> {
-        let mut workers = Vec::new();
-        while let Some((key, lease)) = self.lease_batch() {
-            workers.extend(self.table.batches[&key].tasks.iter().map(|_| lease.worker));
-            let summary = OutputSummary { bucket_bytes: vec![1], ..Default::default() };
-            let finished = FinishedAttempt { summary, inline_output: None };
-            self.table.handle_report(&mut self.context, lease.attempt_id, Ok(finished));
-        }
+        let workers = std::iter::from_fn(|| self.run_batch(1)).flatten().collect();
         assert!(self.table.find_result_outputs().is_some());
         workers
     }
@@ -70,6 +71,22 @@ impl TestDriver {
         }
         self.table.get_failure().unwrap().message.clone()
     }
+}
+
+fn create_scan(task_count: u64) -> Stage {
+    let create_task =
+        |locality_key| ScanTask { descriptor: Bytes::new(), locality_key, cost_bytes: 1 << 30 };
+    let tasks = Tasks::Scan((0..task_count).map(create_task).collect());
+    Stage { fragment: Bytes::new(), tasks, inputs: Vec::new(), is_deterministic: true }
+}
+
+/// Returns a nondeterministic stage, and a scan of 200 tasks to which it is broadcast.
+fn create_broadcast(tasks: Tasks) -> Vec<Stage> {
+    let inputs = vec![StageInput { stage: 0, mode: InputMode::Broadcast }];
+    vec![
+        Stage { tasks, is_deterministic: false, ..create_scan(0) },
+        Stage { inputs, ..create_scan(200) },
+    ]
 }
 
 fn create_header() -> QueryHeader {
@@ -121,12 +138,27 @@ fn quarantined_query_runs_on_its_driver_only_if_all_others_are_dead() {
 
 #[test]
 fn next_driver_recomputes_only_the_outputs_of_the_dead_one() {
-    let mut first = TestDriver::new(1, 200);
+    let mut first = TestDriver::with_stages(1, create_broadcast(Tasks::Buckets(1)));
+    assert_eq!(first.run_batch(2), Some(vec![NodeId(1)]));
     let lost_count = first.finish_query().into_iter().filter(|&id| id == NodeId(1)).count();
     assert!((1..40).contains(&lost_count));
 
-    let mut next = TestDriver::new(2, 200);
+    let mut next = TestDriver::with_stages(2, create_broadcast(Tasks::Buckets(1)));
     next.kill_node(NodeId(1));
-    next.table.restore_checkpoint(&next.context, first.table.create_checkpoint(), NodeId(1));
+    next.table.restore_checkpoint(&mut next.context, first.table.create_checkpoint(), NodeId(1));
     assert_eq!(next.finish_query().len(), lost_count);
+}
+
+#[test]
+fn consumers_restart_only_if_a_recomputed_input_differs() {
+    for task_digest in [1, 2] {
+        let mut driver = TestDriver::with_stages(1, create_broadcast(create_scan(1).tasks));
+        let producer = driver.run_batch(1).unwrap()[0];
+        let lost_count = driver.finish_query().into_iter().filter(|&id| id == producer).count();
+
+        driver.kill_node(producer);
+        driver.run_batch(task_digest);
+
+        assert_eq!(driver.finish_query().len(), if task_digest == 1 { lost_count } else { 200 });
+    }
 }
