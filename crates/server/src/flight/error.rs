@@ -32,3 +32,7 @@ pub(super) fn convert_error(error: Error) -> Status {
 pub(super) fn report_malformed(subject: &str, cause: impl Display) -> Error {
     Error::new(ErrorKind::ProtocolViolation, format!("invalid {subject}: {cause}"))
 }
+
+pub(super) fn report_unsupported(feature: &str) -> Error {
+    Error::new(ErrorKind::Unsupported, format!("{feature} is not supported"))
+}

@@ -1,52 +1,118 @@
-//! The calls that list catalogs, namespaces and tables.
+//! The commands that list the server's capabilities, catalogs, namespaces, tables and keys.
 
 use std::collections::HashSet;
 use std::iter::repeat_n;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::array::AsArray;
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::record_batch::RecordBatch;
 use arrow_flight::error::FlightError;
-use arrow_flight::sql::{
-    CommandGetCatalogs, CommandGetDbSchemas, CommandGetTableTypes, CommandGetTables,
-};
+use arrow_flight::sql::metadata::{SqlInfoData, SqlInfoDataBuilder};
+use arrow_flight::sql::{Command, CommandGetTables, SqlInfo, SqlSupportedTransaction};
 use itertools::Itertools;
 use shoal_core::{Error, Result};
 use shoal_pgcatalog::{SystemCatalog, TableEntry};
 use shoal_sql::Session;
 
+use super::error::report_unsupported;
 use super::results::convert_schema;
+use crate::QueryService;
 
 const TABLE: &str = "TABLE";
 const VIEW: &str = "VIEW";
 
-pub(super) fn list_catalogs(session: &Session, command: CommandGetCatalogs) -> Result<RecordBatch> {
-    let mut builder = command.into_builder();
-    builder.append(session.get_database());
-    builder.build().map_err(convert_builder_error)
+static SQL_INFO: LazyLock<SqlInfoData> = LazyLock::new(create_sql_info);
+
+/// Returns the columns of [`read_listing`].
+pub(super) fn describe_listing(command: Command) -> Result<SchemaRef> {
+    Ok(match command {
+        Command::CommandGetSqlInfo(_) => SQL_INFO.schema(),
+        Command::CommandGetCatalogs(command) => command.into_builder().schema(),
+        Command::CommandGetDbSchemas(command) => command.into_builder().schema(),
+        Command::CommandGetTables(command) => command.into_builder().schema(),
+        Command::CommandGetTableTypes(command) => command.into_builder().schema(),
+        Command::CommandGetPrimaryKeys(_) => {
+            let mut fields = create_column_fields("");
+            fields.push(Field::new("key_name", DataType::Utf8, true));
+            fields.push(Field::new("key_sequence", DataType::Int32, false));
+            Arc::new(Schema::new(fields))
+        }
+        Command::CommandGetImportedKeys(_)
+        | Command::CommandGetExportedKeys(_)
+        | Command::CommandGetCrossReference(_) => {
+            let mut fields = ["pk_", "fk_"].map(create_column_fields).concat();
+            fields.push(Field::new("key_sequence", DataType::Int32, false));
+            fields.extend(
+                ["fk_key_name", "pk_key_name"].map(|it| Field::new(it, DataType::Utf8, true)),
+            );
+            fields.extend(
+                ["update_rule", "delete_rule"].map(|it| Field::new(it, DataType::UInt8, false)),
+            );
+            Arc::new(Schema::new(fields))
+        }
+        other => return Err(report_unsupported(other.type_url())),
+    })
 }
 
-pub(super) fn list_table_types(command: CommandGetTableTypes) -> Result<RecordBatch> {
-    let mut builder = command.into_builder();
-    [TABLE, VIEW].into_iter().for_each(|table_type| builder.append(table_type));
-    builder.build().map_err(convert_builder_error)
-}
-
-pub(super) async fn list_namespaces(
-    catalog: &SystemCatalog,
+pub(super) async fn read_listing(
+    service: &dyn QueryService,
     session: &Session,
-    command: CommandGetDbSchemas,
+    command: Command,
 ) -> Result<RecordBatch> {
-    let mut builder = command.into_builder();
-    for namespace in catalog.list_namespaces(session).await? {
-        builder.append(session.get_database(), namespace);
-    }
-    builder.build().map_err(convert_builder_error)
+    let rows = match command {
+        Command::CommandGetSqlInfo(command) => command.into_builder(&SQL_INFO).build(),
+        Command::CommandGetCatalogs(command) => {
+            let mut builder = command.into_builder();
+            builder.append(session.get_database());
+            builder.build()
+        }
+        Command::CommandGetDbSchemas(command) => {
+            let mut builder = command.into_builder();
+            for namespace in service.get_system_catalog().list_namespaces(session).await? {
+                builder.append(session.get_database(), namespace);
+            }
+            builder.build()
+        }
+        Command::CommandGetTables(command) => {
+            return list_tables(service.get_system_catalog(), session, command).await;
+        }
+        Command::CommandGetTableTypes(command) => {
+            let mut builder = command.into_builder();
+            [TABLE, VIEW].into_iter().for_each(|table_type| builder.append(table_type));
+            builder.build()
+        }
+        // Tables have no keys.
+        other => Ok(RecordBatch::new_empty(describe_listing(other)?)),
+    };
+    rows.map_err(convert_builder_error)
+}
+
+/// Returns the fields that name a column of a key.
+fn create_column_fields(prefix: &str) -> Vec<Field> {
+    let parts = [("catalog", true), ("db_schema", true), ("table", false), ("column", false)];
+    let create_field = |(part, is_nullable)| {
+        Field::new(format!("{prefix}{part}_name"), DataType::Utf8, is_nullable)
+    };
+    parts.map(create_field).into()
+}
+
+fn create_sql_info() -> SqlInfoData {
+    let mut builder = SqlInfoDataBuilder::new();
+    builder.append(SqlInfo::FlightSqlServerName, "Shoal");
+    builder.append(SqlInfo::FlightSqlServerVersion, env!("CARGO_PKG_VERSION"));
+    builder.append(SqlInfo::FlightSqlServerArrowVersion, arrow::ARROW_VERSION);
+    builder.append(SqlInfo::FlightSqlServerReadOnly, true);
+    builder.append(SqlInfo::FlightSqlServerSql, true);
+    builder.append(SqlInfo::FlightSqlServerSubstrait, false);
+    builder.append(SqlInfo::FlightSqlServerTransaction, SqlSupportedTransaction::None as i32);
+    builder.append(SqlInfo::FlightSqlServerCancel, true);
+    builder.append(SqlInfo::SqlIdentifierQuoteChar, "\"");
+    builder.build().expect("every value has a type of the SqlInfo union")
 }
 
 /// Loads the schemas of only the tables that pass the command's filters.
-pub(super) async fn list_tables(
+async fn list_tables(
     catalog: &SystemCatalog,
     session: &Session,
     command: CommandGetTables,

@@ -9,6 +9,7 @@ mod handlers;
 mod metadata;
 mod prepared;
 mod results;
+mod service;
 
 use std::io;
 use std::sync::Arc;
@@ -41,7 +42,7 @@ pub async fn serve_flight(
     service: Arc<dyn QueryService>,
     options: ServerOptions,
 ) -> io::Result<()> {
-    let server = FlightServiceServer::new(FlightHandlers::new(service))
+    let server = FlightServiceServer::new(FlightHandlers { service })
         .max_decoding_message_size(MAX_MESSAGE_BYTES);
     accept_connections(listener, &options, |stream, admission| {
         serve_connection(stream, admission, server.clone(), options.clone())

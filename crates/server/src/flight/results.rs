@@ -8,10 +8,11 @@ use arrow::error::ArrowError;
 use arrow::record_batch::{RecordBatch, RecordBatchOptions};
 use arrow_flight::encode::FlightDataEncoderBuilder;
 use arrow_flight::error::FlightError;
-use arrow_flight::sql::{Any, ProstMessageExt, TicketStatementQuery};
-use arrow_flight::{FlightData, FlightDescriptor, FlightEndpoint, FlightInfo, Ticket};
+use arrow_flight::sql::{Any, Command, TicketStatementQuery};
+use arrow_flight::{FlightData, FlightEndpoint, FlightInfo, Ticket};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use itertools::Itertools;
 use prost::Message;
 use shoal_core::{QueryId, Result};
 use tonic::Status;
@@ -26,16 +27,14 @@ pub(super) type FlightDataStream = BoxStream<'static, Result<FlightData, Status>
 
 /// Describes a flight of one endpoint. It has no location, which means the node that answered. It
 /// has no schema either: the stream's is the saved one, and describing would plan the query twice.
-pub(super) fn create_flight_info(
-    descriptor: FlightDescriptor,
-    ticket: &impl ProstMessageExt,
-) -> FlightInfo {
-    let endpoint = FlightEndpoint::new().with_ticket(Ticket::new(ticket.as_any().encode_to_vec()));
-    FlightInfo::new().with_descriptor(descriptor).with_endpoint(endpoint).with_ordered(true)
+pub(super) fn create_flight_info(ticket: Command) -> FlightInfo {
+    let ticket = Ticket::new(ticket.into_any().encode_to_vec());
+    FlightInfo::new().with_endpoint(FlightEndpoint::new().with_ticket(ticket)).with_ordered(true)
 }
 
-pub(super) fn create_ticket(query_id: QueryId) -> TicketStatementQuery {
-    TicketStatementQuery { statement_handle: query_id.to_string().into() }
+pub(super) fn create_ticket(query_id: QueryId) -> Command {
+    let statement_handle = query_id.to_string().into();
+    Command::TicketStatementQuery(TicketStatementQuery { statement_handle })
 }
 
 pub(super) fn parse_ticket(ticket: &TicketStatementQuery) -> Result<QueryId> {
@@ -67,10 +66,15 @@ pub(super) fn stream_result(result: QueryResult) -> FlightDataStream {
 /// share one, so it would send a batch of 500 columns in 500 times too many messages.
 fn split_batch(batch: &RecordBatch) -> Result<Vec<RecordBatch>, ArrowError> {
     let sizes = batch.columns().iter().map(|column| column.to_data().get_slice_memory_size());
-    let slice_count = sizes.sum::<Result<usize, _>>()?.div_ceil(TARGET_MESSAGE_BYTES).max(1);
-    let (row_count, step) = (batch.num_rows(), batch.num_rows().div_ceil(slice_count).max(1));
+    let (size_bytes, row_count) = (sizes.sum::<Result<usize, _>>()?, batch.num_rows());
+    if size_bytes <= TARGET_MESSAGE_BYTES || row_count <= 1 {
+        return Ok(vec![batch.clone()]);
+    }
+    // Rows differ in size, so each slice is measured again.
+    let step = row_count.div_ceil(size_bytes.div_ceil(TARGET_MESSAGE_BYTES));
     let starts = (0..row_count).step_by(step);
-    Ok(starts.map(|start| batch.slice(start, step.min(row_count - start))).collect())
+    let slices = starts.map(|start| split_batch(&batch.slice(start, step.min(row_count - start))));
+    slices.flatten_ok().collect()
 }
 
 /// Replaces view types with plain ones. A batch is sliced to fit gRPC's message limit, and

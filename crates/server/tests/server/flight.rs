@@ -2,8 +2,11 @@
 
 use arrow::record_batch::RecordBatch;
 use arrow_flight::error::FlightError;
-use arrow_flight::sql::{CommandPreparedStatementQuery, CommandStatementQuery, ProstMessageExt};
-use arrow_flight::{FlightClient, FlightDescriptor};
+use arrow_flight::sql::{
+    CommandGetImportedKeys, CommandGetPrimaryKeys, CommandPreparedStatementQuery,
+    CommandStatementQuery, ProstMessageExt,
+};
+use arrow_flight::{Action, FlightClient, FlightDescriptor};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use prost::Message;
@@ -13,7 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::Code;
 use tonic::transport::Endpoint;
 
-use crate::service::{BUSY, ENDLESS, TRUNCATED, TestServer, run_with_timeout};
+use crate::service::{BUSY, ENDLESS, NUMBER_COUNT, TRUNCATED, TestServer, run_with_timeout};
 
 struct Connection {
     client: FlightClient,
@@ -34,10 +37,13 @@ impl Connection {
         &mut self,
         command: impl ProstMessageExt,
     ) -> Result<BoxStream<'static, Result<RecordBatch, FlightError>>, FlightError> {
-        let descriptor = FlightDescriptor::new_cmd(command.as_any().encode_to_vec());
-        let info = self.client.get_flight_info(descriptor).await?;
+        let info = self.client.get_flight_info(create_descriptor(command)).await?;
         Ok(self.client.do_get(info.endpoint[0].ticket.clone().unwrap()).await?.boxed())
     }
+}
+
+fn create_descriptor(command: impl ProstMessageExt) -> FlightDescriptor {
+    FlightDescriptor::new_cmd(command.as_any().encode_to_vec())
 }
 
 fn create_query(fault: &str) -> CommandStatementQuery {
@@ -86,4 +92,47 @@ async fn malformed_handle_is_refused() {
         let result = connection.run_command(command).await;
         assert_eq!(get_error_code(result), Some(Code::InvalidArgument));
     }
+}
+
+#[tokio::test]
+async fn long_rows_among_short_ones_fit_the_default_message_limit() {
+    let mut connection = Connection::open(ServerOptions::default()).await;
+    let query = create_query("CASE WHEN n < 10 THEN repeat('x', 500000) END,");
+    let batches: Vec<_> = connection.run_command(query).await.unwrap().try_collect().await.unwrap();
+    assert_eq!(batches.iter().map(RecordBatch::num_rows).sum::<usize>(), NUMBER_COUNT as usize);
+}
+
+#[tokio::test]
+async fn get_schema_describes_the_stream_without_submitting_the_query() {
+    let mut connection = Connection::open(ServerOptions::default()).await;
+    let schema = connection.client.get_schema(create_descriptor(create_query(BUSY))).await.unwrap();
+    let batch = connection.run_command(create_query("")).await.unwrap().next().await;
+    assert_eq!(*batch.unwrap().unwrap().schema(), schema);
+}
+
+#[tokio::test]
+async fn listings_of_keys_are_empty() {
+    let mut connection = Connection::open(ServerOptions::default()).await;
+    let descriptor = create_descriptor(CommandGetImportedKeys::default());
+    assert_eq!(connection.client.get_schema(descriptor).await.unwrap().fields().len(), 13);
+    let batches = connection.run_command(CommandGetPrimaryKeys::default()).await.unwrap();
+    assert!(batches.try_all(async |batch| batch.num_rows() == 0).await.unwrap());
+}
+
+#[tokio::test]
+async fn listed_actions_are_implemented() {
+    let Connection { mut client, _server } = Connection::open(ServerOptions::default()).await;
+    let actions: Vec<_> = client.list_actions().await.unwrap().try_collect().await.unwrap();
+    assert!(actions.iter().any(|action| action.r#type == "CancelFlightInfo"));
+    for action in actions {
+        let result = client.do_action(Action::new(action.r#type, "")).await;
+        assert_eq!(get_error_code(result), Some(Code::InvalidArgument));
+    }
+}
+
+#[tokio::test]
+async fn query_in_a_transaction_is_refused() {
+    let query = CommandStatementQuery { transaction_id: Some("1".into()), ..create_query("") };
+    let result = Connection::open(ServerOptions::default()).await.run_command(query).await;
+    assert_eq!(get_error_code(result), Some(Code::Unimplemented));
 }
