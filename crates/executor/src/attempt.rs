@@ -28,6 +28,7 @@ use crate::resources::AttemptResources;
 use crate::stage::{LeafScope, PreparedStage, Template, list_leaves};
 use crate::store::{QueryEntry, StoredOutput};
 use crate::task_time::record_task_cpu_time;
+use crate::upload::Uploader;
 use crate::writer::{OutputMemory, OutputWriter, Partitioner};
 use crate::{Executor, convert_failure};
 
@@ -96,9 +97,12 @@ impl Attempt<'_> {
             Some(OutputMemory::new(&query.memory)),
             Arc::clone(&query.spill_file),
         )
-        .with_digest(!is_deterministic(&fragment.plan));
+        .with_digest(fragment.result_schema.is_none() && !is_deterministic(&fragment.plan));
         let context = resources.create_context(&executor.context, &query.memory);
-        let compute = AssertUnwindSafe(run_pipelines(pipelines, context, writer)).catch_unwind();
+        let uploader = (fragment.result_schema.clone())
+            .map(|schema| Uploader::new(executor, assignment.query_id, query, schema));
+        let compute =
+            AssertUnwindSafe(run_pipelines(pipelines, context, writer, uploader)).catch_unwind();
         #[cfg(feature = "stragglers")]
         let compute = crate::stragglers::inject_straggler(assignment.attempt_id, compute);
         let compute = record_task_cpu_time(assignment, compute);

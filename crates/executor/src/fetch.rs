@@ -17,7 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::PeerFetcher;
 use crate::message::create_format_error;
-use crate::output::BucketRange;
+use crate::output::{BucketRange, OutputPart};
 use crate::packing::decode_page;
 use crate::serve::{MIN_PART_BYTES, Page, Request, Selection, Trailer, read_page};
 use crate::store::QueryStore;
@@ -84,23 +84,23 @@ impl Fetcher {
         read_ahead(batches, &Handle::current())
     }
 
-    /// Returns each bucket of each of `outputs` that has rows.
-    pub(crate) async fn list_buckets(
+    /// Returns the parts of each of `outputs`, in their stored order.
+    pub(crate) async fn list_parts(
         &self,
         outputs: &[OutputLocation],
-    ) -> Result<Vec<(OutputLocation, u32)>> {
+    ) -> Result<Vec<(OutputLocation, OutputPart)>> {
         let list_at_holder = async |(holder, request): (NodeId, Request)| {
-            let (_, Trailer::BucketLists(lists)) = self.fetch_page(holder, &request).await? else {
-                return Err(create_format_error("the reply has no bucket lists"));
+            let (_, Trailer::PartLists(lists)) = self.fetch_page(holder, &request).await? else {
+                return Err(create_format_error("the reply has no part lists"));
             };
-            let mut buckets = Vec::new();
+            let mut parts = Vec::new();
             for (attempt_id, list) in std::iter::zip(request.attempt_ids, lists) {
                 let output = OutputLocation { holder, attempt_id };
-                buckets.extend(list.into_iter().map(|bucket| (output, bucket)));
+                parts.extend(list.into_iter().map(|part| (output, part)));
             }
-            Ok(buckets)
+            Ok(parts)
         };
-        let requests = self.create_requests(outputs, &Selection::BucketLists);
+        let requests = self.create_requests(outputs, &Selection::PartLists);
         Ok(futures::future::try_join_all(requests.into_iter().map(list_at_holder)).await?.concat())
     }
 

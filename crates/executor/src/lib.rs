@@ -4,7 +4,8 @@
 //! thread. The compute phase runs one pipeline on the priority `pool`, and stores its rows ordered
 //! by bucket. Consumers `fetch` their buckets from the nodes that hold them.
 //!
-//! What exceeds `memory` is streamed or goes to a `spill` file.
+//! What exceeds `memory` is streamed or goes to a `spill` file. The last stage instead writes a
+//! large output to the ledger (`upload`).
 
 mod attempt;
 mod batches;
@@ -27,6 +28,7 @@ mod store;
 #[cfg(feature = "stragglers")]
 mod stragglers;
 mod task_time;
+mod upload;
 mod window;
 mod writer;
 mod yielding;
@@ -46,12 +48,12 @@ use shoal_core::{
     Assignment, AttemptError, AttemptId, Error, ErrorKind, NodeId, OutputLocation, OutputSummary,
     QueryId, Result,
 };
+use shoal_ledger::{Ledger, ResultChunk, ResultFile, ResultPart};
 use shoal_scan::ScanContext;
 use shoal_sql::{convert_error, create_session_config, create_task_context};
 
 use crate::fetch::{Fetcher, LostInputs};
 use crate::pool::ComputePool;
-pub use crate::result::ResultChunk;
 use crate::store::{QueryStore, StoredOutput};
 
 /// The memory that each sort sets aside for merging. DataFusion's 10 MiB would let a few hundred
@@ -70,6 +72,20 @@ pub trait PeerFetcher: Send + Sync {
     async fn fetch(&self, holder: NodeId, request: Bytes) -> Result<Bytes>;
 }
 
+/// Where attempts of a query's last stage write large outputs.
+#[async_trait]
+pub trait ResultStore: Send + Sync {
+    /// Stores `chunk` durably under a new key.
+    async fn write_file(&self, query_id: QueryId, chunk: ResultChunk) -> Result<ResultFile>;
+}
+
+#[async_trait]
+impl ResultStore for Ledger {
+    async fn write_file(&self, query_id: QueryId, chunk: ResultChunk) -> Result<ResultFile> {
+        self.write_result_file(query_id, chunk).await
+    }
+}
+
 /// The resources of an [`Executor`].
 #[derive(Clone, Debug)]
 pub struct ExecutorOptions {
@@ -82,6 +98,8 @@ pub struct ExecutorOptions {
     /// The limit for the files of outputs and joins, and again for those of sorts and aggregates.
     /// In any case, the former may take only half of the space that is free.
     pub spill_limit_bytes: Option<u64>,
+    /// The most that the attempts of one query write to the [`ResultStore`].
+    pub result_limit_bytes: u64,
 }
 
 /// One node's compute threads and stored outputs.
@@ -92,6 +110,8 @@ pub struct Executor {
     scan: Arc<ScanContext>,
     store: Arc<QueryStore>,
     peers: Arc<dyn PeerFetcher>,
+    results: Arc<dyn ResultStore>,
+    result_limit_bytes: u64,
 }
 
 impl Executor {
@@ -101,6 +121,7 @@ impl Executor {
         options: ExecutorOptions,
         scan: Arc<ScanContext>,
         peers: Arc<dyn PeerFetcher>,
+        results: Arc<dyn ResultStore>,
     ) -> Result<Self> {
         let spill_limit_bytes = options.spill_limit_bytes.unwrap_or(u64::MAX);
         let runtime = RuntimeEnvBuilder::new()
@@ -121,6 +142,8 @@ impl Executor {
             scan,
             store: Arc::new(QueryStore::new(&options, spill_limit_bytes)),
             peers,
+            results,
+            result_limit_bytes: options.result_limit_bytes,
         })
     }
 
@@ -139,9 +162,17 @@ impl Executor {
         async move { attempt::run_attempt(&executor, &query, &assignment, on_loaded).await }
     }
 
-    /// Encodes a stored output for [`Self::import_output`]. It is meant for small outputs.
-    pub fn export_output(&self, query_id: QueryId, attempt_id: AttemptId) -> Option<Bytes> {
-        self.store.get_output(query_id, attempt_id)?.encode().ok()
+    /// Encodes a stored output for [`Self::import_output`], unless it is empty or needs more than
+    /// about `limit_bytes`. An uploaded output needs only the names of its files.
+    pub fn export_output(
+        &self,
+        query_id: QueryId,
+        attempt_id: AttemptId,
+        limit_bytes: u64,
+    ) -> Option<Bytes> {
+        let output = self.store.get_output(query_id, attempt_id)?.get_rows()?;
+        let is_small = output.estimate_encoded_bytes() as u64 <= limit_bytes;
+        (is_small && output.get_row_count() > 0).then(|| output.encode().ok())?
     }
 
     /// Makes this node a holder of an exported output. It is decoded when it is first read.
@@ -155,14 +186,14 @@ impl Executor {
         serve::serve_fetch(&self.store, &request).await.map_err(convert_error)
     }
 
-    /// Returns the rows of the last stage's `outputs`, in order, in at least one chunk. `schema`
+    /// Returns the rows of the last stage's `outputs`, in order, in at least one part. `schema`
     /// is the graph's [`result_schema`](shoal_core::QueryGraph::result_schema).
     pub fn read_result(
         &self,
         query_id: QueryId,
         schema: Bytes,
         outputs: Vec<OutputLocation>,
-    ) -> BoxStream<'static, Result<ResultChunk, AttemptError>> {
+    ) -> BoxStream<'static, Result<ResultPart, AttemptError>> {
         result::read_result(self.create_fetcher(query_id), schema, outputs)
             .map_err(convert_failure)
             .boxed()

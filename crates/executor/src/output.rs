@@ -1,4 +1,4 @@
-//! The rows that an attempt produced, ordered by bucket, in memory or on disk.
+//! The rows that an attempt produced, ordered by bucket, in memory, on disk or in the ledger.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -7,6 +7,8 @@ use arrow::array::{AsArray, RecordBatch};
 use bytes::Bytes;
 use datafusion::common::Result;
 use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use shoal_ledger::ResultFile;
 
 use crate::batches::{concatenate_batches, measure_batch};
 use crate::message::{decode_message, encode_message};
@@ -19,6 +21,15 @@ const MIN_BLOCK_BYTES: usize = 16 << 10;
 #[derive(Default)]
 pub(crate) struct Output {
     pub(crate) chunks: Vec<Chunk>,
+    /// The uploaded rows of the last stage, each file with its bucket. There are then no `chunks`.
+    pub(crate) files: Vec<(u32, ResultFile)>,
+}
+
+/// An uploaded file of an output, or else all its rows in one bucket.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct OutputPart {
+    pub(crate) bucket: u32,
+    pub(crate) file: Option<ResultFile>,
 }
 
 /// One batch for all buckets, so that a small output costs the same for any bucket count.
@@ -154,14 +165,27 @@ impl Output {
     }
 
     pub(crate) fn get_row_count(&self) -> u64 {
-        self.chunks.iter().map(|chunk| u64::from(chunk.get_row_count())).sum()
+        let counts = self.chunks.iter().map(|chunk| u64::from(chunk.get_row_count()));
+        counts.chain(self.files.iter().map(|(_, file)| file.row_count)).sum()
     }
 
-    /// Returns the buckets that have rows, in ascending order.
+    /// Returns about the size of [`Self::encode`], without the schema.
+    pub(crate) fn estimate_encoded_bytes(&self) -> usize {
+        let sizes = self.files.iter().map(|(_, file)| size_of::<ResultFile>() + file.key.len());
+        sizes.chain(self.chunks.iter().map(|chunk| chunk.size_bytes)).sum()
+    }
+
+    pub(crate) fn list_parts(&self) -> Vec<OutputPart> {
+        let files = self.files.iter().map(|(bucket, file)| (*bucket, Some(file.clone())));
+        let parts = files.chain(self.list_buckets().into_iter().map(|bucket| (bucket, None)));
+        parts.map(|(bucket, file)| OutputPart { bucket, file }).collect()
+    }
+
+    /// Returns the buckets that have rows in `chunks`, in ascending order.
     pub(crate) fn list_buckets(&self) -> Vec<u32> {
         let bucket_count = self.chunks.first().map_or(0, |chunk| chunk.offsets.len() as u32 - 1);
-        let sizes = self.estimate_bucket_bytes(bucket_count);
-        (0..bucket_count).filter(|&bucket| sizes[bucket as usize] > 0).collect()
+        let has_rows = |&bucket: &u32| self.slice_buckets(&[(bucket, bucket + 1)]).next().is_some();
+        (0..bucket_count).filter(has_rows).collect()
     }
 
     pub(crate) fn estimate_bucket_bytes(&self, bucket_count: u32) -> Vec<u64> {
@@ -171,6 +195,9 @@ impl Output {
                 *size += chunk.estimate_bytes((bucket, bucket + 1)) as u64;
             }
         }
+        for (bucket, file) in &self.files {
+            sizes[*bucket as usize] += file.byte_count;
+        }
         sizes
     }
 
@@ -179,12 +206,16 @@ impl Output {
         for slice in self.slice_buckets(&[ALL_BUCKETS]) {
             batches.extend(concatenate_batches(&slice.read_batches()?)?);
         }
-        encode_message(&batches, &self.chunks.iter().map(|chunk| &chunk.offsets).collect_vec())
+        let offsets = self.chunks.iter().map(|chunk| &chunk.offsets).collect_vec();
+        encode_message(&batches, &(offsets, &self.files))
     }
 
     pub(crate) fn decode(encoded: Bytes) -> Result<Self> {
-        let (batches, offsets): (_, Vec<Vec<u32>>) = decode_message(encoded)?;
+        let (batches, (offsets, files)): (_, (Vec<Vec<u32>>, _)) = decode_message(encoded)?;
         let chunks = std::iter::zip(batches, offsets);
-        Ok(Self { chunks: chunks.map(|(rows, offsets)| Chunk::new(rows, offsets)).collect() })
+        Ok(Self {
+            chunks: chunks.map(|(rows, offsets)| Chunk::new(rows, offsets)).collect(),
+            files,
+        })
     }
 }

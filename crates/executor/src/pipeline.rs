@@ -10,6 +10,7 @@ use shoal_planner::{PlanRef, cast_batch};
 use shoal_scan::{ResultSlot, ScanContext};
 
 use crate::batches::compact_batch;
+use crate::upload::Uploader;
 use crate::writer::{OutputWriter, Partitioner, WrittenOutput};
 use crate::yielding::yield_between_batches;
 
@@ -43,6 +44,7 @@ pub(crate) async fn run_pipelines(
     pipelines: Vec<Pipeline<PlanRef>>,
     context: Arc<TaskContext>,
     mut writer: OutputWriter,
+    mut uploader: Option<Uploader>,
 ) -> Result<WrittenOutput> {
     let scan_context = ScanContext::find(&context)?;
     for Pipeline { source, partitioner } in pipelines {
@@ -63,6 +65,9 @@ pub(crate) async fn run_pipelines(
                 recorded.push(compact_batch(&batch)?);
             }
             writer.write_batch(batch, &partitioner)?;
+            if let Some(uploader) = &mut uploader {
+                uploader.upload_if_full(&mut writer).await?;
+            }
         }
         drop(batches);
         writer.flush_chunk(&partitioner)?;
@@ -70,5 +75,8 @@ pub(crate) async fn run_pipelines(
             slot.fill(&scan_context, recorded);
         }
     }
-    Ok(writer.finish())
+    match uploader {
+        Some(uploader) => uploader.finish_output(writer).await,
+        None => Ok(writer.finish()),
+    }
 }

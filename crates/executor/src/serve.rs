@@ -13,7 +13,7 @@ use shoal_core::{AttemptId, QueryId};
 
 use crate::batches::concatenate_batches;
 use crate::message::create_format_error;
-use crate::output::{BucketRange, Output, Slice};
+use crate::output::{BucketRange, Output, OutputPart, Slice};
 use crate::packing::encode_page;
 use crate::store::QueryStore;
 
@@ -33,15 +33,15 @@ pub(crate) struct Request {
 pub(crate) enum Selection {
     /// The rows of `buckets`, from `first_slice` on, until they have `page_bytes`.
     Rows { buckets: Vec<BucketRange>, first_slice: usize, page_bytes: usize },
-    /// The buckets in which each output has rows.
-    BucketLists,
+    /// The parts of each output.
+    PartLists,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Trailer {
     LastPage,
     NextPage { first_slice: usize },
-    BucketLists(Vec<Vec<u32>>),
+    PartLists(Vec<Vec<OutputPart>>),
     Missing(Vec<AttemptId>),
 }
 
@@ -67,8 +67,8 @@ pub(crate) async fn read_page(store: &QueryStore, request: Request) -> Result<Pa
         return Ok((Vec::new(), Trailer::Missing(missing)));
     }
     let Selection::Rows { buckets, first_slice, page_bytes } = selection else {
-        let lists = outputs.iter().map(|output| output.list_buckets()).collect();
-        return Ok((Vec::new(), Trailer::BucketLists(lists)));
+        let lists = outputs.iter().map(|output| output.list_parts()).collect();
+        return Ok((Vec::new(), Trailer::PartLists(lists)));
     };
     let (parts, trailer) = divide_page(list_slices(&outputs, &buckets), first_slice, page_bytes);
     let source = Arc::new((outputs, buckets));

@@ -1,11 +1,10 @@
 //! What a node keeps for each query until the query is released.
 
 use std::path::Path;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use datafusion::common::Result;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use shoal_core::{AttemptId, Fingerprint, QueryId, StageIndex};
@@ -44,8 +43,15 @@ impl QueryStore {
         let create_entry = || {
             let memory = self.memory.create_query_memory();
             let spill_file = SpillFile::new(Arc::clone(&self.spill_directory), &memory.spill_files);
-            let (has_exhausted_memory, outputs, stages) = Default::default();
-            Arc::new(QueryEntry { memory, spill_file, has_exhausted_memory, outputs, stages })
+            let (has_exhausted_memory, uploaded_bytes, outputs, stages) = Default::default();
+            Arc::new(QueryEntry {
+                memory,
+                spill_file,
+                has_exhausted_memory,
+                uploaded_bytes,
+                outputs,
+                stages,
+            })
         };
         Arc::clone(self.queries.lock().entry(query_id).or_insert_with(create_entry))
     }
@@ -82,6 +88,8 @@ pub(crate) struct QueryEntry {
     pub(crate) spill_file: Arc<SpillFile>,
     /// Whether an attempt of the query has been refused memory that it could not do without.
     pub(crate) has_exhausted_memory: AtomicBool,
+    /// The size of the result files that its attempts have written, winners or not.
+    pub(crate) uploaded_bytes: Arc<AtomicU64>,
     outputs: Mutex<FxHashMap<AttemptId, Arc<StoredOutput>>>,
     stages: Mutex<FxHashMap<StageKey, Arc<OnceCell<PreparedStage>>>>,
 }
@@ -126,12 +134,5 @@ impl StoredOutput {
                 .ok()
         };
         self.decoded.get_or_init(|| decode().map(Arc::new)).clone()
-    }
-
-    pub(crate) fn encode(&self) -> Result<Bytes> {
-        match &self.encoded {
-            Some(encoded) => Ok(encoded.clone()),
-            None => self.get_rows().expect("set by new()").encode(),
-        }
     }
 }

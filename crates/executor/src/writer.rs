@@ -62,6 +62,8 @@ pub(crate) struct OutputWriter {
     pending: BatchGroup,
     output: Output,
     spilled_bytes: u64,
+    /// Whether chunks are taken as they are flushed, so that they need no reservation.
+    is_streaming: bool,
 }
 
 pub(crate) struct WrittenOutput {
@@ -78,7 +80,7 @@ impl OutputWriter {
         memory: Option<OutputMemory>,
         spill_file: Arc<SpillFile>,
     ) -> Self {
-        let (digest, pending, output, spilled_bytes) = Default::default();
+        let (digest, pending, output, spilled_bytes, is_streaming) = Default::default();
         Self {
             bucket_count,
             chunk_bytes,
@@ -88,6 +90,7 @@ impl OutputWriter {
             pending,
             output,
             spilled_bytes,
+            is_streaming,
         }
     }
 
@@ -122,7 +125,9 @@ impl OutputWriter {
         let size_bytes = rows.get_array_memory_size();
         let mut chunk = Chunk::new(rows, offsets);
         let memory = self.memory.as_ref();
-        if memory.is_none_or(|memory| memory.outputs.try_grow(size_bytes).is_err()) {
+        if !self.is_streaming
+            && memory.is_none_or(|memory| memory.outputs.try_grow(size_bytes).is_err())
+        {
             match chunk.spill_rows(&self.spill_file) {
                 Ok(spilled_bytes) => self.spilled_bytes += spilled_bytes,
                 Err(_)
@@ -133,6 +138,22 @@ impl OutputWriter {
         }
         self.output.chunks.push(chunk);
         Ok(())
+    }
+
+    /// Returns the size of the chunks that have been flushed.
+    pub(crate) fn get_size_bytes(&self) -> usize {
+        self.output.estimate_encoded_bytes()
+    }
+
+    /// Removes the chunks that have been flushed, and frees their reservation. The caller must take
+    /// all later chunks too.
+    pub(crate) fn take_output(&mut self) -> Output {
+        if let Some(OutputMemory { outputs, operators }) = &self.memory {
+            outputs.free();
+            operators.free();
+        }
+        self.is_streaming = true;
+        std::mem::take(&mut self.output)
     }
 
     /// Returns the chunks that have been flushed.

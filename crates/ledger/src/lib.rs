@@ -31,6 +31,7 @@ pub use queries::{Lookup, Orphan, RunningQuery, report_unknown_query};
 pub use records::{
     Epoch, Manifest, Outcome, QueryHeader, ResultFile, SavedResult, StoreTime, TakeoverReason,
 };
+pub use results::{ResultChunk, ResultPart};
 pub use retention::MIN_RETENTION;
 pub use store::{ListEntry, RecordStore};
 

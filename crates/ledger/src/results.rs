@@ -17,30 +17,47 @@ const MAX_INLINE_BYTES: usize = 1 << 20;
 /// The number of result files that one query writes or reads at a time.
 const TRANSFER_CONCURRENCY: usize = 8;
 
+/// Consecutive rows of a result.
+#[derive(Clone, Debug)]
+pub struct ResultChunk {
+    /// A self-contained Arrow IPC stream.
+    pub ipc: Bytes,
+    /// The number of rows in `ipc`.
+    pub row_count: u64,
+}
+
+/// A part of a result that is being saved.
+#[derive(Clone, Debug)]
+pub enum ResultPart<Rows = ResultChunk> {
+    /// Rows that have not been written yet.
+    Rows(Rows),
+    /// What [`Ledger::write_result_file`] returned, on any node.
+    File(ResultFile),
+}
+
 impl Ledger {
-    /// Stores chunks of a result, each an Arrow IPC stream with its row count.
+    /// Stores the `parts` of a result, in order.
     ///
     /// The rows count as saved only when a manifest with the returned value is committed.
     pub async fn save_result<E: From<Error>>(
         &self,
         query_id: QueryId,
-        chunks: impl Stream<Item = Result<(Bytes, u64), E>>,
+        parts: impl Stream<Item = Result<ResultPart, E>>,
     ) -> Result<SavedResult, E> {
-        let mut chunks = pin!(chunks.fuse());
-        let head: Vec<_> = chunks.by_ref().take(2).try_collect().await?;
-        if let [(inline, row_count)] = &head[..]
-            && inline.len() <= MAX_INLINE_BYTES
+        let mut parts = pin!(parts.fuse());
+        let head: Vec<_> = parts.by_ref().take(2).try_collect().await?;
+        if let [ResultPart::Rows(ResultChunk { ipc, row_count })] = &head[..]
+            && ipc.len() <= MAX_INLINE_BYTES
         {
-            return Ok(SavedResult {
-                row_count: *row_count,
-                files: vec![],
-                inline: inline.clone(),
-            });
+            return Ok(SavedResult { row_count: *row_count, files: vec![], inline: ipc.clone() });
         }
         let files: Vec<ResultFile> = stream::iter(head.into_iter().map(Ok))
-            .chain(chunks)
-            .map_ok(|(bytes, row_count)| async move {
-                self.write_result_file(query_id, bytes, row_count).await.map_err(E::from)
+            .chain(parts)
+            .map_ok(|part| async move {
+                match part {
+                    ResultPart::Rows(chunk) => Ok(self.write_result_file(query_id, chunk).await?),
+                    ResultPart::File(file) => Ok(file),
+                }
             })
             .try_buffered(TRANSFER_CONCURRENCY)
             .try_collect()
@@ -49,11 +66,11 @@ impl Ledger {
         Ok(SavedResult { row_count, files, inline: Bytes::new() })
     }
 
-    async fn write_result_file(
+    /// Stores a chunk under a new key. It expires with the query, even if no manifest names it.
+    pub async fn write_result_file(
         &self,
         query_id: QueryId,
-        bytes: Bytes,
-        row_count: u64,
+        ResultChunk { ipc: bytes, row_count }: ResultChunk,
     ) -> Result<ResultFile> {
         count_write("result");
         let sequence = self.result_file_count.fetch_add(1, Ordering::Relaxed);

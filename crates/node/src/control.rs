@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use futures::TryStreamExt;
 use shoal_cluster::{Cluster, ClusterEvent, Member};
 use shoal_core::{
     Assignment, AttemptError, AttemptId, Error, ErrorKind, NodeId, OutputLocation, QueryId, Result,
@@ -335,9 +334,8 @@ impl ControlLoop {
     fn save_result(&mut self, query_id: QueryId, schema: Bytes, outputs: Vec<OutputLocation>) {
         let (executor, ledger) = (Arc::clone(&self.executor), Arc::clone(&self.ledger));
         self.spawn_task(async move {
-            let chunks = executor.read_result(query_id, schema, outputs);
-            let chunks = chunks.map_ok(|chunk| (chunk.ipc, chunk.row_count));
-            Event::ResultSaved(query_id, ledger.save_result(query_id, chunks).await)
+            let parts = executor.read_result(query_id, schema, outputs);
+            Event::ResultSaved(query_id, ledger.save_result(query_id, parts).await)
         });
     }
 
@@ -359,11 +357,8 @@ fn run_attempt(
     let executor = Arc::clone(executor);
     async move {
         let summary = attempt.await?;
-        let byte_count: u64 = summary.bucket_bytes.iter().sum();
-        let is_inline =
-            byte_count > 0 && inline_limit_bytes.is_some_and(|limit| byte_count <= limit);
-        let inline_output =
-            is_inline.then(|| executor.export_output(query_id, attempt_id)).flatten();
+        let inline_output = inline_limit_bytes
+            .and_then(|limit_bytes| executor.export_output(query_id, attempt_id, limit_bytes));
         Ok(FinishedAttempt { summary, inline_output })
     }
 }

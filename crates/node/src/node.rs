@@ -108,7 +108,7 @@ impl Node {
             bind_cluster(id, &options, &ledger, control_thread.get_handle()).await?;
         let scan = create_scan_context(&options, storage.clone()).await;
         start_memory_guard(&options, &scan).map_err(report_failure)?;
-        let executor = create_executor(id, &options, scan, &cluster)?;
+        let executor = create_executor(id, &options, scan, &cluster, Arc::clone(&ledger))?;
         let seeds = join_cluster(&ledger, &cluster).await?;
         let history = Arc::new(History::new(id, options.get_history_bytes()));
         let control_loop = ControlLoop::new(
@@ -279,18 +279,21 @@ fn create_executor(
     options: &NodeOptions,
     scan: Arc<ScanContext>,
     cluster: &Cluster,
+    ledger: Arc<Ledger>,
 ) -> Result<Arc<Executor>> {
     let executor_options = ExecutorOptions {
         thread_count: options.thread_count,
         memory_limit_bytes: options.get_query_memory_bytes(),
         spill_directory: options.cache_directory.clone().unwrap_or_else(std::env::temp_dir),
         spill_limit_bytes: None,
+        result_limit_bytes: options.result_limit_bytes,
     };
     let executor = Arc::new(Executor::new(
         id,
         executor_options,
         scan,
         Arc::new(FetchClient(cluster.clone())),
+        ledger,
     )?);
     Ok(executor)
 }

@@ -48,6 +48,8 @@ pub struct NodeOptions {
     pub disk_cache_bytes: u64,
     /// How long after its accept a query's result stays readable.
     pub result_retention: Duration,
+    /// The most that this node's attempts write to the ledger for one query's result.
+    pub result_limit_bytes: u64,
     /// How many days after its end a day of the query log is deleted. With 0, there is no log.
     pub query_log_days: u32,
     /// The limits of users, and the mechanisms that are switched off.

@@ -34,6 +34,8 @@ pub struct Fragment {
     pub row_limit: Option<u64>,
     /// Set if workers may cache the output. See [`shoal_scan::TableScanExec::plan_reuse`].
     pub cache_key: Option<u128>,
+    /// The [`shoal_core::QueryGraph::result_schema`], in the last stage of an encoded graph.
+    pub result_schema: Option<Bytes>,
 }
 
 /// How the bucket of an output row is found.
@@ -66,6 +68,7 @@ impl Fragment {
             bucket_rule: BucketRule::Hash,
             row_limit: None,
             cache_key: None,
+            result_schema: None,
         }
     }
 
@@ -73,7 +76,10 @@ impl Fragment {
         let plan = encode_plan(&self.plan)?;
         let keys = self.keys.iter().map(encode_expression).collect::<Result<_>>()?;
         let head = EncodedFragment { plan: &plan, keys, bucket_count: self.bucket_count };
-        encode_value(&(head, (self.bucket_rule, self.row_limit, self.cache_key)))
+        encode_value(&(
+            head,
+            (self.bucket_rule, self.row_limit, self.cache_key, &self.result_schema),
+        ))
     }
 
     /// Decodes a [`shoal_core::Stage::fragment`]. `context` supplies the functions that it names.
@@ -81,13 +87,13 @@ impl Fragment {
         let (EncodedFragment { plan, keys, bucket_count }, tail) =
             postcard::take_from_bytes(encoded).map_err(create_format_error)?;
         // The first version of the format ends after the head.
-        let (bucket_rule, row_limit, cache_key) =
+        let (bucket_rule, row_limit, cache_key, result_schema) =
             if tail.is_empty() { Default::default() } else { decode_value(tail)? };
         let plan = decode_plan(plan, context)?;
         let keys = (keys.iter())
             .map(|key| decode_expression(key, &plan.schema(), context))
             .collect::<Result<_>>()?;
-        Ok(Self { plan, keys, bucket_count, bucket_rule, row_limit, cache_key })
+        Ok(Self { plan, keys, bucket_count, bucket_rule, row_limit, cache_key, result_schema })
     }
 }
 

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use arrow::datatypes::Schema;
+use bytes::Bytes;
 use datafusion::common::Result;
 use datafusion::physical_plan::displayable;
 use itertools::Itertools;
@@ -41,16 +42,17 @@ impl StagedPlan {
 
     /// Encodes the stages. `result_schema` has the client's column names.
     pub fn encode_graph(&self, result_schema: &Schema) -> shoal_core::Result<QueryGraph> {
-        let stages = self.stages.iter().map(PlannedStage::encode).collect::<Result<_>>();
-        Ok(QueryGraph {
-            stages: stages.map_err(convert_error)?,
-            result_schema: encode_schema(result_schema).map_err(convert_error)?,
-        })
+        let result_schema = encode_schema(result_schema).map_err(convert_error)?;
+        let stages = (self.stages.iter().zip(1..)).map(|(stage, number)| {
+            stage.encode((number == self.stages.len()).then(|| result_schema.clone()))
+        });
+        let stages = stages.collect::<Result<_>>().map_err(convert_error)?;
+        Ok(QueryGraph { stages, result_schema })
     }
 }
 
 impl PlannedStage {
-    fn encode(&self) -> Result<Stage> {
+    fn encode(&self, result_schema: Option<Bytes>) -> Result<Stage> {
         let inputs = list_operators(&self.fragment.plan)
             .filter_map(|operator| Exchange::from_plan(operator).map(Exchange::get_input))
             .unique_by(|input| input.stage)
@@ -60,7 +62,8 @@ impl PlannedStage {
             PlannedTasks::Buckets(count) => Tasks::Buckets(*count),
         };
         let is_deterministic = is_deterministic(&self.fragment.plan);
-        Ok(Stage { fragment: self.fragment.encode()?, tasks, inputs, is_deterministic })
+        let fragment = Fragment { result_schema, ..self.fragment.clone() }.encode()?;
+        Ok(Stage { fragment, tasks, inputs, is_deterministic })
     }
 }
 

@@ -71,6 +71,9 @@ pub(crate) struct NodeArguments {
     /// How long after its accept a query's result stays readable; at least one minute
     #[arg(long, value_name = "DURATION", default_value = "24h", value_parser = humantime::parse_duration)]
     result_retention: Duration,
+    /// A query fails once this node's tasks have written this much of its result to the ledger
+    #[arg(long, value_name = "SIZE", default_value = "16GiB")]
+    result_limit: ByteSize,
     /// How many days the query log keeps; 0 turns it off
     #[arg(long, value_name = "N", default_value_t = 7)]
     query_log_days: u32,
@@ -124,6 +127,7 @@ pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
             .unwrap_or(arguments.memory_limit * 10_u64)
             .as_u64(),
         result_retention: arguments.result_retention,
+        result_limit_bytes: arguments.result_limit.as_u64(),
         query_log_days: arguments.query_log_days,
         scheduler: SchedulerOptions {
             disabled_mechanisms: arguments.disable.into_iter().collect(),

@@ -9,6 +9,7 @@ use shoal_core::{
     Assignment, AttemptError, AttemptId, Error, ErrorKind, InputMode, NodeId, OutputLocation,
     OutputSummary, QueryId, StageInput, TaskIndex,
 };
+use shoal_ledger::{ResultChunk, ResultPart};
 use shoal_scheduler::{Event, FinishedAttempt};
 
 use crate::node::Step;
@@ -176,8 +177,10 @@ impl World {
             Ok(mut rows) => vec![Ok(rows.split_off(rows.len() / 2)), Ok(rows)],
             Err(error) => vec![Err(error)],
         };
-        let chunks =
-            chunks.into_iter().map(|rows| rows.map(|rows| (encode_rows(&rows), rows.len() as u64)));
+        let encode_part = |rows: Vec<Row>| {
+            ResultPart::Rows(ResultChunk { ipc: encode_rows(&rows), row_count: rows.len() as u64 })
+        };
+        let chunks = chunks.into_iter().map(move |rows| rows.map(encode_part));
         self.nodes[&node_id].spawn_task(|ledger| async move {
             Step::Event(Event::ResultSaved(
                 query_id,

@@ -13,6 +13,7 @@ use futures::TryStreamExt;
 use futures::future::try_join_all;
 use itertools::Itertools;
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
+use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use shoal_core::{
@@ -20,7 +21,8 @@ use shoal_core::{
     NodeId, OutputLocation, OutputSummary, Priority, QueryGraph, QueryId, Result, TaskIndex, Tasks,
     WorkloadClass,
 };
-use shoal_executor::{Executor, ExecutorOptions, PeerFetcher};
+use shoal_executor::{Executor, ExecutorOptions, PeerFetcher, ResultStore};
+use shoal_ledger::{ResultChunk, ResultFile, ResultPart};
 use shoal_planner::{Fragment, SkewHandling, SplitOptions, plan_stages};
 use shoal_scan::ScanContext;
 use shoal_storage::Storage;
@@ -49,7 +51,30 @@ impl PeerFetcher for Network {
     }
 }
 
+/// The key of a file is its index.
+#[derive(Default)]
+pub(crate) struct ResultFiles {
+    pub(crate) chunks: Mutex<Vec<ResultChunk>>,
+    /// Writes fail once this many files exist.
+    pub(crate) max_count: OnceLock<usize>,
+}
+
+#[async_trait]
+impl ResultStore for ResultFiles {
+    async fn write_file(&self, _: QueryId, chunk: ResultChunk) -> Result<ResultFile> {
+        let mut chunks = self.chunks.lock();
+        if self.max_count.get() == Some(&chunks.len()) {
+            return Err(Error::new(ErrorKind::Unavailable, "the store is down"));
+        }
+        let (key, byte_count) = (chunks.len().to_string(), chunk.ipc.len() as u64);
+        let file = ResultFile { key, row_count: chunk.row_count, byte_count, checksum: "".into() };
+        chunks.push(chunk);
+        Ok(file)
+    }
+}
+
 pub(crate) struct Cluster {
+    pub(crate) result_files: Arc<ResultFiles>,
     pub(crate) executors: Vec<Arc<Executor>>,
     /// The attempts of the last graph that ran.
     pub(crate) last_outputs: StageOutputs,
@@ -79,15 +104,26 @@ impl Cluster {
             memory_limit_bytes,
             spill_directory,
             spill_limit_bytes: Some(8 * memory_limit_bytes),
+            result_limit_bytes: 8 * memory_limit_bytes,
         };
+        let result_files = Arc::new(ResultFiles::default());
         let executors = (0..EXECUTOR_COUNT as u64)
-            .map(|id| Executor::new(NodeId(id), options.clone(), scan.clone(), network.clone()))
+            .map(|id| {
+                Executor::new(
+                    NodeId(id),
+                    options.clone(),
+                    scan.clone(),
+                    network.clone(),
+                    result_files.clone(),
+                )
+            })
             .map(|executor| Arc::new(executor.unwrap()))
             .collect_vec();
         network.executors.set(executors.iter().map(Arc::downgrade).collect()).unwrap();
         let config = shoal_sql::create_session_config().with_extension(scan);
         let context = Arc::new(shoal_sql::create_task_context(config, Arc::default()));
         Self {
+            result_files,
             executors,
             last_outputs: Vec::new(),
             context,
@@ -156,12 +192,17 @@ impl Cluster {
         }
         self.last_outputs.clone_from(&outputs);
         let locations = outputs.pop().unwrap().into_iter().map(|(location, _)| location).collect();
-        let chunks =
-            self.executors[0].read_result(QUERY_ID, graph.result_schema.clone(), locations);
-        let chunks: Vec<_> = chunks.try_collect().await?;
-        assert!(!chunks.is_empty());
+        let parts = self.executors[0].read_result(QUERY_ID, graph.result_schema.clone(), locations);
+        let parts: Vec<_> = parts.try_collect().await?;
+        assert!(!parts.is_empty());
         let mut rows = Vec::new();
-        for chunk in chunks {
+        for part in parts {
+            let chunk = match part {
+                ResultPart::Rows(chunk) => chunk,
+                ResultPart::File(file) => {
+                    self.result_files.chunks.lock()[file.key.parse::<usize>().unwrap()].clone()
+                }
+            };
             let batches = StreamReader::try_new(&chunk.ipc[..], None).unwrap();
             let chunk_rows = format_rows(&batches.map(Result::unwrap).collect_vec());
             assert_eq!(chunk_rows.len() as u64, chunk.row_count);
@@ -218,8 +259,8 @@ pub(crate) async fn run_attempt(
 ) -> Result<(OutputLocation, OutputSummary), AttemptError> {
     let attempt_id = assignment.attempt_id;
     let summary = executors[node].run_attempt(assignment, || ()).await?;
-    if is_moved {
-        let encoded = executors[node].export_output(QUERY_ID, attempt_id).unwrap();
+    if is_moved && summary.row_count > 0 {
+        let encoded = executors[node].export_output(QUERY_ID, attempt_id, u64::MAX).unwrap();
         executors[node].remove_output(QUERY_ID, attempt_id);
         node = (node + 1) % EXECUTOR_COUNT;
         executors[node].import_output(QUERY_ID, attempt_id, encoded);

@@ -12,3 +12,4 @@ mod skew;
 mod stages;
 mod tables;
 mod tpch;
+mod uploads;

@@ -96,7 +96,8 @@ async fn exceeding_a_limit_fails_only_that_query() {
     for sql in [
         "select cardinality(array_agg(value)) from generate_series(1, 100000000) t (value)",
         "select max(n) from (select sum(value) over () n from generate_series(1, 100000000) t (value))",
-        "select random(), random(), random() from generate_series(1, 100000000)",
+        "with t as materialized (select random() a, random() b, random() c \
+            from generate_series(1, 100000000)) select sum(a + b + c) from t",
     ] {
         let graph = create_graph(&tables, sql).await;
         assert_eq!(get_error_kind(cluster.run_graph(&graph).await), ErrorKind::OutOfMemory);

@@ -1,0 +1,72 @@
+//! Results that the attempts of the last stage write to the ledger.
+
+use shoal_core::ErrorKind;
+
+use crate::failures::{create_graph, get_error_kind};
+use crate::harness::{Cluster, QUERY_ID, StageOutputs, list_strategies};
+use crate::tables::Tables;
+
+/// 6,000 rows of 3 kB.
+const LARGE_RESULT: &str = "select id, rpad(id::text, 3000, 'p') from orders";
+
+fn start_cluster() -> (Tables, Cluster) {
+    (Tables::create_scaled_sample(10), Cluster::start())
+}
+
+fn count_uploaded_rows(cluster: &Cluster) -> u64 {
+    cluster.result_files.chunks.lock().iter().map(|chunk| chunk.row_count).sum()
+}
+
+#[tokio::test]
+async fn uploaded_and_fetched_ranges_of_a_sorted_result_keep_their_order() {
+    let (tables, mut cluster) = start_cluster();
+    // Only the attempts that get one of the long values fill a file.
+    let sql = "select id, rpad('', case when id % 3000 between 1500 and 1509 then 300000 else 1 end) \
+        from orders order by id";
+    let [.., in_ranges] = list_strategies();
+    assert_eq!(cluster.check_strategies(&tables, sql, true, &[in_ranges]).await, 6000);
+    assert!((1..6000).contains(&count_uploaded_rows(&cluster)));
+}
+
+#[tokio::test]
+async fn result_has_only_the_files_of_the_winning_attempts() {
+    let (tables, mut cluster) = start_cluster();
+    let graph = create_graph(&tables, LARGE_RESULT).await;
+    cluster.run_next_stage(&graph, &mut StageOutputs::new()).await.unwrap();
+    // The outputs are lost, and their files remain.
+    cluster.release_query();
+    assert_eq!(cluster.run_graph(&graph).await.unwrap().len(), 6000);
+    assert!(count_uploaded_rows(&cluster) > 6000);
+}
+
+#[tokio::test]
+async fn uploaded_output_is_exported_as_file_names_and_outlives_its_producer() {
+    let (tables, mut cluster) = start_cluster();
+    let sql = "select rpad(value::text, 3000) from generate_series(1, 2000) t (value)";
+    let (graph, mut outputs) = (create_graph(&tables, sql).await, StageOutputs::new());
+    cluster.run_next_stage(&graph, &mut outputs).await.unwrap();
+    let (location, _) = outputs[0][0];
+    let holder = &cluster.executors[location.holder.0 as usize];
+    let encoded = holder.export_output(QUERY_ID, location.attempt_id, 1000).unwrap();
+    cluster.release_query();
+    holder.import_output(QUERY_ID, location.attempt_id, encoded);
+    assert_eq!(cluster.finish_graph(&graph, outputs).await.unwrap().len(), 2000);
+}
+
+#[tokio::test]
+async fn failed_upload_fails_the_attempt_with_a_transient_error() {
+    let (tables, mut cluster) = start_cluster();
+    cluster.result_files.max_count.set(0).unwrap();
+    let graph = create_graph(&tables, LARGE_RESULT).await;
+    assert_eq!(get_error_kind(cluster.run_graph(&graph).await), ErrorKind::Unavailable);
+}
+
+#[tokio::test]
+async fn result_that_exceeds_the_limit_fails() {
+    let (tables, mut cluster) =
+        (Tables::create_scaled_sample(1), Cluster::start_with_memory_limit(1 << 20));
+    let graph = create_graph(&tables, "select * from generate_series(1, 100000000)").await;
+    assert_eq!(get_error_kind(cluster.run_graph(&graph).await), ErrorKind::LimitExceeded);
+    let chunks = cluster.result_files.chunks.lock();
+    assert!(chunks.iter().map(|chunk| chunk.ipc.len()).sum::<usize>() <= 8 << 20);
+}
