@@ -8,6 +8,7 @@ use bytes::Bytes;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DataFusionError, Result, Statistics, not_impl_err};
 use datafusion::execution::TaskContext;
+use datafusion::logical_expr::ScalarUDF;
 use datafusion::physical_expr::{LexOrdering, PhysicalExprRef, PhysicalSortExpr};
 use datafusion::physical_plan::ExecutionPlanProperties;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
@@ -19,6 +20,7 @@ use prost::Message;
 use serde::{Deserialize, Serialize};
 use shoal_core::StageInput;
 use shoal_scan::{ScanSpec, Split, TableScanExec};
+use shoal_sql::ValueSet;
 
 use crate::PlanRef;
 use crate::fragment::{decode_schema, encode_schema};
@@ -69,6 +71,19 @@ impl PhysicalExtensionCodec for OperatorCodec {
     ) -> Result<PlanRef> {
         let (schema, operator) = decode_value(encoded)?;
         create_operator(operator, decode_schema(schema)?, inputs, context)
+    }
+
+    /// Any other function is found by its name.
+    fn try_encode_udf(&self, function: &ScalarUDF, buffer: &mut Vec<u8>) -> Result<()> {
+        buffer.extend_from_slice(ValueSet::find(function).map_or(&[], ValueSet::get_encoding));
+        Ok(())
+    }
+
+    fn try_decode_udf(&self, name: &str, encoded: &[u8]) -> Result<Arc<ScalarUDF>> {
+        if encoded.is_empty() {
+            return not_impl_err!("function {name} is unknown to this worker");
+        }
+        Ok(Arc::new(ValueSet::decode(encoded)?.into()))
     }
 }
 

@@ -25,12 +25,14 @@ mod statement;
 mod subqueries;
 mod syntax;
 mod tables;
+mod value_set;
 
 pub use context::{create_session_config, create_task_context};
 pub use error::convert_error;
 pub use planner::{Description, PlannedQuery, SqlPlanner};
-pub use scalar::ScalarExpression;
+pub use scalar::{LiteralParser, ScalarExpression};
 pub use session::{SERVER_VERSION, Session, Setting};
 pub use statement::{CursorCommand, Query, Reattach, Statement};
 pub use syntax::{MAX_NESTING_DEPTH, MAX_SQL_BYTES, parse};
 pub use tables::{TableName, TableResolver};
+pub use value_set::ValueSet;

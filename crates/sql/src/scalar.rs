@@ -1,4 +1,4 @@
-//! One scalar expression of the dialect, outside any query.
+//! One scalar expression or literal of the dialect, outside any query.
 
 use std::sync::Arc;
 
@@ -15,6 +15,7 @@ use shoal_core::Result;
 
 use crate::binder::Binder;
 use crate::context::get_shared_state;
+use crate::kernels::text;
 use crate::provider::QueryContext;
 use crate::syntax::normalize_tree;
 use crate::tables::TableSources;
@@ -68,5 +69,26 @@ impl ScalarExpression {
             ScalarValue::try_from_array(&self.expr.evaluate(&row)?.into_array(1)?, 0)
         };
         evaluate().map_err(convert_error)
+    }
+}
+
+/// Converts text to values, as a session converts its string literals.
+#[derive(Debug)]
+pub struct LiteralParser(Arc<Binder>);
+
+impl LiteralParser {
+    /// Creates a parser that reads local times in the time zone of `session`.
+    pub fn new(session: &Session) -> Result<Self> {
+        Binder::for_values(session, &[]).map(Self).map_err(convert_error)
+    }
+
+    /// Returns the value of `data_type` that `text` denotes.
+    pub fn parse_value(&self, text: &str, data_type: &DataType) -> Result<ScalarValue> {
+        self.0.parse_value(text, data_type).map_err(convert_error)
+    }
+
+    /// Returns the elements of a one-dimensional array such as `{a,"b c",NULL}`.
+    pub fn split_array(text: &str) -> Result<Vec<Option<String>>> {
+        text::parse_array(text).map_err(convert_error)
     }
 }

@@ -1,9 +1,11 @@
 //! Translates SQL filters into a [`Predicate`].
 
 use arrow::datatypes::{DataType, Schema};
+use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::InList;
 use datafusion::logical_expr::{Between, BinaryExpr, Expr, Like, Operator};
 use shoal_scan::Constant;
+use shoal_sql::ValueSet;
 
 use super::operand::{Conversion, Operand};
 use super::{Dimension, Key, KeyRange, Predicate, compute_bucket, encode_constant};
@@ -50,7 +52,13 @@ impl Compiler<'_> {
             }
             Expr::Between(between) => Some(self.compile_between(between, outcome)),
             Expr::InList(InList { expr, list, negated }) => {
-                self.compile_membership(expr, list, outcome != *negated)
+                let values = list.iter().map(|element| element.as_literal().cloned());
+                self.compile_membership(expr, values, outcome != *negated)
+            }
+            Expr::ScalarFunction(call) if let Some(set) = ValueSet::find(&call.func) => {
+                let array = set.get_values();
+                let values = (0..array.len()).map(|it| ScalarValue::try_from_array(array, it).ok());
+                self.compile_membership(&call.args[0], values, outcome)
             }
             Expr::Like(like) if outcome != like.negated => self.compile_like(like),
             Expr::IsNull(input) => self.compile_null_test(input, outcome),
@@ -88,9 +96,13 @@ impl Compiler<'_> {
             Expr::Literal(..) => (right, operator.swap()?, left),
             _ => (left, operator, right),
         };
+        let literal = literal.as_literal()?;
         if let Operator::Eq | Operator::NotEq = operator {
-            let list = std::slice::from_ref(literal);
-            return self.compile_membership(column, list, operator == Operator::Eq);
+            return self.compile_membership(
+                column,
+                [Some(literal.clone())],
+                operator == Operator::Eq,
+            );
         }
         let operand = Operand::parse(column, self.schema)?;
         let key = encode_constant(&operand.parse_literal(literal)?, operand.data_type)?;
@@ -105,10 +117,16 @@ impl Compiler<'_> {
         Some(test_ranges(&operand, [range]))
     }
 
-    /// Compiles `expr IN (list)`, or `expr NOT IN (list)` unless `is_member`.
-    fn compile_membership(&self, expr: &Expr, list: &[Expr], is_member: bool) -> Option<Predicate> {
+    /// Compiles `expr IN (list)`, or `expr NOT IN (list)` unless `is_member`. An element that is
+    /// not a literal is `None`.
+    fn compile_membership(
+        &self,
+        expr: &Expr,
+        list: impl IntoIterator<Item = Option<ScalarValue>>,
+        is_member: bool,
+    ) -> Option<Predicate> {
         let operand = Operand::parse(expr, self.schema)?;
-        let values = list.iter().map(|item| operand.parse_literal(item));
+        let values = list.into_iter().map(|item| operand.parse_literal(&item?));
         let mut values = values.collect::<Option<Vec<_>>>()?;
         values.retain(|value| *value != Constant::Null);
         let keys = values.iter().map(|value| encode_constant(value, operand.data_type));
@@ -131,7 +149,9 @@ impl Compiler<'_> {
 
     fn compile_like(&self, like: &Like) -> Option<Predicate> {
         let operand = Operand::parse(&like.expr, self.schema)?;
-        let Constant::String(pattern) = operand.parse_literal(&like.pattern)? else { return None };
+        let Constant::String(pattern) = operand.parse_literal(like.pattern.as_literal()?)? else {
+            return None;
+        };
         let prefix = pattern.split(['%', '_', '\\', like.escape_char.unwrap_or('\\')]).next()?;
         let range = KeyRange::from_prefix(prefix.as_bytes());
         (!like.case_insensitive).then(|| test_ranges(&operand, [range]))

@@ -1,6 +1,7 @@
 //! The column side of a comparison.
 
 use arrow::datatypes::{DataType, Schema, TimeUnit};
+use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Cast, Expr, TryCast};
 use shoal_scan::{Constant, get_field_id};
 
@@ -39,9 +40,8 @@ impl<'a> Operand<'a> {
         Some(Self { field_id: get_field_id(field)?, data_type, conversion })
     }
 
-    /// Returns the value of `expr` if it is a literal of this operand's type.
-    pub(super) fn parse_literal(&self, expr: &Expr) -> Option<Constant> {
-        let literal = expr.as_literal()?;
+    /// Returns the value of `literal` if it has this operand's type.
+    pub(super) fn parse_literal(&self, literal: &ScalarValue) -> Option<Constant> {
         let literal_type = literal.data_type();
         let is_comparable = literal_type == *self.data_type
             || (is_byte_type(&literal_type) && is_byte_type(self.data_type));

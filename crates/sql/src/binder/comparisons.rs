@@ -4,9 +4,10 @@
 use std::mem;
 use std::sync::Arc;
 
-use arrow::array::Array;
+use arrow::array::{Array, ArrayRef, Int64Array, StringArray};
+use arrow::compute::cast;
 use arrow::datatypes::{DataType, IntervalMonthDayNano};
-use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::common::{DFSchema, Result, ScalarValue, plan_datafusion_err};
 use datafusion::logical_expr::{
     Between, Expr, LogicalPlanBuilder, Operator, Subquery, binary_expr, ident, lit,
 };
@@ -20,6 +21,7 @@ use super::{Binder, create_signature_error, evaluate_constant, is_constant};
 use crate::kernels::calendar::{MICROS_PER_DAY, NANOS_PER_MICRO};
 use crate::kernels::{lists, text};
 use crate::session::TimeZone;
+use crate::value_set::{ValueSet, create_in_list};
 
 impl Binder {
     pub(super) fn bind_comparison(
@@ -113,8 +115,46 @@ impl Binder {
         is_negated: bool,
     ) -> Result<Expr> {
         list.push(value);
+        let has_common_type = find_common_type(&list).is_some();
         let mut list = self.unify_for_comparison(list)?;
-        Ok(list.pop().unwrap_or_default().in_list(list, is_negated))
+        let value = list.pop().unwrap_or_default();
+        match has_common_type {
+            true => create_in_list(value, list, is_negated),
+            false => Ok(value.in_list(list, is_negated)),
+        }
+    }
+
+    /// Binds `value IN (…)` with the literals in the array `json`.
+    pub(super) fn bind_packed_list(
+        &self,
+        value: Expr,
+        json: &str,
+        schema: &DFSchema,
+    ) -> Result<Expr> {
+        // The extremes have the common type of all elements.
+        let (values, extremes): (ArrayRef, _) = match serde_json::from_str::<Vec<i64>>(json) {
+            Ok(integers) => {
+                let (min, max) =
+                    integers.iter().copied().minmax().into_option().unwrap_or_default();
+                (Arc::new(Int64Array::from(integers)), vec![lit(min), lit(max)])
+            }
+            Err(_) => {
+                let strings: Vec<String> = serde_json::from_str(json)
+                    .map_err(|error| plan_datafusion_err!("invalid packed list: {error}"))?;
+                (Arc::new(StringArray::from(strings)), vec![lit("")])
+            }
+        };
+        let value = Operand::new(value, schema)?;
+        if value.get_category() == Category::from_type(values.data_type())
+            && let Some(common) =
+                find_common_type(Operand::from_list(extremes, schema)?.iter().chain([&value]))
+        {
+            let set = ValueSet::new(cast(&values, &common)?)?;
+            return Ok(set.create_test(self.convert(value, &common)?));
+        }
+        let list =
+            (0..values.len()).map(|index| ScalarValue::try_from_array(&values, index).map(lit));
+        self.bind_in_list(value, Operand::from_list(list.try_collect()?, schema)?, false)
     }
 
     /// Converts `value` and the one column of `subquery` so that they can be compared.

@@ -152,7 +152,7 @@ impl Binder {
         self.parse_value(text, target).map(lit)
     }
 
-    fn parse_value(&self, text: &str, target: &DataType) -> Result<ScalarValue> {
+    pub(crate) fn parse_value(&self, text: &str, target: &DataType) -> Result<ScalarValue> {
         let category = Category::from_type(target);
         if let DataType::List(field) = target {
             let elements = text::parse_array(text)?.into_iter().map(|element| match element {

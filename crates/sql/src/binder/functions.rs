@@ -24,6 +24,7 @@ const OWN_FUNCTIONS: &[&str] = &[
     markers::ANY,
     markers::ARRAY,
     markers::BIND,
+    markers::IN_LIST,
     markers::INPUT_OR_ALIAS,
     markers::NEGATE,
     markers::NUMBER,
@@ -123,6 +124,11 @@ impl Binder {
             && let Some(Expr::ScalarSubquery(subquery)) = args.pop()
         {
             return bind_array_subquery(subquery).map(PlannerResult::Planned);
+        }
+        if name == markers::IN_LIST
+            && let [value, Expr::Literal(ScalarValue::Utf8(Some(json)), _)] = &args[..]
+        {
+            return self.bind_packed_list(value.clone(), json, schema).map(PlannerResult::Planned);
         }
         if name == markers::INPUT_OR_ALIAS
             && let [Expr::Literal(ScalarValue::Utf8(Some(name)), _)] = &args[..]

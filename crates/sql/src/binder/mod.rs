@@ -64,6 +64,8 @@ pub(crate) mod markers {
     pub(crate) const ANY: &str = "$any";
     /// `(value, array, operator)`.
     pub(crate) const ALL: &str = "$all";
+    /// `(value, text)`: `IN` with a JSON array of integers or of strings.
+    pub(crate) const IN_LIST: &str = "$in_list";
     /// `(values, fraction, direction)`.
     pub(crate) const PERCENTILE_CONTINUOUS: &str = "$percentile_cont";
     /// `(values, fraction, direction)`.

@@ -7,7 +7,7 @@ use super::calendar::{Field, MICROS_PER_DAY, MICROS_PER_HOUR, NANOS_PER_MICRO};
 use super::text::{create_input_error, parse_time};
 
 /// Parses amounts with units and an optional `[-]H:MM[:SS]`, then an optional `ago`. A number
-/// alone means seconds, or days before a time.
+/// alone means seconds, or days before a time. ISO 8601 durations such as `P1DT2H` are accepted too.
 pub(crate) fn parse_interval(text: &str) -> Result<Interval> {
     parse_parts(&text.to_ascii_lowercase()).ok_or_else(|| create_input_error("interval", text))
 }
@@ -16,6 +16,16 @@ fn parse_parts(text: &str) -> Option<Interval> {
     let text = text.trim().trim_start_matches('@').trim_start();
     if let Some(text) = text.strip_suffix(" ago") {
         return parse_parts(text)?.checked_neg();
+    }
+    if let Some(duration) = text.strip_prefix('p') {
+        // The designators are also names of units, except that `m` means months before the `t`.
+        let (date, time) = duration.split_once('t').unwrap_or((duration, ""));
+        let has_designators = |part: &str, designators: &str| {
+            part.chars().all(|it| matches!(it, '0'..='9' | '.' | '-') || designators.contains(it))
+                && part.chars().last().is_none_or(|last| designators.contains(last))
+        };
+        let is_valid = has_designators(date, "ymwd") && has_designators(time, "hms");
+        return is_valid.then(|| parse_parts(&(date.replace('m', "month") + time)))?;
     }
     let (mut total, mut rest) = (Interval::ZERO, Some(text).filter(|text| !text.is_empty())?);
     while !rest.is_empty() {

@@ -10,6 +10,7 @@ mod cursors;
 mod expansion;
 mod joins;
 mod limits;
+mod long_lists;
 mod macros;
 mod normalize;
 mod relations;
@@ -51,12 +52,21 @@ pub fn parse(sql: &str) -> Result<Vec<Statement>> {
         let (Some(first), Some(last)) = (tokens.first(), tokens.last()) else { continue };
         cursor.advance_to(first.span.start);
         let text = cursor.advance_to(last.span.end);
-        let stack_bytes = limits::estimate_parser_stack_bytes(tokens)?;
-        let statement =
-            stacker::maybe_grow(stack_bytes, stack_bytes, || parse_statement(tokens, text))?;
-        statements.push(statement);
+        let packed = long_lists::pack_lists(tokens).map(|tokens| parse_with_stack(&tokens, text));
+        statements.push(match packed.transpose()? {
+            // A catalog query's tree is interpreted as it was written.
+            Some(statement) if !statement.get_query().is_some_and(Query::is_catalog_query) => {
+                statement
+            }
+            _ => parse_with_stack(tokens, text)?,
+        });
     }
     Ok(statements)
+}
+
+fn parse_with_stack(tokens: &[TokenWithSpan], text: &str) -> Result<Statement> {
+    let stack_bytes = limits::estimate_parser_stack_bytes(tokens)?;
+    stacker::maybe_grow(stack_bytes, stack_bytes, || parse_statement(tokens, text))
 }
 
 fn parse_statement(tokens: &[TokenWithSpan], text: &str) -> Result<Statement> {

@@ -17,6 +17,7 @@ use datafusion::sql::sqlparser::parser::Parser;
 use shoal_core::{Error, Result};
 
 use super::joins::{has_marked_join, mark_merging_joins, mark_unqualified_names};
+use super::long_lists::get_packed_list;
 use super::macros::expand_macro;
 use super::{
     DIALECT, aggregates, break_on_error, create_unsupported_error, fold_identifier,
@@ -236,6 +237,14 @@ fn normalize_expr(expr: Expr) -> Result<Expr> {
             expr
         }
         Expr::UnaryOp { op: UnaryOperator::Minus, expr } => create_call(markers::NEGATE, [*expr]),
+        Expr::InList { expr, ref list, negated } if let Some(json) = get_packed_list(list) => {
+            let test = create_call(markers::IN_LIST, [*expr, create_string(json)]);
+            if negated {
+                Expr::UnaryOp { op: UnaryOperator::Not, expr: Box::new(test) }
+            } else {
+                test
+            }
+        }
         Expr::Between { .. }
         | Expr::Cast { kind: CastKind::TryCast, .. }
         | Expr::Case { .. }

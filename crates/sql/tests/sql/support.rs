@@ -102,7 +102,9 @@ pub(crate) async fn run_query(
     }
 
     let context = Arc::new(create_task_context(create_session_config(), Arc::default()));
-    if !displayable(plan.as_ref()).indent(false).to_string().contains("RecursiveQueryExec") {
+    // These two need the codec of the planner crate.
+    let text = displayable(plan.as_ref()).indent(false).to_string();
+    if !text.contains("RecursiveQueryExec") && !text.contains("pg.in_set") {
         let bytes = physical_plan_to_bytes(plan).map_err(convert_error)?;
         plan = physical_plan_from_bytes(&bytes, &context).map_err(convert_error)?;
     }
