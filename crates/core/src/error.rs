@@ -113,6 +113,8 @@ define_error_kinds! {
     TooManyConnections = "53300",
     /// The input exceeded a limit of size or nesting.
     LimitExceeded = "54000",
+    /// A portal that has failed or completed cannot run again.
+    InvalidPortalState = "55000",
     /// The query was cancelled, or exceeded `statement_timeout`.
     Cancelled = "57014",
     /// The query lost its driver and did not finish in time, or lost too many drivers.

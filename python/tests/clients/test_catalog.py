@@ -149,3 +149,9 @@ def test_listings_show_only_granted_tables(start_cluster, lake, tmp_path):
         }
         assert tables["freight"] == ["shipments"]
         assert "billing" not in tables
+
+
+def test_catalog_query_may_have_a_long_list(connection):
+    oids = ", ".join(map(str, [23, *range(9000, 9100)]))
+    rows = connection.execute(f"SELECT typname FROM pg_type WHERE oid IN ({oids})").fetchall()
+    assert rows == [("int4",)]

@@ -33,7 +33,6 @@ static THREAD_PERMITS: Semaphore = Semaphore::const_new(4);
 pub(crate) type RowWriter = fn(&[ColumnEncoder], usize, &mut BytesMut);
 
 /// Consecutive encoded rows.
-#[derive(Default)]
 pub(crate) struct RowChunk {
     pub(crate) bytes: Bytes,
     pub(crate) row_count: usize,

@@ -4,20 +4,19 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
-use arrow::array::timezone::Tz;
 use arrow::datatypes::SchemaRef;
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::response::{
     CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus,
 };
 use pgwire::messages::startup::{Authentication, BackendKeyData, ParameterStatus, SecretKey};
-use shoal_core::{Error, Result};
+use shoal_core::Result;
 use shoal_pgcatalog::CancelSignal;
 use shoal_sql::{Session, Setting, Statement};
 
-use super::cursors::Cursor;
-use super::extended::{Portal, PreparedStatement};
-use super::rows::RowCursor;
+use super::extended::PreparedStatement;
+use super::portals::Portal;
+use super::rows::describe_rows;
 use super::statements::Outcome;
 use super::transaction::Transaction;
 use super::wire::{Failure, MAX_MESSAGE_BYTES, Wire, create_protocol_error, escape_nul};
@@ -32,7 +31,6 @@ pub(super) struct Connection {
     /// The unnamed statement and the unnamed portal have the empty name.
     pub(super) statements: HashMap<String, PreparedStatement>,
     pub(super) portals: HashMap<String, Portal>,
-    pub(super) cursors: HashMap<String, Cursor>,
     /// The columns of the result that `query_result($1)` last failed to return because the client
     /// expected others. The next description of that statement takes them.
     pub(super) reattach_schema: Option<SchemaRef>,
@@ -53,7 +51,6 @@ impl Connection {
             transaction: Transaction::new(session),
             statements: HashMap::new(),
             portals: HashMap::new(),
-            cursors: HashMap::new(),
             reattach_schema: None,
             reported_settings: Vec::new(),
         }
@@ -68,9 +65,7 @@ impl Connection {
 
         // After an error in the extended protocol, messages are discarded until Sync.
         let mut is_discarding = false;
-        while let Some((request, encoding_check)) =
-            self.wire.read_message(MAX_MESSAGE_BYTES).await?
-        {
+        while let Some((request, check)) = self.wire.read_message(MAX_MESSAGE_BYTES).await? {
             // A cancellation that arrived between statements applies to none.
             self.cancel.take_request();
             let ends_exchange = match request {
@@ -80,7 +75,7 @@ impl Connection {
                 Request::Query(_) => true,
                 _ => false,
             };
-            let result = match encoding_check {
+            let result = match check {
                 Ok(()) => self.handle_request(request).await,
                 Err(error) => Err(error.into()),
             };
@@ -88,8 +83,7 @@ impl Connection {
                 Ok(()) => {}
                 Err(Failure::Connection(error)) => return Err(error),
                 Err(Failure::Statement(error)) => {
-                    self.transaction.record_error();
-                    self.portals.clear();
+                    self.abort_transaction();
                     self.wire.write_error(&error)?;
                     is_discarding = true;
                 }
@@ -111,12 +105,19 @@ impl Connection {
             Request::Execute(execute) => self.execute_portal(execute).await,
             Request::Close(close) => self.close_target(close),
             Request::Flush(_) => Ok(self.wire.flush().await?),
-            Request::Sync(_) => Ok(()),
-            _ => Err(create_protocol_error("unexpected password or COPY message").into()),
+            // A client may still be sending the data of a `COPY` that was refused.
+            Request::Sync(_)
+            | Request::CopyData(_)
+            | Request::CopyDone(_)
+            | Request::CopyFail(_) => Ok(()),
+            _ => Err(create_protocol_error("unexpected password message").into()),
         }
     }
 
     async fn run_simple_query(&mut self, sql: &str) -> Result<(), Failure> {
+        // A simple query uses, and so replaces, the unnamed statement and portal.
+        self.statements.remove("");
+        self.portals.remove("");
         let statements = shoal_sql::parse(sql)?;
         if statements.is_empty() {
             self.wire.write_message(EmptyQueryResponse::new())?;
@@ -126,10 +127,8 @@ impl Connection {
                 Outcome::Complete(tag) => self.write_completion(tag)?,
                 Outcome::Rows(result) => {
                     let formats = vec![Format::Text; result.schema.fields().len()];
-                    let mut cursor = RowCursor::new(result, formats, self.get_time_zone()?);
-                    self.wire.write_message(cursor.describe_rows()?)?;
-                    let count =
-                        cursor.write_rows(u64::MAX, &mut self.wire, &mut self.cancel).await?;
+                    self.wire.write_message(describe_rows(&result.schema, &formats)?)?;
+                    let count = self.send_rows(statement, result, formats).await?;
                     self.write_completion(format_row_tag(statement, count))?;
                 }
             }
@@ -140,8 +139,7 @@ impl Connection {
     /// Commits the implicit transaction, if any, and tells the client that it may send again.
     fn finish_exchange(&mut self) -> io::Result<()> {
         if self.transaction.status == TransactionStatus::Idle {
-            self.transaction.finish(true);
-            self.close_portals();
+            self.finish_transaction(true);
         }
         self.report_settings()?;
         self.wire.write_message(ReadyForQuery::new(self.transaction.status))
@@ -163,11 +161,6 @@ impl Connection {
 
     pub(super) fn write_completion(&mut self, tag: impl Into<String>) -> io::Result<()> {
         self.wire.write_message(CommandComplete::new(tag.into()))
-    }
-
-    pub(super) fn get_time_zone(&self) -> Result<Tz> {
-        let name = self.transaction.get_session().get_time_zone();
-        name.parse().map_err(|error| Error::internal(format!("invalid session time zone: {error}")))
     }
 }
 

@@ -1,4 +1,4 @@
-//! SQL cursors. A cursor is a position in a saved result, and holds one batch at a time.
+//! Positions in saved results, and the SQL commands that create and advance them.
 
 use std::sync::Arc;
 
@@ -7,20 +7,20 @@ use arrow::record_batch::RecordBatch;
 use datafusion::scalar::ScalarValue;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use shoal_core::{Error, ErrorKind, Result};
-use shoal_sql::CursorCommand;
+use shoal_core::Result;
+use shoal_sql::{CursorCommand, Statement};
 use tokio::sync::Mutex;
 
 use super::connection::Connection;
-use super::extended::{MAX_PORTALS_PER_CONNECTION, reserve_name};
-use super::statements::Outcome;
+use super::portals::{Lifetime, Portal, PortalState};
+use super::statements::{Outcome, run_interruptibly};
 use super::wire::Failure;
 use crate::QueryResult;
 
+/// Clones share their position.
+#[derive(Clone)]
 pub(super) struct Cursor {
     pub(super) schema: SchemaRef,
-    /// Whether it outlives its transaction (`WITH HOLD`).
-    pub(super) is_held: bool,
     position: Arc<Mutex<Position>>,
 }
 
@@ -46,14 +46,14 @@ impl Position {
 }
 
 impl Cursor {
-    fn new(QueryResult { schema, batches }: QueryResult, is_held: bool) -> Self {
+    pub(super) fn new(QueryResult { schema, batches }: QueryResult) -> Self {
         let remainder = RecordBatch::new_empty(schema.clone());
         let position = Position { batches: batches.fuse().boxed(), remainder };
-        Self { schema, is_held, position: Arc::new(Mutex::new(position)) }
+        Self { schema, position: Arc::new(Mutex::new(position)) }
     }
 
     /// The cursor advances as the result is read.
-    fn fetch_rows(&self, row_count: u64) -> QueryResult {
+    pub(super) fn fetch_rows(&self, row_count: u64) -> QueryResult {
         let batches =
             stream::try_unfold((self.position.clone(), row_count), async |(position, count)| {
                 let rows =
@@ -72,42 +72,39 @@ impl Connection {
     ) -> Result<Outcome, Failure> {
         let tag = match command {
             CursorCommand::Declare { name, query, is_held } => {
-                let (kind, limit) = (ErrorKind::DuplicatePortal, MAX_PORTALS_PER_CONNECTION);
-                reserve_name(&mut self.cursors, name, "cursor", kind, limit)?;
-                let result = self.run_query(query, parameters).await?;
-                self.cursors.insert(name.clone(), Cursor::new(result, *is_held));
+                self.reserve_portal_name(name)?;
+                let portal = Portal {
+                    statement: Some(Statement::Query(query.clone())),
+                    state: PortalState::Open(Cursor::new(self.run_query(query, parameters).await?)),
+                    lifetime: if *is_held {
+                        Lifetime::SessionIfCommitted
+                    } else {
+                        Lifetime::Transaction
+                    },
+                    ..Portal::default()
+                };
+                self.portals.insert(name.clone(), portal);
                 "DECLARE CURSOR".to_owned()
             }
             CursorCommand::Fetch { name, row_count, is_move: false } => {
-                return Ok(Outcome::Rows(self.get_cursor(name)?.fetch_rows(*row_count)));
+                return Ok(Outcome::Rows(self.open_cursor(name).await?.fetch_rows(*row_count)));
             }
             CursorCommand::Fetch { name, row_count, is_move: true } => {
-                let batches = self.get_cursor(name)?.fetch_rows(*row_count).batches;
+                let batches = self.open_cursor(name).await?.fetch_rows(*row_count).batches;
                 let count = batches.try_fold(0, async |count, batch| Ok(count + batch.num_rows()));
-                format!("MOVE {}", count.await?)
+                let outcome = run_interruptibly(count, &mut self.wire, &mut self.cancel).await;
+                format!("MOVE {}", outcome.inspect_err(|_| self.fail_portal(name))?)
             }
             CursorCommand::Close { name: Some(name) } => {
-                self.get_cursor(name)?;
-                self.cursors.remove(name);
+                self.get_portal(name)?;
+                self.portals.remove(name);
                 "CLOSE CURSOR".to_owned()
             }
             CursorCommand::Close { name: None } => {
-                self.cursors.clear();
+                self.portals.clear();
                 "CLOSE CURSOR ALL".to_owned()
             }
         };
         Ok(Outcome::Complete(tag))
-    }
-
-    pub(super) fn get_cursor(&self, name: &str) -> Result<&Cursor> {
-        self.cursors.get(name).ok_or_else(|| {
-            Error::new(ErrorKind::UndefinedPortal, format!("cursor {name:?} does not exist"))
-        })
-    }
-
-    /// Ends what lasts only as long as a transaction.
-    pub(super) fn close_portals(&mut self) {
-        self.portals.clear();
-        self.cursors.retain(|_, cursor| cursor.is_held);
     }
 }

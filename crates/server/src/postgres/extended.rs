@@ -1,4 +1,4 @@
-//! The extended query protocol: prepared statements and portals.
+//! The extended query protocol: prepared statements, and binding them to portals.
 //!
 //! Describing a query costs a catalog lookup and a logical plan, so it happens only when the
 //! client needs the answer before execution. The usual Parse, Bind, Describe, Execute sequence
@@ -6,26 +6,22 @@
 
 use std::collections::HashMap;
 
-use arrow::datatypes::{DataType, Schema, SchemaRef};
-use datafusion::scalar::ScalarValue;
+use arrow::datatypes::SchemaRef;
 use pgwire::api::Type;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::*;
-use pgwire::messages::response::EmptyQueryResponse;
 use shoal_core::{Error, ErrorKind, Result};
-use shoal_sql::{Query, Reattach, Statement};
+use shoal_sql::{LiteralParser, Query, Reattach, Statement};
 
-use super::connection::{Connection, format_row_tag};
+use super::connection::Connection;
 use super::parameters::decode_parameter;
-use super::rows::{RowCursor, describe_rows};
-use super::statements::Outcome;
-use super::wire::{Failure, RESULT_TYPE_CHANGED, create_protocol_error};
+use super::portals::Portal;
+use super::rows::describe_rows;
+use super::wire::{Failure, create_protocol_error};
 use crate::encoding::Format;
-use crate::types::{get_arrow_type, get_column_type, get_parameter_type};
+use crate::types::{get_arrow_type, get_parameter_type};
 
 const MAX_STATEMENTS_PER_CONNECTION: usize = 10_000;
-/// A suspended portal holds a batch of its result.
-pub(super) const MAX_PORTALS_PER_CONNECTION: usize = 256;
 
 pub(super) struct PreparedStatement {
     /// `None` for the empty query.
@@ -33,17 +29,7 @@ pub(super) struct PreparedStatement {
     /// `None` where the client declared no type and none has been inferred yet.
     parameter_types: Vec<Option<Type>>,
     /// The columns that the client was last told. It may decode later executions by them.
-    described_schema: Option<SchemaRef>,
-}
-
-pub(super) struct Portal {
-    statement_name: String,
-    statement: Option<Statement>,
-    parameters: Vec<ScalarValue>,
-    format_codes: Vec<i16>,
-    described_schema: Option<SchemaRef>,
-    /// Present once a statement that returns rows has run.
-    cursor: Option<RowCursor>,
+    pub(super) described_schema: Option<SchemaRef>,
 }
 
 impl Connection {
@@ -57,6 +43,9 @@ impl Connection {
             let message = "cannot insert multiple commands into a prepared statement";
             return Err(Error::new(ErrorKind::Syntax, message).into());
         }
+        if statement.is_some() {
+            self.transaction.check_statement(statement.as_ref())?;
+        }
         let mut parameter_types: Vec<_> =
             parse.type_oids.into_iter().map(find_declared_type).collect::<Result<_>>()?;
         let parameter_count = statement.as_ref().map_or(0, count_parameters);
@@ -69,8 +58,9 @@ impl Connection {
     pub(super) async fn bind_portal(&mut self, bind: Bind) -> Result<(), Failure> {
         let name = bind.portal_name.unwrap_or_default();
         let statement_name = bind.statement_name.unwrap_or_default();
-        let (kind, limit) = (ErrorKind::DuplicatePortal, MAX_PORTALS_PER_CONNECTION);
-        reserve_name(&mut self.portals, &name, "portal", kind, limit)?;
+        let statement = self.get_statement(&statement_name)?.statement.clone();
+        self.transaction.check_statement(statement.as_ref())?;
+        self.reserve_portal_name(&name)?;
 
         let types = &self.get_statement(&statement_name)?.parameter_types;
         let (actual, expected) = (bind.parameters.len(), types.len());
@@ -87,22 +77,28 @@ impl Connection {
             self.infer_types(&statement_name).await?;
         }
 
-        let zone = self.get_time_zone()?;
+        let parser = LiteralParser::new(self.transaction.get_session())?;
         let prepared = self.get_statement(&statement_name)?;
         let parameters = (bind.parameters.iter().enumerate())
             .map(|(index, value)| {
                 let parameter_type =
                     prepared.parameter_types[index].as_ref().unwrap_or(&Type::TEXT);
-                decode_parameter(index + 1, parameter_type, formats[index], value.as_deref(), zone)
+                decode_parameter(
+                    index + 1,
+                    parameter_type,
+                    formats[index],
+                    value.as_deref(),
+                    &parser,
+                )
             })
             .collect::<Result<_>>()?;
         let portal = Portal {
-            statement: prepared.statement.clone(),
+            statement,
             described_schema: prepared.described_schema.clone(),
-            statement_name,
+            statement_name: Some(statement_name),
             parameters,
             format_codes: bind.result_column_format_codes,
-            cursor: None,
+            ..Portal::default()
         };
         self.portals.insert(name, portal);
         Ok(self.wire.write_message(BindComplete::new())?)
@@ -112,16 +108,15 @@ impl Connection {
         let name = describe.name.unwrap_or_default();
         let (schema, formats) = match describe.target_type {
             TARGET_TYPE_BYTE_STATEMENT => (self.describe_prepared(&name).await?, Vec::new()),
-            TARGET_TYPE_BYTE_PORTAL if let Some(cursor) = self.cursors.get(&name) => {
-                (Some(cursor.schema.clone()), Vec::new())
-            }
             TARGET_TYPE_BYTE_PORTAL => {
-                let mut portal = self.take_portal(&name)?;
-                let schema = self.describe_portal(&mut portal).await?;
-                let column_count = schema.as_ref().map_or(0, |schema| schema.fields().len());
-                let formats = expand_formats(&portal.format_codes, column_count)?;
-                self.portals.insert(name, portal);
-                (schema, formats)
+                let schema = self.describe_portal(&name).await?;
+                let Some(schema) = schema else {
+                    return Ok(self.wire.write_message(NoData::new())?);
+                };
+                self.transaction.check_statement(None)?;
+                let codes = &self.get_portal(&name)?.format_codes;
+                let formats = expand_formats(codes, schema.fields().len())?;
+                (Some(schema), formats)
             }
             other => return Err(create_target_error(other).into()),
         };
@@ -133,6 +128,9 @@ impl Connection {
 
     async fn describe_prepared(&mut self, name: &str) -> Result<Option<SchemaRef>, Failure> {
         let schema = self.infer_types(name).await?;
+        if schema.is_some() {
+            self.transaction.check_statement(None)?;
+        }
         let prepared = self.get_statement(name)?;
         prepared.described_schema = schema.clone();
         let oids = prepared.parameter_types.iter().flatten().map(Type::oid).collect();
@@ -154,94 +152,6 @@ impl Connection {
             slot.get_or_insert_with(|| inferred.get(index).map_or(Type::TEXT, get_parameter_type));
         }
         Ok(schema)
-    }
-
-    async fn describe_portal(&mut self, portal: &mut Portal) -> Result<Option<SchemaRef>, Failure> {
-        let is_execute_next = self.wire.peek_message_type() == Some(MESSAGE_TYPE_BYTE_EXECUTE);
-        let should_run = match portal.statement {
-            Some(Statement::Query(_) | Statement::Explain { .. }) => is_execute_next,
-            Some(Statement::Reattach(_)) => true,
-            _ => false,
-        };
-        if should_run && portal.cursor.is_none() {
-            portal.described_schema = None;
-            self.run_portal(portal).await?;
-        }
-        portal.described_schema = match (&portal.cursor, &portal.statement) {
-            (Some(cursor), _) => Some(cursor.get_schema().clone()),
-            (None, Some(statement)) => {
-                let types: Vec<Option<DataType>> =
-                    portal.parameters.iter().map(|value| Some(value.data_type())).collect();
-                self.describe_statement(statement, &types).await?.1
-            }
-            (None, None) => None,
-        };
-        if let Some(prepared) = self.statements.get_mut(&portal.statement_name) {
-            prepared.described_schema = portal.described_schema.clone();
-        }
-        Ok(portal.described_schema.clone())
-    }
-
-    pub(super) async fn execute_portal(&mut self, execute: Execute) -> Result<(), Failure> {
-        let name = execute.name.unwrap_or_default();
-        let mut portal = self.take_portal(&name)?;
-        if portal.cursor.is_none() {
-            self.run_portal(&mut portal).await?;
-        }
-        if let (Some(cursor), Some(statement)) = (&mut portal.cursor, &portal.statement) {
-            let max_rows = if execute.max_rows > 0 { execute.max_rows as u64 } else { u64::MAX };
-            let row_count = cursor.write_rows(max_rows, &mut self.wire, &mut self.cancel).await?;
-            if row_count == max_rows {
-                self.wire.write_message(PortalSuspended::new())?;
-            } else {
-                self.write_completion(format_row_tag(statement, row_count))?;
-            }
-            self.portals.insert(name, portal);
-        }
-        Ok(())
-    }
-
-    /// Opens the portal's cursor, or completes its statement if that returns no rows.
-    async fn run_portal(&mut self, portal: &mut Portal) -> Result<(), Failure> {
-        let Some(statement) = &portal.statement else {
-            return Ok(self.wire.write_message(EmptyQueryResponse::new())?);
-        };
-        match self.run_statement(statement, std::mem::take(&mut portal.parameters)).await? {
-            Outcome::Complete(tag) => self.write_completion(tag)?,
-            Outcome::Rows(result) => {
-                if let Some(described) = &portal.described_schema {
-                    self.check_columns(statement, described, &result.schema)?;
-                }
-                let formats = expand_formats(&portal.format_codes, result.schema.fields().len())?;
-                portal.cursor = Some(RowCursor::new(result, formats, self.get_time_zone()?));
-            }
-        }
-        Ok(())
-    }
-
-    /// Fails if the client would decode the rows by an outdated description: a table's schema may
-    /// evolve, and the columns of `query_result($1)` are unknown until `$1` is bound. Drivers
-    /// respond to the error by preparing the statement again.
-    fn check_columns(
-        &mut self,
-        statement: &Statement,
-        described: &Schema,
-        actual: &SchemaRef,
-    ) -> Result<()> {
-        let has_same_types = list_column_types(described).eq(list_column_types(actual));
-        if !matches!(statement, Statement::Reattach(Reattach::Parameter)) {
-            let error = || Error::new(ErrorKind::Unsupported, RESULT_TYPE_CHANGED);
-            return has_same_types.then_some(()).ok_or_else(error);
-        }
-        if has_same_types && list_column_names(described).eq(list_column_names(actual)) {
-            return Ok(());
-        }
-        self.reattach_schema = Some(actual.clone());
-        let message = format!(
-            "{RESULT_TYPE_CHANGED}: the columns of query_result($1) depend on $1, so prepare the \
-             statement again or write the query ID as a literal"
-        );
-        Err(Error::new(ErrorKind::Unsupported, message))
     }
 
     pub(super) fn close_target(&mut self, close: Close) -> Result<(), Failure> {
@@ -269,12 +179,6 @@ impl Connection {
         self.statements.get_mut(name).ok_or_else(|| {
             let message = format!("prepared statement {name:?} does not exist");
             Error::new(ErrorKind::UndefinedStatement, message)
-        })
-    }
-
-    fn take_portal(&mut self, name: &str) -> Result<Portal> {
-        self.portals.remove(name).ok_or_else(|| {
-            Error::new(ErrorKind::UndefinedPortal, format!("portal {name:?} does not exist"))
         })
     }
 }
@@ -317,7 +221,7 @@ fn find_declared_type(oid: u32) -> Result<Option<Type>> {
 }
 
 /// No code means text, and one code applies to all `count` values.
-fn expand_formats(codes: &[i16], count: usize) -> Result<Vec<Format>> {
+pub(super) fn expand_formats(codes: &[i16], count: usize) -> Result<Vec<Format>> {
     let decode = |code: &i16| match code {
         0 => Ok(Format::Text),
         1 => Ok(Format::Binary),
@@ -329,14 +233,6 @@ fn expand_formats(codes: &[i16], count: usize) -> Result<Vec<Format>> {
         _ if codes.len() == count => codes.iter().map(decode).collect(),
         _ => Err(create_protocol_error(format!("{} format codes for {count} values", codes.len()))),
     }
-}
-
-fn list_column_types(schema: &Schema) -> impl Iterator<Item = Type> {
-    schema.fields().iter().map(|field| get_column_type(field))
-}
-
-fn list_column_names(schema: &Schema) -> impl Iterator<Item = &String> {
-    schema.fields().iter().map(|field| field.name())
 }
 
 fn create_target_error(target_type: u8) -> Error {

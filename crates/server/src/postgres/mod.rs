@@ -8,6 +8,7 @@ mod connection;
 mod cursors;
 mod extended;
 mod parameters;
+mod portals;
 mod rows;
 mod scram;
 mod startup;

@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use arrow::array::timezone::Tz;
-use arrow::compute::kernels::cast_utils::string_to_datetime;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use bytes::Buf;
 use datafusion::scalar::ScalarValue;
 use pgwire::api::Type;
 use shoal_core::{Error, ErrorKind, Result};
+use shoal_sql::LiteralParser;
 use uuid::Uuid;
 
 use crate::encoding::{
@@ -17,15 +16,15 @@ use crate::encoding::{
 };
 use crate::types::{get_array_element, get_arrow_type};
 
-/// Decodes parameter `$number`. A timestamp without an offset is local time in `zone`.
+/// Decodes parameter `$number`. Text has the syntax of a SQL literal of the same type.
 pub(super) fn decode_parameter(
     number: usize,
     parameter_type: &Type,
     format: Format,
     value: Option<&[u8]>,
-    zone: Tz,
+    parser: &LiteralParser,
 ) -> Result<ScalarValue> {
-    decode_value(parameter_type, format, value, zone).ok_or_else(|| {
+    decode_value(parameter_type, format, value, parser).ok_or_else(|| {
         let (kind, format_name) = match format {
             Format::Binary => (ErrorKind::InvalidBinary, "binary"),
             _ => (ErrorKind::InvalidText, "text"),
@@ -42,7 +41,7 @@ fn decode_value(
     value_type: &Type,
     format: Format,
     value: Option<&[u8]>,
-    zone: Tz,
+    parser: &LiteralParser,
 ) -> Option<ScalarValue> {
     let Some(bytes) = value else {
         return ScalarValue::try_new_null(&get_arrow_type(value_type)?).ok();
@@ -50,15 +49,18 @@ fn decode_value(
     let Some(element_type) = get_array_element(value_type) else {
         return match format {
             Format::Binary => decode_binary(value_type, bytes),
-            _ => decode_text(value_type, str::from_utf8(bytes).ok()?, zone),
+            _ => decode_text(value_type, str::from_utf8(bytes).ok()?, parser),
         };
     };
     let elements = match format {
         Format::Binary => split_binary_array(&element_type, bytes)?,
-        _ => split_text_array(bytes)?,
+        _ => {
+            let elements = LiteralParser::split_array(str::from_utf8(bytes).ok()?).ok()?;
+            elements.into_iter().map(|element| element.map(String::into_bytes)).collect()
+        }
     };
     let values = (elements.iter())
-        .map(|element| decode_value(&element_type, format, element.as_deref(), zone))
+        .map(|element| decode_value(&element_type, format, element.as_deref(), parser))
         .collect::<Option<_>>()?;
     create_list(&element_type, values)
 }
@@ -78,47 +80,14 @@ fn create_list(element_type: &Type, values: Vec<ScalarValue>) -> Option<ScalarVa
     Some(ScalarValue::List(ScalarValue::new_list_nullable(&values, &data_type)))
 }
 
-fn decode_text(value_type: &Type, text: &str, zone: Tz) -> Option<ScalarValue> {
-    let data_type = get_arrow_type(value_type)?;
-    let trimmed = text.trim_ascii();
-    Some(match *value_type {
-        _ if data_type == DataType::Utf8 => ScalarValue::from(text),
-        Type::NUMERIC => parse_decimal(trimmed)?,
-        Type::BYTEA => ScalarValue::Binary(Some(parse_bytea(text)?)),
-        Type::UUID => create_uuid(Uuid::try_parse(trimmed).ok()?),
-        Type::DATE => ScalarValue::from(strip_offset(trimmed)).cast_to(&data_type).ok()?,
-        Type::TIME => ScalarValue::from(strip_offset(trimmed)).cast_to(&data_type).ok()?,
-        Type::TIMESTAMP => {
-            let instant = string_to_datetime(&chrono::Utc, strip_offset(trimmed)).ok()?;
-            ScalarValue::TimestampMicrosecond(Some(instant.timestamp_micros()), None)
-        }
-        Type::TIMESTAMPTZ => {
-            create_instant(string_to_datetime(&zone, trimmed).ok()?.timestamp_micros())
-        }
-        Type::INTERVAL => ScalarValue::from(expand_clock(trimmed)).cast_to(&data_type).ok()?,
-        _ => ScalarValue::from(trimmed).cast_to(&data_type).ok()?,
-    })
-}
-
-/// PostgreSQL ignores an offset where the type has no time zone, and JDBC always sends one.
-fn strip_offset(text: &str) -> &str {
-    let Some(start) = text.find([':', ' ']) else { return text };
-    let end = text[start..].find(['+', '-', 'Z']).map_or(text.len(), |index| start + index);
-    text[..end].trim_ascii_end()
-}
-
-/// Rewrites `H:M:S` in an interval with the unit names that Arrow's parser requires.
-fn expand_clock(text: &str) -> String {
-    let expand_word = |word: &str| {
-        if !word.contains(':') {
-            return word.to_owned();
-        }
-        let (sign, clock) = word.strip_prefix('-').map_or(("", word), |rest| ("-", rest));
-        let fields =
-            clock.trim_start_matches('+').splitn(3, ':').zip(["hours", "minutes", "seconds"]);
-        fields.map(|(count, unit)| format!("{sign}{count} {unit}")).collect::<Vec<_>>().join(" ")
+fn decode_text(value_type: &Type, text: &str, parser: &LiteralParser) -> Option<ScalarValue> {
+    let text = match *value_type {
+        Type::NUMERIC => return parse_decimal(text.trim_ascii()),
+        // PostgreSQL ignores an offset, and JDBC always sends one.
+        Type::TIME => text.split(['+', '-', 'Z']).next()?,
+        _ => text,
     };
-    text.split_ascii_whitespace().map(expand_word).collect::<Vec<_>>().join(" ")
+    parser.parse_value(text, &get_arrow_type(value_type)?).ok()
 }
 
 /// Returns a decimal with exactly the scale of `text`, or `None` if it needs over 38 digits.
@@ -139,29 +108,7 @@ fn create_decimal(unscaled: i128, scale: i64) -> Option<ScalarValue> {
     ScalarValue::try_new_decimal128(unscaled, precision, scale.max(0) as i8).ok()
 }
 
-/// Parses the hexadecimal format or the escape format.
-fn parse_bytea(text: &str) -> Option<Vec<u8>> {
-    let parse_digits = |digits: &[u8], radix: u32| {
-        let value = (digits.iter())
-            .try_fold(0, |value, &digit| Some(value * radix + char::from(digit).to_digit(radix)?));
-        u8::try_from(value?).ok()
-    };
-    if let Some(hex) = text.strip_prefix("\\x") {
-        return hex.as_bytes().chunks(2).map(|pair| parse_digits(pair.get(..2)?, 16)).collect();
-    }
-    let (mut bytes, mut rest) = (Vec::new(), text.as_bytes());
-    loop {
-        let (byte, length) = match rest {
-            [] => return Some(bytes),
-            [b'\\', b'\\', ..] => (b'\\', 2),
-            [b'\\', ..] => (parse_digits(rest.get(1..4)?, 8)?, 4),
-            [byte, ..] => (*byte, 1),
-        };
-        bytes.push(byte);
-        rest = &rest[length..];
-    }
-}
-
+/// The least and the greatest date and timestamp stand for the infinities, and are refused.
 fn decode_binary(value_type: &Type, mut bytes: &[u8]) -> Option<ScalarValue> {
     let input = &mut bytes;
     let value = match *value_type {
@@ -175,10 +122,11 @@ fn decode_binary(value_type: &Type, mut bytes: &[u8]) -> Option<ScalarValue> {
         Type::NUMERIC => read_decimal(input)?,
         Type::UUID => create_uuid(Uuid::from_u128(input.try_get_u128().ok()?)),
         Type::DATE => {
-            ScalarValue::Date32(Some(input.try_get_i32().ok()?.checked_add(POSTGRES_EPOCH_DAYS)?))
+            let days = input.try_get_i32().ok().filter(|days| *days != i32::MIN)?;
+            ScalarValue::Date32(Some(days.checked_add(POSTGRES_EPOCH_DAYS)?))
         }
         Type::TIME => {
-            let micros = input.try_get_i64().ok().filter(|t| (0..MICROS_PER_DAY).contains(t))?;
+            let micros = input.try_get_i64().ok().filter(|t| (0..=MICROS_PER_DAY).contains(t))?;
             ScalarValue::Time64Microsecond(Some(micros))
         }
         Type::TIMESTAMP => ScalarValue::TimestampMicrosecond(Some(read_timestamp(input)?), None),
@@ -195,7 +143,11 @@ fn decode_binary(value_type: &Type, mut bytes: &[u8]) -> Option<ScalarValue> {
 }
 
 fn read_timestamp(input: &mut &[u8]) -> Option<i64> {
-    input.try_get_i64().ok()?.checked_add(POSTGRES_EPOCH_MICROS)
+    input
+        .try_get_i64()
+        .ok()
+        .filter(|micros| *micros != i64::MIN)?
+        .checked_add(POSTGRES_EPOCH_MICROS)
 }
 
 fn read_decimal(input: &mut &[u8]) -> Option<ScalarValue> {
@@ -245,42 +197,6 @@ fn split_binary_array(element_type: &Type, mut input: &[u8]) -> Option<Vec<Optio
     (oid == element_type.oid() && input.is_empty()).then_some(elements)
 }
 
-/// Returns the elements of a one-dimensional array literal such as `{1, "a,b", NULL}`.
-fn split_text_array(text: &[u8]) -> Option<Vec<Option<Vec<u8>>>> {
-    let mut rest = text.trim_ascii().strip_prefix(b"{")?.strip_suffix(b"}")?.trim_ascii_start();
-    let mut elements = Vec::new();
-    if rest.is_empty() {
-        return Some(elements);
-    }
-    loop {
-        elements.push(read_text_element(&mut rest)?);
-        match rest.trim_ascii_start() {
-            [] => return Some(elements),
-            [b',', remainder @ ..] => rest = remainder.trim_ascii_start(),
-            _ => return None,
-        }
-    }
-}
-
-fn read_text_element(rest: &mut &[u8]) -> Option<Option<Vec<u8>>> {
-    let Some(mut quoted) = rest.strip_prefix(b"\"") else {
-        let length = rest.iter().position(|byte| b",{}\"\\".contains(byte)).unwrap_or(rest.len());
-        let element = rest.split_off(..length)?.trim_ascii_end();
-        let is_null = element.eq_ignore_ascii_case(b"NULL");
-        return (!element.is_empty()).then(|| (!is_null).then(|| element.to_vec()));
-    };
-    let mut element = Vec::new();
-    loop {
-        match *quoted.split_off_first()? {
-            b'"' => break,
-            b'\\' => element.push(*quoted.split_off_first()?),
-            byte => element.push(byte),
-        }
-    }
-    *rest = quoted;
-    Some(Some(element))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -308,9 +224,9 @@ mod tests {
                 b"\0\0\0\x01\0\0\0\x01\0\0\0\x15\0\0\0\x02\0\0\0\x01\0\0\0\x02\0\x07\xff\xff\xff\xff",
             ),
         ];
-        let zone = "+01:00".parse().unwrap();
+        let parser = &LiteralParser::new(&shoal_sql::Session::new("analyst", "shoal")).unwrap();
         for (value_type, format, valid) in cases {
-            let decode = |bytes: &[u8]| decode_value(&value_type, format, Some(bytes), zone);
+            let decode = |bytes: &[u8]| decode_value(&value_type, format, Some(bytes), parser);
             assert!(decode(valid).is_some(), "{value_type}");
             for input in shoal_fuzz::generate_inputs(&[valid], 2000) {
                 assert!(decode(&input).is_none_or(|value| value.to_array().is_ok()));

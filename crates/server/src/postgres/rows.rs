@@ -6,78 +6,59 @@ use arrow::array::timezone::Tz;
 use arrow::array::{ArrayRef, StringArray};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::record_batch::RecordBatch;
-use bytes::{Buf, BufMut, Bytes, BytesMut};
-use futures::stream::BoxStream;
+use bytes::{BufMut, BytesMut};
 use futures::{StreamExt, TryStreamExt, stream};
 use pgwire::messages::data::{FieldDescription, MESSAGE_TYPE_BYTE_DATA_ROW, RowDescription};
 use shoal_core::{Error, ErrorKind, Result};
-use shoal_pgcatalog::CancelSignal;
+use shoal_sql::{CursorCommand, Statement};
 
-use super::wire::{Failure, Wire, escape_nul};
+use super::connection::Connection;
+use super::wire::{Failure, escape_nul};
 use crate::QueryResult;
-use crate::encoding::{ColumnEncoder, Format, RowChunk, convert_encoding_error, encode_rows};
+use crate::encoding::{ColumnEncoder, Format, convert_encoding_error, encode_rows};
 use crate::types::{get_column_type, get_type_modifier, get_type_size};
 
 /// The protocol counts columns in a signed 16-bit integer.
 const MAX_COLUMN_COUNT: usize = i16::MAX as usize;
 
-/// A position in a result.
-pub(super) struct RowCursor {
-    schema: SchemaRef,
-    formats: Vec<Format>,
-    chunks: BoxStream<'static, Result<RowChunk>>,
-    /// The `DataRow` messages of the current chunk that have not been written.
-    remainder: RowChunk,
-}
-
-impl RowCursor {
-    /// `formats` has an entry for each column.
-    pub(super) fn new(result: QueryResult, formats: Vec<Format>, zone: Tz) -> Self {
-        let schema = result.schema.clone();
-        // A client may execute a portal again after its last row.
-        let chunks = encode_rows(result, formats.clone(), zone, write_row).fuse().boxed();
-        Self { schema, formats, chunks, remainder: RowChunk::default() }
-    }
-
-    pub(super) fn get_schema(&self) -> &SchemaRef {
-        &self.schema
-    }
-
-    pub(super) fn describe_rows(&self) -> Result<RowDescription> {
-        describe_rows(&self.schema, &self.formats)
-    }
-
-    /// Returns the number of rows written, which is less than `max_rows` only at the end.
-    pub(super) async fn write_rows(
+impl Connection {
+    /// Sends the `rows` of `statement` and returns their count. `formats` has one for each column.
+    pub(super) async fn send_rows(
         &mut self,
-        max_rows: u64,
-        wire: &mut Wire,
-        cancel: &mut CancelSignal,
+        statement: &Statement,
+        rows: QueryResult,
+        formats: Vec<Format>,
     ) -> Result<u64, Failure> {
+        let outcome = self.write_rows(rows, formats).await;
+        if let (Err(_), Statement::Cursor(CursorCommand::Fetch { name, .. })) =
+            (&outcome, statement)
+        {
+            self.fail_portal(name);
+        }
+        outcome
+    }
+
+    async fn write_rows(
+        &mut self,
+        rows: QueryResult,
+        formats: Vec<Format>,
+    ) -> Result<u64, Failure> {
+        let mut chunks = encode_rows(rows, formats, self.get_time_zone()?, write_row);
         let mut row_count = 0;
-        while row_count < max_rows {
-            if self.remainder.row_count == 0 {
-                let Some(chunk) = self.chunks.try_next().await? else { break };
-                self.remainder = chunk;
-            }
-            if row_count > 0 && cancel.take_request() {
+        while let Some(chunk) = chunks.try_next().await? {
+            if row_count > 0 && self.cancel.take_request() {
                 let message = "the client cancelled the transfer of the result";
                 return Err(Error::new(ErrorKind::Cancelled, message).into());
             }
-            let count = (max_rows - row_count).min(self.remainder.row_count as u64);
-            wire.write_encoded(&self.take_messages(count as usize)).await?;
-            row_count += count;
+            self.wire.write_encoded(&chunk.bytes).await?;
+            row_count += chunk.row_count as u64;
         }
         Ok(row_count)
     }
 
-    fn take_messages(&mut self, count: usize) -> Bytes {
-        let RowChunk { bytes, row_count } = &mut self.remainder;
-        *row_count -= count;
-        // A message is a type byte, then a length that counts itself.
-        let skip_message = |start: usize, _| start + 1 + (&bytes[start + 1..]).get_u32() as usize;
-        let length = if *row_count == 0 { bytes.len() } else { (0..count).fold(0, skip_message) };
-        bytes.split_to(length)
+    fn get_time_zone(&self) -> Result<Tz> {
+        let name = self.transaction.get_session().get_time_zone();
+        name.parse().map_err(|error| Error::internal(format!("invalid session time zone: {error}")))
     }
 }
 

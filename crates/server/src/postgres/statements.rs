@@ -6,12 +6,12 @@ use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::scalar::ScalarValue;
 use pgwire::messages::response::TransactionStatus;
 use shoal_core::{Error, ErrorKind, QueryId, Result};
-use shoal_pgcatalog::SettingChange;
+use shoal_pgcatalog::{CancelSignal, SettingChange};
 use shoal_sql::{CursorCommand, Query, Reattach, Statement};
 
 use super::connection::Connection;
 use super::rows::{create_text_result, create_text_schema};
-use super::wire::Failure;
+use super::wire::{Failure, Wire};
 use crate::{QueryRequest, QueryResult};
 
 const EXPLAIN_COLUMNS: &[&str] = &["QUERY PLAN"];
@@ -29,21 +29,20 @@ impl Connection {
         statement: &Statement,
         declared_types: &[Option<DataType>],
     ) -> Result<(Vec<DataType>, Option<SchemaRef>), Failure> {
-        let session = self.transaction.get_session();
+        if let Some(query) = statement.get_query() {
+            let describe =
+                self.service.describe(self.transaction.get_session(), query, declared_types);
+            let description = run_interruptibly(describe, &mut self.wire, &mut self.cancel).await?;
+            let schema = match statement {
+                Statement::Query(_) => Some(description.schema),
+                Statement::Explain { .. } => Some(create_text_schema(EXPLAIN_COLUMNS)),
+                _ => None,
+            };
+            return Ok((description.parameter_types, schema));
+        }
         Ok(match statement {
-            Statement::Query(query) => {
-                let description = self.service.describe(session, query, declared_types).await?;
-                (description.parameter_types, Some(description.schema))
-            }
-            Statement::Explain { query, .. } => {
-                let description = self.service.describe(session, query, declared_types).await?;
-                (description.parameter_types, Some(create_text_schema(EXPLAIN_COLUMNS)))
-            }
-            Statement::Cursor(CursorCommand::Declare { query, .. }) => {
-                (self.service.describe(session, query, declared_types).await?.parameter_types, None)
-            }
             Statement::Cursor(CursorCommand::Fetch { name, is_move: false, .. }) => {
-                (Vec::new(), Some(self.get_cursor(name)?.schema.clone()))
+                (Vec::new(), Some(self.open_cursor(name).await?.schema))
             }
             Statement::Reattach(Reattach::Id(id)) => {
                 (Vec::new(), Some(self.wait_for_result(*id).await?.schema))
@@ -65,7 +64,7 @@ impl Connection {
         statement: &Statement,
         parameters: Vec<ScalarValue>,
     ) -> Result<Outcome, Failure> {
-        self.check_transaction(statement)?;
+        self.transaction.check_statement(Some(statement))?;
         let tag = match statement {
             Statement::Query(query) => {
                 return Ok(Outcome::Rows(self.run_query(query, parameters).await?));
@@ -112,33 +111,31 @@ impl Connection {
             Statement::Discard => {
                 self.transaction.change_settings(false, |session| session.reset(None))?;
                 self.deallocate_statements(None)?;
-                self.cursors.clear();
+                self.portals.clear();
                 "DISCARD ALL"
             }
-            Statement::NoOp { tag } => tag,
+            Statement::NoOp { tag } => {
+                // Only `ROLLBACK TO` passes the check above in an aborted transaction.
+                if self.transaction.status == TransactionStatus::Error {
+                    self.transaction.status = TransactionStatus::Transaction;
+                }
+                tag
+            }
         };
         Ok(Outcome::Complete(tag.to_owned()))
     }
 
-    /// An aborted transaction accepts only the statements that end it or return to a savepoint.
-    fn check_transaction(&mut self, statement: &Statement) -> Result<()> {
-        match (self.transaction.status, statement) {
-            (_, Statement::Commit | Statement::Rollback) => {}
-            (TransactionStatus::Error, Statement::NoOp { tag: "ROLLBACK" }) => {
-                self.transaction.status = TransactionStatus::Transaction;
-            }
-            (TransactionStatus::Error, _) => {
-                let message = "current transaction is aborted, commands ignored until end of transaction block";
-                return Err(Error::new(ErrorKind::TransactionAborted, message));
-            }
-            _ => {}
+    /// Handles an error: an explicit transaction stays aborted until the client ends it.
+    pub(super) fn abort_transaction(&mut self) {
+        match self.transaction.status {
+            TransactionStatus::Idle => _ = self.finish_transaction(false),
+            _ => self.transaction.status = TransactionStatus::Error,
         }
-        Ok(())
     }
 
-    fn finish_transaction(&mut self, is_commit: bool) -> &'static str {
+    pub(super) fn finish_transaction(&mut self, is_commit: bool) -> &'static str {
         self.transaction.finish(is_commit);
-        self.close_portals();
+        self.close_portals(is_commit);
         if is_commit { "COMMIT" } else { "ROLLBACK" }
     }
 
@@ -168,13 +165,8 @@ impl Connection {
         let (catalog, session) =
             (self.service.get_system_catalog(), self.transaction.get_session());
         let (process_id, _) = self.cancel.get_key();
-        let result = tokio::select! {
-            result = catalog.run_query(session, query, parameters, Some(process_id)) => result?,
-            error = self.wire.wait_for_disconnect() => return Err(error.into()),
-            () = self.cancel.wait_for_request() => {
-                return Err(Error::new(ErrorKind::Cancelled, "the query was cancelled").into());
-            }
-        };
+        let run = catalog.run_query(session, query, parameters, Some(process_id));
+        let result = run_interruptibly(run, &mut self.wire, &mut self.cancel).await?;
         for SettingChange { name, value, is_local } in result.setting_changes {
             self.transaction.change_settings(is_local, |session| session.set(&name, &value))?;
         }
@@ -217,6 +209,21 @@ impl Connection {
         let settings = session.show_all();
         let (names, values) = settings.iter().map(|entry| (entry.name, &*entry.value)).unzip();
         Ok(create_text_result(create_text_schema(&["name", "setting"]), &[names, values]))
+    }
+}
+
+/// Runs `work` until it ends, or the client cancels it or disconnects.
+pub(super) async fn run_interruptibly<T>(
+    work: impl Future<Output = Result<T>>,
+    wire: &mut Wire,
+    cancel: &mut CancelSignal,
+) -> Result<T, Failure> {
+    tokio::select! {
+        result = work => Ok(result?),
+        error = wire.wait_for_disconnect() => Err(error.into()),
+        () = cancel.wait_for_request() => {
+            Err(Error::new(ErrorKind::Cancelled, "the query was cancelled").into())
+        }
     }
 }
 

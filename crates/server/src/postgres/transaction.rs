@@ -4,8 +4,8 @@
 //! pins its own snapshots, which is PostgreSQL's `READ COMMITTED`.
 
 use pgwire::messages::response::TransactionStatus;
-use shoal_core::Result;
-use shoal_sql::Session;
+use shoal_core::{Error, ErrorKind, Result};
+use shoal_sql::{Session, Statement};
 
 pub(super) struct Transaction {
     pub(super) status: TransactionStatus,
@@ -50,12 +50,18 @@ impl Transaction {
         std::mem::take(&mut self.has_unreported_changes)
     }
 
-    /// Handles an error: an explicit transaction stays aborted until the client ends it.
-    pub(super) fn record_error(&mut self) {
-        match self.status {
-            TransactionStatus::Idle => self.finish(false),
-            _ => self.status = TransactionStatus::Error,
+    /// An aborted transaction accepts only the statements that end it or return to a savepoint.
+    pub(super) fn check_statement(&self, statement: Option<&Statement>) -> Result<()> {
+        let is_exit = matches!(
+            statement,
+            Some(Statement::Commit | Statement::Rollback | Statement::NoOp { tag: "ROLLBACK" })
+        );
+        if is_exit || self.status != TransactionStatus::Error {
+            return Ok(());
         }
+        let message =
+            "current transaction is aborted, commands ignored until end of transaction block";
+        Err(Error::new(ErrorKind::TransactionAborted, message))
     }
 
     pub(super) fn finish(&mut self, is_commit: bool) {

@@ -2,8 +2,9 @@
 
 use std::io;
 
-use bytes::BytesMut;
+use bytes::{Buf, BytesMut};
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
+use pgwire::messages::simplequery::Query;
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage};
 use pgwire::tokio::server::MaybeTls;
 use shoal_core::{Error, ErrorKind, Result};
@@ -20,6 +21,7 @@ const READ_BYTES: usize = 4 << 10;
 
 /// A type byte and a length that counts itself.
 const HEADER_BYTES: usize = 5;
+const FUNCTION_CALL: u8 = b'F';
 
 /// Drivers prepare a statement again when an error has this message and this routine.
 pub(super) const RESULT_TYPE_CHANGED: &str = "cached plan must not change result type";
@@ -45,7 +47,7 @@ impl From<io::Error> for Failure {
     }
 }
 
-/// A message, and an error if its SQL text was not valid UTF-8 and so must not be run.
+/// A message, and an error if it must not be run.
 type CheckedMessage = (PgWireFrontendMessage, Result<()>);
 
 pub(super) struct Wire {
@@ -88,14 +90,23 @@ impl Wire {
             let message = format!("the message has {length} bytes; the limit is {max_bytes}");
             return Err(Error::new(ErrorKind::LimitExceeded, message));
         }
+        // pgwire cannot decode it. Like a Query, it is answered up to ReadyForQuery.
+        if kind == FUNCTION_CALL && length >= HEADER_BYTES {
+            if self.input.len() <= length {
+                return Ok(None);
+            }
+            self.input.advance(1 + length);
+            let error = Error::new(ErrorKind::Unsupported, "FunctionCall is not supported");
+            return Ok(Some((PgWireFrontendMessage::Query(Query::new(String::new())), Err(error))));
+        }
         let body = self.input.get(HEADER_BYTES..=length).unwrap_or_default();
-        let encoding_check = validate_sql_encoding(kind, body);
+        let check = validate_sql_text(kind, body);
         let mut context = DecodeContext::default();
         context.awaiting_frontend_ssl = false;
         context.awaiting_frontend_startup = false;
         let message = PgWireFrontendMessage::decode(&mut self.input, &context)
             .map_err(|error| create_protocol_error(error.to_string()))?;
-        Ok(message.map(|message| (message, encoding_check)))
+        Ok(message.map(|message| (message, check)))
     }
 
     /// Returns the type byte of the next message, if it has begun to arrive.
@@ -164,14 +175,21 @@ impl Wire {
     }
 }
 
-/// pgwire replaces invalid bytes, which would silently change a literal.
-fn validate_sql_encoding(message_type: u8, body: &[u8]) -> Result<()> {
+/// pgwire replaces invalid bytes and ignores what follows a zero byte, which would silently change
+/// the statement.
+fn validate_sql_text(message_type: u8, body: &[u8]) -> Result<()> {
+    let strings = body.split(|&byte| byte == 0);
     let string_count = match message_type {
+        b'Q' if !strings.clone().skip(1).eq([b""]) => {
+            return Err(create_protocol_error(
+                "a Query message must be one zero-terminated string",
+            ));
+        }
         b'Q' => 1,
         b'P' => 2,
         _ => 0,
     };
-    if body.split(|&byte| byte == 0).take(string_count).all(|text| str::from_utf8(text).is_ok()) {
+    if strings.take(string_count).all(|text| str::from_utf8(text).is_ok()) {
         return Ok(());
     }
     Err(Error::new(ErrorKind::InvalidText, "the SQL text is not valid UTF-8"))

@@ -14,7 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::authentication::start_server_with_users;
-use crate::service::{BLOCKED, TestServer, run_with_timeout};
+use crate::service::{BLOCKED, TRUNCATED, TestServer, run_with_timeout};
 
 pub(crate) struct RawClient {
     stream: TcpStream,
@@ -212,6 +212,20 @@ async fn extended_error_discards_messages_until_sync() {
         "BindComplete; EmptyQueryResponse; CloseComplete; Error 26000; Ready Idle"
     );
     assert_eq!(client.queue(Execute::new(None, 0)).synchronize().await, "Error 34000; Ready Idle");
+}
+
+#[tokio::test]
+async fn cursor_that_failed_does_not_resume_after_the_lost_rows() {
+    let server = TestServer::start().await;
+    let mut client = RawClient::connect(&server).await;
+    for command in ["FETCH", "MOVE"] {
+        client
+            .run_query(&format!("CLOSE ALL; DECLARE c CURSOR WITH HOLD FOR SELECT {TRUNCATED} 1"))
+            .await;
+        let replies = client.run_query(&format!("{command} ALL c")).await;
+        assert!(replies.ends_with("Error XX001; Ready Idle"), "{replies}");
+        assert_eq!(client.run_query("FETCH ALL c").await, "Error 55000; Ready Idle");
+    }
 }
 
 #[tokio::test]

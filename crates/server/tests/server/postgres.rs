@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use arrow::array::{ArrayRef, Float64Array, RecordBatch, TimestampMicrosecondArray};
 use chrono::{DateTime, NaiveDate, Utc};
@@ -11,7 +12,7 @@ use shoal_server::{QueryService, ServerOptions};
 use tokio_postgres::{AsyncMessage, Client, NoTls, SimpleQueryMessage};
 
 use crate::service::{
-    BLOCKED, BUSY, ENDLESS, NUMBER_COUNT, TRUNCATED, TestServer, run_with_timeout,
+    BLOCKED, BUSY, ENDLESS, NUMBER_COUNT, TRUNCATED, TestServer, UNPLANNABLE, run_with_timeout,
 };
 
 /// Returns the first column of each row.
@@ -87,6 +88,20 @@ async fn notice_names_the_query_and_cancel_request_cancels_it() {
     assert_eq!(get_sqlstate(run_with_timeout(query).await.unwrap()), "57014");
     let status = server.service.get_status("a", QueryId(0)).await.unwrap();
     assert!(matches!(status.state, QueryState::Cancelled(_)));
+}
+
+#[tokio::test]
+async fn cancel_request_interrupts_describe() {
+    let server = TestServer::start().await;
+    let (client, sql) = (server.connect().await, format!("SELECT {UNPLANNABLE} 1"));
+    let cancel = async {
+        while server.service.describe_count.load(Ordering::Relaxed) == 0 {
+            tokio::task::yield_now().await;
+        }
+        client.cancel_token().cancel_query(NoTls).await.unwrap();
+    };
+    let (outcome, ()) = tokio::join!(run_with_timeout(client.prepare(&sql)), cancel);
+    assert_eq!(get_sqlstate(outcome), "57014");
 }
 
 #[tokio::test]

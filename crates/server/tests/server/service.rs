@@ -28,6 +28,8 @@ use tokio_postgres::{Client, NoTls};
 pub(crate) const BUSY: &str = "/* busy */";
 /// The query runs until it is cancelled or [`TestService::finish_query`] is called.
 pub(crate) const BLOCKED: &str = "/* blocked */";
+/// `describe` never returns.
+pub(crate) const UNPLANNABLE: &str = "/* unplannable */";
 /// The result's stream ends with an error.
 pub(crate) const TRUNCATED: &str = "/* truncated */";
 /// The result's stream repeats its batches forever.
@@ -98,6 +100,9 @@ impl QueryService for TestService {
         declared_types: &[Option<DataType>],
     ) -> Result<Description> {
         self.describe_count.fetch_add(1, Ordering::Relaxed);
+        if query.get_text().contains(UNPLANNABLE) {
+            return std::future::pending().await;
+        }
         SqlPlanner::new().describe(session, query, declared_types, self).await
     }
 

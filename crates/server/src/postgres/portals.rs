@@ -1,0 +1,208 @@
+//! Portals: statements with their parameters, and a position in their rows.
+//!
+//! Bind and `DECLARE` create them in one namespace, and Execute, `FETCH` and `MOVE` advance any.
+
+use arrow::datatypes::{DataType, Schema, SchemaRef};
+use datafusion::scalar::ScalarValue;
+use pgwire::api::Type;
+use pgwire::messages::extendedquery::{Execute, MESSAGE_TYPE_BYTE_EXECUTE, PortalSuspended};
+use pgwire::messages::response::EmptyQueryResponse;
+use shoal_core::{Error, ErrorKind, Result};
+use shoal_sql::{Reattach, Statement};
+
+use super::connection::{Connection, format_row_tag};
+use super::cursors::Cursor;
+use super::extended::{expand_formats, reserve_name};
+use super::statements::Outcome;
+use super::wire::{Failure, RESULT_TYPE_CHANGED};
+use crate::types::get_column_type;
+
+/// An open portal holds a few batches of its result.
+const MAX_PORTALS_PER_CONNECTION: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Portal {
+    /// The prepared statement that was bound. `DECLARE` has none.
+    pub(super) statement_name: Option<String>,
+    /// `None` for the empty query.
+    pub(super) statement: Option<Statement>,
+    pub(super) parameters: Vec<ScalarValue>,
+    pub(super) format_codes: Vec<i16>,
+    /// The columns that the client was last told.
+    pub(super) described_schema: Option<SchemaRef>,
+    pub(super) state: PortalState,
+    pub(super) lifetime: Lifetime,
+}
+
+#[derive(Default)]
+pub(super) enum PortalState {
+    #[default]
+    Unstarted,
+    Open(Cursor),
+    /// Its statement returned no rows, or failed, which may have lost some.
+    Spent,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Lifetime {
+    #[default]
+    Transaction,
+    /// `WITH HOLD`, until the transaction that declared it ends.
+    SessionIfCommitted,
+    Session,
+}
+
+impl Connection {
+    pub(super) fn reserve_portal_name(&mut self, name: &str) -> Result<()> {
+        let (kind, limit) = (ErrorKind::DuplicatePortal, MAX_PORTALS_PER_CONNECTION);
+        reserve_name(&mut self.portals, name, "portal", kind, limit)
+    }
+
+    pub(super) fn get_portal(&mut self, name: &str) -> Result<&mut Portal> {
+        self.portals.get_mut(name).ok_or_else(|| {
+            let message = format!("portal or cursor {name:?} does not exist");
+            Error::new(ErrorKind::UndefinedPortal, message)
+        })
+    }
+
+    /// Removes the portals that end with the transaction.
+    pub(super) fn close_portals(&mut self, is_commit: bool) {
+        self.portals.retain(|_, portal| {
+            if is_commit && portal.lifetime == Lifetime::SessionIfCommitted {
+                portal.lifetime = Lifetime::Session;
+            }
+            portal.lifetime == Lifetime::Session
+        });
+    }
+
+    /// Returns the columns, if the portal returns rows.
+    pub(super) async fn describe_portal(
+        &mut self,
+        name: &str,
+    ) -> Result<Option<SchemaRef>, Failure> {
+        let is_execute_next = self.wire.peek_message_type() == Some(MESSAGE_TYPE_BYTE_EXECUTE);
+        let portal = self.get_portal(name)?;
+        portal.described_schema = None;
+        let should_run = match portal.statement {
+            Some(Statement::Query(_) | Statement::Explain { .. }) => is_execute_next,
+            Some(Statement::Reattach(_)) => true,
+            _ => false,
+        };
+        let schema = match (&portal.state, portal.statement.clone()) {
+            (PortalState::Open(cursor), _) => Some(cursor.schema.clone()),
+            (PortalState::Unstarted, _) if should_run => Some(self.open_cursor(name).await?.schema),
+            (_, Some(statement)) => {
+                let types: Vec<Option<DataType>> =
+                    portal.parameters.iter().map(|value| Some(value.data_type())).collect();
+                self.describe_statement(&statement, &types).await?.1
+            }
+            (_, None) => None,
+        };
+        let portal = self.get_portal(name)?;
+        portal.described_schema = schema.clone();
+        let statement_name = portal.statement_name.clone();
+        if let Some(prepared) = statement_name.and_then(|name| self.statements.get_mut(&name)) {
+            prepared.described_schema = schema.clone();
+        }
+        Ok(schema)
+    }
+
+    pub(super) async fn execute_portal(&mut self, execute: Execute) -> Result<(), Failure> {
+        let name = execute.name.unwrap_or_default();
+        let Some(statement) = self.get_portal(&name)?.statement.clone() else {
+            return Ok(self.wire.write_message(EmptyQueryResponse::new())?);
+        };
+        self.transaction.check_statement(Some(&statement))?;
+        let Some(cursor) = self.run_portal(&name, &statement).await? else { return Ok(()) };
+        let portal = self.get_portal(&name)?;
+        let formats = expand_formats(&portal.format_codes, cursor.schema.fields().len())?;
+        let max_rows = if execute.max_rows > 0 { execute.max_rows as u64 } else { u64::MAX };
+        let outcome = self.send_rows(&statement, cursor.fetch_rows(max_rows), formats).await;
+        let row_count = outcome.inspect_err(|_| self.fail_portal(&name))?;
+        if row_count == max_rows {
+            Ok(self.wire.write_message(PortalSuspended::new())?)
+        } else {
+            Ok(self.write_completion(format_row_tag(&statement, row_count))?)
+        }
+    }
+
+    /// Returns the cursor of a portal whose statement is a query, and runs that if necessary.
+    pub(super) async fn open_cursor(&mut self, name: &str) -> Result<Cursor, Failure> {
+        let cursor = match self.get_portal(name)?.statement.clone() {
+            Some(
+                query @ (Statement::Query(_) | Statement::Explain { .. } | Statement::Reattach(_)),
+            ) => Box::pin(self.run_portal(name, &query)).await?,
+            _ => None,
+        };
+        Ok(cursor.ok_or_else(|| create_state_error(name, "is not a query"))?)
+    }
+
+    /// Keeps a client that recovers from an error from reading on past rows that it never received.
+    pub(super) fn fail_portal(&mut self, name: &str) {
+        if let Some(portal) = self.portals.get_mut(name) {
+            portal.state = PortalState::Spent;
+        }
+    }
+
+    /// Returns the portal's cursor, or completes its `statement` if that returns no rows.
+    async fn run_portal(
+        &mut self,
+        name: &str,
+        statement: &Statement,
+    ) -> Result<Option<Cursor>, Failure> {
+        let portal = self.get_portal(name)?;
+        match &portal.state {
+            PortalState::Unstarted => portal.state = PortalState::Spent,
+            PortalState::Open(cursor) => return Ok(Some(cursor.clone())),
+            PortalState::Spent => return Err(create_state_error(name, "cannot be run").into()),
+        }
+        let (parameters, described) = (portal.parameters.clone(), portal.described_schema.clone());
+        let result = match self.run_statement(statement, parameters).await? {
+            Outcome::Complete(tag) => return Ok(self.write_completion(tag).map(|()| None)?),
+            Outcome::Rows(result) => result,
+        };
+        if let Some(described) = described {
+            self.check_columns(statement, &described, &result.schema)?;
+        }
+        let cursor = Cursor::new(result);
+        self.get_portal(name)?.state = PortalState::Open(cursor.clone());
+        Ok(Some(cursor))
+    }
+
+    /// Fails if the client would decode the rows by an outdated description: a table's schema may
+    /// evolve, and the columns of `query_result($1)` are unknown until `$1` is bound. Drivers
+    /// respond to the error by preparing the statement again.
+    fn check_columns(
+        &mut self,
+        statement: &Statement,
+        described: &Schema,
+        actual: &SchemaRef,
+    ) -> Result<()> {
+        let has_same_types = list_column_types(described).eq(list_column_types(actual));
+        if !matches!(statement, Statement::Reattach(Reattach::Parameter)) {
+            let error = || Error::new(ErrorKind::Unsupported, RESULT_TYPE_CHANGED);
+            return has_same_types.then_some(()).ok_or_else(error);
+        }
+        if has_same_types && list_column_names(described).eq(list_column_names(actual)) {
+            return Ok(());
+        }
+        self.reattach_schema = Some(actual.clone());
+        let message = format!(
+            "{RESULT_TYPE_CHANGED}: the columns of query_result($1) depend on $1, so prepare the \
+             statement again or write the query ID as a literal"
+        );
+        Err(Error::new(ErrorKind::Unsupported, message))
+    }
+}
+
+fn list_column_types(schema: &Schema) -> impl Iterator<Item = Type> {
+    schema.fields().iter().map(|field| get_column_type(field))
+}
+
+fn list_column_names(schema: &Schema) -> impl Iterator<Item = &String> {
+    schema.fields().iter().map(|field| field.name())
+}
+
+fn create_state_error(name: &str, reason: &str) -> Error {
+    Error::new(ErrorKind::InvalidPortalState, format!("portal {name:?} {reason}"))
+}
