@@ -192,6 +192,7 @@ def test_parquet_types_that_iceberg_lacks_reach_the_client(run_query, stand_in):
             "nanoseconds": pa.array([1_000_001_000], pa.timestamp("ns")),
             "milliseconds": pa.array([1_001], pa.timestamp("ms", "Europe/Oslo")),
             "time": pa.array([1_000], pa.time64("ns")),
+            "uuid": pa.array([bytes(range(16))], pa.uuid()),
             "absent": pa.array([None]),
         }
     )

@@ -11,6 +11,7 @@ use arrow::datatypes::{ArrowNativeTypeOp, DataType, Field, FieldRef, Fields, Int
 use arrow::error::{ArrowError, Result};
 
 use crate::Constant;
+use crate::intervals::decode_intervals;
 
 /// Where the values of a table field come from.
 pub(crate) enum Source {
@@ -164,6 +165,9 @@ pub(crate) fn convert_primitive(array: &ArrayRef, target: &DataType) -> Result<A
         }
         (DataType::Date32, DataType::Timestamp(to, _)) => {
             rescale_ticks(array, 1, get_ticks_per_day(to), target)
+        }
+        (DataType::FixedSizeBinary(_), DataType::Interval(_)) => {
+            Ok(Arc::new(decode_intervals(array.as_fixed_size_binary())))
         }
         _ => cast_checked(array, target),
     }

@@ -3,12 +3,14 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, FieldRef, Fields, TimeUnit};
+use arrow::datatypes::{DataType, Field, FieldRef, Fields, IntervalUnit, TimeUnit};
 use parking_lot::Mutex;
 use parquet::arrow::parquet_to_arrow_schema;
-use parquet::basic::{ConvertedType, Type as PhysicalType};
+use parquet::basic::{ConvertedType, LogicalType, Type as PhysicalType};
 use parquet::errors::Result;
-use parquet::schema::types::{ColumnDescPtr, SchemaDescPtr};
+use parquet::schema::types::{ColumnDescPtr, ColumnDescriptor, SchemaDescPtr, SchemaDescriptor};
+
+use crate::intervals::remove_interval_annotations;
 
 /// The number of recently seen schemas that a new footer is compared with.
 const MAX_INTERNED_SCHEMA_COUNT: usize = 128;
@@ -16,6 +18,8 @@ const MAX_INTERNED_SCHEMA_COUNT: usize = 128;
 /// A file's schema in its Parquet and Arrow forms.
 pub(crate) struct FileSchema {
     pub(crate) descriptor: SchemaDescPtr,
+    /// The form of `descriptor` from which the `parquet` crate builds its decoders.
+    pub(crate) decoder_descriptor: SchemaDescriptor,
     /// The types that columns are decoded to. The n-th primitive field in depth-first order is the
     /// n-th Parquet column. An Arrow schema embedded in the file is ignored.
     pub(crate) fields: Fields,
@@ -27,7 +31,8 @@ impl FileSchema {
         let mut columns = descriptor.columns().iter();
         let fields = default_schema.fields().iter();
         let fields = fields.map(|field| choose_decoded_type(field, &mut columns)).collect();
-        Ok(Self { descriptor, fields })
+        let root = remove_interval_annotations(&descriptor.root_schema_ptr())?;
+        Ok(Self { descriptor, decoder_descriptor: SchemaDescriptor::new(root), fields })
     }
 }
 
@@ -44,20 +49,32 @@ fn choose_decoded_type<'a>(
         DataType::Map(entries, is_sorted) => {
             DataType::Map(choose_decoded_type(entries, columns), *is_sorted)
         }
-        primitive => {
-            match (primitive, columns.next().map(|it| (it.physical_type(), it.converted_type()))) {
-                // The symbols of Avro, Protobuf and Thrift enums are text.
-                (DataType::Utf8, _) | (_, Some((_, ConvertedType::ENUM))) => DataType::Utf8View,
-                (DataType::Binary, _) => DataType::BinaryView,
-                // Nanoseconds, the default, overflow outside the years 1677 to 2262.
-                (_, Some((PhysicalType::INT96, _))) => {
-                    DataType::Timestamp(TimeUnit::Microsecond, None)
-                }
-                _ => primitive.clone(),
-            }
+        _ => {
+            return columns
+                .next()
+                .map_or(field.clone(), |column| choose_primitive_type(field, column));
         }
     };
     Arc::new(field.as_ref().clone().with_data_type(data_type))
+}
+
+fn choose_primitive_type(field: &Field, column: &ColumnDescriptor) -> FieldRef {
+    let mut field = field.clone().with_data_type(match field.data_type() {
+        DataType::Utf8 => DataType::Utf8View,
+        // The symbols of Avro, Protobuf and Thrift enums are text.
+        DataType::Binary if column.converted_type() == ConvertedType::ENUM => DataType::Utf8View,
+        DataType::Binary => DataType::BinaryView,
+        DataType::Interval(_) => DataType::Interval(IntervalUnit::MonthDayNano),
+        // Nanoseconds, the default, overflow outside the years 1677 to 2262.
+        _ if column.physical_type() == PhysicalType::INT96 => {
+            DataType::Timestamp(TimeUnit::Microsecond, None)
+        }
+        other => other.clone(),
+    });
+    if column.logical_type_ref() == Some(&LogicalType::Uuid) {
+        field.metadata_mut().insert("ARROW:extension:name", "arrow.uuid");
+    }
+    Arc::new(field)
 }
 
 /// Gives equal schemas one address, by which a scan finds what it has derived from them.

@@ -34,6 +34,7 @@ mod filter;
 mod footer;
 mod footer_repair;
 mod fragment_cache;
+mod intervals;
 mod loader;
 mod pages;
 mod projection;

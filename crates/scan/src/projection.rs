@@ -37,7 +37,7 @@ impl Projection {
         file_schema: Arc<FileSchema>,
         reads_keys: bool,
     ) -> Result<Self> {
-        let FileSchema { descriptor, fields } = &*file_schema;
+        let FileSchema { decoder_descriptor: descriptor, fields, .. } = &*file_schema;
         let has_ids = fields.iter().any(|field| get_field_id(field).is_some());
         let uses_ordinals = !has_ids && spec.name_mapping.is_empty();
         let mut children = list_children(fields, 0, &spec.name_mapping);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int16Array, Int64Array, RecordBatch, StringArray, StructArray};
 use arrow::datatypes::Field;
-use datafusion::parquet::data_type::ByteArrayType;
+use datafusion::parquet::data_type::{ByteArrayType, FixedLenByteArrayType};
 use datafusion::parquet::file::writer::SerializedFileWriter;
 use datafusion::parquet::schema::parser::parse_message_type;
 use shoal_core::{ErrorKind, TableVersion};
@@ -66,19 +66,29 @@ async fn marker_of_a_directory_that_is_named_like_a_file_is_not_data() {
 }
 
 #[tokio::test]
-async fn enum_column_is_text() {
+async fn enum_is_text_and_interval_keeps_its_months() {
     let warehouse = Warehouse::new().await;
     write_text(&warehouse, "a.parquet", "");
     let file = fs::File::create(warehouse.get_table_directory("t").join("a.parquet")).unwrap();
-    let schema = parse_message_type("message m { required binary state (ENUM); }").unwrap();
+    let schema = parse_message_type(
+        "message m { required binary a (ENUM); required fixed_len_byte_array(12) b (INTERVAL); }",
+    )
+    .unwrap();
     let mut writer = SerializedFileWriter::new(file, schema.into(), Arc::default()).unwrap();
     let mut row_group = writer.next_row_group().unwrap();
     let mut column = row_group.next_column().unwrap().unwrap();
     column.typed::<ByteArrayType>().write_batch(&["SENT".into()], None, None).unwrap();
     column.close().unwrap();
+    let mut column = row_group.next_column().unwrap().unwrap();
+    let interval = [1_u32, 2, 3000].map(u32::to_le_bytes).concat().into();
+    column.typed::<FixedLenByteArrayType>().write_batch(&[interval], None, None).unwrap();
+    column.close().unwrap();
     row_group.close().unwrap();
     writer.close().unwrap();
-    assert_eq!(warehouse.run_query("t", "SELECT * FROM t").await.unwrap(), ["SENT"]);
+    assert_eq!(
+        warehouse.run_query("t", "SELECT * FROM t").await.unwrap(),
+        ["SENT|1 mons 2 days 3.000000000 secs"]
+    );
 }
 
 #[tokio::test]
