@@ -29,6 +29,26 @@ corpus has tables with wrong manifest lengths. A manifest is refused if both its
 length disagree with the list, and a list if it has both fewer files and fewer rows than the
 snapshot's summary. A snapshot without a summary, or with inline manifests, remains unchecked.
 
+That rule refused valid tables. Java derives each summary from the parent's, and subtracts a file that
+was listed twice only once (`deleted-duplicate-files`), so both totals then stay too high for good. A
+shortfall now counts only if the parent's list has none. Dropping the check would have been simpler,
+and would have let a truncated list give a partial answer. If the parent has expired, only an empty
+list is refused.
+
+## Replaced tables
+
+The index assumed that a field ID keeps its type, apart from promotions, and decoded all bounds with
+the newest schema's types. `CREATE OR REPLACE TABLE` keeps the ID of a name whatever its type, and
+reuses the ID of an equal schema. On a table that Trino 434 replaced twice (`bigint`, `varchar`,
+`bigint`), `WHERE l = 7` found none of its one row. Not pruning by such columns would have lasted as
+long as the old schema does, so each snapshot is decoded with its own schema's types instead.
+
+Trino also wrote 53 other tables: identity partitions of 15 types, every transform, position deletes,
+`MERGE`, evolved specs and an upgrade from format 1. Their rows, and those of 4,749 filters, were
+right at commit `d8d5946`. Of 28 Parquet files with unusual types from PyArrow and DuckDB, two were
+misread: the `parquet` crate drops the months of an `INTERVAL`, and marks a UUID only under a Cargo
+feature that was off.
+
 ## A gap in the version numbers
 
 With `v2` present, `v3` deleted, `v5` current and the hint at 2, probing stops at `v2`. Only a listing
@@ -37,6 +57,11 @@ request per 1,000 retained versions on each dashboard's path. So a lookup lists 
 the hint disagrees, and after 20 s without an observation. The listing starts after the key `v`, which
 skips the manifests, and on first use it replaces the round trip for the hint. What remains is a
 writer that leaves the hint at N, and creates and deletes N + 1 between two polls while keeping N.
+
+`object_store` lists a local directory by reading its names and then each file's metadata, and omits
+the files that are gone by then. A writer that retains one or two versions could so make a table look
+absent: `lookup_sees_every_commit_that_preceded_it` failed in 163 of 180 runs once it had such writers.
+Listing twice and comparing the hint left 2 of 310. Reading only the names left 0 of 288.
 
 ## Parquet directories
 
@@ -53,7 +78,7 @@ writer that leaves the hint at N, and creates and deletes N + 1 between two poll
 `python/tests/test_tables.py`. The defects were put back into the code, in three batches, and each made
 the Rust test that names it fail. Dropping deletes in serialisation made the Python test fail. That
 was not done for the rows that need another design to fail (rows × keys, page skipping and
-promotion), nor for page checksums.
+promotion), nor for page checksums, replaced tables and intervals.
 
 | Wrong result | Test |
 |---|---|
@@ -77,6 +102,8 @@ promotion), nor for page checksums.
 | Page skipping misaligns lists | `scan::pruning::keeps_lists_aligned_with_the_rows_of_skipped_pages` |
 | Hive partition values stay raw | `catalog::directories::partition_values_are_decoded` |
 | A manifest list or manifest loses whole blocks | `catalog::formats::manifest_list_that_ends_at_an_earlier_block_is_an_error`, `manifest_that_ends_at_an_earlier_block_is_an_error` |
+| A replaced table is pruned with another schema's types | `catalog::formats::replaced_table_is_pruned_with_the_types_of_each_snapshot` |
+| An interval loses its months | `catalog::directories::enum_is_text_and_interval_keeps_its_months` |
 | A recreated table goes unnoticed | `catalog::s3::table_that_is_recreated_with_the_same_version_and_size_is_noticed` |
 | A lookup stops at a gap | `catalog::pinning::stale_hint_does_not_stop_a_lookup_at_a_gap` |
 | A damaged page gives other values | `python::test_page_with_a_wrong_checksum_is_an_error` |

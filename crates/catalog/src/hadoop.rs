@@ -125,8 +125,7 @@ impl MetadataDirectory {
         if self.list_highest_version().await?.is_none() {
             return Ok(Discovery::Absent);
         }
-        let message = format!("{} was deleted while it was read", self.format_url(version, suffix));
-        Err(Error::new(ErrorKind::Unavailable, message))
+        Err(report_deletion(&self.format_url(version, suffix)))
     }
 
     /// Returns whether the directory belongs to a table.
@@ -137,6 +136,13 @@ impl MetadataDirectory {
     /// Returns the highest version, its suffix and its object.
     async fn list_highest_version(&self) -> Result<Option<(u64, &'static str, ObjectMeta)>> {
         metrics::counter!("shoal_catalog_listings_total").increment(1);
+        if let Some(names) = self.storage.list_local_names(&self.url).await? {
+            let highest = names.iter().filter_map(|name| parse_file_name(name)).max();
+            let Some((version, suffix)) = highest else { return Ok(None) };
+            let url = self.format_url(version, suffix);
+            let object = self.storage.head_optional(&url).await?;
+            return Ok(Some((version, suffix, object.ok_or_else(|| report_deletion(&url))?)));
+        }
         let (_, directory) = self.storage.resolve(&self.url)?;
         let objects = self.storage.list_after(&self.url, Some(LISTING_START)).await?;
         let parse = |object: ObjectMeta| {
@@ -208,6 +214,10 @@ impl MetadataDirectory {
     fn format_url(&self, version: u64, suffix: &str) -> String {
         format!("{}/v{version}{suffix}", self.url)
     }
+}
+
+fn report_deletion(url: &str) -> Error {
+    Error::new(ErrorKind::Unavailable, format!("{url} was deleted while it was read"))
 }
 
 fn parse_file_name(name: &str) -> Option<(u64, &'static str)> {

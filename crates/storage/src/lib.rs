@@ -206,6 +206,27 @@ impl Storage {
         .await
     }
 
+    /// Returns the names in the directory `url`, or `None` if it is not on a local disk or cannot
+    /// be read.
+    ///
+    /// [`Self::list`] reads a local file's metadata after the directory and omits a file that is gone
+    /// by then. So unlike this, it can miss both a file and the successor that was created first.
+    pub async fn list_local_names(&self, url: &str) -> Result<Option<Vec<String>>> {
+        let location = Location::parse(url)?;
+        if location.provider != Provider::Local {
+            return Ok(None);
+        }
+        let directory = format!("/{}", location.path);
+        let read_names = move || {
+            let entries = std::fs::read_dir(directory).ok()?;
+            entries
+                .map(|entry| Some(entry.ok()?.file_name().to_string_lossy().into_owned()))
+                .collect()
+        };
+        let names = self.inner.runtime.spawn_blocking(read_names).await;
+        names.map_err(|error| Error::new(ErrorKind::Unavailable, error.to_string()))
+    }
+
     async fn head(&self, url: &str) -> Result<ObjectMeta> {
         self.spawn(url, |bucket, path| async move {
             bucket

@@ -107,6 +107,12 @@ async fn compression_may_change_between_versions() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn lookup_sees_every_commit_that_preceded_it() {
+    for retained_count in [20, 2, 1] {
+        check_lookups_during_commits(retained_count).await;
+    }
+}
+
+async fn check_lookups_during_commits(retained_count: i64) {
     let warehouse = &Warehouse::new().await;
     let mut writer = create_table(warehouse, "t", 1);
     let (sender, committed_id) = tokio::sync::watch::channel(1);
@@ -115,8 +121,8 @@ async fn lookup_sees_every_commit_that_preceded_it() {
             writer.commit_snapshot();
             sender.send(id).unwrap();
             writer.write_hint(&id.to_string());
-            if id > 20 {
-                fs::remove_file(writer.get_version_path(id as u32 - 20)).unwrap();
+            if id > retained_count {
+                fs::remove_file(writer.get_version_path((id - retained_count) as u32)).unwrap();
             }
         }
     });
