@@ -34,7 +34,7 @@ MODES = {
     "no-pruning-or-caches": Mode(switches=("no-pruning", "no-caches")),
     "warm-caches": Mode(node_count=1, run_count=3),
     "disk-cache": Mode(node_count=1, has_disk_cache=True),
-    "no-fusion": Mode(node_count=2, switches=("no-fusion",)),
+    "no-fusion": Mode(node_count=2, switches=("no-fusion", "no-direct-decoding")),
     "duplicate-tasks": Mode(switches=("duplicate-tasks",)),
     "forced-skew": Mode(switches=("force-skew", "shuffle-joins")),
     "killed-driver": Mode(kills_driver=True),

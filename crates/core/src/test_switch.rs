@@ -23,6 +23,8 @@ pub enum TestSwitch {
     NoCaches,
     /// DataFusion's operators run where a fused scan, filter and aggregate could.
     NoFusion,
+    /// Every Parquet column is decoded to an Arrow array first.
+    NoDirectDecoding,
     /// Each batch is leased twice, and may be copied to another node at once.
     DuplicateTasks,
     /// The node runs the queries that it drives but saves no result, so a test can kill it while
@@ -38,6 +40,7 @@ const NAMES: &[(&str, TestSwitch)] = &[
     ("no-pruning", TestSwitch::NoPruning),
     ("no-caches", TestSwitch::NoCaches),
     ("no-fusion", TestSwitch::NoFusion),
+    ("no-direct-decoding", TestSwitch::NoDirectDecoding),
     ("duplicate-tasks", TestSwitch::DuplicateTasks),
     ("stall-driver", TestSwitch::StallDriver),
     ("force-skew", TestSwitch::ForceSkew),

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
+use parquet::arrow::FieldLevels;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::RowGroupMetaData;
@@ -12,8 +13,9 @@ use shoal_vector::{Selection, Vector};
 
 use crate::cache::CachedVectors;
 use crate::conversion::Converter;
+use crate::direct::{DirectReader, open_direct_reader};
 use crate::projection::ProjectedColumn;
-use crate::row_group::{LoadedRowGroup, SelectedRowGroup};
+use crate::row_group::LoadedRowGroup;
 use crate::{ScanContext, ScanSpec, Segment, Split};
 
 /// A segment's vectors fit the L2 cache, and decoding them takes a few milliseconds.
@@ -23,7 +25,7 @@ const MAX_SEGMENT_BYTES: u64 = 16 << 20;
 
 /// Reads one row group.
 pub(crate) struct RowGroupDecoder {
-    pub(crate) row_group: SelectedRowGroup,
+    pub(crate) loaded: LoadedRowGroup,
     readers: Vec<ColumnReader>,
     segment_row_count: usize,
     segment_index: usize,
@@ -33,17 +35,22 @@ pub(crate) struct RowGroupDecoder {
 
 enum ColumnReader {
     Cached(CachedVectors),
-    Decoding {
-        /// `None` if the file does not store the column.
-        reader: Option<Box<ParquetRecordBatchReader>>,
-        /// The vectors so far, unless they are too large to cache.
-        vectors: Vec<Vector>,
-        memory_bytes: usize,
-    },
+    Decoding(ColumnDecoder),
+}
+
+#[derive(Default)]
+struct ColumnDecoder {
+    /// `None` once it has declined the column.
+    direct_reader: Option<Box<dyn DirectReader>>,
+    /// Opened when the direct reader declines a column that the file stores.
+    array_reader: Option<Box<ParquetRecordBatchReader>>,
+    /// The vectors so far, unless they are too large to cache.
+    vectors: Vec<Vector>,
+    memory_bytes: usize,
 }
 
 impl RowGroupDecoder {
-    pub(crate) fn new(context: &ScanContext, mut loaded: LoadedRowGroup) -> Result<Self> {
+    pub(crate) fn new(context: &ScanContext, mut loaded: LoadedRowGroup) -> Self {
         let cached_columns = mem::take(&mut loaded.row_group.cached_columns);
         let row_group = &loaded.row_group;
         let segment_row_count = choose_segment_row_count(row_group.get_metadata());
@@ -52,31 +59,17 @@ impl RowGroupDecoder {
             let find_column = || context.cache.get_column(row_group.get_column_key(column));
             if let Some(cached) = cached.or_else(find_column) {
                 context.counters.column_hits.increment(1);
-                return Ok(ColumnReader::Cached(cached));
+                return ColumnReader::Cached(cached);
             }
             context.counters.column_misses.increment(1);
-            let reader = column.levels.as_ref().map(|levels| {
-                ParquetRecordBatchReader::try_new_with_row_groups(
-                    levels,
-                    &loaded,
-                    segment_row_count,
-                    None,
-                )
-            });
-            let reader = reader.transpose()?.map(Box::new);
-            Ok(ColumnReader::Decoding { reader, vectors: Vec::new(), memory_bytes: 0 })
+            let direct_reader = open_direct_reader(&loaded, column, segment_row_count);
+            ColumnReader::Decoding(ColumnDecoder { direct_reader, ..Default::default() })
         };
         let columns = row_group.projection.columns.iter().zip(cached_columns);
-        let readers = columns.map(open_reader).collect::<Result<_>>()?;
+        let readers = columns.map(open_reader).collect();
         let start = row_group.footer.row_group_positions[row_group.key.row_group_index];
         let positions = start..start + row_group.get_metadata().num_rows() as u64;
-        Ok(Self {
-            row_group: loaded.row_group,
-            readers,
-            segment_row_count,
-            segment_index: 0,
-            positions,
-        })
+        Self { loaded, readers, segment_row_count, segment_index: 0, positions }
     }
 
     pub(crate) fn is_finished(&self) -> bool {
@@ -101,14 +94,14 @@ impl RowGroupDecoder {
         let mut columns = (0..column_count).map(read_vector).collect::<Result<Vec<_>>>()?;
         let keys = columns.split_off(spec.schema.fields().len());
         let mut segment = Segment {
-            row_group: self.row_group.key,
+            row_group: self.loaded.row_group.key,
             index: self.segment_index,
             columns,
             selection: Selection::new(row_count),
         };
         self.segment_index += 1;
 
-        if let Some(row_filter) = &self.row_group.row_filter {
+        if let Some(row_filter) = &self.loaded.row_group.row_filter {
             let is_live = segment.get_or_derive_vector(context, row_filter.definition, || {
                 let keys = keys.iter().map(Vector::to_array).collect::<Result<Vec<_>, _>>()?;
                 let is_live =
@@ -130,21 +123,38 @@ impl RowGroupDecoder {
         column_index: usize,
         row_count: usize,
     ) -> Result<Vector> {
-        let (reader, vectors, memory_bytes) = match &mut self.readers[column_index] {
+        let ColumnDecoder { direct_reader, array_reader, vectors, memory_bytes } = match &mut self
+            .readers[column_index]
+        {
             ColumnReader::Cached(cached) => return Ok(cached.vectors[self.segment_index].clone()),
-            ColumnReader::Decoding { reader, vectors, memory_bytes } => {
-                (reader, vectors, memory_bytes)
+            ColumnReader::Decoding(decoder) => decoder,
+        };
+        let row_group = &self.loaded.row_group;
+        let column = &row_group.projection.columns[column_index];
+        let vector = match direct_reader.as_mut().and_then(|it| it.read_vector(row_count)) {
+            Some(vector) => vector,
+            None => {
+                *direct_reader = None;
+                if let (None, Some(levels)) = (&array_reader, &column.levels) {
+                    let reader = open_array_reader(
+                        &self.loaded,
+                        levels,
+                        self.segment_row_count,
+                        self.segment_index,
+                    )?;
+                    *array_reader = Some(Box::new(reader));
+                }
+                let decoded =
+                    array_reader.as_mut().map(|it| read_array(it, row_count)).transpose()?;
+                let ProjectedColumn { field, source, .. } = column;
+                Vector::from_array(&converter.convert_field(
+                    field,
+                    source,
+                    decoded.as_slice(),
+                    row_count,
+                )?)
             }
         };
-        let column = &self.row_group.projection.columns[column_index];
-        let decoded = reader.as_mut().map(|reader| read_array(reader, row_count)).transpose()?;
-        let array = converter.convert_field(
-            &column.field,
-            &column.source,
-            decoded.as_slice(),
-            row_count,
-        )?;
-        let vector = Vector::from_array(&array);
 
         *memory_bytes += vector.get_memory_bytes();
         if *memory_bytes > context.cache.get_max_column_bytes() {
@@ -155,9 +165,9 @@ impl RowGroupDecoder {
         if self.positions.is_empty() {
             let cached =
                 CachedVectors { vectors: mem::take(vectors).into(), memory_bytes: *memory_bytes };
-            if context.cache.insert_column(self.row_group.get_column_key(column), cached) {
-                for (_, range) in self.row_group.list_chunks(column) {
-                    context.cache.remove_chunk(self.row_group.file, range);
+            if context.cache.insert_column(row_group.get_column_key(column), cached) {
+                for (_, range) in row_group.list_chunks(column) {
+                    context.cache.remove_chunk(row_group.file, range);
                 }
             }
         }
@@ -177,6 +187,21 @@ fn choose_segment_row_count(row_group: &RowGroupMetaData) -> usize {
 pub(crate) fn list_segment_row_counts(row_group: &RowGroupMetaData) -> impl Iterator<Item = usize> {
     let (row_count, step) = (row_group.num_rows() as usize, choose_segment_row_count(row_group));
     (0..row_count).step_by(step).map(move |start| step.min(row_count - start))
+}
+
+/// Returns a reader whose next batch is the segment at `segment_index`.
+fn open_array_reader(
+    loaded: &LoadedRowGroup,
+    levels: &FieldLevels,
+    segment_row_count: usize,
+    segment_index: usize,
+) -> Result<ParquetRecordBatchReader> {
+    let mut reader =
+        ParquetRecordBatchReader::try_new_with_row_groups(levels, loaded, segment_row_count, None)?;
+    for _ in 0..segment_index {
+        read_array(&mut reader, segment_row_count)?;
+    }
+    Ok(reader)
 }
 
 fn read_array(reader: &mut ParquetRecordBatchReader, row_count: usize) -> Result<ArrayRef> {

@@ -7,8 +7,9 @@
 //!    (`projection`), drop the row groups that another split owns or that statistics exclude
 //!    (`pruning`), and read the chunks of the columns that are not cached (`chunks`), all through
 //!    the node's `cache` and `disk_cache`. Decode the splits' delete files (`deletes`).
-//! 2. **Compute** (`decoder`): decode one [`Segment`] of a row group at a time, convert it to the
-//!    table's types (`conversion`), and cache it as compact vectors.
+//! 2. **Compute** (`decoder`): decode one [`Segment`] of a row group at a time to compact vectors,
+//!    and cache them. Common columns go there straight from their pages (`direct`), and the others
+//!    through Arrow arrays in the table's types (`conversion`).
 //!
 //! A consumer takes either the segments, on which it evaluates a [`SegmentFilter`] and
 //! [`SegmentExpression`]s, or record batches of the rows that pass the scan's cheap conditions.
@@ -21,11 +22,10 @@ mod chunks;
 mod constant;
 mod context;
 mod conversion;
-
 mod decoder;
 mod deletes;
+mod direct;
 mod disk_cache;
-
 mod error;
 mod exec;
 mod expression;

@@ -16,12 +16,9 @@ use crate::footer::get_chunk_range;
 use crate::row_group::LoadedRowGroup;
 use crate::zstd_pages::ZstdPages;
 
-impl RowGroups for LoadedRowGroup {
-    fn num_rows(&self) -> usize {
-        self.row_group.get_metadata().num_rows() as usize
-    }
-
-    fn column_chunks(&self, column_index: usize) -> Result<Box<dyn PageIterator>> {
+impl LoadedRowGroup {
+    /// Returns the decompressed pages of one Parquet column.
+    pub(crate) fn open_pages(&self, column_index: usize) -> Result<Box<dyn PageReader>> {
         let chunk = self.chunks.iter().find(|(index, _)| *index == column_index);
         let (_, contents) = chunk.ok_or_else(|| {
             ParquetError::General(format!("column {column_index} was not loaded"))
@@ -31,13 +28,22 @@ impl RowGroups for LoadedRowGroup {
         let chunk = Arc::new(Chunk { offset, contents: contents.clone() });
         let open_pages =
             |column: &_| SerializedPageReader::new(chunk, column, self.num_rows(), None);
-        let pages: Box<dyn PageReader> = if matches!(column.compression(), Compression::ZSTD(_)) {
+        Ok(if matches!(column.compression(), Compression::ZSTD(_)) {
             let column = column.clone().into_builder().set_compression(Compression::UNCOMPRESSED);
             Box::new(ZstdPages(open_pages(&column.build()?)?))
         } else {
             Box::new(open_pages(column)?)
-        };
-        Ok(Box::new(SingleChunkPages(Some(pages))))
+        })
+    }
+}
+
+impl RowGroups for LoadedRowGroup {
+    fn num_rows(&self) -> usize {
+        self.row_group.get_metadata().num_rows() as usize
+    }
+
+    fn column_chunks(&self, column_index: usize) -> Result<Box<dyn PageIterator>> {
+        Ok(Box::new(SingleChunkPages(Some(self.open_pages(column_index)?))))
     }
 
     fn row_groups(&self) -> Box<dyn Iterator<Item = &RowGroupMetaData> + '_> {

@@ -80,11 +80,11 @@ impl Scanner {
         let Some(loaded) = self.loader.take_row_group() else { return Ok(None) };
         self.context.counters.bytes.increment(loaded.row_group.get_loaded_bytes());
         let url = &self.loader.splits[loaded.row_group.split_index].url;
-        run_decoder(url, || RowGroupDecoder::new(&self.context, loaded)).map(Some)
+        run_decoder(url, || Ok(RowGroupDecoder::new(&self.context, loaded))).map(Some)
     }
 
     fn decode_segment(&mut self, mut decoder: RowGroupDecoder) -> Result<Segment> {
-        let split = &self.loader.splits[decoder.row_group.split_index];
+        let split = &self.loader.splits[decoder.loaded.row_group.split_index];
         let spec = &self.loader.scan.spec;
         let segment = run_decoder(&split.url, || decoder.read_segment(&self.context, spec, split))?;
         self.context.counters.rows.increment(segment.selection.get_selected_count() as u64);

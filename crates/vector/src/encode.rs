@@ -1,5 +1,6 @@
 //! Converts Arrow arrays to vectors.
 
+use std::hint::select_unpredictable;
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, Float64Array, StringViewArray, StringViewBuilder};
@@ -40,6 +41,32 @@ impl Vector {
 }
 
 impl CodedVector {
+    /// Encodes the integers that represent values of `data_type`, unless one has no code.
+    pub fn from_integers<T: Copy + Into<i64>>(data_type: DataType, integers: &[T]) -> Option<Self> {
+        let (codes, max_code, values) = encode_integers(integers, None)?;
+        Some(Self { data_type, codes, has_nulls: false, max_code, values })
+    }
+
+    /// Encodes values of type `Float64`.
+    pub fn from_floats(floats: Vec<f64>) -> Self {
+        let (codes, values) = (vec![1_u8; floats.len()].into(), Values::Floats(floats.into()));
+        Self { data_type: DataType::Float64, codes, has_nulls: false, max_code: 1, values }
+    }
+
+    /// Moves the rows to the positions where `validity` is true, and makes the others NULL. It must
+    /// be true once for each row.
+    pub fn insert_nulls(self, validity: &[bool]) -> Self {
+        if validity.len() == self.codes.get_count() {
+            return self;
+        }
+        let codes = crate::with_codes!(&self.codes, |codes| expand_values(codes, validity).into());
+        let values = match self.values {
+            Values::Floats(floats) => Values::Floats(expand_values(&floats, validity).into()),
+            values => values,
+        };
+        Self { codes, values, has_nulls: true, ..self }
+    }
+
     /// Repeats an integer, without memory for each row. It returns `None` if the value has no code
     /// or the rows are more than a segment has.
     pub fn repeat_integer(data_type: DataType, value: i64, row_count: usize) -> Option<Self> {
@@ -117,6 +144,17 @@ fn clear_nulls<T: Copy + Default>(mut values: Vec<T>, validity: &[bool]) -> Vec<
         *value = if is_valid { *value } else { T::default() };
     });
     values
+}
+
+/// Returns the next of `values` where `validity` is true, and zero elsewhere.
+fn expand_values<T: Copy + Default>(values: &[T], validity: &[bool]) -> Vec<T> {
+    let mut next_index = 0;
+    let take_value = |&is_valid: &bool| {
+        let value = values.get(next_index).copied().unwrap_or_default();
+        next_index += usize::from(is_valid);
+        select_unpredictable(is_valid, value, T::default())
+    };
+    validity.iter().map(take_value).collect()
 }
 
 fn encode_floats(array: &Float64Array, validity: Option<&[bool]>) -> Encoding {

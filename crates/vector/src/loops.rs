@@ -67,6 +67,13 @@ pub fn fold_values<T: Copy, A>(values: &[T], initial: A, combine: impl Fn(A, T) 
     fold_pairs(values, values, initial, |result, value, _| combine(result, value))
 }
 
+/// Returns the number of elements of `mask` that are true.
+pub fn count_true(mask: &[bool]) -> usize {
+    // Narrow sums vectorise better than wide ones.
+    let count_chunk = |chunk| usize::from(fold_values(chunk, 0, |sum, bit| sum + u16::from(bit)));
+    mask.chunks(u16::MAX.into()).map(count_chunk).sum()
+}
+
 /// Returns `transform` of each of `values`.
 pub fn map_values<I: Copy, O: Copy + Default>(values: &[I], transform: impl Fn(I) -> O) -> Vec<O> {
     let mut results = vec![O::default(); values.len()];

@@ -7,7 +7,7 @@ use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
 use arrow::error::{ArrowError, Result};
 
-use crate::loops::{fold_values, map_values, update_pairs};
+use crate::loops::{count_true, map_values, update_pairs};
 use crate::{Code, CodedVector, Codes, Values, Vector, with_codes};
 
 /// A subset of `row_count` rows.
@@ -84,9 +84,7 @@ impl Selection {
             return;
         }
         let mask = with_codes!(codes, |codes| intersect_mask(self.mask.take(), codes, range));
-        // Sums of 32 bits vectorise better than wider ones.
-        let count_chunk = |chunk| fold_values(chunk, 0, |sum, bit| sum + u32::from(bit)) as usize;
-        self.selected_count = mask.chunks(u32::MAX as usize).map(count_chunk).sum();
+        self.selected_count = count_true(&mask);
         self.mask = Some(mask);
     }
 

@@ -36,7 +36,8 @@ pub(super) async fn read_delete_files(
             if !loaded.row_group.projection.columns.iter().all(|column| is_stored(&column.source)) {
                 return Err(create_corrupt_error(&split.url, "the delete file lacks a key column"));
             }
-            let mut decoder = run_decoder(&split.url, || RowGroupDecoder::new(context, loaded))?;
+            let mut decoder =
+                run_decoder(&split.url, || Ok(RowGroupDecoder::new(context, loaded)))?;
             while !decoder.is_finished() {
                 let memory_bytes = run_decoder(&split.url, || {
                     let segment = decoder.read_segment(context, spec, split)?;

@@ -1,6 +1,7 @@
 //! Tests of `TableScanExec` through its public interface, on local files.
 
 mod corpus;
+mod encodings;
 mod failures;
 mod fixture;
 mod loading;
