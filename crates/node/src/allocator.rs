@@ -11,7 +11,7 @@ use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use libmimalloc_sys::{mi_collect, mi_is_in_heap_region, mi_option_set, mi_option_use_numa_nodes};
+use libmimalloc_sys::{mi_collect, mi_is_in_heap_region};
 use mimalloc::MiMalloc;
 
 /// One column of a full record batch of 64-bit values.
@@ -76,15 +76,6 @@ unsafe impl GlobalAlloc for Allocator {
             moved
         }
     }
-}
-
-/// Lets mimalloc keep free pages for 10 s instead of 1 s, which saves page faults between bursts of
-/// queries. The caller must release them when memory is short.
-pub(crate) fn retain_free_memory() {
-    // The bindings have no name for `mi_option_purge_delay`, which precedes this option.
-    let purge_delay = mi_option_use_numa_nodes - 1;
-    // SAFETY: it stores one number, which mimalloc reads whenever it frees a page.
-    unsafe { mi_option_set(purge_delay, 10_000) };
 }
 
 /// Huge pages save a tenth of a warm node's CPU time. But in a virtual machine the first touch of

@@ -11,9 +11,7 @@ use std::{io, thread};
 use shoal_scan::ScanContext;
 
 use crate::NodeOptions;
-use crate::allocator::{
-    disable_huge_pages, enter_compact_mode, release_free_memory, retain_free_memory,
-};
+use crate::allocator::{disable_huge_pages, enter_compact_mode, release_free_memory};
 use crate::process::read_resident_bytes;
 
 /// A smaller node, plus this much for each thread, has no room for what mimalloc retains.
@@ -36,8 +34,6 @@ pub(crate) fn start_memory_guard(options: &NodeOptions, scan: &Arc<ScanContext>)
     let limit_bytes = options.memory_limit_bytes;
     if limit_bytes < MIN_SPACIOUS_BYTES + SPACIOUS_BYTES_PER_THREAD * options.thread_count as u64 {
         enter_compact_mode();
-    } else if read_resident_bytes().is_some() {
-        retain_free_memory();
     }
     let (scan, max_cache_bytes) = (Arc::downgrade(scan), options.get_scan_cache_bytes());
     let guard = move || run_guard(&scan, limit_bytes, max_cache_bytes);
