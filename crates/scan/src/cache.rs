@@ -148,6 +148,11 @@ impl ScanCache {
         self.entries.weight()
     }
 
+    /// Returns whether an insertion is unlikely to evict an entry. Shards fill unevenly.
+    pub(crate) fn has_free_memory(&self) -> bool {
+        self.get_used_bytes() < self.entries.capacity() / 10 * 9
+    }
+
     pub(crate) fn get_column(&self, key: ColumnKey) -> Option<CachedVectors> {
         self.entries.get(&Key::Column(key)).map(Entry::into_vectors)
     }

@@ -10,6 +10,7 @@ use shoal_core::Result;
 use crate::cache::{ChunkClaim, ChunkLookup, FileKey};
 use crate::disk_cache::FilePart;
 use crate::row_group::{LoadedRowGroup, SelectedRowGroup};
+use crate::sharing::SmallFile;
 use crate::{ScanContext, Split};
 
 /// Chunks this close are read in one request: the gap costs less than another request.
@@ -23,8 +24,9 @@ pub(crate) const MAX_CONCURRENT_REQUESTS: usize = 128;
 struct MissingChunk<'a> {
     split: &'a Split,
     file: FileKey,
+    small_file: Option<&'a SmallFile>,
     range: Range<u64>,
-    /// Its place in a loaded row group.
+    /// Its slot in a loaded row group.
     contents: &'a mut Bytes,
 }
 
@@ -48,21 +50,23 @@ pub(crate) async fn load_chunks(
     let (mut chunk_count, mut hit_count) = (0, 0);
     for LoadedRowGroup { row_group, chunks } in &mut loaded {
         let (split, file) = (&splits[row_group.split_index], row_group.file);
-        let whole_file = row_group.file_contents.take().unwrap_or_default();
+        let small_file = row_group.small_file.as_deref();
         chunks.extend(row_group.list_required_chunks().map(|(index, _)| (index, Bytes::new())));
         for ((_, contents), (_, range)) in chunks.iter_mut().zip(row_group.list_required_chunks()) {
             chunk_count += 1;
             // A lookup right after the insertion would count as reuse and defeat scan resistance.
-            if let Some(chunk) = whole_file.get(range.start as usize..range.end as usize) {
-                *contents = Bytes::copy_from_slice(chunk);
+            if let Some(chunk) = small_file.and_then(|file| file.get_range(&range)) {
+                *contents = chunk;
                 continue;
             }
-            match context.cache.claim_chunk(file, range.clone()) {
-                ChunkLookup::Cached(chunk) => (*contents, hit_count) = (chunk, hit_count + 1),
-                ChunkLookup::Claimed(claim) => {
-                    claimed.push((MissingChunk { split, file, range, contents }, claim))
+            let lookup = context.cache.claim_chunk(file, range.clone());
+            let chunk = MissingChunk { split, file, small_file, range, contents };
+            match lookup {
+                ChunkLookup::Cached(cached) => {
+                    (*chunk.contents, hit_count) = (cached, hit_count + 1)
                 }
-                ChunkLookup::Loading => awaited.push(MissingChunk { split, file, range, contents }),
+                ChunkLookup::Claimed(claim) => claimed.push((chunk, claim)),
+                ChunkLookup::Loading => awaited.push(chunk),
             }
         }
     }
@@ -75,8 +79,8 @@ pub(crate) async fn load_chunks(
 }
 
 async fn wait_for_chunk(context: &ScanContext, chunk: MissingChunk<'_>) -> Result<()> {
-    let load = read_range(context, chunk.split, chunk.range.clone());
-    *chunk.contents = context.cache.wait_for_chunk(chunk.file, chunk.range, load).await?;
+    let load = read_range(context, &chunk, chunk.range.clone());
+    *chunk.contents = context.cache.wait_for_chunk(chunk.file, chunk.range.clone(), load).await?;
     Ok(())
 }
 
@@ -129,7 +133,7 @@ fn coalesce_chunks<'a>(mut chunks: Vec<(MissingChunk<'a>, ChunkClaim<'a>)>) -> V
 }
 
 async fn send_request(context: &ScanContext, Request { range, chunks }: Request<'_>) -> Result<()> {
-    let response = read_range(context, chunks[0].0.split, range.clone()).await?;
+    let response = read_range(context, &chunks[0].0, range.clone()).await?;
     for (chunk, claim) in chunks {
         let offsets =
             (chunk.range.start - range.start) as usize..(chunk.range.end - range.start) as usize;
@@ -140,9 +144,17 @@ async fn send_request(context: &ScanContext, Request { range, chunks }: Request<
     Ok(())
 }
 
-async fn read_range(context: &ScanContext, split: &Split, range: Range<u64>) -> Result<Bytes> {
-    let response =
-        context.storage.read_range_if_match(&split.url, range, split.e_tag.as_deref()).await?;
-    context.counters.record_response(&response);
-    Ok(response)
+/// Returns `range` of the file that `chunk` is in.
+async fn read_range(
+    context: &ScanContext,
+    chunk: &MissingChunk<'_>,
+    range: Range<u64>,
+) -> Result<Bytes> {
+    if let Some(file) = chunk.small_file {
+        file.load_suffix(context, chunk.split).await?;
+        if let Some(contents) = file.get_range(&range) {
+            return Ok(contents);
+        }
+    }
+    context.read_range(chunk.split, range).await
 }

@@ -1,6 +1,7 @@
 //! What all scans on a node share.
 
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::datatypes::Fields;
@@ -12,11 +13,12 @@ use shoal_core::Result;
 use shoal_storage::Storage;
 
 use crate::Split;
-use crate::cache::{FileKey, ScanCache};
+use crate::cache::{ColumnKey, FileKey, ScanCache};
 use crate::disk_cache::{DiskCache, FilePart};
 use crate::file_schema::FileSchemaInterner;
 use crate::footer::open_file;
 use crate::fragment_cache::SignatureHistory;
+use crate::sharing::{SMALL_FILE_BYTES, SharedColumn, SmallFile, WeakMap};
 
 /// A node's storage clients and scan cache.
 ///
@@ -25,13 +27,16 @@ pub struct ScanContext {
     pub(crate) storage: Storage,
     pub(crate) cache: ScanCache,
     pub(crate) disk_cache: Option<DiskCache>,
+    small_files: WeakMap<FileKey, SmallFile>,
+    pub(crate) shared_columns: WeakMap<ColumnKey, SharedColumn>,
     pub(crate) signatures: SignatureHistory,
     pub(crate) schemas: FileSchemaInterner,
     pub(crate) counters: Counters,
 }
 
 impl ScanContext {
-    /// Creates a context whose cache holds at most `cache_bytes`; 0 disables the cache.
+    /// Creates a context whose cache holds at most `cache_bytes`; 0 disables the cache, and all
+    /// sharing between scans.
     ///
     /// Its counters report to the `metrics` recorder that is installed at the time of this call.
     pub fn new(storage: Storage, cache_bytes: u64) -> Self {
@@ -40,6 +45,8 @@ impl ScanContext {
             storage,
             cache,
             disk_cache: None,
+            small_files: WeakMap::new(cache_bytes > 0),
+            shared_columns: WeakMap::new(cache_bytes > 0),
             signatures: SignatureHistory::default(),
             schemas: FileSchemaInterner::default(),
             counters: Counters::new(),
@@ -56,6 +63,21 @@ impl ScanContext {
         if let Some(disk_cache) = &self.disk_cache {
             disk_cache.flush().await;
         }
+    }
+
+    /// Returns the file of `split` if it is small. It may not be loaded yet.
+    pub(crate) fn share_small_file(&self, key: FileKey, split: &Split) -> Option<Arc<SmallFile>> {
+        (split.file_size < SMALL_FILE_BYTES).then(|| self.small_files.get_or_create(key))
+    }
+
+    pub(crate) async fn read_suffix(&self, split: &Split, length: u64) -> Result<Bytes> {
+        let read = self.storage.read_suffix_if_match(&split.url, length, split.e_tag.as_deref());
+        read.await.inspect(|response| self.counters.record_response(response))
+    }
+
+    pub(crate) async fn read_range(&self, split: &Split, range: Range<u64>) -> Result<Bytes> {
+        let read = self.storage.read_range_if_match(&split.url, range, split.e_tag.as_deref());
+        read.await.inspect(|response| self.counters.record_response(response))
     }
 
     pub(crate) async fn read_from_disk(&self, file: FileKey, part: &FilePart) -> Option<Bytes> {

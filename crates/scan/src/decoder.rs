@@ -54,10 +54,13 @@ impl RowGroupDecoder {
         let cached_columns = mem::take(&mut loaded.row_group.cached_columns);
         let row_group = &loaded.row_group;
         let segment_row_count = choose_segment_row_count(row_group.get_metadata());
-        let open_reader = |(column, cached): (&ProjectedColumn, Option<CachedVectors>)| {
+        let open_reader = |(index, cached): (usize, Option<CachedVectors>)| {
+            let column = &row_group.projection.columns[index];
             // Another query may have decoded the column since the load phase.
-            let find_column = || context.cache.get_column(row_group.get_column_key(column));
-            if let Some(cached) = cached.or_else(find_column) {
+            let cached = cached
+                .or_else(|| row_group.get_shared_column(index)?.get_vectors())
+                .or_else(|| context.cache.get_column(row_group.get_column_key(column)));
+            if let Some(cached) = cached {
                 context.counters.column_hits.increment(1);
                 return ColumnReader::Cached(cached);
             }
@@ -65,8 +68,7 @@ impl RowGroupDecoder {
             let direct_reader = open_direct_reader(&loaded, column, segment_row_count);
             ColumnReader::Decoding(ColumnDecoder { direct_reader, ..Default::default() })
         };
-        let columns = row_group.projection.columns.iter().zip(cached_columns);
-        let readers = columns.map(open_reader).collect();
+        let readers = cached_columns.into_iter().enumerate().map(open_reader).collect();
         let start = row_group.footer.row_group_positions[row_group.key.row_group_index];
         let positions = start..start + row_group.get_metadata().num_rows() as u64;
         Self { loaded, readers, segment_row_count, segment_index: 0, positions }
@@ -165,6 +167,7 @@ impl RowGroupDecoder {
         if self.positions.is_empty() {
             let cached =
                 CachedVectors { vectors: mem::take(vectors).into(), memory_bytes: *memory_bytes };
+            row_group.publish_column(column_index, &cached);
             if context.cache.insert_column(row_group.get_column_key(column), cached) {
                 for (_, range) in row_group.list_chunks(column) {
                     context.cache.remove_chunk(row_group.file, range);

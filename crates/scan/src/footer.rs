@@ -17,11 +17,10 @@ use crate::disk_cache::FilePart;
 use crate::error::{create_corrupt_error, run_decoder};
 use crate::file_schema::FileSchema;
 use crate::footer_repair::remove_extension_fields;
+use crate::sharing::SmallFile;
 use crate::{ScanContext, Split};
 
-/// A smaller file is read in one request: a second round trip takes longer than its transfer.
-const SMALL_FILE_BYTES: u64 = 1 << 20;
-/// The length of the first read from a larger file. A longer footer takes a second request.
+/// The length of the first read from a large file. A longer footer takes a second request.
 const FOOTER_READ_BYTES: u64 = 128 << 10;
 /// A longer footer is refused.
 const MAX_FOOTER_BYTES: usize = 256 << 20;
@@ -51,8 +50,8 @@ impl Footer {
 pub(crate) struct OpenFile {
     pub(crate) key: FileKey,
     pub(crate) footer: Arc<Footer>,
-    /// The whole file, if the request for the footer returned it.
-    pub(crate) contents: Option<Bytes>,
+    /// `None` if the file is large or its footer was cached.
+    pub(crate) small_file: Option<Arc<SmallFile>>,
 }
 
 /// Returns the file of `split` if its footer is cached.
@@ -60,7 +59,7 @@ pub(crate) fn open_cached_file(context: &ScanContext, split: &Split) -> Option<O
     let key = FileKey::new(split);
     let footer = context.cache.get_footer(key)?;
     context.counters.footer_hits.increment(1);
-    Some(OpenFile { key, footer, contents: None })
+    Some(OpenFile { key, footer, small_file: None })
 }
 
 /// Opens the file of `split`, sharing the request with concurrent callers.
@@ -68,41 +67,37 @@ pub(crate) fn open_cached_file(context: &ScanContext, split: &Split) -> Option<O
 /// All reads are relative to the real end of the file, so `file_size` may be wrong.
 pub(crate) async fn open_file(context: &ScanContext, split: &Split) -> Result<OpenFile> {
     let (key, url) = (FileKey::new(split), &*split.url);
-    let mut contents = None;
+    let small_file = context.share_small_file(key, split);
     let mut counter = &context.counters.footer_hits;
     let load_footer = async {
         counter = &context.counters.footer_misses;
         if let Some(encoded) = context.read_from_disk(key, &FilePart::Footer).await {
             return decode_or_repair_footer(context, url, &encoded).map(Arc::new);
         }
-        let is_small = split.file_size < SMALL_FILE_BYTES;
-        let read_bytes = if is_small { SMALL_FILE_BYTES } else { FOOTER_READ_BYTES };
-        let suffix = read_suffix(context, split, read_bytes).await?;
+        let is_first_read = small_file.as_ref().is_none_or(|file| !file.is_loaded());
+        let suffix = match &small_file {
+            Some(file) => file.load_suffix(context, split).await?.clone(),
+            None => context.read_suffix(split, FOOTER_READ_BYTES).await?,
+        };
         let encoded = read_encoded_footer(context, split, &suffix).await?;
         let footer = decode_or_repair_footer(context, url, &encoded)?;
-        context.save_part(key, &FilePart::Footer, &encoded);
-        if (suffix.len() as u64) < read_bytes {
-            cache_all_chunks(context, key, &footer, &suffix);
-            contents = Some(suffix);
+        if is_first_read {
+            context.save_part(key, &FilePart::Footer, &encoded);
+            if let Some(file) = &small_file {
+                cache_all_chunks(context, key, &footer, file);
+            }
         }
         Ok(Arc::new(footer))
     };
     let footer = context.cache.get_or_load_footer(key, load_footer).await?;
     counter.increment(1);
-    Ok(OpenFile { key, footer, contents })
+    Ok(OpenFile { key, footer, small_file })
 }
 
 /// Returns the byte range of a column chunk of a [`Footer`].
 pub(crate) fn get_chunk_range(column: &ColumnChunkMetaData) -> Range<u64> {
     let (start, length) = column.byte_range();
     start..start + length
-}
-
-async fn read_suffix(context: &ScanContext, split: &Split, length: u64) -> Result<Bytes> {
-    let suffix =
-        context.storage.read_suffix_if_match(&split.url, length, split.e_tag.as_deref()).await?;
-    context.counters.record_response(&suffix);
-    Ok(suffix)
 }
 
 /// Returns the Thrift-encoded footer of a file that ends with `suffix`.
@@ -116,7 +111,7 @@ async fn read_encoded_footer(
     let suffix = if length <= suffix.len() {
         suffix.clone()
     } else {
-        read_suffix(context, split, length as u64).await?
+        context.read_suffix(split, length as u64).await?
     };
     let start = suffix.len().checked_sub(length).ok_or_else(|| {
         create_corrupt_error(url, format_args!("the footer length {length} exceeds the file size"))
@@ -200,13 +195,20 @@ fn check_row_group(row_group: &mut RowGroupMetaData) -> Result<u64, ParquetError
     Ok(starts.min().unwrap_or_default())
 }
 
-/// Caches each chunk separately, so that the columns that no query reads are evicted first.
-fn cache_all_chunks(context: &ScanContext, key: FileKey, footer: &Footer, contents: &[u8]) {
+/// Caches each chunk separately, so that the columns that no query reads are evicted first. Those
+/// are most of them, so they take only free memory.
+fn cache_all_chunks(context: &ScanContext, key: FileKey, footer: &Footer, file: &SmallFile) {
+    let has_free_memory = context.cache.has_free_memory();
+    if !has_free_memory && context.disk_cache.is_none() {
+        return;
+    }
     let columns = footer.metadata.row_groups().iter().flat_map(RowGroupMetaData::columns);
     for range in columns.map(get_chunk_range) {
-        if let Some(chunk) = contents.get(range.start as usize..range.end as usize) {
-            let chunk = context.save_part(key, &FilePart::Chunk(range.clone()), chunk);
-            context.cache.insert_chunk(key, range, chunk);
+        if let Some(chunk) = file.get_range(&range) {
+            let chunk = context.save_part(key, &FilePart::Chunk(range.clone()), &chunk);
+            if has_free_memory {
+                context.cache.insert_chunk(key, range, chunk);
+            }
         }
     }
 }

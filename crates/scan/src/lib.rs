@@ -11,6 +11,8 @@
 //!    and cache them. Common columns go there straight from their pages (`direct`), and the others
 //!    through Arrow arrays in the table's types (`conversion`).
 //!
+//! Concurrent scans of the same files share the work of both phases (`sharing`).
+//!
 //! A consumer takes either the segments, on which it evaluates a [`SegmentFilter`] and
 //! [`SegmentExpression`]s, or record batches of the rows that pass the scan's cheap conditions.
 //!
@@ -42,6 +44,7 @@ mod pruning;
 mod ranges;
 mod row_group;
 mod segment;
+mod sharing;
 mod spec;
 mod split;
 mod stream;

@@ -1,6 +1,7 @@
 //! The load phase: turns splits into row groups that can be decoded without I/O.
 
 use std::collections::VecDeque;
+use std::mem;
 use std::sync::{Arc, OnceLock};
 
 use datafusion::physical_expr::expressions::InListExpr;
@@ -190,10 +191,12 @@ impl Loader {
                 let mut row_group = SelectedRowGroup {
                     split_index,
                     file: file.key,
-                    file_contents: file.contents.clone(),
+                    small_file: file.small_file.clone(),
+                    small_file_bytes: 0,
                     footer: file.footer.clone(),
                     key: RowGroupKey { file: rows, row_group_index },
                     cached_columns: Vec::new(),
+                    shared_columns: Vec::new(),
                     projection: projection.clone(),
                     row_filter: row_filter.clone(),
                 };
@@ -202,14 +205,39 @@ impl Loader {
             }));
         }
         // Filtering cached vectors costs less than preparing to prune them.
-        if row_groups.iter().any(|row_group| row_group.cached_columns.iter().any(Option::is_none))
+        if !row_groups.iter().all(SelectedRowGroup::is_cached)
             && let Some(predicate) = self.scan.get_pruning_predicate()
         {
             let owned_count = row_groups.len();
             prune_row_groups(predicate, &mut row_groups);
             context.counters.pruned_row_groups.increment((owned_count - row_groups.len()) as u64);
         }
+        for row_groups in
+            row_groups.chunk_by_mut(|left, right| left.split_index == right.split_index)
+        {
+            join_concurrent_scans(context, &self.splits[row_groups[0].split_index], row_groups);
+        }
         Ok(row_groups)
+    }
+}
+
+/// Shares with other scans what the `row_groups` of `split` did not find in the cache.
+fn join_concurrent_scans(
+    context: &ScanContext,
+    split: &Split,
+    row_groups: &mut [SelectedRowGroup],
+) {
+    let mut small_file = row_groups[0].small_file.clone();
+    let mut uncharged_bytes = split.file_size;
+    for row_group in row_groups.iter_mut().rev() {
+        row_group.share_columns(context);
+        row_group.small_file = None;
+        if row_group.list_required_chunks().next().is_some() {
+            small_file = small_file.or_else(|| context.share_small_file(row_group.file, split));
+            row_group.small_file = small_file.clone();
+            row_group.small_file_bytes =
+                small_file.as_ref().map_or(0, |_| mem::take(&mut uncharged_bytes));
+        }
     }
 }
 

@@ -78,7 +78,7 @@ impl Scanner {
             return Ok(self.decoder.take());
         }
         let Some(loaded) = self.loader.take_row_group() else { return Ok(None) };
-        self.context.counters.bytes.increment(loaded.row_group.get_loaded_bytes());
+        self.context.counters.bytes.increment(loaded.row_group.get_input_bytes());
         let url = &self.loader.splits[loaded.row_group.split_index].url;
         run_decoder(url, || Ok(RowGroupDecoder::new(&self.context, loaded))).map(Some)
     }

@@ -43,15 +43,15 @@ fn unpack_groups<T: Copy, const BIT_WIDTH: usize>(
     table: &[T],
     values: &mut Vec<T>,
 ) -> Option<()> {
-    for group in groups.as_chunks::<BIT_WIDTH>().0 {
-        let mut unpacked = [*table.first()?; GROUP_LENGTH];
+    let (groups, start) = (groups.as_chunks::<BIT_WIDTH>().0, values.len());
+    values.resize(start + groups.len() * GROUP_LENGTH, *table.first()?);
+    for (group, unpacked) in groups.iter().zip(values[start..].as_chunks_mut::<GROUP_LENGTH>().0) {
         for (position, value) in unpacked.iter_mut().enumerate() {
             let first_bit = position * BIT_WIDTH;
             let get_byte = |offset| group.get(first_bit / 8 + offset).copied().unwrap_or(0);
             let bits = u32::from_le_bytes(std::array::from_fn(get_byte)) >> (first_bit % 8);
             *value = *table.get(bits as usize % (1 << BIT_WIDTH))?;
         }
-        values.extend_from_slice(&unpacked);
     }
     Some(())
 }

@@ -182,6 +182,28 @@ fn shares_chunk_requests_between_concurrent_scans() {
 }
 
 #[test]
+fn shares_small_files_and_columns_only_while_a_scan_waits_for_them() {
+    const FILE_COUNT: u64 = 60;
+    // The cache holds less than a tenth of the files.
+    let fixture = Fixture::with_cache_bytes(32 << 10);
+    let (batch, _) = create_sequence(1000, 3);
+    let splits = Vec::from_iter((0..FILE_COUNT).map(|_| fixture.write_row_groups(&batch, 1000)));
+    let prefetch_columns = |indices: [usize; 2]| {
+        let (expected, spec) = project_batch(&batch, &indices);
+        (fixture.prefetch_scan(&create_scan(&spec, None, &splits)).unwrap(), expected)
+    };
+    for (scan, expected) in [[0, 1], [1, 2], [2, 0]].map(prefetch_columns) {
+        let rows = fixture.execute_scan(&scan).unwrap();
+        assert!((0..splits.len()).all(|index| rows.slice(index * 1000, 1000) == expected));
+    }
+    assert_eq!(fixture.get_counter("requests_total"), FILE_COUNT);
+    assert_eq!(fixture.get_counter("cache_misses_total{entry=\"column\"}"), 3 * FILE_COUNT);
+
+    prefetch_columns([0, 1]);
+    assert!(fixture.get_counter("requests_total") > FILE_COUNT + FILE_COUNT / 2);
+}
+
+#[test]
 fn reads_the_disk_cache_after_a_restart_unless_it_is_damaged() {
     let (files, directory) = (Fixture::new(), TempDir::new().unwrap());
     let (batch, spec) = create_sequence(100_000, 2);
