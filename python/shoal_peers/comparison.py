@@ -23,7 +23,7 @@ from shoal_peers.engine import Engine
 from shoal_peers.results import Results
 from shoal_peers.shoal_engine import SHOAL_ENGINES, run_shoal
 from shoal_peers.trino_engine import TRINO_ENGINES, Trino, run_trino
-from shoal_peers.workspace import Workspace
+from shoal_peers.workspace import CORE_COUNT, Workspace
 
 WORKLOADS = ("never-repeating", "repeating")
 MEASURES = ("cpu", *WORKLOADS, "half-capacity", "tpch")
@@ -38,6 +38,8 @@ TPCH_MEAN = "TPC-H geometric mean, s"
 # Trino rounds a quotient of decimals to the scale of its operands. DuckDB returns a double.
 TRINO_TPCH_TOLERANCE = 5e-3
 MEASURED_SEED = 1
+# The stand-in, the load driver and the analysts use the rest of the cores.
+MAX_UTILISATION = 0.7
 
 OpenEngine = Callable[[], AbstractContextManager[Engine]]
 
@@ -114,7 +116,7 @@ class Comparison:
             self._measure_cpu(name, lambda: nullcontext(trino))
         reports = []
         for workload in (it for it in WORKLOADS if it in self._options.measures):
-            rate = self._get_figure(THROUGHPUT, name) / 4
+            rate = self._estimate_capacity(name)
             arguments = self._list_search_arguments(workload)
             run_name = f"{name}-{workload}"
             report = open_loop.run_trino_load(self._workspace, run_name, rate, arguments, trino)
@@ -133,6 +135,8 @@ class Comparison:
                     self._warm_up_dashboards(engine)
                     self._measure_cpu(name, lambda: nullcontext(engine))
                     self._record_touched_bytes(name, "dashboards", engine.count_fetched_bytes())
+        if name == "shoal-no-cache":
+            return
         for workload in (it for it in WORKLOADS if it in measures):
             capacity = self._find_shoal_capacity(name, workload)
             self._results.add_value(CAPACITY.format(workload), name, capacity)
@@ -156,17 +160,25 @@ class Comparison:
     def _find_shoal_capacity(self, name: str, workload: str) -> float:
         workspace, run_name = self._workspace, f"{name}-{workload}"
         if name == "shoal-cold":
-            rate = self._get_figure(THROUGHPUT, "shoal")
+            rate = self._get_figure(CAPACITY.format(workload), "shoal")
             arguments = [f"--workload={workload}"]
             return open_loop.find_cold_capacity(workspace, run_name, rate, arguments)
-        rate = self._get_figure(THROUGHPUT, name)
+        rate = self._estimate_capacity(name)
         arguments = [*self._list_search_arguments(workload), "--ramp-up"]
         flags = self._list_cache_flags(name, "dashboards")
         return open_loop.run_shoal_load(workspace, run_name, rate, arguments, flags).get_capacity()
 
+    def _estimate_capacity(self, name: str) -> float:
+        """Return the first rate of a search."""
+        if capacity := self._results.get_median(CAPACITY.format("never-repeating"), name):
+            return capacity
+        cpu_seconds = self._get_figure(CPU, name)
+        # The longer a refresh takes, the fewer can queue within the latency limit.
+        return CORE_COUNT * 60 / cpu_seconds * MAX_UTILISATION / (1 + cpu_seconds / 2)
+
     def _list_search_arguments(self, workload: str) -> list[str]:
         step_queries = f"--min-step-queries={self._options.step_queries}"
-        return ["--search-capacity", f"--workload={workload}", step_queries]
+        return ["--search-capacity", "--search-factor=1.2", f"--workload={workload}", step_queries]
 
     def _list_cache_flags(self, name: str, suite: str) -> list[str]:
         if name == "shoal-small-cache":

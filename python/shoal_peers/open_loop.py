@@ -4,8 +4,10 @@ import json
 import math
 import subprocess
 import sys
-from collections.abc import Sequence
+from bisect import bisect_left
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from itertools import count, takewhile
 from pathlib import Path
 from typing import Any
 
@@ -16,7 +18,7 @@ from shoal_peers.trino_engine import Trino
 from shoal_peers.workspace import Workspace
 
 MAX_P99_MILLIS = 3000
-COLD_RATE_DIVISOR = 1.5
+RATE_RESOLUTION = 1.1
 MIN_RATE = 8
 # An analyst's query costs several dashboard queries, so a slow engine gets proportionally fewer.
 DASHBOARDS_PER_ANALYST_QUERY = 96
@@ -64,16 +66,26 @@ def run_shoal_load(
 
 
 def find_cold_capacity(
-    workspace: Workspace, name: str, first_rate: float, arguments: Sequence[str]
+    workspace: Workspace, name: str, max_rate: float, arguments: Sequence[str]
 ) -> float:
-    """Lower the rate until a new cluster sustains it from its first second."""
-    rate = first_rate
-    while rate >= MIN_RATE:
+    """Return the highest rate up to `max_rate` that a new cluster sustains from its start."""
+
+    def is_sustained(rate: float) -> bool:
         report = run_shoal_load(workspace, name, rate, [*arguments, "--warm-up=0s"], [])
-        if report.get_worst_p99_millis() < MAX_P99_MILLIS:
-            return rate
-        rate /= COLD_RATE_DIVISOR
-    return 0
+        return report.get_worst_p99_millis() < MAX_P99_MILLIS
+
+    return search_downwards(max_rate, is_sustained)
+
+
+def search_downwards(max_rate: float, is_sustained: Callable[[float], bool]) -> float:
+    """Return the highest sustained rate to within RATE_RESOLUTION, or 0 if there is none."""
+    candidates = (max_rate / RATE_RESOLUTION**exponent for exponent in count())
+    rates = list(takewhile(lambda rate: rate >= MIN_RATE, candidates))
+    low_index = high_index = 0
+    while high_index < len(rates) and not is_sustained(rates[high_index]):
+        low_index, high_index = high_index + 1, min(2 * high_index + 2, len(rates))
+    index = bisect_left(rates, True, low_index, high_index, key=is_sustained)
+    return rates[index] if index < len(rates) else 0
 
 
 def run_trino_load(

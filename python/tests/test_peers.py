@@ -15,6 +15,7 @@ from shoal_check.compare import ExpectedResult
 from shoal_peers.cases import Case, Query
 from shoal_peers.comparison import CAPACITY, CPU, HALF_CAPACITY_P99, TOUCHED, TPCH_MEAN
 from shoal_peers.engine import WrongAnswerError
+from shoal_peers.open_loop import search_downwards
 from shoal_peers.results import Results
 
 LAKE_ARGUMENTS = ["--shipments=2000", "--days=8", "--files-per-day=1"]
@@ -52,6 +53,11 @@ def test_a_wrong_answer_is_an_error(rows):
     case.check_answer([(1,)])
     with pytest.raises(WrongAnswerError):
         case.check_answer(rows)
+
+
+@pytest.mark.parametrize("capacity", [0, 9, 400, 850, 950, 1000])
+def test_downward_search_finds_the_capacity(capacity):
+    assert capacity / 1.1 <= search_downwards(1000, lambda rate: rate <= capacity) <= capacity
 
 
 def create_trino_mock(lake_directory: Path) -> ThreadingHTTPServer:

@@ -48,6 +48,9 @@ pub struct LoadOptions {
     /// Find the highest rate with a dashboard p99 under 3 s, starting from --rate
     #[arg(long, conflicts_with = "steps")]
     search_capacity: bool,
+    /// The ratio of the first two rates of --search-capacity, from 1.1 to 2
+    #[arg(long, value_name = "RATIO", default_value_t = 2.0, requires = "search_capacity")]
+    search_factor: f64,
     /// Lengthen each later step of --search-capacity until it has about this many dashboard queries
     #[arg(long, value_name = "N", default_value_t = 0, requires = "search_capacity")]
     min_step_queries: u32,
@@ -186,7 +189,7 @@ impl Load<'_> {
         if !search_capacity {
             return Ok((self.steps, None));
         }
-        let mut search = CapacitySearch::new(rate);
+        let mut search = CapacitySearch::new(rate, self.options.search_factor);
         while let Some(dashboard_rate) = search.choose_next_rate(is_sustained(latencies)) {
             eprintln!("Trying {dashboard_rate} dashboard queries a minute");
             let min_duration = Duration::from_mins(self.options.min_step_queries.into());
