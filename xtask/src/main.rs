@@ -28,7 +28,7 @@ const SUPERSET_PACKAGES: &str =
     "apache-superset==6.1.0 psycopg2-binary==2.9.13 flask-caching==2.3.1 rich cachetools";
 
 fn main() -> Result<()> {
-    let repository = Repository::locate()?;
+    let repository = Repository::locate_root()?;
     let arguments: Vec<String> = env::args().skip(1).collect();
     match arguments.join(" ").as_str() {
         "setup" => repository.install_tools(),
@@ -67,7 +67,7 @@ struct Repository {
 }
 
 impl Repository {
-    fn locate() -> Result<Self> {
+    fn locate_root() -> Result<Self> {
         let manifest_directory = env::var("CARGO_MANIFEST_DIR").context("run as `cargo xtask`")?;
         let root = Path::new(&manifest_directory).parent().context("xtask/ has no parent")?;
         let target = env::var_os("CARGO_TARGET_DIR").unwrap_or("target".into());

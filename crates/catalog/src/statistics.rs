@@ -41,11 +41,12 @@ impl StatisticsBuilder {
             *total = match dimension.and_then(|dimension| index.get_column(dimension)) {
                 None => Bounds::UNKNOWN,
                 Some(column) if containers.len() == index.get_container_count() => {
-                    total.unite(column.union)
+                    total.compute_union(column.union)
                 }
-                Some(column) => {
-                    containers.iter().map(|&it| column.get_bounds(it)).fold(*total, Bounds::unite)
-                }
+                Some(column) => containers
+                    .iter()
+                    .map(|&it| column.get_bounds(it))
+                    .fold(*total, Bounds::compute_union),
             };
         }
     }

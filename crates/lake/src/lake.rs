@@ -45,7 +45,7 @@ impl Lake {
     }
 
     fn create(spec: &LakeSpec, directory: &Path, location: &str) -> Result<Self> {
-        spec.validate()?;
+        spec.validate_fields()?;
         fs::create_dir_all(directory)
             .with_context(|| format!("cannot create {}", directory.display()))?;
         let is_empty = fs::read_dir(directory)?.next().is_none();
@@ -63,7 +63,7 @@ impl Lake {
         let content = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let lake: Self = serde_json::from_slice(&content)
             .with_context(|| format!("cannot parse {}", path.display()))?;
-        lake.spec.validate()?;
+        lake.spec.validate_fields()?;
         Ok(Self { directory: directory.to_owned(), ..lake })
     }
 

@@ -78,7 +78,7 @@ impl LakeSpec {
         u64::from(self.days) * u64::from(self.files_per_day)
     }
 
-    pub(crate) fn validate(&self) -> Result<()> {
+    pub(crate) fn validate_fields(&self) -> Result<()> {
         let Self { days, shipment_rows, .. } = self;
         ensure!((1..=MAX_DAYS).contains(days), "days is {days}, expected 1 to {MAX_DAYS}");
         ensure!(self.files_per_day > 0, "files_per_day is 0, expected at least 1");

@@ -147,7 +147,7 @@ impl Context {
         let (mut missing_oids, mut missing_tables) = (Vec::new(), Vec::new());
         for oid in oids.unique().filter(|oid| !schemas.contains_key(oid)).collect_vec() {
             let Some(table) = self.get_tables()?.get_table(oid) else { continue };
-            if let Some(definition) = Definition::find(&table.namespace, &table.name) {
+            if let Some(definition) = Definition::find_by_name(&table.namespace, &table.name) {
                 let fields = definition.columns.iter().map(|it| it.sql_type.create_field(&it.name));
                 schemas.insert(oid, Arc::new(Schema::new(fields.collect_vec())));
             } else {

@@ -27,7 +27,7 @@ pub(crate) struct Definition {
 }
 
 impl Definition {
-    pub(crate) fn find(namespace: &str, name: &str) -> Option<&'static Self> {
+    pub(crate) fn find_by_name(namespace: &str, name: &str) -> Option<&'static Self> {
         DEFINITIONS.iter().find(|table| table.namespace == namespace && table.name == name)
     }
 

@@ -77,7 +77,8 @@ impl Directory {
         for column in &partitions {
             let types = FxHashMap::from_iter([(column.id, column.field.data_type().clone())]);
             let field = PartitionField { source_id: column.id, transform: Transform::Identity };
-            let field = field.bind(&types).expect("an identity transform of a known column binds");
+            let field =
+                field.bind_source(&types).expect("an identity transform of a known column binds");
             bucket_dimensions.extend(field.get_bucket_dimension());
             for (index, value) in column.values.iter().enumerate() {
                 field.index_value(&mut bounds, index, value);

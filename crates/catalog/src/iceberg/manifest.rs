@@ -239,7 +239,7 @@ fn index_partitions(
     column_types: &ColumnTypes,
 ) {
     for (field_index, field) in fields.iter().enumerate() {
-        let bound_field = field.bind(column_types);
+        let bound_field = field.bind_source(column_types);
         for (container, (file, values)) in files.iter_mut().zip(partitions).enumerate() {
             let value = &values[field_index];
             if let Some(bound_field) = &bound_field {

@@ -191,7 +191,7 @@ fn index_summaries(
             continue;
         }
         for (element, field) in elements.zip(fields) {
-            let Some(field) = field.bind(column_types) else { continue };
+            let Some(field) = field.bind_source(column_types) else { continue };
             let summary = FieldSummary {
                 contains_null: get_value(&null_flags, element),
                 contains_nan: get_value(&nan_flags, element),

@@ -208,8 +208,9 @@ impl TableMetadata {
     /// Returns the hash buckets that the index of a manifest of this table may have.
     pub(super) fn get_bucket_dimensions(&self, column_types: &ColumnTypes) -> Vec<Dimension> {
         let fields = self.partition_specs.iter().flat_map(|spec| &spec.fields);
-        let mut dimensions: Vec<_> =
-            fields.filter_map(|field| field.bind(column_types)?.get_bucket_dimension()).collect();
+        let mut dimensions: Vec<_> = fields
+            .filter_map(|field| field.bind_source(column_types)?.get_bucket_dimension())
+            .collect();
         dimensions.sort_unstable();
         dimensions.dedup();
         dimensions

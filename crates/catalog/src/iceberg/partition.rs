@@ -67,7 +67,7 @@ impl From<String> for Transform {
 
 impl PartitionField {
     /// Returns `None` if this field says nothing about a column that filters can prune by.
-    pub(crate) fn bind<'a>(&self, column_types: &'a ColumnTypes) -> Option<BoundField<'a>> {
+    pub(crate) fn bind_source<'a>(&self, column_types: &'a ColumnTypes) -> Option<BoundField<'a>> {
         let Self { source_id, transform } = *self;
         let source_type = column_types.get(&source_id)?;
         let is_usable = match transform {

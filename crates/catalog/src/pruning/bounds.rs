@@ -30,7 +30,7 @@ impl Bounds {
     pub(crate) const NO_VALUES: Self = Self { may_contain_null: false, ..Self::ALL_NULL };
 
     /// Returns a superset of both sets of values.
-    pub(crate) fn unite(self, other: Self) -> Self {
+    pub(crate) fn compute_union(self, other: Self) -> Self {
         let (left, right) = (self.range, other.range);
         Self {
             range: match (left.is_empty(), right.is_empty()) {
@@ -44,7 +44,7 @@ impl Bounds {
     }
 
     /// Combines two descriptions of the same values.
-    fn intersect(self, other: Self) -> Self {
+    fn compute_intersection(self, other: Self) -> Self {
         let (left, right) = (self.range, other.range);
         let range = KeyRange::new(left.lower.max(right.lower), left.upper.min(right.upper));
         if range.is_empty() && !left.is_empty() && !right.is_empty() {
@@ -79,7 +79,7 @@ impl BoundsIndexBuilder {
     ) {
         let column = self.columns.entry(dimension);
         let column = column.or_insert_with(|| vec![Bounds::UNKNOWN; self.container_count]);
-        column[container] = column[container].intersect(bounds);
+        column[container] = column[container].compute_intersection(bounds);
     }
 
     pub(crate) fn build(self) -> BoundsIndex {
@@ -176,7 +176,7 @@ impl BoundsColumn {
             .or_else(|| NarrowRanges::new(bounds).map(Ranges::Medium))
             .unwrap_or_else(|| Ranges::Wide(bounds.iter().map(|bounds| bounds.range).collect()));
         let flags = bounds.iter().map(|bounds| (bounds.may_contain_null, bounds.may_contain_nan));
-        let union = bounds.iter().copied().fold(Bounds::NO_VALUES, Bounds::unite);
+        let union = bounds.iter().copied().fold(Bounds::NO_VALUES, Bounds::compute_union);
         Self { union, ranges, flags: flags.collect() }
     }
 

@@ -36,7 +36,7 @@ impl<'a> Operand<'a> {
         };
         let field = schema.field_with_name(&input.try_as_col()?.name).ok()?;
         let data_type = cast_type.unwrap_or(field.data_type());
-        let conversion = Conversion::find(field.data_type(), data_type)?;
+        let conversion = Conversion::from_types(field.data_type(), data_type)?;
         Some(Self { field_id: get_field_id(field)?, data_type, conversion })
     }
 
@@ -55,7 +55,7 @@ impl<'a> Operand<'a> {
 }
 
 impl Conversion {
-    fn find(source: &DataType, target: &DataType) -> Option<Self> {
+    fn from_types(source: &DataType, target: &DataType) -> Option<Self> {
         use DataType::*;
         let scale_by =
             |digits: i8| Some(Self::Multiply(Key::checked_pow(10, digits.try_into().ok()?)?));

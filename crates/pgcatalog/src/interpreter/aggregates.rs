@@ -32,7 +32,7 @@ impl SortOrder {
         Self { is_descending, are_nulls_first: key.options.nulls_first.unwrap_or(is_descending) }
     }
 
-    pub(super) fn compare(self, left: &Value, right: &Value) -> Ordering {
+    pub(super) fn compare_values(self, left: &Value, right: &Value) -> Ordering {
         let ordering = left.partial_cmp(right).unwrap_or(Ordering::Equal);
         let has_null = left.is_null() || right.is_null();
         let is_reversed = if has_null { self.are_nulls_first } else { self.is_descending };
@@ -51,7 +51,9 @@ impl SortKeys {
     fn sort_items<T>(&self, items: &mut [(Vec<Value>, T)]) {
         items.sort_by(|(left, _), (right, _)| {
             let keys = self.orders.iter().zip(left.iter().zip(right));
-            keys.fold(Ordering::Equal, |result, (order, (a, b))| result.then(order.compare(a, b)))
+            keys.fold(Ordering::Equal, |result, (order, (a, b))| {
+                result.then(order.compare_values(a, b))
+            })
         });
     }
 }
@@ -70,7 +72,7 @@ impl Aggregate {
     pub(super) fn evaluate(&self, group: &[Tuple], parent: &Frame, level: usize) -> Result<Value> {
         let mut inputs = Vec::new();
         for tuple in group {
-            let frame = parent.enter(level, &tuple.slots);
+            let frame = parent.create_child(level, &tuple.slots);
             if self.filter.as_ref().map_or(Ok(true), |filter| filter.is_true(&frame))? {
                 let arguments = evaluate_all(&self.arguments, &frame)?;
                 if !(self.are_nulls_ignored && arguments.first().is_some_and(Value::is_null)) {
@@ -104,7 +106,7 @@ impl Window {
     ) -> Result<()> {
         let mut items = Vec::new();
         for (index, tuple) in tuples.iter().enumerate() {
-            let frame = parent.enter(level, &tuple.slots);
+            let frame = parent.create_child(level, &tuple.slots);
             let partition = evaluate_all(&self.partition_keys, &frame)?;
             items.push((evaluate_all(&self.sort_keys.keys, &frame)?, (partition, index)));
         }
@@ -142,8 +144,10 @@ impl Compiler {
                 Ok((!inputs.is_empty()).then(|| list_values(inputs).collect::<Value>()).into())
             }),
             ("string_agg", 2) => {
-                arguments =
-                    arguments.into_iter().map(|it| self.cast(it, &SqlType::Text)).try_collect()?;
+                arguments = arguments
+                    .into_iter()
+                    .map(|it| self.cast_operand(it, &SqlType::Text))
+                    .try_collect()?;
                 (SqlType::Text, |inputs| {
                     let parts = inputs.iter().flat_map(|input| [&input[1], &input[0]]).skip(1);
                     let join_parts = || parts.filter_map(Value::as_text).collect::<String>();

@@ -17,7 +17,11 @@ const OPERAND_LEVEL: usize = usize::MAX - 1;
 type Conversion = Box<dyn Fn(&Value) -> Result<Value>>;
 
 impl Compiler {
-    pub(super) fn cast(&mut self, operand: Expression, target: &SqlType) -> Result<Expression> {
+    pub(super) fn cast_operand(
+        &mut self,
+        operand: Expression,
+        target: &SqlType,
+    ) -> Result<Expression> {
         use SqlType::*;
         if let ExpressionKind::Parameter(index) = operand.kind {
             self.parameters[index].sql_type = target.clone();
@@ -55,10 +59,10 @@ impl Compiler {
                 convert(operand, Box::new(|record| Ok(record.to_json().to_string().into())))
             }
             (Array(source_element), Array(target_element)) => {
-                let element = self.cast(read_operand(0, source_element), target_element)?;
+                let element = self.cast_operand(read_operand(0, source_element), target_element)?;
                 let convert_element = move |value: &Value| {
                     element.evaluate(
-                        &Frame::ROOT.enter(OPERAND_LEVEL, &[Some([value.clone()].into())]),
+                        &Frame::ROOT.create_child(OPERAND_LEVEL, &[Some([value.clone()].into())]),
                     )
                 };
                 convert(
@@ -69,12 +73,12 @@ impl Compiler {
                 )
             }
             (Array(_), Text) => {
-                let strings = self.cast(operand, &Text.to_array())?;
+                let strings = self.cast_operand(operand, &Text.to_array())?;
                 convert(strings, Box::new(|array| Ok(format_array(array).into())))
             }
             (_, Array(_)) if source.is_text() => {
                 let strings = self.delegate_template("CAST(x AS text[])", vec![operand])?;
-                self.cast(strings, target)
+                self.cast_operand(strings, target)
             }
             (_, Other(data_type)) if !source.is_text() => {
                 let data_type = data_type.clone();
@@ -98,12 +102,12 @@ impl Compiler {
     }
 
     /// Casts `operands` to their common type, and returns it too.
-    pub(super) fn unify(
+    pub(super) fn unify_types(
         &mut self,
         operands: Vec<Expression>,
     ) -> Result<(Vec<Expression>, SqlType)> {
         let common = find_common_type(operands.iter().map(|operand| &operand.sql_type))?;
-        let operands = operands.into_iter().map(|operand| self.cast(operand, &common));
+        let operands = operands.into_iter().map(|operand| self.cast_operand(operand, &common));
         Ok((operands.try_collect()?, common))
     }
 
@@ -118,13 +122,13 @@ impl Compiler {
         }
         let (mut columns, mut casts) = (Vec::new(), Vec::new());
         for (index, (column, sql_type)) in relation.columns.into_iter().zip(types).enumerate() {
-            casts.push(self.cast(read_operand(index, &column.sql_type), sql_type)?);
+            casts.push(self.cast_operand(read_operand(index, &column.sql_type), sql_type)?);
             columns.push(Column { name: column.name, sql_type: sql_type.clone() });
         }
         Ok(Relation::new(columns, move |frame| {
             let convert_row = |row: &Rc<[Value]>| {
                 let slots = [Some(row.clone())];
-                Ok(evaluate_all(&casts, &Frame::ROOT.enter(OPERAND_LEVEL, &slots))?.into())
+                Ok(evaluate_all(&casts, &Frame::ROOT.create_child(OPERAND_LEVEL, &slots))?.into())
             };
             (relation.produce_rows)(frame)?.iter().map(convert_row).collect()
         }))

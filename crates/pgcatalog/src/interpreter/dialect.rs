@@ -52,7 +52,7 @@ impl Compiler {
             let operand = operands.next().ok_or_else(|| Error::internal("too few operands"))?;
             let external_type = operand.sql_type.get_external_type();
             let is_untyped = operand.sql_type == SqlType::Unknown;
-            let operand = self.cast(operand, &external_type)?;
+            let operand = self.cast_operand(operand, &external_type)?;
             let data_type = external_type.create_field("").data_type().clone();
             *target = match operand.get_constant() {
                 Some(Value::Null) if is_untyped => Expr::value(ast::Value::Null),

@@ -121,7 +121,7 @@ impl Compiler {
 
     pub(super) fn compile_as(&mut self, expr: &Expr, sql_type: &SqlType) -> Result<Expression> {
         let operand = self.compile_expression(expr)?;
-        self.cast(operand, sql_type)
+        self.cast_operand(operand, sql_type)
     }
 
     pub(super) fn compile_all<'a>(
@@ -136,7 +136,7 @@ impl Compiler {
         exprs: impl IntoIterator<Item = &'a Expr>,
     ) -> Result<(Vec<Expression>, SqlType)> {
         let operands = self.compile_all(exprs)?;
-        self.unify(operands)
+        self.unify_types(operands)
     }
 
     fn compile_literal(&mut self, expr: &Expr, literal: &ast::Value) -> Result<Expression> {
@@ -209,7 +209,8 @@ impl Compiler {
             _ => &SqlType::Unknown,
         };
         let common = find_common_type([&value.sql_type, element_type])?;
-        let operands = vec![self.cast(value, &common)?, self.cast(array, &common.to_array())?];
+        let operands =
+            vec![self.cast_operand(value, &common)?, self.cast_operand(array, &common.to_array())?];
         Ok(Expression::from_call(SqlType::Boolean, operands, move |values| {
             Ok(values[1].as_array().map(|array| compare_with_any(&values[0], array, test)).into())
         }))
@@ -227,7 +228,7 @@ impl Compiler {
             conditions.push(match &operand {
                 Some(operand) => {
                     let operands = vec![operand.clone(), self.compile_expression(condition)?];
-                    create_comparison(self.unify(operands)?.0, Ordering::is_eq)
+                    create_comparison(self.unify_types(operands)?.0, Ordering::is_eq)
                 }
                 None => self.compile_as(condition, &SqlType::Boolean)?,
             });

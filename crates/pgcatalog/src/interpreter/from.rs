@@ -117,7 +117,7 @@ impl Compiler {
 
     fn create_equality(&mut self, sides: [(Expression, SlotSet); 2]) -> Result<Condition> {
         let (operands, slot_sets): (Vec<_>, Vec<_>) = sides.into_iter().unzip();
-        let (operands, _) = self.unify(operands)?;
+        let (operands, _) = self.unify_types(operands)?;
         let sides = operands.iter().zip(&slot_sets).map(|(expression, &slots)| Operand {
             expression: expression.clone(),
             slots,
@@ -170,7 +170,7 @@ impl Compiler {
             return self.add_relation(&table_name, alias, |it| it.read_common_table(&table_name));
         }
         let namespace = namespace.as_deref().unwrap_or(PG_CATALOG);
-        let Some(definition) = Definition::find(namespace, &table_name) else {
+        let Some(definition) = Definition::find_by_name(namespace, &table_name) else {
             let is_system =
                 name.0.len() > 1 && [PG_CATALOG, INFORMATION_SCHEMA].contains(&namespace);
             return Err(if is_system || table_name.starts_with("pg_") {

@@ -56,7 +56,7 @@ impl Compiler {
                 ("generate_series", None, 2 | 3) => {
                     let is_wide = arguments.iter().any(|it| it.sql_type == SqlType::BigInt);
                     let sql_type = if is_wide { SqlType::BigInt } else { SqlType::Integer };
-                    let casts = arguments.into_iter().map(|it| self.cast(it, &sql_type));
+                    let casts = arguments.into_iter().map(|it| self.cast_operand(it, &sql_type));
                     arguments = casts.collect::<Result<_>>()?;
                     (vec![(name, sql_type)], generate_series)
                 }

@@ -107,7 +107,7 @@ impl Input {
     }
 
     /// The input with the lowest rank is joined next.
-    fn rank(&self, conditions: &[Condition], bound_slots: SlotSet) -> u8 {
+    fn compute_rank(&self, conditions: &[Condition], bound_slots: SlotSet) -> u8 {
         match self {
             _ if self.get_required_slots() & !bound_slots != 0 => u8::MAX,
             Self::Source { source: Source::Empty, .. } => 0,
@@ -154,8 +154,10 @@ impl JoinPlan {
         };
         let filters = take_filters(&mut block.conditions, bound_slots);
         let mut steps = Vec::new();
-        while let Some(next) =
-            block.inputs.iter().position_min_by_key(|it| it.rank(&block.conditions, bound_slots))
+        while let Some(next) = block
+            .inputs
+            .iter()
+            .position_min_by_key(|it| it.compute_rank(&block.conditions, bound_slots))
         {
             let input = block.inputs.remove(next);
             let provided_slots = input.get_provided_slots();
@@ -183,7 +185,7 @@ impl JoinPlan {
     }
 
     /// Extends each of `inputs` with its matches. The result is in the order of `inputs`.
-    pub(super) fn run(
+    pub(super) fn join_tuples(
         &self,
         context: &Context,
         parent: &Frame,
@@ -217,7 +219,7 @@ struct Run<'a> {
 impl Run<'_> {
     fn emit_tuple(&mut self, tuple: &Tuple) -> Result<()> {
         self.context.charge_bytes(size_of::<Tuple>())?;
-        let frame = self.parent.enter(self.level, &tuple.slots);
+        let frame = self.parent.create_child(self.level, &tuple.slots);
         for filter in self.filters {
             if !filter.is_true(&frame)? {
                 return Ok(());
@@ -242,7 +244,7 @@ impl Run<'_> {
                 .load_schemas(tuples.iter().filter_map(|it| get_table_oid(it, *table_slot)))?;
         }
         for mut tuple in tuples {
-            let frame = self.parent.enter(self.level, &tuple.slots);
+            let frame = self.parent.create_child(self.level, &tuple.slots);
             let rows = match source {
                 Source::Empty => None,
                 Source::Lateral(produce_rows) => Some(produce_rows(&frame)?),
@@ -277,7 +279,7 @@ impl Run<'_> {
         let mut entries = HashMap::<_, Rows>::new();
         for row in rows {
             slots[slot] = Some(row.clone());
-            let key = evaluate_all(columns, &self.parent.enter(self.level, &slots))?;
+            let key = evaluate_all(columns, &self.parent.create_child(self.level, &slots))?;
             Rows::make_mut(entries.entry(key).or_default()).push(row.clone());
         }
         Ok(entries)
@@ -287,7 +289,7 @@ impl Run<'_> {
         let numbered =
             tuples.iter().cloned().enumerate().map(|(origin, it)| Tuple { origin, ..it });
         let mut matches =
-            plan.run(self.context, self.parent, numbered.collect())?.into_iter().peekable();
+            plan.join_tuples(self.context, self.parent, numbered.collect())?.into_iter().peekable();
         for (index, tuple) in tuples.iter().enumerate() {
             if matches.peek().is_none_or(|next| next.origin != index) {
                 self.emit_tuple(tuple)?;

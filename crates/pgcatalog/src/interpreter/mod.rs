@@ -50,7 +50,7 @@ impl<'a> Frame<'a> {
     /// The frame outside the outermost query, and the frame of constants.
     const ROOT: Frame<'static> = Frame { level: usize::MAX, slots: &[], parent: None };
 
-    fn enter(&'a self, level: usize, slots: &'a [Option<Row>]) -> Self {
+    fn create_child(&'a self, level: usize, slots: &'a [Option<Row>]) -> Self {
         Self { level, slots, parent: Some(self) }
     }
 

@@ -266,7 +266,7 @@ fn arrange_rows(
         let mut rows = Rc::unwrap_or_clone((relation.produce_rows)(frame)?);
         rows.sort_by(|left, right| {
             let mut orderings =
-                sort_keys.iter().map(|&(order, it)| order.compare(&left[it], &right[it]));
+                sort_keys.iter().map(|&(order, it)| order.compare_values(&left[it], &right[it]));
             orderings.find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
         });
         if let Some(indexes) = &distinct_indexes {

@@ -81,7 +81,7 @@ impl Compiler {
         let group_keys = is_grouped.then_some(group_keys);
         let plan = SelectPlan { level, scope, joins, group_keys, having, outputs };
         let context = self.context.clone();
-        let relation = Relation::new(columns, move |frame| plan.run(&context, frame));
+        let relation = Relation::new(columns, move |frame| plan.compute_rows(&context, frame));
         Ok(KeyedRelation { relation, key_indexes })
     }
 
@@ -155,9 +155,9 @@ pub(super) fn find_output(key: &Expr, columns: &[Column]) -> Result<Option<usize
 }
 
 impl SelectPlan {
-    fn run(&self, context: &Context, parent: &Frame) -> Result<Vec<Row>> {
+    fn compute_rows(&self, context: &Context, parent: &Frame) -> Result<Vec<Row>> {
         let mut tuples =
-            self.joins.run(context, parent, vec![Tuple::new(self.scope.slot_count)])?;
+            self.joins.join_tuples(context, parent, vec![Tuple::new(self.scope.slot_count)])?;
         if let Some(keys) = &self.group_keys {
             tuples = self.group_tuples(context, parent, tuples, keys)?;
         }
@@ -167,7 +167,7 @@ impl SelectPlan {
         let mut rows = Vec::new();
         for mut tuple in tuples {
             // Set-returning functions advance together, and the shorter ones are padded with NULL.
-            let frame = parent.enter(self.level, &tuple.slots);
+            let frame = parent.create_child(self.level, &tuple.slots);
             let generators = self.scope.generators.iter();
             let sets: Vec<_> =
                 generators.clone().map(|(_, it)| (it.produce_rows)(&frame)).try_collect()?;
@@ -175,7 +175,8 @@ impl SelectPlan {
                 for ((slot, _), set) in generators.clone().zip(&sets) {
                     tuple.slots[*slot] = set.get(index).cloned();
                 }
-                let values = evaluate_all(&self.outputs, &parent.enter(self.level, &tuple.slots))?;
+                let values =
+                    evaluate_all(&self.outputs, &parent.create_child(self.level, &tuple.slots))?;
                 rows.push(context.charge_row(values.into())?);
             }
         }
@@ -193,7 +194,7 @@ impl SelectPlan {
         let mut indexes = HashMap::new();
         let mut groups = if keys.is_empty() { vec![Vec::new()] } else { Vec::new() };
         for tuple in tuples {
-            let key = evaluate_all(keys, &parent.enter(self.level, &tuple.slots))?;
+            let key = evaluate_all(keys, &parent.create_child(self.level, &tuple.slots))?;
             let next_index = indexes.len();
             let index = *indexes.entry(key).or_insert(next_index);
             groups.resize_with(groups.len().max(index + 1), Vec::new);
@@ -207,7 +208,7 @@ impl SelectPlan {
                 let value = aggregate.evaluate(&group, parent, self.level)?;
                 result.slots[aggregate.slot] = Some(context.charge_row([value].into())?);
             }
-            let frame = parent.enter(self.level, &result.slots);
+            let frame = parent.create_child(self.level, &result.slots);
             if self.having.as_ref().map_or(Ok(true), |having| having.is_true(&frame))? {
                 results.push(result);
             }

@@ -38,7 +38,7 @@ impl<'a> Entry<'a> {
 
     /// Returns the entries of a table. An absent table has none.
     pub(super) fn list_entries(&self) -> Result<Vec<(&'a str, Self)>> {
-        let entries = self.convert("a table", DeValue::as_table)?.into_iter().flatten();
+        let entries = self.convert_value("a table", DeValue::as_table)?.into_iter().flatten();
         let entries = entries.map(|(key, value)| (&**key.get_ref(), value.get_ref()));
         Ok(entries.map(|(key, value)| (key, self.create_child(key, Some(value)))).collect())
     }
@@ -56,11 +56,11 @@ impl<'a> Entry<'a> {
     }
 
     pub(super) fn get_bool(&self) -> Result<Option<bool>> {
-        self.convert("true or false", DeValue::as_bool)
+        self.convert_value("true or false", DeValue::as_bool)
     }
 
     pub(super) fn get_count(&self) -> Result<Option<usize>> {
-        self.convert("a positive integer", |value| {
+        self.convert_value("a positive integer", |value| {
             let integer = value.as_integer()?;
             let count = u32::from_str_radix(integer.as_str(), integer.radix()).ok()?;
             (count > 0).then_some(count as usize)
@@ -72,7 +72,7 @@ impl<'a> Entry<'a> {
         &self,
         parse: impl FnOnce(&'a str) -> Result<T, E>,
     ) -> Result<Option<T>> {
-        let text = self.convert("a string", DeValue::as_str)?;
+        let text = self.convert_value("a string", DeValue::as_str)?;
         text.map(parse).transpose().map_err(|error| self.create_error(error))
     }
 
@@ -81,7 +81,9 @@ impl<'a> Entry<'a> {
         &self,
         parse: impl Fn(&'a str) -> Result<T, E>,
     ) -> Result<Option<Vec<T>>> {
-        let Some(array) = self.convert("an array", DeValue::as_array)? else { return Ok(None) };
+        let Some(array) = self.convert_value("an array", DeValue::as_array)? else {
+            return Ok(None);
+        };
         let mut values = Vec::new();
         for (index, element) in array.iter().enumerate() {
             let path = format!("{}[{index}]", self.path);
@@ -90,7 +92,7 @@ impl<'a> Entry<'a> {
         Ok(Some(values))
     }
 
-    fn convert<T>(
+    fn convert_value<T>(
         &self,
         expected: &str,
         convert: impl FnOnce(&'a DeValue<'a>) -> Option<T>,

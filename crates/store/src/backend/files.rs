@@ -85,7 +85,7 @@ impl Files {
     }
 
     /// Creates a staging file with the content that `write` produces.
-    pub(super) fn stage(
+    pub(super) fn stage_file(
         &self,
         write: impl FnOnce(&mut File) -> io::Result<()>,
     ) -> S3Result<NamedTempFile> {
@@ -108,7 +108,7 @@ impl Files {
         let path = self.get_object_path(bucket, key)?;
         self.find_bucket(bucket)?;
         let _guard = self.lock_path(&path);
-        condition.check(&path)?;
+        condition.check_path(&path)?;
         staged.as_file().set_modified(self.allocate_write_time()).map_err(convert_io_error)?;
         let metadata = staged.as_file().metadata().map_err(convert_io_error)?;
         rename_creating_parents(staged, &path).map_err(convert_io_error)?;
@@ -125,7 +125,7 @@ impl Files {
         let path = self.get_object_path(bucket, key)?;
         let bucket_directory = self.find_bucket(bucket)?;
         let _guard = self.lock_path(&path);
-        condition.check(&path)?;
+        condition.check_path(&path)?;
         if !path.is_dir() && ignore_missing(fs::remove_file(&path))?.is_some() {
             let mut parents = path.ancestors().skip(1);
             parents.all(|parent| parent != bucket_directory && fs::remove_dir(parent).is_ok());
@@ -160,7 +160,7 @@ impl Files {
 }
 
 impl WriteCondition {
-    fn check(&self, path: &Path) -> S3Result<()> {
+    fn check_path(&self, path: &Path) -> S3Result<()> {
         if self.if_match.is_none() && self.if_none_match.is_none() {
             return Ok(());
         }

@@ -154,7 +154,7 @@ impl S3 for Backend {
         let PutObjectInput { bucket, key, body, if_match, if_none_match, .. } = request.input;
         let content = collect_body(body).await?;
         self.run_blocking(move |files| {
-            let staged = files.stage(|file| file.write_all(&content))?;
+            let staged = files.stage_file(|file| file.write_all(&content))?;
             let condition = WriteCondition { if_match, if_none_match };
             let metadata = files.commit(&bucket, &key, staged, &condition)?;
             Ok(PutObjectOutput { e_tag: Some(compute_etag(&metadata)), ..Default::default() })
@@ -179,7 +179,7 @@ impl S3 for Backend {
             if_none_match: parse_condition("if-none-match")?,
         };
         self.run_blocking(move |files| {
-            let staged = files.stage(|file| io::copy(&mut source, file).map(drop))?;
+            let staged = files.stage_file(|file| io::copy(&mut source, file).map(drop))?;
             let metadata = files.commit(&input.bucket, &input.key, staged, &condition)?;
             let result = CopyObjectResult {
                 e_tag: Some(compute_etag(&metadata)),
@@ -330,7 +330,7 @@ impl S3 for Backend {
         let uploads = self.uploads.clone();
         self.run_blocking(move |files| {
             Ok(CompleteMultipartUploadOutput {
-                e_tag: Some(uploads.complete(files, name.clone(), &parts, &condition)?),
+                e_tag: Some(uploads.complete_upload(files, name.clone(), &parts, &condition)?),
                 bucket: Some(name.bucket),
                 key: Some(name.key),
                 ..Default::default()

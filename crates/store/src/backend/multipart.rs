@@ -65,7 +65,7 @@ impl Uploads {
             ));
         }
         let upload = self.find_upload(name)?;
-        let path = files.stage(|file| file.write_all(content))?.into_temp_path();
+        let path = files.stage_file(|file| file.write_all(content))?.into_temp_path();
         // Hashing the content gives all attempts at one part the same ETag.
         let etag = ETag::Strong(format!("{:032x}-1", xxh3_128(content)));
         let Upload::InProgress(parts) = &mut *upload.lock() else {
@@ -75,7 +75,7 @@ impl Uploads {
         Ok(etag)
     }
 
-    pub(super) fn complete(
+    pub(super) fn complete_upload(
         &self,
         files: &Files,
         name: UploadName,
@@ -88,7 +88,7 @@ impl Uploads {
             Upload::Completed(etag) => return Ok(etag.clone()),
             Upload::InProgress(parts) => select_parts(parts, requested_parts)?,
         };
-        let staged = files.stage(|file| {
+        let staged = files.stage_file(|file| {
             parts.iter().try_for_each(|part| io::copy(&mut File::open(&part.path)?, file).map(drop))
         })?;
         let etag = compute_etag(&files.commit(&name.bucket, &name.key, staged, condition)?);

@@ -89,7 +89,7 @@ impl Simulator {
 
     pub(crate) fn set_profile(&self, profile: Profile) -> io::Result<()> {
         profile
-            .validate()
+            .validate_fields()
             .map_err(|message| io::Error::new(io::ErrorKind::InvalidInput, message))?;
         self.profile.send_replace(profile);
         Ok(())

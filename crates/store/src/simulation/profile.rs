@@ -121,7 +121,7 @@ impl Profile {
     };
 
     /// Returns a message that names the first field that is out of range.
-    pub(crate) fn validate(&self) -> Result<(), String> {
+    pub(crate) fn validate_fields(&self) -> Result<(), String> {
         let rate = |rate: Option<f64>| rate.unwrap_or(1.0);
         let fields = [
             ("read_median_ms", self.read_median_ms, 0.0..=MAX_MILLISECONDS),
