@@ -1,4 +1,4 @@
-//! Limits the functions whose result has a size that an argument chooses.
+//! Limits the functions whose result can be much larger than any of their arguments.
 //!
 //! A function's allocations bypass the query's memory pool, and a failed one aborts the process.
 
@@ -8,15 +8,16 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
 use arrow::datatypes::{
-    DataType, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, TimeUnit,
+    DataType, FieldRef, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, TimeUnit,
 };
 use datafusion::common::Result;
 use datafusion::logical_expr::{
-    ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+    ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
 };
 use shoal_core::ErrorKind;
 
 use crate::error::wrap_error;
+use crate::timeout::check_deadline;
 
 /// For the results of one call on one record batch.
 pub(crate) const MAX_RESULT_BYTES: usize = 256 << 20;
@@ -44,7 +45,12 @@ pub(crate) fn bound_function(function: &mut Arc<ScalarUDF>) {
         "array_resize" => |row| row[1].number * row.get(2).map_or(ELEMENT_BYTES, |it| it.bytes),
         "range" | "generate_series" => |row| ELEMENT_BYTES * count_steps(row),
         "replace" => count_added_bytes,
-        "array_to_string" => |row| row[0].number * row[1..].iter().map(|it| it.bytes).sum::<f64>(),
+        "array_to_string" => |row| row[0].number * sum_bytes(&row[1..]),
+        "concat" | "overlay" | "make_array" | "array_concat" | "array_append" | "array_prepend"
+        | "arrays_zip" => sum_bytes,
+        "concat_ws" => |row| sum_bytes(&row[1..]) + row[0].bytes * (row.len() as f64 - 2.0),
+        "array_replace_all" | "array_replace_n" => |row| row[0].number * row[2].bytes,
+        "encode" => |row| 2.0 * row[0].bytes,
         _ => return,
     };
     *function = Arc::new(BoundedFunction { inner: function.clone(), estimate_bytes }.into());
@@ -60,6 +66,19 @@ pub(crate) fn check_result_bytes(function_name: &str, size_bytes: usize) -> Resu
         return Err(wrap_error(ErrorKind::LimitExceeded, message));
     }
     Ok(())
+}
+
+/// Returns the size of `arguments` once each constant is repeated for `row_count` rows.
+pub(crate) fn count_argument_bytes(arguments: &[ColumnarValue], row_count: usize) -> Result<usize> {
+    let sizes = arguments.iter().map(|argument| match argument {
+        ColumnarValue::Array(values) => count_bytes(values),
+        ColumnarValue::Scalar(value) => Ok(count_bytes(&value.to_array()?)? * row_count),
+    });
+    sizes.sum()
+}
+
+fn sum_bytes(row: &[Measure]) -> f64 {
+    row.iter().map(|value| value.bytes).sum()
 }
 
 /// Returns by how much `replace` lengthens its first argument.
@@ -105,7 +124,16 @@ impl ScalarUDFImpl for BoundedFunction {
         self.inner.return_type(argument_types)
     }
 
+    fn return_field_from_args(&self, arguments: ReturnFieldArgs) -> Result<FieldRef> {
+        self.inner.return_field_from_args(arguments)
+    }
+
+    fn coerce_types(&self, argument_types: &[DataType]) -> Result<Vec<DataType>> {
+        self.inner.coerce_types(argument_types)
+    }
+
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        check_deadline()?;
         let arrays = call.args.iter().map(convert_argument).collect::<Result<Vec<_>>>()?;
         let columns = arrays.iter().map(measure_values).collect::<Result<Vec<_>>>()?;
         let (mut row, mut total_bytes) = (Vec::new(), 0.0);
@@ -163,7 +191,7 @@ fn measure_values(values: &ArrayRef) -> Result<Vec<Measure<'_>>> {
                     .map(|it| measure_number(it.map(count_nanos)))
                     .collect());
             }
-            let mean_bytes = values.to_data().get_slice_memory_size()? as f64 / values.len() as f64;
+            let mean_bytes = count_bytes(values)? as f64 / values.len() as f64;
             let number = count_elements(values) as f64 / values.len() as f64;
             return Ok(vec![Measure { number, bytes: mean_bytes.max(ELEMENT_BYTES), text: "" }]);
         }
@@ -173,11 +201,31 @@ fn measure_values(values: &ArrayRef) -> Result<Vec<Measure<'_>>> {
     Ok(numbers.map(|number| measure_number(number.map(|it| it * nanos_per_unit))).collect())
 }
 
+/// Returns the size of a copy of `values` in which no two views share their bytes.
+fn count_bytes(values: &ArrayRef) -> Result<usize> {
+    let sum_lengths = |views: &[u128]| views.iter().map(|view| *view as u32 as usize).sum();
+    match values.data_type() {
+        DataType::Utf8View => Ok(sum_lengths(values.as_string_view().views())),
+        DataType::BinaryView => Ok(sum_lengths(values.as_binary_view().views())),
+        DataType::Struct(_) => values.as_struct().columns().iter().map(count_bytes).sum(),
+        _ => match slice_elements(values) {
+            Some(elements) => {
+                Ok(count_bytes(&elements)?.max(elements.len() * ELEMENT_BYTES as usize))
+            }
+            None => Ok(values.to_data().get_slice_memory_size()?),
+        },
+    }
+}
+
 /// Counts the innermost elements of `values`, or returns 0 if they are not lists.
 fn count_elements(values: &ArrayRef) -> usize {
-    let Some(lists) = values.as_list_opt::<i32>() else { return 0 };
+    slice_elements(values).map_or(0, |elements| count_elements(&elements).max(elements.len()))
+}
+
+fn slice_elements(values: &ArrayRef) -> Option<ArrayRef> {
+    let lists = values.as_list_opt::<i32>()?;
     let [start, end] = [0, lists.len()].map(|index| lists.value_offsets()[index] as usize);
-    count_elements(&lists.values().slice(start, end - start)).max(end - start)
+    Some(lists.values().slice(start, end - start))
 }
 
 fn count_nanos(interval: IntervalMonthDayNano) -> f64 {

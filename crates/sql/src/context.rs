@@ -11,15 +11,19 @@ use datafusion::physical_optimizer::ensure_requirements::EnsureRequirements;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
 use datafusion::prelude::SessionConfig;
+use itertools::Itertools;
 use shoal_core::TestSwitch;
 
 use crate::bounded_functions::bound_function;
 use crate::decorrelation::{self, RuleWithBarriers};
 use crate::filter_pushdown::GuardedPushDownFilter;
-use crate::kernels::{self, moving_frame};
+use crate::kernels;
+use crate::kernels::float_aggregates::add_overflow_check;
+use crate::kernels::moving_frame::find_moving_variant;
 use crate::missing_sorts::AddMissingSorts;
 use crate::projection_pushdown::GuardedProjectionPushdown;
 use crate::sort_barriers::EnsureRequirementsWithBarriers;
+use crate::timeout::{CheckDeadline, RuleWithDeadline};
 
 /// The size of record batches under [`TestSwitch::TinyTasks`]. No bitmap word is this long.
 const TINY_BATCH_ROW_COUNT: usize = 13;
@@ -33,7 +37,9 @@ static SHARED_STATE: LazyLock<SessionState> = LazyLock::new(|| {
         .with_physical_optimizer_rules(create_physical_rules());
     builder.scalar_functions().iter_mut().flatten().for_each(bound_function);
     builder.scalar_functions().get_or_insert_default().extend(kernels::create_functions());
-    builder.aggregate_functions().get_or_insert_default().extend(moving_frame::create_functions());
+    let aggregates = builder.aggregate_functions().get_or_insert_default();
+    aggregates.iter_mut().for_each(add_overflow_check);
+    aggregates.extend(aggregates.iter().filter_map(find_moving_variant).collect_vec());
     builder.build()
 });
 
@@ -46,6 +52,7 @@ fn create_logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
         } else if decorrelation::RULE_NAMES.contains(&rule.name()) {
             *rule = Arc::new(RuleWithBarriers(Arc::clone(rule)));
         }
+        *rule = Arc::new(RuleWithDeadline(Arc::clone(rule)));
     }
     rules
 }
@@ -63,7 +70,7 @@ fn create_physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> 
         }
     }
     rules.push(Arc::new(AddMissingSorts));
-    rules
+    Itertools::intersperse(rules.into_iter(), Arc::new(CheckDeadline)).collect()
 }
 
 pub(crate) fn get_shared_state() -> &'static SessionState {
@@ -81,8 +88,6 @@ pub fn create_session_config() -> SessionConfig {
     options.sql_parser.parse_float_as_decimal = true;
     // Parallelism comes from tasks, so every plan has one partition.
     options.execution.target_partitions = 1;
-    // A partition that is executed alone must not read its siblings' files.
-    options.execution.enable_file_stream_work_stealing = false;
     // The logical and the physical plan disagree on which expressions keep a column's field ID.
     options.execution.skip_physical_aggregate_schema_check = true;
     // These share state between operators, which may end up in different stages.

@@ -25,6 +25,7 @@ mod statement;
 mod subqueries;
 mod syntax;
 mod tables;
+mod timeout;
 mod value_set;
 
 pub use context::{create_session_config, create_task_context};

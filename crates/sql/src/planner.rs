@@ -13,13 +13,14 @@ use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result, TableVersion};
 
-use crate::binder::Binder;
+use crate::binder::{Binder, allow_rounded_underflow};
 use crate::context::get_shared_state;
 use crate::correlation::rename_correlated_columns;
 use crate::lateral::inline_lateral_joins;
 use crate::provider::QueryContext;
 use crate::subqueries::hoist_subqueries;
 use crate::tables::{TableSources, VersionClause, resolve_tables};
+use crate::timeout::run_with_timeout;
 use crate::{Query, Session, TableResolver, convert_error};
 
 /// What a client learns of a prepared statement before it supplies parameters.
@@ -66,7 +67,7 @@ impl SqlPlanner {
         declared_types: &[Option<DataType>],
         tables: &dyn TableResolver,
     ) -> Result<Description> {
-        run_with_stack(query, async {
+        run_with_limits(session, query, async {
             let mut types = declared_types.to_vec();
             types.resize(query.get_parameter_count().max(types.len()), None);
             let mut binder = Binder::for_types(session, &types).map_err(convert_error)?;
@@ -105,7 +106,7 @@ impl SqlPlanner {
             let message = format!("the query has {expected} parameters but {actual} were supplied");
             return Err(Error::new(ErrorKind::InvalidParameter, message));
         }
-        run_with_stack(query, async {
+        run_with_limits(session, query, async {
             let binder = Binder::for_values(session, parameters).map_err(convert_error)?;
             let sources = self.pin_tables(session, query, &binder, tables).await?;
             let plan = self.create_logical_plan(query, &sources, &binder).map_err(convert_error)?;
@@ -159,14 +160,18 @@ impl SqlPlanner {
         let context = QueryContext::new(self.state, tables, binder);
         let statement = ast::Statement::Query(query.0.tree.clone());
         let plan = binder.bind_keys(SqlToRel::new(&context).sql_statement_to_plan(statement)?)?;
-        hoist_subqueries(inline_lateral_joins(plan)?)
+        hoist_subqueries(inline_lateral_joins(allow_rounded_underflow(plan)?)?)
     }
 }
 
-/// Polls `future` on a stack that is large enough for `query`, whatever the calling thread's size.
-async fn run_with_stack<T>(query: &Query, future: impl Future<Output = T>) -> T {
+/// Polls `planning` until its timeout, on a stack that is large enough for `query`.
+async fn run_with_limits<T>(
+    session: &Session,
+    query: &Query,
+    planning: impl Future<Output = Result<T>>,
+) -> Result<T> {
     let stack_bytes = query.0.stack_bytes;
-    let mut future = Box::pin(future);
+    let mut future = Box::pin(run_with_timeout(session.get_statement_timeout(), planning));
     poll_fn(|task| stacker::maybe_grow(stack_bytes, stack_bytes, || future.as_mut().poll(task)))
         .await
 }

@@ -112,10 +112,13 @@ impl NativeAccumulator {
         let nulls = Some(counts.iter().map(|&count| count > 0).collect::<NullBuffer>());
         let value: ArrayRef = match self.state {
             State::None => return Ok(vec![Arc::new(Int64Array::from(counts))]),
-            State::FloatSums(sums) => Arc::new(Float64Array::new(
-                used.merge_lanes(&sums, |left, right| left + right).into(),
-                nulls.clone(),
-            )),
+            State::FloatSums(sums) => {
+                let sums = used.merge_lanes(&sums, |left, right| left + right);
+                if !sums.iter().all(|sum| sum.is_finite()) {
+                    return Err(decline("a sum of floats may have overflowed"));
+                }
+                Arc::new(Float64Array::new(sums.into(), nulls.clone()))
+            }
             State::Extrema(extrema) => {
                 let select = if self.function == NativeFunction::Min { i64::min } else { i64::max };
                 create_integer_array(

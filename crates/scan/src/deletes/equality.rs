@@ -1,5 +1,6 @@
 //! Equality delete files.
 
+use std::hash::Hash;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanBufferBuilder, RecordBatch};
@@ -20,10 +21,24 @@ const KEY_OVERHEAD_BYTES: usize = 64;
 /// The keys of a group of equality delete files.
 pub(crate) struct EqualityDeletes {
     key_ids: Vec<i32>,
-    /// Maps a key in Arrow's row format, in which NULL equals only NULL, to the index of the last
-    /// file that has it.
-    last_file_indexes: FxHashMap<Box<[u8]>, usize>,
+    /// In Arrow's row format, in which NULL equals only NULL.
+    keys: KeyTable<u8>,
     pub(super) memory_bytes: usize,
+}
+
+/// Maps each key to the index of the last file that has it.
+#[derive(Default)]
+struct KeyTable<T>(FxHashMap<Box<[T]>, usize>);
+
+impl<T: Clone + Eq + Hash> KeyTable<T> {
+    /// Returns whether `key` is new.
+    fn insert_key(&mut self, key: &[T], file_index: usize) -> bool {
+        self.0.insert(key.into(), file_index).is_none()
+    }
+
+    fn contains_key(&self, key: &[T], first_file_index: usize) -> bool {
+        self.0.get(key).is_some_and(|&last_file_index| last_file_index >= first_file_index)
+    }
 }
 
 impl EqualityDeletes {
@@ -43,8 +58,7 @@ impl EqualityDeletes {
             ..ScanSpec::new(&table.table_name, Arc::new(Schema::new(fields)))
         };
         let key_ids = group.key_ids.clone();
-        let mut deletes =
-            Self { key_ids, last_file_indexes: FxHashMap::default(), memory_bytes: 0 };
+        let mut deletes = Self { key_ids, keys: KeyTable::default(), memory_bytes: 0 };
         read_delete_files(context, spec, &group.files, |index, batch| {
             deletes.add_batch(index, batch)
         })
@@ -61,8 +75,7 @@ impl EqualityDeletes {
         is_live: &mut BooleanBufferBuilder,
     ) -> Result<(), ArrowError> {
         for (row, key) in self.encode_keys(fields, columns)?.iter().enumerate() {
-            if self.last_file_indexes.get(key.data()).is_some_and(|&last| last >= first_file_index)
-            {
+            if self.keys.contains_key(key.data(), first_file_index) {
                 is_live.set_bit(row, false);
             }
         }
@@ -71,7 +84,7 @@ impl EqualityDeletes {
 
     fn add_batch(&mut self, file_index: usize, batch: &RecordBatch) -> Result<usize, ArrowError> {
         for key in &self.encode_keys(batch.schema_ref().fields(), batch.columns())? {
-            if self.last_file_indexes.insert(key.data().into(), file_index).is_none() {
+            if self.keys.insert_key(key.data(), file_index) {
                 self.memory_bytes += key.data().len() + KEY_OVERHEAD_BYTES;
             }
         }
@@ -122,4 +135,46 @@ fn map_names(fields: &Fields) -> Vec<MappedField> {
         },
     };
     fields.iter().map(|field| map_field(field)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::hash::Hasher;
+
+    use super::*;
+
+    thread_local! {
+        static COMPARISON_COUNT: Cell<usize> = const { Cell::new(0) };
+    }
+
+    #[derive(Clone, Default, Eq)]
+    struct CountedValue(usize);
+
+    impl PartialEq for CountedValue {
+        fn eq(&self, other: &Self) -> bool {
+            COMPARISON_COUNT.set(COMPARISON_COUNT.get() + 1);
+            self.0 == other.0
+        }
+    }
+
+    impl Hash for CountedValue {
+        fn hash<H: Hasher>(&self, hasher: &mut H) {
+            self.0.hash(hasher);
+        }
+    }
+
+    #[test]
+    fn comparisons_grow_with_rows_plus_keys_and_not_their_product() {
+        let (row_count, key_count) = (4000, 2000);
+        let mut table = KeyTable::default();
+        for key in 0..key_count {
+            assert!(table.insert_key(&[CountedValue(key)], key / 10));
+        }
+        let deleted_rows =
+            (0..row_count).filter(|&row| table.contains_key(&[CountedValue(row)], 0));
+        assert_eq!(deleted_rows.count(), key_count);
+        let comparison_count = COMPARISON_COUNT.get();
+        assert!(comparison_count <= row_count + key_count, "{comparison_count} comparisons");
+    }
 }

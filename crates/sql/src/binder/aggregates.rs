@@ -1,29 +1,33 @@
-//! Exact sums, averages and percentiles, and the extrema of intervals.
+//! Exact sums, averages, variances and percentiles, and the extrema of intervals.
 //!
 //! Each is a scalar function of DataFusion's own aggregates, so it splits into partial and final
 //! aggregation, and works as a window function, exactly as they do.
 
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType};
 use datafusion::common::{DFSchema, Result};
 use datafusion::functions_aggregate::approx_distinct::approx_distinct_udaf;
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
-use datafusion::functions_aggregate::regr::regr_sxx_udaf;
 use datafusion::functions_aggregate::sum::sum_udaf;
 use datafusion::logical_expr::{
     AggregateUDF, Expr, ExprSchemable, Operator, WindowFunctionDefinition, cast, ident, lit, when,
 };
 use itertools::Itertools;
 
+use super::arrays::refuse_array_element;
 use super::comparisons::get_constant_elements;
-use super::conversions::lift_conversion;
+use super::conversions::{lift_conversion, name_cast};
 use super::keys::{encode_interval, normalize_keys, select_interval};
-use super::types::{Category, INTERVAL, Operand, TEXT, create_decimal_type};
+use super::types::{
+    BIGINT_SCALE, Category, INEXACT_SCALE, INTERVAL, Operand, TEXT, create_decimal_type,
+};
 use super::{Binder, call_builtin, create_signature_error};
+use crate::context::get_shared_state;
 use crate::kernels::moving_frame::find_moving_variant;
-use crate::kernels::{IDENTITY, interval, lists};
+use crate::kernels::numeric::get_scale;
+use crate::kernels::{IDENTITY, decimal, floats, interval, lists};
 
 /// DataFusion's `sum` wraps. With this many digits, 128 bits hold the sum of 10^13 values, and
 /// any wider decimal is summed in 256 bits.
@@ -39,8 +43,24 @@ impl Binder {
             Expr::WindowFunction(window) => (window.fun.name(), &window.params.args[..]),
             _ => return Ok(call),
         };
-        if name == "regr_r2" {
-            return bind_determination(call);
+        match (name, arguments) {
+            ("regr_r2", _) => return bind_determination(call),
+            ("corr", _) => return bind_correlation(&call),
+            ("array_agg", [argument]) => {
+                refuse_array_element(&Operand::new(argument.clone(), schema)?.data_type)?;
+            }
+            ("stddev" | "stddev_pop" | "var" | "var_pop", [argument]) => {
+                let argument = Operand::new(argument.clone(), schema)?;
+                if matches!(argument.get_category(), Category::Integer | Category::Decimal) {
+                    return self.bind_variance(&call, name, argument);
+                } else if name.ends_with("_pop") {
+                    // DataFusion's result for one value is 0, even if that value is not finite.
+                    let sum = substitute_function(&call, "sum");
+                    let zero = floats::MULTIPLY.call([sum, lit(0.0)], &DataType::Float64)?;
+                    return floats::ADD.call([use_moving_variant(call), zero], &DataType::Float64);
+                }
+            }
+            _ => {}
         }
         // DataFusion has no sketch of floats.
         if let ("approx_distinct", [argument]) = (name, arguments)
@@ -74,19 +94,42 @@ impl Binder {
             }
             Category::Float if has_moving_frame(&call) => {
                 let values = self.convert(argument.clone(), &DataType::Float64)?;
-                use_moving_variant(replace_function(&call, sum_udaf(), values))
+                use_moving_variant(replace_function(&call, get_checked_aggregate("sum"), values))
             }
+            Category::Float if name == "sum" => call.clone(),
             _ => return Ok(call),
         };
         if name == "sum" {
-            return Ok(sum);
+            return match argument.data_type {
+                DataType::Float32 => floats::NARROW.call([sum], &DataType::Float32),
+                _ => Ok(sum),
+            };
         }
-        let sum = match Operand::new(sum, schema)? {
-            sum if sum.data_type.is_integer() => self.convert_to_decimal(sum)?,
-            sum => sum,
-        };
-        let count = replace_function(&call, count_udaf(), argument.expr);
-        self.bind_arithmetic(sum, Operator::Divide, Operand::new(count, schema)?)
+        let sum = Operand::new(sum, schema)?;
+        let count =
+            Operand::new(replace_function(&call, count_udaf(), argument.expr.clone()), schema)?;
+        if !matches!(sum.get_category(), Category::Integer | Category::Decimal) {
+            return self.bind_arithmetic(sum, Operator::Divide, count);
+        }
+        let (sum, count) = (self.convert_to_decimal(sum)?, self.convert_to_decimal(count)?);
+        let result_type = select_mean_type(&self.convert_to_decimal(argument)?.data_type);
+        decimal::DIVIDE
+            .kernel
+            .call([lit(decimal::REFUSE_UNDERFLOW), sum.expr, count.expr], &result_type)
+    }
+
+    fn bind_variance(&self, call: &Expr, name: &str, argument: Operand) -> Result<Expr> {
+        let count = replace_function(call, count_udaf(), argument.expr.clone());
+        let argument = self.convert_to_decimal(argument)?;
+        let result_type = select_mean_type(&argument.data_type);
+        let square_type = DataType::Decimal256(DECIMAL256_MAX_PRECISION, 0);
+        let squares = decimal::ENCODE_SQUARE.call([argument.expr.clone()], &square_type)?;
+        // Without a name of its own, this sum would collide with that of the same integers.
+        let expr = name_cast(argument.expr, &argument.data_type);
+        let sum = self.create_sum(call, Operand { expr, ..argument })?;
+        let squares = replace_function(call, sum_udaf(), squares);
+        decimal::VARIANCE
+            .call([lit(decimal::REFUSE_UNDERFLOW), count, sum, squares, lit(name)], &result_type)
     }
 
     fn create_sum(&self, call: &Expr, argument: Operand) -> Result<Expr> {
@@ -143,11 +186,38 @@ impl Binder {
     }
 }
 
+/// Returns the type of an average or a variance of decimals of `argument_type`.
+fn select_mean_type(argument_type: &DataType) -> DataType {
+    let scale = get_scale(argument_type);
+    let is_narrow = matches!(*argument_type, DataType::Decimal128(precision, _)
+        if precision as i8 - scale + INEXACT_SCALE <= DECIMAL128_MAX_PRECISION as i8);
+    create_decimal_type(scale.max(if is_narrow { INEXACT_SCALE } else { BIGINT_SCALE }))
+}
+
+/// DataFusion's `corr` is NULL for NaN, and with `GROUP BY` it subtracts sums of squares, which
+/// cancel for values that are large and close.
+fn bind_correlation(call: &Expr) -> Result<Expr> {
+    let [sxx, syy, sxy] =
+        ["regr_sxx", "regr_syy", "regr_sxy"].map(|it| substitute_function(call, it));
+    let has_spread = sxx.clone().not_eq(lit(0.0)).and(syy.clone().not_eq(lit(0.0)));
+    let spread = call_builtin("sqrt", vec![sxx * syy]);
+    when(has_spread, floats::DIVIDE.call([sxy, spread], &DataType::Float64)?).end()
+}
+
+/// Returns `call` with another function of the same arguments.
+fn substitute_function(call: &Expr, name: &str) -> Expr {
+    let mut call = call.clone();
+    set_function(&mut call, get_checked_aggregate(name));
+    use_moving_variant(call)
+}
+
+fn get_checked_aggregate(name: &str) -> Arc<AggregateUDF> {
+    Arc::clone(&get_shared_state().aggregate_functions()[name])
+}
+
 /// PostgreSQL's `regr_r2` is 1 for a horizontal line, where DataFusion's is NULL.
 fn bind_determination(call: Expr) -> Result<Expr> {
-    let mut spread = call.clone();
-    set_function(&mut spread, regr_sxx_udaf());
-    let has_spread = use_moving_variant(spread).gt(lit(0.0));
+    let has_spread = substitute_function(&call, "regr_sxx").gt(lit(0.0));
     Ok(call_builtin("coalesce", vec![use_moving_variant(call), when(has_spread, lit(1.0)).end()?]))
 }
 

@@ -1,17 +1,15 @@
 //! `+`, `-`, `*`, `/`, `%` and the bitwise operators.
 
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, IntervalMonthDayNano};
+use arrow::datatypes::{DataType, IntervalMonthDayNano};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::Operator::{self, Divide, Minus, Multiply, Plus};
 use datafusion::logical_expr::{Expr, binary_expr, cast, lit};
 
+use super::decimals::{is_wide_literal, refuse_wide_literals};
 use super::types::Category::{
     self, Date, Decimal, Float, Integer, Interval, Time, Timestamp, TimestampTz,
 };
-use super::types::{
-    INEXACT_SCALE, INTERVAL, Operand, TIME, TIMESTAMP, create_decimal_type, find_common_type,
-    normalize_type,
-};
+use super::types::{INTERVAL, Operand, TIME, TIMESTAMP, find_common_type, normalize_type};
 use super::{Binder, create_signature_error};
 use crate::kernels::{datetime, floats, interval, numeric};
 
@@ -115,28 +113,8 @@ impl Binder {
         }
     }
 
-    /// DataFusion's decimal operators detect overflow, but truncate a quotient after four extra
-    /// digits and let a product's scale grow until no integer digit is left.
-    fn bind_decimals(&self, left: Operand, operator: Operator, right: Operand) -> Result<Expr> {
-        let (left, right) = (self.convert_to_decimal(left)?, self.convert_to_decimal(right)?);
-        let get_size = |operand: &Operand| match operand.data_type {
-            DataType::Decimal128(precision, scale) => (precision, scale),
-            _ => (DECIMAL128_MAX_PRECISION, 0),
-        };
-        let ((left_precision, left_scale), (right_precision, right_scale)) =
-            (get_size(&left), get_size(&right));
-        let scale = INEXACT_SCALE.max(left_scale).max(right_scale);
-        let is_product_inexact = left_precision + right_precision > DECIMAL128_MAX_PRECISION
-            && left_scale + right_scale > scale;
-        let kernel = match operator {
-            Divide => numeric::DIVIDE_DECIMALS,
-            Multiply if is_product_inexact => numeric::MULTIPLY_DECIMALS,
-            _ => return Ok(binary_expr(left.expr, operator, right.expr)),
-        };
-        kernel.call([left.expr, right.expr], &create_decimal_type(scale))
-    }
-
     fn bind_floats(&self, left: Operand, operator: Operator, right: Operand) -> Result<Expr> {
+        refuse_wide_literals(&[&left, &right])?;
         let common = find_common_type([&left, &right]).unwrap_or(DataType::Float64);
         let kernel = match operator {
             Plus => floats::ADD,
@@ -187,6 +165,10 @@ impl Binder {
         match operand.get_category() {
             Integer | Category::Null => {
                 self.bind_integers(Operand::from_value(0_i16.into()), Minus, operand)
+            }
+            // Negating a NaN would set its sign.
+            Float if !is_wide_literal(&operand.expr) => {
+                self.bind_floats(operand, Multiply, Operand::from_value((-1.0_f32).into()))
             }
             Decimal | Float | Interval => Ok(-operand.expr),
             _ => Err(create_signature_error("operator -", [&operand])),

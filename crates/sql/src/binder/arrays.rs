@@ -3,16 +3,19 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::{DFSchema, DataFusionError, Result, ScalarValue};
 use datafusion::functions_aggregate::expr_fn::array_agg;
-use datafusion::logical_expr::{Expr, LogicalPlanBuilder, Operator, Subquery, lit};
+use datafusion::logical_expr::{
+    Expr, ExprSchemable, LogicalPlanBuilder, Operator, Subquery, lit, when,
+};
 use shoal_core::ErrorKind;
 
+use super::keys::normalize_keys;
 use super::relations::list_columns;
 use super::types::{Category, INTERVAL, Operand, create_timestamptz_type, find_common_type};
 use super::{Binder, call_builtin, create_signature_error};
 use crate::error::wrap_error;
-use crate::kernels::{lists, series};
+use crate::kernels::{floats, lists, series};
 
 impl Binder {
     /// Binds `generate_series` as an array.
@@ -55,7 +58,12 @@ impl Binder {
         operator: Operator,
         right: Operand,
     ) -> Result<Expr> {
+        let common = find_common_type([&left, &right]).unwrap_or(DataType::Null);
         let mut arguments = self.unify_for_comparison(vec![left, right])?;
+        if floats::contains_floats(&common) {
+            let normalize = |value| floats::NORMALIZE.call([value], &common);
+            arguments = arguments.into_iter().map(normalize).collect::<Result<_>>()?;
+        }
         arguments.push(lit(operator.to_string()));
         lists::COMPARE_NESTED.call(arguments, &DataType::Boolean)
     }
@@ -64,6 +72,7 @@ impl Binder {
 /// Binds `ARRAY(subquery)`.
 pub(super) fn bind_array_subquery(subquery: Subquery) -> Result<Expr> {
     let (rows, element_type) = collect_rows(subquery)?;
+    refuse_array_element(&element_type)?;
     let empty = ScalarValue::List(ScalarValue::new_list_nullable(&[], &element_type));
     Ok(call_builtin("coalesce", vec![rows, lit(empty)]))
 }
@@ -78,6 +87,40 @@ pub(super) fn collect_rows(mut subquery: Subquery) -> Result<(Expr, DataType)> {
     let builder = LogicalPlanBuilder::from(Arc::clone(&plan));
     subquery.subquery = Arc::new(builder.aggregate(Vec::<Expr>::new(), [rows])?.build()?);
     Ok((Expr::ScalarSubquery(subquery), field.data_type().clone()))
+}
+
+/// The functions that search an array compare floats by their bits, so they get normalised ones.
+pub(super) fn normalize_searched_floats(
+    name: &str,
+    arguments: &mut [Expr],
+    schema: &DFSchema,
+) -> Result<()> {
+    let ([array, value, ..], Some(verb)) = (arguments, name.strip_prefix("array_")) else {
+        return Ok(());
+    };
+    let Ok(DataType::List(element)) = array.get_type(schema) else { return Ok(()) };
+    match verb {
+        _ if !element.data_type().is_floating() => {}
+        "has_all" | "has_any" | "position" | "positions" => normalize_keys([array, value], schema)?,
+        // Unless the zeros are all replaced, they keep their signs.
+        "remove_all" | "replace_all" => {
+            let mut normalized = array.clone();
+            normalize_keys([&mut normalized, &mut *value], schema)?;
+            *array = when(value.clone().eq(lit(0.0)), normalized).otherwise(array.clone())?;
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+/// In PostgreSQL an array of arrays has two dimensions, and behaves unlike a list of lists.
+pub(super) fn refuse_array_element(element_type: &DataType) -> Result<()> {
+    if element_type.is_list() { Err(create_dimension_error()) } else { Ok(()) }
+}
+
+pub(super) fn create_dimension_error() -> DataFusionError {
+    let message = "a multidimensional array is not supported; make_array creates a list of lists";
+    wrap_error(ErrorKind::Unsupported, message)
 }
 
 /// Refuses to compare values that hold intervals, which Arrow would compare field by field.

@@ -12,12 +12,16 @@ use crate::error::wrap_error;
 use crate::kernels::{floats, numeric, strings};
 
 /// The functions whose arguments or results [`Binder::bind_builtin`] converts.
-pub(super) const ADAPTED_FUNCTIONS: &str = "acos acosh array_to_string asin atan atanh cbrt \
-    coalesce concat concat_ws cos cosh cot date_bin degrees encode greatest least ln log10 log2 \
-    make_array nullif radians round sha224 sha256 sha384 sha512 signum sin sinh sqrt tan tanh to_hex";
+pub(super) const ADAPTED_FUNCTIONS: &str = "acos acosh array_to_string asin asinh atan atan2 atanh \
+    cbrt coalesce concat concat_ws cos cosh cot date_bin degrees encode gcd greatest lcm least ln \
+    log10 log2 make_array nullif radians round sha224 sha256 sha384 sha512 signum sin sinh sqrt tan \
+    tanh to_hex trunc";
 
 impl Binder {
     pub(super) fn bind_builtin(&self, name: &str, mut operands: Vec<Operand>) -> Result<Expr> {
+        if let Some(bound) = self.bind_decimal_function(name, &operands) {
+            return bound;
+        }
         let common = find_common_type(&operands);
         let arguments = match (name, &mut operands[..]) {
             ("greatest" | "least", _) if common == Some(INTERVAL) => {
@@ -61,8 +65,11 @@ impl Binder {
             ("round", [value]) if value.get_category() != Category::Decimal => {
                 return self.call_on_floats(numeric::ROUND_TO_EVEN, [value.clone()]);
             }
-            ("round", [value, scale]) if value.get_category() != Category::Float => {
-                return self.bind_round(value.clone(), scale.clone());
+            ("trunc", [value]) if value.get_category() == Category::Decimal => {
+                return self.bind_rounding(name, value.clone(), Operand::from_value(0.into()));
+            }
+            ("round" | "trunc", [value, scale]) if value.get_category() != Category::Float => {
+                return self.bind_rounding(name, value.clone(), scale.clone());
             }
             ("signum", [value]) if value.get_category() == Category::Decimal => {
                 return Ok(cast(
@@ -70,10 +77,22 @@ impl Binder {
                     DataType::Decimal128(1, 0),
                 ));
             }
+            ("signum", [value]) => return self.call_on_floats(floats::SIGN, [value.clone()]),
             ("to_hex", [value]) if value.data_type == DataType::Int32 => {
                 vec![cast(value.expr.clone(), DataType::Int64) & lit(i64::from(u32::MAX))]
             }
-            ("round" | "signum" | "to_hex", _) => list_exprs(operands),
+            ("round" | "signum" | "to_hex" | "trunc", _) => list_exprs(operands),
+            ("gcd" | "lcm", _) if common == Some(DataType::Int32) => {
+                return Ok(cast(call_builtin(name, self.unify(operands)?), DataType::Int32));
+            }
+            ("atan2", _) => {
+                let values = operands.into_iter().map(|it| self.convert(it, &DataType::Float64));
+                values.collect::<Result<_>>()?
+            }
+            ("degrees", [value]) => {
+                let unit = Operand::from_value(1_f64.to_radians().into());
+                return self.call_on_floats(floats::DIVIDE, [value.clone(), unit]);
+            }
             ("ln" | "log10" | "log2", [value]) => {
                 vec![self.call_on_floats(floats::EXPECT_POSITIVE, [value.clone()])?]
             }
@@ -93,17 +112,21 @@ impl Binder {
         Ok(call_builtin(name, arguments))
     }
 
-    /// The result has `scale` fractional digits even if `value` has fewer.
-    fn bind_round(&self, value: Operand, scale: Operand) -> Result<Expr> {
+    /// Binds `round` or `trunc`. The result has exactly `scale` fractional digits, if that is constant.
+    fn bind_rounding(&self, name: &str, value: Operand, scale: Operand) -> Result<Expr> {
         let value = self.convert_to_decimal(value)?;
         let scale = self.convert(scale, &DataType::Int32)?;
         match evaluate_constant(&scale)? {
-            Some(ScalarValue::Int32(Some(scale @ ..=18)))
-                if scale > numeric::get_scale(&value.data_type).into() =>
+            Some(ScalarValue::Int32(Some(count @ ..=20)))
+                if count > numeric::get_scale(&value.data_type).into() =>
             {
-                self.bind_cast(value, &create_decimal_type(scale as i8))
+                self.bind_cast(value, &create_decimal_type(count as i8))
             }
-            _ => Ok(call_builtin("round", vec![value.expr, scale])),
+            Some(ScalarValue::Int32(Some(count @ ..=20))) if name == "trunc" => {
+                let result = call_builtin(name, vec![value.expr, scale]);
+                Ok(cast(result, create_decimal_type(count.max(0) as i8)))
+            }
+            _ => Ok(call_builtin(name, vec![value.expr, scale])),
         }
     }
 }

@@ -5,20 +5,22 @@ use std::mem;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, Int64Array, StringArray};
-use arrow::compute::cast;
-use arrow::datatypes::{DataType, IntervalMonthDayNano};
+use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType, IntervalMonthDayNano};
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_datafusion_err};
 use datafusion::logical_expr::{
-    Between, Expr, LogicalPlanBuilder, Operator, Subquery, binary_expr, ident, lit,
+    Between, Expr, LogicalPlanBuilder, Operator, Subquery, binary_expr, cast, ident, lit,
 };
 use itertools::Itertools;
 
 use super::arrays::refuse_nested_intervals;
 use super::conversions::lift_conversion;
 use super::keys::measure_interval;
-use super::types::{Category, INTERVAL, Operand, TEXT, TIMESTAMP, find_common_type};
+use super::types::{
+    BIGINT_SCALE, Category, INTERVAL, Operand, TEXT, TIMESTAMP, find_common_type, prefers_real,
+};
 use super::{Binder, create_signature_error, evaluate_constant, is_constant};
 use crate::kernels::calendar::{MICROS_PER_DAY, NANOS_PER_MICRO};
+use crate::kernels::numeric::get_scale;
 use crate::kernels::{lists, text};
 use crate::session::TimeZone;
 use crate::value_set::{ValueSet, create_in_list};
@@ -58,6 +60,19 @@ impl Binder {
             _ if left.data_type.is_nested() && matches!(operator, Lt | LtEq | Gt | GtEq) => {
                 self.bind_nested_inequality(left, operator, right)
             }
+            // 38 digits cannot hold both operands.
+            _ if [(&left, &right), (&right, &left)].iter().any(|(integer, other)| {
+                integer.data_type == DataType::Int64
+                    && get_scale(&other.data_type) > BIGINT_SCALE
+                    && !is_constant(&other.expr)
+            }) =>
+            {
+                let scale = get_scale(&left.data_type).max(get_scale(&right.data_type));
+                let widen = |it: Operand| {
+                    cast(it.expr, DataType::Decimal256(DECIMAL256_MAX_PRECISION, scale))
+                };
+                Ok(binary_expr(widen(left), operator, widen(right)))
+            }
             _ => {
                 let operands = self.unify_for_comparison(vec![left, right])?;
                 Ok(operands
@@ -89,7 +104,7 @@ impl Binder {
     pub(super) fn unify_for_comparison(&self, operands: Vec<Operand>) -> Result<Vec<Expr>> {
         operands.iter().try_for_each(|operand| refuse_nested_intervals(&operand.data_type))?;
         let is_interval = find_common_type(&operands) == Some(INTERVAL);
-        let exprs = self.unify(operands)?;
+        let exprs = self.unify_operands(operands)?;
         if !is_interval {
             return Ok(exprs);
         }
@@ -116,7 +131,9 @@ impl Binder {
     ) -> Result<Expr> {
         list.push(value);
         let has_common_type = find_common_type(&list).is_some();
-        let mut list = self.unify_for_comparison(list)?;
+        // PostgreSQL reads a list of one item as `=`.
+        let is_real = list.len() > 2 && prefers_real(&list);
+        let mut list = if is_real { self.unify(list)? } else { self.unify_for_comparison(list)? };
         let value = list.pop().unwrap_or_default();
         match has_common_type {
             true => create_in_list(value, list, is_negated),
@@ -149,7 +166,7 @@ impl Binder {
             && let Some(common) =
                 find_common_type(Operand::from_list(extremes, schema)?.iter().chain([&value]))
         {
-            let set = ValueSet::new(cast(&values, &common)?)?;
+            let set = ValueSet::new(arrow::compute::cast(&values, &common)?)?;
             return Ok(set.create_test(self.convert(value, &common)?));
         }
         let list =

@@ -1,24 +1,33 @@
 //! Casts, explicit and implicit.
 
+use std::cmp::Ordering;
+
 use arrow::datatypes::{DataType, TimeUnit};
+use datafusion::common::utils::list_ndims;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Case, Expr, ExprSchemable, cast, ident, lit, try_cast};
 use itertools::Itertools;
 use shoal_core::ErrorKind;
 
+use super::decimals::{is_wide_literal, refuse_inexact_text, refuse_wide_literals};
 use super::keys::normalize_keys;
 use super::types::{
-    Category, INEXACT_SCALE, Operand, TEXT, TIME, TIMESTAMP, create_decimal_type,
-    create_timestamptz_type, find_common_type, format_type, normalize_type,
+    BIGINT_SCALE, Category, Operand, TEXT, TIME, TIMESTAMP, create_decimal_type,
+    create_timestamptz_type, find_common_type, format_type, normalize_type, prefers_real,
 };
-use super::{Binder, call_builtin, create_signature_error, is_constant};
+use super::{Binder, call_builtin, create_signature_error, evaluate_constant, is_constant};
 use crate::error::wrap_error;
 use crate::kernels::interval_input::parse_interval;
-use crate::kernels::{bytes, datetime, floats, lists, numeric, text};
+use crate::kernels::{bytes, datetime, decimal, floats, lists, numeric, strings, text};
 
 impl Binder {
     pub(super) fn bind_cast(&self, operand: Operand, target: &DataType) -> Result<Expr> {
+        if *target == DataType::Float64 && is_wide_literal(&operand.expr) {
+            return Ok(evaluate_constant(&operand.expr)?.map_or(operand.expr, lit));
+        } else if Category::from_type(target) == Category::Text {
+            refuse_wide_literals(&[&operand])?;
+        }
         self.convert(operand, target).map(|expr| name_cast(expr, target))
     }
 
@@ -74,7 +83,14 @@ impl Binder {
                 let digit_count =
                     if source == DataType::Float32 { f32::DIGITS } else { f64::DIGITS };
                 let value = cast_if_needed(expr, &source, &DataType::Float64);
-                numeric::FLOAT_TO_DECIMAL.call([value, lit(digit_count.to_string())], target)
+                let arguments = [select_policy(target), value, lit(digit_count.to_string())];
+                decimal::FROM_FLOAT.call(arguments, target)
+            }
+            (Text, Decimal) if *target == create_decimal_type(BIGINT_SCALE) => {
+                decimal::FROM_TEXT.call([select_policy(target), expr], target)
+            }
+            (Decimal, Text) => {
+                refuse_inexact_text(&source).map(|()| cast_if_needed(expr, &source, target))
             }
             (Float, Float) if source == DataType::Float64 && *target == DataType::Float32 => {
                 floats::NARROW.call([expr], target)
@@ -87,6 +103,7 @@ impl Binder {
                 Ok(cast_if_needed(text::FORMAT.call([expr, zone], &TEXT)?, &TEXT, target))
             }
             (Text, Timestamp | TimestampTz) => text::PARSE_TIMESTAMP.call([expr, zone], target),
+            (Text, Time) => text::PARSE_TIME.call([expr], &TIME),
             (Text, Interval) => text::PARSE_INTERVAL.call([expr], target),
             (Text, Date) => {
                 Ok(cast(text::PARSE_TIMESTAMP.call([expr, zone], &TIMESTAMP)?, target.clone()))
@@ -170,8 +187,8 @@ impl Binder {
             ScalarValue::from(floats::parse_float(text, target)?).cast_to(target)
         } else if target.is_binary() {
             ScalarValue::Binary(Some(bytes::parse_bytes(text, target)?)).cast_to(target)
-        } else if let Some(micros) = text::parse_time(text.trim()).filter(|_| *target == TIME) {
-            Ok(ScalarValue::Time64Microsecond(Some(micros)))
+        } else if *target == TIME {
+            Ok(ScalarValue::Time64Microsecond(Some(text::parse_time_of_day(text)?)))
         } else if category.is_datetime() {
             ScalarValue::TimestampMicrosecond(Some(text::parse_timestamp(text, None)?), None)
                 .cast_to(target)
@@ -199,7 +216,7 @@ impl Binder {
             DataType::Decimal128(..) => return Ok(operand),
             DataType::Int8 | DataType::Int16 | DataType::Int32 => DataType::Decimal128(10, 0),
             _ if operand.data_type.is_integer() => DataType::Decimal128(19, 0),
-            _ => create_decimal_type(INEXACT_SCALE),
+            _ => create_decimal_type(BIGINT_SCALE),
         };
         self.convert_operand(operand, target)
     }
@@ -236,12 +253,8 @@ impl Binder {
         }
     }
 
-    /// Converts the operands of `||`, which joins arrays, bytes or text.
-    pub(super) fn convert_for_concatenation(
-        &self,
-        left: Operand,
-        right: Operand,
-    ) -> Result<(Expr, Expr)> {
+    /// Binds `||`, which joins arrays, bytes or text.
+    pub(super) fn bind_concatenation(&self, left: Operand, right: Operand) -> Result<Expr> {
         let is_bytea = |it: &Operand| it.data_type.is_binary() && it.data_type != bytes::UUID;
         let is_text = |it: &Operand| it.get_category() == Category::Text && !it.is_untyped();
         let operands = [&left, &right];
@@ -249,11 +262,19 @@ impl Binder {
             // PostgreSQL reads a string literal as an array here, and DataFusion as an element.
             let left = self.convert_like(left, &right)?;
             let right = self.convert_like(right, &left)?;
-            Ok((left.expr, right.expr))
+            let name = match list_ndims(&left.data_type).cmp(&list_ndims(&right.data_type)) {
+                Ordering::Less => "array_prepend",
+                Ordering::Equal => "array_concat",
+                Ordering::Greater => "array_append",
+            };
+            Ok(call_builtin(name, vec![left.expr, right.expr]))
         } else if operands.into_iter().any(is_bytea) && !operands.into_iter().any(is_text) {
-            Ok((self.convert(left, &DataType::Binary)?, self.convert(right, &DataType::Binary)?))
+            let bytea = DataType::Binary;
+            strings::CONCATENATE
+                .call([self.convert(left, &bytea)?, self.convert(right, &bytea)?], &bytea)
         } else {
-            Ok((self.convert_to_text(left)?, self.convert_to_text(right)?))
+            strings::CONCATENATE
+                .call([self.convert_to_text(left)?, self.convert_to_text(right)?], &TEXT)
         }
     }
 
@@ -268,8 +289,16 @@ impl Binder {
         }
     }
 
-    /// Converts `operands` to their common type. If there is none, DataFusion reports it.
-    pub(super) fn unify(&self, mut operands: Vec<Operand>) -> Result<Vec<Expr>> {
+    /// Converts the alternatives of one value, as of `CASE` or `UNION`, to their common type.
+    pub(super) fn unify(&self, operands: Vec<Operand>) -> Result<Vec<Expr>> {
+        if prefers_real(&operands) {
+            return operands.into_iter().map(|it| self.convert(it, &DataType::Float32)).collect();
+        }
+        self.unify_operands(operands)
+    }
+
+    /// Converts an operator's operands to their common type. If there is none, DataFusion reports it.
+    pub(super) fn unify_operands(&self, mut operands: Vec<Operand>) -> Result<Vec<Expr>> {
         // A string such as '1.005' must keep its own scale, not be rounded to a column's.
         if operands.iter().any(|operand| operand.data_type.is_decimal()) {
             for operand in operands.iter_mut().filter(|it| {
@@ -308,6 +337,12 @@ impl Binder {
     }
 }
 
+/// Returns the underflow policy of a cast. One that names a scale asks for rounding.
+fn select_policy(target: &DataType) -> Expr {
+    let has_scale = *target != create_decimal_type(BIGINT_SCALE);
+    lit(if has_scale { decimal::ALLOW_UNDERFLOW } else { decimal::REFUSE_UNDERFLOW })
+}
+
 /// Applies `conversion`, a chain of casts and kernels around one column, to the elements of `array`.
 pub(super) fn lift_conversion(conversion: Expr, array: Expr) -> Result<Expr> {
     let create_list_type = |element_type| DataType::new_list(element_type, true);
@@ -318,7 +353,8 @@ pub(super) fn lift_conversion(conversion: Expr, array: Expr) -> Result<Expr> {
         )),
         Expr::ScalarFunction(ScalarFunction { func, mut args }) => {
             let element_type = args.pop().unwrap_or_default().get_type(&DFSchema::empty())?;
-            args[0] = lift_conversion(std::mem::take(&mut args[0]), array)?;
+            let index = args.iter().position(|it| it.as_literal().is_none()).unwrap_or(0);
+            args[index] = lift_conversion(std::mem::take(&mut args[index]), array)?;
             args.push(lit(func.name()));
             lists::MAP_ELEMENTS.call(args, &create_list_type(element_type))
         }

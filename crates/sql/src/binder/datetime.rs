@@ -73,6 +73,7 @@ impl Binder {
         let field = Field::parse(&name)?;
         let precision = if field == Field::Epoch { EPOCH_PRECISION } else { FIELD_PRECISION };
         let data_type = DataType::Decimal128(precision, field.get_scale());
+        let is_date = value.get_category() == Category::Date;
         let (kernel, value) = match value.get_category() {
             Category::Interval => (interval::EXTRACT, self.convert(value, &INTERVAL)?),
             Category::Time => (
@@ -87,7 +88,12 @@ impl Binder {
             }
             _ => return Err(create_signature_error("extract", [&value])),
         };
-        Ok(Operand { expr: kernel.call([value, lit(name)], &data_type)?, data_type })
+        let result = Operand { expr: kernel.call([value, lit(name)], &data_type)?, data_type };
+        if is_date {
+            self.convert_operand(result, DataType::Decimal128(precision, 0))
+        } else {
+            Ok(result)
+        }
     }
 
     pub(super) fn bind_age(&self, end: Operand, start: Operand) -> Result<Expr> {

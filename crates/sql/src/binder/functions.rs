@@ -9,7 +9,7 @@ use datafusion::logical_expr::{Expr, Operator, ScalarUDF, cast, ident, lit};
 use itertools::Itertools;
 use shoal_core::ErrorKind;
 
-use super::arrays::bind_array_subquery;
+use super::arrays::{bind_array_subquery, normalize_searched_floats, refuse_array_element};
 use super::builtins::ADAPTED_FUNCTIONS;
 use super::conversions::name_cast;
 use super::types::{Category, Operand, TEXT, TIME, TIMESTAMP, create_timestamptz_type};
@@ -24,6 +24,7 @@ const OWN_FUNCTIONS: &[&str] = &[
     markers::ANY,
     markers::ARRAY,
     markers::BIND,
+    markers::ELEMENTS,
     markers::IN_LIST,
     markers::INPUT_OR_ALIAS,
     markers::NEGATE,
@@ -55,6 +56,7 @@ const OWN_FUNCTIONS: &[&str] = &[
     "format",
     "localtime",
     "localtimestamp",
+    "log",
     "mod",
     "now",
     "pg_advisory_unlock_all",
@@ -85,7 +87,7 @@ const TEXT_FUNCTIONS: &[TextFunction] = &[
     ("$json_size", json::COUNT_CHILDREN, 1, || TEXT),
     ("$json_unquote", json::UNQUOTE, 1, || TEXT),
     ("$json_validate", json::VALIDATE, 1, || TEXT),
-    ("$regexp_count", regex::COUNT, 3, || DataType::Int32),
+    ("$regexp_count", regex::COUNT, 4, || DataType::Int32),
     ("$regexp_match", regex::MATCH, 3, || DataType::new_list(TEXT, true)),
     ("$regexp_replace", regex::REPLACE, 4, || TEXT),
     ("$regexp_split", regex::SPLIT, 3, || DataType::new_list(TEXT, true)),
@@ -159,6 +161,7 @@ impl Binder {
             let digits = call_builtin("encode", vec![value.clone(), lit("hex")]);
             return Ok(PlannerResult::Planned(call_builtin(name, vec![digits]) / lit(2)));
         }
+        normalize_searched_floats(name, &mut args, schema)?;
         let args = self.type_parameters(&func, args, schema)?;
         Ok(PlannerResult::Original(RawScalarExpr { func, args }))
     }
@@ -167,6 +170,13 @@ impl Binder {
         if name == "format" && !operands.is_empty() {
             let arguments = operands.into_iter().map(|it| self.convert_to_output_text(it));
             return strings::FORMAT.call(arguments.collect::<Result<Vec<_>>>()?, &TEXT);
+        }
+        if name == markers::ELEMENTS {
+            operands.iter().try_for_each(|element| refuse_array_element(&element.data_type))?;
+            return self.bind_builtin("make_array", operands);
+        }
+        if let Some(bound) = self.bind_decimal_function(name, &operands) {
+            return bound;
         }
         let error = create_signature_error(&format!("function {name}"), &operands);
         let mut operands = operands.into_iter();
@@ -224,6 +234,7 @@ impl Binder {
             "current_setting" => self.bind_setting(value, false),
             "date" => self.bind_cast(value, &DataType::Date32),
             "exp" => self.call_on_floats(floats::EXPONENTIAL, [value]),
+            "log" => self.bind_builtin("log10", vec![value]),
             "quote_ident" => self.call_on_text(strings::QUOTE_IDENTIFIER, value),
             "quote_literal" => self.call_on_text(strings::QUOTE_LITERAL, value),
             "quote_nullable" => self
@@ -248,6 +259,7 @@ impl Binder {
             }
             "date_trunc" => self.bind_date_trunc(first, second, None),
             "extract" => self.bind_extract(first, second).map(|value| value.expr),
+            "log" => self.bind_float_logarithm(first, second),
             "mod" => self.bind_arithmetic(first, Operator::Modulo, second),
             "pow" | "power" => self.call_on_floats(floats::POWER, [first, second]),
             "substring" if second.get_category() == Category::Text => {
@@ -300,6 +312,13 @@ impl Binder {
     ) -> Result<Expr> {
         let arguments = operands.into_iter().map(|it| self.convert(it, &DataType::Float64));
         kernel.call(arguments.collect::<Result<Vec<_>>>()?, &DataType::Float64)
+    }
+
+    fn bind_float_logarithm(&self, base: Operand, value: Operand) -> Result<Expr> {
+        let [base, value] = [base, value].map(|operand| {
+            self.bind_builtin("ln", vec![self.convert_operand(operand, DataType::Float64)?])
+        });
+        floats::DIVIDE.call([value?, base?], &DataType::Float64)
     }
 
     fn call_on_text(&self, kernel: Kernel, operand: Operand) -> Result<Expr> {
@@ -364,10 +383,11 @@ fn bind_number(text: &str) -> Result<Expr> {
         };
         list_digits(&format!("{value:e}")) == list_digits(text)
     });
-    value.map(lit).ok_or_else(|| {
+    let value = value.ok_or_else(|| {
         wrap_error(
             ErrorKind::NumericOverflow,
             format!("the number {text} needs more than 38 digits"),
         )
-    })
+    })?;
+    numeric::WIDE_LITERAL.call([lit(value)], &DataType::Float64)
 }

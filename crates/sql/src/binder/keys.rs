@@ -14,7 +14,7 @@ use datafusion::functions_aggregate::expr_fn::min;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{
     Aggregate, Distinct, DistinctOn, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder,
-    SortExpr, ident,
+    SortExpr, WindowFrame, WindowFrameBound, WindowFrameUnits, cast, ident,
 };
 use itertools::Itertools;
 use shoal_core::ErrorKind;
@@ -23,8 +23,10 @@ use super::Binder;
 use super::arrays::refuse_nested_intervals;
 use super::false_keys::{hide_keys, may_have_false_key};
 use super::relations::list_columns;
-use super::types::{INTERVAL, create_decimal_type};
+use super::signed_zeros::restore_signed_zeros;
+use super::types::{INTERVAL, TIMESTAMP, create_decimal_type};
 use crate::error::wrap_error;
+use crate::kernels::numeric::parse_decimal;
 use crate::kernels::{floats, interval};
 
 impl Binder {
@@ -52,7 +54,7 @@ impl Binder {
             }
             match plan {
                 LogicalPlan::Aggregate(aggregate) => bind_group_keys(aggregate),
-                _ => Ok(plan),
+                _ => restore_signed_zeros(plan),
             }
             .map(Transformed::yes)
         };
@@ -89,7 +91,8 @@ pub(super) fn normalize_keys<'a>(
     for key in keys {
         match key.get_type(schema) {
             Ok(INTERVAL) => *key = measure_interval(mem::take(key))?,
-            Ok(data_type @ (DataType::Float32 | DataType::Float64)) => {
+            Ok(data_type) if floats::contains_floats(&data_type) => {
+                refuse_nested_intervals(&data_type)?;
                 *key = floats::NORMALIZE.call([mem::take(key)], &data_type)?;
             }
             Ok(data_type) => refuse_nested_intervals(&data_type)?,
@@ -154,6 +157,7 @@ fn bind_calls(plan: LogicalPlan) -> Result<LogicalPlan> {
             }
             Expr::WindowFunction(window) => {
                 let params = &mut window.params;
+                widen_range_key(&mut params.order_by, &params.window_frame, &schema);
                 (
                     window.fun.name(),
                     params.distinct,
@@ -187,6 +191,26 @@ fn bind_calls(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.map_expressions(bind_expr).data()
 }
 
+/// DataFusion rounds the offset of a `RANGE` frame to the type of its key, so that must hold it.
+fn widen_range_key(keys: &mut [SortExpr], frame: &WindowFrame, schema: &DFSchema) {
+    let ([key], WindowFrameUnits::Range) = (keys, frame.units) else { return };
+    let offsets = [&frame.start_bound, &frame.end_bound].into_iter().filter_map(|it| match it {
+        WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset) => {
+            offset.try_as_str().flatten()
+        }
+        WindowFrameBound::CurrentRow => None,
+    });
+    let scales = offsets.map(|offset| parse_decimal(offset).map_or(0, |(_, _, scale)| scale));
+    let key_type = match (key.expr.get_type(schema), scales.max()) {
+        (Ok(DataType::Date32), Some(_)) => TIMESTAMP,
+        (Ok(DataType::Decimal128(_, key_scale)), Some(scale)) if scale > key_scale => {
+            create_decimal_type(scale)
+        }
+        _ => return,
+    };
+    key.expr = cast(mem::take(&mut key.expr), key_type);
+}
+
 /// Groups by the length of each interval key, and returns one of the group's intervals for it.
 fn bind_group_keys(aggregate: Aggregate) -> Result<LogicalPlan> {
     let input_schema = aggregate.input.schema();
@@ -208,7 +232,7 @@ fn bind_group_keys(aggregate: Aggregate) -> Result<LogicalPlan> {
     let indices =
         aggregate.group_expr.iter().positions(|key| is_interval(key, input_schema)).collect_vec();
     if indices.is_empty() {
-        return Ok(LogicalPlan::Aggregate(aggregate));
+        return restore_signed_zeros(LogicalPlan::Aggregate(aggregate));
     }
     let Aggregate { input, mut group_expr, mut aggr_expr, schema, .. } = aggregate;
     let mut columns = schema.columns().into_iter().map(Expr::Column).collect_vec();
@@ -221,5 +245,5 @@ fn bind_group_keys(aggregate: Aggregate) -> Result<LogicalPlan> {
         columns[index] = value.alias_qualified(qualifier.cloned(), field.name());
     }
     let grouped = LogicalPlan::Aggregate(Aggregate::try_new(input, group_expr, aggr_expr)?);
-    LogicalPlanBuilder::from(grouped).project(columns)?.build()
+    LogicalPlanBuilder::from(restore_signed_zeros(grouped)?).project(columns)?.build()
 }

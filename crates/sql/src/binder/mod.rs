@@ -12,12 +12,14 @@ mod builtins;
 mod comparisons;
 mod conversions;
 mod datetime;
+mod decimals;
 mod false_keys;
 mod functions;
 mod joins;
 mod keys;
 mod parameters;
 mod relations;
+mod signed_zeros;
 mod types;
 
 use std::sync::{Arc, OnceLock};
@@ -37,6 +39,7 @@ use itertools::Itertools;
 use shoal_core::ErrorKind;
 
 use self::conversions::name_cast;
+pub(crate) use self::decimals::allow_rounded_underflow;
 pub(crate) use self::functions::find_function;
 use self::types::Operand;
 use crate::Session;
@@ -45,6 +48,7 @@ use crate::error::wrap_error;
 use crate::kernels::bytes::UUID;
 use crate::kernels::datetime::parse_zone;
 use crate::session::TimeZone;
+use crate::timeout::check_deadline;
 
 /// The names by which a normalised syntax tree hands a construct to the binder.
 pub(crate) mod markers {
@@ -52,6 +56,8 @@ pub(crate) mod markers {
     pub(crate) const BIND: &str = "$bind";
     /// `(subquery)`: `ARRAY(subquery)`.
     pub(crate) const ARRAY: &str = "$array";
+    /// `(element…)`: `ARRAY[element, …]`.
+    pub(crate) const ELEMENTS: &str = "$elements";
     /// `(start, stop[, step])`: `generate_series` as an array.
     pub(crate) const SERIES: &str = "$series";
     /// `(value)`: unary minus.
@@ -212,6 +218,7 @@ impl ExprPlanner for Binder {
         raw: RawBinaryExpr,
         schema: &DFSchema,
     ) -> Result<PlannerResult<RawBinaryExpr>> {
+        check_deadline()?;
         let operator = match raw.op {
             BinaryOperator::Plus => Operator::Plus,
             BinaryOperator::Minus => Operator::Minus,
@@ -234,10 +241,7 @@ impl ExprPlanner for Binder {
         };
         let (left, right) = (Operand::new(raw.left, schema)?, Operand::new(raw.right, schema)?);
         let bound = match operator {
-            Operator::StringConcat => {
-                let (left, right) = self.convert_for_concatenation(left, right)?;
-                return Ok(PlannerResult::Original(RawBinaryExpr { op: raw.op, left, right }));
-            }
+            Operator::StringConcat => self.bind_concatenation(left, right),
             _ if operator.is_numerical_operators() => self.bind_arithmetic(left, operator, right),
             _ if operator.negate().is_some() => self.bind_comparison(left, operator, right),
             _ => self.bind_bitwise(left, operator, right),
@@ -271,6 +275,7 @@ impl ExprPlanner for Binder {
         raw: RawScalarExpr,
         schema: &DFSchema,
     ) -> Result<PlannerResult<RawScalarExpr>> {
+        check_deadline()?;
         self.bind_function(raw, schema)
     }
 }

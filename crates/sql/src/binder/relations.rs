@@ -25,13 +25,14 @@ use shoal_core::{ErrorKind, TableVersion};
 
 use super::arrays::collect_rows;
 use super::types::{
-    Category, INEXACT_SCALE, INTERVAL, Operand, TIMESTAMP, create_decimal_type,
+    BIGINT_SCALE, Category, INEXACT_SCALE, INTERVAL, Operand, TIMESTAMP, create_decimal_type,
     create_timestamptz_type, find_common_type, normalize_type,
 };
-use super::{Binder, call_builtin, create_signature_error, evaluate_constant, markers};
+use super::{Binder, create_signature_error, evaluate_constant, markers};
 use crate::error::wrap_error;
 use crate::kernels::{IDENTITY, lists};
 use crate::tables::VersionClause;
+use crate::timeout::check_deadline;
 
 impl RelationPlanner for Binder {
     fn plan_relation(
@@ -39,6 +40,7 @@ impl RelationPlanner for Binder {
         relation: TableFactor,
         context: &mut dyn RelationPlannerContext,
     ) -> Result<RelationPlanning> {
+        check_deadline()?;
         let plan = match relation {
             TableFactor::Derived { subquery, alias: Some(alias), lateral, sample }
                 if alias.name.value == markers::UNIFY =>
@@ -228,10 +230,6 @@ impl Binder {
         let arguments: Vec<_> = arguments.try_collect()?;
         let table = create_table(&arguments)?;
         let plan = LogicalPlanBuilder::scan("series", provider_as_source(table), None)?;
-        // A series that yields no column fails after serialisation, so this always reads it.
-        let plan = plan.filter(
-            col("value").gt_eq(call_builtin("least", arguments.into_iter().take(2).collect())),
-        )?;
         let plan =
             plan.project([cast(col("value"), normalize_type(&element_type)).alias("value")])?;
         Ok(provider_as_source(Arc::new(ViewTable::new(plan.build()?, None))))
@@ -291,7 +289,8 @@ fn normalize_recursive_term(plan: LogicalPlan) -> Result<LogicalPlan> {
     let columns = columns.map(|(column, (qualifier, field))| {
         let copy = match *field.data_type() {
             DataType::Decimal128(_, scale) => {
-                let data_type = create_decimal_type(scale.max(INEXACT_SCALE));
+                let data_type =
+                    create_decimal_type(if scale > INEXACT_SCALE { scale } else { BIGINT_SCALE });
                 IDENTITY.call([cast(column, data_type.clone())], &data_type)?
             }
             _ if field.metadata().is_empty() || field.extension_type_name().is_some() => {

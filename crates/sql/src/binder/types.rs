@@ -4,9 +4,10 @@ use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, IntervalUnit, TimeUni
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::binary::comparison_coercion;
 use datafusion::logical_expr::{Expr, ExprSchemable, lit};
-use datafusion::sql::sqlparser::ast::{self, ExactNumberInfo, TimezoneInfo};
+use datafusion::sql::sqlparser::ast::{self, ArrayElemTypeDef, ExactNumberInfo, TimezoneInfo};
 use shoal_core::ErrorKind;
 
+use super::arrays::create_dimension_error;
 use super::joins::qualify_merged_columns;
 use crate::error::wrap_error;
 
@@ -14,9 +15,11 @@ pub(super) const TEXT: DataType = DataType::Utf8View;
 pub(super) const TIME: DataType = DataType::Time64(TimeUnit::Microsecond);
 pub(super) const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 pub(super) const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
-/// The fractional digits of a decimal whose exact scale is unbounded, such as a quotient. It
-/// leaves 20 integer digits, which hold any `bigint`.
-pub(super) const INEXACT_SCALE: i8 = 18;
+/// The fractional digits of a decimal whose exact scale is unbounded. PostgreSQL gives no more to a
+/// quotient of 0.0001 or greater.
+pub(super) const INEXACT_SCALE: i8 = 20;
+/// Replaces [`INEXACT_SCALE`] where the integer digits must hold any `bigint`.
+pub(super) const BIGINT_SCALE: i8 = 19;
 
 /// An instant is always tagged UTC. The session's zone applies only when it is converted.
 pub(super) fn create_timestamptz_type() -> DataType {
@@ -129,6 +132,14 @@ pub(super) fn find_common_type<'a>(
     types.try_fold(first, |common, next| widen_type(&common, &normalize_type(next)))
 }
 
+/// An operator computes `real` and an exact number in `float8`, but a list of both is `real`.
+pub(super) fn prefers_real(operands: &[Operand]) -> bool {
+    let is_real = |it: &Operand| it.data_type == DataType::Float32;
+    let is_exact = |it: &Operand| it.data_type.is_integer() || it.data_type.is_decimal();
+    operands.iter().any(is_real)
+        && operands.iter().all(|it| is_real(it) || is_exact(it) || it.is_untyped())
+}
+
 fn widen_type(left: &DataType, right: &DataType) -> Option<DataType> {
     let (left_category, right_category) = (Category::from_type(left), Category::from_type(right));
     let greater = if left_category >= right_category { left } else { right };
@@ -170,7 +181,12 @@ pub(super) fn map_sql_type(sql_type: &ast::DataType) -> Result<Option<DataType>>
         Sql::Float(ExactNumberInfo::Precision(..=24)) => DataType::Float32,
         Sql::Float(_) => DataType::Float64,
         Sql::CharacterVarying(None) | Sql::JSON => TEXT,
-        Sql::Numeric(ExactNumberInfo::None) => create_decimal_type(INEXACT_SCALE),
+        Sql::Numeric(ExactNumberInfo::None) => create_decimal_type(BIGINT_SCALE),
+        Sql::Array(ArrayElemTypeDef::SquareBracket(element, _))
+            if matches!(**element, Sql::Array(_)) =>
+        {
+            return Err(create_dimension_error());
+        }
         Sql::Timestamp(..)
         | Sql::Numeric(ExactNumberInfo::PrecisionAndScale(_, ..0))
         | Sql::Decimal(ExactNumberInfo::PrecisionAndScale(_, ..0))

@@ -1,9 +1,11 @@
 //! Float arithmetic that reports overflow and underflow, where IEEE 754 gives infinity or zero.
 
-use arrow::array::{Array, ArrayRef, Float64Array};
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Float64Array, ListArray, StructArray};
 use arrow::compute::{binary, cast};
 use arrow::datatypes::{DataType, Float32Type, Float64Type};
-use datafusion::common::Result;
+use datafusion::common::{DataFusionError, Result};
 use shoal_core::ErrorKind;
 
 use super::text::create_input_error;
@@ -87,14 +89,31 @@ pub(crate) const PARSE: Kernel = Kernel::new("pg.parse_float", |arguments| {
     let values = texts.iter().map(|text| text.map(|text| parse_float(text, target)).transpose());
     Ok(cast(&values.collect::<Result<Float64Array>>()?, target)?)
 });
-/// `(T) -> T` for a float type: gives the values that compare equal the same bits.
+/// `(T) -> T`: gives the floats that compare equal the same bits, also in arrays and rows.
 pub(crate) const NORMALIZE: Kernel = Kernel::new("pg.normalize_float", |arguments| {
-    let normalize = |value: f64| if value.is_nan() { f64::NAN.abs() } else { value + 0.0 };
-    if *arguments.return_type == DataType::Float32 {
-        let values = arguments.get_primitives::<Float32Type>(0)?;
-        return arguments.finish(values.unary::<_, Float32Type>(|it| normalize(it.into()) as f32));
-    }
-    arguments.finish(arguments.get_primitives::<Float64Type>(0)?.unary::<_, Float64Type>(normalize))
+    Ok(normalize_floats(&cast(&arguments.get_array(0)?, arguments.return_type)?))
+});
+/// `(float8) -> float8`: -1, 0 or 1. It is 0 for NaN.
+pub(crate) const SIGN: Kernel = Kernel::new("pg.sign", |arguments| {
+    let get_sign = |value: f64| f64::from(i8::from(value > 0.0) - i8::from(value < 0.0));
+    arguments.finish(arguments.get_primitives::<Float64Type>(0)?.unary::<_, Float64Type>(get_sign))
+});
+/// `(T) -> boolean` for a float type: whether the sign bit is set.
+pub(crate) const HAS_SIGN: Kernel = Kernel::new("pg.has_sign", |arguments| {
+    let values = cast(&arguments.get_array(0)?, &DataType::Float64)?;
+    let values = values.as_primitive::<Float64Type>();
+    Ok(Arc::new(BooleanArray::from_unary(values, f64::is_sign_negative)))
+});
+/// `(T, boolean) -> T` for a float type: sets the sign bit of a zero to the second argument.
+pub(crate) const SIGN_ZERO: Kernel = Kernel::new("pg.sign_zero", |arguments| {
+    let values = cast(&arguments.get_array(0)?, &DataType::Float64)?;
+    let signs = cast(&arguments.get_array(1)?, &DataType::Boolean)?;
+    let rows = values.as_primitive::<Float64Type>().iter().zip(signs.as_boolean());
+    let results = rows.map(|row| match row {
+        (Some(0.0), Some(is_negative)) => Some(if is_negative { -0.0 } else { 0.0 }),
+        (value, _) => value,
+    });
+    Ok(cast(&results.collect::<Float64Array>(), arguments.return_type)?)
 });
 /// `(float8) -> real`.
 pub(crate) const NARROW: Kernel = Kernel::new("pg.narrow_float", |arguments| {
@@ -144,18 +163,56 @@ fn apply_checked(
         }
     }
     if has_nan {
-        // The processor may set the sign of a NaN, which Arrow would then sort first.
-        return arguments
-            .finish(results.unary::<_, Float64Type>(|it| if it.is_nan() { it.abs() } else { it }));
+        return arguments.finish(results.unary::<_, Float64Type>(clear_nan_sign));
     }
     arguments.finish(results)
 }
 
+/// The processor may set the sign of a NaN, which Arrow would then sort first.
+pub(super) fn clear_nan_sign(value: f64) -> f64 {
+    if value.is_nan() { f64::NAN.abs() } else { value }
+}
+
+fn normalize_floats(values: &ArrayRef) -> ArrayRef {
+    let normalize = |value: f64| clear_nan_sign(value + 0.0);
+    match values.data_type() {
+        DataType::Float32 => {
+            let values = values.as_primitive::<Float32Type>();
+            Arc::new(values.unary::<_, Float32Type>(|value| normalize(value.into()) as f32))
+        }
+        DataType::Float64 => {
+            Arc::new(values.as_primitive::<Float64Type>().unary::<_, Float64Type>(normalize))
+        }
+        DataType::List(_) => {
+            let (field, offsets, elements, nulls) = values.as_list::<i32>().clone().into_parts();
+            Arc::new(ListArray::new(field, offsets, normalize_floats(&elements), nulls))
+        }
+        DataType::Struct(fields) if !fields.is_empty() => {
+            let columns = values.as_struct().columns().iter().map(normalize_floats).collect();
+            Arc::new(StructArray::new(fields.clone(), columns, values.nulls().cloned()))
+        }
+        _ => Arc::clone(values),
+    }
+}
+
+/// Returns whether [`NORMALIZE`] can change a value of `data_type`.
+pub(crate) fn contains_floats(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::List(field) => contains_floats(field.data_type()),
+        DataType::Struct(fields) => fields.iter().any(|field| contains_floats(field.data_type())),
+        _ => data_type.is_floating(),
+    }
+}
+
 fn check_overflow<const N: usize>(result: f64, operands: [f64; N]) -> Result<f64> {
     if result.is_infinite() && operands.iter().all(|operand| operand.is_finite()) {
-        return Err(wrap_error(ErrorKind::NumericOverflow, "value out of range: overflow"));
+        return Err(create_overflow_error());
     }
     Ok(result)
+}
+
+pub(super) fn create_overflow_error() -> DataFusionError {
+    wrap_error(ErrorKind::NumericOverflow, "value out of range: overflow")
 }
 
 fn check_range<const N: usize>(result: f64, operands: [f64; N]) -> Result<f64> {

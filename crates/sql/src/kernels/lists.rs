@@ -53,7 +53,7 @@ pub(crate) const SINGLE_ELEMENT: Kernel = Kernel::new("pg.single_element", |argu
     Ok(take(lists.values(), &indices.collect::<Result<UInt64Array>>()?, None)?)
 });
 
-/// `(T[], literals…, literal kernel name) -> U[]`: applies a kernel `(T, literals…) -> U` to each element.
+/// `(T[] among literals, literal kernel name) -> U[]`: applies a kernel of `T` to each element.
 pub(crate) const MAP_ELEMENTS: Kernel = Kernel::new("pg.map_elements", map_elements);
 
 fn map_elements(arguments: &Arguments) -> Result<ArrayRef> {
@@ -64,12 +64,13 @@ fn map_elements(arguments: &Arguments) -> Result<ArrayRef> {
     else {
         return internal_err!("pg.map_elements cannot apply {name:?}");
     };
+    let index = arguments.values.iter().position(|it| it.data_type().is_list()).unwrap_or(0);
     // This drops the elements that belong to no row, which must not raise an error.
-    let lists = arguments.get_lists(0)?;
+    let lists = arguments.get_lists(index)?;
     let lists = take(&lists, &UInt64Array::from_iter_values(0..lists.len() as u64), None)?;
     let (_, offsets, elements, nulls) = lists.as_list::<i32>().clone().into_parts();
     let (row_count, mut values) = (elements.len(), arguments.values[..name_index].to_vec());
-    values[0] = ColumnarValue::Array(elements);
+    values[index] = ColumnarValue::Array(elements);
     let elements = (kernel.evaluate)(&Arguments {
         values: &values,
         row_count,

@@ -7,6 +7,8 @@
 pub(crate) mod bytes;
 pub(crate) mod calendar;
 pub(crate) mod datetime;
+pub(crate) mod decimal;
+pub(crate) mod float_aggregates;
 pub(crate) mod floats;
 pub(crate) mod interval;
 pub(crate) mod interval_input;
@@ -36,6 +38,7 @@ use datafusion::logical_expr::{
 use shoal_core::ErrorKind;
 
 use crate::error::wrap_error;
+use crate::timeout::check_deadline;
 
 /// Starts the name of every kernel, and of no function that SQL can call.
 pub(crate) const NAME_PREFIX: &str = "pg.";
@@ -54,16 +57,30 @@ const KERNELS: &[Kernel] = &[
     datetime::FROM_LOCAL,
     datetime::TO_LOCAL,
     datetime::TRUNCATE,
+    decimal::DIVIDE.kernel,
+    decimal::ENCODE_SQUARE,
+    decimal::EXPONENTIAL.kernel,
+    decimal::FROM_FLOAT,
+    decimal::FROM_TEXT,
+    decimal::LOGARITHM.kernel,
+    decimal::MULTIPLY.kernel,
+    decimal::NATURAL_LOGARITHM.kernel,
+    decimal::POWER.kernel,
+    decimal::SQUARE_ROOT.kernel,
+    decimal::VARIANCE,
     floats::ADD,
     floats::DIVIDE,
     floats::EXPECT_BETWEEN,
     floats::EXPECT_POSITIVE,
     floats::EXPONENTIAL,
+    floats::HAS_SIGN,
     floats::MULTIPLY,
     floats::NARROW,
     floats::NORMALIZE,
     floats::PARSE,
     floats::POWER,
+    floats::SIGN,
+    floats::SIGN_ZERO,
     floats::SUBTRACT,
     interval::DECODE,
     interval::DIVIDE,
@@ -85,12 +102,10 @@ const KERNELS: &[Kernel] = &[
     lists::PERCENTILE_DISCRETE,
     lists::SINGLE_ELEMENT,
     numeric::ADD,
-    numeric::DIVIDE_DECIMALS,
-    numeric::FLOAT_TO_DECIMAL,
     numeric::MULTIPLY,
-    numeric::MULTIPLY_DECIMALS,
     numeric::ROUND_TO_EVEN,
     numeric::SUBTRACT,
+    numeric::WIDE_LITERAL,
     patterns::FORMAT,
     patterns::FORMAT_NUMBER,
     patterns::PARSE,
@@ -103,6 +118,7 @@ const KERNELS: &[Kernel] = &[
     regex::TRANSLATE,
     regex::TRANSLATE_SIMILAR,
     series::GENERATE,
+    strings::CONCATENATE,
     strings::FORMAT,
     strings::QUOTE_IDENTIFIER,
     strings::QUOTE_LITERAL,
@@ -110,6 +126,7 @@ const KERNELS: &[Kernel] = &[
     strings::WRAP_LINES,
     text::FORMAT,
     text::PARSE_INTERVAL,
+    text::PARSE_TIME,
     text::PARSE_TIMESTAMP,
 ];
 
@@ -134,6 +151,10 @@ impl Kernel {
 
     pub(crate) fn create_function(self) -> Arc<ScalarUDF> {
         Arc::new(ScalarUDF::new_from_impl(self))
+    }
+
+    pub(crate) fn is_called_by(self, expr: &Expr) -> bool {
+        matches!(expr, Expr::ScalarFunction(call) if call.name() == self.name)
     }
 
     /// Returns the expression that applies this kernel to `arguments`.
@@ -190,6 +211,7 @@ impl ScalarUDFImpl for Kernel {
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        check_deadline()?;
         let return_type = call.return_field.data_type();
         let arguments = Arguments { values: &call.args, row_count: call.number_rows, return_type };
         let result = (self.evaluate)(&arguments)?;

@@ -9,15 +9,13 @@ use std::sync::Arc;
 use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, FieldRef, Schema};
 use datafusion::common::{Result, ScalarValue, internal_err};
-use datafusion::functions_aggregate::all_default_aggregate_functions;
 use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Signature};
 use datafusion::physical_plan::PhysicalExpr;
 use itertools::Itertools;
 
 /// The aggregates whose inverse is inexact or missing, by the start of their names.
-const NAME_PREFIXES: [&str; 8] =
-    ["bit_", "corr", "covar", "regr_", "stddev", "string_agg", "sum", "var"];
+const NAME_PREFIXES: [&str; 7] = ["bit_", "covar", "regr_", "stddev", "string_agg", "sum", "var"];
 
 type State = Vec<ScalarValue>;
 
@@ -26,10 +24,6 @@ pub(crate) fn find_moving_variant(function: &Arc<AggregateUDF>) -> Option<Arc<Ag
     let name = format!("{}moving_{}", super::NAME_PREFIX, function.name());
     let is_needed = NAME_PREFIXES.iter().any(|prefix| function.name().starts_with(prefix));
     is_needed.then(|| Arc::new(MovingAggregate { name, inner: Arc::clone(function) }.into()))
-}
-
-pub(crate) fn create_functions() -> Vec<Arc<AggregateUDF>> {
-    all_default_aggregate_functions().iter().filter_map(find_moving_variant).collect()
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]

@@ -1,19 +1,30 @@
-//! `format`, the quoting functions, the escapes of `LIKE`, and the lines of `encode`.
+//! `||`, `format`, the quoting functions, the escapes of `LIKE`, and the lines of `encode`.
 
 use std::collections::HashSet;
 use std::fmt::Write;
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayRef, StringViewArray, StringViewBuilder};
+use arrow::compute::cast;
+use arrow::compute::kernels::concat_elements::concat_elements_dyn;
 use datafusion::common::{DataFusionError, Result};
 use itertools::Itertools;
 use shoal_core::ErrorKind;
 
 use super::text::format_each;
 use super::{Arguments, Kernel};
-use crate::bounded_functions::check_result_bytes;
+use crate::bounded_functions::{check_result_bytes, count_argument_bytes};
 use crate::error::wrap_error;
 
+/// `(T, T) -> T` for text or bytes.
+pub(crate) const CONCATENATE: Kernel = Kernel::new("pg.concatenate", |arguments| {
+    let operands = &arguments.values[..2];
+    check_result_bytes("operator ||", count_argument_bytes(operands, arguments.row_count)?)?;
+    let get_operand = |index| {
+        Ok::<_, DataFusionError>(cast(&arguments.get_array(index)?, arguments.return_type)?)
+    };
+    Ok(concat_elements_dyn(&get_operand(0)?, &get_operand(1)?)?)
+});
 /// `(pattern, text…) -> text`.
 pub(crate) const FORMAT: Kernel = Kernel::new("pg.format", format_rows);
 /// `(text) -> text`.

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use arrow::array::ArrayIter;
 use arrow::array::{
     ArrayAccessor, ArrayRef, AsArray, IntervalMonthDayNanoArray, StringViewBuilder,
-    TimestampMicrosecondArray,
+    Time64MicrosecondArray, TimestampMicrosecondArray,
 };
+use arrow::compute::kernels::cast_utils::string_to_time_nanoseconds;
 use arrow::datatypes::{
     DataType, Date32Type, Float32Type, Float64Type, IntervalMonthDayNano as Interval,
     IntervalMonthDayNanoType, Time64MicrosecondType, TimestampMicrosecondType,
@@ -22,6 +23,7 @@ use super::calendar::{
 use super::datetime::{parse_zone, resolve_abbreviation};
 use super::interval_input::parse_interval;
 use super::{Arguments, Kernel};
+use crate::bounded_functions::check_result_bytes;
 use crate::error::wrap_error;
 use crate::session::{TimeZone, parse_offset_seconds};
 
@@ -32,6 +34,12 @@ pub(crate) const PARSE_TIMESTAMP: Kernel = Kernel::new("pg.parse_timestamp", |ar
     let texts = arguments.get_texts(0)?;
     let parse = |text: Option<&str>| text.map(|text| parse_timestamp(text, zone)).transpose();
     arguments.finish(texts.iter().map(parse).collect::<Result<TimestampMicrosecondArray>>()?)
+});
+/// `(text) -> time`.
+pub(crate) const PARSE_TIME: Kernel = Kernel::new("pg.parse_time", |arguments| {
+    let texts = arguments.get_texts(0)?;
+    let times = texts.iter().map(|text| text.map(parse_time_of_day).transpose());
+    arguments.finish(times.collect::<Result<Time64MicrosecondArray>>()?)
 });
 /// `(text) -> interval`.
 pub(crate) const PARSE_INTERVAL: Kernel = Kernel::new("pg.parse_interval", |arguments| {
@@ -102,7 +110,13 @@ fn parse_date(text: &str) -> Option<NaiveDate> {
     NaiveDate::from_ymd_opt(year, month.parse().ok()?, day.parse().ok()?)
 }
 
-pub(crate) fn parse_time(text: &str) -> Option<i64> {
+/// Arrow's cast would take a bare number for microseconds. Its parser only adds `AM` and `PM`.
+pub(crate) fn parse_time_of_day(text: &str) -> Result<i64> {
+    let parse_meridiem = || Some(string_to_time_nanoseconds(text.trim()).ok()? / NANOS_PER_MICRO);
+    parse_time(text.trim()).or_else(parse_meridiem).ok_or_else(|| create_input_error("time", text))
+}
+
+pub(super) fn parse_time(text: &str) -> Option<i64> {
     let (hour, rest) = text.split_once(':')?;
     let (minute, second) = rest.split_once(':').unwrap_or((rest, "0"));
     let (hour, minute) =
@@ -188,11 +202,14 @@ pub(super) fn format_each<A: ArrayAccessor>(
     write_value: impl Fn(&mut String, A::Item) -> Result<()>,
 ) -> Result<ArrayRef> {
     let (mut results, mut text) = (StringViewBuilder::with_capacity(values.len()), String::new());
+    let mut total_bytes = 0;
     for value in ArrayIter::new(values) {
         text.clear();
         results.append_option(
             value.map(|value| write_value(&mut text, value)).transpose()?.map(|()| &text),
         );
+        total_bytes += text.len();
+        check_result_bytes("quoting or a cast to text", total_bytes)?;
     }
     Ok(Arc::new(results.finish()))
 }

@@ -13,6 +13,13 @@ use super::create_unsupported_error;
 use super::normalize::{create_call, create_function, create_string, list_plain_arguments};
 use crate::binder::markers;
 
+/// Returns whether the binder computes the aggregate `name` from several others.
+pub(super) fn is_copying_aggregate(name: &str) -> bool {
+    matches!(name, "avg" | "corr" | "regr_r2" | "var" | "variance")
+        || name.starts_with("stddev")
+        || name.starts_with("var_")
+}
+
 /// `percentile(f) WITHIN GROUP (ORDER BY x)` becomes `marker(array_agg(x), f, direction)`.
 pub(super) fn normalize_percentile(function: Function, marker: &str) -> Result<Expr> {
     let [fraction] = expect_arguments(&function)?;

@@ -13,7 +13,7 @@ use datafusion::sql::sqlparser::ast::{
     TimezoneInfo, TrimWhereField, VisitMut, VisitorMut,
 };
 
-use super::{fold_identifier, fold_object_name, normalize, sort_keys};
+use super::{fixed_text, fold_identifier, fold_object_name, sort_keys};
 
 const ANONYMOUS_NAME: &str = "?column?";
 
@@ -99,7 +99,7 @@ impl VisitorMut for ColumnNamer {
 
     fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Infallible> {
         if self.query_depth == 1 {
-            normalize::pad_result_columns(query);
+            fixed_text::pad_result_columns(query);
         }
         sort_keys::rename_hiding_aliases(query);
         self.query_depth -= 1;

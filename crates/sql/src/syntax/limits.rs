@@ -14,6 +14,7 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use shoal_core::{Error, ErrorKind, Result};
 
+use super::aggregates::is_copying_aggregate;
 use super::expansion::check_expanded_size;
 use super::macros::is_copying_macro;
 use super::{break_on_error, fold_object_name};
@@ -191,7 +192,20 @@ fn count_levels(expr: &Expr) -> usize {
             // It copies all operands but the last, in which generated SQL nests it.
             Some("coalesce" | "ifnull" | "nvl") => return MAX_NESTING_DEPTH / 16,
             name => {
-                matches!(name, Some("avg" | "max_by" | "min_by" | "nullif" | "regr_r2" | "row"))
+                matches!(
+                    name,
+                    Some(
+                        "array_remove_all"
+                            | "array_replace"
+                            | "array_replace_all"
+                            | "list_remove_all"
+                            | "list_replace_all"
+                            | "max_by"
+                            | "min_by"
+                            | "nullif"
+                            | "row"
+                    )
+                ) || name.is_some_and(is_copying_aggregate)
             }
         },
         _ => false,

@@ -43,9 +43,9 @@ const POSTGRESQL: &[Definition] = &[
     ("regexp_like", 3, r#"x1 ~ "$translate_regex"(x2, x3)"#),
     ("similar_to", 3, r#"x1 ~ "$translate_regex"("$translate_similar"(x2, x3), '')"#),
     ("not_similar_to", 3, r#"x1 !~ "$translate_regex"("$translate_similar"(x2, x3), '')"#),
-    ("regexp_count", 2, r#""$regexp_count"(x1, x2, '')"#),
-    ("regexp_count", 3, r#"regexp_count(x1, "$translate_regex"(x2, ''), x3)::int"#),
-    ("regexp_count", 4, r#"regexp_count(x1, "$translate_regex"(x2, x4), x3)::int"#),
+    ("regexp_count", 2, r#""$regexp_count"(x1, x2, '', '1')"#),
+    ("regexp_count", 3, r#""$regexp_count"(x1, x2, '', x3::int::text)"#),
+    ("regexp_count", 4, r#""$regexp_count"(x1, x2, x4, x3::int::text)"#),
     ("regexp_instr", 2, r#"regexp_instr(x1, "$translate_regex"(x2, ''))::int"#),
     ("regexp_instr", 3, r#"regexp_instr(x1, "$translate_regex"(x2, ''), x3)::int"#),
     ("regexp_match", 2, r#""$regexp_match"(x1, x2, '')"#),
@@ -59,11 +59,9 @@ const POSTGRESQL: &[Definition] = &[
     ("->>", 2, r#""$json_unquote"("$json_child"(x1, x2))"#),
     ("^@", 2, "starts_with(x1, x2)"),
     ("ceiling", 1, "ceil(x1)"),
-    ("div", 2, "(x1::numeric - x1::numeric % x2::numeric) / x2::numeric"),
+    ("div", 2, "((x1::numeric - x1::numeric % x2::numeric) / x2::numeric)::numeric(38, 0)"),
     ("gen_random_uuid", 0, "uuid()::uuid"),
     ("make_date", 3, "make_date(CASE WHEN x1 < 0 THEN x1 + 1 ELSE x1 END, x2, x3)"),
-    ("log", 2, "ln(x2) / ln(x1)"),
-    ("log", 1, "log10(x1)"),
 ];
 
 #[rustfmt::skip]

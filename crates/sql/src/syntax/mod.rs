@@ -8,6 +8,7 @@ mod commands;
 mod ctes;
 mod cursors;
 mod expansion;
+mod fixed_text;
 mod joins;
 mod limits;
 mod long_lists;
@@ -96,6 +97,7 @@ fn normalize_query(
     let is_catalog_query = catalog_queries::is_catalog_query(&tree);
     let (mut tables, mut column_names) = (Vec::new(), HashMap::new());
     if !is_catalog_query {
+        fixed_text::check_padding(&tree)?;
         tables = relations::collect_tables(&mut tree)?;
         column_names = column_names::name_columns(&mut tree);
         normalize::normalize_tree(&mut tree)?;

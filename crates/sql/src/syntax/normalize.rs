@@ -16,6 +16,7 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::parser::Parser;
 use shoal_core::{Error, Result};
 
+use super::fixed_text::get_fixed_length;
 use super::joins::{has_marked_join, mark_merging_joins, mark_unqualified_names};
 use super::long_lists::get_packed_list;
 use super::macros::expand_macro;
@@ -29,8 +30,14 @@ use crate::binder::markers;
 const COLLATIONS: [&str; 4] = ["default", "C", "POSIX", "ucs_basic"];
 
 /// The names that DataFusion has for functions of PostgreSQL and Trino.
-const SYNONYMS: [(&str, &str); 4] =
-    [("arbitrary", "any_value"), ("every", "bool_and"), ("sign", "signum"), ("variance", "var")];
+const SYNONYMS: [(&str, &str); 6] = [
+    ("arbitrary", "any_value"),
+    ("every", "bool_and"),
+    ("sign", "signum"),
+    ("stddev_samp", "stddev"),
+    ("var_samp", "var"),
+    ("variance", "var"),
+];
 
 static MARKED_QUERY: LazyLock<ast::Query> = LazyLock::new(|| {
     let sql = format!("SELECT * FROM (SELECT 1) AS \"{}\"", markers::UNIFY);
@@ -223,7 +230,7 @@ fn normalize_expr(expr: Expr) -> Result<Expr> {
         }
         Expr::Interval(interval) => normalize_interval(interval)?,
         // DataFusion would resolve the elements without the outer query's columns.
-        Expr::Array(array) if !array.elem.is_empty() => create_call("make_array", array.elem),
+        Expr::Array(array) if !array.elem.is_empty() => create_call(markers::ELEMENTS, array.elem),
         Expr::TypedString(literal) => normalize_cast(Expr::Value(literal.value), literal.data_type),
         Expr::Cast {
             kind: CastKind::Cast | CastKind::DoubleColon,
@@ -367,30 +374,6 @@ fn normalize_cast(operand: Expr, data_type: DataType) -> Expr {
     if fixed_length.is_some() { create_call("rtrim", [text]) } else { text }
 }
 
-/// Returns the `n` of `char(n)`.
-fn get_fixed_length(data_type: &DataType) -> Option<u64> {
-    match data_type {
-        DataType::Char(length) | DataType::Character(length) => match length {
-            Some(CharacterLength::IntegerLength { length, .. }) => Some(*length),
-            _ => Some(1),
-        },
-        _ => None,
-    }
-}
-
-/// Comparisons and most functions ignore the padding of `char(n)`, so only a result column has it.
-pub(super) fn pad_result_columns(query: &mut ast::Query) {
-    let SetExpr::Select(select) = &mut *query.body else { return };
-    for item in &mut select.projection {
-        if let SelectItem::ExprWithAlias { expr, .. } = item
-            && let Expr::Cast { data_type, .. } = expr
-            && let Some(length) = get_fixed_length(data_type)
-        {
-            *expr = create_call("rpad", [take_expr(expr), create_number(length)]);
-        }
-    }
-}
-
 fn normalize_function(mut function: Function) -> Result<Expr> {
     let mut parts = fold_object_name(&function.name);
     if parts.len() == 2 && parts[0] == "pg_catalog" {
@@ -435,7 +418,8 @@ fn normalize_function(mut function: Function) -> Result<Expr> {
             aggregates::normalize_percentile(function, markers::PERCENTILE_DISCRETE)
         }
         _ if function.over.is_some()
-            || matches!(name.as_str(), "avg" | "max" | "min" | "regr_r2" | "sum") =>
+            || aggregates::is_copying_aggregate(&name)
+            || matches!(name.as_str(), "array_agg" | "max" | "min" | "sum") =>
         {
             Ok(create_call(markers::BIND, [Expr::Function(function)]))
         }

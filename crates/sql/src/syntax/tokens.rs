@@ -1,11 +1,13 @@
 //! Tokens that the parser would take for something else.
 
+use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use shoal_core::{Error, ErrorKind, Result};
 
 use super::create_unsupported_error;
 
-/// Spells out `ISNULL`, and refuses what would be read as an alias or as bytes.
+/// Spells out `ISNULL` and the options of `EXPLAIN`, and refuses what would be read as an alias or
+/// as bytes.
 pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSpan>> {
     let mut rewritten = Vec::with_capacity(tokens.len());
     for (index, current) in tokens.iter().enumerate() {
@@ -28,8 +30,22 @@ pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSp
                 let keywords = ["IS", "NULL"].map(Token::make_keyword);
                 rewritten.extend(keywords.map(|token| TokenWithSpan::new(token, current.span)));
             }
+            // The parser would take the query's parenthesis for that of a list of options.
+            (Token::Word(word), Some(Token::LParen))
+                if index == 0 && word.keyword == Keyword::EXPLAIN && starts_query(&tokens[1..]) =>
+            {
+                let options = [Token::LParen, Token::make_word("costs", None), Token::RParen];
+                rewritten.push(current.clone());
+                rewritten.extend(options.map(|token| TokenWithSpan::new(token, current.span)));
+            }
             _ => rewritten.push(current.clone()),
         }
     }
     Ok(rewritten)
+}
+
+fn starts_query(tokens: &[TokenWithSpan]) -> bool {
+    let first = tokens.iter().map(|token| &token.token).find(|token| **token != Token::LParen);
+    matches!(first, Some(Token::Word(word))
+        if matches!(word.keyword, Keyword::SELECT | Keyword::VALUES | Keyword::WITH))
 }

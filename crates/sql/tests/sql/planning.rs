@@ -1,9 +1,14 @@
 //! Table resolution, parameters, column names and the shape of plans.
 
+use std::future::pending;
+use std::sync::Arc;
+
 use arrow::datatypes::{DataType, TimeUnit};
+use async_trait::async_trait;
+use datafusion::catalog::TableProvider;
 use datafusion::physical_plan::displayable;
 use shoal_core::{ErrorKind, TableVersion};
-use shoal_sql::SqlPlanner;
+use shoal_sql::{SqlPlanner, TableName, TableResolver};
 
 use crate::support::{TestCatalog, create_session, parse_query, plan_query, run_query};
 
@@ -142,4 +147,31 @@ async fn field_ids_do_not_prevent_unions() {
     ] {
         assert_eq!(run_query(&create_session(), sql, &[]).await.unwrap(), [["1"]], "{sql}");
     }
+}
+
+/// This query never waits, so only the planner's own checks can end it.
+#[tokio::test]
+async fn statement_timeout_interrupts_the_planner() {
+    let mut session = create_session();
+    session.set("statement_timeout", "1ms").unwrap();
+    let sql = format!("SELECT 1{}", " UNION ALL SELECT 1 + 1".repeat(500));
+    let error = plan_query(&session, &sql, &[]).await.map(drop).unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Cancelled, "{error}");
+}
+
+struct StalledCatalog;
+
+#[async_trait]
+impl TableResolver for StalledCatalog {
+    async fn resolve_table(&self, _: &TableName) -> shoal_core::Result<Arc<dyn TableProvider>> {
+        pending().await
+    }
+}
+
+#[tokio::test]
+async fn statement_timeout_interrupts_a_wait_for_the_catalog() {
+    let (mut session, query) = (create_session(), parse_query("SELECT * FROM a.b").unwrap());
+    session.set("statement_timeout", "1ms").unwrap();
+    let error = SqlPlanner::new().plan(&session, &query, &[], &StalledCatalog).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Cancelled, "{error}");
 }

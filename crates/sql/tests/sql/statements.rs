@@ -130,10 +130,42 @@ async fn oversized_function_results_are_refused() {
         "array_to_string(range(1, 100000 + n), repeat(',', 100000))",
         r"regexp_replace(repeat('x', 10000 + n::int), '.+', repeat('\&', 100000))",
         "format(repeat('%1$s', 10000), repeat('x', 100000 + n::int))",
+        "array_replace(array_repeat('x', 100000 + n), 'x', repeat('y', 100000))",
+        &format!("concat_ws(repeat('x', 1000000){})", ", n".repeat(200)),
     ] {
-        let sql = format!("SELECT {expression} FROM generate_series(1, 2) AS numbers(n)");
+        let sql = format!("SELECT n, {expression} FROM generate_series(1, 2) AS numbers(n)");
         let error = run_query(&create_session(), &sql, &[]).await.unwrap_err();
         assert_eq!(error.kind, ErrorKind::LimitExceeded, "{expression}: {error}");
+    }
+}
+
+#[tokio::test]
+async fn constants_count_once_for_each_row_of_a_concatenation() {
+    for expression in [
+        "n || ?",
+        "n::text::bytea || ?::bytea",
+        "concat(n, ?)",
+        "overlay(n::text PLACING ? FROM 1)",
+        "ARRAY[n::text, ?]",
+        "ARRAY[n::text] || ARRAY[?]",
+        "array_append(ARRAY[n::text], ?)",
+    ] {
+        let expression = expression.replace('?', "repeat('x', 100000)");
+        let sql = format!("SELECT {expression} FROM generate_series(1, 3000) AS numbers(n)");
+        let error = run_query(&create_session(), &sql, &[]).await.map(drop).unwrap_err();
+        assert_eq!(error.kind, ErrorKind::LimitExceeded, "{expression}: {error}");
+    }
+}
+
+#[test]
+fn explain_accepts_a_query_that_starts_with_a_parenthesis() {
+    for (sql, expected) in [
+        ("EXPLAIN (SELECT 1) UNION (SELECT 2)", false),
+        ("EXPLAIN ((VALUES (1)))", false),
+        ("EXPLAIN (ANALYZE) (SELECT 1) UNION SELECT 2", true),
+    ] {
+        let statement = parse(sql).unwrap().remove(0);
+        assert!(matches!(statement, Statement::Explain { analyze, .. } if analyze == expected));
     }
 }
 

@@ -1,18 +1,22 @@
 //! Regular expressions with PostgreSQL's syntax and its rule that the longest match wins.
 
+mod groups;
 mod syntax;
 
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, Int32Builder, ListBuilder, StringViewBuilder};
 use datafusion::common::Result;
 use regex_automata::meta::Regex;
-use regex_automata::util::captures::Captures;
-use regex_automata::{Anchored, Input, MatchKind};
+use regex_automata::{Anchored, Input, MatchKind, Span};
+use shoal_core::ErrorKind;
 
+use self::groups::Node;
 use self::syntax::{create_pattern_error, translate_pattern, translate_similar_pattern};
 use super::{Arguments, Kernel};
 use crate::bounded_functions::{MAX_RESULT_BYTES, check_result_bytes};
+use crate::error::wrap_error;
 
 /// `(pattern, flags) -> text`: the pattern for DataFusion's operators, which only test for a match.
 pub(crate) const TRANSLATE: Kernel = Kernel::new("pg.translate_regex", |arguments| {
@@ -36,17 +40,29 @@ pub(crate) const MATCH: Kernel = Kernel::new("pg.regexp_match", |arguments| {
     for_each_row(arguments, |_, row| {
         results.append_option(row.and_then(|(text, pattern)| {
             let groups = pattern.find_matches(text).next()?;
-            let indexes = usize::from(groups.group_len() > 1)..groups.group_len();
-            Some(indexes.map(move |index| groups.get_group(index).map(|span| &text[span])))
+            let skipped_count = usize::from(groups.len() > 1);
+            Some(groups.into_iter().skip(skipped_count).map(|group| group.map(|span| &text[span])))
         }));
     })?;
     Ok(Arc::new(results.finish()))
 });
-/// `(text, pattern, flags) -> integer`.
+/// `(text, pattern, flags, position of the first character as text) -> integer`.
 pub(crate) const COUNT: Kernel = Kernel::new("pg.regexp_count", |arguments| {
+    let parse_position = |text: &str| {
+        text.parse::<NonZeroUsize>().map_err(|_| {
+            let message = format!("the start of regexp_count is {text}, but must be positive");
+            wrap_error(ErrorKind::InvalidParameter, message)
+        })
+    };
+    let positions = arguments.get_texts(3)?;
+    let positions = positions.iter().map(|text| text.map(parse_position).transpose());
+    let positions = positions.collect::<Result<Vec<_>>>()?;
     let mut results = Int32Builder::new();
-    for_each_row(arguments, |_, row| {
-        results.append_option(row.map(|(text, it)| it.find_matches(text).count() as i32));
+    for_each_row(arguments, |index, row| {
+        results.append_option(row.zip(positions[index]).map(|((text, pattern), position)| {
+            let mut offsets = text.char_indices().map(|(offset, _)| offset).chain([text.len()]);
+            pattern.find_matches_from(text, offsets.nth(position.get() - 1)).count() as i32
+        }));
     })?;
     Ok(Arc::new(results.finish()))
 });
@@ -56,7 +72,7 @@ pub(crate) const SPLIT: Kernel = Kernel::new("pg.regexp_split", |arguments| {
     for_each_row(arguments, |_, row| {
         if let Some((text, pattern)) = row {
             let mut start = 0;
-            for span in pattern.find_matches(text).filter_map(|groups| groups.get_group(0)) {
+            for span in pattern.find_matches(text).filter_map(|groups| groups[0]) {
                 // An empty match at either end, or right after another match, divides nothing.
                 if span.end > start && span.start < text.len() {
                     results.values().append_value(&text[start..span.start]);
@@ -75,6 +91,8 @@ struct Pattern {
     first: Regex,
     /// Finds the longest match at a given start, unless the pattern is non-greedy.
     longest: Option<Regex>,
+    /// Divides a match among the groups, if `longest` could divide it in another way.
+    groups: Option<Node>,
     is_global: bool,
 }
 
@@ -97,19 +115,37 @@ impl Pattern {
         Ok(Self {
             first: build(MatchKind::LeftmostFirst)?,
             longest: translation.prefers_longest.then(|| build(MatchKind::All)).transpose()?,
+            groups: if translation.prefers_longest {
+                Node::compile(&translation.pattern)?
+            } else {
+                None
+            },
             is_global: translation.is_global,
         })
     }
 
-    fn find_matches<'a>(&'a self, text: &'a str) -> impl Iterator<Item = Captures> + 'a {
-        let mut position = Some(0);
+    /// Yields the span of each match, followed by those of its groups.
+    fn find_matches<'a>(&'a self, text: &'a str) -> impl Iterator<Item = Vec<Option<Span>>> + 'a {
+        self.find_matches_from(text, Some(0))
+    }
+
+    fn find_matches_from<'a>(
+        &'a self,
+        text: &'a str,
+        mut position: Option<usize>,
+    ) -> impl Iterator<Item = Vec<Option<Span>>> + 'a {
         std::iter::from_fn(move || {
             let first = self.first.search(&Input::new(text).range(position?..))?;
             let input = Input::new(text).range(first.start()..).anchored(Anchored::Yes);
             let regex = self.longest.as_ref().unwrap_or(&self.first);
-            let mut groups = regex.create_captures();
-            regex.search_captures(&input, &mut groups);
-            let span = groups.get_group(0)?;
+            let mut captures = regex.create_captures();
+            regex.search_captures(&input, &mut captures);
+            let span = captures.get_group(0)?;
+            let mut groups: Vec<_> = captures.iter().collect();
+            if let Some(root) = &self.groups {
+                groups[1..].fill(None);
+                root.assign_groups(text, span, &mut groups);
+            }
             position = match span.is_empty() {
                 true => text[span.end..].chars().next().map(|next| span.end + next.len_utf8()),
                 false => Some(span.end),
@@ -152,7 +188,7 @@ fn replace_matches(arguments: &Arguments) -> Result<ArrayRef> {
         let max_bytes = text.len() + MAX_RESULT_BYTES - added_bytes;
         let (mut start, match_count) = (0, if pattern.is_global { usize::MAX } else { 1 });
         for groups in pattern.find_matches(text).take(match_count) {
-            let Some(span) = groups.get_group(0) else { break };
+            let Some(span) = groups[0] else { break };
             output.push_str(&text[start..span.start]);
             write_replacement(&mut output, replacements.value(index), text, &groups, max_bytes);
             if output.len() > max_bytes {
@@ -175,7 +211,7 @@ fn write_replacement(
     output: &mut String,
     replacement: &str,
     text: &str,
-    groups: &Captures,
+    groups: &[Option<Span>],
     max_bytes: usize,
 ) {
     let mut characters = replacement.chars().peekable();
@@ -186,7 +222,7 @@ fn write_replacement(
         match characters.next_if(is_escaped) {
             None | Some('\\') => output.push(character),
             Some(name) => {
-                let span = groups.get_group(name.to_digit(10).unwrap_or(0) as usize);
+                let span = groups.get(name.to_digit(10).unwrap_or(0) as usize).copied().flatten();
                 output.extend(span.map(|span| &text[span]));
             }
         }

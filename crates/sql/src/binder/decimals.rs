@@ -1,0 +1,174 @@
+//! Operators and functions of `numeric` whose result may have to be rounded.
+
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
+use datafusion::common::Result;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::{Cast, Expr, LogicalPlan, Operator, binary_expr, lit};
+use itertools::Itertools;
+use shoal_core::ErrorKind;
+
+use super::Binder;
+use super::types::{BIGINT_SCALE, Category, INEXACT_SCALE, Operand, create_decimal_type};
+use crate::error::wrap_error;
+use crate::kernels::decimal::{self, Operation};
+use crate::kernels::numeric::{self, get_scale};
+
+impl Binder {
+    /// DataFusion's decimal operators detect overflow, but truncate a quotient after four extra
+    /// digits and let a product's scale grow until no integer digit is left.
+    pub(super) fn bind_decimals(
+        &self,
+        left: Operand,
+        operator: Operator,
+        right: Operand,
+    ) -> Result<Expr> {
+        let (left, right) = (self.convert_to_decimal(left)?, self.convert_to_decimal(right)?);
+        match operator {
+            Operator::Divide => self.call_on_decimals(decimal::DIVIDE, [left, right]),
+            Operator::Multiply if !is_product_exact(&left, &right) => {
+                self.call_on_decimals(decimal::MULTIPLY, [left, right])
+            }
+            _ => Ok(binary_expr(left.expr, operator, right.expr)),
+        }
+    }
+
+    /// Returns `None` unless PostgreSQL computes the function `name` of `operands` in `numeric`.
+    pub(super) fn bind_decimal_function(
+        &self,
+        name: &str,
+        operands: &[Operand],
+    ) -> Option<Result<Expr>> {
+        let category = operands.iter().map(Operand::get_category).max()?;
+        Some(match (name, operands) {
+            ("log", [base, value]) if category <= Category::Decimal => {
+                self.call_on_decimals(decimal::LOGARITHM, [base.clone(), value.clone()])
+            }
+            _ if category != Category::Decimal => return None,
+            ("exp", [value]) => self.call_on_decimals(decimal::EXPONENTIAL, [value.clone()]),
+            ("ln", [value]) => self.call_on_decimals(decimal::NATURAL_LOGARITHM, [value.clone()]),
+            ("log" | "log10", [value]) => {
+                let base = Operand::from_value(10.into());
+                self.call_on_decimals(decimal::LOGARITHM, [base, value.clone()])
+            }
+            ("pow" | "power", [base, exponent]) => {
+                self.call_on_decimals(decimal::POWER, [base.clone(), exponent.clone()])
+            }
+            ("sqrt", [value]) => self.call_on_decimals(decimal::SQUARE_ROOT, [value.clone()]),
+            _ => return None,
+        })
+    }
+
+    /// The result of literals is a literal with PostgreSQL's scale. A parameter must not decide a
+    /// scale, because a statement is described before it has values.
+    fn call_on_decimals<const N: usize>(
+        &self,
+        operation: Operation<N>,
+        operands: [Operand; N],
+    ) -> Result<Expr> {
+        let operands: Vec<_> =
+            operands.into_iter().map(|it| self.convert_to_decimal(it)).try_collect()?;
+        let literals = operands.iter().filter_map(|it| it.expr.as_literal()).collect_array();
+        let literals = literals.filter(|_| self.parameters.is_empty());
+        if let Some(value) = literals.and_then(|it| operation.evaluate_constants(it)) {
+            return Ok(lit(value));
+        }
+        let result_type = create_decimal_type(select_result_scale(&operands.iter().collect_vec()));
+        let arguments = operands.into_iter().map(|operand| operand.expr);
+        operation
+            .kernel
+            .call([lit(decimal::REFUSE_UNDERFLOW)].into_iter().chain(arguments), &result_type)
+    }
+}
+
+/// A result keeps all fractional digits of a column, and has the range of a first operand that is a
+/// `bigint` or a sum of them.
+fn select_result_scale(operands: &[&Operand]) -> i8 {
+    let scale = match operands[0].data_type {
+        DataType::Decimal128(19.., 0 | BIGINT_SCALE) => BIGINT_SCALE,
+        _ => INEXACT_SCALE,
+    };
+    let columns = operands.iter().filter(|operand| !operand.is_literal_or_parameter());
+    columns.map(|operand| get_scale(&operand.data_type)).fold(scale, i8::max)
+}
+
+/// PostgreSQL prints each such value with its own number of digits, which a column doesn't record.
+pub(super) fn refuse_inexact_text(data_type: &DataType) -> Result<()> {
+    if let DataType::Decimal128(DECIMAL128_MAX_PRECISION, BIGINT_SCALE | INEXACT_SCALE) = *data_type
+    {
+        let message = "converting a numeric without a fixed scale, such as a quotient or an \
+                       average, to text is not supported; round it first";
+        return Err(wrap_error(ErrorKind::Unsupported, message));
+    }
+    Ok(())
+}
+
+fn is_product_exact(left: &Operand, right: &Operand) -> bool {
+    let get_precision = |operand: &Operand| match operand.data_type {
+        DataType::Decimal128(precision, _) => precision,
+        _ => DECIMAL128_MAX_PRECISION,
+    };
+    get_precision(left) + get_precision(right) <= DECIMAL128_MAX_PRECISION
+        || get_scale(&left.data_type) + get_scale(&right.data_type)
+            <= select_result_scale(&[left, right])
+}
+
+/// Refuses `operands` if the only floats among them stand for `numeric` literals such as `1e300`.
+pub(super) fn refuse_wide_literals(operands: &[&Operand]) -> Result<()> {
+    let mut floats = operands.iter().filter(|operand| operand.data_type.is_floating()).peekable();
+    if floats.peek().is_some() && floats.all(|operand| is_wide_literal(&operand.expr)) {
+        let message =
+            "computing with a numeric of over 38 digits is not supported; cast it to float8";
+        return Err(wrap_error(ErrorKind::NumericOverflow, message));
+    }
+    Ok(())
+}
+
+pub(super) fn is_wide_literal(expr: &Expr) -> bool {
+    match expr {
+        Expr::Negative(operand) => is_wide_literal(operand),
+        _ => numeric::WIDE_LITERAL.is_called_by(expr),
+    }
+}
+
+/// Lets a result underflow where the query at once rounds away the digits that it lacks. This
+/// runs on the finished plan, because `round(a / b)` must first be matched with `GROUP BY a / b`.
+pub(crate) fn allow_rounded_underflow(plan: LogicalPlan) -> Result<LogicalPlan> {
+    plan.transform_up_with_subqueries(|plan| {
+        let names = NamePreserver::new(&plan);
+        plan.map_expressions(|expr| {
+            if !expr.exists(|node| Ok(has_underflow_policy(node)))? {
+                return Ok(Transformed::no(expr));
+            }
+            let name = names.save(&expr);
+            Ok(expr.transform_up(relax_operand)?.update_data(|expr| name.restore(expr)))
+        })
+    })
+    .data()
+}
+
+fn relax_operand(mut expr: Expr) -> Result<Transformed<Expr>> {
+    let mut operand = match &mut expr {
+        Expr::ScalarFunction(call) if matches!(call.name(), "round" | "trunc") => {
+            call.args.first_mut()
+        }
+        Expr::Cast(Cast { expr, field })
+            if matches!(field.data_type(), DataType::Decimal128(_, ..BIGINT_SCALE)) =>
+        {
+            Some(&mut **expr)
+        }
+        _ => None,
+    };
+    while let Some(Expr::Alias(alias)) = operand {
+        operand = Some(&mut *alias.expr);
+    }
+    if let Some(Expr::ScalarFunction(call)) = operand.filter(|it| has_underflow_policy(it)) {
+        call.args[0] = lit(decimal::ALLOW_UNDERFLOW);
+        return Ok(Transformed::yes(expr));
+    }
+    Ok(Transformed::no(expr))
+}
+
+fn has_underflow_policy(expr: &Expr) -> bool {
+    matches!(expr, Expr::ScalarFunction(call) if call.name().starts_with(decimal::NAME_PREFIX))
+}

@@ -1,0 +1,108 @@
+//! Products, quotients and casts.
+
+use std::fmt::Write;
+
+use arrow::array::{ArrayRef, Decimal128Array};
+use arrow::datatypes::{DataType, Decimal128Type, DecimalType, Float64Type};
+use datafusion::common::Result;
+use num_bigint::BigInt;
+
+use super::{Decimal, Format, Operation, TARGET_SIGNIFICANT_DIGITS, map_rows};
+use crate::kernels::numeric::split_decimal;
+use crate::kernels::text::create_input_error;
+use crate::kernels::{Arguments, Kernel, create_division_error, create_range_error};
+
+pub(crate) const MULTIPLY: Operation<2> = Operation {
+    kernel: Kernel::new("pg.decimal_multiply", |it| map_rows(it, multiply_decimals)),
+    compute: multiply_decimals,
+};
+pub(crate) const DIVIDE: Operation<2> = Operation {
+    kernel: Kernel::new("pg.decimal_divide", |it| map_rows(it, divide_decimals)),
+    compute: divide_decimals,
+};
+/// `(literal underflow policy, float8, significant digit count as text) -> numeric`.
+pub(crate) const FROM_FLOAT: Kernel = Kernel::new("pg.decimal_from_float", convert_floats);
+/// `(literal underflow policy, text) -> numeric`.
+pub(crate) const FROM_TEXT: Kernel = Kernel::new("pg.decimal_from_text", |arguments| {
+    let format = Format::from_arguments(arguments);
+    let parse = |text: &str| {
+        let (digits, scale) =
+            split_decimal(text.trim()).ok_or_else(|| create_input_error("numeric", text))?;
+        format.widen_digits(format.round_quotient(Decimal { digits, scale }, 1, scale)?)
+    };
+    let texts = arguments.get_texts(1)?;
+    let results = texts.iter().map(|text| text.map(parse).transpose());
+    arguments.finish(results.collect::<Result<Decimal128Array>>()?)
+});
+
+/// PostgreSQL stores a number in groups of this many digits, aligned at the decimal point.
+const GROUP_DIGIT_COUNT: i32 = 4;
+
+/// The first group of digits that is not zero.
+#[derive(Clone, Copy, Default)]
+struct LeadingGroup {
+    /// The group before the decimal point has the weight 0.
+    weight: i32,
+    value: u128,
+}
+
+impl LeadingGroup {
+    fn from_decimal(number: Decimal) -> Self {
+        let magnitude = number.digits.unsigned_abs();
+        let Some(exponent) = magnitude.checked_ilog10() else { return Self::default() };
+        let weight = (exponent as i32 - number.scale).div_euclid(GROUP_DIGIT_COUNT);
+        let lower_digit_count = weight * GROUP_DIGIT_COUNT + number.scale;
+        let power = 10_u128.pow(lower_digit_count.unsigned_abs());
+        Self {
+            weight,
+            value: if lower_digit_count > 0 { magnitude / power } else { magnitude * power },
+        }
+    }
+}
+
+/// Returns the scale that PostgreSQL gives a quotient.
+pub(super) fn select_quotient_scale(dividend: Decimal, divisor: Decimal) -> i32 {
+    let [left, right] = [dividend, divisor].map(LeadingGroup::from_decimal);
+    let weight = left.weight - right.weight - i32::from(left.value <= right.value);
+    let scale = TARGET_SIGNIFICANT_DIGITS - weight * GROUP_DIGIT_COUNT;
+    scale.max(dividend.scale).max(divisor.scale).max(0)
+}
+
+fn multiply_decimals([left, right]: [Decimal; 2], format: Format) -> Result<Decimal> {
+    let scale = left.scale + right.scale;
+    match left.digits.checked_mul(right.digits) {
+        Some(digits) => format.round_quotient(Decimal { digits, scale }, 1, scale),
+        None => {
+            format.round_fraction(BigInt::from(left.digits) * right.digits, scale, 1.into(), scale)
+        }
+    }
+}
+
+fn divide_decimals([dividend, divisor]: [Decimal; 2], format: Format) -> Result<Decimal> {
+    if divisor.digits == 0 {
+        return Err(create_division_error());
+    }
+    let shifted = Decimal { scale: dividend.scale - divisor.scale, ..dividend };
+    format.round_quotient(shifted, divisor.digits, select_quotient_scale(dividend, divisor))
+}
+
+/// Goes through decimal digits, as PostgreSQL does, so that `1.005` stays `1.005`.
+fn convert_floats(arguments: &Arguments) -> Result<ArrayRef> {
+    let DataType::Decimal128(precision, _) = *arguments.return_type else {
+        return Err(create_range_error("numeric"));
+    };
+    let fraction_digits = arguments.get_literal(2).parse().unwrap_or(f64::DIGITS as usize) - 1;
+    let (format, mut text) = (Format::from_arguments(arguments), String::new());
+    let mut convert = |value: f64| {
+        text.clear();
+        write!(text, "{value:.fraction_digits$e}")?;
+        let (digits, scale) = split_decimal(&text).ok_or_else(|| create_range_error("numeric"))?;
+        let rounded = format.round_quotient(Decimal { digits, scale }, 1, scale)?;
+        Some(format.widen_digits(rounded)?)
+            .filter(|digits| Decimal128Type::is_valid_decimal_precision(*digits, precision))
+            .ok_or_else(|| create_range_error("numeric"))
+    };
+    let values = arguments.get_primitives::<Float64Type>(1)?;
+    let results = values.iter().map(|value| value.map(&mut convert).transpose());
+    arguments.finish(results.collect::<Result<Decimal128Array>>()?)
+}
