@@ -7,7 +7,10 @@ use arrow::array::{
     Array, ArrayRef, AsArray, Int64Array, ListArray, MapArray, StructArray, new_null_array,
 };
 use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{ArrowNativeTypeOp, DataType, Field, FieldRef, Fields, Int64Type, TimeUnit};
+use arrow::datatypes::{
+    ArrowNativeTypeOp, ArrowPrimitiveType, DataType, Field, FieldRef, Fields, Float32Type,
+    Float64Type, Int64Type, TimeUnit,
+};
 use arrow::error::{ArrowError, Result};
 
 use crate::Constant;
@@ -106,7 +109,7 @@ impl Converter<'_> {
                 let offsets = map.offsets().clone();
                 Arc::new(MapArray::try_new(field.clone(), offsets, entries, nulls(), *is_sorted)?)
             }
-            _ => convert_primitive(array, target)?,
+            _ => clear_nan_signs(convert_primitive(array, target)?),
         })
     }
 
@@ -170,6 +173,19 @@ pub(crate) fn convert_primitive(array: &ArrayRef, target: &DataType) -> Result<A
             Ok(Arc::new(decode_intervals(array.as_fixed_size_binary())))
         }
         _ => cast_checked(array, target),
+    }
+}
+
+/// SQL has one NaN, which is greater than any number. Arrow sorts one with a sign bit first.
+fn clear_nan_signs(array: ArrayRef) -> ArrayRef {
+    fn replace_nans<T: ArrowPrimitiveType>(array: &ArrayRef, nan: T::Native) -> ArrayRef {
+        let replace = |value: T::Native| value.partial_cmp(&value).map_or(nan, |_| value);
+        Arc::new(array.as_primitive::<T>().unary::<_, T>(replace))
+    }
+    match array.data_type() {
+        DataType::Float32 => replace_nans::<Float32Type>(&array, f32::NAN.abs()),
+        DataType::Float64 => replace_nans::<Float64Type>(&array, f64::NAN.abs()),
+        _ => array,
     }
 }
 

@@ -82,7 +82,11 @@ impl Format for DoubleFormat {
     type Value = f64;
 
     fn decode_plain(&self, input: &[u8], count: usize) -> Option<Vec<f64>> {
-        decode_fixed_width(input, count, f64::from_le_bytes)
+        // As `conversion` does for other columns, this clears the sign of a NaN.
+        decode_fixed_width(input, count, |bytes| {
+            let value = f64::from_le_bytes(bytes);
+            if value.is_nan() { f64::NAN.abs() } else { value }
+        })
     }
 
     fn create_vector(&self, values: &[f64]) -> Option<CodedVector> {

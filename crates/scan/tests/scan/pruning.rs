@@ -89,8 +89,21 @@ fn check_random_row_groups(values: ArrayRef) {
 
 #[test]
 fn keeps_nan_and_signed_zeros() {
-    let values = [f64::NAN, -f64::NAN, 0.0, -0.0, 1.5, -1.5, f64::INFINITY].map(Some);
+    let values = [f64::NAN, 0.0, -0.0, 1.5, -1.5, f64::INFINITY].map(Some);
     check_random_row_groups(Arc::new(Float64Array::from_iter(values.into_iter().chain([None]))));
+}
+
+/// x86 processors give this NaN for `0 / 0`, so writers such as pandas store it.
+#[test]
+fn reads_a_negative_nan_as_greater_than_any_number() {
+    let fixture = Fixture::with_cache_bytes(0);
+    let create_rows = |nan| create_batch(vec![Arc::new(Float64Array::from(vec![nan, 1.5]))]);
+    let splits = [fixture.write_file(&create_rows(-f64::NAN.abs()))];
+    let expected = create_rows(f64::NAN.abs());
+    for operator in OPERATORS {
+        let predicate = create_comparison(&expected.schema(), "c1", operator, 2.0);
+        fixture.check_pruning(&splits, &expected, &predicate);
+    }
 }
 
 #[test]
