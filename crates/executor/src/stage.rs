@@ -173,3 +173,52 @@ fn has_shared_build(plan: &PlanRef) -> bool {
 fn is_streamed(leaf: &PlanRef) -> bool {
     Exchange::from_plan(leaf).is_some_and(Exchange::is_streamed)
 }
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{ArrayRef, Int32Array, RecordBatch};
+    use datafusion::common::NullEquality;
+    use datafusion::datasource::memory::MemorySourceConfig;
+    use datafusion::execution::TaskContext;
+    use datafusion::execution::memory_pool::MemoryConsumer;
+    use datafusion::physical_expr::expressions::col;
+    use datafusion::physical_plan::collect;
+    use datafusion::physical_plan::joins::PartitionMode;
+
+    use super::*;
+
+    fn create_constant(keys: Vec<i32>) -> PlanRef {
+        let rows =
+            RecordBatch::try_from_iter([("key", Arc::new(Int32Array::from(keys)) as ArrayRef)])
+                .unwrap();
+        MemorySourceConfig::try_new_exec(&[vec![rows.clone()]], rows.schema(), None).unwrap()
+    }
+
+    /// A constant is a build side of the whole stage, even where the join preserves it.
+    #[tokio::test]
+    async fn each_attempt_returns_the_rows_of_a_preserved_build_side() {
+        use JoinType::{Full, Left, LeftAnti, LeftMark, LeftSemi};
+        for (join_type, expected) in
+            [(Left, 2), (Full, 3), (LeftSemi, 1), (LeftAnti, 1), (LeftMark, 2)]
+        {
+            let (build, probe) = (create_constant(vec![1, 2]), create_constant(vec![2, 3]));
+            let key = col("key", &build.schema()).unwrap();
+            let (keys, mode) = (vec![(key.clone(), key)], PartitionMode::CollectLeft);
+            let nulls = NullEquality::NullEqualsNothing;
+            let join = HashJoinExec::try_new(
+                build, probe, keys, None, &join_type, None, mode, nulls, false,
+            );
+            let plan: PlanRef = Arc::new(join.unwrap());
+            let context = Arc::new(TaskContext::default());
+            let reservation = MemoryConsumer::new("test").register(context.memory_pool());
+            let template =
+                Template::new(&plan, list_leaves(&plan, LeafScope::Stage), reservation).unwrap();
+            for attempt in 0..2 {
+                let pipeline = template.create_pipeline(Vec::new(), true).unwrap();
+                let batches = collect(pipeline, Arc::clone(&context)).await.unwrap();
+                let row_count: usize = batches.iter().map(|batch| batch.num_rows()).sum();
+                assert_eq!(row_count, expected, "attempt {attempt} of a {join_type} join");
+            }
+        }
+    }
+}
