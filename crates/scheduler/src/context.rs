@@ -60,10 +60,6 @@ impl Context {
         self.send_message(to, Message(Subject::Admission(id, message)));
     }
 
-    pub(crate) fn send_to_peer(&mut self, to: NodeId, message: crate::message::ToPeer) {
-        self.send_message(to, Message(Subject::Steal(message)));
-    }
-
     pub(crate) fn send_to_neighbours(&mut self, message: ToMonitor) {
         for neighbour in self.peers.list_notice_receivers(self.now) {
             self.send_to_monitor(neighbour, message);

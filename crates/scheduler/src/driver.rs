@@ -192,7 +192,6 @@ impl Driver {
             ToDriver::Defer(wait) => self.table.handle_deferral(context.now, from, wait),
             ToDriver::Renew(renewals) => self.table.handle_renewals(context, from, renewals),
             ToDriver::Report(attempt_id, result) => {
-                self.table.record_holder(attempt_id, from);
                 self.table.handle_report(context, attempt_id, result)
             }
             ToDriver::RequestWarmUp => self.table.handle_warm_up_request(from),

@@ -23,7 +23,6 @@ pub struct Message(pub(crate) Subject);
 pub(crate) enum Subject {
     Query(QueryId, Body),
     Health(ToMonitor),
-    Steal(ToPeer),
     Admission(ReservationId, ToAdmission),
 }
 
@@ -49,12 +48,6 @@ pub(crate) enum ToMonitor {
     Available,
     /// The node did not answer an offer of the sender.
     Suspect(NodeId),
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum ToPeer {
-    RequestSteal,
-    Transfer { query_id: QueryId, label: QueryLabel, fragment: Bytes, lease: Box<GrantedLease> },
 }
 
 /// What a worker knows of a query, other than its work.
@@ -142,8 +135,6 @@ pub(crate) struct Renewal {
     pub(crate) attempt_id: AttemptId,
     /// Whether the attempt still waits for the store or for the holders of its inputs.
     pub(crate) is_loading: bool,
-    /// Whether it has not started.
-    pub(crate) is_queued: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

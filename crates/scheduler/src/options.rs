@@ -27,8 +27,6 @@ impl SchedulerOptions {
 pub enum Mechanism {
     /// Idle nodes take tasks that wait behind a busy node.
     Stealing,
-    /// Idle nodes take leases from the backlog of a peer.
-    DirectStealing,
     /// Idle nodes copy late batches.
     Speculation,
     /// Slow and silent nodes are detected, get no work and pass their queries on.
@@ -48,9 +46,8 @@ pub enum Mechanism {
 }
 
 impl Mechanism {
-    const NAMES: [(&str, Self); 10] = [
+    const NAMES: [(&str, Self); 9] = [
         ("stealing", Self::Stealing),
-        ("direct-stealing", Self::DirectStealing),
         ("speculation", Self::Speculation),
         ("avoidance", Self::Avoidance),
         ("warming", Self::Warming),

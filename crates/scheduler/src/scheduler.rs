@@ -341,9 +341,6 @@ impl Scheduler {
                 let queues = self.worker.get_queues();
                 return self.admission.handle_message(context, queues, id, message);
             }
-            Subject::Steal(message) => {
-                return self.worker.handle_peer_message(context, from, message);
-            }
             Subject::Health(message) => {
                 let dashboards = self.worker.get_dashboard_queue();
                 return self.monitor.handle_message(context, dashboards, from, message);

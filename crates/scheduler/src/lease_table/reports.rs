@@ -27,17 +27,13 @@ impl LeaseTable {
         renewals: Vec<Renewal>,
     ) {
         let mut revoked = Vec::new();
-        for Renewal { attempt_id, is_loading, is_queued } in renewals {
-            self.record_holder(attempt_id, worker);
+        for Renewal { attempt_id, is_loading } in renewals {
             let batch =
                 self.leased_batches.get(&attempt_id).and_then(|key| self.batches.get_mut(key));
             let mut leases = batch.into_iter().flat_map(|batch| &mut batch.leases);
             if let Some(lease) = leases.find(|lease| lease.attempt_id == attempt_id) {
                 lease.renewed_at = context.now;
                 lease.is_loading = is_loading;
-                if is_queued {
-                    lease.granted_at = context.now;
-                }
                 lease.is_cold |= is_loading;
             } else if !self.stages.iter().any(|stage| stage.outputs.contains_key(&attempt_id)) {
                 revoked.push(attempt_id);
@@ -45,19 +41,6 @@ impl LeaseTable {
         }
         if !revoked.is_empty() {
             context.send(worker, self.query_id, ToWorker::Revoke(revoked));
-        }
-    }
-
-    /// Notes that `worker` holds a lease, which it may have stolen from a peer.
-    pub(crate) fn record_holder(&mut self, attempt_id: AttemptId, worker: NodeId) {
-        let batch = self.leased_batches.get(&attempt_id).and_then(|key| self.batches.get_mut(key));
-        let Some(batch) = batch else { return };
-        if let Some(lease) = batch.leases.iter_mut().find(|lease| lease.attempt_id == attempt_id)
-            && lease.worker != worker
-        {
-            (lease.worker, lease.kind) = (worker, super::LeaseKind::Stolen);
-            lease.kind.count_tasks("shoal_tasks_leased_total", batch.tasks.len());
-            self.workers.insert(worker);
         }
     }
 

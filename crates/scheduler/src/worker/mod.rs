@@ -1,7 +1,5 @@
 //! Claims work from drivers when this node has room for it, and runs it under leases.
 
-mod direct_steals;
-
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
@@ -34,7 +32,6 @@ const SERVICE_PENALTY_FACTOR: u64 = 8;
 
 pub(crate) struct Worker {
     thread_count: u32,
-    backlog: direct_steals::Backlog,
     queries: BTreeMap<QueryId, QueryState>,
     offers: BTreeMap<OfferKey, Offer>,
     attempts: BTreeMap<AttemptId, Attempt>,
@@ -56,7 +53,6 @@ struct QueryState {
     compute_time: Duration,
     /// Whether an attempt had to read the store.
     is_cold: bool,
-    stolen_attempts: Vec<AttemptId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -97,7 +93,6 @@ impl Worker {
     pub(crate) fn new(thread_count: u32) -> Self {
         Self {
             thread_count,
-            backlog: Default::default(),
             queries: BTreeMap::new(),
             offers: BTreeMap::new(),
             attempts: BTreeMap::new(),
@@ -141,7 +136,6 @@ impl Worker {
             ToWorker::Revoke(attempts) => {
                 for attempt_id in attempts {
                     self.attempts.remove(&attempt_id);
-                    self.backlog.leases.retain(|&(_, id), _| id != attempt_id);
                     context.emit(Action::AbortAttempt(query_id, attempt_id));
                 }
             }
@@ -158,14 +152,7 @@ impl Worker {
     ) {
         let (retained_until, class) = (now + RETENTION_PERIOD, label.priority.class);
         let (fragments, compute_time) = Default::default();
-        let state = QueryState {
-            fragments,
-            retained_until,
-            label,
-            compute_time,
-            is_cold: false,
-            stolen_attempts: Vec::new(),
-        };
+        let state = QueryState { fragments, retained_until, label, compute_time, is_cold: false };
         let state = self.queries.entry(query_id).or_insert(state);
         (state.retained_until, state.label) = (retained_until, label);
         self.queues[class as usize].add_query(now, query_id, label.user, driver);
@@ -192,24 +179,12 @@ impl Worker {
             None => self.offers.remove(&key),
         };
         for lease in grant.leases {
-            let granted_sequence = self.granted_sequences.entry(driver).or_default();
-            if lease.attempt_id.sequence <= *granted_sequence
-                || !self.queries[&query_id].fragments.contains_key(&lease.stage)
-            {
-                continue;
-            }
-            *granted_sequence = lease.attempt_id.sequence;
-            if direct_steals::is_eager(context, key.priority.class) {
-                self.backlog.next_poll_at.get_or_insert(context.now);
-                self.backlog.leases.insert((key, lease.attempt_id), (lease, context.now));
-            } else {
-                self.start_attempt(context, key, lease);
-            }
+            self.start_attempt(context, key, lease);
         }
     }
 
     fn start_attempt(&mut self, context: &mut Context, key: OfferKey, lease: GrantedLease) {
-        let OfferKey { mut priority, query_id, .. } = key;
+        let OfferKey { mut priority, query_id, driver } = key;
         if priority.class == WorkloadClass::Analyst {
             // The order of the claims decides among analysts, so their batches run in that order.
             priority.accepted_at_micros = 0;
@@ -223,7 +198,12 @@ impl Worker {
             inputs,
             inline_limit_bytes,
         } = lease;
-        let fragment = &self.queries[&query_id].fragments[&stage];
+        let granted_sequence = self.granted_sequences.entry(driver).or_default();
+        let fragment = self.queries[&query_id].fragments.get(&stage);
+        let Some(fragment) = fragment.filter(|_| attempt_id.sequence > *granted_sequence) else {
+            return;
+        };
+        *granted_sequence = attempt_id.sequence;
         let attempt = Attempt {
             query_id,
             priority,
@@ -278,7 +258,6 @@ impl Worker {
     /// Stops the work of a lost driver. Finished outputs stay for its successor.
     pub(crate) fn handle_node_lost(&mut self, context: &mut Context, node_id: NodeId) {
         self.offers.retain(|key, _| key.driver != node_id);
-        self.backlog.leases.retain(|(key, _), _| key.driver != node_id);
         self.queues.iter_mut().for_each(|queue| queue.remove_driver(node_id));
         self.abort_attempts(context, |attempt_id, _| attempt_id.driver == node_id);
     }
@@ -297,7 +276,6 @@ impl Worker {
                 self.user_service.remove(&user);
             }
             self.offers.retain(|key, _| key.query_id != query_id);
-            self.backlog.leases.retain(|(key, _), _| key.query_id != query_id);
             self.abort_attempts(context, |_, attempt| attempt.query_id == query_id);
             context.emit(Action::ReleaseQuery(query_id));
         }
@@ -325,7 +303,6 @@ impl Worker {
 
     /// Claims as much as fits, and tells the drivers of the other new offers how long they wait.
     pub(crate) fn answer_offers(&mut self, context: &mut Context) {
-        self.start_backlog(context);
         if self.offers.values().any(|offer| offer.pending_claim.is_none()) {
             self.send_claims(context);
         }
@@ -349,23 +326,6 @@ impl Worker {
                 while let Some(key) = self.choose_offer(class, kind) {
                     let (batch_count, idle_thread_count) =
                         compute_room(self.thread_count, &occupancy, key.priority, kind);
-                    if kind == OfferKind::Home && direct_steals::is_eager(context, class) {
-                        let pending_claim =
-                            Some(PendingClaim { batch_count: 0, sent_at: context.now });
-                        self.offers.insert(key, Offer { kind, pending_claim });
-                        let claim = Claim {
-                            is_warm: context.peers.is_warm(context.node_id),
-                            batch_count: direct_steals::EAGER_BATCH_COUNT,
-                            idle_thread_count: 0,
-                            known_stages: self.queries[&key.query_id]
-                                .fragments
-                                .keys()
-                                .copied()
-                                .collect(),
-                        };
-                        context.send(key.driver, key.query_id, ToDriver::Claim(claim));
-                        continue;
-                    }
                     if batch_count == 0 {
                         break;
                     }
@@ -430,7 +390,6 @@ impl Worker {
             .map(|time| time + IO_WAIT_THRESHOLD)
             .filter(|&due| has_open_offer && due > now);
         thread_releases
-            .chain(self.backlog.next_poll_at)
             .chain(claim_times().map(|time| time + CLAIM_TIMEOUT))
             .chain(self.attempts.values().map(|attempt| attempt.renewed_at + RENEWAL_INTERVAL))
             .chain(self.queries.values().map(|query| query.retained_until))
@@ -439,7 +398,6 @@ impl Worker {
 
     pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
         let now = context.now;
-        self.maintain_backlog(context);
         self.offers.retain(|_, offer| {
             offer.pending_claim.is_none_or(|claim| now < claim.sent_at + CLAIM_TIMEOUT)
         });
@@ -454,11 +412,7 @@ impl Worker {
         for (&attempt_id, attempt) in &mut self.attempts {
             if now >= attempt.renewed_at + RENEWAL_INTERVAL * 3 / 4 {
                 attempt.renewed_at = now;
-                let renewal = Renewal {
-                    attempt_id,
-                    is_loading: attempt.loading_since.is_some(),
-                    is_queued: false,
-                };
+                let renewal = Renewal { attempt_id, is_loading: attempt.loading_since.is_some() };
                 renewals.entry((attempt_id.driver, attempt.query_id)).or_default().push(renewal);
             }
         }

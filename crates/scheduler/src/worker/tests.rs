@@ -20,9 +20,7 @@ struct Fixture {
 impl Fixture {
     fn new() -> Self {
         let peers = Peers::new(create_peer(1));
-        let disabled_mechanisms = [crate::Mechanism::DirectStealing].into();
-        let options = SchedulerOptions { disabled_mechanisms, ..Default::default() };
-        let context = Context::new(peers, options, get_start_time());
+        let context = Context::new(peers, SchedulerOptions::default(), get_start_time());
         let (running, deferred, attempt_count) = Default::default();
         Self { worker: Worker::new(1), context, running, deferred, attempt_count }
     }
