@@ -24,6 +24,18 @@ static IS_COMPACT: AtomicBool = AtomicBool::new(false);
 /// The global allocator of a process that runs a node.
 pub struct Allocator;
 
+impl Allocator {
+    /// Gives the C library one heap for all threads, so that each can reuse what another has freed.
+    /// Call it before starting any: a thread keeps the first heap that it uses.
+    pub fn share_system_heap() {
+        #[cfg(all(target_os = "linux", target_env = "gnu"))]
+        // SAFETY: it takes the heap's lock, and changes only how later blocks are placed.
+        unsafe {
+            nix::libc::mallopt(nix::libc::M_ARENA_MAX, 1)
+        };
+    }
+}
+
 fn prefers_system(size: usize) -> bool {
     size > MAX_SMALL_BYTES && IS_COMPACT.load(Relaxed)
 }
@@ -95,11 +107,9 @@ pub(crate) fn enter_compact_mode() {
     }
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     {
-        use nix::libc::{M_ARENA_MAX, M_MMAP_THRESHOLD, M_TRIM_THRESHOLD, mallopt};
-        // One heap for all threads, which reuses free blocks instead of unmapping each.
-        for (option, value) in
-            [(M_ARENA_MAX, 1), (M_MMAP_THRESHOLD, 32 << 20), (M_TRIM_THRESHOLD, 32 << 20)]
-        {
+        use nix::libc::{M_MMAP_THRESHOLD, M_TRIM_THRESHOLD, mallopt};
+        // The heap reuses free blocks instead of unmapping each.
+        for (option, value) in [(M_MMAP_THRESHOLD, 32 << 20), (M_TRIM_THRESHOLD, 32 << 20)] {
             // SAFETY: it takes the heap's lock, and changes only how later blocks are placed.
             unsafe { mallopt(option, value) };
         }

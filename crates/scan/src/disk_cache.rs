@@ -25,6 +25,8 @@ const MIN_BLOCK_COUNT: u64 = 4;
 /// Nothing is inserted while the disk has less free space, which exceeds all queued writes. The
 /// flusher of foyer 0.22 panics if one write fails while another of its batch is in flight.
 const MIN_FREE_BYTES: u64 = 2 * BLOCK_BYTES;
+/// foyer takes a blocking thread for each request, which made hundreds on a shared runtime.
+const MAX_IO_THREADS: usize = 8;
 
 type OpenError = Box<dyn std::error::Error + Send + Sync>;
 
@@ -56,11 +58,18 @@ impl DiskCache {
         }
         let device =
             FsDeviceBuilder::new(directory).with_capacity(capacity_bytes as usize).build()?;
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .max_blocking_threads(MAX_IO_THREADS)
+            .thread_name("disk-cache")
+            .enable_time()
+            .build()?;
         let entries = HybridCacheBuilder::new()
             .with_policy(HybridCachePolicy::WriteOnInsertion)
             .memory(1)
             .with_shards(1)
             .storage()
+            .with_spawner(runtime.into())
             .with_engine_config(
                 BlockEngineConfig::new(device).with_block_size(BLOCK_BYTES as usize),
             )

@@ -134,6 +134,7 @@ pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
             user_query_limits: config.user_query_limits,
         },
     };
+    shoal_node::Allocator::share_system_heap();
     let runtime = Builder::new_multi_thread()
         .worker_threads(1 + options.thread_count.div_ceil(COMPUTE_THREADS_PER_RUNTIME_THREAD))
         .thread_name("runtime")
