@@ -84,7 +84,7 @@ struct DividedKey<'a> {
     rows: &'a [SampleRow],
     side: usize,
     cell_count: u32,
-    cell_work: f64,
+    work: f64,
 }
 
 impl ChooseCells {
@@ -144,7 +144,7 @@ impl ChooseCells {
         Ok(cells.append(UInt32Array::from(buckets)).append(UInt32Array::from(sides)))
     }
 
-    /// Returns the hot keys, those with the largest cells first, and the work of the other keys in
+    /// Returns the hot keys, the largest first, and the work of the other keys in
     /// each bucket. `hashed_buckets` has the bucket of each sampled row.
     fn divide_hot_keys<'a>(
         &self,
@@ -160,13 +160,12 @@ impl ChooseCells {
             if let Some(side) = side.filter(|_| is_hot) {
                 let cell_count = (work / (CELL_SHARE * bucket_work)).ceil() as u32;
                 let cell_count = cell_count.max(min_cell_count).min(self.bucket_count);
-                let cell_work = work / f64::from(cell_count);
-                hot_keys.push(DividedKey { rows, side, cell_count, cell_work });
+                hot_keys.push(DividedKey { rows, side, cell_count, work });
             } else {
                 loads[hashed_buckets[rows[0].index as usize] as usize] += work;
             }
         }
-        hot_keys.sort_by(|left, right| right.cell_work.total_cmp(&left.cell_work));
+        hot_keys.sort_by(|left, right| right.work.total_cmp(&left.work));
         (hot_keys, loads)
     }
 
@@ -209,7 +208,7 @@ fn place_cells(key: &DividedKey, loads: &mut [f64]) -> Vec<u32> {
         let [start, end] = [cell, cell + 1].map(|cell| cell * loads.len() / cell_count);
         let bucket = (start..end).min_by(|&left, &right| loads[left].total_cmp(&loads[right]));
         let bucket = bucket.expect("a key has no more cells than there are buckets");
-        loads[bucket] += key.cell_work;
+        loads[bucket] += key.work / cell_count as f64;
         bucket as u32
     };
     (0..cell_count).map(place_cell).collect()

@@ -1,5 +1,9 @@
 //! Looks up the bucket of each row in the cells that `cells` chose.
+//!
+//! Whether a row is hot, and which key it has, are unpredictable. Both lookups are therefore binary
+//! searches of integers, with the same number of steps for every row and no branches.
 
+use std::iter;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,22 +14,26 @@ use arrow::datatypes::UInt32Type;
 use arrow::row::Rows;
 use datafusion::common::Result;
 use itertools::Itertools;
-use rustc_hash::FxHashMap;
 
 use super::transform::{Columns, Transform};
 use super::{HotKeyCounters, KeyEncoder, Layout, SortColumn, select_columns};
 use crate::hash::{hash_rows, select_bucket};
+
+const PREFIX_BYTES: usize = size_of::<u128>() - size_of::<u16>();
 
 pub(super) struct Router {
     pub(super) layout: Layout,
     pub(super) hot_keys: Vec<HotKey>,
     /// The bucket of each cell.
     pub(super) cell_buckets: Vec<u32>,
-    /// The index in `hot_keys` by hash. Of two keys with one hash, only the last is hot.
-    key_indexes: FxHashMap<u64, usize>,
+    /// The hash and the index of each of `hot_keys`, sorted. Of two keys with one hash, only the
+    /// last is hot.
+    key_hashes: Vec<(u64, usize)>,
     cell_keys: Vec<ArrayRef>,
     order_encoder: KeyEncoder,
     lower_bounds: Rows,
+    /// [`encode_prefix`] of each of `lower_bounds`, so they ascend. A first cell has no bound.
+    bound_prefixes: Vec<u128>,
     counters: Arc<HotKeyCounters>,
     /// The rows that [`Self::draw_numbers`] has seen.
     drawn_count: u64,
@@ -43,7 +51,7 @@ pub(super) struct Routes {
     pub(super) hot_rows: Vec<HotRow>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct HotRow {
     pub(super) row: u32,
     pub(super) key_index: usize,
@@ -85,13 +93,20 @@ impl Router {
         if key_count > 0 {
             counters.key_count.fetch_max(hot_keys.len() as u32, Relaxed);
         }
+        let lower_bounds = order_encoder.encode_batch(cells)?;
+        let list_prefixes = |(index, key): (usize, &HotKey)| {
+            let bounds = key.cells.clone().skip(1).map(|cell| lower_bounds.row(cell).data());
+            iter::once(&[][..]).chain(bounds).map(move |bound| encode_prefix(index, bound))
+        };
+        let key_hashes = hot_keys.iter().map(|key| hashes[key.cells.start]).zip(0..);
         Ok(Self {
             layout,
-            key_indexes: hot_keys.iter().map(|key| hashes[key.cells.start]).zip(0..).collect(),
+            key_hashes: key_hashes.sorted_unstable().collect(),
+            bound_prefixes: hot_keys.iter().enumerate().flat_map(list_prefixes).collect(),
             hot_keys,
             cell_buckets: buckets.to_vec(),
             cell_keys,
-            lower_bounds: order_encoder.encode_batch(cells)?,
+            lower_bounds,
             order_encoder,
             counters,
             drawn_count: 0,
@@ -136,8 +151,12 @@ impl Router {
         let values = self.order_encoder.encode_columns(&values.arrays, values.row_count)?;
         let mut numbers = None;
         for (hot, value) in hot_rows.iter_mut().zip(&values) {
+            let prefix = encode_prefix(hot.key_index, value.data());
+            hot.cell = self.bound_prefixes.partition_point(|&bound| bound <= prefix) - 1;
+            if self.bound_prefixes[hot.cell] < prefix {
+                continue;
+            }
             let Range { start, end } = self.hot_keys[hot.key_index].cells;
-            // The first cell has no lower bound.
             let last =
                 search_range(start + 1..end, |cell| self.lower_bounds.row(cell) <= value) - 1;
             hot.cell = last;
@@ -167,17 +186,38 @@ impl Router {
         if self.hot_keys.is_empty() {
             return Ok(Vec::new());
         }
-        let comparators: Vec<_> = std::iter::zip(keys, &self.cell_keys)
+        let comparators: Vec<_> = iter::zip(keys, &self.cell_keys)
             .map(|(column, hot)| make_comparator(column, hot, SortOptions::default()))
             .try_collect()?;
-        let find_key = |(hash, row): (&u64, u32)| {
-            let key_index = *self.key_indexes.get(hash)?;
-            let cell = self.hot_keys[key_index].cells.start;
-            let is_equal = comparators.iter().all(|compare| compare(row as usize, cell).is_eq());
-            is_equal.then_some(HotRow { row, key_index, cell })
-        };
-        Ok(hashes.iter().zip(0..).filter_map(find_key).collect())
+        let mut hot_rows = vec![HotRow::default(); hashes.len()];
+        let mut hot_count = 0;
+        for (&hash, row) in hashes.iter().zip(0..) {
+            let position = self.key_hashes[1..].partition_point(|&(other, _)| other <= hash);
+            let (nearest_hash, key_index) = self.key_hashes[position];
+            hot_rows[hot_count] =
+                HotRow { row, key_index, cell: self.hot_keys[key_index].cells.start };
+            hot_count += usize::from(nearest_hash == hash);
+        }
+        hot_rows.truncate(hot_count);
+        for compare in comparators {
+            hot_rows.retain(|hot| compare(hot.row as usize, hot.cell).is_eq());
+        }
+        Ok(hot_rows)
     }
+}
+
+/// Returns 16 bits of `key_index`, followed by the first bytes of the encoded `row`. Where two
+/// results differ, they compare as their keys and rows do.
+fn encode_prefix(key_index: usize, row: &[u8]) -> u128 {
+    let row = &row[..row.len().min(PREFIX_BYTES)];
+    let bytes = match (row.first_chunk(), row.last_chunk()) {
+        (Some(&first), Some(&last)) => {
+            let [first, last] = [first, last].map(|chunk| u128::from(u64::from_be_bytes(chunk)));
+            first << (8 * (row.len() - size_of::<u64>())) | last
+        }
+        _ => row.iter().fold(0, |bytes, &byte| bytes << 8 | u128::from(byte)),
+    };
+    (key_index as u128) << (8 * PREFIX_BYTES) | bytes << (8 * (PREFIX_BYTES - row.len()))
 }
 
 /// Returns the first index in `range` for which `is_before` is false, or its end.
@@ -198,5 +238,20 @@ impl Transform for Router {
         let Routes { buckets, .. } = self.route_batch(&batch, Peers::MaySeparate)?;
         let rows = Columns::new(self.layout.get_kept_columns(&batch), batch.num_rows());
         Ok(Some(rows.append(UInt32Array::from(buckets))))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn prefix_is_the_key_index_and_the_padded_start_of_the_row() {
+        for length in 0..20 {
+            let row = (200..200 + length).collect_vec();
+            let mut expected = [&[1, 2], &row[..]].concat();
+            expected.resize(size_of::<u128>(), 0);
+            assert_eq!(encode_prefix(0x0102, &row).to_be_bytes()[..], expected);
+        }
     }
 }
