@@ -17,9 +17,12 @@ use crate::process::read_resident_bytes;
 /// A smaller node, plus this much for each thread, has no room for what mimalloc retains.
 const MIN_SPACIOUS_BYTES: u64 = 1 << 30;
 const SPACIOUS_BYTES_PER_THREAD: u64 = 256 << 20;
-/// The share of the limit above which memory is reclaimed, and the share that this aims for.
+/// The share of the limit above which memory is reclaimed.
 const HIGH_PERCENT: u64 = 75;
-const TARGET_PERCENT: u64 = 68;
+/// A small node reclaims earlier, because one attempt can allocate half of this meanwhile.
+const MIN_HEADROOM_BYTES: u64 = 192 << 20;
+/// The share of that threshold that reclaiming aims for.
+const TARGET_PERCENT: u64 = 90;
 /// The cache keeps at least this share of its capacity, for footers.
 const MIN_CACHE_PERCENT: u64 = 10;
 /// Decides how soon the next measurement is due: page faults allow no faster growth.
@@ -41,8 +44,9 @@ pub(crate) fn start_memory_guard(options: &NodeOptions, scan: &Arc<ScanContext>)
 }
 
 fn run_guard(scan: &Weak<ScanContext>, limit_bytes: u64, max_cache_bytes: u64) -> Option<()> {
-    let [high_bytes, target_bytes] =
-        [HIGH_PERCENT, TARGET_PERCENT].map(|it| limit_bytes / 100 * it);
+    let high_bytes = (limit_bytes.saturating_sub(MIN_HEADROOM_BYTES))
+        .clamp(limit_bytes / 100 * 50, limit_bytes / 100 * HIGH_PERCENT);
+    let target_bytes = high_bytes / 100 * TARGET_PERCENT;
     let (mut cache_bytes, mut reclaimed_at) = (max_cache_bytes, Instant::now());
     loop {
         let (scan, mut resident_bytes) = (scan.upgrade()?, read_resident_bytes()?);
