@@ -86,6 +86,7 @@ pub(crate) struct NodeArguments {
     disable: Vec<Mechanism>,
     /// For tests only: force rare paths, such as tiny-tasks,no-caches (docs/differential-testing.md)
     #[arg(long, value_name = "NAMES", value_delimiter = ',', hide_short_help = true)]
+    #[arg(env = "SHOAL_TEST_SWITCH")]
     test_switch: Vec<TestSwitch>,
 }
 
