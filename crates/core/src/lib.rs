@@ -9,7 +9,9 @@ mod profile;
 mod query;
 mod test_switch;
 
-pub use attempt::{Assignment, AttemptError, InputOutputs, OutputLocation, OutputSummary};
+pub use attempt::{
+    Assignment, AttemptError, InputOutputs, OutputLocation, OutputSummary, PushTargets,
+};
 pub use error::{Error, ErrorKind, Result};
 pub use grants::{Grants, TablePattern};
 pub use graph::{InputMode, QueryGraph, ScanTask, Stage, StageIndex, StageInput, TaskIndex, Tasks};

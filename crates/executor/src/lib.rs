@@ -18,6 +18,7 @@ mod output;
 mod packing;
 mod pipeline;
 mod pool;
+mod push;
 mod resources;
 mod result;
 mod serve;

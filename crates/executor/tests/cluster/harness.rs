@@ -307,6 +307,7 @@ pub(crate) fn create_assignment(
         inputs: inputs.collect(),
         descriptors,
         tasks,
+        push_targets: Default::default(),
     }
 }
 

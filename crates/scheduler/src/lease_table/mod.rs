@@ -18,6 +18,7 @@ mod help;
 mod homes;
 mod placement;
 mod profile;
+mod push;
 mod reports;
 mod responses;
 mod second_homes;

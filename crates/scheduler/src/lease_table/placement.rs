@@ -45,7 +45,9 @@ impl LeaseTable {
             }
             Tasks::Buckets(_) => {
                 self.measure_buckets(index, &tasks);
-                self.spread_buckets(context, index, &tasks)
+                let mut homes = self.spread_buckets(context, index, &tasks);
+                self.prefer_push_targets(context, index, &tasks, &mut homes);
+                homes
             }
         };
         for (&task, &home) in tasks.iter().zip(&homes) {

@@ -196,6 +196,7 @@ impl Worker {
             tasks,
             descriptors,
             inputs,
+            push_targets,
             inline_limit_bytes,
         } = lease;
         let granted_sequence = self.granted_sequences.entry(driver).or_default();
@@ -223,6 +224,7 @@ impl Worker {
             tasks,
             descriptors,
             inputs,
+            push_targets,
         };
         context.emit(Action::StartAttempt { assignment, inline_limit_bytes });
     }
