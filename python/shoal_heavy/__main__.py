@@ -26,7 +26,9 @@ def run_suite(arguments: argparse.Namespace) -> bool:
         queries = [query for query in queries if query.name in arguments.queries]
     for round_index in range(-arguments.warm_up_runs, arguments.runs):
         min_charge = f"{generator.uniform(25, 35):.2f}"
-        for query, namespace in product(queries, arguments.namespaces):
+        # A query is slowed by what its predecessor left in the queues, so the order changes.
+        namespaces = arguments.namespaces[:: -1 if round_index % 2 else 1]
+        for query, namespace in product(queries, namespaces):
             sql, reference_sql = (
                 Template(text).substitute(namespace=namespace, min_charge=min_charge)
                 for text in (query.sql, query.reference_sql or query.sql)
