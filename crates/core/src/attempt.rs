@@ -30,17 +30,6 @@ pub struct Assignment {
     pub descriptors: Vec<Bytes>,
     /// One entry for each of the stage's [`inputs`](crate::Stage::inputs), in the same order.
     pub inputs: Vec<InputOutputs>,
-    /// The nodes that are expected to read the output.
-    pub push_targets: PushTargets,
-}
-
-/// Where an attempt sends its rows while it computes them.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PushTargets {
-    /// Each node, with its first bucket and the end of its buckets.
-    pub ranges: Vec<(NodeId, (u32, u32))>,
-    /// An output of up to this size is not pushed.
-    pub min_bytes: u64,
 }
 
 /// The outputs of one producer stage that a batch reads.

@@ -9,9 +9,7 @@ mod profile;
 mod query;
 mod test_switch;
 
-pub use attempt::{
-    Assignment, AttemptError, InputOutputs, OutputLocation, OutputSummary, PushTargets,
-};
+pub use attempt::{Assignment, AttemptError, InputOutputs, OutputLocation, OutputSummary};
 pub use error::{Error, ErrorKind, Result};
 pub use grants::{Grants, TablePattern};
 pub use graph::{InputMode, QueryGraph, ScanTask, Stage, StageIndex, StageInput, TaskIndex, Tasks};

@@ -32,10 +32,6 @@ pub enum TestSwitch {
     StallDriver,
     /// Every shuffle that can divide hot keys is sampled, and every sampled key counts as hot.
     ForceSkew,
-    /// Producers push their buckets to the expected consumers. See journal/shuffle.md.
-    PushShuffle,
-    /// No output travels to the driver with its report.
-    NoInlineOutputs,
 }
 
 const NAMES: &[(&str, TestSwitch)] = &[
@@ -48,8 +44,6 @@ const NAMES: &[(&str, TestSwitch)] = &[
     ("duplicate-tasks", TestSwitch::DuplicateTasks),
     ("stall-driver", TestSwitch::StallDriver),
     ("force-skew", TestSwitch::ForceSkew),
-    ("push-shuffle", TestSwitch::PushShuffle),
-    ("no-inline-outputs", TestSwitch::NoInlineOutputs),
 ];
 
 impl TestSwitch {

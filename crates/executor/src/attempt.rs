@@ -19,12 +19,11 @@ use shoal_planner::{
     BucketRule, Exchange, Fragment, PlanRef, RowSource, TaskDescriptor, is_deterministic,
 };
 use shoal_scan::{ReusePlan, Split, TableScanExec, declare_ranges};
-use tokio::sync::{OnceCell, watch};
+use tokio::sync::OnceCell;
 
 use crate::memory::create_reservation;
 use crate::output::{ALL_BUCKETS, BucketRange};
 use crate::pipeline::{Pipeline, Source, run_pipelines};
-use crate::push::push_chunks;
 use crate::resources::AttemptResources;
 use crate::stage::{LeafScope, PreparedStage, Template, list_leaves};
 use crate::store::{QueryEntry, StoredOutput};
@@ -92,18 +91,13 @@ impl Attempt<'_> {
         on_loaded();
 
         let resources = AttemptResources::new(executor, &query.memory);
-        let mut writer = OutputWriter::new(
+        let writer = OutputWriter::new(
             fragment.bucket_count,
             memory.limits.chunk_bytes,
             Some(OutputMemory::new(&query.memory)),
             Arc::clone(&query.spill_file),
         )
         .with_digest(fragment.result_schema.is_none() && !is_deterministic(&fragment.plan));
-        let (log, chunks) = watch::channel(Default::default());
-        let targets = &assignment.push_targets;
-        writer.log = (!targets.ranges.is_empty()).then_some(log);
-        let fetcher = executor.create_fetcher(assignment.query_id);
-        let push = push_chunks(fetcher, assignment.attempt_id, targets, chunks);
         let context = resources.create_context(&executor.context, &query.memory);
         let uploader = (fragment.result_schema.clone())
             .map(|schema| Uploader::new(executor, assignment.query_id, query, schema));
@@ -112,8 +106,7 @@ impl Attempt<'_> {
         #[cfg(feature = "stragglers")]
         let compute = crate::stragglers::inject_straggler(assignment.attempt_id, compute);
         let compute = record_task_cpu_time(assignment, compute);
-        let ((outcome, compute_time), ()) =
-            futures::join!(executor.pool.spawn(assignment.priority, compute), push);
+        let (outcome, compute_time) = executor.pool.spawn(assignment.priority, compute).await;
         let written = outcome
             .unwrap_or_else(|panic| Err(describe_panic(&*panic)))
             // The template would repeat the error of a shared build or a lost input to every retry.

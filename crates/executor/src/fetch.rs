@@ -8,7 +8,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use datafusion::common::{DataFusionError, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use itertools::{Either, Itertools};
+use itertools::Itertools;
 use shoal_core::{AttemptId, NodeId, OutputLocation, QueryId};
 use shoal_planner::{BatchStream, RowSource};
 use tokio::runtime::Handle;
@@ -19,7 +19,6 @@ use crate::PeerFetcher;
 use crate::message::create_format_error;
 use crate::output::{BucketRange, OutputPart};
 use crate::packing::decode_page;
-use crate::push::read_pushed_rows;
 use crate::serve::{MIN_PART_BYTES, Page, Request, Selection, Trailer, read_page};
 use crate::store::QueryStore;
 
@@ -127,17 +126,10 @@ impl Fetcher {
     ) -> BatchStream {
         let selection = Selection::Rows { buckets: buckets.to_vec(), first_slice: 0, page_bytes };
         let fetcher = self.clone();
-        let query = self.store.get_query(self.query_id);
-        let (pushed, outputs): (Vec<_>, Vec<_>) = outputs.iter().partition_map(|&output| {
-            let rows =
-                query.as_ref().and_then(|it| read_pushed_rows(it, output.attempt_id, buckets));
-            rows.map_or(Either::Right(output), Either::Left)
-        });
-        stream::iter(self.create_requests(&outputs, &selection))
+        stream::iter(self.create_requests(outputs, &selection))
             .flat_map_unordered(holder_count, move |(holder, request)| {
                 fetcher.clone().read_pages(holder, request)
             })
-            .chain(stream::iter(pushed).map(Ok))
             .map_ok(|batches| stream::iter(batches).map(Ok))
             .try_flatten()
             .boxed()
@@ -180,11 +172,7 @@ impl Fetcher {
         }
     }
 
-    pub(crate) async fn fetch_remote_page(
-        &self,
-        holder: NodeId,
-        request: &Request,
-    ) -> Result<Page> {
+    async fn fetch_remote_page(&self, holder: NodeId, request: &Request) -> Result<Page> {
         let request = postcard::to_stdvec(request).map_err(create_format_error)?;
         let response = (self.peers.fetch(holder, request.into()).await)
             .map_err(|error| DataFusionError::External(error.into()))?;

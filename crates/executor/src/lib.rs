@@ -18,7 +18,6 @@ mod output;
 mod packing;
 mod pipeline;
 mod pool;
-mod push;
 mod resources;
 mod result;
 mod serve;

@@ -15,7 +15,6 @@ use crate::batches::concatenate_batches;
 use crate::message::create_format_error;
 use crate::output::{BucketRange, Output, OutputPart, Slice};
 use crate::packing::encode_page;
-use crate::push::receive_page;
 use crate::store::QueryStore;
 
 /// A larger page is encoded on a blocking thread, so that it does not delay other requests.
@@ -32,8 +31,6 @@ pub(crate) struct Request {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Selection {
-    /// Stores a page of the only output.
-    Push(Bytes),
     /// The rows of `buckets`, from `first_slice` on, until they have `page_bytes`.
     Rows { buckets: Vec<BucketRange>, first_slice: usize, page_bytes: usize },
     /// The parts of each output.
@@ -62,12 +59,6 @@ pub(crate) async fn serve_fetch(store: &QueryStore, request: &[u8]) -> Result<By
 /// Answers a request from this node's outputs.
 pub(crate) async fn read_page(store: &QueryStore, request: Request) -> Result<Page> {
     let Request { query_id, attempt_ids, selection } = request;
-    if let (Selection::Push(page), &[attempt_id]) = (&selection, &attempt_ids[..]) {
-        let query = (store.get_query(query_id))
-            .ok_or_else(|| internal_datafusion_err!("query {query_id} does not run here"))?;
-        receive_page(&query, attempt_id, page.clone())?;
-        return Ok((Vec::new(), Trailer::LastPage));
-    }
     let (outputs, missing): (Vec<_>, Vec<_>) = attempt_ids.iter().partition_map(|&attempt_id| {
         let rows = store.get_output(query_id, attempt_id).and_then(|stored| stored.get_rows());
         rows.map_or(Either::Right(attempt_id), Either::Left)

@@ -13,7 +13,6 @@ use tokio::sync::OnceCell;
 use crate::ExecutorOptions;
 use crate::memory::{NodeMemory, QueryMemory};
 use crate::output::Output;
-use crate::push::PushedRows;
 use crate::spill::SpillFile;
 use crate::stage::PreparedStage;
 use crate::writer::{OutputMemory, WrittenOutput};
@@ -44,14 +43,12 @@ impl QueryStore {
         let create_entry = || {
             let memory = self.memory.create_query_memory();
             let spill_file = SpillFile::new(Arc::clone(&self.spill_directory), &memory.spill_files);
-            let (has_exhausted_memory, uploaded_bytes, pushed, outputs, stages) =
-                Default::default();
+            let (has_exhausted_memory, uploaded_bytes, outputs, stages) = Default::default();
             Arc::new(QueryEntry {
                 memory,
                 spill_file,
                 has_exhausted_memory,
                 uploaded_bytes,
-                pushed,
                 outputs,
                 stages,
             })
@@ -77,7 +74,7 @@ impl QueryStore {
         }
     }
 
-    pub(crate) fn get_query(&self, query_id: QueryId) -> Option<Arc<QueryEntry>> {
+    fn get_query(&self, query_id: QueryId) -> Option<Arc<QueryEntry>> {
         self.queries.lock().get(&query_id).cloned()
     }
 }
@@ -93,7 +90,6 @@ pub(crate) struct QueryEntry {
     pub(crate) has_exhausted_memory: AtomicBool,
     /// The size of the result files that its attempts have written, winners or not.
     pub(crate) uploaded_bytes: Arc<AtomicU64>,
-    pub(crate) pushed: Mutex<FxHashMap<AttemptId, PushedRows>>,
     outputs: Mutex<FxHashMap<AttemptId, Arc<StoredOutput>>>,
     stages: Mutex<FxHashMap<StageKey, Arc<OnceCell<PreparedStage>>>>,
 }

@@ -9,12 +9,10 @@ use datafusion::common::Result;
 use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::physical_expr::PhysicalExprRef;
 use shoal_planner::{assign_buckets, compute_digest};
-use tokio::sync::watch;
 
-use crate::batches::{BatchGroup, compact_batch, map_columns, measure_batch};
+use crate::batches::{BatchGroup, compact_batch, map_columns};
 use crate::memory::{QueryMemory, create_reservation};
 use crate::output::{Chunk, Output};
-use crate::push::ChunkLog;
 use crate::spill::SpillFile;
 
 /// Rows that all go to one bucket gain nothing from large chunks, and a chunk is the smallest page.
@@ -62,8 +60,6 @@ pub(crate) struct OutputWriter {
     spill_file: Arc<SpillFile>,
     digest: Option<u64>,
     pending: BatchGroup,
-    /// Receives each chunk, if the output is pushed.
-    pub(crate) log: Option<watch::Sender<ChunkLog>>,
     output: Output,
     spilled_bytes: u64,
     /// Whether chunks are taken as they are flushed, so that they need no reservation.
@@ -84,7 +80,7 @@ impl OutputWriter {
         memory: Option<OutputMemory>,
         spill_file: Arc<SpillFile>,
     ) -> Self {
-        let (digest, pending, log, output, spilled_bytes, is_streaming) = Default::default();
+        let (digest, pending, output, spilled_bytes, is_streaming) = Default::default();
         Self {
             bucket_count,
             chunk_bytes,
@@ -92,7 +88,6 @@ impl OutputWriter {
             spill_file,
             digest,
             pending,
-            log,
             output,
             spilled_bytes,
             is_streaming,
@@ -128,12 +123,6 @@ impl OutputWriter {
             self.digest.and_then(|sum| Some(sum.wrapping_add(compute_digest(&rows, &offsets)?)));
         let rows = compact_batch(&rows)?;
         let size_bytes = rows.get_array_memory_size();
-        if let Some(log) = &self.log {
-            log.send_modify(|log| {
-                log.size_bytes += measure_batch(&rows) as u64;
-                log.chunks.push(Arc::new((rows.clone(), offsets.clone())));
-            });
-        }
         let mut chunk = Chunk::new(rows, offsets);
         let memory = self.memory.as_ref();
         if !self.is_streaming
@@ -169,8 +158,7 @@ impl OutputWriter {
 
     /// Returns the chunks that have been flushed.
     pub(crate) fn finish(self) -> WrittenOutput {
-        let Self { output, memory, spilled_bytes, digest, log, .. } = self;
-        log.inspect(|log| log.send_modify(|log| log.is_complete = true));
+        let Self { output, memory, spilled_bytes, digest, .. } = self;
         WrittenOutput { output, memory, spilled_bytes, digest }
     }
 }

@@ -156,7 +156,6 @@ pub(crate) struct GrantedLease {
     pub(crate) descriptors: Vec<Bytes>,
     pub(crate) inputs: Vec<InputOutputs>,
     pub(crate) inline_limit_bytes: Option<u64>,
-    pub(crate) push_targets: shoal_core::PushTargets,
 }
 
 impl From<&QueryHeader> for QueryLabel {

@@ -201,7 +201,6 @@ impl Run {
             self.attempts.insert(attempt_id, context.now);
             let (fragment, fingerprint) = self.remaining.fragments[&stage].clone();
             let assignment = Assignment {
-                push_targets: Default::default(),
                 query_id: self.query_id,
                 attempt_id,
                 priority: PRIORITY,

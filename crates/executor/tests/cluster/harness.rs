@@ -307,7 +307,6 @@ pub(crate) fn create_assignment(
         inputs: inputs.collect(),
         descriptors,
         tasks,
-        push_targets: Default::default(),
     }
 }
 

@@ -183,12 +183,10 @@ impl LeaseTable {
         let inline_limit_bytes = if self.is_decision(index) {
             Some(MAX_DECISION_BYTES)
         } else {
-            (worker != context.node_id
-                && !TestSwitch::TinyTasks.is_enabled()
-                && !TestSwitch::NoInlineOutputs.is_enabled())
-            .then_some(inline_share.min(MAX_INLINE_OUTPUT_BYTES))
+            (worker != context.node_id && !TestSwitch::TinyTasks.is_enabled())
+                .then_some(inline_share.min(MAX_INLINE_OUTPUT_BYTES))
         };
-        let lease = GrantedLease {
+        GrantedLease {
             attempt_id,
             stage: index,
             fingerprint: state.fingerprint.expect("a runnable stage has a fingerprint"),
@@ -196,14 +194,7 @@ impl LeaseTable {
             inputs: stage.inputs.iter().map(|&input| self.locate_input(input, &tasks)).collect(),
             inline_limit_bytes,
             tasks,
-            push_targets: Default::default(),
-        };
-        let min_bytes = if TestSwitch::NoInlineOutputs.is_enabled() {
-            0
-        } else {
-            inline_share.min(MAX_INLINE_OUTPUT_BYTES)
-        };
-        GrantedLease { push_targets: self.choose_push_targets(context, index, min_bytes), ..lease }
+        }
     }
 
     fn locate_input(

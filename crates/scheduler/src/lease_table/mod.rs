@@ -18,7 +18,6 @@ mod help;
 mod homes;
 mod placement;
 mod profile;
-mod push;
 mod reports;
 mod responses;
 mod second_homes;

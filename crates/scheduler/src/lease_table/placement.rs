@@ -45,9 +45,7 @@ impl LeaseTable {
             }
             Tasks::Buckets(_) => {
                 self.measure_buckets(index, &tasks);
-                let mut homes = self.spread_buckets(context, index, &tasks);
-                self.prefer_push_targets(context, index, &tasks, &mut homes);
-                homes
+                self.spread_buckets(context, index, &tasks)
             }
         };
         for (&task, &home) in tasks.iter().zip(&homes) {

@@ -32,8 +32,6 @@ pub(super) struct StageState {
     pub(super) costs: Vec<u64>,
     /// It is set with the `costs` of a scan.
     pub(super) homes: ScanHomes,
-    /// See [`shoal_core::PushTargets::ranges`].
-    pub(super) push_ranges: Vec<(NodeId, (u32, u32))>,
     pub(super) estimator: Estimator,
     /// The failures of each task that has had any.
     pub(super) failures: BTreeMap<TaskIndex, FailureCounts>,
@@ -108,7 +106,6 @@ impl StageState {
             costs: vec![0; task_count as usize],
             estimator: Estimator::new(&stage.tasks, scan_rates),
             homes: ScanHomes::default(),
-            push_ranges: Vec::new(),
             failures: BTreeMap::new(),
             covered_count: 0,
             is_sealed: false,

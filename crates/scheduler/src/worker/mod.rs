@@ -196,7 +196,6 @@ impl Worker {
             tasks,
             descriptors,
             inputs,
-            push_targets,
             inline_limit_bytes,
         } = lease;
         let granted_sequence = self.granted_sequences.entry(driver).or_default();
@@ -224,7 +223,6 @@ impl Worker {
             tasks,
             descriptors,
             inputs,
-            push_targets,
         };
         context.emit(Action::StartAttempt { assignment, inline_limit_bytes });
     }

@@ -61,7 +61,6 @@ impl Fixture {
             descriptors: Vec::new(),
             inputs: Vec::new(),
             inline_limit_bytes: None,
-            push_targets: Default::default(),
         };
         let fragments = vec![(0, Bytes::new())];
         let grant = Grant { leases: vec![lease], fragments, next_offer: Some(OfferKind::Home) };
