@@ -19,7 +19,8 @@ pub(crate) struct Context {
     pub(crate) options: SchedulerOptions,
     /// The number of queries that this node drives.
     pub(crate) driver_count: usize,
-    pub(crate) scan_rates: ScanRates,
+    /// Indexed by class.
+    pub(crate) scan_rates: [ScanRates; 2],
     pub(crate) copy_budget: CopyBudget,
     pub(crate) actions: VecDeque<Action>,
     /// Messages between the roles of this node.
@@ -35,7 +36,7 @@ impl Context {
             peers,
             options,
             driver_count: 0,
-            scan_rates: ScanRates::default(),
+            scan_rates: Default::default(),
             copy_budget: CopyBudget::new(),
             actions: VecDeque::new(),
             loopback: VecDeque::new(),

@@ -252,7 +252,7 @@ impl Driver {
             checkpoint,
         });
         for worker in self.table.list_workers() {
-            context.send(worker, query_id, ToWorker::Retain(self.table.get_label()));
+            context.send(worker, query_id, ToWorker::Retain(self.table.create_label(worker)));
         }
         self.message_standby(context, ToWatcher::StandBy);
     }

@@ -55,6 +55,8 @@ pub(crate) enum ToMonitor {
 pub(crate) struct QueryLabel {
     pub(crate) priority: Priority,
     pub(crate) user: UserKey,
+    /// Whether the worker is outside the query's group, and runs too little of it to count it.
+    pub(crate) is_foreign: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -160,7 +162,7 @@ pub(crate) struct GrantedLease {
 
 impl From<&QueryHeader> for QueryLabel {
     fn from(header: &QueryHeader) -> Self {
-        Self { priority: header.priority, user: derive_user_key(&header.user) }
+        Self { priority: header.priority, user: derive_user_key(&header.user), is_foreign: false }
     }
 }
 

@@ -282,6 +282,14 @@ impl Peers {
         group.select_or_widen(&self.eligible)
     }
 
+    /// Returns the eligible nodes that `group` gains by widening. The whole cluster gains none.
+    pub(crate) fn get_eligible_siblings(&self, group: Group) -> &[Peer] {
+        let Some(last_prefix_bit) = 1_u64.checked_shl(u64::BITS - group.prefix_bits) else {
+            return &[];
+        };
+        Group { key: group.key ^ last_prefix_bit, ..group }.select_peers(&self.eligible)
+    }
+
     /// Like [`Self::get_eligible`], with the avoided nodes.
     pub(crate) fn get_members(&self, group: Group) -> &[Peer] {
         group.select_or_widen(&self.ordered_members)

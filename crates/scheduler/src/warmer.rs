@@ -34,7 +34,9 @@ const COLD_LOAD_THRESHOLD: Duration = Duration::from_millis(20);
 /// a refresh.
 const SKIP_CYCLE_LENGTH: u32 = 8;
 /// Queries read different columns, so one warm-up without cache misses proves little.
-const HISTORY_LENGTH: usize = 12;
+const VERDICT_LENGTH: usize = 12;
+/// Warm-ups run without a pause until this many in a row had no misses, to cover rarer columns.
+const HISTORY_LENGTH: usize = 32;
 
 /// The tasks of one warm-up.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -173,16 +175,17 @@ impl Warmer {
         metrics::counter!("shoal_warm_ups_total", "cache" => cache).increment(1);
         self.history.push(is_cold);
 
-        let warm_count = self.history.iter().filter(|is_cold| !is_cold).count();
+        let warm_count =
+            self.history.iter().take(VERDICT_LENGTH).filter(|is_cold| !is_cold).count();
         let was_warm = context.peers.is_warm(context.node_id);
-        let is_warm = warm_count >= if was_warm { HISTORY_LENGTH / 2 } else { HISTORY_LENGTH - 2 };
+        let is_warm = warm_count >= if was_warm { VERDICT_LENGTH / 2 } else { VERDICT_LENGTH - 2 };
         context.peers.set_warm(context.node_id, is_warm);
         metrics::gauge!("shoal_node_warm").set(u8::from(is_warm));
         if is_warm != was_warm {
             tracing::info!(is_warm, "the state of the second-home cache changed");
         }
 
-        if is_cold || !is_warm {
+        if self.history.iter().filter(|is_cold| !is_cold).count() < HISTORY_LENGTH {
             let deficit = self.budget_restored_at - context.now;
             self.next_request_at =
                 context.now + deficit.saturating_sub(DUTY_CYCLE_DIVISOR * MAX_BURST);

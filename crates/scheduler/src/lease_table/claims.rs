@@ -80,7 +80,8 @@ impl LeaseTable {
     ) -> Option<(BatchKey, LeaseKind)> {
         if let Some(index) = self.stages.iter().position(|stage| stage.queues.contains_key(&worker))
         {
-            self.stages[index].queues.get_mut(&worker)?.claim_expected_at = context.now;
+            let queue = self.stages[index].queues.get_mut(&worker)?;
+            (queue.claim_expected_at, queue.waiting_since) = (context.now, context.now);
             let thread_count = context.peers.get_thread_count(worker);
             return Some((
                 self.create_batch(index, worker, QueueEnd::Front, thread_count),

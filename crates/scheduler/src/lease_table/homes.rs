@@ -63,13 +63,13 @@ impl ScanHomes {
         self.pairs[task as usize].map(|index| self.members[index].id)
     }
 
-    /// Returns the more suitable home of each task, or `None` if both are ineligible. If
+    /// Returns the more suitable home of each task, with its suitability. If
     /// `is_rebalanced`, a node that gains tasks passes some of its own to their second homes.
     pub(super) fn choose_homes(
         &self,
         rate_node: impl Fn(NodeId) -> Suitability,
         is_rebalanced: bool,
-    ) -> Vec<Option<NodeId>> {
+    ) -> Vec<(NodeId, Suitability)> {
         let ratings: Vec<_> = self.members.iter().map(|peer| rate_node(peer.id)).collect();
         let mut pairs = self.pairs.clone();
         for pair in pairs.iter_mut().filter(|[first, second]| ratings[*second] > ratings[*first]) {
@@ -78,10 +78,7 @@ impl ScanHomes {
         if is_rebalanced && pairs != self.pairs {
             self.balance_loads(&mut pairs, &ratings);
         }
-        let get_home = |[home, _]: [usize; 2]| {
-            (ratings[home] != Suitability::Ineligible).then_some(self.members[home].id)
-        };
-        pairs.into_iter().map(get_home).collect()
+        pairs.into_iter().map(|[home, _]| (self.members[home].id, ratings[home])).collect()
     }
 
     /// Reverses pairs whose first node is over its capacity. Hashing alone overloads the same nodes
@@ -173,7 +170,8 @@ mod tests {
             true => Suitability::Ineligible,
             false => Suitability::Ready,
         };
-        homes.choose_homes(rate_node, is_rebalanced)
+        let chosen = homes.choose_homes(rate_node, is_rebalanced).into_iter();
+        chosen.map(|(home, rating)| (rating == Suitability::Ready).then_some(home)).collect()
     }
 
     fn measure_imbalance(placed: &[Option<NodeId>]) -> f64 {

@@ -81,6 +81,8 @@ pub(crate) struct LeaseTable {
     is_group_warm: bool,
     /// The nodes whose scan tasks were moved to their other homes, because a batch was late.
     late_workers: BTreeSet<NodeId>,
+    /// The nodes of the sibling group that were given tasks because neither home could run them.
+    foreign_workers: BTreeSet<NodeId>,
     warm_up_requesters: BTreeSet<NodeId>,
     /// Whether the last look found something to steal or to copy.
     needs_help: bool,
@@ -144,8 +146,9 @@ impl LeaseKind {
 impl LeaseTable {
     /// Creates a table that offers nothing until [`Self::update_stages`] is called.
     pub(crate) fn new(context: &Context, header: &QueryHeader, graph: Arc<QueryGraph>) -> Self {
-        let (query_id, QueryLabel { priority, user }) = (header.query_id, header.into());
-        let create_stage = |stage| StageState::new(stage, &context.scan_rates);
+        let (query_id, QueryLabel { priority, user, .. }) = (header.query_id, header.into());
+        let create_stage =
+            |stage| StageState::new(stage, &context.scan_rates[priority.class as usize]);
         Self {
             query_id,
             priority,
@@ -163,6 +166,7 @@ impl LeaseTable {
             quarantine_crash_count: None,
             is_group_warm: false,
             late_workers: BTreeSet::new(),
+            foreign_workers: BTreeSet::new(),
             warm_up_requesters: BTreeSet::new(),
             needs_help: false,
             help_cursor: query_id.0 as u16 as usize,
@@ -179,8 +183,12 @@ impl LeaseTable {
         &self.graph
     }
 
-    pub(crate) fn get_label(&self) -> QueryLabel {
-        QueryLabel { priority: self.priority, user: self.user }
+    /// A foreign worker runs its few tasks first, or the query would wait in two groups' queues.
+    pub(crate) fn create_label(&self, worker: NodeId) -> QueryLabel {
+        let is_foreign = self.foreign_workers.contains(&worker);
+        let accepted_at_micros = if is_foreign { 0 } else { self.priority.accepted_at_micros };
+        let priority = Priority { accepted_at_micros, ..self.priority };
+        QueryLabel { priority, user: self.user, is_foreign }
     }
 
     pub(crate) fn get_failure(&self) -> Option<&Error> {
@@ -225,7 +233,7 @@ impl LeaseTable {
         }
         self.expire_leases(context);
         self.evacuate_avoided_workers(context);
-        self.redistribute_late_batches(context);
+        self.bypass_late_workers(context);
         self.update_stages(context);
         self.request_help(context);
     }
@@ -317,6 +325,6 @@ impl LeaseTable {
         if kind == OfferKind::Home && worker != context.node_id {
             self.answers.record_offer(context.now, worker);
         }
-        context.send(worker, self.query_id, ToWorker::Offer(self.get_label(), kind));
+        context.send(worker, self.query_id, ToWorker::Offer(self.create_label(worker), kind));
     }
 }

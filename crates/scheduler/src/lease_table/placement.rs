@@ -66,9 +66,10 @@ impl LeaseTable {
             ScanHomes::new(context.peers.get_members(self.group), scan_tasks, is_balanced);
     }
 
-    /// Returns a node for each of `tasks`: one of its two homes, or else the next by its hash.
+    /// Returns a node for each of `tasks`. If neither of its homes is both eligible and warm, its
+    /// home in the sibling group probably is, because all groups serve the same dashboards.
     fn choose_scan_homes(
-        &self,
+        &mut self,
         context: &Context,
         index: usize,
         scan_tasks: &[ScanTask],
@@ -79,14 +80,26 @@ impl LeaseTable {
             suitability => suitability,
         };
         let homes = self.stages[index].homes.choose_homes(rate_node, self.is_group_warm);
-        let find_fallback = |task: usize| {
-            let eligible = context.peers.get_eligible(self.group).iter();
-            let usable = eligible.filter(|peer| !self.exhausted_workers.contains(&peer.id));
-            find_highest(usable, scan_tasks[task].locality_key)
-                .expect("some worker is not exhausted")
+        let siblings = context.peers.get_eligible_siblings(self.group);
+        let is_usable = |peer: &&Peer| !self.exhausted_workers.contains(&peer.id);
+        let choose_node = |&task: &TaskIndex| {
+            let ((home, suitability), key) =
+                (homes[task as usize], scan_tasks[task as usize].locality_key);
+            let timely = siblings.iter().filter(|peer| !self.late_workers.contains(&peer.id));
+            if suitability <= Suitability::Cold
+                && self.is_group_warm
+                && let Some(sibling) = find_highest(timely.filter(is_usable), key)
+            {
+                self.foreign_workers.insert(sibling);
+                sibling
+            } else if suitability == Suitability::Ineligible {
+                let eligible = context.peers.get_eligible(self.group).iter();
+                find_highest(eligible.filter(is_usable), key).expect("some worker is not exhausted")
+            } else {
+                home
+            }
         };
-        let indexes = tasks.iter().map(|&task| task as usize);
-        indexes.map(|task| homes[task].unwrap_or_else(|| find_fallback(task))).collect()
+        tasks.iter().map(choose_node).collect()
     }
 
     /// Sets the cost of each bucket to the bytes that the producers wrote for it.

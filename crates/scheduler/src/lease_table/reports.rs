@@ -158,7 +158,7 @@ impl LeaseTable {
         self.next_tick_at = self.next_tick_at.min(Some(context.now + MIN_TICK_INTERVAL));
         if stage.is_complete() {
             if let Tasks::Scan(_) = self.graph.stages[index].tasks {
-                stage.estimator.publish_rate(&mut context.scan_rates);
+                stage.estimator.publish_rate(&mut context.scan_rates[self.priority.class as usize]);
             }
             self.update_stages(context);
         }

@@ -5,7 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use shoal_core::{AttemptOutcome, NodeId, StageIndex, TaskIndex, Tasks, WorkloadClass};
 
@@ -27,6 +27,8 @@ const MIN_SHARED_QUEUE_WAIT: Duration = Duration::from_millis(45);
 /// A batch is late after this multiple of its expected time, plus the slack.
 const LATENESS_FACTOR: u32 = 3;
 const LATENESS_SLACK: Duration = Duration::from_millis(30);
+/// A node that is running its batches claims more often.
+const MAX_CLAIM_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds the size of the message, for each thread of its receiver.
 const MAX_WARM_UP_TASKS_PER_THREAD: usize = 1024;
 
@@ -104,31 +106,45 @@ impl LeaseTable {
         }
     }
 
-    /// Revokes late scan batches, so that their tasks run in parallel on their other homes. The
-    /// caller must then call [`Self::update_stages`].
-    pub(super) fn redistribute_late_batches(&mut self, context: &mut Context) {
+    /// Takes scan tasks away from late workers, so that they run in parallel on their other homes.
+    /// The caller must then call [`Self::update_stages`].
+    pub(super) fn bypass_late_workers(&mut self, context: &mut Context) {
         if !self.is_group_warm || !context.options.is_enabled(Mechanism::Speculation) {
             return;
         }
+        let limit = self.compute_bypass_limit(context);
         let batches = self.batches.iter();
-        let late_workers: BTreeSet<_> = batches
-            .filter(|&(key, batch)| self.is_batch_late(context, key.0 as usize, batch))
-            .map(|(_, batch)| batch.leases[0].worker)
+        let late_batches =
+            batches.filter(|&(key, batch)| self.is_batch_late(context, key.0 as usize, batch));
+        let late_workers: BTreeSet<_> = (late_batches.map(|(_, batch)| batch.leases[0].worker))
+            .chain(self.list_stalled_homes(context.now, limit))
             .filter(|worker| !self.late_workers.contains(worker))
             .collect();
-        let room = self.compute_bypass_limit(context).saturating_sub(self.late_workers.len());
-        for worker in late_workers.into_iter().take(room) {
+        for worker in late_workers.into_iter().take(limit.saturating_sub(self.late_workers.len())) {
             self.late_workers.insert(worker);
+            for stage in self.stages.iter_mut().filter(|stage| !stage.homes.is_empty()) {
+                stage.unplace_queues(|home| home == worker);
+            }
             for (key, lease) in self.find_leases(|lease| lease.worker == worker) {
-                let stage = &mut self.stages[key.0 as usize];
-                if !stage.homes.is_empty() {
-                    stage.unplace_queues(|home| home == worker);
+                if !self.stages[key.0 as usize].homes.is_empty() {
                     metrics::counter!("shoal_leases_redistributed_total").increment(1);
                     self.end_lease(context.now, key, lease.attempt_id, AttemptOutcome::Revoked);
                     context.send(worker, self.query_id, ToWorker::Revoke(vec![lease.attempt_id]));
                 }
             }
         }
+    }
+
+    /// Returns the homes that do not claim from a scan of which at most `limit` queues remain.
+    fn list_stalled_homes(&self, now: Instant, limit: usize) -> impl Iterator<Item = NodeId> {
+        let scans = self.stages.iter().filter(|stage| !stage.homes.is_empty());
+        scans
+            .filter(move |stage| {
+                stage.queues.len() <= limit.min(stage.outputs.len() / NODES_PER_BYPASSED_NODE)
+            })
+            .flat_map(|stage| &stage.queues)
+            .filter(move |(_, queue)| now > queue.waiting_since + MAX_CLAIM_INTERVAL)
+            .map(|(&home, _)| home)
     }
 
     fn is_batch_late(&self, context: &Context, index: usize, batch: &Batch) -> bool {
@@ -138,14 +154,14 @@ impl LeaseTable {
         };
         let expected = latency.max(stage.estimator.estimate_time(batch.cost));
         let late_ages = LATENESS_FACTOR * expected + LATENESS_SLACK..MAX_RESTARTED_AGE;
-        // What a first home has to read from the store, the second would have to read too.
-        let has_other_first_home = |&task: &TaskIndex| {
-            let [first, _] = stage.homes.get_pair(task);
-            first != lease.worker && self.rate_node(context, first) == Suitability::Ready
+        // What a warm first home has to read from the store, the second would have to read too.
+        let is_new_data = || {
+            let is_first_home = |&task: &TaskIndex| stage.homes.get_pair(task)[0] == lease.worker;
+            context.peers.is_warm(lease.worker) && batch.tasks.iter().all(is_first_home)
         };
         !stage.homes.is_empty()
             && late_ages.contains(&(context.now - lease.granted_at))
-            && (!lease.is_cold || batch.tasks.iter().any(has_other_first_home))
+            && !(lease.is_cold && is_new_data())
     }
 
     pub(crate) fn handle_warm_up_request(&mut self, worker: NodeId) {

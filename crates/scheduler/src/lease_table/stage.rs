@@ -45,6 +45,8 @@ pub(super) struct HomeQueue {
     pub(super) cost: u64,
     /// When the home said that it would claim, or else when it last did or the queue was created.
     pub(super) claim_expected_at: Instant,
+    /// When the home last claimed, or else when the queue was created.
+    pub(super) waiting_since: Instant,
 }
 
 impl HomeQueue {
@@ -181,7 +183,12 @@ impl StageState {
     }
 
     pub(super) fn enqueue_task(&mut self, home: NodeId, task: TaskIndex, now: Instant) {
-        let empty = HomeQueue { tasks: VecDeque::new(), cost: 0, claim_expected_at: now };
+        let empty = HomeQueue {
+            tasks: VecDeque::new(),
+            cost: 0,
+            claim_expected_at: now,
+            waiting_since: now,
+        };
         let queue = self.queues.entry(home).or_insert(empty);
         queue.tasks.push_back(task);
         queue.cost += self.costs[task as usize];

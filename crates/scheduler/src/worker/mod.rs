@@ -155,7 +155,9 @@ impl Worker {
         let state = QueryState { fragments, retained_until, label, compute_time, is_cold: false };
         let state = self.queries.entry(query_id).or_insert(state);
         (state.retained_until, state.label) = (retained_until, label);
-        self.queues[class as usize].add_query(now, query_id, label.user, driver);
+        if !label.is_foreign {
+            self.queues[class as usize].add_query(now, query_id, label.user, driver);
+        }
         if class == WorkloadClass::Analyst {
             // A user gets no credit for the time in which they had no query.
             let least_service = self.user_service.values().min().copied().unwrap_or_default();
@@ -264,7 +266,7 @@ impl Worker {
 
     pub(crate) fn release_query(&mut self, context: &mut Context, query_id: QueryId) {
         if let Some(query) = self.queries.remove(&query_id) {
-            let QueryLabel { priority, user } = query.label;
+            let QueryLabel { priority, user, .. } = query.label;
             self.queues[priority.class as usize].finish_query(
                 context.now,
                 query_id,

@@ -27,8 +27,11 @@ impl Fixture {
 
     /// The query's ID is also its accept time in milliseconds.
     fn offer_query(&mut self, id: u64, class: WorkloadClass, user: UserKey) {
-        let label =
-            QueryLabel { priority: Priority { class, accepted_at_micros: 1000 * id }, user };
+        let label = QueryLabel {
+            priority: Priority { class, accepted_at_micros: 1000 * id },
+            user,
+            is_foreign: false,
+        };
         let offer = ToWorker::Offer(label, OfferKind::Home);
         self.worker.handle_message(&mut self.context, DRIVER, QueryId(id.into()), offer);
         self.grant_claims();

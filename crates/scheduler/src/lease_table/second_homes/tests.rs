@@ -1,9 +1,10 @@
-use shoal_core::OutputSummary;
+use shoal_core::{OutputSummary, Priority};
 
 use super::*;
 use crate::FinishedAttempt;
 use crate::lease_table::tests::{NODE_COUNT, TestDriver};
 use crate::message::Claim;
+use crate::testing::create_peer;
 
 const TASK_COUNT: usize = 240;
 const TASK_TIME: Duration = Duration::from_millis(50);
@@ -60,6 +61,23 @@ fn late_batch_moves_to_its_second_homes() {
         driver.table.handle_timeout(&mut driver.context);
         assert_eq!(driver.run_without_victim(), expected);
     }
+}
+
+#[test]
+fn task_without_an_eligible_home_runs_first_in_the_sibling_group() {
+    let TestDriver { mut context, mut table } = TestDriver::new(1, 1);
+    context.peers.set_members((1..=100).map(create_peer).collect());
+    (1..=100).for_each(|index| context.peers.set_warm(NodeId(index), true));
+    table.group = context.peers.get_local_group();
+    table.priority = Priority { class: WorkloadClass::Dashboard, accepted_at_micros: 7 };
+    table.update_stages(&mut context);
+    for home in table.stages[0].homes.get_pair(0) {
+        assert!(table.stages[0].queues.contains_key(&home));
+        table.handle_decline(&mut context, home);
+    }
+    let worker = *table.stages[0].queues.keys().next().unwrap();
+    assert!(context.peers.get_members(table.group).iter().all(|peer| peer.id != worker));
+    assert!(table.create_label(worker).priority < table.priority);
 }
 
 #[test]
