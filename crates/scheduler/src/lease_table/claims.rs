@@ -18,6 +18,8 @@ use crate::message::{Claim, Grant, GrantedLease, OfferKind, ToWorker};
 const MIN_BATCH_TIME: Duration = Duration::from_millis(3);
 /// A batch is the unit that a loss or a copy repeats, so it is short where latency matters.
 const MAX_DASHBOARD_BATCH_TIME: Duration = Duration::from_millis(30);
+/// Warm second homes repeat a batch in parallel, and fewer batches send fewer partial aggregates.
+const MAX_WARM_DASHBOARD_BATCH_TIME: Duration = Duration::from_millis(60);
 const MAX_ANALYST_BATCH_TIME: Duration = Duration::from_millis(100);
 /// A larger output would delay the control messages behind it.
 const MAX_INLINE_OUTPUT_BYTES: u64 = 512 << 10;
@@ -27,11 +29,11 @@ impl LeaseTable {
         self.answers.record_answer(context.now, worker);
         context.peers.set_warm(worker, claim.is_warm);
         let mut leases = Vec::new();
-        let is_welcome = !context.peers.is_avoided(worker)
+        let is_eligible = !context.peers.is_avoided(worker)
             && !self.exhausted_workers.contains(&worker)
             && !self.is_closed();
         self.refill_queue(context, worker);
-        while is_welcome && leases.len() < claim.batch_count as usize {
+        while is_eligible && leases.len() < claim.batch_count as usize {
             let is_idle = leases.len() < claim.idle_thread_count as usize;
             let Some((key, kind)) = self.choose_batch(context, worker, is_idle) else { break };
             leases.push(self.grant_lease(context, worker, key, kind));
@@ -44,10 +46,10 @@ impl LeaseTable {
             || self.find_stolen_batch(worker).is_some()
             || !self.list_shared_queues(context, worker).is_empty();
         let has_unused_idle_thread = leases.len() < claim.idle_thread_count as usize;
-        let next_offer = if is_welcome && has_home_tasks {
+        let next_offer = if is_eligible && has_home_tasks {
             Some(OfferKind::Home)
         } else {
-            (is_welcome && self.needs_help && !has_unused_idle_thread).then_some(OfferKind::Help)
+            (is_eligible && self.needs_help && !has_unused_idle_thread).then_some(OfferKind::Help)
         };
         self.workers.insert(worker);
         match next_offer {
@@ -120,6 +122,7 @@ impl LeaseTable {
 
     pub(super) fn get_max_batch_time(&self) -> Duration {
         match self.priority.class {
+            WorkloadClass::Dashboard if self.is_group_warm => MAX_WARM_DASHBOARD_BATCH_TIME,
             WorkloadClass::Dashboard => MAX_DASHBOARD_BATCH_TIME,
             WorkloadClass::Analyst => MAX_ANALYST_BATCH_TIME,
         }
@@ -167,7 +170,7 @@ impl LeaseTable {
         let tasks = batch.tasks.clone();
         kind.count_tasks("shoal_tasks_leased_total", tasks.len());
         if kind != LeaseKind::Speculative {
-            context.copy_budget.earn();
+            context.copy_budget.add_credit();
         }
 
         let (index, _) = key;

@@ -56,15 +56,15 @@ impl CopyBudget {
         Self { credit: Self::MAX_CREDIT }
     }
 
-    pub(super) fn earn(&mut self) {
+    pub(super) fn add_credit(&mut self) {
         self.credit = Self::MAX_CREDIT.min(self.credit + 1);
     }
 
-    fn can_spend(&self) -> bool {
+    fn has_credit(&self) -> bool {
         self.credit >= Self::LEASES_PER_COPY
     }
 
-    fn spend(&mut self) {
+    fn charge_copy(&mut self) {
         self.credit = self.credit.saturating_sub(Self::LEASES_PER_COPY);
     }
 }
@@ -168,7 +168,7 @@ impl LeaseTable {
             .filter(|(_, batch, _)| batch.leases.iter().all(|lease| lease.worker != worker))
             .min_by_key(|&(.., late_at)| late_at)?;
         if compute_silent_at(batch) > context.now {
-            context.copy_budget.spend();
+            context.copy_budget.charge_copy();
         }
         Some(key)
     }
@@ -178,14 +178,14 @@ impl LeaseTable {
         &self,
         context: &Context,
     ) -> impl Iterator<Item = (BatchKey, &Batch, Instant)> + use<'_> {
-        let (now, can_spend) = (context.now, context.copy_budget.can_spend());
+        let (now, has_credit) = (context.now, context.copy_budget.has_credit());
         let is_enabled = context.options.is_enabled(Mechanism::Speculation);
         self.batches.iter().filter(move |_| is_enabled).filter_map(move |(&key, batch)| {
             let (index, lease) = (key.0 as usize, batch.leases.last()?);
             let allowed = self.compute_allowed_time(index, batch.cost, lease);
             let overdue_at = lease.granted_at + allowed * batch.leases.len() as u32;
             let silent_at = compute_silent_at(batch);
-            let late_at = if can_spend { silent_at.min(overdue_at) } else { silent_at };
+            let late_at = if has_credit { silent_at.min(overdue_at) } else { silent_at };
             let can_copy =
                 self.stages[index].is_runnable && batch.leases.len() < MAX_LEASES_PER_BATCH;
             let is_late = late_at <= now || TestSwitch::DuplicateTasks.is_enabled();
