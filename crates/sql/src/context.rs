@@ -90,15 +90,8 @@ pub fn create_session_config() -> SessionConfig {
     options.execution.target_partitions = 1;
     // The logical and the physical plan disagree on which expressions keep a column's field ID.
     options.execution.skip_physical_aggregate_schema_check = true;
-    // These share state between operators, which may end up in different stages.
+    // This shares state between operators, which may end up in different stages.
     options.optimizer.enable_physical_uncorrelated_scalar_subquery = false;
-    options.optimizer.enable_dynamic_filter_pushdown = false;
-    options.optimizer.enable_join_dynamic_filter_pushdown = false;
-    options.optimizer.enable_topk_dynamic_filter_pushdown = false;
-    options.optimizer.enable_aggregate_dynamic_filter_pushdown = false;
-    // These put a limit inside an aggregate, which is then split into partial and final.
-    options.optimizer.enable_distinct_aggregation_soft_limit = false;
-    options.optimizer.enable_topk_aggregation = false;
     // PostgreSQL keeps a subquery's order, and `array_agg` over a sorted subquery relies on it.
     options.sql_parser.enable_subquery_sort_elimination = false;
     config

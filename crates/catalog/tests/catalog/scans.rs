@@ -91,6 +91,25 @@ async fn evolved_schema_is_resolved_by_field_id() {
 }
 
 #[tokio::test]
+async fn filter_beyond_the_old_type_keeps_the_files_of_a_promoted_column() {
+    let warehouse = Warehouse::new().await;
+    let mut writer = TableWriter::new(&warehouse, "t", &COLUMNS);
+    let ids = [i32::MIN, i32::MAX];
+    let [lower_bounds, upper_bounds] =
+        ids.map(|id| vec![(1, Avro::Bytes(id.to_le_bytes().into()))]);
+    let entry = write_rows(&writer, "a.parquet", &ids, "Oslo");
+    writer.append_files(vec![Entry { lower_bounds, upper_bounds, ..entry }]);
+    let schema = create_schema(1, &[(1, "id", "long")]);
+    writer.document["schemas"].as_array_mut().unwrap().push(schema);
+    writer.document["current-schema-id"] = 1.into();
+    writer.commit_document();
+    for filter in ["id < 2147483648", "id > -2147483649", "id < 5000000000"] {
+        let sql = format!("SELECT count(*) FROM t WHERE {filter}");
+        assert_eq!(warehouse.run_query("t", &sql).await.unwrap(), ["2"], "{filter}");
+    }
+}
+
+#[tokio::test]
 async fn statistics_are_estimates_and_answer_no_query() {
     let warehouse = Warehouse::new().await;
     let mut writer = TableWriter::new(&warehouse, "t", &COLUMNS);
