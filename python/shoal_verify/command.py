@@ -34,6 +34,9 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--minimise", action="store_true", help="shorten each failing query")
     parser.add_argument("--scale-factor", type=float, default=1, help="size of tpch and tpcds")
+    parser.add_argument(
+        "--cache-directory", type=Path, help="keeps the extensions of tpch and tpcds between runs"
+    )
     return parser.parse_args()
 
 
@@ -47,7 +50,11 @@ def prepare_suites(arguments: argparse.Namespace, warehouse: Path) -> dict[str, 
             logic.write_warehouse(warehouse)
             suites[suite] = logic.list_cases(logic.list_files())
         else:
-            suites[suite] = tpc.prepare_cases(suite, arguments.scale_factor, warehouse, warehouse)
+            cache_directory = arguments.cache_directory or warehouse
+            cache_directory.mkdir(parents=True, exist_ok=True)
+            suites[suite] = tpc.prepare_cases(
+                suite, arguments.scale_factor, warehouse, cache_directory
+            )
     return suites
 
 

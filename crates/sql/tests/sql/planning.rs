@@ -149,12 +149,12 @@ async fn field_ids_do_not_prevent_unions() {
     }
 }
 
-/// This query never waits, so only the planner's own checks can end it.
+/// The binder never waits, so without its own checks it would reach the undefined column.
 #[tokio::test]
 async fn statement_timeout_interrupts_the_planner() {
     let mut session = create_session();
     session.set("statement_timeout", "1ms").unwrap();
-    let sql = format!("SELECT 1{}", " UNION ALL SELECT 1 + 1".repeat(500));
+    let sql = format!("SELECT 1{} + undefined", " UNION ALL SELECT 1 + 1".repeat(500));
     let error = plan_query(&session, &sql, &[]).await.map(drop).unwrap_err();
     assert_eq!(error.kind, ErrorKind::Cancelled, "{error}");
 }
