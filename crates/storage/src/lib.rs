@@ -107,8 +107,14 @@ impl Storage {
 
     /// Returns the client and key for `url`. The client sends one request per call, without
     /// retries or hedging, so the caller can reason about writes with an unknown outcome.
+    ///
+    /// Fails for a key with an empty segment, which can be read but not listed.
     pub fn resolve(&self, url: &str) -> Result<(Arc<dyn ObjectStore>, Path)> {
         let location = Location::parse(url)?;
+        if location.path.as_ref().contains("//") {
+            let message = format!("invalid storage URL {url}: its key has an empty segment");
+            return Err(Error::new(ErrorKind::InvalidParameter, message));
+        }
         Ok((self.get_bucket(&location)?.client.store.clone(), location.path))
     }
 
@@ -155,11 +161,7 @@ impl Storage {
     }
 
     /// Reads the last `byte_count` bytes of an object, or all of a shorter one.
-    pub async fn read_suffix(&self, url: &str, byte_count: u64) -> Result<Bytes> {
-        self.read_suffix_if_match(url, byte_count, None).await
-    }
-
-    /// Like [`Self::read_suffix`], with the condition of [`Self::read_range_if_match`].
+    /// `e_tag` is as in [`Self::read_range_if_match`].
     pub async fn read_suffix_if_match(
         &self,
         url: &str,

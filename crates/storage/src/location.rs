@@ -3,7 +3,7 @@
 //! Iceberg locations only look like URLs: `%`, `?` and `#` are ordinary characters of the key, so
 //! a URL parser would misread them.
 
-use object_store::path::Path;
+use object_store::path::{Path, PathPart};
 use shoal_core::{Error, ErrorKind, Result};
 
 /// The service that a URL's scheme selects.
@@ -53,7 +53,7 @@ impl<'a> Location<'a> {
         if authority.is_empty() {
             return Err(reject(&"the bucket name is empty"));
         }
-        let path = Path::parse(key).map_err(|error| reject(&error))?;
+        let path = parse_key(key).map_err(|error| reject(&error))?;
         Ok(Self { provider, authority, path })
     }
 }
@@ -65,6 +65,13 @@ fn get_provider(scheme: &str) -> Option<Provider> {
         "az" | "abfs" | "abfss" => Some(Provider::Azure),
         _ => None,
     }
+}
+
+/// Keeps inner empty segments, which [`Path::parse`] rejects. Writers put one in every key of a table
+/// if the location of its namespace ends with a slash.
+fn parse_key(key: &str) -> Result<Path, object_store::path::InvalidPart> {
+    let mut segments = key.trim_end_matches('/').split('/');
+    segments.try_fold(Path::default(), |path, segment| Ok(path.join(PathPart::parse(segment)?)))
 }
 
 /// Drops the empty and `.` segments that a file system ignores and [`Path`] rejects.

@@ -2,13 +2,14 @@
 
 use std::fs;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use object_store::ObjectStoreExt;
-use shoal_core::ErrorKind;
+use shoal_core::{ErrorKind, Result};
 use shoal_storage::Storage;
 use shoal_store::{Fault, Profile, StoreOptions, StoreServer};
 use tempfile::TempDir;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 
@@ -50,8 +51,8 @@ async fn escaped_keys_are_read_as_written() {
         assert_eq!(storage.read(url).await.unwrap(), CONTENT);
         assert_eq!(storage.read_range(url, 2..5).await.unwrap(), "234");
         assert_eq!(storage.read_range(url, 2..2).await.unwrap(), "");
-        assert_eq!(storage.read_suffix(url, 3).await.unwrap(), "789");
-        assert_eq!(storage.read_suffix(url, 99).await.unwrap(), CONTENT);
+        assert_eq!(storage.read_suffix_if_match(url, 3, None).await.unwrap(), "789");
+        assert_eq!(storage.read_suffix_if_match(url, 99, None).await.unwrap(), CONTENT);
         assert_eq!(storage.head_optional(url).await.unwrap().unwrap().size, 10);
     }
 }
@@ -126,27 +127,41 @@ async fn listing_repeats_only_the_page_that_failed() {
     assert_eq!(counters.get_request_count() - counters.get_fault_count(Fault::InternalError), 5);
 }
 
-/// The stand-in has no regions and accepts any credentials, so a socket replays S3's responses.
+/// Reads `url` from a socket that sends one response, for what the stand-in cannot do. Returns the
+/// outcome and the request line.
+async fn read_with_response(url: &str, status: u16, body: &str) -> (Result<Bytes>, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    let storage = Storage::with_s3_endpoint(Handle::current(), &endpoint);
+    let respond = async {
+        let mut socket = BufReader::new(listener.accept().await.unwrap().0);
+        let mut request_line = String::new();
+        socket.read_line(&mut request_line).await.unwrap();
+        let head = format!("HTTP/1.1 {status} Status\r\ncontent-length: {}", body.len());
+        socket.write_all(format!("{head}\r\n\r\n{body}").as_bytes()).await.unwrap();
+        (socket, request_line)
+    };
+    let (outcome, (_socket, request_line)) = tokio::join!(storage.read(url), respond);
+    (outcome, request_line)
+}
+
 #[tokio::test]
 async fn wrong_region_and_expired_token_are_not_retried() {
     for (status, code, expected) in [
         (301, "PermanentRedirect", ErrorKind::InvalidParameter),
         (400, "ExpiredToken", ErrorKind::PermissionDenied),
     ] {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let endpoint = format!("http://{}", listener.local_addr().unwrap());
-        let storage = Storage::with_s3_endpoint(Handle::current(), &endpoint);
-        let respond = async {
-            let (mut socket, _) = listener.accept().await.unwrap();
-            socket.readable().await.unwrap();
-            let body = format!("<Code>{code}</Code><Message></Message><Token-0>secret</Token-0>");
-            let head = format!("HTTP/1.1 {status} Error\r\ncontent-length: {}", body.len());
-            socket.write_all(format!("{head}\r\n\r\n{body}").as_bytes()).await.unwrap();
-            socket
-        };
-        let error = tokio::join!(storage.read("s3://lake/a"), respond).0.unwrap_err();
+        let body = format!("<Code>{code}</Code><Message></Message><Token-0>secret</Token-0>");
+        let error = read_with_response("s3://lake/a", status, &body).await.0.unwrap_err();
         assert!(error.kind == expected && !error.message.contains("secret"), "{error:?}");
     }
+}
+
+#[tokio::test]
+async fn key_with_an_empty_segment_is_requested_as_written() {
+    let (outcome, request_line) = read_with_response("s3://lake/db//t/a", 200, "rows").await;
+    assert_eq!(request_line, "GET /lake/db//t/a HTTP/1.1\r\n");
+    assert_eq!(outcome.unwrap(), "rows");
 }
 
 #[tokio::test]
