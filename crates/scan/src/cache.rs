@@ -17,8 +17,8 @@ use crate::footer::Footer;
 use crate::fragment_cache::CachedResult;
 use crate::{Constant, Split};
 
-/// A shard admits no entry larger than itself, so shards stay larger than a large column chunk.
-const MIN_SHARD_BYTES: u64 = 128 << 20;
+/// A shard holds several of the largest columns. Smaller shards overflow while others have room.
+const MIN_SHARD_BYTES: u64 = 512 << 20;
 const MAX_SHARD_COUNT: u64 = 16;
 /// Enough for a million distinct strings, the size of many writers' row groups.
 const MAX_COLUMN_BYTES: u64 = 96 << 20;
