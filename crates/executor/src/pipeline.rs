@@ -64,9 +64,9 @@ pub(crate) async fn run_pipelines(
             if slot.is_some() {
                 recorded.push(compact_batch(&batch)?);
             }
-            writer.write_batch(batch, &partitioner)?;
-            if let Some(uploader) = &mut uploader {
-                uploader.upload_if_full(&mut writer).await?;
+            match &mut uploader {
+                Some(uploader) => uploader.write_batch(batch, &partitioner, &mut writer).await?,
+                None => writer.write_batch(batch, &partitioner)?,
             }
         }
         drop(batches);

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use arrow::array::RecordBatch;
 use bytes::Bytes;
 use bytesize::ByteSize;
 use datafusion::common::{DataFusionError, Result};
@@ -17,10 +18,11 @@ use shoal_planner::decode_schema;
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::batches::measure_batch;
 use crate::output::Output;
 use crate::result::{MIN_CHUNK_BYTES, encode_chunk};
 use crate::store::QueryEntry;
-use crate::writer::{OutputWriter, WrittenOutput};
+use crate::writer::{OutputWriter, Partitioner, WrittenOutput};
 use crate::{Executor, ResultStore};
 
 /// Uploads all rows of an attempt, or none if they fill no file.
@@ -65,12 +67,24 @@ impl Uploader {
         }
     }
 
-    /// Takes the chunks of `writer` if they fill a file. It waits while too many are in flight.
-    pub(crate) async fn upload_if_full(&mut self, writer: &mut OutputWriter) -> Result<()> {
-        if writer.get_size_bytes() < MIN_CHUNK_BYTES {
-            return Ok(());
+    /// Passes `batch` to `writer`, and takes its chunks whenever they fill a file. It waits while
+    /// too many are in flight.
+    pub(crate) async fn write_batch(
+        &mut self,
+        batch: RecordBatch,
+        partitioner: &Partitioner,
+        writer: &mut OutputWriter,
+    ) -> Result<()> {
+        // A batch of long values would otherwise be one file, of which each reader holds several.
+        let (row_count, file_count) = (batch.num_rows(), measure_batch(&batch) / MIN_CHUNK_BYTES);
+        let step = row_count.div_ceil(file_count.max(1)).max(1);
+        for start in (0..row_count).step_by(step) {
+            writer.write_batch(batch.slice(start, step.min(row_count - start)), partitioner)?;
+            if writer.get_size_bytes() >= MIN_CHUNK_BYTES {
+                self.upload_output(writer.take_output()).await?;
+            }
         }
-        self.upload_output(writer.take_output()).await
+        Ok(())
     }
 
     /// Returns the attempt's output once all its files are durable.

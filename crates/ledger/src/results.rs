@@ -1,7 +1,6 @@
 //! Saving and reading the rows of a result.
 
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
@@ -14,7 +13,7 @@ use crate::{Ledger, ResultFile, SavedResult, keys};
 
 /// A result of one chunk up to this size is stored in its manifest, which saves a serial write.
 const MAX_INLINE_BYTES: usize = 1 << 20;
-/// The number of result files that one query writes or reads at a time.
+/// The number of result files that a driver writes for one query at a time.
 const TRANSFER_CONCURRENCY: usize = 8;
 
 /// Consecutive rows of a result.
@@ -84,19 +83,8 @@ impl Ledger {
         Ok(file)
     }
 
-    /// Returns the chunks of a committed result in order, each verified against its checksum.
-    pub fn read_result(
-        self: Arc<Self>,
-        result: SavedResult,
-    ) -> impl Stream<Item = Result<Bytes>> + Send + 'static {
-        let inline = (!result.inline.is_empty()).then_some(Ok(result.inline));
-        stream::iter(result.files)
-            .map(move |file| Arc::clone(&self).read_result_file(file))
-            .buffered(TRANSFER_CONCURRENCY)
-            .chain(stream::iter(inline))
-    }
-
-    async fn read_result_file(self: Arc<Self>, file: ResultFile) -> Result<Bytes> {
+    /// Returns the chunk in `file`, verified against its checksum.
+    pub async fn read_result_file(&self, file: &ResultFile) -> Result<Bytes> {
         match self.store.get(&file.key, file.byte_count as usize).await? {
             Some(bytes) if compute_checksum(&bytes) == file.checksum => Ok(bytes),
             Some(_) => {

@@ -25,6 +25,7 @@ mod planning;
 mod process;
 mod profiles;
 mod reservation;
+mod results;
 mod service;
 mod system_tables;
 mod version;

@@ -1,23 +1,14 @@
 //! What the client protocols call: submit, look up, wait for and cancel a query.
 
-use std::iter::from_fn;
 use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
-use arrow::buffer::Buffer;
-use arrow::datatypes::{DataType, SchemaRef};
-use arrow::error::ArrowError;
-use arrow::ipc::reader::StreamDecoder;
-use arrow::record_batch::RecordBatch;
+use arrow::datatypes::DataType;
 use async_trait::async_trait;
-use bytes::Bytes;
-use futures::stream::{self, StreamExt, TryStreamExt};
 use metrics_exporter_prometheus::PrometheusHandle;
 use sha2::{Digest, Sha256};
-use shoal_core::{Error, ErrorKind, NodeId, Priority, QueryId, QueryState, QueryStatus, Result};
-use shoal_ledger::{
-    Ledger, Lookup, Manifest, Outcome, QueryHeader, SavedResult, report_unknown_query,
-};
+use shoal_core::{NodeId, Priority, QueryId, QueryState, QueryStatus, Result};
+use shoal_ledger::{Ledger, Lookup, Manifest, Outcome, QueryHeader, report_unknown_query};
 use shoal_monitor::{Monitor, Overview, PlanningTimes, QueryRecord, QueryReport};
 use shoal_pgcatalog::{Backends, SystemCatalog};
 use shoal_planner::SplitOptions;
@@ -30,6 +21,7 @@ use crate::control::{ControlHandle, NodeState};
 use crate::forwarding::Forwarder;
 use crate::owners::QueryOwners;
 use crate::planning::{PinnedPlan, QueryPlanner};
+use crate::results::read_result;
 
 pub(crate) struct NodeService {
     pub(crate) node_id: NodeId,
@@ -79,7 +71,9 @@ impl QueryService for NodeService {
         let manifest = self.forwarder.wait_for_outcome(query_id).await?;
         self.owners.check_tables(user, &manifest.header)?;
         match &manifest.outcome {
-            Outcome::Succeeded(result) => self.read_result(result.clone()).await,
+            Outcome::Succeeded(result) => {
+                read_result(Arc::clone(&self.ledger), result.clone()).await
+            }
             Outcome::Failed(error) | Outcome::Cancelled(error) => Err(error.clone()),
         }
     }
@@ -225,21 +219,6 @@ impl NodeService {
         let manifest_url = Some(self.ledger.get_manifest_url(manifest.header.query_id));
         QueryStatus { state, manifest_url, ..describe_running(&manifest.header, manifest.driver) }
     }
-
-    async fn read_result(&self, result: SavedResult) -> Result<QueryResult> {
-        let chunks = Arc::clone(&self.ledger).read_result(result);
-        let mut chunks =
-            chunks.map(|chunk| decode_chunk(chunk?).map_err(report_undecodable_result)).boxed();
-        let first = chunks.try_next().await?;
-        let first =
-            first.ok_or_else(|| Error::new(ErrorKind::Corrupt, "the saved result has no chunk"))?;
-        let schema = first.0.clone();
-        let batches = stream::iter([Ok(first)])
-            .chain(chunks)
-            .map_ok(|(_, batches)| stream::iter(batches).map(Ok))
-            .try_flatten();
-        Ok(QueryResult { schema, batches: batches.boxed() })
-    }
 }
 
 fn describe_running(header: &QueryHeader, driver: NodeId) -> QueryStatus {
@@ -260,16 +239,4 @@ fn derive_query_id(user: &str, idempotency_key: &str) -> QueryId {
         .chain_update(idempotency_key)
         .finalize();
     QueryId(u128::from_be_bytes(*digest.first_chunk().expect("SHA-256 has 32 bytes")))
-}
-
-/// The batches share the memory of `chunk`.
-fn decode_chunk(chunk: Bytes) -> Result<(SchemaRef, Vec<RecordBatch>), ArrowError> {
-    let (mut decoder, mut input) = (StreamDecoder::new(), Buffer::from(chunk));
-    let batches = from_fn(|| decoder.decode(&mut input).transpose()).collect::<Result<_, _>>()?;
-    decoder.finish()?;
-    Ok((decoder.schema().ok_or_else(|| ArrowError::IpcError("no schema".to_owned()))?, batches))
-}
-
-fn report_undecodable_result(error: ArrowError) -> Error {
-    Error::new(ErrorKind::Corrupt, format!("the saved result is not an Arrow IPC stream: {error}"))
 }

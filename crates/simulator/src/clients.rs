@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryStreamExt;
+use futures::future::try_join_all;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use shoal_core::{NodeId, Priority, QueryId, Result, WorkloadClass};
@@ -189,7 +189,12 @@ impl World {
         self.verify_outcome(self.find_query_index(query_id), &manifest)?;
         if let Outcome::Succeeded(result) = manifest.outcome.clone() {
             self.nodes[&node_id].spawn_task(|ledger| async move {
-                let chunks: Result<Vec<_>> = ledger.read_result(result).try_collect().await;
+                let chunks = match &result.files[..] {
+                    [] => Ok(vec![result.inline]),
+                    files => {
+                        try_join_all(files.iter().map(|file| ledger.read_result_file(file))).await
+                    }
+                };
                 Step::ResultRead(
                     query_id,
                     chunks

@@ -7,18 +7,19 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
 use arrow::compute::cast;
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Int64Type};
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use datafusion::common::{DataFusionError, Result, ScalarValue, internal_datafusion_err};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
-use datafusion::physical_expr::PhysicalExprRef;
+use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::{Column, InListExpr};
 use itertools::Itertools;
+use rustc_hash::{FxBuildHasher, FxHashSet};
 use xxhash_rust::xxh3::xxh3_128;
 
 /// A shorter list stays a list, which the optimiser simplifies and a scan prunes row groups by.
@@ -34,7 +35,13 @@ pub struct ValueSet {
     /// `values` as an IPC stream.
     encoded: Vec<u8>,
     /// The hash table, which a node that only plans the query does not need.
-    lookup: OnceLock<Result<PhysicalExprRef, Arc<DataFusionError>>>,
+    lookup: OnceLock<Result<Lookup, Arc<DataFusionError>>>,
+}
+
+enum Lookup {
+    /// For integers without NULL, which most long lists are. It is several times faster.
+    Integers(FxHashSet<i64>),
+    General(InListExpr),
 }
 
 /// Returns `value IN (list)` or its negation. `value` has the type of the elements.
@@ -91,10 +98,16 @@ impl ValueSet {
         &self.encoded
     }
 
-    fn build_lookup(&self) -> Result<PhysicalExprRef> {
+    fn build_lookup(&self) -> Result<Lookup> {
         let (column, values) = (Arc::new(Column::new("", 0)), Arc::clone(self.get_values()));
+        if values.data_type().is_signed_integer() && values.null_count() == 0 {
+            // In a sparse table, a miss seldom probes a second group.
+            let mut set = FxHashSet::with_capacity_and_hasher(2 * values.len(), FxBuildHasher);
+            set.extend(cast(&values, &DataType::Int64)?.as_primitive::<Int64Type>().values());
+            return Ok(Lookup::Integers(set));
+        }
         let schema = self.values.schema_ref();
-        Ok(Arc::new(InListExpr::try_new_from_array(column, values, false, schema)?))
+        Ok(Lookup::General(InListExpr::try_new_from_array(column, values, false, schema)?))
     }
 }
 
@@ -114,8 +127,18 @@ impl ScalarUDFImpl for ValueSet {
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let lookup = self.lookup.get_or_init(|| self.build_lookup().map_err(Arc::new)).as_ref()?;
         let argument = call.args[0].to_array(call.number_rows)?;
-        let argument = cast(&argument, self.get_values().data_type())?;
-        lookup.evaluate(&RecordBatch::try_new(self.values.schema(), vec![argument])?)
+        match lookup {
+            Lookup::Integers(set) => {
+                let integers = cast(&argument, &DataType::Int64)?;
+                let integers = integers.as_primitive::<Int64Type>();
+                let matches = BooleanArray::from_unary(integers, |value| set.contains(&value));
+                Ok(ColumnarValue::Array(Arc::new(matches)))
+            }
+            Lookup::General(list) => {
+                let argument = cast(&argument, self.get_values().data_type())?;
+                list.evaluate(&RecordBatch::try_new(self.values.schema(), vec![argument])?)
+            }
+        }
     }
 }
 

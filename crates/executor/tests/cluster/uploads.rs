@@ -70,3 +70,12 @@ async fn result_that_exceeds_the_limit_fails() {
     let chunks = cluster.result_files.chunks.lock();
     assert!(chunks.iter().map(|chunk| chunk.ipc.len()).sum::<usize>() <= 8 << 20);
 }
+
+#[tokio::test]
+async fn batch_of_long_values_is_divided_among_files() {
+    let (tables, mut cluster) = start_cluster();
+    let sql = "select rpad(value::text, 500000) from generate_series(1, 40) t (value)";
+    assert_eq!(cluster.run_graph(&create_graph(&tables, sql).await).await.unwrap().len(), 40);
+    assert_eq!(count_uploaded_rows(&cluster), 40);
+    assert!(cluster.result_files.chunks.lock().iter().all(|chunk| chunk.ipc.len() < 5 << 20));
+}
