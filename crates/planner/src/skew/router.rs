@@ -1,8 +1,6 @@
 //! Looks up the bucket of each row in the cells that `cells` chose.
-//!
-//! Whether a row is hot, and which key it has, are unpredictable. Both lookups are therefore binary
-//! searches of integers, with the same number of steps for every row and no branches.
 
+use std::hint::select_unpredictable;
 use std::iter;
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,7 +11,7 @@ use arrow::compute::SortOptions;
 use arrow::datatypes::UInt32Type;
 use arrow::row::Rows;
 use datafusion::common::Result;
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 
 use super::transform::{Columns, Transform};
 use super::{HotKeyCounters, KeyEncoder, Layout, SortColumn, select_columns};
@@ -26,9 +24,10 @@ pub(super) struct Router {
     pub(super) hot_keys: Vec<HotKey>,
     /// The bucket of each cell.
     pub(super) cell_buckets: Vec<u32>,
-    /// The hash and the index of each of `hot_keys`, sorted. Of two keys with one hash, only the
-    /// last is hot.
-    key_hashes: Vec<(u64, usize)>,
+    /// The sorted hashes of `hot_keys`. Of two keys with one hash, only the last is hot.
+    key_hashes: Vec<u64>,
+    /// The index in `hot_keys` of each of `key_hashes`.
+    key_indexes: Vec<usize>,
     cell_keys: Vec<ArrayRef>,
     order_encoder: KeyEncoder,
     lower_bounds: Rows,
@@ -98,10 +97,12 @@ impl Router {
             let bounds = key.cells.clone().skip(1).map(|cell| lower_bounds.row(cell).data());
             iter::once(&[][..]).chain(bounds).map(move |bound| encode_prefix(index, bound))
         };
-        let key_hashes = hot_keys.iter().map(|key| hashes[key.cells.start]).zip(0..);
+        let (key_hashes, key_indexes) =
+            hot_keys.iter().map(|key| hashes[key.cells.start]).zip(0..).sorted_unstable().unzip();
         Ok(Self {
             layout,
-            key_hashes: key_hashes.sorted_unstable().collect(),
+            key_hashes,
+            key_indexes,
             bound_prefixes: hot_keys.iter().enumerate().flat_map(list_prefixes).collect(),
             hot_keys,
             cell_buckets: buckets.to_vec(),
@@ -150,10 +151,13 @@ impl Router {
         let values = Columns::take_rows(&order.collect_vec(), rows)?;
         let values = self.order_encoder.encode_columns(&values.arrays, values.row_count)?;
         let mut numbers = None;
-        for (hot, value) in hot_rows.iter_mut().zip(&values) {
-            let prefix = encode_prefix(hot.key_index, value.data());
-            hot.cell = self.bound_prefixes.partition_point(|&bound| bound <= prefix) - 1;
-            if self.bound_prefixes[hot.cell] < prefix {
+        let prefixes = iter::zip(&*hot_rows, &values)
+            .map(|(hot, value)| encode_prefix(hot.key_index, value.data()))
+            .collect_vec();
+        let cells = search_floors(&self.bound_prefixes, &prefixes);
+        for (hot, value, prefix, cell) in izip!(hot_rows, &values, prefixes, cells) {
+            hot.cell = cell;
+            if self.bound_prefixes[cell] < prefix {
                 continue;
             }
             let Range { start, end } = self.hot_keys[hot.key_index].cells;
@@ -191,12 +195,11 @@ impl Router {
             .try_collect()?;
         let mut hot_rows = vec![HotRow::default(); hashes.len()];
         let mut hot_count = 0;
-        for (&hash, row) in hashes.iter().zip(0..) {
-            let position = self.key_hashes[1..].partition_point(|&(other, _)| other <= hash);
-            let (nearest_hash, key_index) = self.key_hashes[position];
+        for (row, &hash, nearest) in izip!(0.., hashes, search_floors(&self.key_hashes, hashes)) {
+            let key_index = self.key_indexes[nearest];
             hot_rows[hot_count] =
                 HotRow { row, key_index, cell: self.hot_keys[key_index].cells.start };
-            hot_count += usize::from(nearest_hash == hash);
+            hot_count += usize::from(self.key_hashes[nearest] == hash);
         }
         hot_rows.truncate(hot_count);
         for compare in comparators {
@@ -204,6 +207,23 @@ impl Router {
         }
         Ok(hot_rows)
     }
+}
+
+/// Returns, for each of `values`, the index of the last of `sorted` that is not greater, or zero.
+///
+/// The keys of rows are unpredictable, so a hash map or a search of each row mispredicts branches.
+/// Here each step of a binary search is one pass over all rows, without any.
+fn search_floors<T: Ord>(sorted: &[T], values: &[T]) -> Vec<usize> {
+    let mut indexes = vec![0; values.len()];
+    let mut length = sorted.len();
+    while length > 1 {
+        let step = length / 2;
+        for (index, value) in iter::zip(&mut indexes, values) {
+            *index += select_unpredictable(sorted[*index + step] <= *value, step, 0);
+        }
+        length -= step;
+    }
+    indexes
 }
 
 /// Returns 16 bits of `key_index`, followed by the first bytes of the encoded `row`. Where two
