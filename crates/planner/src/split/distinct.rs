@@ -58,7 +58,10 @@ pub(super) fn expand_distinct(
     }
 
     let (key_count, value_count) = (aggregate.group_expr().expr().len(), values.len());
-    let group_by = group_by_each_value(aggregate, values)?;
+    let plain_count = plain_functions.len();
+    // Plain functions must count each row in only one of the grouping sets.
+    let marks_first_set = value_count > 1 && plain_count > 0;
+    let group_by = group_by_each_value(aggregate, values, marks_first_set)?;
     let inner = create_single_phase(
         group_by,
         plain_functions,
@@ -66,10 +69,8 @@ pub(super) fn expand_distinct(
         Arc::clone(aggregate.input()),
     )?;
     let schema = inner.schema();
-    let plain_count =
-        aggregate.aggr_expr().iter().filter(|function| !function.is_distinct()).count();
     let first_plain = schema.fields().len() - plain_count;
-    let is_first_set = (value_count > 1)
+    let is_first_set = marks_first_set
         .then(|| is_not_null(create_column(&schema, key_count + value_count)))
         .transpose()?;
     let (mut functions, mut filters) = (Vec::new(), Vec::new());
@@ -116,18 +117,20 @@ fn is_supported(function: &AggregateFunctionExpr) -> bool {
         && function.order_bys().is_empty()
 }
 
-/// Returns one grouping set for each of `values`. If there are several, a constant follows the
+/// Returns one grouping set for each of `values`. If it `marks_first_set`, a constant follows the
 /// values, and is NULL in all sets but the first.
 fn group_by_each_value(
     aggregate: &AggregateExec,
     values: Vec<PhysicalExprRef>,
+    marks_first_set: bool,
 ) -> Result<PhysicalGroupBy> {
     let keys = aggregate.group_expr().input_exprs();
     let (key_count, value_count) = (keys.len(), values.len());
     if value_count == 1 {
         return Ok(PhysicalGroupBy::new_single(name_expressions([keys, values].concat())));
     }
-    let expressions = name_expressions([keys, values, vec![lit(true)]].concat());
+    let marker = Vec::from_iter(marks_first_set.then(|| lit(true)));
+    let expressions = name_expressions([keys, values, marker].concat());
     let create_null = |(expression, name): &(PhysicalExprRef, String)| {
         let null = ScalarValue::try_from(expression.data_type(&aggregate.input().schema())?)?;
         Ok((lit(null), name.clone()))
@@ -135,7 +138,10 @@ fn group_by_each_value(
     let nulls = expressions.iter().map(create_null).collect::<Result<_>>()?;
     let list_nulled = |set: usize| {
         let values = (0..value_count).map(|value| value != set);
-        std::iter::repeat_n(false, key_count).chain(values).chain([set != 0]).collect_vec()
+        std::iter::repeat_n(false, key_count)
+            .chain(values)
+            .chain(marks_first_set.then_some(set != 0))
+            .collect_vec()
     };
     Ok(PhysicalGroupBy::new(expressions, nulls, (0..value_count).map(list_nulled).collect(), true))
 }
