@@ -14,14 +14,14 @@ use crate::{Fragment, PlanRef};
 
 impl Splitter<'_> {
     /// Returns a plan that produces all rows of `input` in one task.
-    pub(super) fn gather(&mut self, input: Subplan) -> PlanRef {
+    pub(super) fn gather_rows(&mut self, input: Subplan) -> PlanRef {
         if input.is_single() {
             return input.plan;
         }
         self.add_exchange(input, Vec::new(), 1, InputMode::Partitioned)
     }
 
-    /// Like [`Self::gather`], for a consumer that needs any `row_limit` rows.
+    /// Like [`Self::gather_rows`], for a consumer that needs any `row_limit` rows.
     pub(super) fn gather_limited(&mut self, input: Subplan, row_limit: usize) -> PlanRef {
         let exchange = self.add_exchange(input, Vec::new(), 1, InputMode::Partitioned);
         self.get_last_fragment().row_limit = Some(row_limit as u64);
@@ -32,30 +32,30 @@ impl Splitter<'_> {
         &mut self.stages.last_mut().expect("the caller has added a stage").fragment
     }
 
-    /// Like [`Self::gather`], in the order of `original`, from which `input` was split.
+    /// Like [`Self::gather_rows`], in the order of `original`, from which `input` was split.
     pub(super) fn gather_in_order(&mut self, input: Subplan, original: &PlanRef) -> PlanRef {
         if input.is_single() {
             return input.plan;
         }
-        restore_order(self.gather(input), original)
+        restore_order(self.gather_rows(input), original)
     }
 
     /// Returns a plan that produces all rows of `input` in every batch of tasks.
-    pub(super) fn broadcast(&mut self, input: Subplan) -> PlanRef {
+    pub(super) fn broadcast_rows(&mut self, input: Subplan) -> PlanRef {
         self.add_exchange(input, Vec::new(), 1, InputMode::Broadcast)
     }
 
     /// Partitions `input` by the hash of `keys`.
-    pub(super) fn shuffle(&mut self, input: Subplan, keys: Vec<PhysicalExprRef>) -> Subplan {
+    pub(super) fn shuffle_rows(&mut self, input: Subplan, keys: Vec<PhysicalExprRef>) -> Subplan {
         let distribution = Distribution::Buckets(get_key_columns(&keys).into_iter().collect());
         let plan = self.add_exchange(input, keys, self.bucket_count, InputMode::Partitioned);
         Subplan { plan, distribution }
     }
 
     /// Partitions `input` by whole rows. Unlike round robin, this gives a rerun the same buckets.
-    pub(super) fn spread(&mut self, input: Subplan) -> PlanRef {
+    pub(super) fn spread_rows(&mut self, input: Subplan) -> PlanRef {
         let keys = list_columns(&input.plan.schema());
-        self.shuffle(input, keys).plan
+        self.shuffle_rows(input, keys).plan
     }
 
     pub(super) fn add_exchange(

@@ -122,7 +122,7 @@ impl Splitter<'_> {
         keys: Vec<PhysicalExprRef>,
         is_ordered: bool,
     ) -> Result<Subplan> {
-        let (top, divisible) = (self.take_rank_limit(plan), DivisibleWindow::recognize(plan));
+        let (top, divisible) = (self.take_rank_limit(plan), DivisibleWindow::from_plan(plan));
         if (top.is_none() && divisible.is_none()) || !self.should_handle_skew(plan.children()[0]) {
             return self.split_ordered_groups(plan, keys, is_ordered);
         }
@@ -173,9 +173,9 @@ impl Splitter<'_> {
 
     pub(super) fn collect_groups(&mut self, input: Subplan, keys: Vec<PhysicalExprRef>) -> Subplan {
         if keys.is_empty() {
-            Subplan { plan: self.gather(input), distribution: Distribution::Single }
+            Subplan { plan: self.gather_rows(input), distribution: Distribution::Single }
         } else {
-            self.shuffle(input, keys)
+            self.shuffle_rows(input, keys)
         }
     }
 }

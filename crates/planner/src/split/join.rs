@@ -34,7 +34,7 @@ pub(super) struct Join<'a> {
 }
 
 impl<'a> Join<'a> {
-    pub(super) fn recognize(plan: &'a PlanRef) -> Option<Self> {
+    pub(super) fn from_plan(plan: &'a PlanRef) -> Option<Self> {
         let join_type = JoinType::Inner;
         let cross = Self { plan, join_type, keys: &[], projection: None, is_null_aware: false };
         if let Some(join) = plan.downcast_ref::<HashJoinExec>() {
@@ -104,7 +104,12 @@ impl<'a> Join<'a> {
     }
 
     /// Returns the join with `build` in place of its input on `build_side`, as the build side.
-    fn rebuild(&self, build_side: JoinSide, build: PlanRef, probe: PlanRef) -> Result<PlanRef> {
+    fn replace_inputs(
+        &self,
+        build_side: JoinSide,
+        build: PlanRef,
+        probe: PlanRef,
+    ) -> Result<PlanRef> {
         if build_side == JoinSide::Left {
             return rebuild_plan(self.plan, vec![build, probe]);
         }
@@ -157,10 +162,10 @@ impl Splitter<'_> {
             Arc::clone(original)
         } else {
             let build = self.split(original, false)?;
-            if probe.is_single() { self.gather(build) } else { self.broadcast(build) }
+            if probe.is_single() { self.gather_rows(build) } else { self.broadcast_rows(build) }
         };
         Ok(Subplan {
-            plan: join.rebuild(build_side, build, probe.plan)?,
+            plan: join.replace_inputs(build_side, build, probe.plan)?,
             distribution: join.map_distribution(build_side.negate(), probe.distribution),
         })
     }
@@ -211,7 +216,7 @@ impl Splitter<'_> {
         let keys: Vec<_> = key_indexes.iter().map(|&index| Arc::clone(&keys[index])).collect();
         match get_key_columns(&keys) {
             Some(columns) if input.distribution.get_keys().contains(&columns) => input,
-            _ => self.shuffle(input, keys),
+            _ => self.shuffle_rows(input, keys),
         }
     }
 }

@@ -152,7 +152,7 @@ impl Splitter<'_> {
         {
             let output = self.split_row_operator(plan, is_ordered, None)?;
             Ok(self.apply_global_limit(output, plan.fetch()))
-        } else if let Some(join) = Join::recognize(plan) {
+        } else if let Some(join) = Join::from_plan(plan) {
             let output = self.split_join(&join, is_ordered)?;
             Ok(self.apply_global_limit(output, plan.fetch()))
         } else if let Some(aggregate) = plan.downcast_ref::<AggregateExec>() {
@@ -179,7 +179,7 @@ impl Splitter<'_> {
     /// Returns a plan that produces all rows of `plan` in one task.
     fn split_and_gather(&mut self, plan: &PlanRef, is_ordered: bool) -> Result<PlanRef> {
         let subplan = self.split(plan, is_ordered)?;
-        Ok(if is_ordered { self.gather_in_order(subplan, plan) } else { self.gather(subplan) })
+        Ok(if is_ordered { self.gather_in_order(subplan, plan) } else { self.gather_rows(subplan) })
     }
 
     fn split_sort(&mut self, sort: &SortExec, is_ordered: bool) -> Result<Subplan> {
@@ -190,7 +190,7 @@ impl Splitter<'_> {
         if sort.fetch().is_some() && !input.is_single() {
             input.plan = sort_plan(input.plan, sort.expr().clone(), sort.fetch());
         }
-        let sorted = sort_plan(self.gather(input), sort.expr().clone(), sort.fetch());
+        let sorted = sort_plan(self.gather_rows(input), sort.expr().clone(), sort.fetch());
         Ok(Subplan::in_single_task(sorted))
     }
 
@@ -203,7 +203,7 @@ impl Splitter<'_> {
             input.plan = Arc::new(LocalLimitExec::new(input.plan, row_count));
             input = Subplan::in_single_task(self.gather_limited(input, row_count));
         }
-        Subplan::in_single_task(self.gather(input)).append(plan)
+        Subplan::in_single_task(self.gather_rows(input)).append(plan)
     }
 
     /// Repeats in one task a limit that an operator has applied in each of several.
@@ -232,7 +232,7 @@ impl Splitter<'_> {
                 }
                 Distribution::Single if is_single => branch.plan,
                 Distribution::Buckets(_) | Distribution::Routed { .. } => branch.plan,
-                Distribution::Single | Distribution::Scan(_) => self.spread(branch),
+                Distribution::Single | Distribution::Scan(_) => self.spread_rows(branch),
             });
         }
         let distribution = match (is_single, is_scan) {
@@ -254,7 +254,7 @@ impl Splitter<'_> {
                 rows if rows.is_single() => {
                     (self.add_exchange(rows, Vec::new(), 1, InputMode::Partitioned), true)
                 }
-                rows => (self.spread(rows), false),
+                rows => (self.spread_rows(rows), false),
             },
         };
         let staged = MaterializedCte::Staged { exchange: Arc::clone(&exchange), is_single };

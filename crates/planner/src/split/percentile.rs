@@ -52,7 +52,7 @@ pub(super) struct PercentileQuery<'a> {
 }
 
 impl<'a> PercentileQuery<'a> {
-    pub(super) fn recognize(root: &'a PlanRef) -> Option<Self> {
+    pub(super) fn from_plan(root: &'a PlanRef) -> Option<Self> {
         let (mut operators, mut plan) = (Vec::new(), root);
         while !plan.is::<AggregateExec>() && operators.len() < MAX_OPERATOR_COUNT {
             operators.push(plan);

@@ -108,7 +108,7 @@ impl Splitter<'_> {
         };
         let schema = create_cell_schema(fields.iter().map(|field| field.data_type().clone()));
         let cells = OperatorExec::create_plan(SkewOperator::ChooseCells(choice), samples, schema);
-        Ok(self.broadcast(Subplan::in_single_task(cells)))
+        Ok(self.broadcast_rows(Subplan::in_single_task(cells)))
     }
 
     /// Samples `input` alone, and runs `route` above it. See [`append_route`].

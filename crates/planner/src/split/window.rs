@@ -66,7 +66,7 @@ pub(super) struct DivisibleWindow<'a> {
 }
 
 impl<'a> DivisibleWindow<'a> {
-    pub(super) fn recognize(plan: &'a PlanRef) -> Option<Self> {
+    pub(super) fn from_plan(plan: &'a PlanRef) -> Option<Self> {
         let functions = list_uniform_functions(plan)?;
         let child = plan.children()[0];
         let mut window = Self {
