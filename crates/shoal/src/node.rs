@@ -81,7 +81,7 @@ pub(crate) struct NodeArguments {
     #[arg(long, value_name = "FORMAT", value_enum, default_value_t = LogFormat::Text)]
     log_format: LogFormat,
     /// Mechanisms to switch off, in order to measure them: stealing, speculation, avoidance,
-    /// hedging, balancing, grouping, admission, skew
+    /// hedging, warming, balancing, grouping, admission, skew
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     disable: Vec<Mechanism>,
     /// For tests only: force rare paths, such as tiny-tasks,no-caches (docs/differential-testing.md)
