@@ -92,6 +92,13 @@ class QueryHistory:
             for name in expiry.file_names
         )
 
+    def is_caused_by_timeout(self, reply: Exchange, started_micros: int) -> bool:
+        """Return whether the error is a statement timeout that the client set and that was due."""
+        timeout_millis = self.query.statement_timeout_millis
+        if reply.error_code != CANCELLED or timeout_millis is None:
+            return False
+        return reply.received_micros - started_micros >= 1000 * timeout_millis
+
     def should_succeed(self) -> bool:
         """Return whether it was accepted and met no cancel, timeout, intended error or expiry."""
         if not (status := self.final_status):

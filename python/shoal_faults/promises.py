@@ -74,8 +74,11 @@ def check_replies(history: QueryHistory, _audit: Audit) -> Iterator[str]:
     """No node forgets an accepted query, hangs, or gives an error that clients cannot handle."""
     for reply in history.exchanges:
         is_request_error = reply.error_code is not None and not reply.has_outcome()
-        is_expired_plan = reply.operation == "submit" and history.is_caused_by_expiry(reply)
-        if is_request_error and reply.error_code not in RETRYABLE_ERRORS and not is_expired_plan:
+        is_failed_plan = reply.operation == "submit" and (
+            history.is_caused_by_expiry(reply)
+            or history.is_caused_by_timeout(reply, reply.sent_micros)
+        )
+        if is_request_error and reply.error_code not in RETRYABLE_ERRORS and not is_failed_plan:
             problem = "forgotten query" if reply.error_code == UNKNOWN_QUERY else "unexpected error"
             yield f"{problem}: {describe_exchange(reply)}"
         if reply.result_digest and not history.accept:
@@ -104,15 +107,13 @@ def check_failure_cause(history: QueryHistory, _audit: Audit) -> Iterator[str]:
     status, query = history.final_status, history.query
     if not status:
         return
-    elapsed_millis = (status.received_micros - history.submitted_micros) / 1000
     if status.state == "succeeded":
         has_cause = query.expected_error_code is None
     elif status.state == "cancelled":
         cancels = (exchange for exchange in history.exchanges if exchange.operation == "cancel")
         has_cause = any(cancel.sent_micros < status.received_micros for cancel in cancels)
     elif status.error_code == CANCELLED:
-        timeout_millis = query.statement_timeout_millis
-        has_cause = timeout_millis is not None and elapsed_millis >= timeout_millis
+        has_cause = history.is_caused_by_timeout(status, history.submitted_micros)
     elif status.error_code == DRIVER_LOST:
         has_cause = bool(history.concurrent_faults)
     elif status.error_code == UNAVAILABLE:

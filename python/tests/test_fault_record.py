@@ -257,6 +257,16 @@ def test_dashboard_query_must_survive_one_new_fault(
     assert ("dashboard" in find_promises(record, lake_directory)) == is_reported
 
 
+@pytest.mark.parametrize(
+    ("timeout_millis", "expected"), [(1, set()), (2, {"replies"}), (None, {"replies"})]
+)
+def test_submit_may_time_out_only_once_its_timeout_is_due(lake_directory, timeout_millis, expected):
+    record = create_record()
+    record.queries = [replace(record.queries[0], statement_timeout_millis=timeout_millis)]
+    record.exchanges.append(create_exchange("submit", "c", 9, error_code="57014"))
+    assert find_promises(record, lake_directory) == expected
+
+
 def test_query_without_an_outcome_is_reported(lake_directory):
     record = create_record()
     del record.exchanges[READ:]
