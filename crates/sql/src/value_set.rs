@@ -19,7 +19,7 @@ use datafusion::logical_expr::{
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::{Column, InListExpr};
 use itertools::Itertools;
-use rustc_hash::{FxBuildHasher, FxHashSet};
+use rustc_hash::FxHashSet;
 use xxhash_rust::xxh3::xxh3_128;
 
 /// A shorter list stays a list, which the optimiser simplifies and a scan prunes row groups by.
@@ -40,8 +40,41 @@ pub struct ValueSet {
 
 enum Lookup {
     /// For integers without NULL, which most long lists are. It is several times faster.
-    Integers(FxHashSet<i64>),
+    Integers(IntegerSet),
     General(InListExpr),
+}
+
+/// A hash set behind a Bloom filter, which rejects most rows with one read from the L2 cache.
+struct IntegerSet {
+    values: FxHashSet<i64>,
+    /// Its length is a power of two.
+    filter: Vec<u64>,
+}
+
+impl IntegerSet {
+    fn new(values: &[i64]) -> Self {
+        let filter = vec![0; (values.len() / 4).next_power_of_two()];
+        let mut set = Self { values: values.iter().copied().collect(), filter };
+        for &value in values {
+            let (index, mask) = set.locate_bits(value);
+            set.filter[index] |= mask;
+        }
+        set
+    }
+
+    fn contains(&self, value: i64) -> bool {
+        let (index, mask) = self.locate_bits(value);
+        self.filter[index] & mask == mask && self.values.contains(&value)
+    }
+
+    /// Returns the index of a word of the filter, and two of its bits.
+    fn locate_bits(&self, value: i64) -> (usize, u64) {
+        let hash = (value as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        (
+            (hash >> 32) as usize & (self.filter.len() - 1),
+            1 << (hash >> 58) | 1 << (hash >> 52 & 63),
+        )
+    }
 }
 
 /// Returns `value IN (list)` or its negation. `value` has the type of the elements.
@@ -101,10 +134,10 @@ impl ValueSet {
     fn build_lookup(&self) -> Result<Lookup> {
         let (column, values) = (Arc::new(Column::new("", 0)), Arc::clone(self.get_values()));
         if values.data_type().is_signed_integer() && values.null_count() == 0 {
-            // In a sparse table, a miss seldom probes a second group.
-            let mut set = FxHashSet::with_capacity_and_hasher(2 * values.len(), FxBuildHasher);
-            set.extend(cast(&values, &DataType::Int64)?.as_primitive::<Int64Type>().values());
-            return Ok(Lookup::Integers(set));
+            let integers = cast(&values, &DataType::Int64)?;
+            return Ok(Lookup::Integers(IntegerSet::new(
+                integers.as_primitive::<Int64Type>().values(),
+            )));
         }
         let schema = self.values.schema_ref();
         Ok(Lookup::General(InListExpr::try_new_from_array(column, values, false, schema)?))
@@ -131,7 +164,7 @@ impl ScalarUDFImpl for ValueSet {
             Lookup::Integers(set) => {
                 let integers = cast(&argument, &DataType::Int64)?;
                 let integers = integers.as_primitive::<Int64Type>();
-                let matches = BooleanArray::from_unary(integers, |value| set.contains(&value));
+                let matches = BooleanArray::from_unary(integers, |value| set.contains(value));
                 Ok(ColumnarValue::Array(Arc::new(matches)))
             }
             Lookup::General(list) => {
