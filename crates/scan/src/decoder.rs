@@ -158,7 +158,7 @@ impl RowGroupDecoder {
             }
         };
 
-        *memory_bytes += vector.get_memory_bytes();
+        *memory_bytes += vector.measure_unshared_bytes(vectors.last());
         if *memory_bytes > context.cache.get_max_column_bytes() {
             vectors.clear();
             return Ok(vector);

@@ -16,8 +16,8 @@ mod tests;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, StringViewArray};
-use arrow::buffer::ScalarBuffer;
+use arrow::array::{Array, ArrayRef, AsArray, StringViewArray};
+use arrow::buffer::{Buffer, ScalarBuffer};
 use arrow::datatypes::DataType;
 use arrow::error::Result;
 
@@ -87,6 +87,24 @@ impl Vector {
             }
         };
         size_of::<Self>() + buffer_bytes
+    }
+
+    /// Returns the size of the buffers that `previous` does not have too. Consecutive vectors of
+    /// strings refer to the same Parquet dictionary and pages.
+    pub fn measure_unshared_bytes(&self, previous: Option<&Self>) -> usize {
+        let known = previous.map_or(&[][..], Self::get_string_buffers);
+        let shared = (self.get_string_buffers().iter())
+            .filter(|buffer| known.iter().any(|other| other.ptr_eq(buffer)));
+        self.get_memory_bytes() - shared.map(Buffer::capacity).sum::<usize>()
+    }
+
+    fn get_string_buffers(&self) -> &[Buffer] {
+        match self {
+            Self::Plain(array) if let Some(strings) = array.as_string_view_opt() => {
+                strings.data_buffers()
+            }
+            _ => &[],
+        }
     }
 
     /// Returns the rows at `indices`, which must be in range.

@@ -115,3 +115,13 @@ fn selects_the_rows_in_every_range() {
         }
     }
 }
+
+#[test]
+fn shared_string_buffers_are_counted_once() {
+    let create_strings = || arrow::array::StringViewArray::from(vec!["x".repeat(100_000); 2]);
+    let (strings, other_strings) = (create_strings(), create_strings());
+    let [first, second, other] = [strings.slice(0, 1), strings.slice(1, 1), other_strings]
+        .map(|array| Vector::Plain(Arc::new(array)));
+    assert!(second.measure_unshared_bytes(Some(&first)) < 1000);
+    assert_eq!(second.measure_unshared_bytes(Some(&other)), second.get_memory_bytes());
+}
