@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::expressions::{BinaryExpr, Literal};
-use datafusion::physical_expr::{PhysicalExprRef, split_conjunction};
+use datafusion::physical_expr::{PhysicalExprRef, conjunction, split_conjunction};
 use shoal_vector::Vector;
 
 use crate::{ScanContext, ScanSpec, Segment, SegmentExpression};
@@ -27,16 +27,16 @@ struct Condition {
 impl SegmentFilter {
     /// Compiles the conjunction of `predicates`.
     pub fn new(predicates: &[PhysicalExprRef], spec: &ScanSpec) -> Result<Self> {
-        let conjuncts = predicates.iter().flat_map(split_conjunction);
-        let conditions = conjuncts.map(|conjunct| Condition::new(conjunct, spec));
+        let conjuncts = pair_bounds(predicates.iter().flat_map(split_conjunction), spec);
+        let conditions = conjuncts.iter().map(|conjunct| Condition::new(conjunct, spec));
         conditions.collect::<Result<_>>().map(Self::from_conditions)
     }
 
     /// Compiles those conjuncts of `predicate` that can be evaluated on vectors.
     pub(crate) fn from_supported(predicate: Option<&PhysicalExprRef>, spec: &ScanSpec) -> Self {
-        let conjuncts = predicate.into_iter().flat_map(split_conjunction);
+        let conjuncts = pair_bounds(predicate.into_iter().flat_map(split_conjunction), spec);
         Self::from_conditions(
-            conjuncts.flat_map(|conjunct| Condition::new(conjunct, spec)).collect(),
+            conjuncts.iter().flat_map(|conjunct| Condition::new(conjunct, spec)).collect(),
         )
     }
 
@@ -87,12 +87,33 @@ impl Condition {
     }
 }
 
-/// Recognises `operand <comparison> literal`, where both have the same type.
+/// Joins adjacent bounds of one operand, as `BETWEEN` gives, so that one pass tests both.
+fn pair_bounds<'a>(
+    conjuncts: impl Iterator<Item = &'a PhysicalExprRef>,
+    spec: &ScanSpec,
+) -> Vec<PhysicalExprRef> {
+    let (mut conjuncts, mut conditions) = (conjuncts.cloned().peekable(), Vec::new());
+    while let Some(first) = conjuncts.next() {
+        let pair = conjuncts.peek().map(|second| conjunction([first.clone(), second.clone()]));
+        let range = pair.filter(|pair| parse_range(pair, spec).is_some());
+        conjuncts.next_if(|_| range.is_some());
+        conditions.push(range.unwrap_or(first));
+    }
+    conditions
+}
+
+/// Recognises `operand <comparison> literal`, where both have the same type, and a conjunction of
+/// those with one operand.
 pub(crate) fn parse_range<'a>(
     conjunct: &'a PhysicalExprRef,
     spec: &ScanSpec,
 ) -> Option<(&'a PhysicalExprRef, RangeInclusive<i128>)> {
     let comparison = conjunct.downcast_ref::<BinaryExpr>()?;
+    if *comparison.op() == Operator::And {
+        let (operand, left) = parse_range(comparison.left(), spec)?;
+        let (other_operand, right) = parse_range(comparison.right(), spec)?;
+        return (operand == other_operand).then(|| (operand, intersect_ranges(&left, &right)));
+    }
     let literal = comparison.right().downcast_ref::<Literal>()?.value();
     if comparison.left().data_type(&spec.schema).ok()? != literal.data_type() {
         return None;
@@ -107,6 +128,13 @@ pub(crate) fn parse_range<'a>(
         _ => return None,
     };
     Some((comparison.left(), range))
+}
+
+pub(crate) fn intersect_ranges(
+    left: &RangeInclusive<i128>,
+    right: &RangeInclusive<i128>,
+) -> RangeInclusive<i128> {
+    *left.start().max(right.start())..=*left.end().min(right.end())
 }
 
 fn convert_to_integer(literal: &ScalarValue) -> Option<i128> {

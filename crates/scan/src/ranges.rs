@@ -23,7 +23,7 @@ use shoal_vector::{CodedVector, Vector};
 use crate::cache::CachedVectors;
 use crate::conversion::Source;
 use crate::decoder::list_segment_row_counts;
-use crate::filter::parse_range;
+use crate::filter::{intersect_ranges, parse_range};
 use crate::footer::Footer;
 use crate::loader::SharedScan;
 use crate::projection::Projection;
@@ -106,7 +106,7 @@ fn find_ranges(filter: &FilterExec, scan: &TableScanExec) -> Vec<ColumnRange> {
         };
         match ranges.iter_mut().find(|range| range.column_index == column_index) {
             Some(ColumnRange { bounds: known, .. }) => {
-                *known = *known.start().max(bounds.start())..=*known.end().min(bounds.end());
+                *known = intersect_ranges(known, &bounds);
             }
             None => ranges.push(ColumnRange { column_index, bounds, is_only_use: false }),
         }

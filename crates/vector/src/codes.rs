@@ -1,5 +1,7 @@
 //! Arrays of unsigned integers of any width.
 
+use std::iter::zip;
+
 use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, PrimitiveArray};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::compute::take;
@@ -7,6 +9,8 @@ use arrow::datatypes::{ArrowNativeType, UInt8Type, UInt16Type, UInt32Type, UInt6
 use arrow::error::Result;
 
 use crate::loops::map_values;
+
+const SMALL_TABLE_LENGTH: usize = 16;
 
 /// The codes of a vector, or the indices of rows.
 #[derive(Clone, Debug)]
@@ -100,13 +104,18 @@ impl Codes {
     }
 
     /// Returns the element of `table` at each code.
-    pub fn gather_from<T: Copy>(&self, table: &[T]) -> Vec<T> {
-        with_codes!(self, |codes| codes.iter().map(|code| table[code.as_usize()]).collect())
+    pub fn gather_from<T: Copy + Default>(&self, table: &[T]) -> Vec<T> {
+        with_codes!(self, |codes| gather_values(table, codes))
     }
 
     /// Returns the codes at `indices`.
     pub fn take_rows(&self, indices: &Self) -> Self {
-        with_codes!(self, |codes| indices.gather_from(codes).into())
+        match (self, indices) {
+            (Self::U8(table), Self::U8(indices)) if table.len() <= SMALL_TABLE_LENGTH => {
+                gather_small_values(table, indices).into()
+            }
+            _ => with_codes!(self, |codes| indices.gather_from(codes).into()),
+        }
     }
 
     /// Returns the row of `array` at each code, or NULL where `nulls` has one.
@@ -121,6 +130,30 @@ impl Codes {
     pub(crate) fn get_memory_bytes(&self) -> usize {
         with_codes!(self, |codes| codes.inner().capacity())
     }
+}
+
+fn gather_values<T: Copy + Default, C: Code>(table: &[T], indices: &[C]) -> Vec<T> {
+    let copy_values = |values: &mut [T], indices: &[C]| {
+        zip(values, indices).for_each(|(value, index)| *value = table[index.as_usize()]);
+    };
+    let mut values = vec![T::default(); indices.len()];
+    // The compiler does not unroll a loop that has a bounds check.
+    let ((groups, last_values), (index_groups, last_indices)) =
+        (values.as_chunks_mut::<8>(), indices.as_chunks::<8>());
+    zip(groups, index_groups).for_each(|(values, indices)| copy_values(values, indices));
+    copy_values(last_values, last_indices);
+    values
+}
+
+/// Compares each index with every position in `table`, which vectorises where a lookup does not.
+fn gather_small_values(table: &[u8], indices: &[u8]) -> Vec<u8> {
+    let mut padded = [0; SMALL_TABLE_LENGTH];
+    padded[..table.len()].copy_from_slice(table);
+    map_values(indices, move |index| {
+        let mask_entry =
+            |position: usize| padded[position] & u8::from(index == position as u8).wrapping_neg();
+        (0..SMALL_TABLE_LENGTH).map(mask_entry).fold(0, |value, entry| value | entry)
+    })
 }
 
 fn create_index_array<C: Code>(

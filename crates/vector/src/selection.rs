@@ -91,7 +91,14 @@ impl Selection {
     /// Returns the indices of the selected rows, in ascending order.
     pub fn list_indices(&self) -> Codes {
         let mut indices = Vec::with_capacity(self.selected_count);
-        indices.extend(pack_mask(&self.get_mask()).set_indices_u32());
+        let mask = pack_mask(&self.get_mask());
+        for (mut bits, first_index) in mask.bit_chunks().iter_padded().zip((0_u32..).step_by(64)) {
+            indices.extend((0..bits.count_ones()).map(|_| {
+                let index = first_index + bits.trailing_zeros();
+                bits &= bits - 1;
+                index
+            }));
+        }
         indices.into()
     }
 }
