@@ -137,7 +137,8 @@ impl RowGroupDecoder {
             Some(vector) => vector,
             None => {
                 *direct_reader = None;
-                if let (None, Some(levels)) = (&array_reader, &column.levels) {
+                if array_reader.is_none() && !column.column_indices.is_empty() {
+                    let levels = row_group.projection.get_levels(column_index)?;
                     let reader = open_array_reader(
                         &self.loaded,
                         levels,

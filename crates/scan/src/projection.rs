@@ -1,7 +1,7 @@
 //! Matches the fields of a file to the columns of a table.
 
 use std::slice;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::datatypes::{DataType, Field, FieldRef, Fields};
 use parquet::arrow::{FieldLevels, ProjectionMask, parquet_to_arrow_field_levels};
@@ -24,8 +24,8 @@ pub(crate) struct ProjectedColumn {
     pub(crate) source: Source,
     /// The Parquet columns to decode, in ascending order.
     pub(crate) column_indices: Vec<usize>,
-    /// The nesting of those columns. `None` if the file has none of them.
-    pub(crate) levels: Option<FieldLevels>,
+    /// The nesting of those columns. Deriving it visits the whole schema, and few scans need it.
+    levels: OnceLock<FieldLevels>,
     /// See [`ScanSpec::hash_column`].
     pub(crate) definition: u128,
 }
@@ -37,7 +37,7 @@ impl Projection {
         file_schema: Arc<FileSchema>,
         reads_keys: bool,
     ) -> Result<Self> {
-        let FileSchema { decoder_descriptor: descriptor, fields, .. } = &*file_schema;
+        let fields = &file_schema.fields;
         let has_ids = fields.iter().any(|field| get_field_id(field).is_some());
         let uses_ordinals = !has_ids && spec.name_mapping.is_empty();
         let mut children = list_children(fields, 0, &spec.name_mapping);
@@ -51,10 +51,7 @@ impl Projection {
             let mut column_indices = matcher.column_indices;
             column_indices.sort_unstable();
             column_indices.dedup();
-            let mask = ProjectionMask::leaves(descriptor, column_indices.iter().copied());
-            let levels = (!column_indices.is_empty())
-                .then(|| parquet_to_arrow_field_levels(descriptor, mask, Some(fields)))
-                .transpose()?;
+            let levels = OnceLock::new();
             let definition = spec.hash_column(field);
             Ok(ProjectedColumn { field: field.clone(), source, column_indices, levels, definition })
         };
@@ -62,6 +59,18 @@ impl Projection {
         let targets = spec.schema.fields().iter().chain(key_columns);
         let columns = targets.map(project_column).collect::<Result<_>>()?;
         Ok(Self { file_schema, columns })
+    }
+
+    /// Returns what the `parquet` crate needs to decode the column at `column_index`.
+    pub(crate) fn get_levels(&self, column_index: usize) -> Result<&FieldLevels> {
+        let ProjectedColumn { column_indices, levels, .. } = &self.columns[column_index];
+        if let Some(levels) = levels.get() {
+            return Ok(levels);
+        }
+        let FileSchema { decoder_descriptor, fields, .. } = &*self.file_schema;
+        let mask = ProjectionMask::leaves(decoder_descriptor, column_indices.iter().copied());
+        let derived = parquet_to_arrow_field_levels(decoder_descriptor, mask, Some(fields))?;
+        Ok(levels.get_or_init(|| derived))
     }
 }
 
