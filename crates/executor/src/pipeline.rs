@@ -60,7 +60,7 @@ pub(crate) async fn run_pipelines(
         let (mut recorded, mut row_count) = (Vec::new(), 0);
         while let Some(batch) = batches.try_next().await? {
             row_count += batch.num_rows();
-            slot = slot.filter(|slot| slot.accepts(&scan_context, row_count));
+            slot = slot.filter(|slot| slot.check_row_count(&scan_context, row_count));
             if slot.is_some() {
                 recorded.push(compact_batch(&batch)?);
             }
@@ -72,7 +72,7 @@ pub(crate) async fn run_pipelines(
         drop(batches);
         writer.flush_chunk(&partitioner)?;
         if let Some(slot) = slot {
-            slot.fill(&scan_context, recorded);
+            slot.insert_rows(&scan_context, recorded);
         }
     }
     match uploader {

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use shoal_vector::loops::map_values;
 use shoal_vector::{Code, CodedVector, Codes, Values, Vector, with_codes};
 
-use crate::decline;
+use crate::create_fallback_error;
 use crate::program::Join;
 
 /// A larger table misses the CPU's caches whoever probes it, and takes long to build unyielding.
@@ -50,7 +50,7 @@ impl JoinTable {
         while let Some(batch) = input.try_next().await? {
             row_count += batch.num_rows();
             if row_count > MAX_ROW_COUNT {
-                return Err(decline("a build side is large"));
+                return Err(create_fallback_error("a build side is large"));
             }
             reservation.try_grow(batch.get_array_memory_size() * MEMORY_FACTOR)?;
             batches.push(batch);
@@ -108,7 +108,7 @@ impl JoinTable {
                     (0..strings.len()).map(|code| find_row(code).copied().unwrap_or(0));
                 keys.codes.gather_from(&row_by_code.collect::<Vec<_>>())
             }
-            _ => return Err(decline("the keys of a join have different forms")),
+            _ => return Err(create_fallback_error("the keys of a join have different forms")),
         };
         Ok(rows.into())
     }
@@ -139,7 +139,7 @@ impl KeyIndex {
             }
             Values::Integers { .. } => Self::Sparse(FxHashMap::default()),
             Values::Strings(_) => Self::Strings(FxHashMap::default()),
-            Values::Floats(_) => return Err(decline("a join key is a float")),
+            Values::Floats(_) => return Err(create_fallback_error("a join key is a float")),
         };
         for row_index in 0..rows.num_rows() {
             let code = keys.codes.get_code(row_index);
@@ -155,7 +155,7 @@ impl KeyIndex {
                 _ => unreachable!("the index was chosen for these keys"),
             };
             if *entry != 0 && requires_unique_keys {
-                return Err(decline("a build side repeats a key"));
+                return Err(create_fallback_error("a build side repeats a key"));
             }
             *entry = row_index as u32 + 1;
         }
@@ -167,6 +167,6 @@ impl KeyIndex {
 pub(crate) fn encode_keys(keys: Vector) -> Result<CodedVector> {
     match keys.encode_strings() {
         Vector::Coded(keys) => Ok(keys),
-        Vector::Plain(_) => Err(decline("a key has no coded form")),
+        Vector::Plain(_) => Err(create_fallback_error("a key has no coded form")),
     }
 }

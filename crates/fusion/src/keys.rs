@@ -10,7 +10,7 @@ use datafusion::common::Result;
 use rustc_hash::FxHashMap;
 use shoal_vector::{Codes, Values, Vector, create_integer_array};
 
-use crate::decline;
+use crate::create_fallback_error;
 use crate::join::encode_keys;
 
 /// The integer for a NULL key. No coded value equals it.
@@ -68,7 +68,7 @@ impl KeyEncoder {
                 let codes = vector.codes.gather_from(numbers).into();
                 Ok(IntegerKey { codes, base: 0, has_nulls, max_code: self.strings.len() as u64 })
             }
-            Values::Floats(_) => Err(decline("a group key is a float")),
+            Values::Floats(_) => Err(create_fallback_error("a group key is a float")),
         }
     }
 

@@ -116,6 +116,6 @@ trait Sink {
 }
 
 /// Returns the error that sends a stage back to DataFusion because of `cause`.
-fn decline(cause: &str) -> DataFusionError {
+fn create_fallback_error(cause: &str) -> DataFusionError {
     DataFusionError::NotImplemented(cause.to_owned())
 }

@@ -14,7 +14,7 @@ use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use shoal_scan::{RowExpression, ScanSpec, TableScanExec};
 
-use crate::decline;
+use crate::create_fallback_error;
 
 /// A plan as a function of each row of its scan. That holds because no join may repeat a row.
 pub(crate) struct Pipeline {
@@ -39,7 +39,7 @@ pub(crate) struct PipelineJoin {
 impl Pipeline {
     pub(crate) fn flatten(plan: &Arc<dyn ExecutionPlan>) -> Result<Self> {
         if plan.fetch().is_some() {
-            Err(decline("an operator has a limit"))
+            Err(create_fallback_error("an operator has a limit"))
         } else if let Some(scan) = plan.downcast_ref::<TableScanExec>() {
             let (spec, fields) = (scan.get_spec().clone(), plan.schema().fields().to_vec());
             let outputs = create_columns(0..fields.len());
@@ -57,7 +57,7 @@ impl Pipeline {
         } else if let Some(join) = plan.downcast_ref::<HashJoinExec>() {
             Self::flatten(join.right())?.add_join(join)
         } else {
-            Err(decline("an operator is not a filter, a projection or a hash join"))
+            Err(create_fallback_error("an operator is not a filter, a projection or a hash join"))
         }
     }
 
@@ -78,7 +78,7 @@ impl Pipeline {
     fn add_join(mut self, join: &HashJoinExec) -> Result<Self> {
         use JoinType::{Inner, Right, RightAnti, RightSemi};
         let [(build_key, probe_key)] = join.on() else {
-            return Err(decline("a join has several keys"));
+            return Err(create_fallback_error("a join has several keys"));
         };
         if !matches!(join.join_type, Inner | Right | RightSemi | RightAnti)
             || join.filter.is_some()
@@ -87,7 +87,7 @@ impl Pipeline {
             || build_key.data_type(&join.left.schema())?
                 != probe_key.data_type(&join.right.schema())?
         {
-            return Err(decline("a join is not a lookup of each probe row"));
+            return Err(create_fallback_error("a join is not a lookup of each probe row"));
         }
         let first_index = self.fields.len();
         self.fields.extend_from_slice(join.left.schema().fields());

@@ -12,7 +12,7 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::sorts::sort::SortExec;
 use shoal_scan::{RowExpression, SegmentExpression, SegmentFilter};
 
-use crate::decline;
+use crate::create_fallback_error;
 use crate::pipeline::{Pipeline, create_columns};
 
 /// Sorting more rows would take long without yielding.
@@ -92,7 +92,9 @@ pub(crate) enum NativeFunction {
 
 impl Program {
     pub(crate) fn compile(plan: &Arc<dyn ExecutionPlan>) -> Result<Self> {
-        let [input] = plan.children()[..] else { return Err(decline("the root is not unary")) };
+        let [input] = plan.children()[..] else {
+            return Err(create_fallback_error("the root is not unary"));
+        };
         let pipeline = Pipeline::flatten(input)?;
         let mut compiler = Compiler { pipeline: &pipeline, joins: Vec::new() };
 
@@ -162,7 +164,7 @@ impl Compiler<'_> {
                 outputs: self.compile_operands(&create_columns(0..plan.schema().fields().len()))?,
             }))
         } else {
-            Err(decline(
+            Err(create_fallback_error(
                 "the root is neither a plain partial aggregate nor a sort with a small limit",
             ))
         }
@@ -175,7 +177,7 @@ impl Compiler<'_> {
         input_schema: &Schema,
     ) -> Result<Aggregate> {
         if !function.order_bys().is_empty() {
-            return Err(decline("an aggregate depends on the order of its input"));
+            return Err(create_fallback_error("an aggregate depends on the order of its input"));
         }
         let arguments = function.expressions();
         if let [argument] = &arguments[..]

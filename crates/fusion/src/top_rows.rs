@@ -13,7 +13,7 @@ use shoal_vector::{Code, Codes, Values, Vector, with_codes};
 
 use crate::program::Ranking;
 use crate::rows::Rows;
-use crate::{Sink, decline};
+use crate::{Sink, create_fallback_error};
 
 /// Candidates are sorted and cut to the limit when they exceed it by this many.
 const MAX_EXCESS_ROW_COUNT: usize = 8192;
@@ -126,7 +126,9 @@ fn compute_ranks(
     SortOptions { descending, nulls_first }: SortOptions,
 ) -> Result<Vec<u64>> {
     const SIGN_BIT: u64 = 1 << 63;
-    let Some(keys) = keys.as_coded() else { return Err(decline("a sort key has no coded form")) };
+    let Some(keys) = keys.as_coded() else {
+        return Err(create_fallback_error("a sort key has no coded form"));
+    };
     let direction = if descending { u64::MAX } else { 0 };
     let mut ranks = match &keys.values {
         &Values::Integers { base } => with_codes!(&keys.codes, |codes| {
@@ -139,7 +141,7 @@ fn compute_ranks(
             let flipped_bits = if float.is_sign_negative() { u64::MAX } else { SIGN_BIT };
             float.to_bits() ^ flipped_bits ^ direction
         }),
-        Values::Strings(_) => return Err(decline("a sort key is a string")),
+        Values::Strings(_) => return Err(create_fallback_error("a sort key is a string")),
     };
     if keys.has_nulls {
         let null_rank = if nulls_first { 0 } else { u64::MAX };

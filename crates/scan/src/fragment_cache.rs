@@ -26,10 +26,10 @@ const HISTORY_LENGTH: usize = 16 << 10;
 
 /// The recent signatures, each a hash of a fragment and of the ranges that are not proven. Only the
 /// results of a signature that recurs are computed apart and kept.
-pub(crate) struct SignatureHistory(Cache<u128, Sighting>);
+pub(crate) struct SignatureHistory(Cache<u128, SignatureState>);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Sighting {
+enum SignatureState {
     FirstSeenIn(QueryId),
     HasLargeResults,
 }
@@ -44,10 +44,10 @@ impl SignatureHistory {
     /// Returns whether the results of `signature` are to be cached.
     fn record_signature(&self, signature: u128, query_id: QueryId) -> bool {
         let Some(known) = self.0.get(&signature) else {
-            self.0.insert(signature, Sighting::FirstSeenIn(query_id));
+            self.0.insert(signature, SignatureState::FirstSeenIn(query_id));
             return false;
         };
-        matches!(known, Sighting::FirstSeenIn(first) if first != query_id)
+        matches!(known, SignatureState::FirstSeenIn(first) if first != query_id)
     }
 }
 
@@ -69,16 +69,16 @@ pub struct ResultSlot {
 
 impl ResultSlot {
     /// Returns whether an output of `row_count` rows is worth caching.
-    pub fn accepts(&self, context: &ScanContext, row_count: usize) -> bool {
+    pub fn check_row_count(&self, context: &ScanContext, row_count: usize) -> bool {
         let is_small = row_count as u64 <= self.max_row_count;
         if !is_small {
-            context.signatures.0.insert(self.signature, Sighting::HasLargeResults);
+            context.signatures.0.insert(self.signature, SignatureState::HasLargeResults);
         }
         is_small
     }
 
     /// Caches the output.
-    pub fn fill(self, context: &ScanContext, rows: Vec<RecordBatch>) {
+    pub fn insert_rows(self, context: &ScanContext, rows: Vec<RecordBatch>) {
         context.cache.insert_result(self.key, rows.into());
     }
 }
@@ -128,7 +128,7 @@ impl TableScanExec {
         let is_unproven = |&index: &usize| {
             let mut row_groups = footer.list_row_groups(split);
             row_groups.any(|row_group| {
-                scan.ranges[index].prove(&footer, row_group, &projection).is_none()
+                scan.ranges[index].find_proven_minimum(&footer, row_group, &projection).is_none()
             })
         };
         Some((0..scan.ranges.len()).filter(is_unproven).collect())

@@ -72,7 +72,7 @@ impl SharedScan {
         let find_column = |(index, column): (usize, &ProjectedColumn)| {
             let range =
                 self.ranges.iter().find(|range| range.column_index == index && range.is_only_use);
-            (range.and_then(|range| range.create_stand_in(row_group)))
+            (range.and_then(|range| range.create_placeholder(row_group)))
                 .or_else(|| context.cache.get_column(row_group.get_column_key(column)))
         };
         row_group.projection.columns.iter().enumerate().map(find_column).collect()

@@ -119,7 +119,7 @@ fn find_ranges(filter: &FilterExec, scan: &TableScanExec) -> Vec<ColumnRange> {
 
 impl ColumnRange {
     /// Returns the column's least value in a row group, if all its values are provably in range.
-    pub(crate) fn prove(
+    pub(crate) fn find_proven_minimum(
         &self,
         footer: &Footer,
         row_group_index: usize,
@@ -146,9 +146,9 @@ impl ColumnRange {
     }
 
     /// Returns vectors that the filter cannot tell from the column's, if the range is proven.
-    pub(crate) fn create_stand_in(&self, row_group: &SelectedRowGroup) -> Option<CachedVectors> {
+    pub(crate) fn create_placeholder(&self, row_group: &SelectedRowGroup) -> Option<CachedVectors> {
         let SelectedRowGroup { footer, key, projection, .. } = row_group;
-        let value = self.prove(footer, key.row_group_index, projection)?;
+        let value = self.find_proven_minimum(footer, key.row_group_index, projection)?;
         let data_type = projection.columns[self.column_index].field.data_type();
         let repeat_value = |row_count| {
             CodedVector::repeat_integer(data_type.clone(), value, row_count).map(Vector::Coded)

@@ -16,7 +16,7 @@ use shoal_vector::{
 };
 
 use super::{Assignment, UsedGroups, scatter};
-use crate::decline;
+use crate::create_fallback_error;
 use crate::program::NativeFunction;
 
 pub(super) const MAX_ENTRY_BYTES: usize = 40;
@@ -54,7 +54,9 @@ impl NativeAccumulator {
         assignment: &Assignment,
         entry_count: usize,
     ) -> Result<()> {
-        let vector = vector.as_coded().ok_or_else(|| decline("an argument has no coded form"))?;
+        let vector = vector
+            .as_coded()
+            .ok_or_else(|| create_fallback_error("an argument has no coded form"))?;
         let input = Input { selection, assignment };
         self.null_counts.resize(entry_count, 0);
         if vector.has_nulls {
@@ -94,7 +96,7 @@ impl NativeAccumulator {
                 extrema.resize(entry_count, i64::MIN);
                 input.reduce_integers(extrema, vector, base, i64::MIN, i64::max);
             }
-            _ => return Err(decline("an argument has another form than its type")),
+            _ => return Err(create_fallback_error("an argument has another form than its type")),
         }
         Ok(())
     }
@@ -115,7 +117,7 @@ impl NativeAccumulator {
             State::FloatSums(sums) => {
                 let sums = used.merge_lanes(&sums, |left, right| left + right);
                 if !sums.iter().all(|sum| sum.is_finite()) {
-                    return Err(decline("a sum of floats may have overflowed"));
+                    return Err(create_fallback_error("a sum of floats may have overflowed"));
                 }
                 Arc::new(Float64Array::new(sums.into(), nulls.clone()))
             }
@@ -171,7 +173,7 @@ impl IntegerSums {
             base.unsigned_abs().max(base.wrapping_add_unsigned(vector.max_code).unsigned_abs());
         let bound = max_magnitude.saturating_mul(vector.codes.get_count() as u64);
         if bound > i64::MAX as u64 {
-            return Err(decline("the sum of one segment may exceed 64 bits"));
+            return Err(create_fallback_error("the sum of one segment may exceed 64 bits"));
         }
         if self.recent_bound + bound > i64::MAX as u64 {
             self.move_to_totals();

@@ -17,7 +17,7 @@ use crate::accumulators::{Accumulators, Assignment};
 use crate::keys::{IntegerKey, KeyEncoder};
 use crate::program::Aggregation;
 use crate::rows::Rows;
-use crate::{Sink, decline};
+use crate::{Sink, create_fallback_error};
 
 /// With more groups, aggregating before the shuffle saves little, and DataFusion can spill.
 const MAX_GROUP_COUNT: usize = 1 << 20;
@@ -59,7 +59,7 @@ impl<'a> Groups<'a> {
         row_count: usize,
     ) -> Result<Option<&mut (SlotLayout, Accumulators<'a>)>> {
         let current = self.slotted.as_ref().map(|(layout, _)| layout);
-        if !current.is_some_and(|layout| layout.covers(keys)) {
+        if !current.is_some_and(|layout| layout.contains_keys(keys)) {
             let Some(layout) =
                 SlotLayout::plan(current, keys, row_count, self.aggregation.is_native())
             else {
@@ -87,7 +87,7 @@ impl<'a> Groups<'a> {
 impl Sink for Groups<'_> {
     fn add_rows(&mut self, rows: &mut Rows) -> Result<()> {
         if self.hashed.0.get_count() + self.result_row_count > MAX_GROUP_COUNT {
-            return Err(decline("there are many groups"));
+            return Err(create_fallback_error("there are many groups"));
         }
         let keys = self.aggregation.keys.iter().zip(&mut self.encoders);
         let keys = keys.map(|(key, encoder)| encoder.encode_key(rows.evaluate(key)?));

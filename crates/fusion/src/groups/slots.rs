@@ -64,8 +64,8 @@ impl SlotLayout {
             .or_else(|| create_layout(required().map(KeyRange::add_slack).collect()))
     }
 
-    pub(super) fn covers(&self, keys: &[IntegerKey]) -> bool {
-        zip(&self.ranges, keys).all(|(range, key)| range.covers(&KeyRange::from_key(key)))
+    pub(super) fn contains_keys(&self, keys: &[IntegerKey]) -> bool {
+        zip(&self.ranges, keys).all(|(range, key)| range.contains_range(&KeyRange::from_key(key)))
     }
 
     pub(super) fn get_slot_count(&self) -> usize {
@@ -124,12 +124,12 @@ impl KeyRange {
         Self { first: base + 1, last: base + i128::from(key.max_code) }
     }
 
-    fn covers(&self, other: &Self) -> bool {
+    fn contains_range(&self, other: &Self) -> bool {
         other.first > other.last || self.first <= other.first && other.last <= self.last
     }
 
     fn extend_to(&self, other: &Self) -> Self {
-        if self.covers(other) {
+        if self.contains_range(other) {
             return *self;
         }
         Self { first: self.first.min(other.first), last: self.last.max(other.last) }.add_slack()
