@@ -60,6 +60,25 @@ def test_timeout_is_enforced_by_the_next_driver(
     assert expected_message in error["message"]
 
 
+def test_paused_driver_stops_when_it_resumes_and_the_timeout_holds(start_cluster, tmp_path):
+    with start_cluster(tmp_path.as_uri(), node_count=3, thread_count=1) as cluster:
+        body = {"sql": ENDLESS_QUERY, "settings": {"shoal.takeover_timeout": "10s"}}
+        accepted = requests.post(f"{cluster.get_http_url()}/v1/queries", json=body).json()
+        first, other, _ = sorted(cluster.nodes, key=lambda node: node["id"] != accepted["driver"])
+
+        def get_status() -> dict:
+            url = f"http://{other['http']}/v1/queries/{accepted['query_id']}"
+            return requests.get(url, timeout=TIMEOUT_SECONDS).json()
+
+        os.kill(first["pid"], signal.SIGSTOP)
+        is_replaced = wait_until(lambda: get_status()["driver"] != first["id"], TIMEOUT_SECONDS)
+        os.kill(first["pid"], signal.SIGCONT)
+
+        assert is_replaced
+        assert wait_until(lambda: get_status()["state"] == "failed", TIMEOUT_SECONDS)
+        assert "shoal.takeover_timeout" in get_status()["error"]["message"]
+
+
 def test_query_that_crashes_its_drivers_spares_the_other_nodes(start_cluster, tmp_path):
     with start_cluster(tmp_path.as_uri(), node_count=9, thread_count=1) as cluster:
         error = kill_drivers(cluster, {"shoal.takeover_timeout": "off"}, 7)

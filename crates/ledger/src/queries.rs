@@ -37,6 +37,8 @@ pub struct RunningQuery {
     pub driver_silence: Duration,
     /// The time since the driver of [`Epoch::last_lossless`] last wrote to the ledger.
     pub lossless_silence: Duration,
+    /// The time since that driver was replaced, if it was.
+    pub time_since_loss: Option<Duration>,
     latest_checkpoint_key: Option<String>,
     encoded_graph: Bytes,
 }
@@ -130,12 +132,15 @@ impl Ledger {
                 writes.map(|entry| entry.modified_at).fold(header.accepted_at, Ord::max),
             )
         };
+        let loss_key = keys::format_epoch(query_id, epoch.last_lossless + 1);
+        let loss = progress.iter().find(|entry| entry.key == loss_key);
         let checkpoints = progress.iter().filter(|entry| keys::is_checkpoint(&entry.key));
         Ok(Some(RunningQuery {
             epoch,
             age: now.measure_since(header.accepted_at),
             driver_silence: measure_silence(epoch.number),
             lossless_silence: measure_silence(epoch.last_lossless),
+            time_since_loss: loss.map(|entry| now.measure_since(entry.modified_at)),
             latest_checkpoint_key: checkpoints
                 .max_by_key(|entry| entry.modified_at)
                 .map(|entry| entry.key.clone()),
@@ -152,6 +157,11 @@ impl Ledger {
             None => Ok(epoch),
             Some(stored) => Ok(decode_record(&key, &stored)?.0),
         }
+    }
+
+    /// Returns whether a driver has followed that of `epoch_number`.
+    pub async fn has_successor(&self, query_id: QueryId, epoch_number: u32) -> Result<bool> {
+        Ok(self.store.get(&keys::format_epoch(query_id, epoch_number + 1), 0).await?.is_some())
     }
 
     /// Returns the latest checkpoint that the lookup saw, if it is still there.

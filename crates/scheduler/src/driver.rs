@@ -9,6 +9,7 @@ use shoal_ledger::{Epoch, Manifest, Outcome, QueryHeader, RunningQuery, SavedRes
 
 use crate::Action;
 use crate::context::Context;
+use crate::deadline::check_takeover_deadline;
 use crate::durable::{Inheritance, Request};
 use crate::lease_table::{LeaseTable, QUARANTINE_CRASH_COUNT};
 use crate::message::{ToDriver, ToWatcher, ToWorker};
@@ -19,8 +20,8 @@ const FIRST_CHECKPOINT_DELAY: Duration = Duration::from_secs(1);
 const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(3);
 /// A driver that has written nothing for this long is presumed dead.
 pub(crate) const STALE_DRIVER_SILENCE: Duration = Duration::from_secs(8);
-/// A query is failed this long before its takeover timeout, to leave time for the commit.
-const COMMIT_MARGIN: Duration = Duration::from_secs(4);
+/// A driver that has written nothing for this long has missed a checkpoint.
+pub(crate) const OVERDUE_DRIVER_SILENCE: Duration = Duration::from_secs(4);
 
 pub(crate) struct Driver {
     pub(crate) started_at: Instant,
@@ -34,6 +35,9 @@ pub(crate) struct Driver {
     /// `None` while a checkpoint is being written.
     next_checkpoint_at: Option<Instant>,
     has_checkpointed: bool,
+    /// Whether this driver has handed off, been paused or been cut off. It then stops once it finds
+    /// a successor. Any other driver continues, because the successor may be the node at fault.
+    is_replaceable: bool,
     statement_deadline: Option<Instant>,
     /// `None` before any loss, and while the ledger is asked whether the deadline has moved.
     takeover_deadline: Option<Instant>,
@@ -64,7 +68,10 @@ impl Driver {
 
     /// Continues a query that another node accepted, with the outputs that survive.
     pub(crate) fn resume(context: &mut Context, inheritance: Inheritance) -> Self {
-        let Inheritance { query, epoch, graph, checkpoint } = inheritance;
+        let Inheritance { mut query, epoch, graph, checkpoint } = inheritance;
+        if epoch.loss_count > 0 {
+            query.time_since_loss.get_or_insert_default();
+        }
         let header = Arc::clone(&query.header);
         tracing::info!(query_id = %header.query_id, epoch = epoch.number, "took over a query");
         metrics::counter!("shoal_takeovers_total").increment(1);
@@ -96,6 +103,7 @@ impl Driver {
             checkpoint_interval: FIRST_CHECKPOINT_DELAY,
             next_checkpoint_at: Some(context.now + FIRST_CHECKPOINT_DELAY),
             has_checkpointed: false,
+            is_replaceable: false,
             statement_deadline: None,
             takeover_deadline: None,
         }
@@ -116,23 +124,12 @@ impl Driver {
     }
 
     /// Derives the takeover deadline from the ledger, and fails the query if it has passed.
-    ///
-    /// The timeout runs from the last write of the last driver that came before any loss. So every
-    /// later driver inherits the deadline, and a wrong suspicion of a live driver fails nothing.
     pub(crate) fn update_takeover_deadline(&mut self, context: &mut Context, query: &RunningQuery) {
-        let Some(timeout) = self.header.takeover_timeout.filter(|_| self.epoch.loss_count > 0)
-        else {
-            return;
-        };
-        let allowed = timeout - COMMIT_MARGIN.min(timeout / 4);
-        match allowed.checked_sub(query.lossless_silence) {
-            Some(remaining) => self.takeover_deadline = context.now.checked_add(remaining),
-            None => {
-                let message = format!(
-                    "the query did not finish within shoal.takeover_timeout ({timeout:?}) of losing its driver"
-                );
-                self.fail(context, Error::new(ErrorKind::DriverLost, message));
+        match check_takeover_deadline(query) {
+            Ok(remaining) => {
+                self.takeover_deadline = remaining.and_then(|it| context.now.checked_add(it));
             }
+            Err(error) => self.fail(context, error),
         }
     }
 
@@ -167,9 +164,18 @@ impl Driver {
         self.table.send_warm_ups(context);
     }
 
-    /// Asks the standby to take over. This driver continues, and the first manifest wins.
+    /// Asks the standby to take over. This driver continues until its next checkpoint.
     pub(crate) fn hand_off(&mut self, context: &mut Context) {
+        self.is_replaceable = true;
         self.message_standby(context, ToWatcher::HandOff);
+    }
+
+    /// Revokes all leases and returns true, unless only the result remains to be saved.
+    pub(crate) fn stop_if_running(&mut self, context: &mut Context) -> bool {
+        if self.phase == Phase::Running {
+            self.table.close(context);
+        }
+        self.phase == Phase::Running
     }
 
     fn message_standby(&mut self, context: &mut Context, message: ToWatcher) {
@@ -205,6 +211,9 @@ impl Driver {
 
     pub(crate) fn handle_node_lost(&mut self, context: &mut Context, node_id: NodeId) {
         self.table.handle_node_lost(context, node_id);
+        let lost_count =
+            self.table.list_workers().filter(|&id| !context.peers.is_eligible(id)).count();
+        self.is_replaceable |= 2 * lost_count >= self.table.list_workers().count();
         if self.watchers.remove(&node_id) {
             self.message_standby(context, ToWatcher::StandBy);
         }
@@ -212,6 +221,7 @@ impl Driver {
     }
 
     pub(crate) fn handle_local_pause(&mut self, context: &Context) {
+        self.is_replaceable = true;
         self.table.extend_leases(context.now);
     }
 
@@ -249,6 +259,7 @@ impl Driver {
         context.call_ledger(Request::Checkpoint {
             query_id,
             epoch_number: self.epoch.number,
+            is_replaceable: self.is_replaceable,
             checkpoint,
         });
         for worker in self.table.list_workers() {

@@ -29,6 +29,8 @@ pub(crate) enum Request {
     Checkpoint {
         query_id: QueryId,
         epoch_number: u32,
+        /// Whether to write nothing if the driver has a successor.
+        is_replaceable: bool,
         checkpoint: Checkpoint,
     },
     Commit(Box<Manifest>),
@@ -52,6 +54,8 @@ pub(crate) enum Response {
     TookOver(QueryId, Result<Takeover>),
     /// The value is whether the query has a manifest.
     Checkpointed(QueryId, Result<bool>),
+    /// A checkpoint was not written, because its driver has a successor.
+    Replaced(QueryId),
     Committed(QueryId, Result<Arc<Manifest>>),
     CleanedUp(Result<()>),
     Swept(Result<Vec<Orphan>>),
@@ -93,8 +97,17 @@ impl LedgerRequest {
             Request::TakeOver { query, epoch } => {
                 Response::TookOver(query.header.query_id, take_over(ledger, *query, epoch).await)
             }
-            Request::Checkpoint { query_id, epoch_number, checkpoint } => {
-                let result = ledger.write_checkpoint(query_id, epoch_number, &checkpoint).await;
+            Request::Checkpoint { query_id, epoch_number, is_replaceable, checkpoint } => {
+                let is_replaced = if is_replaceable {
+                    ledger.has_successor(query_id, epoch_number).await
+                } else {
+                    Ok(false)
+                };
+                let result = match is_replaced {
+                    Ok(true) => return LedgerResponse(Response::Replaced(query_id)),
+                    Ok(false) => ledger.write_checkpoint(query_id, epoch_number, &checkpoint).await,
+                    Err(error) => Err(error),
+                };
                 Response::Checkpointed(query_id, result)
             }
             Request::Commit(manifest) => {
@@ -123,6 +136,7 @@ impl Response {
             Self::Committed(_, result) => result.as_ref().err(),
             Self::CleanedUp(result) => result.as_ref().err(),
             Self::Swept(result) => result.as_ref().err(),
+            Self::Replaced(_) => None,
             Self::Probed(_) => return None,
         };
         Some(error.is_some_and(|error| error.kind.is_transient()))

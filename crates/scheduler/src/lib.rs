@@ -19,6 +19,7 @@
 
 mod admission;
 mod context;
+mod deadline;
 mod driver;
 mod durable;
 mod health;

@@ -10,6 +10,8 @@ use crate::window::Window;
 
 /// A node that failed this node, or is said to be slow, gets no work from it for this long.
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(3);
+/// The same for a node whose connection timed out, as finding that out again takes seconds.
+const SILENCE_AVOIDANCE_PERIOD: Duration = Duration::from_secs(10);
 /// A refused connection counts as evidence of death for this long, unless the node is heard from.
 const UNREACHABLE_PERIOD: Duration = Duration::from_secs(60);
 /// Suspicions are ignored once one member in this many is avoided: the fault is then elsewhere.
@@ -131,7 +133,18 @@ impl Peers {
     }
 
     pub(crate) fn avoid(&mut self, id: NodeId, now: Instant) {
-        if id != self.local.id && self.avoided_until.insert(id, now + AVOIDANCE_PERIOD).is_none() {
+        self.avoid_until(id, now + AVOIDANCE_PERIOD);
+    }
+
+    pub(crate) fn mark_silent(&mut self, id: NodeId, now: Instant) {
+        self.avoid_until(id, now + SILENCE_AVOIDANCE_PERIOD);
+    }
+
+    fn avoid_until(&mut self, id: NodeId, time: Instant) {
+        if let Some(until) = self.avoided_until.get_mut(&id) {
+            *until = time.max(*until);
+        } else if id != self.local.id {
+            self.avoided_until.insert(id, time);
             self.update_eligible();
         }
     }
@@ -175,8 +188,11 @@ impl Peers {
         self.avoid(id, now);
     }
 
-    pub(crate) fn mark_heard(&mut self, id: NodeId) {
+    pub(crate) fn mark_heard(&mut self, id: NodeId, now: Instant) {
         self.unreachable_until.remove(&id);
+        if let Some(until) = self.avoided_until.get_mut(&id) {
+            *until = (now + AVOIDANCE_PERIOD).min(*until);
+        }
     }
 
     pub(crate) fn expire_suspicions(&mut self, now: Instant) {

@@ -110,9 +110,11 @@ impl Scheduler {
         self.context.peers.find_substitute(key)
     }
 
-    /// Returns whether this node neither drives a query nor runs an attempt.
+    /// Returns whether this node drives no query, runs no attempt and awaits no outcome for a client.
     pub fn is_idle(&self) -> bool {
-        self.drivers.is_empty() && !self.worker.has_attempts()
+        self.drivers.is_empty()
+            && !self.worker.has_attempts()
+            && self.watchers.values().all(|watcher| watcher.requested_at.is_none())
     }
 
     /// Returns the queries that this node drives, each with its profile up to `now`.
@@ -231,11 +233,11 @@ impl Scheduler {
                 self.handle_node_lost(node_id);
             }
             Event::PeerSilent(node_id) => {
-                context.peers.avoid(node_id, context.now);
+                context.peers.mark_silent(node_id, context.now);
                 self.handle_node_lost(node_id);
             }
             Event::MessageReceived { from, message } => {
-                context.peers.mark_heard(from);
+                context.peers.mark_heard(from, context.now);
                 self.handle_message(from, message);
             }
             Event::AttemptLoaded(attempt_id) => {
@@ -439,7 +441,14 @@ impl Scheduler {
             }
             Response::LookedUp(query_id, _, Ok(lookup)) => self.handle_lookup(query_id, lookup),
             Response::TookOver(query_id, Ok(Takeover::Won(inheritance))) => {
-                self.install_driver(query_id, |context| Driver::resume(context, *inheritance));
+                let is_draining = self.is_draining;
+                self.install_driver(query_id, |context| {
+                    let mut driver = Driver::resume(context, *inheritance);
+                    if is_draining {
+                        driver.hand_off(context);
+                    }
+                    driver
+                });
             }
             Response::TookOver(query_id, Ok(Takeover::Lost(epoch))) => {
                 if let Some(watcher) = self.watchers.get_mut(&query_id) {
@@ -449,6 +458,7 @@ impl Scheduler {
             Response::Checkpointed(query_id, result) => {
                 self.handle_checkpoint_ended(query_id, result)
             }
+            Response::Replaced(query_id) => self.handle_replacement(query_id),
             Response::Committed(_, Ok(manifest)) => self.finish_query(manifest, true),
             Response::LookedUp(query_id, _, Err(error))
             | Response::TookOver(query_id, Err(error))
@@ -523,6 +533,16 @@ impl Scheduler {
             Ok(false) => {}
             Ok(true) => self.handle_finished_hint(query_id),
             Err(_) => driver.hand_off(&mut self.context),
+        }
+    }
+
+    /// Leaves a query to a later driver, and watches that one for the clients that wait here.
+    fn handle_replacement(&mut self, query_id: QueryId) {
+        let Some(driver) = self.drivers.get_mut(&query_id) else { return };
+        driver.handle_checkpoint_ended(&self.context);
+        if driver.stop_if_running(&mut self.context) {
+            self.drivers.remove(&query_id);
+            self.watch_for_manifest(query_id);
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use shoal_ledger::Orphan;
 
 use crate::context::Context;
-use crate::driver::STALE_DRIVER_SILENCE;
+use crate::driver::OVERDUE_DRIVER_SILENCE;
 use crate::durable::Request;
 use crate::message::ToWatcher;
 use crate::peers::mix_bits;
@@ -13,7 +13,7 @@ use crate::peers::mix_bits;
 /// The mean time between two sweeps anywhere in the cluster, whatever its size.
 const CLUSTER_SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 /// An orphan this silent was already passed to its home without effect, so the sweeper keeps it.
-const DELEGATION_LIMIT: Duration = Duration::from_secs(16);
+const DELEGATION_LIMIT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Sweeper {
     /// `None` while a sweep is in progress.
@@ -36,7 +36,7 @@ impl Sweeper {
     pub(crate) fn handle_timeout(&mut self, context: &mut Context, is_probing: bool) {
         if self.poll_timeout(context, is_probing).is_some_and(|due| due <= context.now) {
             self.last_sweep_at = None;
-            context.call_ledger(Request::Sweep { min_silence: STALE_DRIVER_SILENCE });
+            context.call_ledger(Request::Sweep { min_silence: OVERDUE_DRIVER_SILENCE });
         }
     }
 

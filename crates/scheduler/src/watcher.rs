@@ -9,14 +9,15 @@ use shoal_core::{Error, ErrorKind, NodeId, QueryId};
 use shoal_ledger::{Manifest, Outcome, RunningQuery, TakeoverReason};
 
 use crate::context::Context;
-use crate::driver::STALE_DRIVER_SILENCE;
+use crate::deadline::check_takeover_deadline;
+use crate::driver::{OVERDUE_DRIVER_SILENCE, STALE_DRIVER_SILENCE};
 use crate::durable::Request;
 use crate::lease_table::MAX_DRIVER_CRASHES;
 use crate::message::{ToDriver, ToWatcher};
 
 const PING_INTERVAL: Duration = Duration::from_millis(200);
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
-/// After this many losses, unanswered pings no longer justify a takeover by themselves, so
+/// After this many silent drivers, unanswered pings no longer justify a takeover by themselves, so
 /// that the two sides of a partition do not take a query from each other in turn.
 const MAX_FAST_TAKEOVERS: u32 = 2;
 
@@ -133,6 +134,9 @@ impl Watcher {
         engine_version: &str,
     ) {
         let State::LookingUp { suspicion } = self.state else { return };
+        if let Err(error) = check_takeover_deadline(&query) {
+            return self.fail_query(context, &query, error);
+        }
         let driver = query.epoch.driver;
         let cause = match suspicion {
             Some((suspect, cause)) if suspect == driver => Some(cause),
@@ -146,7 +150,9 @@ impl Watcher {
             Some(Cause::Gone) => true,
             // A node that is cut off sees few members, and judges the rest by their checkpoints.
             Some(Cause::Silent) => {
-                context.peers.is_member(driver) && query.epoch.loss_count < MAX_FAST_TAKEOVERS
+                let silent_count = query.epoch.loss_count - query.epoch.crash_count;
+                (context.peers.is_member(driver) && silent_count < MAX_FAST_TAKEOVERS)
+                    || query.driver_silence >= OVERDUE_DRIVER_SILENCE
             }
             Some(Cause::HandOff) | None => false,
         };
@@ -165,7 +171,7 @@ impl Watcher {
         if !is_runnable {
             let version = &query.header.engine_version;
             let reason = format!("version {version} planned it, and this is {engine_version}");
-            self.fail_query(context, &query, &reason);
+            self.fail_query(context, &query, report_unresumable(&reason));
         } else if epoch.crash_count < MAX_DRIVER_CRASHES {
             self.state = State::TakingOver;
             context.call_ledger(Request::TakeOver { query: Box::new(query), epoch });
@@ -173,7 +179,7 @@ impl Watcher {
             self.fail_query(
                 context,
                 &query,
-                &format!("{} of its drivers have died", epoch.crash_count),
+                report_unresumable(&format!("{} of its drivers have died", epoch.crash_count)),
             );
         } else {
             // The suspicion may be wrong, and one more takeover may crash one more node.
@@ -185,15 +191,19 @@ impl Watcher {
         self.state = create_pinging_state(context, driver);
     }
 
-    fn fail_query(&mut self, context: &mut Context, query: &RunningQuery, reason: &str) {
+    fn fail_query(&mut self, context: &mut Context, query: &RunningQuery, error: Error) {
         self.state = State::Failing;
-        let message = format!("the query lost its driver and cannot be resumed: {reason}");
         context.call_ledger(Request::Commit(Box::new(Manifest {
             header: (*query.header).clone(),
             driver: query.epoch.driver,
-            outcome: Outcome::Failed(Error::new(ErrorKind::DriverLost, message)),
+            outcome: Outcome::Failed(error),
         })));
     }
+}
+
+fn report_unresumable(reason: &str) -> Error {
+    let message = format!("the query lost its driver and cannot be resumed: {reason}");
+    Error::new(ErrorKind::DriverLost, message)
 }
 
 fn create_pinging_state(context: &Context, driver: NodeId) -> State {
