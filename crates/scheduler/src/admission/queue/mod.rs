@@ -25,10 +25,12 @@ const MIN_QUERY_LIMIT: usize = 24;
 const MAX_QUERY_LIMIT: usize = 2048;
 
 /// The compute time of a query on one node, until some have been measured.
-const INITIAL_COMPUTE_TIME: Duration = Duration::from_millis(8);
+const INITIAL_COMPUTE_TIME: Duration = Duration::from_millis(6);
 const PLANNING_TIME: Duration = Duration::from_millis(4);
-/// Covers messages, planning and the other class's share, until a long queue has been timed.
-const OVERHEAD_FACTOR: f64 = 1.4;
+/// What a query costs each of its nodes outside the compute threads, mostly in messages.
+const CONTROL_TIME: Duration = Duration::from_micros(2500);
+/// Covers the network, idle gaps and the other class's share, until a long queue has been timed.
+const OVERHEAD_FACTOR: f64 = 1.3;
 const MIN_COMPUTE_SAMPLES: usize = 8;
 /// Throughput is measured over two consecutive runs of this many queries. The higher one counts, so
 /// that a stall that has ended refuses nothing.
@@ -44,8 +46,8 @@ const MAX_DRIVER_SILENCE: Duration = Duration::from_secs(6);
 /// One node's view of its queue, for its peers.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct QueueReport {
-    /// How long the node computes for a typical query.
-    compute_time: Duration,
+    /// How long a typical query occupies the node.
+    service_time: Duration,
     is_overloaded: bool,
 }
 
@@ -112,9 +114,13 @@ impl QueryQueue {
         self.mean_compute_time * query_count as u32 / self.thread_count
     }
 
+    fn estimate_service_time(&self) -> Duration {
+        (self.mean_compute_time + CONTROL_TIME) / self.thread_count
+    }
+
     pub(crate) fn create_report(&self) -> QueueReport {
         let is_overloaded = self.is_overloaded && !self.entries.is_empty();
-        QueueReport { compute_time: self.estimate_compute_time(1), is_overloaded }
+        QueueReport { service_time: self.estimate_service_time(), is_overloaded }
     }
 
     pub(crate) fn record_peer_report(&mut self, report: QueueReport) {
@@ -195,9 +201,9 @@ impl QueryQueue {
     /// else limits the cluster, such as a busier node or the store.
     fn update_estimates(&mut self, now: Instant) {
         let observed = self.measure_completion_interval(now);
-        let peer_times = self.peer_reports.iter().map(|report| report.compute_time);
+        let peer_times = self.peer_reports.iter().map(|report| report.service_time);
         let busiest = find_percentile(peer_times, 80).unwrap_or_default();
-        let computed = self.estimate_compute_time(1).max(busiest).mul_f64(OVERHEAD_FACTOR);
+        let computed = self.estimate_service_time().max(busiest).mul_f64(OVERHEAD_FACTOR);
         self.service_interval = computed.max(observed.unwrap_or_default());
         self.update_overload_verdict(now);
     }

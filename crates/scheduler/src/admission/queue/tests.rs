@@ -67,19 +67,24 @@ impl Fixture {
 
 #[test]
 fn burst_is_limited_by_class_and_threads() {
-    assert_eq!(Fixture::new(Dashboard, 1, &[40]).fill_queue(), 36);
-    assert_eq!(Fixture::new(Dashboard, 2, &[40]).fill_queue(), 72);
-    assert_eq!(Fixture::new(Analyst, 1, &[40]).fill_queue(), 536);
+    assert_eq!(Fixture::new(Dashboard, 1, &[40]).fill_queue(), 37);
+    assert_eq!(Fixture::new(Dashboard, 2, &[40]).fill_queue(), 73);
+    assert_eq!(Fixture::new(Analyst, 1, &[40]).fill_queue(), 543);
 }
 
 #[test]
 fn lightly_loaded_node_admits_only_what_its_peers_can_finish() {
-    for (is_overloaded, expected) in [(false, 143), (true, 43)] {
+    for (is_overloaded, expected) in [(false, 154), (true, 47)] {
         let mut fixture = Fixture::new(Dashboard, 1, &[1]);
-        let report = QueueReport { compute_time: Duration::from_millis(10), is_overloaded };
+        let report = QueueReport { service_time: Duration::from_millis(10), is_overloaded };
         (0..9).for_each(|_| fixture.queue.record_peer_report(report));
         assert_eq!(fixture.fill_queue(), expected);
     }
+}
+
+#[test]
+fn query_without_compute_time_still_has_a_cost() {
+    assert_eq!(Fixture::new(Dashboard, 1, &[0]).fill_queue(), 616);
 }
 
 #[test]
@@ -96,12 +101,12 @@ fn new_node_admits_a_refresh_of_forty_dashboards() {
 #[test]
 fn sustained_overload_shortens_the_queue_until_it_ends() {
     let mut fixture = Fixture::new(Dashboard, 1, &[7]);
-    assert_eq!(fixture.sustain_overload(10, 7), 60);
+    assert_eq!(fixture.sustain_overload(10, 7), 49);
     while !fixture.queue.entries.is_empty() {
         fixture.finish_oldest(7);
     }
     fixture.now += Duration::from_secs(1);
-    assert_eq!(fixture.fill_queue(), 205);
+    assert_eq!(fixture.fill_queue(), 162);
 }
 
 #[test]
@@ -142,13 +147,13 @@ fn idle_time_between_completions_does_not_shorten_the_queue() {
         fixture.now += Duration::from_millis(600);
         (0..8).for_each(|_| fixture.finish_after(0, 7));
     }
-    assert_eq!(fixture.fill_queue(), 205);
+    assert_eq!(fixture.fill_queue(), 162);
 }
 
 #[test]
 fn long_queue_that_refuses_nothing_is_no_overload() {
     let mut fixture = Fixture::new(Dashboard, 1, &[7]);
-    fixture.admit_queries(160);
+    fixture.admit_queries(125);
     for _ in 0..1000 {
         fixture.finish_after(10, 7);
         fixture.admit_queries(1);
