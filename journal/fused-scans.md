@@ -46,10 +46,17 @@ minute (300 for the first row), no analysts. One run each, so differences under 
 | Accumulating by slot, in lanes, and skipping the time column | 68 ms; the compute threads went from 42 to 32 ms, while a scheduler change in the same build added to the rest |
 | The fragment cache, on the repeating workload | 51 ms |
 
-On the final build, three runs each in turn (`docs/benchmarks.md`), the median CPU per query was 684 ms
+At commit `28ba236`, in three runs each in turn, the median CPU per query was 684 ms
 at the baseline, 262 ms without fusion and 116 ms with it. So the caches and the scheduler's changes
-gain 2.6 times together, and fusion 2.3 times by itself. The fused top-N sort, the disk cache and
-shared chunk reads were not timed by themselves.
+gain 2.6 times together, and fusion 2.3 times by itself. [Cold reads](cold-reads.md) has the disk
+cache and shared chunk reads.
+
+On one node of 8 threads with 16 clients, in alternating runs, in milliseconds of CPU per query:
+
+| Change | Load | Without | With |
+|---|---|---|---|
+| The fused top-N sort | The 100 highest charges in a dashboard's range | 130, 134, 140 | 32, 35, 34 |
+| `BETWEEN` in one pass, vectorised lookups in tables of up to 16 codes, and unrolled gathers | Dashboards on 100 million rows; the builds also differ by other commits | 107, 113, 111, 121, 123 | 103, 100, 133, 109, 105 |
 
 With every cache off, one zstd context for each thread and a direct-mapped table for string
 dictionaries removed 6% of the profile (`ZSTD_createDCtx` 4.4%, and 1.6% of the encoder).
@@ -88,7 +95,13 @@ Every failover is a small cold start, and the tail is what counts, so they are o
   so the slots need no table at all.
 - Clamping indices so that gathers vectorise made them slower: 0.59 ns against 0.32.
 - Raising mimalloc's purge delay to 10 s gained nothing: 73 and 80 ms without, 75 and 76 with.
-  That was with huge pages. The delay stayed, and has not been measured without them.
+  That was with huge pages. Without them: 66, 73 and 52 ms against 72, 71 and 56 in a closed loop;
+  64, 58 and 72 against 55, 70 and 67 in an open loop with analysts; 389, 375 and 373 against 350, 389
+  and 333 with a small cache. All are within the noise, so the setting was removed.
+- A filter takes 0.04 ns a row in the CPU's cache and 0.26 from memory, which is 15 GB/s. Software
+  prefetching gave 0.21 at best, about 2% of a query, and touching each page first gave nothing.
+- Unrolling a gather with `array::map` made it slower, 0.47 ns against 0.40, because the call was not
+  inlined. Nested loops give 0.32.
 - The partial state of `avg` had a count of 0 for a group of NULLs, where DataFusion has NULL. The
   seeded comparison with DataFusion found it on its first run.
 - A limit of 32 MiB for one cached column looked generous, but a million strings exceed it. A point
