@@ -1,7 +1,7 @@
 //! Keeps DataFusion from moving a projection below a filter that has a projection of its own.
 //!
 //! It then reads the filter's input by the indexes of the filter's output. That happens if each
-//! column of the predicate has a namesake at the same index of the output, as in a self-join.
+//! column of the predicate has the name of the output column at its index, as in a self-join.
 
 use std::sync::Arc;
 
@@ -39,10 +39,10 @@ impl PhysicalOptimizerRule for GuardedProjectionPushdown {
 fn extract_projection(plan: PlanRef) -> Result<Transformed<PlanRef>> {
     let Some(filter) = plan.downcast_ref::<FilterExec>() else { return Ok(Transformed::no(plan)) };
     let schema = filter.schema();
-    let has_namesake = |column: &Column| {
+    let has_same_name = |column: &Column| {
         schema.fields().get(column.index()).is_some_and(|field| field.name() == column.name())
     };
-    let is_affected = collect_columns(filter.predicate()).iter().all(has_namesake);
+    let is_affected = collect_columns(filter.predicate()).iter().all(has_same_name);
     let Some(indexes) = filter.projection().as_ref().filter(|_| is_affected) else {
         return Ok(Transformed::no(plan));
     };

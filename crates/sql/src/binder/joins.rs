@@ -46,11 +46,11 @@ impl Binder {
             };
             exprs.push(value.alias_qualified(Some(TableReference::bare(qualifier)), &name));
             // A pair of equal columns only names a column. `bind_join_keys` removes it.
-            let namesakes = columns.iter().filter(|column| column.name == name).cloned();
-            let namesakes = namesakes
+            let same_name_columns = columns.iter().filter(|column| column.name == name).cloned();
+            let same_name_columns = same_name_columns
                 .chain([Column::new(Some(TableReference::bare(qualifier)), &name)])
                 .map(Expr::Column);
-            join.on.extend(namesakes.map(|column| (column.clone(), column)));
+            join.on.extend(same_name_columns.map(|column| (column.clone(), column)));
             columns.retain(|column| !(column.name == name && is_merged(column)));
         }
         exprs.extend(columns.into_iter().map(Expr::Column));

@@ -8,10 +8,11 @@ use std::ops::ControlFlow;
 use std::sync::LazyLock;
 
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, CastKind, CharacterLength, DataType, ExactNumberInfo, Expr, Function,
-    FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident, LimitClause,
-    NamedWindowDefinition, NamedWindowExpr, OrderBySort, Select, SelectItem, SetExpr, TableFactor,
-    UnaryOperator, Value, VisitMut, VisitorMut, WindowFrameBound, WindowSpec, WindowType,
+    self, AccessExpr, BinaryOperator, CastKind, CharacterLength, DataType, ExactNumberInfo, Expr,
+    Function, FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident,
+    LimitClause, NamedWindowDefinition, NamedWindowExpr, OrderBySort, Select, SelectItem, SetExpr,
+    TableFactor, UnaryOperator, Value, VisitMut, VisitorMut, WindowFrameBound, WindowSpec,
+    WindowType,
 };
 use datafusion::sql::sqlparser::parser::Parser;
 use shoal_core::{Error, Result};
@@ -227,6 +228,17 @@ fn normalize_expr(expr: Expr) -> Result<Expr> {
         Expr::ILike { negated, any, expr, pattern, escape_char: Some(escape) } => {
             let pattern = Box::new(create_call("$translate_like", [*pattern, *escape]));
             Expr::ILike { negated, any, expr, pattern, escape_char: None }
+        }
+        // In `(row).field`, DataFusion accepts the name only as a string.
+        Expr::CompoundFieldAccess { root, mut access_chain }
+            if matches!(*root, Expr::Nested(_)) =>
+        {
+            for access in &mut access_chain {
+                if let AccessExpr::Dot(Expr::Identifier(name)) = access {
+                    *access = AccessExpr::Dot(create_string(fold_identifier(name)));
+                }
+            }
+            Expr::CompoundFieldAccess { root, access_chain }
         }
         Expr::Interval(interval) => normalize_interval(interval)?,
         // DataFusion would resolve the elements without the outer query's columns.

@@ -1,13 +1,14 @@
 //! Tokens that the parser would take for something else.
 
 use datafusion::sql::sqlparser::keywords::Keyword;
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result};
 
-use super::create_unsupported_error;
+use super::{DIALECT, convert_parser_error, create_unsupported_error};
 
-/// Spells out `ISNULL` and the options of `EXPLAIN`, and refuses what would be read as an alias or
-/// as bytes.
+/// Spells out `ISNULL` and the options of `EXPLAIN`, separates a sign from the operator before it,
+/// and refuses what would be read as an alias or as bytes.
 pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSpan>> {
     let mut rewritten = Vec::with_capacity(tokens.len());
     for (index, current) in tokens.iter().enumerate() {
@@ -37,6 +38,16 @@ pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSp
                 let options = [Token::LParen, Token::make_word("costs", None), Token::RParen];
                 rewritten.push(current.clone());
                 rewritten.extend(options.map(|token| TokenWithSpan::new(token, current.span)));
+            }
+            (Token::CustomBinaryOperator(name), _)
+                if name.chars().all(|it| "+-*/<>=".contains(it)) =>
+            {
+                let (operator, signs) = name.split_at(name.trim_end_matches(['+', '-']).len());
+                let text = format!("{operator} {}", signs.chars().join(" "));
+                let parts = Tokenizer::new(&DIALECT, &text).tokenize();
+                let mut parts = parts.map_err(|error| convert_parser_error(error.into()))?;
+                parts.retain(|token| !matches!(token, Token::Whitespace(_)));
+                rewritten.extend(parts.into_iter().map(|it| TokenWithSpan::new(it, current.span)));
             }
             _ => rewritten.push(current.clone()),
         }
