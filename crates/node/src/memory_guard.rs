@@ -38,6 +38,7 @@ pub(crate) fn start_memory_guard(options: &NodeOptions, scan: &Arc<ScanContext>)
     if limit_bytes < MIN_SPACIOUS_BYTES + SPACIOUS_BYTES_PER_THREAD * options.thread_count as u64 {
         enter_compact_mode();
     }
+    shoal_sql::set_memory_probe(move || Some(limit_bytes.saturating_sub(read_resident_bytes()?)));
     let (scan, max_cache_bytes) = (Arc::downgrade(scan), options.get_scan_cache_bytes());
     let guard = move || run_guard(&scan, limit_bytes, max_cache_bytes);
     thread::Builder::new().name("memory-guard".into()).spawn(guard).map(drop)

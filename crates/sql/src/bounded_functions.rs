@@ -1,6 +1,4 @@
 //! Limits the functions whose result can be much larger than any of their arguments.
-//!
-//! A function's allocations bypass the query's memory pool, and a failed one aborts the process.
 
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
@@ -14,15 +12,13 @@ use datafusion::common::Result;
 use datafusion::logical_expr::{
     ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
 };
-use shoal_core::ErrorKind;
 
-use crate::error::wrap_error;
+use crate::result_size::check_allocation;
 use crate::timeout::check_deadline;
 
-/// For the results of one call on one record batch.
-pub(crate) const MAX_RESULT_BYTES: usize = 256 << 20;
-
 const ELEMENT_BYTES: f64 = 8.0;
+/// The mean size up to which the arguments of one call count as literals of the statement.
+const MAX_LITERAL_BYTES: f64 = 256.0;
 const NANOS_PER_DAY: f64 = 86_400e9;
 
 /// Estimates the bytes of one result from the [`Measure`] of each argument.
@@ -54,18 +50,6 @@ pub(crate) fn bound_function(function: &mut Arc<ScalarUDF>) {
         _ => return,
     };
     *function = Arc::new(BoundedFunction { inner: function.clone(), estimate_bytes }.into());
-}
-
-/// Fails if the results of `function_name` for one record batch exceed [`MAX_RESULT_BYTES`].
-pub(crate) fn check_result_bytes(function_name: &str, size_bytes: usize) -> Result<()> {
-    if size_bytes > MAX_RESULT_BYTES {
-        let message = format!(
-            "{function_name} would return at least {size_bytes} bytes for one batch of rows; \
-             the limit is {MAX_RESULT_BYTES}"
-        );
-        return Err(wrap_error(ErrorKind::LimitExceeded, message));
-    }
-    Ok(())
 }
 
 /// Returns the size of `arguments` once each constant is repeated for `row_count` rows.
@@ -143,7 +127,10 @@ impl ScalarUDFImpl for BoundedFunction {
             row.extend(columns.iter().map(|column| column[index % column.len()]));
             total_bytes += (self.estimate_bytes)(&row).max(0.0);
         }
-        check_result_bytes(self.name(), total_bytes as usize)?;
+        // A constant array that a statement spells out must be folded, however long it is.
+        if call.number_rows > 1 || total_bytes > call.args.len() as f64 * MAX_LITERAL_BYTES {
+            check_allocation(self.name(), total_bytes as usize)?;
+        }
         self.inner.invoke_with_args(call)
     }
 }

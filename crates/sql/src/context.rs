@@ -23,7 +23,7 @@ use crate::kernels::moving_frame::find_moving_variant;
 use crate::missing_sorts::AddMissingSorts;
 use crate::projection_pushdown::GuardedProjectionPushdown;
 use crate::sort_barriers::EnsureRequirementsWithBarriers;
-use crate::timeout::{CheckDeadline, RuleWithDeadline};
+use crate::timeout::{BoundedRule, CheckDeadline};
 
 /// The size of record batches under [`TestSwitch::TinyTasks`]. No bitmap word is this long.
 const TINY_BATCH_ROW_COUNT: usize = 13;
@@ -52,7 +52,7 @@ fn create_logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
         } else if decorrelation::RULE_NAMES.contains(&rule.name()) {
             *rule = Arc::new(RuleWithBarriers(Arc::clone(rule)));
         }
-        *rule = Arc::new(RuleWithDeadline(Arc::clone(rule)));
+        *rule = Arc::new(BoundedRule(Arc::clone(rule)));
     }
     rules
 }
@@ -92,6 +92,8 @@ pub fn create_session_config() -> SessionConfig {
     options.execution.skip_physical_aggregate_schema_check = true;
     // This shares state between operators, which may end up in different stages.
     options.optimizer.enable_physical_uncorrelated_scalar_subquery = false;
+    // A join that has a dynamic filter cannot swap its inputs, as splitting a plan may require.
+    options.optimizer.enable_join_dynamic_filter_pushdown = false;
     // PostgreSQL keeps a subquery's order, and `array_agg` over a sorted subquery relies on it.
     options.sql_parser.enable_subquery_sort_elimination = false;
     config

@@ -20,6 +20,8 @@ use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::ExecutionPlan;
 use shoal_core::{Error, ErrorKind, Result};
 
+use crate::result_size::FoldingLimit;
+
 /// How long planning may occupy a thread. Waiting for the catalog doesn't count.
 const MAX_BUSY_TIME: Duration = Duration::from_secs(if cfg!(debug_assertions) { 300 } else { 30 });
 
@@ -88,11 +90,12 @@ pub(crate) fn check_deadline() -> DataFusionResult<()> {
     }
 }
 
-/// A logical rule that checks the deadline at each operator that it visits.
+/// A logical rule that checks the deadline at each operator that it visits, and folds no large
+/// constant.
 #[derive(Debug)]
-pub(crate) struct RuleWithDeadline(pub(crate) Arc<dyn OptimizerRule + Send + Sync>);
+pub(crate) struct BoundedRule(pub(crate) Arc<dyn OptimizerRule + Send + Sync>);
 
-impl OptimizerRule for RuleWithDeadline {
+impl OptimizerRule for BoundedRule {
     fn name(&self) -> &str {
         self.0.name()
     }
@@ -107,6 +110,7 @@ impl OptimizerRule for RuleWithDeadline {
         config: &dyn OptimizerConfig,
     ) -> DataFusionResult<Transformed<LogicalPlan>> {
         check_deadline()?;
+        let _limit = FoldingLimit::new();
         self.0.rewrite(plan, config)
     }
 }

@@ -13,13 +13,14 @@ use shoal_core::ErrorKind;
 
 use super::text::format_each;
 use super::{Arguments, Kernel};
-use crate::bounded_functions::{check_result_bytes, count_argument_bytes};
+use crate::bounded_functions::count_argument_bytes;
 use crate::error::wrap_error;
+use crate::result_size::{check_allocation, check_result_bytes};
 
 /// `(T, T) -> T` for text or bytes.
 pub(crate) const CONCATENATE: Kernel = Kernel::new("pg.concatenate", |arguments| {
     let operands = &arguments.values[..2];
-    check_result_bytes("operator ||", count_argument_bytes(operands, arguments.row_count)?)?;
+    check_allocation("operator ||", count_argument_bytes(operands, arguments.row_count)?)?;
     let get_operand = |index| {
         Ok::<_, DataFusionError>(cast(&arguments.get_array(index)?, arguments.return_type)?)
     };

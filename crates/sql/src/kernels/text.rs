@@ -23,8 +23,8 @@ use super::calendar::{
 use super::datetime::{parse_zone, resolve_abbreviation};
 use super::interval_input::parse_interval;
 use super::{Arguments, Kernel};
-use crate::bounded_functions::check_result_bytes;
 use crate::error::wrap_error;
+use crate::result_size::check_result_bytes;
 use crate::session::{TimeZone, parse_offset_seconds};
 
 /// `(text, literal zone) -> timestamp[tz]`.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use datafusion_proto::bytes::physical_plan_to_bytes;
 use shoal_core::{ErrorKind, QueryId, WorkloadClass};
 use shoal_sql::{MAX_NESTING_DEPTH, MAX_SQL_BYTES, Reattach, Session, Statement, parse};
 
@@ -141,7 +142,7 @@ async fn oversized_function_results_are_refused() {
 
 #[tokio::test]
 async fn constants_count_once_for_each_row_of_a_concatenation() {
-    for expression in [
+    for template in [
         "n || ?",
         "n::text::bytea || ?::bytea",
         "concat(n, ?)",
@@ -150,11 +151,25 @@ async fn constants_count_once_for_each_row_of_a_concatenation() {
         "ARRAY[n::text] || ARRAY[?]",
         "array_append(ARRAY[n::text], ?)",
     ] {
-        let expression = expression.replace('?', "repeat('x', 100000)");
+        let expression = template.replace('?', &format!("'{}'", "x".repeat(100_000)));
         let sql = format!("SELECT {expression} FROM generate_series(1, 3000) AS numbers(n)");
         let error = run_query(&create_session(), &sql, &[]).await.map(drop).unwrap_err();
-        assert_eq!(error.kind, ErrorKind::LimitExceeded, "{expression}: {error}");
+        assert_eq!(error.kind, ErrorKind::LimitExceeded, "{template}: {error}");
     }
+}
+
+#[tokio::test]
+async fn function_result_that_exceeds_the_free_memory_is_refused() {
+    shoal_sql::set_memory_probe(|| Some(200_000_000));
+    let result = run_query(&create_session(), "SELECT repeat('x', 250000000) = ''", &[]).await;
+    assert_eq!(result.unwrap_err().kind, ErrorKind::OutOfMemory);
+}
+
+#[tokio::test]
+async fn large_constants_are_not_folded_into_the_plan() {
+    let sql = "SELECT repeat('x', 1000000) || status FROM freight.shipments";
+    let plan = plan_query(&create_session(), sql, &[]).await.unwrap().plan;
+    assert!(physical_plan_to_bytes(plan).unwrap().len() < 10_000);
 }
 
 #[test]

@@ -15,8 +15,8 @@ use shoal_core::ErrorKind;
 use self::groups::Node;
 use self::syntax::{create_pattern_error, translate_pattern, translate_similar_pattern};
 use super::{Arguments, Kernel};
-use crate::bounded_functions::{MAX_RESULT_BYTES, check_result_bytes};
 use crate::error::wrap_error;
+use crate::result_size::{MAX_RESULT_BYTES, check_result_bytes};
 
 /// `(pattern, flags) -> text`: the pattern for DataFusion's operators, which only test for a match.
 pub(crate) const TRANSLATE: Kernel = Kernel::new("pg.translate_regex", |arguments| {
