@@ -42,3 +42,16 @@ whenever a key is hot. Checkpoints now hold that small output instead.
 
 The bucket hash could not serve as it is: it equates `-0.0` with `0.0` and ignores some nested types.
 Such outputs have no digest, and count as different.
+
+With digests, the median of the six-shuffle query under faults fell from 35 s to 14 s (2.9 s at best).
+Most of the rest was fetches that waited 4 s for a paused holder. A shorter transport timeout would
+discard large outputs whenever a link is saturated. The driver instead pings the holders that a
+consumer waits for, and gives one up when waiting has cost as much as recomputing would.
+
+## Replaced drivers
+
+A replaced driver used to continue until some manifest existed, and the takeover timeout ran from its
+last write. So a driver that resumed after a pause moved the deadline: one query had three live drivers
+and an outcome after 133 s. Snapshot expiry had hidden this by failing long queries early. Stopping
+every replaced driver would let one cut-off standby fail any long query. So only a driver with evidence
+against itself stops: it handed off, was paused, or lost half of its workers.

@@ -192,6 +192,7 @@ impl Driver {
         from: NodeId,
         message: ToDriver,
     ) {
+        self.table.mark_heard(from);
         match message {
             ToDriver::Claim(claim) => self.table.handle_claim(context, from, claim),
             ToDriver::Decline => self.table.handle_decline(context, from),

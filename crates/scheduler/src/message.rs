@@ -80,6 +80,8 @@ pub(crate) enum ToWorker {
     Revoke(Vec<AttemptId>),
     /// The query still runs, so its outputs must be kept.
     Retain(QueryLabel),
+    /// A consumer waits for this worker's outputs. The reply is an empty [`ToDriver::Renew`].
+    Ping,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -15,6 +15,7 @@ mod claims;
 mod crashes;
 mod estimator;
 mod help;
+mod holders;
 mod homes;
 mod placement;
 mod profile;
@@ -40,6 +41,7 @@ pub(crate) use self::checkpoint::Checkpoint;
 pub(crate) use self::crashes::{MAX_DRIVER_CRASHES, QUARANTINE_CRASH_COUNT};
 pub(crate) use self::estimator::ScanRates;
 pub(crate) use self::help::CopyBudget;
+use self::holders::HolderPings;
 use self::profile::ProfileRecorder;
 use self::responses::OfferAnswers;
 use self::stage::StageState;
@@ -71,6 +73,7 @@ pub(crate) struct LeaseTable {
     /// The offers that their workers are believed to hold, and when each was last confirmed.
     open_offers: BTreeMap<NodeId, (OfferKind, Instant)>,
     answers: OfferAnswers,
+    holder_pings: HolderPings,
     evacuation_count: u32,
     /// The nodes on which an attempt ran out of memory or spill space, and this node if one of its
     /// attempts ended with a transient error or the query is quarantined.
@@ -161,6 +164,7 @@ impl LeaseTable {
             workers: BTreeSet::from([context.node_id]),
             open_offers: BTreeMap::new(),
             answers: OfferAnswers::default(),
+            holder_pings: HolderPings::default(),
             evacuation_count: 0,
             exhausted_workers: BTreeSet::new(),
             quarantine_crash_count: None,
@@ -230,7 +234,9 @@ impl LeaseTable {
         // After a pause of this process, the answers may be waiting in its sockets.
         if context.now < due + MIN_TICK_INTERVAL {
             self.suspect_silent_workers(context);
+            self.replace_silent_holders(context);
         }
+        self.ping_holders(context);
         self.expire_leases(context);
         self.evacuate_avoided_workers(context);
         self.bypass_late_workers(context);

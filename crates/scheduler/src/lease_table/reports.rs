@@ -45,6 +45,7 @@ impl LeaseTable {
     }
 
     pub(crate) fn extend_leases(&mut self, now: Instant) {
+        self.holder_pings.unanswered_since.clear();
         for lease in self.batches.values_mut().flat_map(|batch| &mut batch.leases) {
             lease.renewed_at = now;
         }

@@ -5,7 +5,7 @@ use shoal_core::{InputMode, OutputSummary, ScanTask, Stage, StageInput, Tasks, W
 
 use super::*;
 use crate::FinishedAttempt;
-use crate::message::Claim;
+use crate::message::{Claim, Renewal};
 use crate::peers::Peers;
 use crate::testing::{create_peer, get_start_time};
 
@@ -43,7 +43,8 @@ impl TestDriver {
         let (key, lease) = self.lease_batch()?;
         let task_count = self.table.batches[&key].tasks.len();
         let digest = Some(task_digest * task_count as u64);
-        let summary = OutputSummary { bucket_bytes: vec![1], digest, ..Default::default() };
+        let summary =
+            OutputSummary { bucket_bytes: vec![1], row_count: 1, digest, ..Default::default() };
         let inline_output = self.table.is_decision(key.0).then(Bytes::new);
         let finished = FinishedAttempt { summary, inline_output };
         self.table.handle_report(&mut self.context, lease.attempt_id, Ok(finished));
@@ -160,5 +161,28 @@ fn consumers_restart_only_if_a_recomputed_input_differs() {
         driver.run_batch(task_digest);
 
         assert_eq!(driver.finish_query().len(), if task_digest == 1 { lost_count } else { 200 });
+    }
+}
+
+#[test]
+fn waiting_consumer_restarts_only_if_its_holder_is_silent() {
+    for is_silent in [false, true] {
+        let task = ScanTask { descriptor: Bytes::new(), locality_key: 0, cost_bytes: 1 };
+        let mut driver = TestDriver::with_stages(1, create_broadcast(Tasks::Scan(vec![task])));
+        let holder = driver.run_batch(1).unwrap()[0];
+        let (_, Lease { attempt_id, worker, .. }) = driver.lease_batch().unwrap();
+        let TestDriver { context, table } = &mut driver;
+
+        while context.now < get_start_time() + Duration::from_millis(1500) {
+            context.now = table.poll_timeout().unwrap();
+            table.handle_renewals(context, worker, vec![Renewal { attempt_id, is_loading: true }]);
+            if !is_silent {
+                table.mark_heard(holder);
+            }
+            table.handle_timeout(context);
+        }
+
+        assert_eq!(table.stages[0].is_complete(), !is_silent);
+        assert_eq!(table.leased_batches.contains_key(&attempt_id), !is_silent);
     }
 }

@@ -139,6 +139,7 @@ impl Worker {
                     context.emit(Action::AbortAttempt(query_id, attempt_id));
                 }
             }
+            ToWorker::Ping => context.send(driver, query_id, ToDriver::Renew(Vec::new())),
             ToWorker::Retain(label) => self.retain_query(context.now, query_id, label, driver),
         }
     }
