@@ -11,7 +11,7 @@ use itertools::{Either, Itertools};
 use serde::{Deserialize, Serialize};
 use shoal_core::{AttemptId, QueryId};
 
-use crate::batches::concatenate_batches;
+use crate::batches::{compact_batch, concatenate_batches};
 use crate::message::create_format_error;
 use crate::output::{BucketRange, Output, OutputPart, Slice};
 use crate::packing::encode_page;
@@ -21,6 +21,7 @@ use crate::store::QueryStore;
 const MAX_INLINE_PAGE_BYTES: usize = 256 << 10;
 /// The spilled rows of a page are decompressed in parallel, in parts of at least this size.
 pub(crate) const MIN_PART_BYTES: usize = 1 << 20;
+const MERGED_SLICE_COUNT: usize = 32;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Request {
@@ -76,10 +77,22 @@ pub(crate) async fn read_page(store: &QueryStore, request: Request) -> Result<Pa
         let source = Arc::clone(&source);
         run_blocking_if(is_spilled, move || {
             let slices = list_slices(&source.0, &source.1).take(slices.end).skip(slices.start);
-            slices.map(|slice| slice.read_batches()).flatten_ok().collect::<Result<Vec<_>>>()
+            let batches = slices.map(|slice| slice.read_batches()).flatten_ok();
+            if is_spilled { merge_slices(batches) } else { batches.collect() }
         })
     });
     Ok((try_join_all(reads).await?.into_iter().flatten().collect(), trailer))
+}
+
+/// Copies slices of spilled blocks into larger batches as they are read. A slice keeps its whole
+/// block in memory, which has the rows of several buckets.
+fn merge_slices(slices: impl Iterator<Item = Result<RecordBatch>>) -> Result<Vec<RecordBatch>> {
+    let mut batches = Vec::new();
+    for group in &slices.chunks(MERGED_SLICE_COUNT) {
+        let rows = concatenate_batches(&group.collect::<Result<Vec<_>>>()?)?;
+        batches.extend(rows.as_ref().map(compact_batch).transpose()?);
+    }
+    Ok(batches)
 }
 
 /// Consecutive slices of a page, which one thread reads.
@@ -130,4 +143,24 @@ pub(crate) async fn run_blocking_if<T: Send + 'static>(
     }
     (tokio::task::spawn_blocking(work).await)
         .map_err(|error| internal_datafusion_err!("cannot read or encode output rows: {error}"))?
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::StringViewArray;
+
+    use super::*;
+    use crate::batches::measure_batch;
+
+    #[test]
+    fn merged_slices_do_not_keep_their_blocks() {
+        let text = (0..100).map(|index| format!("longer than an inline view {index}"));
+        let text = Arc::new(StringViewArray::from_iter_values(text));
+        let block = RecordBatch::try_from_iter([("text", text as _)]).unwrap();
+
+        let batches = merge_slices((0..64).map(|row| Ok(block.slice(row, 1)))).unwrap();
+
+        assert_eq!(concatenate_batches(&batches).unwrap(), Some(block.slice(0, 64)));
+        assert!(batches.iter().all(|it| it.get_array_memory_size() < 2 * measure_batch(it)));
+    }
 }
