@@ -271,7 +271,8 @@ async fn create_scan_context(options: &NodeOptions, storage: Storage) -> Arc<Sca
             .inspect_err(|error| tracing::warn!(?directory, %error, "the disk cache is off"))
             .ok();
     }
-    Arc::new(ScanContext::new(storage, options.get_scan_cache_bytes()).with_disk_cache(disk_cache))
+    let context = ScanContext::new(storage, options.get_scan_cache_bytes());
+    Arc::new(context.with_load_limit(options.get_scan_load_bytes()).with_disk_cache(disk_cache))
 }
 
 fn create_executor(

@@ -72,6 +72,11 @@ impl NodeOptions {
             .map(|directory| directory.join("tables"))
     }
 
+    /// A scan briefly holds twice what it loads, and no budget counts it.
+    pub(crate) fn get_scan_load_bytes(&self) -> u64 {
+        self.memory_limit_bytes / 32
+    }
+
     pub(crate) fn get_query_memory_bytes(&self) -> u64 {
         self.memory_limit_bytes / 100 * 40
     }

@@ -20,6 +20,8 @@ use crate::footer::open_file;
 use crate::fragment_cache::SignatureHistory;
 use crate::sharing::{SMALL_FILE_BYTES, SharedColumn, SmallFile, WeakMap};
 
+const MAX_LOADED_BYTES: u64 = 64 << 20;
+
 /// A node's storage clients and scan cache.
 ///
 /// [`TableScanExec`](crate::TableScanExec) finds it as an extension of the `SessionConfig`.
@@ -27,6 +29,9 @@ pub struct ScanContext {
     pub(crate) storage: Storage,
     pub(crate) cache: ScanCache,
     pub(crate) disk_cache: Option<DiskCache>,
+    /// A scan stops loading when its unread chunks and vectors reach this size. It exceeds the limit
+    /// by less than one row group.
+    pub(crate) max_loaded_bytes: u64,
     small_files: WeakMap<FileKey, SmallFile>,
     pub(crate) shared_columns: WeakMap<ColumnKey, SharedColumn>,
     pub(crate) signatures: SignatureHistory,
@@ -45,6 +50,7 @@ impl ScanContext {
             storage,
             cache,
             disk_cache: None,
+            max_loaded_bytes: MAX_LOADED_BYTES,
             small_files: WeakMap::new(cache_bytes > 0),
             shared_columns: WeakMap::new(cache_bytes > 0),
             signatures: SignatureHistory::default(),
@@ -56,6 +62,11 @@ impl ScanContext {
     /// Adds a tier between the memory cache and the store.
     pub fn with_disk_cache(self, disk_cache: Option<DiskCache>) -> Self {
         Self { disk_cache, ..self }
+    }
+
+    /// Lowers the bytes that each scan loads ahead of its reader. It always loads one row group.
+    pub fn with_load_limit(self, limit_bytes: u64) -> Self {
+        Self { max_loaded_bytes: limit_bytes.clamp(1, MAX_LOADED_BYTES), ..self }
     }
 
     /// Waits until the disk cache has written all its entries.

@@ -116,7 +116,7 @@ impl TableScanExec {
     /// its first poll.
     pub async fn prefetch(&self, context: &ScanContext) -> Result<Self> {
         let mut scan = self.clone();
-        while scan.loader.can_load() {
+        while scan.loader.can_load(context) {
             scan.loader.load_row_groups(context).await?;
         }
         Ok(scan)

@@ -25,9 +25,6 @@ use crate::ranges::ColumnRange;
 use crate::row_group::{LoadedRowGroup, SelectedRowGroup};
 use crate::{ScanContext, ScanSpec, SegmentFilter, Split};
 
-/// A scan stops loading when its unread chunks and vectors reach this size. It exceeds the limit by less
-/// than one row group.
-const MAX_LOADED_BYTES: u64 = 64 << 20;
 /// A longer `IN` list prunes no row groups.
 const MAX_PRUNING_LIST_LENGTH: usize = 64;
 
@@ -137,9 +134,9 @@ impl Loader {
     }
 
     /// Returns whether row groups remain to be loaded and there is memory for them.
-    pub(crate) fn can_load(&self) -> bool {
+    pub(crate) fn can_load(&self, context: &ScanContext) -> bool {
         let has_input = !self.selected.is_empty() || self.opened_split_count < self.splits.len();
-        has_input && self.loaded_bytes < MAX_LOADED_BYTES
+        has_input && self.loaded_bytes < context.max_loaded_bytes
     }
 
     /// Loads further row groups concurrently, with at most one round of footer reads. It may load
@@ -149,7 +146,7 @@ impl Loader {
             self.selected = self.select_row_groups(context).await?.into();
         }
         let mut row_groups = Vec::with_capacity(self.selected.len());
-        while self.loaded_bytes < MAX_LOADED_BYTES
+        while self.loaded_bytes < context.max_loaded_bytes
             && let Some(row_group) = self.selected.pop_front()
         {
             self.loaded_bytes = self.loaded_bytes.saturating_add(row_group.get_loaded_bytes());

@@ -63,7 +63,7 @@ impl Scanner {
             if let Some(decoder) = self.take_decoder()? {
                 return self.decode_segment(decoder).map(Some);
             }
-            if !self.loader.can_load() {
+            if !self.loader.can_load(&self.context) {
                 return Ok(None);
             }
             // The future is large and a prefetched scan never needs it.

@@ -28,7 +28,7 @@ pub(super) async fn read_delete_files(
     context.counters.delete_loads.increment(files.len() as u64);
     let splits = files.iter().map(|file| Split::new(file.url.clone(), file.file_size.max(1), 0));
     let mut loader = Loader::new(Arc::new(SharedScan::new(Arc::new(spec), None)), splits.collect());
-    while loader.can_load() {
+    while loader.can_load(context) {
         loader.load_row_groups(context).await?;
         while let Some(loaded) = loader.take_row_group() {
             let file_index = loaded.row_group.split_index;

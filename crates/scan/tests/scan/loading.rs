@@ -12,7 +12,8 @@ use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use shoal_scan::{ScanSpec, Split};
+use shoal_scan::{ScanContext, ScanSpec, Split};
+use shoal_storage::Storage;
 use tempfile::TempDir;
 
 use crate::fixture::{Fixture, create_batch, create_scan, create_sequence, create_spec};
@@ -143,6 +144,21 @@ fn leaves_the_rest_of_a_huge_scan_to_execution() {
     let rows = fixture.execute_scan(&prefetched).unwrap();
     assert_eq!(rows.num_rows(), 90);
     assert!((0..9).all(|index| rows.slice(index * 10, 10) == batch));
+}
+
+#[test]
+fn leaves_the_row_groups_beyond_a_lowered_limit_to_execution() {
+    let fixture = Fixture::with_cache_bytes(0);
+    let (batch, spec) = create_sequence(200_000, 1);
+    let splits = [fixture.write_row_groups(&batch, 30_000)];
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let context = ScanContext::new(Storage::new(runtime.handle().clone()), 0).with_load_limit(0);
+
+    let prefetched =
+        runtime.block_on(create_scan(&spec, None, &splits).prefetch(&context)).unwrap();
+
+    assert_eq!(fixture.execute_scan(&prefetched).unwrap(), batch);
+    assert_eq!(fixture.get_counter("requests_total"), 1);
 }
 
 #[test]
