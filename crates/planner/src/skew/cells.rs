@@ -136,8 +136,9 @@ impl ChooseCells {
         let (mut bounds, mut buckets, mut sides) = (Vec::new(), Vec::new(), Vec::new());
         // A replica's tag has 16 bits for the index of its key.
         for key in hot_keys.iter().take(u16::MAX.into()) {
-            bounds.extend(select_quantiles(key.rows, key.cell_count));
-            buckets.extend(place_cells(key, &mut loads));
+            let key_buckets = place_cells(key, &mut loads);
+            bounds.extend(select_quantiles(key.rows, key_buckets.len() as u32));
+            buckets.extend(key_buckets.into_iter().map(|bucket| bucket as u32));
             sides.resize(bounds.len(), key.side as u32);
         }
         let cells = Columns::take_rows(sample.columns(), bounds)?;
@@ -202,16 +203,18 @@ impl ChooseCells {
 /// Adds each cell of `key` to the bucket with the least of `loads` in its own range of buckets, and
 /// returns those buckets. The cells are thus apart, as a percentile requires, and in order, as a
 /// sort does. A batch of adjacent buckets, or a later sample of the first few, gets its share.
-fn place_cells(key: &DividedKey, loads: &mut [f64]) -> Vec<u32> {
+fn place_cells(key: &DividedKey, loads: &mut [f64]) -> Vec<usize> {
     let cell_count = key.cell_count as usize;
-    let place_cell = |cell: usize| {
+    let choose_bucket = |cell: usize| {
         let [start, end] = [cell, cell + 1].map(|cell| cell * loads.len() / cell_count);
-        let bucket = (start..end).min_by(|&left, &right| loads[left].total_cmp(&loads[right]));
-        let bucket = bucket.expect("a key has no more cells than there are buckets");
-        loads[bucket] += key.work / cell_count as f64;
-        bucket as u32
+        (start..end).min_by(|&left, &right| loads[left].total_cmp(&loads[right]))
     };
-    (0..cell_count).map(place_cell).collect()
+    let mut buckets = (0..cell_count).filter_map(choose_bucket).collect_vec();
+    // A range may have only one bucket. If that is full already, the other cells take its share.
+    let least_load = buckets.iter().map(|&bucket| loads[bucket]).fold(f64::INFINITY, f64::min);
+    buckets.retain(|&bucket| loads[bucket] <= least_load + key.work / cell_count as f64);
+    buckets.iter().for_each(|&bucket| loads[bucket] += key.work / buckets.len() as f64);
+    buckets
 }
 
 /// Returns the first row of each of `count` ranges of equal weight.

@@ -29,8 +29,8 @@ const SAMPLING_INTERVAL: usize = 32;
 /// Files are often clustered by time, so one would not stand for the others. Buckets are not.
 const MIN_SAMPLED_SPLIT_COUNT: usize = 4;
 const MAX_SAMPLED_TASK_COUNT: usize = 32;
-/// With fewer, the rows between two sampled splits can exceed a bucket.
-const DENSE_SPLITS_PER_BUCKET: usize = 2;
+/// With fewer, one large split between two sampled ones can fill a bucket.
+const DENSE_SPLITS_PER_BUCKET: usize = 4;
 /// The most rows in a dense sample, which one task sorts.
 const MAX_DENSE_ROW_COUNT: usize = 256 << 10;
 
