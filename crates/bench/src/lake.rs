@@ -128,15 +128,16 @@ pub(crate) fn copy_directory(source: &Path, target: &Path) -> std::io::Result<()
 /// Commits one change every `interval` for `duration`, and returns the number of snapshots.
 /// An `interval` of zero commits nothing.
 pub async fn commit_changes(lake: &Lake, interval: Duration, duration: Duration) -> Result<usize> {
-    commit_changes_until(lake, interval, 0, sleep(duration)).await
+    commit_changes_until(lake, interval, 0, None, sleep(duration)).await
 }
 
 /// Commits until `end` completes, with a compaction after every `compaction_period` changes unless
-/// that is zero.
+/// that is zero. After a compaction, all but the newest `retained_snapshot_count` snapshots expire.
 pub(crate) async fn commit_changes_until(
     lake: &Lake,
     interval: Duration,
     compaction_period: u32,
+    retained_snapshot_count: Option<usize>,
     end: impl Future<Output = ()>,
 ) -> Result<usize> {
     if interval.is_zero() {
@@ -155,6 +156,9 @@ pub(crate) async fn commit_changes_until(
             let mut count = writer.commit_next_change()?.len();
             if change_count.is_multiple_of(compaction_period) {
                 count += writer.compact_files()?.len();
+                if let Some(retained_count) = retained_snapshot_count {
+                    writer.expire_snapshots(retained_count)?;
+                }
             }
             anyhow::Ok((count, writer))
         };

@@ -63,6 +63,9 @@ pub struct LoadOptions {
     /// Compact the newest partition after every so many changes. 0 never does
     #[arg(long, value_name = "N", default_value_t = 0)]
     compact_every: u32,
+    /// After each compaction, expire all but this many snapshots of each table
+    #[arg(long, value_name = "N", requires = "compact_every")]
+    retain_snapshots: Option<usize>,
     /// When a client gives up on a query
     #[arg(long, value_name = "TIME", default_value = "90s", value_parser = parse_duration)]
     timeout: Duration,
@@ -135,7 +138,13 @@ pub async fn measure_load(
     let ((steps, capacity), (), snapshot_count, baseline_cpu_seconds) = tokio::try_join!(
         offer_load,
         write_records(&record_path, receiver),
-        commit_changes_until(lake, options.commit_every, options.compact_every, end.cancelled()),
+        commit_changes_until(
+            lake,
+            options.commit_every,
+            options.compact_every,
+            options.retain_snapshots,
+            end.cancelled()
+        ),
         async {
             sleep_until(measurement_start).await;
             Ok(measure_cpu_seconds(std::process::id()))
