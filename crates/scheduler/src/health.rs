@@ -17,6 +17,10 @@ const PEER_COUNT: usize = 9;
 const RECOVERY_SHARE: f32 = 0.7;
 /// Long enough for the probes of a slow node to replace its samples.
 const MIN_SLOW_PERIOD: Duration = Duration::from_secs(2);
+/// A node that turns slow again soon after it recovers is slow only under load, and each return
+/// delays some queries. So its period doubles, at most this many times.
+const MAX_RELAPSE_COUNT: u32 = 4;
+const RELAPSE_INTERVAL: Duration = Duration::from_secs(10);
 /// About half of the time for which a short CPU quota stops a process.
 const THROTTLED_SECONDS: f32 = 0.007;
 
@@ -63,6 +67,8 @@ pub(crate) struct Health {
     echoes: Window<Echo, PEER_COUNT>,
     measurements: Measurements,
     slow_since: Option<Instant>,
+    recovered_at: Option<Instant>,
+    relapse_count: u32,
     /// Set while many peers are avoided. The cause is then hardly this node, and it must not add
     /// its own tasks to theirs.
     pub(crate) is_needed: bool,
@@ -165,10 +171,14 @@ impl Health {
                 tracing::warn!(?resource, measurement, "this node is much slower than its peers");
                 metrics::counter!("shoal_node_slow_periods_total").increment(1);
                 self.slow_since = Some(now);
+                let is_relapse =
+                    self.recovered_at.is_some_and(|time| now < time + RELAPSE_INTERVAL);
+                self.relapse_count =
+                    if is_relapse { MAX_RELAPSE_COUNT.min(self.relapse_count + 1) } else { 0 };
             }
-            (None, Some(since)) if now >= since + MIN_SLOW_PERIOD => {
+            (None, Some(since)) if now >= since + MIN_SLOW_PERIOD * (1 << self.relapse_count) => {
                 tracing::info!("this node is no longer slow");
-                self.slow_since = None;
+                (self.slow_since, self.recovered_at) = (None, Some(now));
             }
             _ => return,
         }
@@ -223,6 +233,13 @@ mod tests {
     fn slow_node_recovers_below_a_lower_threshold() {
         assert!(judge_cpu(1.0, &[10.0, 10.0, 10.0, 2.5, 2.5, 2.5]));
         assert!(!judge_cpu(1.0, &[10.0, 10.0, 10.0, 1.5, 1.5, 1.5]));
+    }
+
+    #[test]
+    fn relapse_doubles_the_slow_period() {
+        let slowdowns = [[10.0; 3], [1.0; 3], [10.0; 3], [1.0; 3], [1.0; 3]].concat();
+        assert!(judge_cpu(1.0, &slowdowns[..12]));
+        assert!(!judge_cpu(1.0, &slowdowns[..13]));
     }
 
     #[test]

@@ -156,7 +156,7 @@ impl LeaseTable {
             query_id,
             priority,
             user,
-            group: placement::choose_group(context, &graph),
+            group: placement::choose_group(context, &graph, priority.class),
             stages: graph.stages.iter().map(create_stage).collect(),
             graph,
             batches: BTreeMap::new(),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_core::{InputMode, NodeId, QueryGraph, ScanTask, TaskIndex, Tasks};
+use shoal_core::{InputMode, NodeId, QueryGraph, ScanTask, TaskIndex, Tasks, WorkloadClass};
 
 use super::LeaseTable;
 use super::homes::{ScanHomes, Suitability, measure_task};
@@ -17,7 +17,10 @@ use crate::{Mechanism, Peer};
 const MIN_WORK_PER_NODE: Duration = Duration::from_millis(15);
 /// A query gets a larger group while each thread would scan more than this. Below it, the fixed
 /// costs on more nodes, their messages and the merge of their outputs outweigh the gain.
-const MAX_BYTES_PER_THREAD: u64 = 1 << 30;
+const MAX_BYTES_PER_THREAD: u64 = 256 << 20;
+/// A dashboard must also exceed this. Panels read different columns of the same files, and in groups
+/// of different widths they would cache those files more often and wait in each other's queues.
+const MAX_DASHBOARD_TASKS_PER_THREAD: u64 = 32;
 /// A node that drives many queries has more than its share of the clients, so it sends each further
 /// this many to another group.
 const QUERIES_PER_GROUP: usize = 8;
@@ -66,7 +69,7 @@ impl LeaseTable {
             ScanHomes::new(context.peers.get_members(self.group), scan_tasks, is_balanced);
     }
 
-    /// Returns a node for each of `tasks`. If neither of its homes is both eligible and warm, its
+    /// Returns a node for each of `tasks`. If neither of its homes is ready, its
     /// home in the sibling group probably is, because all groups serve the same dashboards.
     fn choose_scan_homes(
         &mut self,
@@ -86,7 +89,7 @@ impl LeaseTable {
             let ((home, suitability), key) =
                 (homes[task as usize], scan_tasks[task as usize].locality_key);
             let timely = siblings.iter().filter(|peer| !self.late_workers.contains(&peer.id));
-            if suitability <= Suitability::Cold
+            if suitability != Suitability::Ready
                 && self.is_group_warm
                 && let Some(sibling) = find_highest(timely.filter(is_usable), key)
             {
@@ -146,9 +149,10 @@ impl LeaseTable {
         let mut homes = context.peers.rank_homes(
             self.group,
             self.query_id.0 as u64 ^ stage.fragment_hash,
-            width + self.exhausted_workers.len(),
+            width + self.exhausted_workers.len() + self.late_workers.len(),
         );
         homes.retain(|home| !self.exhausted_workers.contains(home));
+        homes.sort_by_key(|home| self.late_workers.contains(home));
         homes.truncate(width);
         let mut preceding_cost = 0;
         let choose_home = |&bucket: &TaskIndex| {
@@ -162,7 +166,7 @@ impl LeaseTable {
 }
 
 /// Returns the nodes that will scan for a query.
-pub(super) fn choose_group(context: &Context, graph: &QueryGraph) -> Group {
+pub(super) fn choose_group(context: &Context, graph: &QueryGraph, class: WorkloadClass) -> Group {
     if !context.options.is_enabled(Mechanism::Grouping) {
         return Group::CLUSTER;
     }
@@ -170,13 +174,17 @@ pub(super) fn choose_group(context: &Context, graph: &QueryGraph) -> Group {
         Tasks::Scan(tasks) => &tasks[..],
         Tasks::Buckets(_) => &[],
     });
-    let total_bytes: u64 = scan_tasks.map(measure_task).sum();
+    let total_bytes: u64 = scan_tasks.clone().map(measure_task).sum();
+    let mut required_thread_count = total_bytes.div_ceil(MAX_BYTES_PER_THREAD);
+    if class == WorkloadClass::Dashboard {
+        let for_tasks = (scan_tasks.count() as u64).div_ceil(MAX_DASHBOARD_TASKS_PER_THREAD);
+        required_thread_count = required_thread_count.min(for_tasks);
+    }
     let distance = context.driver_count / QUERIES_PER_GROUP;
     let smallest = context.peers.get_local_group().advance(distance as u64);
     // A change of width moves tasks to cold nodes, so it depends on neither chance nor avoidance.
     let thread_count = count_threads(context.peers.get_members(Group::CLUSTER));
-    let is_sufficient =
-        |group: &Group| total_bytes <= MAX_BYTES_PER_THREAD * group.compute_share(thread_count);
+    let is_sufficient = |group: &Group| required_thread_count <= group.compute_share(thread_count);
     let mut groups = std::iter::successors(Some(smallest), |group| group.widen());
     groups.find(is_sufficient).unwrap_or(Group::CLUSTER)
 }

@@ -5,7 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use shoal_core::{AttemptOutcome, NodeId, StageIndex, TaskIndex, Tasks, WorkloadClass};
 
@@ -17,8 +17,9 @@ use crate::context::Context;
 use crate::message::{Body, ToWorker};
 use crate::warmer::{WarmUp, WarmUpBatch};
 
-/// Tasks are moved away from at most one cold node, and one late node, in this many.
-const NODES_PER_BYPASSED_NODE: usize = 6;
+/// Tasks are moved away from at most one node in this many, or the others would be overloaded.
+const NODES_PER_COLD_NODE: usize = 6;
+const NODES_PER_LATE_NODE: usize = 4;
 /// A queue with less work for each thread is not worth dividing, and the fragment cache has results
 /// only for the usual combinations of small tasks.
 const MIN_SHARED_QUEUE_TIME: Duration = Duration::from_millis(15);
@@ -27,6 +28,7 @@ const MIN_SHARED_QUEUE_WAIT: Duration = Duration::from_millis(45);
 /// A batch is late after this multiple of its expected time, plus the slack.
 const LATENESS_FACTOR: u32 = 3;
 const LATENESS_SLACK: Duration = Duration::from_millis(30);
+const NEW_DATA_SLACK: Duration = Duration::from_millis(300);
 /// A node that is running its batches claims more often.
 const MAX_CLAIM_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds the size of the message, for each thread of its receiver.
@@ -39,11 +41,7 @@ impl LeaseTable {
         let cold_count = eligible.iter().filter(|peer| !context.peers.is_warm(peer.id)).count();
         self.priority.class == WorkloadClass::Dashboard
             && cold_count < eligible.len()
-            && cold_count <= self.compute_bypass_limit(context)
-    }
-
-    fn compute_bypass_limit(&self, context: &Context) -> usize {
-        context.peers.get_eligible(self.group).len().div_ceil(NODES_PER_BYPASSED_NODE)
+            && cold_count <= eligible.len().div_ceil(NODES_PER_COLD_NODE)
     }
 
     pub(super) fn rate_node(&self, context: &Context, node_id: NodeId) -> Suitability {
@@ -112,12 +110,13 @@ impl LeaseTable {
         if !self.is_group_warm || !context.options.is_enabled(Mechanism::Speculation) {
             return;
         }
-        let limit = self.compute_bypass_limit(context);
+        let limit = context.peers.get_eligible(self.group).len().div_ceil(NODES_PER_LATE_NODE);
+        let stalled_homes = self.find_stalled_homes(context);
         let batches = self.batches.iter();
         let late_batches =
             batches.filter(|&(key, batch)| self.is_batch_late(context, key.0 as usize, batch));
         let late_workers: BTreeSet<_> = (late_batches.map(|(_, batch)| batch.leases[0].worker))
-            .chain(self.list_stalled_homes(context.now, limit))
+            .chain(stalled_homes)
             .filter(|worker| !self.late_workers.contains(worker))
             .collect();
         for worker in late_workers.into_iter().take(limit.saturating_sub(self.late_workers.len())) {
@@ -135,16 +134,20 @@ impl LeaseTable {
         }
     }
 
-    /// Returns the homes that do not claim from a scan of which at most `limit` queues remain.
-    fn list_stalled_homes(&self, now: Instant, limit: usize) -> impl Iterator<Item = NodeId> {
-        let scans = self.stages.iter().filter(|stage| !stage.homes.is_empty());
-        scans
-            .filter(move |stage| {
-                stage.queues.len() <= limit.min(stage.outputs.len() / NODES_PER_BYPASSED_NODE)
-            })
-            .flat_map(|stage| &stage.queues)
-            .filter(move |(_, queue)| now > queue.waiting_since + MAX_CLAIM_INTERVAL)
-            .map(|(&home, _)| home)
+    /// Returns the homes that still do not claim from a scan, long after most queues were drained.
+    fn find_stalled_homes(&mut self, context: &Context) -> Vec<NodeId> {
+        let node_count = context.peers.get_eligible(self.group).len();
+        let mut homes = Vec::new();
+        for stage in self.stages.iter_mut().filter(|stage| !stage.homes.is_empty()) {
+            if stage.queues.len() <= node_count.min(stage.outputs.len()) / NODES_PER_LATE_NODE {
+                let drained_at = *stage.mostly_drained_at.get_or_insert(context.now);
+                let stalled = stage.queues.iter().filter(|(_, queue)| {
+                    context.now > queue.waiting_since.max(drained_at) + MAX_CLAIM_INTERVAL
+                });
+                homes.extend(stalled.map(|(&home, _)| home));
+            }
+        }
+        homes
     }
 
     fn is_batch_late(&self, context: &Context, index: usize, batch: &Batch) -> bool {
@@ -153,15 +156,15 @@ impl LeaseTable {
             return false;
         };
         let expected = latency.max(stage.estimator.estimate_time(batch.cost));
-        let late_ages = LATENESS_FACTOR * expected + LATENESS_SLACK..MAX_RESTARTED_AGE;
+        let (age, allowed) = (context.now - lease.granted_at, LATENESS_FACTOR * expected);
         // What a warm first home has to read from the store, the second would have to read too.
         let is_new_data = || {
             let is_first_home = |&task: &TaskIndex| stage.homes.get_pair(task)[0] == lease.worker;
             context.peers.is_warm(lease.worker) && batch.tasks.iter().all(is_first_home)
         };
         !stage.homes.is_empty()
-            && late_ages.contains(&(context.now - lease.granted_at))
-            && !(lease.is_cold && is_new_data())
+            && (allowed + LATENESS_SLACK..MAX_RESTARTED_AGE).contains(&age)
+            && !(lease.is_cold && age < allowed + NEW_DATA_SLACK && is_new_data())
     }
 
     pub(crate) fn handle_warm_up_request(&mut self, worker: NodeId) {

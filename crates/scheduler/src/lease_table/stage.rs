@@ -32,6 +32,8 @@ pub(super) struct StageState {
     pub(super) costs: Vec<u64>,
     /// It is set with the `costs` of a scan.
     pub(super) homes: ScanHomes,
+    /// When few of a scan's queues were first seen to remain.
+    pub(super) mostly_drained_at: Option<Instant>,
     pub(super) estimator: Estimator,
     /// The failures of each task that has had any.
     pub(super) failures: BTreeMap<TaskIndex, FailureCounts>,
@@ -108,6 +110,7 @@ impl StageState {
             costs: vec![0; task_count as usize],
             estimator: Estimator::new(&stage.tasks, scan_rates),
             homes: ScanHomes::default(),
+            mostly_drained_at: None,
             failures: BTreeMap::new(),
             covered_count: 0,
             is_sealed: false,
