@@ -15,6 +15,8 @@ use crate::{Mechanism, Peer};
 
 /// A stage of buckets gets one more node for each this much of compute time.
 const MIN_WORK_PER_NODE: Duration = Duration::from_millis(15);
+/// Each of those nodes fetches from every holder, so it also needs this much work for each.
+const MIN_WORK_PER_HOLDER: Duration = Duration::from_micros(350);
 /// A query gets a larger group while each thread would scan more than this. Below it, the fixed
 /// costs on more nodes, their messages and the merge of their outputs outweigh the gain.
 const MAX_BYTES_PER_THREAD: u64 = 256 << 20;
@@ -138,7 +140,11 @@ impl LeaseTable {
     ) -> Vec<NodeId> {
         let stage = &self.stages[index];
         let total_cost: u64 = buckets.iter().map(|&bucket| stage.costs[bucket as usize]).sum();
-        let width = (total_cost / stage.estimator.estimate_cost(MIN_WORK_PER_NODE).max(1)) as usize;
+        let inputs = self.graph.stages[index].inputs.iter();
+        let outputs = inputs.flat_map(|input| self.stages[input.stage as usize].outputs.values());
+        let holders: BTreeSet<_> = outputs.map(|output| output.holder).collect();
+        let node_work = MIN_WORK_PER_NODE.max(MIN_WORK_PER_HOLDER * holders.len() as u32);
+        let width = (total_cost / stage.estimator.estimate_cost(node_work).max(1)) as usize;
         if (width <= 1 || stage.costs.len() == 1)
             && context.peers.is_eligible(context.node_id)
             && !self.exhausted_workers.contains(&context.node_id)
@@ -191,4 +197,35 @@ pub(super) fn choose_group(context: &Context, graph: &QueryGraph, class: Workloa
 
 fn count_threads(peers: &[Peer]) -> u64 {
     peers.iter().map(|peer| u64::from(peer.thread_count.max(1))).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use shoal_core::Stage;
+
+    use super::*;
+    use crate::peers::Peers;
+    use crate::testing::{create_peer, get_start_time};
+
+    /// Returns the mean size of the group that scans 2,000 tasks, on 400 nodes of one thread.
+    fn choose_group_size(cost_bytes: u64, class: WorkloadClass) -> u64 {
+        let mut peers = Peers::new(create_peer(1));
+        peers.set_members((1..=400).map(create_peer).collect());
+        let context = Context::new(peers, Default::default(), get_start_time());
+        let task = ScanTask { descriptor: Bytes::new(), locality_key: 0, cost_bytes };
+        let tasks = Tasks::Scan(vec![task; 2000]);
+        let stage =
+            Stage { fragment: Bytes::new(), tasks, inputs: Vec::new(), is_deterministic: true };
+        let graph = QueryGraph { stages: vec![stage], result_schema: Bytes::new() };
+        choose_group(&context, &graph, class).compute_share(400)
+    }
+
+    #[test]
+    fn large_panels_get_the_same_group_whatever_their_columns() {
+        let choose_sizes =
+            |class| [1 << 20, 20 << 20, 50 << 20].map(|bytes| choose_group_size(bytes, class));
+        assert_eq!(choose_sizes(WorkloadClass::Dashboard), [50, 100, 100]);
+        assert_eq!(choose_sizes(WorkloadClass::Analyst), [50, 200, 400]);
+    }
 }
