@@ -35,6 +35,7 @@ use crate::peer_fetch::FetchClient;
 use crate::peer_requests::{BackendPeers, RequestRouter};
 use crate::planning::QueryPlanner;
 use crate::process::update_metrics;
+use crate::results::ResultReader;
 use crate::service::NodeService;
 use crate::system_tables::{create_system_tables, format_query_log_url};
 use crate::version::derive_peer_cluster_id;
@@ -135,6 +136,7 @@ impl Node {
             backends,
             split_options: options.create_split_options(),
             ledger: Arc::clone(&ledger),
+            results: ResultReader::new(Arc::clone(&ledger), options.get_read_ahead_bytes()),
             owners: QueryOwners::new(options.server.users.clone()),
             control: control.clone(),
             forwarder: Forwarder::new(

@@ -92,6 +92,10 @@ impl NodeOptions {
         options
     }
 
+    pub(crate) fn get_read_ahead_bytes(&self) -> u64 {
+        self.memory_limit_bytes / 32
+    }
+
     pub(crate) fn get_history_bytes(&self) -> u64 {
         self.memory_limit_bytes / 200
     }

@@ -21,7 +21,7 @@ use crate::control::{ControlHandle, NodeState};
 use crate::forwarding::Forwarder;
 use crate::owners::QueryOwners;
 use crate::planning::{PinnedPlan, QueryPlanner};
-use crate::results::read_result;
+use crate::results::ResultReader;
 
 pub(crate) struct NodeService {
     pub(crate) node_id: NodeId,
@@ -29,6 +29,7 @@ pub(crate) struct NodeService {
     /// All but the cluster's size, which changes.
     pub(crate) split_options: SplitOptions,
     pub(crate) ledger: Arc<Ledger>,
+    pub(crate) results: ResultReader,
     pub(crate) owners: QueryOwners,
     pub(crate) control: ControlHandle,
     pub(crate) forwarder: Forwarder,
@@ -71,9 +72,7 @@ impl QueryService for NodeService {
         let manifest = self.forwarder.wait_for_outcome(query_id).await?;
         self.owners.check_tables(user, &manifest.header)?;
         match &manifest.outcome {
-            Outcome::Succeeded(result) => {
-                read_result(Arc::clone(&self.ledger), result.clone()).await
-            }
+            Outcome::Succeeded(result) => self.results.read_result(result.clone()).await,
             Outcome::Failed(error) | Outcome::Cancelled(error) => Err(error.clone()),
         }
     }
