@@ -23,6 +23,9 @@ use super::wire::{Failure, MAX_MESSAGE_BYTES, Wire, create_protocol_error, escap
 use crate::QueryService;
 use crate::encoding::Format;
 
+/// libpq, like pgwire, treats a `ParameterStatus` of over 30,000 bytes as a broken connection.
+const MAX_REPORTED_BYTES: usize = 1024;
+
 pub(super) struct Connection {
     pub(super) wire: Wire,
     pub(super) service: Arc<dyn QueryService>,
@@ -152,7 +155,8 @@ impl Connection {
         let mut settings = self.transaction.get_session().show_all();
         settings.retain(|setting| setting.is_reported);
         for setting in settings.iter().filter(|setting| !self.reported_settings.contains(setting)) {
-            let status = ParameterStatus::new(setting.name.to_owned(), escape_nul(&setting.value));
+            let value = &setting.value[..setting.value.floor_char_boundary(MAX_REPORTED_BYTES)];
+            let status = ParameterStatus::new(setting.name.to_owned(), escape_nul(value));
             self.wire.write_message(status)?;
         }
         self.reported_settings = settings;

@@ -67,13 +67,13 @@ async fn log_in(
     parameters: &BTreeMap<String, String>,
     server_options: &ServerOptions,
 ) -> Result<Session, Failure> {
-    let user = (parameters.get("user"))
+    let get_name = |key| parameters.get(key).filter(|name| !name.is_empty());
+    let user = get_name("user")
         .ok_or_else(|| create_protocol_error("the start-up message has no user"))?;
     if !server_options.users.is_empty() {
         authenticate_client(wire, server_options, user).await?;
     }
-    let mut session =
-        server_options.create_session(user, parameters.get("database").unwrap_or(user));
+    let mut session = server_options.create_session(user, get_name("database").unwrap_or(user));
     if let Some(options) = parameters.get("options") {
         apply_options(&mut session, options)?;
     }

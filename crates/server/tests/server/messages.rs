@@ -32,10 +32,13 @@ impl RawClient {
         client
     }
 
-    async fn send_startup(server: &TestServer) -> Self {
+    async fn open(server: &TestServer) -> Self {
         let stream = TcpStream::connect(server.postgres_address).await.unwrap();
-        let mut client =
-            Self { stream, input: BytesMut::new(), output: BytesMut::new(), last_row: Vec::new() };
+        Self { stream, input: BytesMut::new(), output: BytesMut::new(), last_row: Vec::new() }
+    }
+
+    async fn send_startup(server: &TestServer) -> Self {
+        let mut client = Self::open(server).await;
         let mut startup = Startup::new();
         startup.parameters.insert("user".to_owned(), "analyst".to_owned());
         client.queue(startup);
@@ -297,6 +300,32 @@ async fn corrupt_parameter_is_decoded_or_refused() {
                 replies.contains("BindComplete") || replies.contains("Error 22P0"),
                 "{replies}"
             );
+        }
+    }
+}
+
+#[tokio::test]
+async fn long_reported_setting_keeps_the_connection_open() {
+    let server = TestServer::start().await;
+    let sql = format!("SET application_name = '{}'", "é".repeat(20_000));
+    assert!(RawClient::connect(&server).await.run_query(&sql).await.ends_with("é; Ready Idle"));
+}
+
+#[tokio::test]
+async fn startup_needs_version_3_and_a_user_and_defaults_an_empty_database() {
+    let server = TestServer::start().await;
+    for (major_version, user, expected) in [
+        (2, "maria", "Error 08P01; Closed"),
+        (3, "", "Error 08P01; Closed"),
+        (3, "maria", "Ready Idle"),
+    ] {
+        let (mut client, mut startup) = (RawClient::open(&server).await, Startup::new());
+        startup.protocol_number_major = major_version;
+        startup.parameters = [("user".into(), user.into()), ("database".into(), "".into())].into();
+        assert!(client.queue(startup).read_until("Ready").await.ends_with(expected));
+        if expected == "Ready Idle" {
+            client.run_query("SELECT current_database()").await;
+            assert_eq!(&client.last_row[4..], user.as_bytes());
         }
     }
 }
