@@ -5,9 +5,9 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use shoal_core::{AttemptOutcome, NodeId, StageIndex, TaskIndex, Tasks, WorkloadClass};
+use shoal_core::{AttemptOutcome, NodeId, StageIndex, Tasks, WorkloadClass};
 
 use super::homes::Suitability;
 use super::responses::MAX_RESTARTED_AGE;
@@ -26,11 +26,13 @@ const MIN_SHARED_QUEUE_TIME: Duration = Duration::from_millis(15);
 /// A node that keeps pace claims the rest of its queue sooner than this.
 const MIN_SHARED_QUEUE_WAIT: Duration = Duration::from_millis(45);
 /// A batch is late after this multiple of its expected time, plus the slack.
-const LATENESS_FACTOR: u32 = 3;
-const LATENESS_SLACK: Duration = Duration::from_millis(30);
-const NEW_DATA_SLACK: Duration = Duration::from_millis(300);
-/// A node that is running its batches claims more often.
-const MAX_CLAIM_INTERVAL: Duration = Duration::from_millis(100);
+const LATENESS_FACTOR: u32 = 2;
+const LATENESS_SLACK: Duration = Duration::from_millis(60);
+const NEW_DATA_LOAD_TIME: Duration = Duration::from_millis(150);
+/// A scan is in its tail once this share of its tasks remains.
+const TAIL_SHARE: f64 = 0.2;
+/// Most workers finish within this time of the start of the tail, or of their latest claim.
+const TAIL_GRACE_PERIOD: Duration = Duration::from_millis(80);
 /// Bounds the size of the message, for each thread of its receiver.
 const MAX_WARM_UP_TASKS_PER_THREAD: usize = 1024;
 
@@ -111,14 +113,7 @@ impl LeaseTable {
             return;
         }
         let limit = context.peers.get_eligible(self.group).len().div_ceil(NODES_PER_LATE_NODE);
-        let stalled_homes = self.find_stalled_homes(context);
-        let batches = self.batches.iter();
-        let late_batches =
-            batches.filter(|&(key, batch)| self.is_batch_late(context, key.0 as usize, batch));
-        let late_workers: BTreeSet<_> = (late_batches.map(|(_, batch)| batch.leases[0].worker))
-            .chain(stalled_homes)
-            .filter(|worker| !self.late_workers.contains(worker))
-            .collect();
+        let late_workers = self.find_late_workers(context);
         for worker in late_workers.into_iter().take(limit.saturating_sub(self.late_workers.len())) {
             self.late_workers.insert(worker);
             for stage in self.stages.iter_mut().filter(|stage| !stage.homes.is_empty()) {
@@ -134,37 +129,50 @@ impl LeaseTable {
         }
     }
 
-    /// Returns the homes that still do not claim from a scan, long after most queues were drained.
-    fn find_stalled_homes(&mut self, context: &Context) -> Vec<NodeId> {
+    /// Returns the workers that delay a scan well after most of it is complete. Before that a delay
+    /// costs the query nothing, and in a burst it would make many healthy workers look late.
+    fn find_late_workers(&mut self, context: &Context) -> BTreeSet<NodeId> {
         let node_count = context.peers.get_eligible(self.group).len();
-        let mut homes = Vec::new();
-        for stage in self.stages.iter_mut().filter(|stage| !stage.homes.is_empty()) {
-            if stage.queues.len() <= node_count.min(stage.outputs.len()) / NODES_PER_LATE_NODE {
-                let drained_at = *stage.mostly_drained_at.get_or_insert(context.now);
-                let stalled = stage.queues.iter().filter(|(_, queue)| {
-                    context.now > queue.waiting_since.max(drained_at) + MAX_CLAIM_INTERVAL
+        // In a small group, one node has more than the usual share.
+        let tail_share = TAIL_SHARE.max(1.5 / node_count.max(2) as f64);
+        let mut workers = BTreeSet::new();
+        for index in 0..self.stages.len() {
+            let stage = &mut self.stages[index];
+            if stage.homes.is_empty() || stage.compute_uncovered_share() > tail_share {
+                continue;
+            }
+            let is_overdue = |since: Instant| context.now > since + TAIL_GRACE_PERIOD;
+            if is_overdue(*stage.tail_started_at.get_or_insert(context.now)) {
+                let stalled =
+                    stage.queues.iter().filter(|(_, queue)| is_overdue(queue.waiting_since));
+                workers.extend(stalled.map(|(&home, _)| home));
+                let late = self.batches.iter().filter(|&(key, batch)| {
+                    key.0 as usize == index && self.is_batch_late(context, index, batch)
                 });
-                homes.extend(stalled.map(|(&home, _)| home));
+                workers.extend(late.map(|(_, batch)| batch.leases[0].worker));
             }
         }
-        homes
+        &workers - &self.late_workers
     }
 
     fn is_batch_late(&self, context: &Context, index: usize, batch: &Batch) -> bool {
-        let stage = &self.stages[index];
-        let ([lease], Some(latency)) = (&batch.leases[..], stage.estimator.get_latency()) else {
-            return false;
-        };
-        let expected = latency.max(stage.estimator.estimate_time(batch.cost));
-        let (age, allowed) = (context.now - lease.granted_at, LATENESS_FACTOR * expected);
+        let (stage, [lease]) = (&self.stages[index], &batch.leases[..]) else { return false };
+        let mut pairs = batch.tasks.iter().map(|&task| stage.homes.get_pair(task));
         // What a warm first home has to read from the store, the second would have to read too.
-        let is_new_data = || {
-            let is_first_home = |&task: &TaskIndex| stage.homes.get_pair(task)[0] == lease.worker;
-            context.peers.is_warm(lease.worker) && batch.tasks.iter().all(is_first_home)
+        let is_new_data = lease.is_cold
+            && context.peers.is_warm(lease.worker)
+            && pairs.clone().all(|[first, _]| first == lease.worker);
+        let load_time = if is_new_data {
+            NEW_DATA_LOAD_TIME.max(stage.estimator.get_latency().unwrap_or_default())
+        } else {
+            Duration::ZERO
         };
-        !stage.homes.is_empty()
-            && (allowed + LATENESS_SLACK..MAX_RESTARTED_AGE).contains(&age)
-            && !(lease.is_cold && age < allowed + NEW_DATA_SLACK && is_new_data())
+        let expected = load_time + stage.estimator.estimate_time(batch.cost);
+        let late_ages = LATENESS_FACTOR * expected + LATENESS_SLACK..MAX_RESTARTED_AGE;
+        let is_alternative =
+            |home| home != lease.worker && self.rate_node(context, home) == Suitability::Ready;
+        late_ages.contains(&(context.now - lease.granted_at))
+            && pairs.any(|pair| pair.into_iter().any(is_alternative))
     }
 
     pub(crate) fn handle_warm_up_request(&mut self, worker: NodeId) {

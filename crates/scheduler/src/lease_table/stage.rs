@@ -32,8 +32,8 @@ pub(super) struct StageState {
     pub(super) costs: Vec<u64>,
     /// It is set with the `costs` of a scan.
     pub(super) homes: ScanHomes,
-    /// When few of a scan's queues were first seen to remain.
-    pub(super) mostly_drained_at: Option<Instant>,
+    /// When few of a scan's tasks were first seen to remain.
+    pub(super) tail_started_at: Option<Instant>,
     pub(super) estimator: Estimator,
     /// The failures of each task that has had any.
     pub(super) failures: BTreeMap<TaskIndex, FailureCounts>,
@@ -110,7 +110,7 @@ impl StageState {
             costs: vec![0; task_count as usize],
             estimator: Estimator::new(&stage.tasks, scan_rates),
             homes: ScanHomes::default(),
-            mostly_drained_at: None,
+            tail_started_at: None,
             failures: BTreeMap::new(),
             covered_count: 0,
             is_sealed: false,
@@ -120,6 +120,10 @@ impl StageState {
     /// Returns whether the outputs cover each task exactly once.
     pub(super) fn is_complete(&self) -> bool {
         self.fingerprint.is_some() && self.covered_count == self.costs.len()
+    }
+
+    pub(super) fn compute_uncovered_share(&self) -> f64 {
+        1.0 - self.covered_count as f64 / self.costs.len() as f64
     }
 
     pub(super) fn add_output(&mut self, attempt_id: AttemptId, output: Output) {

@@ -26,6 +26,13 @@ impl TestDriver {
         self.table.handle_claim(&mut self.context, worker, claim);
     }
 
+    fn advance_clock(&mut self, duration: Duration) {
+        for _ in 0..4 {
+            self.context.now += duration / 4;
+            self.table.handle_timeout(&mut self.context);
+        }
+    }
+
     /// Has all nodes but [`VICTIM`] run what they can claim. Returns whether the scan is complete.
     fn run_without_victim(&mut self) -> bool {
         for worker in (1..=NODE_COUNT).map(NodeId).filter(|&id| id != VICTIM) {
@@ -57,10 +64,22 @@ fn late_batch_moves_to_its_second_homes() {
         let mut driver = start_dashboard(1);
         driver.claim_batch(VICTIM);
         assert!(!driver.run_without_victim());
-        driver.context.now += age;
-        driver.table.handle_timeout(&mut driver.context);
+        driver.advance_clock(age);
         assert_eq!(driver.run_without_victim(), expected);
     }
+}
+
+#[test]
+fn late_batch_continues_if_no_other_home_is_ready() {
+    let mut driver = start_dashboard(1);
+    driver.claim_batch(VICTIM);
+    driver.run_without_victim();
+    let [((_, task), lease)] = driver.table.find_leases(|_| true)[..] else {
+        panic!("expected one lease")
+    };
+    driver.context.peers.avoid(driver.table.stages[0].homes.get_pair(task)[1], driver.context.now);
+    driver.advance_clock(4 * TASK_TIME);
+    assert!(driver.table.leased_batches.contains_key(&lease.attempt_id));
 }
 
 #[test]
