@@ -8,18 +8,21 @@
 #![expect(unsafe_code, reason = "an allocator, and calls that tune the two below it")]
 
 use std::alloc::{GlobalAlloc, Layout, System};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use libmimalloc_sys::{mi_collect, mi_is_in_heap_region};
 use mimalloc::MiMalloc;
 
-/// One column of a full record batch of 64-bit values.
-const MAX_SMALL_BYTES: usize = 64 << 10;
+/// The largest block that mimalloc serves in compact mode: one column of a full record batch of
+/// 64-bit values.
+pub(crate) const COMPACT_BLOCK_BYTES: usize = 64 << 10;
+/// The same on the smallest nodes. Larger blocks take a page of 512 KiB for each size and thread.
+pub(crate) const MINIMAL_BLOCK_BYTES: usize = 8 << 10;
 
-/// Never cleared. A thread that frees a block is ordered after the one that allocated it, so it
-/// sees the flag if that one did.
-static IS_COMPACT: AtomicBool = AtomicBool::new(false);
+/// Never raised. A thread that frees a block is ordered after the one that allocated it, so it
+/// sees no higher value than that one did.
+static MAX_MIMALLOC_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 
 /// The global allocator of a process that runs a node.
 pub struct Allocator;
@@ -37,7 +40,7 @@ impl Allocator {
 }
 
 fn prefers_system(size: usize) -> bool {
-    size > MAX_SMALL_BYTES && IS_COMPACT.load(Relaxed)
+    size > MAX_MIMALLOC_BYTES.load(Relaxed)
 }
 
 // SAFETY: each block is returned to the allocator that it came from, with its layout.
@@ -100,9 +103,10 @@ pub(crate) fn disable_huge_pages() {
     }
 }
 
-/// Trades some speed for a small resident size, for the rest of the process's life.
-pub(crate) fn enter_compact_mode() {
-    if IS_COMPACT.swap(true, Relaxed) {
+/// Trades some speed for a small resident size, for the rest of the process's life. Blocks above
+/// `block_bytes` then come from the C library.
+pub(crate) fn enter_compact_mode(block_bytes: usize) {
+    if MAX_MIMALLOC_BYTES.fetch_min(block_bytes, Relaxed) < usize::MAX {
         return;
     }
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
@@ -133,15 +137,17 @@ mod tests {
     #[test]
     fn block_keeps_its_contents_as_it_moves_between_the_allocators() {
         let create_layout = |size| Layout::from_size_align(size, 64).unwrap();
-        let mut size = 2 * MAX_SMALL_BYTES;
+        let mut size = 2 * COMPACT_BLOCK_BYTES;
         unsafe {
             let mut block = Allocator.alloc_zeroed(create_layout(size));
             block.write(7);
-            enter_compact_mode();
-            for new_size in [3 * MAX_SMALL_BYTES, 9 * MAX_SMALL_BYTES, 8, MAX_SMALL_BYTES + 1] {
+            enter_compact_mode(COMPACT_BLOCK_BYTES);
+            for new_size in
+                [3 * COMPACT_BLOCK_BYTES, 9 * COMPACT_BLOCK_BYTES, 8, COMPACT_BLOCK_BYTES + 1]
+            {
                 block = Allocator.realloc(block, create_layout(size), new_size);
                 size = new_size;
-                assert_eq!(mi_is_in_heap_region(block.cast()), size <= MAX_SMALL_BYTES);
+                assert_eq!(mi_is_in_heap_region(block.cast()), size <= COMPACT_BLOCK_BYTES);
                 assert_eq!((block.read(), block.add(7).read(), block.addr() % 64), (7, 0, 0));
             }
             Allocator.dealloc(block, create_layout(size));

@@ -11,7 +11,10 @@ use std::{io, thread};
 use shoal_scan::ScanContext;
 
 use crate::NodeOptions;
-use crate::allocator::{disable_huge_pages, enter_compact_mode, release_free_memory};
+use crate::allocator::{
+    COMPACT_BLOCK_BYTES, MINIMAL_BLOCK_BYTES, disable_huge_pages, enter_compact_mode,
+    release_free_memory,
+};
 use crate::process::read_resident_bytes;
 
 /// A smaller node, plus this much for each thread, has no room for what mimalloc retains.
@@ -35,8 +38,12 @@ const MAX_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) fn start_memory_guard(options: &NodeOptions, scan: &Arc<ScanContext>) -> io::Result<()> {
     disable_huge_pages();
     let limit_bytes = options.memory_limit_bytes;
-    if limit_bytes < MIN_SPACIOUS_BYTES + SPACIOUS_BYTES_PER_THREAD * options.thread_count as u64 {
-        enter_compact_mode();
+    if limit_bytes < MIN_SPACIOUS_BYTES {
+        enter_compact_mode(MINIMAL_BLOCK_BYTES);
+    } else if limit_bytes
+        < MIN_SPACIOUS_BYTES + SPACIOUS_BYTES_PER_THREAD * options.thread_count as u64
+    {
+        enter_compact_mode(COMPACT_BLOCK_BYTES);
     }
     shoal_sql::set_memory_probe(move || Some(limit_bytes.saturating_sub(read_resident_bytes()?)));
     let (scan, max_cache_bytes) = (Arc::downgrade(scan), options.get_scan_cache_bytes());
@@ -53,7 +60,7 @@ fn run_guard(scan: &Weak<ScanContext>, limit_bytes: u64, max_cache_bytes: u64) -
         let (scan, mut resident_bytes) = (scan.upgrade()?, read_resident_bytes()?);
         let may_grow = cache_bytes < max_cache_bytes && reclaimed_at.elapsed() >= MAX_INTERVAL;
         if resident_bytes > high_bytes || may_grow {
-            enter_compact_mode();
+            enter_compact_mode(COMPACT_BLOCK_BYTES);
             release_free_memory();
             resident_bytes = read_resident_bytes()?;
             cache_bytes = (scan.get_cached_bytes() + target_bytes)
