@@ -68,11 +68,12 @@ pub(crate) fn check_allocation(function_name: &str, size_bytes: usize) -> Result
     check_result_bytes(function_name, size_bytes)?;
     if size_bytes >= MIN_MEASURED_BYTES
         && let Some(free_bytes) = MEMORY_PROBE.get().and_then(|measure| measure())
-        && size_bytes as u64 > free_bytes
+        // A function may build each value in a buffer and then copy it.
+        && 2 * size_bytes as u64 > free_bytes
     {
         let message = format!(
-            "{function_name} needs {size_bytes} bytes for one batch of rows, but the node's \
-             memory limit leaves {free_bytes}"
+            "{function_name} needs twice {size_bytes} bytes for one batch of rows, but the \
+             node's memory limit leaves {free_bytes}"
         );
         return Err(wrap_error(ErrorKind::OutOfMemory, message));
     }

@@ -32,7 +32,9 @@ use datafusion::logical_expr::planner::{
     ExprPlanner, PlannerResult, RawBinaryExpr, RawFieldAccessExpr, RawScalarExpr, TypePlanner,
 };
 use datafusion::logical_expr::simplify::SimplifyContext;
-use datafusion::logical_expr::{Cast, Expr, ExprSchemable, GetFieldAccess, Operator, lit, when};
+use datafusion::logical_expr::{
+    Cast, Expr, ExprSchemable, GetFieldAccess, LogicalPlanBuilder, Operator, lit, when,
+};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator};
 use itertools::Itertools;
@@ -157,6 +159,13 @@ impl Binder {
                 self.bind_in_list(Operand::new(*list.expr, schema)?, operands, list.negated)
             }
             Expr::ScalarSubquery(subquery) => relations::bind_scalar_subquery(subquery),
+            // DataFusion would compute all rows of the subquery.
+            Expr::Exists(mut test) if test.subquery.outer_ref_columns.is_empty() => {
+                let first_row =
+                    LogicalPlanBuilder::from(test.subquery.subquery).limit(0, Some(1))?;
+                test.subquery.subquery = Arc::new(first_row.build()?);
+                Ok(Expr::Exists(test))
+            }
             Expr::InSubquery(mut test) => {
                 self.unify_with_subquery(&mut test.expr, &mut test.subquery, schema)?;
                 Ok(Expr::InSubquery(test))

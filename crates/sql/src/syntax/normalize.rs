@@ -269,6 +269,7 @@ fn normalize_expr(expr: Expr) -> Result<Expr> {
         | Expr::Case { .. }
         | Expr::InList { .. }
         | Expr::InSubquery { .. }
+        | Expr::Exists { .. }
         | Expr::Subquery(_)
         | Expr::IsDistinctFrom(..)
         | Expr::IsNotDistinctFrom(..) => create_call(markers::BIND, [expr]),
