@@ -2,6 +2,7 @@
 
 from pathlib import Path
 from random import Random
+from threading import Timer
 
 import duckdb
 
@@ -15,6 +16,7 @@ from shoal_verify.modes import Target
 NAMESPACE = "generated"
 MAX_MINIMISATION_STEPS = 600
 MAX_ROW_COUNT = 200_000
+REFERENCE_TIMEOUT_SECONDS = 120
 
 
 def write_warehouse(directory: Path, seed: int) -> None:
@@ -45,13 +47,17 @@ class Generator:
         return generate_query(Random(f"{self._seed} {index}"))
 
     def create_case(self, name: str, query: Query) -> Case | None:
-        """Return None if DuckDB refuses `query`, or its result is too large to compare."""
+        """Return None if DuckDB refuses `query` or times out, or the result is too large."""
+        timer = Timer(REFERENCE_TIMEOUT_SECONDS, self._reference.interrupt)
+        timer.start()
         try:
             if self._reference.sql(query.sql).limit(1, offset=MAX_ROW_COUNT).fetchall():
                 return None
             expected = fetch_expected_result(self._reference, query.sql)
         except duckdb.Error:
             return None
+        finally:
+            timer.cancel()
 
         def check(connection: Connection, sql: str) -> Failure | None:
             return check_query(connection, sql, expected, is_ordered=query.is_ordered)

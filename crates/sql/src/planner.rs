@@ -13,9 +13,10 @@ use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result, TableVersion};
 
-use crate::binder::{Binder, allow_rounded_underflow};
+use crate::binder::{Binder, adapt_inexact_results};
 use crate::context::get_shared_state;
 use crate::correlation::rename_correlated_columns;
+use crate::dimensions::check_dimensions;
 use crate::lateral::inline_lateral_joins;
 use crate::provider::QueryContext;
 use crate::subqueries::hoist_subqueries;
@@ -160,7 +161,8 @@ impl SqlPlanner {
         let context = QueryContext::new(self.state, tables, binder);
         let statement = ast::Statement::Query(query.0.tree.clone());
         let plan = binder.bind_keys(SqlToRel::new(&context).sql_statement_to_plan(statement)?)?;
-        hoist_subqueries(inline_lateral_joins(allow_rounded_underflow(plan)?)?)
+        check_dimensions(&plan)?;
+        hoist_subqueries(inline_lateral_joins(adapt_inexact_results(plan)?)?)
     }
 }
 

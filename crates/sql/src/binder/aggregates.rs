@@ -16,7 +16,6 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 
-use super::arrays::refuse_array_element;
 use super::comparisons::get_constant_elements;
 use super::conversions::{lift_conversion, name_cast};
 use super::keys::{encode_interval, normalize_keys, select_interval};
@@ -46,9 +45,6 @@ impl Binder {
         match (name, arguments) {
             ("regr_r2", _) => return bind_determination(call),
             ("corr", _) => return bind_correlation(&call),
-            ("array_agg", [argument]) => {
-                refuse_array_element(&Operand::new(argument.clone(), schema)?.data_type)?;
-            }
             ("stddev" | "stddev_pop" | "var" | "var_pop", [argument]) => {
                 let argument = Operand::new(argument.clone(), schema)?;
                 if matches!(argument.get_category(), Category::Integer | Category::Decimal) {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use datafusion::common::{DFSchema, DataFusionError, Result, ScalarValue};
+use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::functions_aggregate::expr_fn::array_agg;
 use datafusion::logical_expr::{
     Expr, ExprSchemable, LogicalPlanBuilder, Operator, Subquery, lit, when,
@@ -72,7 +72,6 @@ impl Binder {
 /// Binds `ARRAY(subquery)`.
 pub(super) fn bind_array_subquery(subquery: Subquery) -> Result<Expr> {
     let (rows, element_type) = collect_rows(subquery)?;
-    refuse_array_element(&element_type)?;
     let empty = ScalarValue::List(ScalarValue::new_list_nullable(&[], &element_type));
     Ok(call_builtin("coalesce", vec![rows, lit(empty)]))
 }
@@ -111,16 +110,6 @@ pub(super) fn normalize_searched_floats(
         _ => {}
     }
     Ok(())
-}
-
-/// In PostgreSQL an array of arrays has two dimensions, and behaves unlike a list of lists.
-pub(super) fn refuse_array_element(element_type: &DataType) -> Result<()> {
-    if element_type.is_list() { Err(create_dimension_error()) } else { Ok(()) }
-}
-
-pub(super) fn create_dimension_error() -> DataFusionError {
-    let message = "a multidimensional array is not supported; make_array creates a list of lists";
-    wrap_error(ErrorKind::Unsupported, message)
 }
 
 /// Refuses to compare values that hold intervals, which Arrow would compare field by field.

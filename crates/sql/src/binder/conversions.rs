@@ -10,7 +10,7 @@ use datafusion::logical_expr::{Case, Expr, ExprSchemable, cast, ident, lit, try_
 use itertools::Itertools;
 use shoal_core::ErrorKind;
 
-use super::decimals::{is_wide_literal, refuse_inexact_text, refuse_wide_literals};
+use super::decimals::{is_inexact_type, is_wide_literal, refuse_wide_literals};
 use super::keys::normalize_keys;
 use super::types::{
     BIGINT_SCALE, Category, Operand, TEXT, TIME, TIMESTAMP, create_decimal_type,
@@ -89,8 +89,8 @@ impl Binder {
             (Text, Decimal) if *target == create_decimal_type(BIGINT_SCALE) => {
                 decimal::FROM_TEXT.call([select_policy(target), expr], target)
             }
-            (Decimal, Text) => {
-                refuse_inexact_text(&source).map(|()| cast_if_needed(expr, &source, target))
+            (Decimal, Text) if is_inexact_type(&source) => {
+                Ok(cast_if_needed(decimal::FORMAT_INEXACT.call([expr], &TEXT)?, &TEXT, target))
             }
             (Float, Float) if source == DataType::Float64 && *target == DataType::Float32 => {
                 floats::NARROW.call([expr], target)

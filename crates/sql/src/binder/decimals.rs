@@ -1,15 +1,15 @@
 //! Operators and functions of `numeric` whose result may have to be rounded.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
-use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Cast, Expr, LogicalPlan, Operator, binary_expr, lit};
 use itertools::Itertools;
 use shoal_core::ErrorKind;
 
 use super::Binder;
-use super::types::{BIGINT_SCALE, Category, INEXACT_SCALE, Operand, create_decimal_type};
+use super::types::{BIGINT_SCALE, Category, INEXACT_SCALE, Operand, TEXT, create_decimal_type};
 use crate::error::wrap_error;
 use crate::kernels::decimal::{self, Operation};
 use crate::kernels::numeric::{self, get_scale};
@@ -92,15 +92,12 @@ fn select_result_scale(operands: &[&Operand]) -> i8 {
     columns.map(|operand| get_scale(&operand.data_type)).fold(scale, i8::max)
 }
 
-/// PostgreSQL prints each such value with its own number of digits, which a column doesn't record.
-pub(super) fn refuse_inexact_text(data_type: &DataType) -> Result<()> {
-    if let DataType::Decimal128(DECIMAL128_MAX_PRECISION, BIGINT_SCALE | INEXACT_SCALE) = *data_type
-    {
-        let message = "converting a numeric without a fixed scale, such as a quotient or an \
-                       average, to text is not supported; round it first";
-        return Err(wrap_error(ErrorKind::Unsupported, message));
-    }
-    Ok(())
+/// Returns whether PostgreSQL gives each value of `data_type` a scale of its own.
+pub(super) fn is_inexact_type(data_type: &DataType) -> bool {
+    matches!(
+        *data_type,
+        DataType::Decimal128(DECIMAL128_MAX_PRECISION, BIGINT_SCALE | INEXACT_SCALE)
+    )
 }
 
 fn is_product_exact(left: &Operand, right: &Operand) -> bool {
@@ -131,9 +128,10 @@ pub(super) fn is_wide_literal(expr: &Expr) -> bool {
     }
 }
 
-/// Lets a result underflow where the query at once rounds away the digits that it lacks. This
-/// runs on the finished plan, because `round(a / b)` must first be matched with `GROUP BY a / b`.
-pub(crate) fn allow_rounded_underflow(plan: LogicalPlan) -> Result<LogicalPlan> {
+/// Lets a result underflow where the query at once rounds it, and keep its own scale where the
+/// query at once converts it to text. This runs on the finished plan, because `round(a / b)` must
+/// first be matched with `GROUP BY a / b`.
+pub(crate) fn adapt_inexact_results(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.transform_up_with_subqueries(|plan| {
         let names = NamePreserver::new(&plan);
         plan.map_expressions(|expr| {
@@ -141,15 +139,16 @@ pub(crate) fn allow_rounded_underflow(plan: LogicalPlan) -> Result<LogicalPlan> 
                 return Ok(Transformed::no(expr));
             }
             let name = names.save(&expr);
-            Ok(expr.transform_up(relax_operand)?.update_data(|expr| name.restore(expr)))
+            Ok(expr.transform_up(adapt_operand)?.update_data(|expr| name.restore(expr)))
         })
     })
     .data()
 }
 
-fn relax_operand(mut expr: Expr) -> Result<Transformed<Expr>> {
+fn adapt_operand(mut expr: Expr) -> Result<Transformed<Expr>> {
+    let is_text = decimal::FORMAT_INEXACT.is_called_by(&expr);
     let mut operand = match &mut expr {
-        Expr::ScalarFunction(call) if matches!(call.name(), "round" | "trunc") => {
+        Expr::ScalarFunction(call) if is_text || matches!(call.name(), "round" | "trunc") => {
             call.args.first_mut()
         }
         Expr::Cast(Cast { expr, field })
@@ -163,6 +162,10 @@ fn relax_operand(mut expr: Expr) -> Result<Transformed<Expr>> {
         operand = Some(&mut *alias.expr);
     }
     if let Some(Expr::ScalarFunction(call)) = operand.filter(|it| has_underflow_policy(it)) {
+        if is_text && let Some(type_marker) = call.args.last_mut() {
+            *type_marker = lit(ScalarValue::try_from(TEXT)?);
+            return Ok(Transformed::yes(Expr::ScalarFunction(call.clone())));
+        }
         call.args[0] = lit(decimal::ALLOW_UNDERFLOW);
         return Ok(Transformed::yes(expr));
     }

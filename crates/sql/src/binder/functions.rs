@@ -9,7 +9,7 @@ use datafusion::logical_expr::{Expr, Operator, ScalarUDF, cast, ident, lit};
 use itertools::Itertools;
 use shoal_core::ErrorKind;
 
-use super::arrays::{bind_array_subquery, normalize_searched_floats, refuse_array_element};
+use super::arrays::{bind_array_subquery, normalize_searched_floats};
 use super::builtins::ADAPTED_FUNCTIONS;
 use super::conversions::name_cast;
 use super::types::{Category, Operand, TEXT, TIME, TIMESTAMP, create_timestamptz_type};
@@ -24,7 +24,6 @@ const OWN_FUNCTIONS: &[&str] = &[
     markers::ANY,
     markers::ARRAY,
     markers::BIND,
-    markers::ELEMENTS,
     markers::IN_LIST,
     markers::INPUT_OR_ALIAS,
     markers::NEGATE,
@@ -170,10 +169,6 @@ impl Binder {
         if name == "format" && !operands.is_empty() {
             let arguments = operands.into_iter().map(|it| self.convert_to_output_text(it));
             return strings::FORMAT.call(arguments.collect::<Result<Vec<_>>>()?, &TEXT);
-        }
-        if name == markers::ELEMENTS {
-            operands.iter().try_for_each(|element| refuse_array_element(&element.data_type))?;
-            return self.bind_builtin("make_array", operands);
         }
         if let Some(bound) = self.bind_decimal_function(name, &operands) {
             return bound;

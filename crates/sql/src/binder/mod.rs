@@ -41,7 +41,7 @@ use itertools::Itertools;
 use shoal_core::ErrorKind;
 
 use self::conversions::name_cast;
-pub(crate) use self::decimals::allow_rounded_underflow;
+pub(crate) use self::decimals::adapt_inexact_results;
 pub(crate) use self::functions::find_function;
 use self::types::Operand;
 use crate::Session;
@@ -58,8 +58,6 @@ pub(crate) mod markers {
     pub(crate) const BIND: &str = "$bind";
     /// `(subquery)`: `ARRAY(subquery)`.
     pub(crate) const ARRAY: &str = "$array";
-    /// `(element…)`: `ARRAY[element, …]`.
-    pub(crate) const ELEMENTS: &str = "$elements";
     /// `(start, stop[, step])`: `generate_series` as an array.
     pub(crate) const SERIES: &str = "$series";
     /// `(value)`: unary minus.

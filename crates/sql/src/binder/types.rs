@@ -4,10 +4,9 @@ use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, IntervalUnit, TimeUni
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::binary::comparison_coercion;
 use datafusion::logical_expr::{Expr, ExprSchemable, lit};
-use datafusion::sql::sqlparser::ast::{self, ArrayElemTypeDef, ExactNumberInfo, TimezoneInfo};
+use datafusion::sql::sqlparser::ast::{self, ExactNumberInfo, TimezoneInfo};
 use shoal_core::ErrorKind;
 
-use super::arrays::create_dimension_error;
 use super::joins::qualify_merged_columns;
 use crate::error::wrap_error;
 
@@ -182,11 +181,6 @@ pub(super) fn map_sql_type(sql_type: &ast::DataType) -> Result<Option<DataType>>
         Sql::Float(_) => DataType::Float64,
         Sql::CharacterVarying(None) | Sql::JSON => TEXT,
         Sql::Numeric(ExactNumberInfo::None) => create_decimal_type(BIGINT_SCALE),
-        Sql::Array(ArrayElemTypeDef::SquareBracket(element, _))
-            if matches!(**element, Sql::Array(_)) =>
-        {
-            return Err(create_dimension_error());
-        }
         Sql::Timestamp(..)
         | Sql::Numeric(ExactNumberInfo::PrecisionAndScale(_, ..0))
         | Sql::Decimal(ExactNumberInfo::PrecisionAndScale(_, ..0))

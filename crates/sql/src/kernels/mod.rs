@@ -60,6 +60,7 @@ const KERNELS: &[Kernel] = &[
     decimal::DIVIDE.kernel,
     decimal::ENCODE_SQUARE,
     decimal::EXPONENTIAL.kernel,
+    decimal::FORMAT_INEXACT,
     decimal::FROM_FLOAT,
     decimal::FROM_TEXT,
     decimal::LOGARITHM.kernel,

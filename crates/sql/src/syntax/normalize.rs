@@ -242,7 +242,7 @@ fn normalize_expr(expr: Expr) -> Result<Expr> {
         }
         Expr::Interval(interval) => normalize_interval(interval)?,
         // DataFusion would resolve the elements without the outer query's columns.
-        Expr::Array(array) if !array.elem.is_empty() => create_call(markers::ELEMENTS, array.elem),
+        Expr::Array(array) if !array.elem.is_empty() => create_call("make_array", array.elem),
         Expr::TypedString(literal) => normalize_cast(Expr::Value(literal.value), literal.data_type),
         Expr::Cast {
             kind: CastKind::Cast | CastKind::DoubleColon,
@@ -432,7 +432,7 @@ fn normalize_function(mut function: Function) -> Result<Expr> {
         }
         _ if function.over.is_some()
             || aggregates::is_copying_aggregate(&name)
-            || matches!(name.as_str(), "array_agg" | "max" | "min" | "sum") =>
+            || matches!(name.as_str(), "max" | "min" | "sum") =>
         {
             Ok(create_call(markers::BIND, [Expr::Function(function)]))
         }

@@ -2,12 +2,12 @@
 
 use std::fmt::Write;
 
-use arrow::array::{ArrayRef, Decimal128Array};
+use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, Decimal128Type, DecimalType, Float64Type};
 use datafusion::common::Result;
 use num_bigint::BigInt;
 
-use super::{Decimal, Format, Operation, TARGET_SIGNIFICANT_DIGITS, map_rows};
+use super::{Decimal, Format, Operation, TARGET_SIGNIFICANT_DIGITS, collect_results, map_rows};
 use crate::kernels::numeric::split_decimal;
 use crate::kernels::text::create_input_error;
 use crate::kernels::{Arguments, Kernel, create_division_error, create_range_error};
@@ -28,11 +28,11 @@ pub(crate) const FROM_TEXT: Kernel = Kernel::new("pg.decimal_from_text", |argume
     let parse = |text: &str| {
         let (digits, scale) =
             split_decimal(text.trim()).ok_or_else(|| create_input_error("numeric", text))?;
-        format.widen_digits(format.round_quotient(Decimal { digits, scale }, 1, scale)?)
+        format.round_quotient(Decimal { digits, scale }, 1, scale)
     };
     let texts = arguments.get_texts(1)?;
     let results = texts.iter().map(|text| text.map(parse).transpose());
-    arguments.finish(results.collect::<Result<Decimal128Array>>()?)
+    collect_results(arguments, results)
 });
 
 /// PostgreSQL stores a number in groups of this many digits, aligned at the decimal point.
@@ -88,21 +88,22 @@ fn divide_decimals([dividend, divisor]: [Decimal; 2], format: Format) -> Result<
 
 /// Goes through decimal digits, as PostgreSQL does, so that `1.005` stays `1.005`.
 fn convert_floats(arguments: &Arguments) -> Result<ArrayRef> {
-    let DataType::Decimal128(precision, _) = *arguments.return_type else {
-        return Err(create_range_error("numeric"));
-    };
     let fraction_digits = arguments.get_literal(2).parse().unwrap_or(f64::DIGITS as usize) - 1;
     let (format, mut text) = (Format::from_arguments(arguments), String::new());
     let mut convert = |value: f64| {
         text.clear();
         write!(text, "{value:.fraction_digits$e}")?;
         let (digits, scale) = split_decimal(&text).ok_or_else(|| create_range_error("numeric"))?;
-        let rounded = format.round_quotient(Decimal { digits, scale }, 1, scale)?;
-        Some(format.widen_digits(rounded)?)
-            .filter(|digits| Decimal128Type::is_valid_decimal_precision(*digits, precision))
-            .ok_or_else(|| create_range_error("numeric"))
+        let value = Decimal { digits, scale }.trim_zeros(0);
+        let rounded = format.round_quotient(value, 1, value.scale)?;
+        if let DataType::Decimal128(precision, _) = *arguments.return_type
+            && !Decimal128Type::is_valid_decimal_precision(format.widen_digits(rounded)?, precision)
+        {
+            return Err(create_range_error("numeric"));
+        }
+        Ok(rounded)
     };
     let values = arguments.get_primitives::<Float64Type>(1)?;
     let results = values.iter().map(|value| value.map(&mut convert).transpose());
-    arguments.finish(results.collect::<Result<Decimal128Array>>()?)
+    collect_results(arguments, results)
 }

@@ -8,7 +8,9 @@ mod arithmetic;
 mod powers;
 mod variance;
 
-use arrow::array::{Array, ArrayRef, Decimal128Array};
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, Decimal128Array, StringViewArray};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, Decimal128Type, DecimalType};
 use datafusion::common::{DataFusionError, Result, ScalarValue};
 use num_bigint::{BigInt, Sign};
@@ -31,6 +33,18 @@ pub(crate) const ALLOW_UNDERFLOW: &str = "unchecked";
 const MIN_SIGNIFICANT_DIGITS: u32 = 9;
 /// PostgreSQL selects scales that give an inexact result at least this many digits.
 const TARGET_SIGNIFICANT_DIGITS: i32 = 16;
+
+/// `(numeric) -> text` for a result that has lost its own scale. Most quotients have 16 digits.
+pub(crate) const FORMAT_INEXACT: Kernel = Kernel::new("pg.inexact_to_text", |arguments| {
+    let values = arguments.get_primitives::<Decimal128Type>(0)?;
+    let trim = |digits| {
+        let value = Decimal { digits, scale: values.scale().into() };
+        Some(value.trim_zeros(TARGET_SIGNIFICANT_DIGITS))
+            .filter(|it| it.scale == TARGET_SIGNIFICANT_DIGITS)
+            .unwrap_or(value)
+    };
+    collect_results(arguments, values.iter().map(|digits| Ok(digits.map(trim))))
+});
 
 /// A function of `N` decimals.
 #[derive(Clone, Copy)]
@@ -65,6 +79,21 @@ struct Decimal {
 }
 
 impl Decimal {
+    fn format_digits(self) -> String {
+        let (sign, scale) = (if self.digits < 0 { "-" } else { "" }, self.scale.max(0) as usize);
+        let zeros = "0".repeat((-self.scale).max(0) as usize * usize::from(self.digits != 0));
+        let digits = format!("{:01$}{zeros}", self.digits.unsigned_abs(), scale + 1);
+        let (whole, fraction) = digits.split_at(digits.len() - scale);
+        format!("{sign}{whole}{}{fraction}", if scale > 0 { "." } else { "" })
+    }
+
+    fn trim_zeros(mut self, min_scale: i32) -> Self {
+        while self.scale > min_scale && self.digits % 10 == 0 {
+            self = Self { digits: self.digits / 10, scale: self.scale - 1 };
+        }
+        self
+    }
+
     fn to_f64(self) -> f64 {
         self.digits as f64 / 10_f64.powi(self.scale)
     }
@@ -80,7 +109,10 @@ struct Format {
 impl Format {
     fn from_arguments(arguments: &Arguments) -> Self {
         Self {
-            max_scale: get_scale(arguments.return_type).into(),
+            max_scale: match arguments.return_type.is_string() {
+                true => DECIMAL128_MAX_PRECISION.into(),
+                false => get_scale(arguments.return_type).into(),
+            },
             allows_underflow: arguments.get_literal(0) == ALLOW_UNDERFLOW,
         }
     }
@@ -160,12 +192,26 @@ fn map_rows<const N: usize>(
             digits: columns[index].value(row),
             scale: columns[index].scale().into(),
         });
-        format.widen_digits(compute(operands, format)?)
+        compute(operands, format)
     };
     let results = (0..arguments.row_count).map(|row| {
         columns.iter().all(|column| column.is_valid(row)).then(|| compute_row(row)).transpose()
     });
-    arguments.finish(results.collect::<Result<Decimal128Array>>()?)
+    collect_results(arguments, results)
+}
+
+/// Returns decimals, or text with each value's own scale if that is the return type.
+fn collect_results(
+    arguments: &Arguments,
+    results: impl Iterator<Item = Result<Option<Decimal>>>,
+) -> Result<ArrayRef> {
+    if arguments.return_type.is_string() {
+        let texts = results.map(|result| Ok(result?.map(Decimal::format_digits)));
+        return Ok(Arc::new(texts.collect::<Result<StringViewArray>>()?));
+    }
+    let format = Format::from_arguments(arguments);
+    let digits = results.map(|result| result?.map(|it| format.widen_digits(it)).transpose());
+    arguments.finish(digits.collect::<Result<Decimal128Array>>()?)
 }
 
 /// Multiplies `value` by `10^count`, unless `count` is negative.

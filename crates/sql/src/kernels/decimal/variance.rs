@@ -1,13 +1,13 @@
 //! Variance and standard deviation from exact sums.
 
-use arrow::array::{Array, ArrayRef, Decimal128Array};
+use arrow::array::{Array, ArrayRef};
 use arrow::datatypes::{Decimal128Type, Decimal256Type, Int64Type, i256};
 use datafusion::common::Result;
 use num_bigint::{BigInt, Sign};
 
 use super::arithmetic::select_quotient_scale;
 use super::powers::round_square_root;
-use super::{Decimal, Format, append_zeros, divide_big_rounding};
+use super::{Decimal, Format, append_zeros, collect_results, divide_big_rounding};
 use crate::kernels::{Arguments, Kernel, create_range_error};
 
 /// `(numeric) -> Decimal256`: `2d² + d` for the digits `d`. Unlike `d²`, it is distinct for
@@ -40,22 +40,22 @@ fn compute_variances(arguments: &Arguments) -> Result<ArrayRef> {
         let encoded_sum = BigInt::from_signed_bytes_le(&encoded_sums.value(row).to_le_bytes());
         let dividend: BigInt = (encoded_sum - &sum) / 2 * count - &sum * &sum;
         if dividend.sign() == Sign::NoSign {
-            return Ok(0);
+            return Ok(Decimal { digits: 0, scale: 0 });
         }
         let divisor = Decimal { digits: count * (count - i128::from(correction)), scale: 0 };
         let scale = select_quotient_scale(truncate_digits(&dividend, square_scale), divisor);
         let (scale, divisor) = (scale.max(square_scale), BigInt::from(divisor.digits));
-        format.widen_digits(if is_root {
+        if is_root {
             let dividend = append_zeros(dividend, scale - square_scale);
-            round_square_root(divide_big_rounding(&dividend, &divisor), scale, scale, format)?
+            round_square_root(divide_big_rounding(&dividend, &divisor), scale, scale, format)
         } else {
-            format.round_fraction(dividend, square_scale, divisor, scale)?
-        })
+            format.round_fraction(dividend, square_scale, divisor, scale)
+        }
     };
     let results = (0..counts.len()).map(|row| {
         (sums.is_valid(row) && counts.value(row) > correction).then(|| compute_row(row)).transpose()
     });
-    arguments.finish(results.collect::<Result<Decimal128Array>>()?)
+    collect_results(arguments, results)
 }
 
 /// Drops trailing digits until the others fit in 128 bits.
