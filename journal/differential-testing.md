@@ -68,10 +68,14 @@ has the result of the rerun.
 | 30300, 38310 | Arrow's `BatchCoalescer` gave each exchange batch of 13 rows a string buffer of 1 MiB | The unused capacity is released. |
 | 42954 | DuckDB returned a row that `NOT EXISTS` excludes | It agrees with statistics propagation off. |
 | 44550 | A timeout with `tiny-tasks` | **Not fixed.** Its result has 1.3 million rows, so the limit below now skips it. |
-| 30260 | A nested-loop left join of 3,514 by 12,249 rows runs in one task | **Not fixed.** With `tiny-tasks` it now fits in memory, but on a loaded machine it reached the timeout of 120 s in two runs of three. |
+| 30260 | An uncorrelated `EXISTS` computed all rows of a nested-loop join of 3,514 by 12,249 rows | It now stops at the first: 4 s instead of 43 s on one node. |
 
-Larger batches or a longer timeout would make 30260 pass reliably, by weakening the test. Its join condition
-compares two constants and the query needs only one row of the result; the planner uses neither fact.
+That does not help 30260 with `tiny-tasks`, where it timed out in two runs of three. That mode forbids
+broadcasts, so the join runs in one task and must write all 43 million rows, 1.4 GiB in batches of 13,
+to a shuffle before the limit can act. That takes 26 s on an idle machine. A whole check of it took
+112 s on a busy one, and the timeout is 120 s.
+
+DuckDB itself ran for over ten minutes on one query of seed 42, so the reference now has a timeout too.
 
 The generator's estimate of a result's size was once wrong by so much that the client took 77 GB. A
 result is now counted before it is fetched.
@@ -96,15 +100,21 @@ of the protocol: a lost output, mixed attempts, and a takeover that plans again.
 | Serialisation drops a window's `FILTER` | `distribution.slt` |
 | Serialisation drops `IGNORE NULLS` | `extensions/trino.slt` |
 | Every task of a union runs its constant branch | The executor's `equivalence::set_operations_and_ctes` |
+| `Utf8` and `Utf8View` have different hashes | The planner's `hash_of_text_is_independent_of_its_encoding` |
+| A task reads a split that another also reads | `distribution.slt` |
+| An aggregate's limit is applied to its partial phase | `distribution.slt` |
+| Joins have dynamic filters | `distribution.slt` |
+| Attempts share the dynamic filter of a top-N sort | `equivalence::ordered_results`; `distribution.slt` with `tiny-tasks` |
+| Attempts share the hash table of a preserved side | The executor's `each_attempt_returns_the_rows_of_a_preserved_build_side` |
+| A series loses its projection in serialisation | `distribution.slt` |
 | `ORDER BY … LIMIT` is applied in each task only | The executor's `equivalence::ordered_results` |
 
-Five safeguards could be removed without any answer changing. Their queries are in `distribution.slt`,
-and the explanations below come from reading the code.
+Five safeguards could at first be removed without failing a test. Two of them only lacked one.
 
-| Safeguard | Why it is redundant today |
-|---|---|
-| Work stealing between scan partitions is off | Shoal's scan is not DataFusion's. |
-| Dynamic filters are off | Shoal's scan doesn't accept them. |
-| No limit is put inside an aggregate | The planner handles such an aggregate itself. |
-| Only inner and right joins share a hash table | The planner never broadcasts a preserved side. |
-| A series always yields a column | Not established. |
+| Safeguard | Finding | Outcome |
+|---|---|---|
+| Work stealing between scan partitions is off | Shoal's scan is not DataFusion's. | Deleted |
+| No limit is put inside an aggregate | Splitting an aggregate into phases drops its limit. | Deleted |
+| A series always yields a column | The planner already moves the projection out of the series. | Deleted |
+| Dynamic filters are off | No scan accepts one, so we deleted all four settings. Then 5 of 12,000 generated queries failed: a join above a sort did get a filter, and could not swap its inputs. | The one for joins is back, with a test. |
+| Only inner and right joins share a hash table | A constant is a build side of the whole stage even if the join preserves it, so a second attempt would reuse its marks. | Kept, with a test |

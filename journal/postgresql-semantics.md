@@ -44,7 +44,57 @@ an alias. After the fixes 22 remained, of which 4 were fixed later and the rest 
   Mixed greedy and non-greedy patterns follow another rule again, and are refused.
 - **Moving frames.** The two-stack queue for `sum` now holds the partial states of any aggregate,
   which fixed `stddev` and `corr` and made `string_agg` possible. It is slower per row; not measured.
-- **Not fixed: a float sum that overflows.** Telling it from a sum of infinities takes a second
-  aggregate in every query that sums floats.
-- **Not fixed: `variance` in `numeric`.** Exact sums of squares are easy, but a result with 18
-  fractional digits overflows for a column of epoch milliseconds, where the float is right to 15 digits.
+
+## The documented differences
+
+A list of differences in the manual does not make their answers right, so each was matched or refused.
+
+### `numeric`
+
+PostgreSQL selects a scale for each value. Arrow has one for a column.
+
+| Option | Outcome |
+|---|---|
+| Round everything to 18 digits (the first version) | `10 / 3.0` had two digits too many, `1 / 3.0` two too few, and `1e-10 / 3e10` was 0. |
+| `Decimal256(76, 38)` | Not built. Every average would reach clients in a type that fewer Arrow libraries read, and comparisons with it would run in 256 bits. |
+| PostgreSQL's rounding, stored with 20 digits | Equal to PostgreSQL for quotients from 0.0001, but `sum(bigint) / count(*)` overflowed from 10¹⁸. |
+| The same, with 19 digits where the first operand is a `bigint` (chosen) | Such a quotient under 1 lacks PostgreSQL's 20th digit. |
+
+With 20 digits throughout, 1,851 of 1,950 random quotients, roots, logarithms, powers and variances
+equalled PostgreSQL's. The others were rounded at the column's scale or refused as out of range.
+The price of `exp`, `power` and `variance` in `numeric` is range: `exp(x)` at -30 and the variance of
+epoch milliseconds over a year were floats with 15 correct digits, and are now errors.
+
+Two refusals were wrong steps, because they lost ordinary queries: the cast of a quotient to text, and
+every array of arrays. The first now evaluates the operation straight to text, with each value's scale.
+The second is refused only in the functions that differ.
+
+### Floats
+
+We had believed that detecting overflow in a sum needs a second aggregate. One bit for each group is
+enough: whether any input was not finite. A partial state is checked when it is emitted and then counts
+as input, so states keep their layout. A fused scan gives up on a sum that is not finite, so a column
+that holds NaN is summed on the slower path.
+
+The comparison also found NaNs with a sign bit, which Arrow sorts first: from `-x`, from a sum of both
+infinities, and from files. `x > 0` was false for them.
+
+### Groups of regular expressions
+
+The match is now divided as PostgreSQL divides it, with one automaton for each part. The first version
+differed on 45 of 1,000 random patterns, because `(x)+` kept groups of earlier iterations; then on none.
+
+### Memory and time
+
+A limit of 256 MiB for each call was not enough. On a node with a limit of 1 GiB:
+
+| Query | With that limit alone | Remedy | With it |
+|---|---|---|---|
+| Twelve `repeat('x', 200000000)` joined by `\|\|` | 20 GB and 277 s, in the optimiser | Constants over 32 KiB are not folded | 0.5 GB, 0.5 s |
+| `repeat('x', 200000)` beside 8,192 rows | 1.7 GB | The same | 0.1 GB |
+| `concat` of twelve such values that depend on a column | 2.6 GB | A call compares its size with the free memory | 1.1 GB, so it now needs twice its size |
+
+A long literal in the query's text is still repeated for each row of a batch without a check.
+
+The planning timeout is cooperative. With a timeout of 1 s, a join of 300 tables stopped after 1.0 s,
+but a chain of 4,000 `OR`s after 5.2 s.

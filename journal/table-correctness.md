@@ -75,24 +75,26 @@ Listing twice and comparing the hint left 2 of 310. Reading only the names left 
 ## Known wrong results and their tests
 
 `scan::` is `crates/scan/tests/scan`, `catalog::` is `crates/catalog/tests/catalog`, and `python::` is
-`python/tests/test_tables.py`. The defects were put back into the code, in three batches, and each made
-the Rust test that names it fail. Dropping deletes in serialisation made the Python test fail. That
-was not done for the rows that need another design to fail (rows × keys, page skipping and
-promotion), nor for page checksums, replaced tables and intervals.
+`python/tests/test_tables.py`. Each defect was put back into the code, and made a test in its row fail.
+Shoal skips no pages, so that defect was planted as lists that are shifted by one page. The first test
+of promotion did not notice a literal that wraps to 32 bits, because its only value was 7.
 
 | Wrong result | Test |
 |---|---|
 | Position deletes shift after skipped row groups | `catalog::deletes::positions_count_from_the_start_of_the_file_after_skipped_row_groups` |
 | Equality deletes remove NULL rows | `catalog::deletes::null_key_matches_only_null` |
 | Key-only delete files fail | `catalog::deletes::delete_file_needs_its_key_columns_and_no_others` |
-| Equality deletes cost rows × keys | `catalog::deletes::many_equality_delete_files_are_one_cached_hash_table_and_one_reference` |
+| Equality deletes cost rows × keys | `comparisons_grow_with_rows_plus_keys_and_not_their_product` in `crates/scan/src/deletes/equality.rs` |
+| Equality deletes cost rows × files | `catalog::deletes::many_equality_delete_files_are_one_cached_hash_table_and_one_reference` |
 | Deletion vectors are unreadable | `catalog::deletes::deletion_vector_replaces_position_deletes_and_is_checksummed` |
 | Serialisation drops a task's deletes, or fails | `scan::serialisation`, `python::test_deletes_apply_on_every_node` |
 | Splits duplicate rows | `scan::loading::reads_each_row_group_once_for_any_boundaries_and_recorded_size` |
 | Schema evolution breaks reads | `scan::schema_evolution::resolves_by_id_then_constant_then_default_then_null`, `resolves_nested_fields_by_id` |
 | Statistics are matched by name | `scan::pruning::skips_row_groups_of_promoted_renamed_and_missing_columns_correctly` |
 | Predicates treat a column with an initial default as NULL | `catalog::formats::filters_see_the_defaults_of_primitive_and_nested_columns` |
-| `k < 5000000000` on a promoted column returns nothing | `catalog::scans::evolved_schema_is_resolved_by_field_id` |
+| `k < 5000000000` on a promoted column returns nothing | `catalog::scans::filter_beyond_the_old_type_keeps_the_files_of_a_promoted_column` |
+| A promoted column keeps its old type | `scan::schema_evolution::resolves_by_id_then_constant_then_default_then_null` |
+| A promoted column's old bounds lose their sign | `catalog::pruning::random_filters_never_drop_a_matching_file` |
 | Pruning drops NaN | `scan::pruning::keeps_nan_and_signed_zeros`, `catalog::pruning::random_filters_never_drop_a_matching_file` |
 | Truncated or missing bounds answer MIN or MAX | `catalog::scans::statistics_are_estimates_and_answer_no_query` |
 | Absent null counts become zero | `scan::pruning::uses_null_counts_only_where_they_exist`, `catalog::pruning::random_filters_never_drop_a_matching_file` |
