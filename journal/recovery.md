@@ -46,7 +46,10 @@ Such outputs have no digest, and count as different.
 With digests, the median of the six-shuffle query under faults fell from 35 s to 14 s (2.9 s at best).
 Most of the rest was fetches that waited 4 s for a paused holder. A shorter transport timeout would
 discard large outputs whenever a link is saturated. The driver instead pings the holders that a
-consumer waits for, and gives one up when waiting has cost as much as recomputing would.
+consumer waits for, and gives one up when waiting has cost as much as recomputing would. In one
+ten-minute run each, that query's median, 90th percentile and maximum went from 13, 44 and 54 s to 12, 35
+and 53 s, and all long queries together did not change: the gain is within the noise. Fetches from a
+holder that the driver can reach and the consumer cannot still wait 4 s.
 
 ## Replaced drivers
 
