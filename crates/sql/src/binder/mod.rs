@@ -157,11 +157,17 @@ impl Binder {
                 self.bind_in_list(Operand::new(*list.expr, schema)?, operands, list.negated)
             }
             Expr::ScalarSubquery(subquery) => relations::bind_scalar_subquery(subquery),
-            // DataFusion would compute all rows of the subquery.
-            Expr::Exists(mut test) if test.subquery.outer_ref_columns.is_empty() => {
-                let first_row =
-                    LogicalPlanBuilder::from(test.subquery.subquery).limit(0, Some(1))?;
-                test.subquery.subquery = Arc::new(first_row.build()?);
+            Expr::Exists(mut test) => {
+                let mut rows = LogicalPlanBuilder::from(test.subquery.subquery);
+                // DataFusion cannot plan a mark join with an input that has no columns.
+                if rows.schema().fields().is_empty() {
+                    rows = rows.project([lit(true)])?;
+                }
+                // DataFusion would compute all rows of the subquery.
+                if test.subquery.outer_ref_columns.is_empty() {
+                    rows = rows.limit(0, Some(1))?;
+                }
+                test.subquery.subquery = Arc::new(rows.build()?);
                 Ok(Expr::Exists(test))
             }
             Expr::InSubquery(mut test) => {

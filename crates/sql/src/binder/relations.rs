@@ -262,10 +262,12 @@ impl Binder {
 /// the subquery has several. It refuses a correlated one that may have several.
 pub(super) fn bind_scalar_subquery(mut subquery: Subquery) -> Result<Expr> {
     let plan = Arc::clone(&subquery.subquery);
+    let [field] = &plan.schema().fields()[..] else {
+        return Err(wrap_error(ErrorKind::Syntax, "the subquery must return only one column"));
+    };
     if plan.max_rows().is_none_or(|row_count| row_count > 1)
         && (subquery.outer_ref_columns.is_empty()
             || !plan.exists(|it| Ok(matches!(it, LogicalPlan::Aggregate(_))))?)
-        && let [field] = &plan.schema().fields()[..]
     {
         if !subquery.outer_ref_columns.is_empty() {
             // The check runs above the join, so that it ignores the groups that no row asks for.
