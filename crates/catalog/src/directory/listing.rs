@@ -22,7 +22,10 @@ pub(super) async fn list_data_files(storage: &Storage, url: &str) -> Result<Vec<
         if let Some(format) = path.split('/').rev().skip(1).find_map(detect_table_format) {
             return Err(create_unsupported_error(url, format));
         }
-        if path.split('/').any(is_hidden) || is_directory_marker(object, &objects) {
+        if path.split('/').any(is_hidden)
+            || is_directory_marker(object, &objects)
+            || is_uncommitted(object, &objects)
+        {
             continue;
         }
         let e_tag = get_e_tag(object).map(Into::into);
@@ -44,6 +47,17 @@ fn is_directory_marker(object: &ObjectMeta, sorted_objects: &[ObjectMeta]) -> bo
         sorted_objects.get(index).is_some_and(|other| other.location.as_ref().starts_with(&prefix))
     };
     object.size == 0 && (object.location.extension() != Some("parquet") || has_descendant())
+}
+
+/// Databricks writes `part-N-tid-<id>-…` in place, after `_started_<id>` and before `_committed_<id>`.
+fn is_uncommitted(object: &ObjectMeta, sorted_objects: &[ObjectMeta]) -> bool {
+    let Some((directory, name)) = object.location.as_ref().rsplit_once('/') else { return false };
+    let Some(id) = name.split('-').skip_while(|&part| part != "tid").nth(1) else { return false };
+    let has_marker = |state| {
+        let key = format!("{directory}/_{state}_{id}");
+        sorted_objects.binary_search_by(|other| other.location.as_ref().cmp(&key)).is_ok()
+    };
+    has_marker("started") && !has_marker("committed")
 }
 
 /// Returns whether a directory with these `children` looks like a table, without listing deeper.

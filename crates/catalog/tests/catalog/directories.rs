@@ -162,6 +162,17 @@ async fn schemas_are_merged_by_name() {
 }
 
 #[tokio::test]
+async fn files_of_a_databricks_job_are_read_once_it_commits() {
+    let warehouse = Warehouse::new().await;
+    write_id(&warehouse, "p=1/part-00000-tid-7-a.parquet", 1);
+    write_text(&warehouse, "p=1/_started_75", "");
+    write_id(&warehouse, "p=1/part-00000-tid-75-a.parquet", 2);
+    assert_eq!(warehouse.run_query("t", SELECT_ALL).await.unwrap(), ["1|1"]);
+    write_text(&warehouse, "p=1/_committed_75", "{}");
+    assert_eq!(warehouse.run_query("t", SELECT_ALL).await.unwrap(), ["1|1", "2|1"]);
+}
+
+#[tokio::test]
 async fn directories_of_table_formats_are_refused_by_name() {
     let cases = [
         ("_delta_log/00000000000000000000.json", "Delta Lake"),

@@ -36,6 +36,22 @@ struct ServerConfig {
     overrides: Option<HashMap<String, Value>>,
 }
 
+impl ServerConfig {
+    /// Nessie moves a branch from the path of `uri` to `prefix`. A `uri` on another origin is
+    /// ignored, so that credentials go only to the configured one.
+    fn derive_root_url(&self, api_url: &str) -> String {
+        let parse_origin = |url| Url::parse(url).map(|url| url.origin());
+        let uri = self.overrides.as_ref().and_then(|overrides| overrides.get("uri")?.as_str());
+        let api_url = match uri.filter(|uri| parse_origin(uri) == parse_origin(api_url)) {
+            Some(uri) => &format!("{}/v1", uri.trim_end_matches('/')),
+            None => api_url,
+        };
+        let mut properties = self.overrides.iter().chain(&self.defaults);
+        let prefix = properties.find_map(|properties| properties.get("prefix")?.as_str());
+        format!("{api_url}/{}", prefix.unwrap_or_default()).trim_end_matches('/').to_owned()
+    }
+}
+
 impl RestClient {
     /// `url` may have a `warehouse` parameter, which takes precedence.
     pub(super) fn new(
@@ -68,11 +84,7 @@ impl RestClient {
             let cause = format!("{url} was not found; check the URL and catalog.warehouse");
             create_service_error(ErrorKind::InvalidParameter, cause)
         })?;
-        let ServerConfig { defaults, overrides } = response.parse_body()?;
-        let mut properties = overrides.iter().chain(&defaults);
-        let prefix = properties.find_map(|properties| properties.get("prefix")?.as_str());
-        let root_url = format!("{}/{}", self.api_url, prefix.unwrap_or_default());
-        Ok(root_url.trim_end_matches('/').to_owned())
+        Ok(response.parse_body::<ServerConfig>()?.derive_root_url(&self.api_url))
     }
 
     /// Returns a response with status 200 or 304, or `None` for 404.
@@ -129,5 +141,23 @@ fn check_status(response: Response, token: Option<&str>) -> Result<Option<Respon
                 token.map_or(message.to_owned(), |token| message.replace(token, "<token>"));
             Err(response.create_error(&message))
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn server_may_override_the_path_but_not_the_origin() {
+        let derive_url = |uri| {
+            let config =
+                serde_json::json!({"overrides": {"uri": uri}, "defaults": {"prefix": "dev"}});
+            ServerConfig::deserialize(config)
+                .unwrap()
+                .derive_root_url("https://a.test/iceberg/dev/v1")
+        };
+        assert_eq!(derive_url("https://a.test/iceberg/"), "https://a.test/iceberg/v1/dev");
+        assert_eq!(derive_url("https://b.test/iceberg/"), "https://a.test/iceberg/dev/v1/dev");
     }
 }
