@@ -95,6 +95,7 @@ of the protocol: a lost output, mixed attempts, and a takeover that plans again.
 | DataFusion's `= ANY`; `EXCEPT ALL` ignores counts | `predicates.slt` |
 | The preserved side of a join is broadcast | `distribution.slt` |
 | A task gets a part of a join's build side | `distribution.slt` |
+| `NOT IN` ignores NULLs, also when it is correlated | `predicates.slt`, `distribution.slt` |
 | `NOT IN` is shuffled; `-0.0` has its own hash | `distribution.slt`, only with `tiny-tasks` and `shuffle-joins` |
 | Scalar subqueries use shared state; every stage counts as deterministic | `distribution.slt` |
 | Serialisation drops a window's `FILTER` | `distribution.slt` |
