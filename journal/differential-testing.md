@@ -36,6 +36,11 @@ All were in DataFusion, and all are independent of splitting.
 | `max(x) OVER (ORDER BY x DESC) … ORDER BY 1 LIMIT 5` returned NULLs | A running maximum is assumed to be sorted, although it may start with NULL |
 | `SELECT rank() OVER (…), k … GROUP BY k ORDER BY 1, 2` left ties unsorted | A projection doesn't update the indexes of unique keys, so the rank was taken for one |
 | A projection above a filtered self-join failed with a type error | It was moved below a filter that had a projection of its own, and read other columns. With equal names and types it would have been silent. |
+| `count(*) OVER (PARTITION BY … ROWS 3 PRECEDING) … ORDER BY 1` was unsorted | The count of a moving frame is assumed to increase, even across partitions |
+| `SELECT DISTINCT a, b, n FROM t JOIN (SELECT row_number() … AS n) … ORDER BY a, n, b` ignored `b` | A key that is unique below a join is taken to determine all group keys. The same fault dropped `DISTINCT`, group keys and outer joins, and changed a window's default frame. |
+
+The last two each appeared once, in the 51,000 queries of seed 44, after about 100,000 of other seeds had
+shown no wrong answer. More such faults probably remain.
 
 The unsorted ties come from an ordinary dashboard query, and appeared once in 50,000. A barrier during optimisation
 cannot fix it, because a running sort makes the same decision, and no operator that can be serialised

@@ -16,6 +16,7 @@ use shoal_core::TestSwitch;
 
 use crate::bounded_functions::bound_function;
 use crate::decorrelation::{self, RuleWithBarriers};
+use crate::dependencies::{self, RemoveFalseDependencies};
 use crate::filter_pushdown::GuardedPushDownFilter;
 use crate::kernels;
 use crate::kernels::float_aggregates::add_overflow_check;
@@ -45,14 +46,16 @@ static SHARED_STATE: LazyLock<SessionState> = LazyLock::new(|| {
 
 /// Returns DataFusion's logical optimiser rules, with guards around those that need one.
 fn create_logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
-    let mut rules = Optimizer::new().rules;
-    for rule in &mut rules {
+    let mut rules: Vec<Arc<dyn OptimizerRule + Send + Sync>> = Vec::new();
+    for mut rule in Optimizer::new().rules {
         if rule.name() == "push_down_filter" {
-            *rule = Arc::new(GuardedPushDownFilter);
+            rule = Arc::new(GuardedPushDownFilter);
         } else if decorrelation::RULE_NAMES.contains(&rule.name()) {
-            *rule = Arc::new(RuleWithBarriers(Arc::clone(rule)));
+            rule = Arc::new(RuleWithBarriers(rule));
+        } else if dependencies::RULE_NAMES.contains(&rule.name()) {
+            rules.push(Arc::new(RemoveFalseDependencies));
         }
-        *rule = Arc::new(BoundedRule(Arc::clone(rule)));
+        rules.push(Arc::new(BoundedRule(rule)));
     }
     rules
 }

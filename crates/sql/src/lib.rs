@@ -9,6 +9,7 @@ mod bounded_functions;
 mod context;
 mod correlation;
 mod decorrelation;
+mod dependencies;
 mod dimensions;
 mod error;
 mod filter_pushdown;

@@ -44,6 +44,11 @@ impl Binder {
         };
         match (name, arguments) {
             ("regr_r2", _) => return bind_determination(call),
+            // DataFusion assumes that the count of a moving frame is sorted, even across partitions.
+            ("count", _) if matches!(&call, Expr::WindowFunction(it) if !it.params.window_frame.is_ever_expanding()) =>
+            {
+                return IDENTITY.call([call], &DataType::Int64);
+            }
             ("corr", _) => return bind_correlation(&call),
             ("stddev" | "stddev_pop" | "var" | "var_pop", [argument]) => {
                 let argument = Operand::new(argument.clone(), schema)?;

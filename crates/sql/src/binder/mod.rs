@@ -150,6 +150,10 @@ impl Binder {
             Expr::OuterReferenceColumn(_, ref column) => {
                 Ok(joins::find_merged_column(&column.name, schema).unwrap_or(expr))
             }
+            // DataFusion gives `count(*)` an alias.
+            Expr::Alias(alias) if matches!(*alias.expr, Expr::WindowFunction(_)) => {
+                self.bind_node(*alias.expr, schema)
+            }
             Expr::Between(between) => self.bind_between(between, schema),
             Expr::Case(case) => self.bind_case(case, schema),
             Expr::InList(list) => {

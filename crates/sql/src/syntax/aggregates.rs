@@ -66,7 +66,8 @@ pub(super) fn normalize_count_if(function: Function) -> Result<Expr> {
     let [condition] = expect_arguments(&Function { over: None, ..function.clone() })?;
     let value = create_call("nullif", [condition, Expr::value(Value::Boolean(false))]);
     let count = create_function("count", [value]);
-    Ok(Expr::Function(Function { filter: function.filter, over: function.over, ..count }))
+    let count = Function { filter: function.filter, over: function.over, ..count };
+    Ok(create_call(markers::BIND, [Expr::Function(count)]))
 }
 
 /// Drops Trino's bound on the standard error. DataFusion's sketch has one of 0.8%.

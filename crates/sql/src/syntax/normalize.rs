@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::ast::{
     Function, FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident,
     LimitClause, NamedWindowDefinition, NamedWindowExpr, OrderBySort, Select, SelectItem, SetExpr,
     TableFactor, UnaryOperator, Value, VisitMut, VisitorMut, WindowFrameBound, WindowSpec,
-    WindowType,
+    WindowType, visit_expressions_mut,
 };
 use datafusion::sql::sqlparser::parser::Parser;
 use shoal_core::{Error, Result};
@@ -96,11 +96,16 @@ impl VisitorMut for Normalizer {
                 *expr = create_call(markers::BIND, [take_expr(expr)]);
             }
         }
-        for NamedWindowDefinition(_, definition) in &mut select.named_window {
+        let mut frameless_names = Vec::new();
+        for NamedWindowDefinition(name, definition) in &mut select.named_window {
             if let NamedWindowExpr::WindowSpec(window) = definition {
                 restore_frame_offsets(window);
+                if window.window_frame.is_none() && !window.order_by.is_empty() {
+                    frameless_names.push(name.clone());
+                }
             }
         }
+        frameless_names.iter().for_each(|name| add_default_frames(select, name));
         let mark = |from| mark_merging_joins(from, &mut self.merging_join_count);
         select.from = mem::take(&mut select.from).into_iter().map(mark).collect();
         mark_unqualified_names(select);
@@ -342,6 +347,32 @@ fn normalize_interval(interval: ast::Interval) -> Result<Expr> {
     Ok(normalize_cast(text, DataType::Interval { fields: None, precision: None }))
 }
 
+/// Spells out the default frame of each call over the named window `name`, which has none. The
+/// definition must stay without one, because another call may add its own.
+fn add_default_frames(select: &mut Select, name: &Ident) {
+    let has_name = |other: &Ident| fold_identifier(other) == fold_identifier(name);
+    let _: ControlFlow<()> = visit_expressions_mut(select, |expr| {
+        let Expr::Function(Function { over: Some(window), .. }) = expr else {
+            return ControlFlow::Continue(());
+        };
+        match window {
+            WindowType::NamedWindow(other) if has_name(other) => {
+                *window = WindowType::WindowSpec(WindowSpec {
+                    window_name: Some(name.clone()),
+                    partition_by: Vec::new(),
+                    order_by: Vec::new(),
+                    window_frame: Some(Default::default()),
+                });
+            }
+            WindowType::WindowSpec(window) if window.window_name.as_ref().is_some_and(has_name) => {
+                window.window_frame.get_or_insert_default();
+            }
+            _ => {}
+        }
+        ControlFlow::Continue(())
+    });
+}
+
 /// DataFusion accepts only a literal as the offset of a frame, so this undoes [`normalize_interval`].
 fn restore_frame_offsets(window: &mut WindowSpec) {
     let Some(frame) = &mut window.window_frame else { return };
@@ -397,6 +428,10 @@ fn normalize_function(mut function: Function) -> Result<Expr> {
     function.filter.take_if(|condition| **condition == Expr::value(Value::Boolean(true)));
     if let Some(WindowType::WindowSpec(window)) = &mut function.over {
         restore_frame_offsets(window);
+        // DataFusion would choose the default frame by functional dependencies that may be false.
+        if !window.order_by.is_empty() {
+            window.window_frame.get_or_insert_default();
+        }
     }
     let name = parts.join(".");
     if let Some((_, new_name)) = SYNONYMS.iter().find(|(synonym, _)| *synonym == name) {
