@@ -8,6 +8,7 @@ from dataclasses import asdict
 from itertools import product
 from pathlib import Path
 from string import Template
+from urllib.error import HTTPError
 
 import psycopg
 
@@ -36,6 +37,8 @@ def run_suite(arguments: argparse.Namespace) -> bool:
             run = Run(query.name, namespace, reference_sql)
             try:
                 (client.time_sort if query is SORT_QUERY else client.time_query)(sql, run)
+            except HTTPError as error:
+                run.error = f"{error}: {error.read().decode()}"
             except (psycopg.Error, OSError) as error:
                 run.error = str(error)
             if round_index >= 0:
