@@ -41,12 +41,36 @@ The first guess, huge pages, explained a third of the excess. The likely cause o
 mimalloc keeps blocks of 84 to 512 KiB in 4 MiB pages for each size class and thread, and that shuffle
 pages are freed by another thread than the one that allocated them.
 
-The last row is what a small node does. It was still not enough, because 60 to 95 MiB of code are
-resident too, so the guard also shrinks the cache. A large node keeps mimalloc and huge pages until it
-first nears its limit. What compact mode costs dashboards has not been measured.
+That was still not enough, because 60 to 95 MiB of code are resident too, so the guard also shrinks the
+cache. A large node keeps mimalloc until it first nears its limit. What compact mode costs dashboards has
+not been measured.
+
+## Slack
+
+The full run then peaked at 505 of 512 MiB. These are the highest peaks of the four nodes, in MiB, one
+run each. Each row adds to the one above.
+
+| Change | Join | Group-by | Sort |
+|---|---|---|---|
+| Reclaim from 320 MiB instead of 384 | 454 | 470 | 494 |
+| Scans load 16 MiB ahead instead of 64; spilled blocks are freed while a page is read | 352 | 442 | 495 |
+| Blocks above 8 KiB from glibc, on nodes under 1 GiB | | 356 | No higher |
+
+Reclaiming earlier did little, because the memory was in use. A scan held what it loaded twice while
+copying it, and a slice of a spilled block kept the whole block. After a query, mimalloc also retained
+about 140 MiB, which fell to 40 MiB in the last row. The sorts of the first two rows failed when the
+stand-in's disk filled up, which may have raised their peaks. The [final run](../docs/execution.md#ten-times-the-memory)
+was slower than the second row, at 299 s against 216 s for the join, but its stand-in was on another machine.
+
+## Memory that no budget counted
+
+With the `tiny-tasks` switch, nodes once reached 30 GB. Output writers, window partitions and join builds
+counted a batch by its values, but a join gives each string column of each batch a buffer of 1 MiB. With
+13 rows in a batch, 80,000 rows grew a node's address space by 13 GiB. Little of that is touched, so it
+probably became resident through huge pages, which were on then. All three now copy strings that fill
+under a quarter of their buffers.
 
 ## Not done
 
 - Outputs stay on disk until their query ends, also when all their consumers have finished.
-- Shuffle pages are not compressed on the wire, which would help on slow links.
-- The shuffle is pulled. The pushed variant has not been built, so that trade-off is not settled.
+- No budget counts the pages that a node is serving, or a scan's loaded row groups.

@@ -15,7 +15,7 @@ A sorted result ran in one task whatever its keys.
 | Write the shuffle, look at it, and shuffle again if it is skewed | Not built. A skewed query pays for two shuffles. |
 | A sample stage and a one-task stage, whose output is broadcast | Chosen. The scheduler sees ordinary stages, and the sample is nondeterministic, so the existing fingerprint freezes the decision. |
 
-The sample stage is the producer's own fragment over one in 32 of its splits or buckets. No answer
+The sample stage is the producer's own fragment over some of its splits or buckets. No answer
 depends on what it finds, with the one exception under joins.
 
 ## Joins
@@ -68,14 +68,51 @@ take its place.
 - **The aggregate above a window was first split only if its estimated input was large.** Two filters
   made 4.3 million rows look small, and one task sorted them all. The scanned bytes now decide.
 
-## Measurements
+## Balance
 
-[docs/execution.md](../docs/execution.md) has the times. They settle less than was intended:
+On 40 nodes, the largest task was first 4.8 times the median for the window, 2.6 for the join and 2.1
+for the percentile. Each row adds to the one above.
 
-- The links between the machines were the bottleneck, so the hot join was no slower with the remedy
-  off, and runs of one configuration differ by up to a factor of two or more.
-- The rewrite of several `DISTINCT` aggregates costs uniform keys 109 CPU-seconds against 24, because a
-  row for each value is larger than a set of values. Without it, the hot lake's query runs out of memory.
-  Choosing between the two plans by a sample is not built.
-- The budget for machines ended before windows, percentiles and top N per key were timed.
+| Change | Window | Join | Percentile |
+|---|---|---|---|
+| Cells go to the least loaded buckets, keys are hot from a quarter of a bucket, and windows sample two splits for each bucket | 1.5–1.8 | 1.2–1.3 | 1.1–1.2 |
+| Four splits for each bucket, and no cell for a bucket that is full | 1.3–1.6 | 1.2–1.3 | 1.1–1.2 |
 
+- **One split in 32 cannot divide a time range.** Files are clustered by time, so all bounds fell inside
+  15 files, and each gap between those was one cell.
+- **Choosing freely among all buckets broke a chain of joins.** A sample of buckets reads the first few,
+  and had found the hot key only because its first cell was always in bucket 0. Each cell now chooses
+  within its own range of buckets.
+- **Balanced tasks were not enough.** Routing made the hot percentile cost 2.3 times the compute of the
+  uniform one. Comparing integer prefixes instead of rows changed nothing: the time went to mispredicted
+  branches, and the compiler turned a search of 128-bit integers into branches too. One pass over the
+  batch for each step of the search brought it to 1.3 to 1.6. It is why that query misses the goal of 1.2.
+
+## Each remedy's gain and cost
+
+Each query uses one remedy that `--disable skew` turns off. The gain is the skewed tables' median time
+without it over that with it, from [the manual's runs](../docs/execution.md#a-hot-key) under load. The
+cost is for uniform keys on the same cluster without load, at `0b79c5a`: medians of three alternating runs.
+
+| Remedy | Query | Gain | Seconds, off / on | Compute seconds, off / on |
+|---|---|---|---|---|
+| Cells of a join | `hot_key_join` | 1.03 | 1.22 / 1.35 | 12.0 / 11.7 |
+| The same, with no hot key | `fact_join` | 0.84 | 1.39 / 1.52 | 14.1 / 17.1 |
+| Ranges of a window | `window` | 3.6 | 2.20 / 2.44 | 34.1 / 38.1 |
+| Ranges of a percentile | `percentile` | 1.2 | 0.80 / 1.00 | 10.4 / 10.0 |
+| Top N before the shuffle | `top_per_key` | 25 | 3.45 / 1.60 | 48.6 / 26.2 |
+| Partitioning by group and value | `two_distinct` | Unfinished after 2 minutes without it | 1.81 / 2.57 | 27.0 / 47.4 |
+
+- **A sample costs 0.1 to 0.25 s,** for its two extra stages.
+- **The join's remedy gains no time at this size.** Probing 15 million rows of one key is cheap, and their
+  packed pages are small ([shuffle.md](shuffle.md)). It keeps the largest task from growing with the table.
+- **Several `DISTINCT` aggregates cost uniform keys 1.8 times the compute.** An earlier run, with
+  unpacked pages on saturated links, gave 4.5 times the CPU time. The rest is DataFusion's grouping by
+  several columns: 125 ns a row even in a small table, against 180, so partitioning it for the CPU's caches
+  was dropped. Choosing sets of values by a sample was rejected, because a key that the sample missed would
+  exhaust memory.
+- **Partial aggregation, the broadcast join, the sort in ranges and the rewrite of one `DISTINCT`** have no
+  switch, and were not measured alone.
+
+A first attempt, on five machines of eight nodes, showed nothing: one tunnel for eight nodes limited
+every query, with or without a hot key.
