@@ -61,8 +61,7 @@ list of single-task operators showed it. Its rows now stay divided.
 ## The last failures of seed 3
 
 A first run of seed 3 had 11 failures. The minimised planner errors are in `tests/sql/optimizer.slt`,
-and each of its records failed before its fix. [The manual](../docs/differential-testing.md#results)
-has the result of the rerun.
+and each of its records failed before its fix. A rerun had no failure.
 
 | Queries | Cause | Outcome |
 |---|---|---|
