@@ -72,3 +72,17 @@ A queueing model with perfect mitigation, Poisson refreshes and 21 of 400 nodes 
 worst window a median of 1.23 to 1.28 times the healthy p99 at 45% utilisation, and 1.31 to 1.42 at
 60%, over 20 seeds. The worst of 541 windows contains a larger burst than a typical five minutes do.
 Neither the number of groups nor choosing the shorter of two groups' queues lowered it.
+
+The final run missed with 2.17, although its median window fell from 1.39 to 1.06. Its largest burst
+met a move and a kill. Some of those scans were 80% complete after 0.8 to 1.3 s and ended after 1.8 s,
+and merges took up to 0.7 s. Their critical paths show what to try next:
+
+- A driver that turns slow hands off a nearly finished query, which then restarts from its checkpoint.
+- Some single tasks were cold, probably on a third choice in the sibling group. A late home is warm,
+  and would have been faster.
+- Merges were slow, probably in fetching from holders that had just turned slow.
+- At a move the old slow nodes return only after three probes, so a tenth of the nodes is briefly out.
+
+A pair of runs on 40 nodes, with a tenth of the data at the same rate, could not measure a kill each
+minute: bursts had 32 dashboards refused without kills and 45 with them, so both worst windows were
+infinite. That cluster saturated at 3,414 queries a minute, and the 400 nodes answered 3,628.
