@@ -9,7 +9,7 @@ use crate::message::{Claim, Renewal};
 use crate::peers::Peers;
 use crate::testing::{create_peer, get_start_time};
 
-pub(super) const NODE_COUNT: u64 = 12;
+pub(super) const MEMBER_COUNT: u64 = 12;
 
 pub(super) struct TestDriver {
     pub(super) context: Context,
@@ -23,7 +23,7 @@ impl TestDriver {
 
     fn with_stages(node_index: u64, stages: Vec<Stage>) -> Self {
         let mut peers = Peers::new(create_peer(node_index));
-        peers.set_members((1..=NODE_COUNT).map(create_peer).collect());
+        peers.set_members((1..=MEMBER_COUNT).map(create_peer).collect());
         let context = Context::new(peers, Default::default(), get_start_time());
         let graph = QueryGraph { stages, result_schema: Bytes::new() };
         Self { table: LeaseTable::new(&context, &create_header(), Arc::new(graph)), context }
@@ -132,7 +132,7 @@ fn quarantined_query_runs_on_its_driver_only_if_all_others_are_dead() {
 
     let mut driver = create_quarantined_driver(200);
     driver.table.update_stages(&mut driver.context);
-    (2..=NODE_COUNT).for_each(|index| driver.kill_node(NodeId(index)));
+    (2..=MEMBER_COUNT).for_each(|index| driver.kill_node(NodeId(index)));
     assert_eq!(driver.finish_query(), [NodeId(1); 200]);
     assert_eq!(driver.table.get_failure(), None);
 }

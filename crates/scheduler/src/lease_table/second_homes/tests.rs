@@ -2,7 +2,7 @@ use shoal_core::{OutputSummary, Priority};
 
 use super::*;
 use crate::FinishedAttempt;
-use crate::lease_table::tests::{NODE_COUNT, TestDriver};
+use crate::lease_table::tests::{MEMBER_COUNT, TestDriver};
 use crate::message::Claim;
 use crate::testing::create_peer;
 
@@ -12,9 +12,10 @@ const VICTIM: NodeId = NodeId(1);
 
 /// Starts a dashboard. The nodes from `first_warm_index` on are warm.
 fn start_dashboard(first_warm_index: u64) -> TestDriver {
-    let mut driver = TestDriver::new(NODE_COUNT, TASK_COUNT as u64);
+    let mut driver = TestDriver::new(MEMBER_COUNT, TASK_COUNT as u64);
     driver.table.priority.class = WorkloadClass::Dashboard;
-    (first_warm_index..=NODE_COUNT).for_each(|it| driver.context.peers.set_warm(NodeId(it), true));
+    (first_warm_index..=MEMBER_COUNT)
+        .for_each(|it| driver.context.peers.set_warm(NodeId(it), true));
     driver.table.update_stages(&mut driver.context);
     driver
 }
@@ -35,7 +36,7 @@ impl TestDriver {
 
     /// Has all nodes but [`VICTIM`] run what they can claim. Returns whether the scan is complete.
     fn run_without_victim(&mut self) -> bool {
-        for worker in (1..=NODE_COUNT).map(NodeId).filter(|&id| id != VICTIM) {
+        for worker in (1..=MEMBER_COUNT).map(NodeId).filter(|&id| id != VICTIM) {
             self.claim_batch(worker);
             while let [(key, lease)] = self.table.find_leases(|lease| lease.worker == worker)[..] {
                 let homes = &self.table.stages[0].homes;
@@ -55,7 +56,7 @@ impl TestDriver {
 #[test]
 fn only_warm_second_homes_take_a_lagging_queue() {
     assert!(start_dashboard(1).run_without_victim());
-    assert!(!start_dashboard(NODE_COUNT + 1).run_without_victim());
+    assert!(!start_dashboard(MEMBER_COUNT + 1).run_without_victim());
 }
 
 #[test]
