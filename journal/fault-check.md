@@ -188,6 +188,63 @@ At `28ba236` the simulator passed 100,000 seeds, and caught each of the six plan
     raise the cap or exempt restarts of the cluster, since a query that crashes every worker looks the
     same. A remedy needs evidence of which query caused a crash.
 
+## The third checker
+
+A third model, which wrote no engine code, listed the promises again and judged the suite against them.
+
+- **The exclusion of expiries was unfaithful.** The 99% has no such exception, and deleting files in use
+  failed long queries within 30 s, before they could fail or be late for any other reason. Files now
+  outlive every query, and their deletion in mid-query is a separate run. Failures in a store outage now
+  count too. Outcomes that the client asked for are still left out.
+- **The denominator was generous:** it held queries whose driver survived a brief fault. The share must
+  now also hold among queries whose driver was replaced, and among those whose driver died.
+- **Unchecked under faults were** slow nodes and their hand-offs, the busy error, Flight tickets at other
+  nodes, binary, CSV and Arrow results, damage to a live cache, repeated queries across commits, outer
+  joins, percentiles, ties and an unordered `LIMIT`. The gap between a node's faults went from 22 s to
+  18 s, so that the two new kinds displace none.
+
+Each run was made once, on the same ten VMs, and only the last one's audit had new machines. Their speed
+varied, and the power losses and partitions were drawn at random, so the rows do not isolate the fixes.
+The two runs with seed 104 had the partitions and the times of power losses of the second one's start.
+
+| Commit, seed | Minutes | Power losses of all VMs | Succeeded after losing a driver | Late outcomes | Loss to outcome: median, maximum |
+|---|---|---|---|---|---|
+| `6adf6ed`, 101 | 9 | 9 | 170 of 175 | 0 | 8.3 s, 57 s |
+| `9495fc8`, 102 | 30 | 9 | 544 of 598 | 23 | 11.1 s, 133 s |
+| `7eb7193`, 103 | 7 | 1 | 120 of 120 | 0 | 5.1 s, 33 s |
+| `4580f21`, 104 | 10 | 2 | 185 of 185 | 0 | 6.4 s, 52 s |
+| `e46d023`, 104 | 9 | 2 | 180 of 180 | 0 | 7.6 s, 53 s |
+| `861cac4`, 106 | 30 | 11 | 660 of 661 | 0 | 6.7 s, 56 s |
+
+No run had a wrong answer. `recovery.md` has the fixes of findings 11 to 14.
+
+12. **One lost output of a window restarted every later stage.** A 3 s query then needed a gap between
+    faults as long as itself, and 53 reached the takeover timeout in the second run.
+13. **A replaced driver that resumed kept moving the deadline.** About half of the 23 late outcomes began
+    with a hand-off instead, which starts no timeout in the engine. The check still counts from there.
+14. **Fetches waited 4 s for a paused holder**, often several times in a row.
+15. **The limit on planning time counted a pause** (last run, once). The client got `54000`, which says
+    that the query is at fault. Pausing a busy node for 32 s reproduces it.
+
+The last run also refused six dashboard submissions as busy, at a load that is normally admitted.
+
+### The soak
+
+16. **With a disk cache, nodes of 1 GiB grew to 950 MiB in 20 minutes**, lost their memory cache and doubled
+    p50. I took it for a leak, but a counter in the allocator showed level live bytes once two things were
+    changed. The cache's reads had started up to 226 blocking threads, and glibc had fixed its limit of
+    arenas before the node set it to one, so about 70 arenas held 340 to 400 MiB. With both corrected,
+    nodes levelled off at 670 MiB. The two changes were not measured apart.
+
+Without snapshot expiry, p50 went from 200 ms to 245 ms in 20 minutes. Every node reads each new metadata
+file, which reaches 800 KB in an hour. At ten times the commit rate that came to over 1 GB a node in five
+minutes, and latency collapsed, presumably because the VMs' link saturated. The soak therefore keeps 100
+snapshots. Whether the drift had that cause is unproven: a fixed loop on the same VM later took between
+81 ms and 125 ms of CPU time, and p50 followed it.
+
+DuckDB checks only 20 to 30 answers a second on the default lake, hence the aliases. I ran `shoal_check`
+on successive parts of the record during the run, instead of once after it.
+
 ## Bugs planted in the engine
 
 Five of the simulator's six bugs, each in a dev build, on 8 nodes for 60 s with 160,000 rows. The
@@ -204,6 +261,6 @@ sixth edits the simulator's own task descriptors.
 ## Not covered
 
 - Clock skew, and the expiry of results, on real processes.
-- Corruption of a disk while its node runs.
-- PostgreSQL's cancel request, TLS on client ports, delete files, and the promises P4 and P5.
+- Corruption of spill files.
+- PostgreSQL's cancel request, TLS on client ports, delete files, and the latencies in P4 and P5.
 - The deadline of a query whose ID no client received. It only must not stay active.
