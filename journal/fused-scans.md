@@ -97,7 +97,10 @@ Every failover is a small cold start, and the tail is what counts, so they are o
 - Raising mimalloc's purge delay to 10 s gained nothing: 73 and 80 ms without, 75 and 76 with.
   That was with huge pages. Without them: 66, 73 and 52 ms against 72, 71 and 56 in a closed loop;
   64, 58 and 72 against 55, 70 and 67 in an open loop with analysts; 389, 375 and 373 against 350, 389
-  and 333 with a small cache. All are within the noise, so the setting was removed.
+  and 333 with a small cache. All are within the noise, so the setting was removed. That
+  was measured on too narrow a load: warm TPC-H, which frees gigabytes between queries, later took
+  0.71 and 0.80 s without it and 0.64 and 0.59 s with `MIMALLOC_PURGE_DELAY=10000`, in alternating
+  runs of one build. The longer delay should become the default again.
 - A filter takes 0.04 ns a row in the CPU's cache and 0.26 from memory, which is 15 GB/s. Software
   prefetching gave 0.21 at best, about 2% of a query, and touching each page first gave nothing.
 - Unrolling a gather with `array::map` made it slower, 0.47 ns against 0.40, because the call was not

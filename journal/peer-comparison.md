@@ -1,7 +1,8 @@
 # A fair comparison with Trino and DuckDB
 
 A ratio against a peer is only as good as the peer's tuning. Each figure here is from an 8-core
-virtual machine and the default lake. The results are in [peers.md](../docs/peers.md).
+virtual machine and, unless stated, the default lake. The results are in
+[benchmarks.md](../docs/benchmarks.md#against-trino-and-duckdb).
 
 ## One harness
 
@@ -32,5 +33,12 @@ engines and runs the closed loops, which need none of them.
   KMS-encrypted.
 - The capacity search drew new dashboards at each step, which emptied the fragment cache: 7,034
   repeating queries a minute, and 10,696 once the steps shared one workload.
-- Trino's capacity under 3 s is zero, so no ratio exists. Its throughput at saturation is an upper
-  bound on capacity at any latency, and is the denominator instead.
+- On the default lake Trino's capacity under 3 s is zero: a refresh costs it 30 CPU-seconds, and its
+  p99 was 7 to 9 s at 10 to 12 queries a minute. The comparison therefore uses 6 million rows in 200
+  files, where a refresh costs it 5.
+- Checking a 60 s step at Shoal's capacity takes DuckDB two minutes, so a search that doubles the rate
+  was too slow. Starting from an estimate with a factor of 1.2, most searches took three steps. The
+  estimate was four times too high for retry policy TASK, whose search took eight.
+- In a second run of the same lake, on another machine, Trino still used 1.85 CPU-seconds a query
+  after its warm-up, against 0.60 in the published run. DuckDB was under 20% slower there. The cause
+  was not found, and the run was abandoned as unfair to Trino.
