@@ -1,8 +1,9 @@
-# Tail latency: placement, slow nodes and admission
+# Tail latency: placement and slow nodes
 
 `docs/scheduling.md` has the resulting behaviour, the set-up and the main figures. Unless stated, a
-figure here is one run of that set-up. Two healthy runs of one seed on different machines differed
-by 20% in p99, so smaller differences mean nothing.
+figure here is one run of that set-up. Those marked † are older: a query then had 780 tasks of
+0.5 ms, and capacity was 3,400 a minute. Repeated runs of one seed differ by 15% to 20% in p99, so
+smaller differences mean nothing. `second-homes.md` and `admission.md` are related.
 
 ## Problem
 
@@ -10,40 +11,64 @@ The baseline stole about 40 tasks a query, each a cold read. Warm tasks then bec
 cheaper, so every move of a task away from its cache became relatively worse. Slow links were not
 detected, each driver had to find a slow node by itself, and admitted queries took up to 9.7 s.
 
-## Each mechanism's gain
+## Each mechanism's gain and cost
 
-| Switched off | Condition | With it | Without it |
-|---|---|---|---|
-| Avoidance, with forwarding and hand-off | Two slow CPUs | p99 785 to 1,043 ms | 8% refused, p50 792 ms |
-| Stealing, speculation and hedging as well | The same | | 36% refused, p50 3,629 ms |
-| All four | Healthy | Maximum 1,496 ms | Maximum 5,276 ms, with the same p99 |
-| Grouping | 140 nodes on 40 cores, 600 queries a minute | p99 891 ms, 0.74 CPU-s a query | 3,633 ms, 1.70 CPU-s |
-| Balancing | Healthy; 2x overload | p99 1,082 ms; 3,180 to 3,500 a minute | 1,129 ms; 3,432 a minute |
+Measured just before `f1eaa3a`, with seed 3 at 1,150 queries a minute, for 40 s each. The faults are
+two slow CPUs that move every 13 s, 1% of store requests taking 10x longer, and one kill. The runs
+with everything on were the first and the last. Costs are counted in those two.
 
-Stealing, speculation and hedging were not measured apart. **Balancing showed no gain.** In its unit
-test it takes the busiest node from over 1.5x the mean to under 1.12x, but these machines saturated
-with about half of their cores used by the nodes, so the busiest node was probably not the limit.
-It stays on because it cost nothing measurable, and it should be measured on a faster network.
+| Switched off | Healthy p50, p99 in ms | CPU-s a query | With faults: p50, p99, maximum | Cost when on and healthy |
+|---|---|---|---|---|
+| Nothing | 331, 801; 349, 829 | 0.657; 0.671 | 344, 894, 1,012; 361, 1,022, 1,261 | |
+| Stealing | 342, 883 | 0.662 | 355, 919, 989 | 6 tasks a query move to a warm home |
+| Speculation | 346, 991 | 0.653 | 376, 1,053, 1,215 | 0.4 batches a query are restarted |
+| Hedging | 352, 838 | 0.686 | 386, 1,195, 1,749 | 1 more store read in 23, and 0.14 ledger writes a query |
+| Avoidance | 346, 870 | 0.671 | 1,245; **18% refused** | Per node and second, 10 probes and a store read |
+| Balancing | 381, 874 | 0.670 | 408, 1,034, 1,235 | None measurable |
+
+Only avoidance is indispensable by itself. Hedging cuts the maximum by a third, and balancing the
+median by a tenth. The gains of stealing and speculation are within the noise here, because
+avoidance removes a node that is 10x slower within a second. Stealing matters when a node is only
+2x slower (below). No mechanism's CPU time exceeds the 2% by which the machines drifted.
+
+Grouping†, on 140 nodes with 40 cores at 600 queries a minute, took p99 from 3,633 to 891 ms, and a
+query from 1.70 to 0.74 CPU-s.
 
 ## Trade-offs
 
-**Leases against a durable write per claim.** Commit `c3f43ad` has the second design, and `d137bcf`
+**Leases against a durable write per claim.**† Commit `c3f43ad` has the second design, and `d137bcf`
 removes it. With one conditional write per task, 1,500 queries a minute need 19,000 writes a second.
 The cluster managed about 6,500 and answered 472 queries in the minute, so it collapses at about 500
 a minute, against 3,400 with leases. With one write per batch (46 a query), p50 at 1,800 a minute
 went from 333 to 669 ms, and 3% were refused.
 
-**Fan-out.** Groups won by a wide margin (above). Fewer nodes send fewer partial aggregates: 6 MB a
+**Fan-out.**† Groups won by a wide margin (above). Fewer nodes send fewer partial aggregates: 6 MB a
 query against 21 MB. Column misses fell too, although each group caches its own copy. `--disable
 grouping` is the other design. With nodes sharing cores, both runs had false slow verdicts (42 and
 325).
 
-**Steals directly from peers** were not built. A worker claims one batch ahead, so it holds almost
-nothing to steal, and under 0.2% of tasks are now stolen at all. With the first threshold (a wait
-above one cold read) a cold start stole 4.3 tasks a query, and the home won the race for 93% of
-them. The threshold is now twice that.
+**Steals directly from peers against steals through the lease table.** Commit `a5e3c98` has the
+first design, and `cf1bc04` removes it. There a worker claims all of its home tasks at once. An idle
+worker polls a random peer every 20 ms, and gets a lease that would wait longer than the same
+threshold. The driver learns of the move from the next renewal.
 
-## What failed
+The three variants ran in turn, before there were second homes: 25 s healthy, then 35 s with two
+nodes at half speed, which avoidance detects only at times. Cells are seeds 1, 2 and 3.
+
+| Steals | Healthy p99 in ms | p99 with the slow nodes | Refused | Tasks stolen | CPU-s a query |
+|---|---|---|---|---|---|
+| Through the lease table | 800, 641, 883 | 1,210, 1,507, 1,186 | 1, 0, 0 | 1,330, 1,244, 1,356 | 0.678, 0.699, 0.638 |
+| Directly | 1,217, 853, 1,114 | 1,265, 1,312, 2,313 | 0, 2, 0 | 224, 240, 354 | 0.681, 0.691, 0.674 |
+| None | 922, 553, 958 | 1,398, 1,255, 2,389 | 4, 0, 57 | 0 | 0.656, 0.627, 0.672 |
+
+The lease table stays. It had the lower p99 in five of six comparisons, and it needs no second queue.
+Direct steals sent 42,000 polls a minute, nearly all in vain: only the driver knows which node is
+behind. They also depend on a reply from the very node that is slow.
+
+With the first threshold† (a wait above one cold read) a cold start stole 4.3 tasks a query, and the
+home won the race for 93% of them. The threshold is now twice that.
+
+## What failed†
 
 - **Avoidance fed itself.** The first version suspected a node after 40 ms and restarted its work
   elsewhere. The cold reads made other nodes late, and 40 cold nodes never settled: 1,726
@@ -56,16 +81,6 @@ them. The threshold is now twice that.
 - **A busy node found its store link slow,** because the probe waited in its own runtime. The probe
   now counts completed sleeps. Likewise CPU time is the process's, since the I/O threads take it
   from the compute threads.
-- **Admission by each node's own compute time** gave 3.9 s at 10x overload. The query log showed
-  why: two or three nodes drove every query. Retrying clients had found the nodes with the lightest
-  tasks. Using the busiest peers' time gave 1.2 s. Sharing the overload verdict came afterwards and
-  showed no further gain.
-- **Cold costs refused a cold start.** The first queries are slow once, not each. Cold queries are
-  now left out of the estimate, and a new node's limit is doubled.
-- **A spike still exceeds 3 s.** Lowering the burst limit from 2 s to 1.7 s did not fix it (3,440
-  and 2,589 ms), and refused 25 queries at half load when a peer link turned slow during a burst,
-  which made that run's p99 infinite. It was undone. A likely cause, not confirmed, is that offers
-  and reports queue behind shuffles in the machines' tunnels.
 - **Inlining up to 16 MiB** sent large partial aggregates to the driver and then on to the merging
   nodes. With 4 MiB, homes that are stable across commits, and the scan's shared chunk reads, a
   healthy run at 1,500 queries a minute went from 1,162 ms and 20 suspicions to 698 ms and none.
@@ -78,5 +93,7 @@ about 8 ms a query on 8 nodes (15 µs a task) and 60 ms on 40 (90 µs). The stat
 percent of that in the profile; the rest is wake-ups, sockets and TLS for five or six messages per
 node and stage. Granting the first batch with the offer would remove two of them.
 
-Homes are balanced by bytes and threads, not by a node's measured speed. Second homes are not kept
-warm, so the onset of a fault costs one cold read.
+A shuffle gets a bucket for each 16 MiB scanned, even after a partial aggregate of 20 groups. So
+three quarters of a dashboard's tasks are nearly empty buckets, and no size of the data brings the
+median of all tasks to 2 ms on warm caches. Fewer buckets would need an estimate of the group count,
+and a wrong one would make a large aggregate spill.
