@@ -88,6 +88,16 @@ home won the race for 93% of them. The threshold is now twice that.
 
 ## Not done
 
+One of the final runs with slow peer links had 2.07 times the healthy p99. No driver suspected a
+slow node in that run, so the queries that arrived just after the onset waited for the nodes' own
+verdict, which took 0.7 s. A likely cause, not confirmed: the hypervisor was taking a quarter of one
+machine's CPU time, and two nodes had recovered from a slow verdict 11 s before. `stop_avoiding` counts
+such a recovery as a wrong suspicion, and each of those lengthens the answer timeout by half. Counting
+only refuted suspicions is the change to try.
+
+Stragglers in execution do not hurt even with the mechanisms off (1.02 times healthy). An attempt
+takes about 15 ms, so ten times that is less than the queueing in a burst of refreshes.
+
 Scheduling misses its goal of 10 µs a task. The control threads, which also carry shuffles, took
 about 8 ms a query on 8 nodes (15 µs a task) and 60 ms on 40 (90 µs). The state machine is a few
 percent of that in the profile; the rest is wake-ups, sockets and TLS for five or six messages per
