@@ -46,6 +46,8 @@ pub(crate) enum ToMonitor {
     Unavailable,
     /// The sender takes work, whatever was said before.
     Available,
+    /// The sender was wrongly suspected.
+    Refutation,
     /// The node did not answer an offer of the sender.
     Suspect(NodeId),
 }

@@ -162,7 +162,8 @@ impl Monitor {
                 }
             }
             ToMonitor::Unavailable => context.peers.avoid(from, now),
-            ToMonitor::Available => context.peers.stop_avoiding(from, now),
+            ToMonitor::Available => context.peers.stop_avoiding(from),
+            ToMonitor::Refutation => context.peers.refute_suspicion(from, now),
             ToMonitor::Suspect(suspect) if suspect != context.node_id => {
                 context.peers.suspect(suspect, now);
             }
@@ -181,7 +182,7 @@ impl Monitor {
         if !receivers.is_empty() && self.next_notice_at.is_none() {
             receivers.extend(context.peers.list_notice_receivers(context.now));
             for receiver in receivers {
-                context.send_to_monitor(receiver, ToMonitor::Available);
+                context.send_to_monitor(receiver, ToMonitor::Refutation);
             }
         }
     }

@@ -171,11 +171,18 @@ impl Peers {
     }
 
     /// Takes the node's word that it is available.
-    pub(crate) fn stop_avoiding(&mut self, id: NodeId, now: Instant) {
+    pub(crate) fn stop_avoiding(&mut self, id: NodeId) {
         if self.avoided_until.remove(&id).is_some() {
             self.update_eligible();
+        }
+    }
+
+    /// Unlike a recovery, a wrong suspicion shows that the answer timeout is too short.
+    pub(crate) fn refute_suspicion(&mut self, id: NodeId, now: Instant) {
+        if self.is_avoided(id) {
             self.refutations.push(now);
         }
+        self.stop_avoiding(id);
     }
 
     /// Returns the number of avoided nodes that recently proved to be available.
@@ -415,6 +422,17 @@ mod tests {
         peers.record_driver(*wider.iter().find(|id| !neighbours.contains(id)).unwrap(), now);
         assert_eq!(peers.list_notice_receivers(now), wider);
         assert_eq!(peers.list_notice_receivers(now + DRIVER_MEMORY), neighbours);
+    }
+
+    #[test]
+    fn recovery_is_not_a_refutation() {
+        let (mut peers, now) = (create_peers(18), get_start_time());
+        peers.avoid(NodeId(2), now);
+        peers.suspect(NodeId(3), now);
+        peers.stop_avoiding(NodeId(2));
+        peers.refute_suspicion(NodeId(3), now);
+        assert_eq!(peers.get_eligible(Group::CLUSTER).len(), 18);
+        assert_eq!(peers.count_refutations(now), 1);
     }
 
     #[test]
