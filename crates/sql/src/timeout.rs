@@ -18,40 +18,28 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::ExecutionPlan;
+use nix::time::ClockId;
 use shoal_core::{Error, ErrorKind, Result};
 
 use crate::result_size::FoldingLimit;
 
-/// How long planning may occupy a thread. Waiting for the catalog doesn't count.
-const MAX_BUSY_TIME: Duration = Duration::from_secs(if cfg!(debug_assertions) { 300 } else { 30 });
+/// It is CPU time, so neither a wait for the catalog nor a pause of the process counts.
+const MAX_CPU_TIME: Duration = Duration::from_secs(if cfg!(debug_assertions) { 300 } else { 30 });
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Limit {
-    StatementTimeout(Duration),
-    BusyTime,
-}
-
-impl Limit {
-    fn create_error(self) -> Error {
-        match self {
-            Self::StatementTimeout(timeout) => Error::new(
-                ErrorKind::Cancelled,
-                format!("planning the query exceeded statement_timeout ({timeout:?})"),
-            ),
-            Self::BusyTime => Error::new(
-                ErrorKind::LimitExceeded,
-                format!("planning the query exceeded the limit of {MAX_BUSY_TIME:?}"),
-            ),
-        }
-    }
+#[derive(Clone, Copy)]
+struct Deadline {
+    started_at: Instant,
+    statement_timeout: Duration,
+    /// The limit on [`read_thread_cpu_time`].
+    max_thread_cpu_time: Duration,
 }
 
 thread_local! {
-    static DEADLINE: Cell<Option<(Instant, Limit)>> = const { Cell::new(None) };
+    static DEADLINE: Cell<Option<Deadline>> = const { Cell::new(None) };
 }
 
 /// Restores the thread's previous deadline when it is dropped, also after a panic.
-struct DeadlineGuard(Option<(Instant, Limit)>);
+struct DeadlineGuard(Option<Deadline>);
 
 impl Drop for DeadlineGuard {
     fn drop(&mut self) {
@@ -59,35 +47,54 @@ impl Drop for DeadlineGuard {
     }
 }
 
-/// Runs `planning` until it ends, or exceeds `statement_timeout` or [`MAX_BUSY_TIME`].
+/// Runs `planning` until it ends, or exceeds `statement_timeout` or [`MAX_CPU_TIME`].
 pub(crate) async fn run_with_timeout<T>(
     statement_timeout: Option<Duration>,
     planning: impl Future<Output = Result<T>>,
 ) -> Result<T> {
-    let timeout = statement_timeout.unwrap_or(Duration::MAX);
-    let limit = Limit::StatementTimeout(timeout);
-    let statement_deadline = Instant::now().checked_add(timeout).map(|instant| (instant, limit));
-    let (mut planning, mut remaining_time) = (pin!(planning), MAX_BUSY_TIME);
+    let (started_at, statement_timeout) =
+        (Instant::now(), statement_timeout.unwrap_or(Duration::MAX));
+    let (mut planning, mut remaining_time) = (pin!(planning), MAX_CPU_TIME);
     let checked_planning = poll_fn(|task| {
-        let polled_at = Instant::now();
-        let busy_deadline = (polled_at + remaining_time, Limit::BusyTime);
-        let deadline = statement_deadline.map_or(busy_deadline, |it| it.min(busy_deadline));
+        let max_thread_cpu_time = read_thread_cpu_time() + remaining_time;
+        let deadline = Deadline { started_at, statement_timeout, max_thread_cpu_time };
         let _guard = DeadlineGuard(DEADLINE.replace(Some(deadline)));
         let outcome = planning.as_mut().poll(task);
-        remaining_time = remaining_time.saturating_sub(polled_at.elapsed());
+        remaining_time = max_thread_cpu_time.saturating_sub(read_thread_cpu_time());
         outcome
     });
-    tokio::time::timeout(timeout, checked_planning).await.map_err(|_| limit.create_error())?
+    let outcome = tokio::time::timeout(statement_timeout, checked_planning).await;
+    outcome.map_err(|_| report_timeout(statement_timeout))?
 }
 
 /// Fails if this thread is planning a query and has passed its deadline.
 pub(crate) fn check_deadline() -> DataFusionResult<()> {
-    match DEADLINE.get() {
-        Some((deadline, limit)) if Instant::now() >= deadline => {
-            Err(DataFusionError::External(limit.create_error().into()))
+    let Some(deadline) = DEADLINE.get() else { return Ok(()) };
+    let outcome = deadline.check_after(deadline.started_at.elapsed());
+    outcome.map_err(|error| DataFusionError::External(error.into()))
+}
+
+impl Deadline {
+    /// The CPU clock takes a system call, so it is read only once `elapsed` exceeds its limit.
+    fn check_after(self, elapsed: Duration) -> Result<()> {
+        if elapsed >= self.statement_timeout {
+            return Err(report_timeout(self.statement_timeout));
         }
-        _ => Ok(()),
+        if elapsed >= MAX_CPU_TIME && read_thread_cpu_time() >= self.max_thread_cpu_time {
+            let message = format!("planning the query exceeded the limit of {MAX_CPU_TIME:?}");
+            return Err(Error::new(ErrorKind::LimitExceeded, message));
+        }
+        Ok(())
     }
+}
+
+fn report_timeout(timeout: Duration) -> Error {
+    let message = format!("planning the query exceeded statement_timeout ({timeout:?})");
+    Error::new(ErrorKind::Cancelled, message)
+}
+
+fn read_thread_cpu_time() -> Duration {
+    ClockId::CLOCK_THREAD_CPUTIME_ID.now().map(Duration::from).unwrap_or_default()
 }
 
 /// A logical rule that checks the deadline at each operator that it visits, and folds no large
@@ -134,5 +141,24 @@ impl PhysicalOptimizerRule for CheckDeadline {
 
     fn schema_check(&self) -> bool {
         false
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pause_does_not_count_as_planning_time() {
+        let check_limit = |max_thread_cpu_time| {
+            Deadline {
+                started_at: Instant::now(),
+                statement_timeout: Duration::MAX,
+                max_thread_cpu_time,
+            }
+            .check_after(2 * MAX_CPU_TIME)
+        };
+        assert!(check_limit(MAX_CPU_TIME).is_ok());
+        assert_eq!(check_limit(Duration::ZERO).unwrap_err().kind, ErrorKind::LimitExceeded);
     }
 }
