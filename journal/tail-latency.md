@@ -91,9 +91,11 @@ home won the race for 93% of them. The threshold is now twice that.
 One of the final runs with slow peer links had 2.07 times the healthy p99. No driver suspected a
 slow node in that run, so the queries that arrived just after the onset waited for the nodes' own
 verdict, which took 0.7 s. A likely cause, not confirmed: the hypervisor was taking a quarter of one
-machine's CPU time, and two nodes had recovered from a slow verdict 11 s before. `stop_avoiding` counts
-such a recovery as a wrong suspicion, and each of those lengthens the answer timeout by half. Counting
-only refuted suspicions is the change to try.
+machine's CPU time, and two nodes had recovered from a slow verdict 11 s before. `stop_avoiding` counted
+such a recovery as a wrong suspicion, and each of those lengthens the answer timeout by half. Since
+`70a999e`, only refuted suspicions count. The ratios of the three seeds before that were 1.00, 0.78 and 1.31
+for CPUs, 1.13, 0.99 and 2.07 for peer links, and 1.07, 1.26 and 1.37 for store links. All nine were run once
+more after it, and the highest was 1.15. Those runs had other machines, so they do not prove the cause.
 
 Stragglers in execution do not hurt even with the mechanisms off (1.02 times healthy). An attempt
 takes about 15 ms, so ten times that is less than the queueing in a burst of refreshes.
