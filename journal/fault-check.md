@@ -224,7 +224,7 @@ No run had a wrong answer. `recovery.md` has the fixes of findings 11 to 14.
     with a hand-off instead, which starts no timeout in the engine. The check still counts from there.
 14. **Fetches waited 4 s for a paused holder**, often several times in a row.
 15. **The limit on planning time counted a pause** (last run, once). The client got `54000`, which says
-    that the query is at fault. Pausing a busy node for 32 s reproduces it.
+    that the query is at fault. Pausing a busy node for 32 s reproduced it, and no longer does at `6c70d51`.
 
 The last run also refused six dashboard submissions as busy, at a load that is normally admitted.
 
