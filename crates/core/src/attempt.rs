@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AttemptId, Error, Fingerprint, InputMode, NodeId, Priority, QueryId, StageIndex, TaskIndex,
+    UserKey,
 };
 
 /// A batch of tasks of one stage, to be run in one pipeline with one output.
@@ -18,6 +19,8 @@ pub struct Assignment {
     pub attempt_id: AttemptId,
     /// The query's priority.
     pub priority: Priority,
+    /// The query's user.
+    pub user: UserKey,
     /// The stage.
     pub stage: StageIndex,
     /// The stage's [`fragment`](crate::Stage::fragment).

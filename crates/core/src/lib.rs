@@ -1,19 +1,30 @@
 //! The types that cross crate and node boundaries. Nothing here performs I/O or knows Arrow.
 
+mod account;
 mod attempt;
 mod error;
 mod grants;
 mod graph;
+mod heap;
 mod ids;
+mod limits;
 mod profile;
 mod query;
+mod scope;
 mod test_switch;
 
+pub use account::{MemoryCharge, NodeAccount, QueryAccount, QueryUsage, Resource};
 pub use attempt::{Assignment, AttemptError, InputOutputs, OutputLocation, OutputSummary};
 pub use error::{Error, ErrorKind, Result};
 pub use grants::{Grants, TablePattern};
 pub use graph::{InputMode, QueryGraph, ScanTask, Stage, StageIndex, StageInput, TaskIndex, Tasks};
+pub use heap::{HeapOwner, HeapTag};
 pub use ids::{AttemptId, Fingerprint, NodeId, QueryId};
+pub use limits::QueryLimits;
 pub use profile::{AttemptKind, AttemptOutcome, AttemptProfile, QueryProfile, StageProfile};
-pub use query::{Priority, QueryState, QueryStatus, Snapshots, TableVersion, WorkloadClass};
+pub use query::{
+    Priority, QueryState, QueryStatus, Snapshots, TableVersion, UserKey, WorkloadClass,
+    derive_user_key,
+};
+pub use scope::{check_preemption, set_preemption_handler};
 pub use test_switch::TestSwitch;

@@ -207,6 +207,7 @@ impl Run {
                 query_id: self.query_id,
                 attempt_id,
                 priority: PRIORITY,
+                user: 0,
                 stage,
                 fragment,
                 fingerprint,

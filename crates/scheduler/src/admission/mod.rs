@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use shoal_core::{Error, ErrorKind, NodeId, Result, WorkloadClass};
-use xxhash_rust::xxh3::xxh3_64;
+pub(crate) use shoal_core::{UserKey, derive_user_key};
 
 pub(crate) use self::queue::{QueryQueue, QueueReport};
 use crate::context::Context;
@@ -32,13 +32,6 @@ const MAX_REPLY_TIMEOUT: Duration = Duration::from_millis(400);
 const REFUSAL_LIFETIME: Duration = Duration::from_millis(200);
 /// The grantor frees a slot after this time, in case its release was lost.
 const RESERVATION_LIFETIME: Duration = Duration::from_secs(2);
-
-/// Identifies a user among the nodes.
-pub(crate) type UserKey = u64;
-
-pub(crate) fn derive_user_key(user: &str) -> UserKey {
-    xxh3_64(user.as_bytes())
-}
 
 /// A query that asks to be admitted.
 #[derive(Clone, Debug)]

@@ -220,6 +220,7 @@ impl Worker {
             query_id,
             attempt_id,
             priority,
+            user: self.queries[&query_id].label.user,
             stage,
             fragment,
             fingerprint,
