@@ -4,27 +4,16 @@ use std::sync::{Arc, LazyLock};
 
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
-use datafusion::optimizer::{Optimizer, OptimizerRule};
-use datafusion::physical_optimizer::PhysicalOptimizerRule;
-use datafusion::physical_optimizer::aggregate_statistics::AggregateStatistics;
-use datafusion::physical_optimizer::ensure_requirements::EnsureRequirements;
-use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
-use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
 use datafusion::prelude::SessionConfig;
 use itertools::Itertools;
 use shoal_core::TestSwitch;
 
 use crate::bounded_functions::bound_function;
-use crate::decorrelation::{self, RuleWithBarriers};
-use crate::dependencies::{self, RemoveFalseDependencies};
-use crate::filter_pushdown::GuardedPushDownFilter;
 use crate::kernels;
 use crate::kernels::float_aggregates::add_overflow_check;
 use crate::kernels::moving_frame::find_moving_variant;
-use crate::missing_sorts::AddMissingSorts;
-use crate::projection_pushdown::GuardedProjectionPushdown;
-use crate::sort_barriers::EnsureRequirementsWithBarriers;
 use crate::timeout::{BoundedRule, CheckDeadline};
+use crate::workarounds::{self, LogicalRule, PhysicalRule};
 
 /// The size of record batches under [`TestSwitch::TinyTasks`]. No bitmap word is this long.
 const TINY_BATCH_ROW_COUNT: usize = 13;
@@ -44,35 +33,13 @@ static SHARED_STATE: LazyLock<SessionState> = LazyLock::new(|| {
     builder.build()
 });
 
-/// Returns DataFusion's logical optimiser rules, with guards around those that need one.
-fn create_logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
-    let mut rules: Vec<Arc<dyn OptimizerRule + Send + Sync>> = Vec::new();
-    for mut rule in Optimizer::new().rules {
-        if rule.name() == "push_down_filter" {
-            rule = Arc::new(GuardedPushDownFilter);
-        } else if decorrelation::RULE_NAMES.contains(&rule.name()) {
-            rule = Arc::new(RuleWithBarriers(rule));
-        } else if dependencies::RULE_NAMES.contains(&rule.name()) {
-            rules.push(Arc::new(RemoveFalseDependencies));
-        }
-        rules.push(Arc::new(BoundedRule(rule)));
-    }
-    rules
+fn create_logical_rules() -> Vec<LogicalRule> {
+    let rules = workarounds::create_logical_rules();
+    rules.into_iter().map(|rule| Arc::new(BoundedRule(rule)) as LogicalRule).collect()
 }
 
-/// As [`create_logical_rules`], for the physical rules.
-fn create_physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
-    let mut rules = PhysicalOptimizer::new().rules;
-    // This rule answers an aggregate that has a `FILTER` from the statistics of one further down.
-    rules.retain(|rule| rule.name() != AggregateStatistics::new().name());
-    for rule in &mut rules {
-        if rule.name() == EnsureRequirements::new().name() {
-            *rule = Arc::new(EnsureRequirementsWithBarriers);
-        } else if rule.name() == ProjectionPushdown::new().name() {
-            *rule = Arc::new(GuardedProjectionPushdown);
-        }
-    }
-    rules.push(Arc::new(AddMissingSorts));
+fn create_physical_rules() -> Vec<PhysicalRule> {
+    let rules = workarounds::create_physical_rules();
     Itertools::intersperse(rules.into_iter(), Arc::new(CheckDeadline)).collect()
 }
 

@@ -21,13 +21,13 @@ use shoal_core::ErrorKind;
 
 use super::Binder;
 use super::arrays::refuse_nested_intervals;
-use super::false_keys::{hide_keys, may_have_false_key};
 use super::relations::list_columns;
 use super::signed_zeros::restore_signed_zeros;
 use super::types::{INTERVAL, TIMESTAMP, create_decimal_type};
 use crate::error::wrap_error;
 use crate::kernels::numeric::parse_decimal;
 use crate::kernels::{floats, interval};
+use crate::workarounds::false_keys::{hide_keys, may_have_false_key};
 
 impl Binder {
     /// Binds the keys of every operator in `plan` and in its subqueries.

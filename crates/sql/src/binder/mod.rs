@@ -13,7 +13,6 @@ mod comparisons;
 mod conversions;
 mod datetime;
 mod decimals;
-mod false_keys;
 mod functions;
 mod joins;
 mod keys;

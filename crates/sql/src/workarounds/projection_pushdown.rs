@@ -19,7 +19,7 @@ use datafusion::physical_plan::projection::{ProjectionExec, ProjectionExpr};
 type PlanRef = Arc<dyn ExecutionPlan>;
 
 #[derive(Debug)]
-pub(crate) struct GuardedProjectionPushdown;
+pub(super) struct GuardedProjectionPushdown;
 
 impl PhysicalOptimizerRule for GuardedProjectionPushdown {
     fn optimize(&self, plan: PlanRef, config: &ConfigOptions) -> Result<PlanRef> {

@@ -18,7 +18,7 @@ use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 type PlanRef = Arc<dyn ExecutionPlan>;
 
 #[derive(Debug)]
-pub(crate) struct AddMissingSorts;
+pub(super) struct AddMissingSorts;
 
 impl PhysicalOptimizerRule for AddMissingSorts {
     fn optimize(&self, plan: PlanRef, _: &ConfigOptions) -> Result<PlanRef> {

@@ -11,7 +11,7 @@ use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
 #[derive(Debug)]
-pub(crate) struct GuardedPushDownFilter;
+pub(super) struct GuardedPushDownFilter;
 
 impl OptimizerRule for GuardedPushDownFilter {
     fn name(&self) -> &str {

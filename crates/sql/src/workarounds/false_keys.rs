@@ -16,7 +16,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
 use crate::kernels::IDENTITY;
 
 /// Returns whether the rows of `plan` may have both an order and the keys of an aggregate.
-pub(super) fn may_have_false_key(plan: &LogicalPlan) -> Result<bool> {
+pub(crate) fn may_have_false_key(plan: &LogicalPlan) -> Result<bool> {
     let groups = |node: &LogicalPlan| {
         Ok(matches!(node, LogicalPlan::Aggregate(_) | LogicalPlan::Distinct(_)))
     };
@@ -39,7 +39,7 @@ fn creates_order(node: &LogicalPlan) -> Result<bool> {
 
 /// Wraps the first `leading_count` of `keys`, any of which a sort may start with. A single key is
 /// never mistaken.
-pub(super) fn hide_keys(
+pub(crate) fn hide_keys(
     keys: Vec<&mut Expr>,
     leading_count: usize,
     schema: &DFSchema,

@@ -29,7 +29,7 @@ const ORDER_DEPENDENT_AGGREGATES: [&str; 5] =
     ["array_agg", "first_value", "last_value", "nth_value", "string_agg"];
 
 #[derive(Debug)]
-pub(crate) struct EnsureRequirementsWithBarriers;
+pub(super) struct EnsureRequirementsWithBarriers;
 
 impl PhysicalOptimizerRule for EnsureRequirementsWithBarriers {
     fn optimize(&self, plan: PlanRef, config: &ConfigOptions) -> Result<PlanRef> {

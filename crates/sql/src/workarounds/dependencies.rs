@@ -14,7 +14,7 @@ use datafusion::logical_expr::{LogicalPlan, MaterializedCtePlan};
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 
 /// The rules that read functional dependencies.
-pub(crate) const RULE_NAMES: [&str; 4] = [
+pub(super) const RULE_NAMES: [&str; 4] = [
     "eliminate_duplicated_expr",
     "eliminate_join",
     "optimize_projections",
@@ -22,7 +22,7 @@ pub(crate) const RULE_NAMES: [&str; 4] = [
 ];
 
 #[derive(Debug)]
-pub(crate) struct RemoveFalseDependencies;
+pub(super) struct RemoveFalseDependencies;
 
 impl OptimizerRule for RemoveFalseDependencies {
     fn name(&self) -> &str {

@@ -1,0 +1,83 @@
+//! Workarounds for defects in DataFusion's optimiser, and the lists of rules that apply them.
+
+mod dependencies;
+pub(crate) mod false_keys;
+mod filter_pushdown;
+mod missing_sorts;
+mod projection_pushdown;
+mod sort_barriers;
+
+use std::sync::Arc;
+
+use datafusion::optimizer::{Optimizer, OptimizerRule};
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
+
+use self::dependencies::RemoveFalseDependencies;
+use self::filter_pushdown::GuardedPushDownFilter;
+use self::missing_sorts::AddMissingSorts;
+use self::projection_pushdown::GuardedProjectionPushdown;
+use self::sort_barriers::EnsureRequirementsWithBarriers;
+use crate::decorrelation::{self, RuleWithBarriers};
+
+pub(crate) type LogicalRule = Arc<dyn OptimizerRule + Send + Sync>;
+pub(crate) type PhysicalRule = Arc<dyn PhysicalOptimizerRule + Send + Sync>;
+
+/// Returns DataFusion's logical optimiser rules, with guards around those that need one.
+pub(crate) fn create_logical_rules() -> Vec<LogicalRule> {
+    let mut rules = Optimizer::new().rules;
+    replace_rule(&mut rules, "push_down_filter", |_| vec![Arc::new(GuardedPushDownFilter)]);
+    for name in decorrelation::RULE_NAMES {
+        replace_rule(&mut rules, name, |rule| vec![Arc::new(RuleWithBarriers(rule))]);
+    }
+    for name in dependencies::RULE_NAMES {
+        replace_rule(&mut rules, name, |rule| vec![Arc::new(RemoveFalseDependencies), rule]);
+    }
+    rules
+}
+
+/// As [`create_logical_rules`], for the physical rules.
+pub(crate) fn create_physical_rules() -> Vec<PhysicalRule> {
+    let mut rules = PhysicalOptimizer::new().rules;
+    // This rule answers an aggregate that has a `FILTER` from the statistics of one further down.
+    replace_rule(&mut rules, "aggregate_statistics", |_| Vec::new());
+    replace_rule(&mut rules, "EnsureRequirements", |_| {
+        vec![Arc::new(EnsureRequirementsWithBarriers)]
+    });
+    replace_rule(&mut rules, "ProjectionPushdown", |_| vec![Arc::new(GuardedProjectionPushdown)]);
+    rules.push(Arc::new(AddMissingSorts));
+    rules
+}
+
+/// A logical or physical optimiser rule.
+pub(crate) trait NamedRule {
+    fn get_name(&self) -> &str;
+}
+
+impl NamedRule for LogicalRule {
+    fn get_name(&self) -> &str {
+        self.name()
+    }
+}
+
+impl NamedRule for PhysicalRule {
+    fn get_name(&self) -> &str {
+        self.name()
+    }
+}
+
+/// Replaces each of `rules` that is called `name` with the rules that `replace` returns for it.
+///
+/// # Panics
+///
+/// If there is no such rule, so that a rule that DataFusion renames cannot lose its guard.
+pub(crate) fn replace_rule<Rule: NamedRule>(
+    rules: &mut Vec<Rule>,
+    name: &str,
+    replace: impl Fn(Rule) -> Vec<Rule>,
+) {
+    let has_name = |rule: &Rule| rule.get_name() == name;
+    assert!(rules.iter().any(has_name), "DataFusion has no optimiser rule called {name:?}");
+    let expand = |rule| if has_name(&rule) { replace(rule) } else { vec![rule] };
+    *rules = rules.drain(..).flat_map(expand).collect();
+}
