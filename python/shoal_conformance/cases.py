@@ -1,0 +1,134 @@
+"""A query with PostgreSQL's answer, and the verdict on Shoal's."""
+
+import json
+import math
+import re
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from decimal import Decimal
+from enum import StrEnum, auto
+
+import psycopg
+from psycopg.pq.abc import PGresult
+
+from shoal_verify.cases import connect
+
+Row = list[str | None]
+
+REAL, DOUBLE, NUMERIC, JSON = 700, 701, 1700, 114
+RELATIVE_TOLERANCES = {REAL: 1e-6, DOUBLE: 1e-12, NUMERIC: 1e-15}
+#: The classes of SQLSTATE that report a query's data, not its text.
+DATA_ERROR_CLASSES = ("21", "22")
+INTERNAL_DETAILS = re.compile(
+    r"panicked|Internal error|Assertion|TableScan|Projection:|<subquery>|\b[A-Z]\w+ \{ \w+: "
+)
+
+
+class Verdict(StrEnum):
+    AGREE = auto()
+    REFUSED = auto()
+    #: Shoal answers a query whose text PostgreSQL rejects.
+    LENIENT = auto()
+    WRONG = auto()
+    #: An internal error, a lost connection, or a message that shows a plan.
+    INTERNAL = auto()
+    #: Both engines reject the query, so it does not count.
+    REJECTED = auto()
+
+
+@dataclass(frozen=True)
+class Case:
+    suite: str
+    name: str
+    settings: Sequence[str]
+    sql: str
+    #: PostgreSQL's result, followed by its results for other row orders of the tables. What differs
+    #: between them is unspecified, and is not compared.
+    results: list[list[Row]] = field(default_factory=list)
+    #: PostgreSQL's SQLSTATE and message, if it rejects the query.
+    error: str | None = None
+
+
+def read_rows(result: PGresult | None) -> list[Row]:
+    assert result is not None
+    columns = range(result.nfields)
+    rows = ([result.get_value(row, column) for column in columns] for row in range(result.ntuples))
+    return [[None if value is None else value.decode() for value in row] for row in rows]
+
+
+def judge_case(dsn: str, case: Case) -> tuple[Verdict, str]:
+    """Run `case` on the node at `dsn`, and return the verdict with its reason."""
+    try:
+        with connect(dsn, tuple(case.settings)) as connection:
+            result = connection.execute(case.sql).pgresult
+    except psycopg.Error as error:
+        reason = f"{error.sqlstate}: {error}"
+        if error.sqlstate in (None, "XX000") or INTERNAL_DETAILS.search(reason):
+            return Verdict.INTERNAL, reason
+        return Verdict.REJECTED if case.error else Verdict.REFUSED, reason
+    if case.error:
+        is_data_error = case.error.startswith(DATA_ERROR_CLASSES)
+        return Verdict.WRONG if is_data_error else Verdict.LENIENT, f"expected {case.error}"
+    assert result is not None
+    rows = read_rows(result)
+    if _is_allowed_result(case, rows, [result.ftype(it) for it in range(result.nfields)]):
+        return Verdict.AGREE, ""
+    return Verdict.WRONG, f"actual   {rows}\nexpected {case.results[0]}"
+
+
+def _is_allowed_result(case: Case, rows: list[Row], types: list[int]) -> bool:
+    expected, *alternatives = case.results
+    if rows == expected:
+        return True
+    if expected and len(expected[0]) != len(types):
+        return False
+
+    def is_match(actual: list[Row], columns: Sequence[int], is_ordered: bool) -> bool:
+        left, right = (
+            [[_parse_value(row[it], types[it]) for it in columns] for row in side]
+            for side in (actual, expected)
+        )
+        if not is_ordered:
+            left, right = sorted(left), sorted(right)
+        return len(left) == len(right) and all(
+            _is_same_value(a, b, types[column])
+            for pair in zip(left, right, strict=True)
+            for column, a, b in zip(columns, *pair, strict=True)
+        )
+
+    all_columns, has_order = range(len(types)), _has_outer_order(case.sql)
+    return is_match(rows, all_columns, has_order) or all(
+        is_match(rows, columns, is_ordered)
+        or not all(is_match(it, columns, is_ordered) for it in alternatives)
+        for columns in [all_columns, range(0), *(range(it, it + 1) for it in all_columns)]
+        for is_ordered in {False, has_order}
+    )
+
+
+def _parse_value(text: str | None, type_oid: int) -> tuple[str, Decimal]:
+    """Return a sortable form of `text`. Its second item is the value of a finite number."""
+    if text is None:
+        return "", Decimal(0)
+    if type_oid in RELATIVE_TOLERANCES and Decimal(text).is_finite():
+        return "number", Decimal(text)
+    if type_oid == JSON:
+        # Shoal sends rows and nested arrays as JSON, so only their non-null leaves are comparable.
+        leaves = re.findall(r'[^][(){},"\\]+', re.sub(r'"[^"]*":', "", text))
+        names = {"true": "t", "false": "f"}
+        text = json.dumps([names.get(it, it) for it in leaves if it.lower() != "null"])
+    return f"text {text}", Decimal(0)
+
+
+def _is_same_value(left: tuple[str, Decimal], right: tuple[str, Decimal], type_oid: int) -> bool:
+    if left == right or left[0] != right[0]:
+        return left == right
+    are_integers = type_oid == NUMERIC and all(it[1] == int(it[1]) for it in (left, right))
+    tolerance = RELATIVE_TOLERANCES[type_oid]
+    return not are_integers and math.isclose(left[1], right[1], rel_tol=tolerance)
+
+
+def _has_outer_order(sql: str) -> bool:
+    replacement_count = 1
+    while replacement_count:
+        sql, replacement_count = re.subn(r"'[^']*'|\([^()']*\)", " ", sql)
+    return re.search(r"\border\s+by\b", sql, re.IGNORECASE) is not None
