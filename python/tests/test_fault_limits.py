@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import threading
+import time
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -60,9 +61,16 @@ def test_timeout_is_enforced_by_the_next_driver(
     assert expected_message in error["message"]
 
 
-def test_paused_driver_stops_when_it_resumes_and_the_timeout_holds(start_cluster, tmp_path):
+@pytest.mark.parametrize(
+    ("seconds_after_takeover", "expected_message"),
+    [(0, "statement timeout"), (6.5, "shoal.takeover_timeout")],
+)
+def test_only_a_long_pause_of_the_driver_starts_the_takeover_timeout(
+    start_cluster, tmp_path, seconds_after_takeover, expected_message
+):
     with start_cluster(tmp_path.as_uri(), node_count=3, thread_count=1) as cluster:
-        body = {"sql": ENDLESS_QUERY, "settings": {"shoal.takeover_timeout": "10s"}}
+        settings = {"shoal.takeover_timeout": "10s", "statement_timeout": "13s"}
+        body = {"sql": ENDLESS_QUERY, "settings": settings}
         accepted = requests.post(f"{cluster.get_http_url()}/v1/queries", json=body).json()
         first, other, _ = sorted(cluster.nodes, key=lambda node: node["id"] != accepted["driver"])
 
@@ -72,11 +80,12 @@ def test_paused_driver_stops_when_it_resumes_and_the_timeout_holds(start_cluster
 
         os.kill(first["pid"], signal.SIGSTOP)
         is_replaced = wait_until(lambda: get_status()["driver"] != first["id"], TIMEOUT_SECONDS)
+        time.sleep(seconds_after_takeover)
         os.kill(first["pid"], signal.SIGCONT)
 
         assert is_replaced
         assert wait_until(lambda: get_status()["state"] == "failed", TIMEOUT_SECONDS)
-        assert "shoal.takeover_timeout" in get_status()["error"]["message"]
+        assert expected_message in get_status()["error"]["message"]
 
 
 def test_query_that_crashes_its_drivers_spares_the_other_nodes(start_cluster, tmp_path):

@@ -10,6 +10,23 @@ use crate::{
     UserKey,
 };
 
+/// Queries that need less than this of each thread run in order of arrival, because sharing the
+/// threads would only make all of them finish late.
+const UNPENALIZED_SERVICE: Duration = Duration::from_millis(100);
+/// A heavy query gets one part in this many of a node's time while lighter ones wait.
+const SERVICE_PENALTY_FACTOR: u64 = 4;
+
+impl Priority {
+    /// Returns the query's position within its class: the least runs first. `service` is the compute
+    /// time that it has received on this node, divided by the node's thread count.
+    ///
+    /// A short query thus overtakes a heavy one, but not for ever.
+    pub fn compute_rank(self, service: Duration) -> u64 {
+        let penalized_micros = service.saturating_sub(UNPENALIZED_SERVICE).as_micros() as u64;
+        self.accepted_at_micros.saturating_add(SERVICE_PENALTY_FACTOR * penalized_micros)
+    }
+}
+
 /// A batch of tasks of one stage, to be run in one pipeline with one output.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Assignment {

@@ -32,6 +32,18 @@ pub(crate) fn format_checkpoint(query_id: QueryId, epoch: u32) -> String {
     format!("{PROGRESS}/{query_id}/{epoch}.checkpoint")
 }
 
+pub(crate) fn format_release(query_id: QueryId, epoch: u32) -> String {
+    format!("{PROGRESS}/{query_id}/released-{epoch}")
+}
+
+pub(crate) fn format_crash_marker(query_id: QueryId, node_id: NodeId) -> String {
+    format!("{PROGRESS}/{query_id}/endangered-{node_id}")
+}
+
+pub(crate) fn parse_crash_marker(key: &str) -> Option<NodeId> {
+    u64::from_str_radix(get_file_name(key).strip_prefix("endangered-")?, 16).ok().map(NodeId)
+}
+
 pub(crate) fn format_manifest(query_id: QueryId) -> String {
     format!("{}.manifest", format_result_stem(query_id))
 }

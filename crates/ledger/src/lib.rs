@@ -27,7 +27,7 @@ use parking_lot::Mutex;
 use shoal_core::NodeId;
 
 pub use members::REGISTRATION_INTERVAL;
-pub use queries::{Lookup, Orphan, RunningQuery, report_unknown_query};
+pub use queries::{Lookup, Orphan, RELEASE_PERIOD, RunningQuery, report_unknown_query};
 pub use records::{
     Epoch, Manifest, Outcome, QueryHeader, ResultFile, SavedResult, StoreTime, TakeoverReason,
 };

@@ -8,10 +8,13 @@ use bytes::Bytes;
 use futures::try_join;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use shoal_core::{Error, ErrorKind, QueryGraph, QueryId, Result};
+use shoal_core::{Error, ErrorKind, NodeId, QueryGraph, QueryId, Result};
 
 use crate::codec::{decode_body, decode_record, encode_body, encode_record};
 use crate::{Epoch, Ledger, ListEntry, Manifest, Outcome, QueryHeader, StoreTime, keys};
+
+/// A replaced driver counts as lost unless it releases the query within this time.
+pub const RELEASE_PERIOD: Duration = Duration::from_secs(5);
 
 /// What the ledger knows of a query.
 #[derive(Clone, Debug)]
@@ -39,6 +42,8 @@ pub struct RunningQuery {
     pub lossless_silence: Duration,
     /// The time since that driver was replaced, if it was.
     pub time_since_loss: Option<Duration>,
+    /// The nodes that have a [crash marker](Ledger::write_crash_marker) for the query.
+    pub endangered_nodes: Vec<NodeId>,
     latest_checkpoint_key: Option<String>,
     encoded_graph: Bytes,
 }
@@ -116,7 +121,7 @@ impl Ledger {
         let (header, encoded_graph) = decode_record::<QueryHeader>(&accept_key, &record)?;
 
         let epoch_number = progress.iter().filter_map(|entry| keys::parse_epoch(&entry.key)).max();
-        let epoch = match epoch_number {
+        let mut epoch = match epoch_number {
             None | Some(0) => Epoch::create_first(header.accepted_by),
             Some(number) => {
                 let key = keys::format_epoch(query_id, number);
@@ -132,15 +137,30 @@ impl Ledger {
                 writes.map(|entry| entry.modified_at).fold(header.accepted_at, Ord::max),
             )
         };
-        let loss_key = keys::format_epoch(query_id, epoch.last_lossless + 1);
-        let loss = progress.iter().find(|entry| entry.key == loss_key);
+        let find_write_time = |key: String| {
+            progress.iter().find(|entry| entry.key == key).map(|entry| entry.modified_at)
+        };
+        let lost_at = loop {
+            let replaced_at =
+                find_write_time(keys::format_epoch(query_id, epoch.last_lossless + 1));
+            let released_at = find_write_time(keys::format_release(query_id, epoch.last_lossless));
+            match replaced_at.zip(released_at) {
+                Some((replaced_at, released_at)) if released_at <= replaced_at + RELEASE_PERIOD => {
+                    epoch.last_lossless += 1;
+                }
+                _ => break replaced_at,
+            }
+        };
         let checkpoints = progress.iter().filter(|entry| keys::is_checkpoint(&entry.key));
         Ok(Some(RunningQuery {
             epoch,
             age: now.measure_since(header.accepted_at),
             driver_silence: measure_silence(epoch.number),
             lossless_silence: measure_silence(epoch.last_lossless),
-            time_since_loss: loss.map(|entry| now.measure_since(entry.modified_at)),
+            time_since_loss: lost_at.map(|time| now.measure_since(time)),
+            endangered_nodes: (progress.iter())
+                .filter_map(|entry| keys::parse_crash_marker(&entry.key))
+                .collect(),
             latest_checkpoint_key: checkpoints
                 .max_by_key(|entry| entry.modified_at)
                 .map(|entry| entry.key.clone()),
@@ -159,9 +179,25 @@ impl Ledger {
         }
     }
 
-    /// Returns whether a driver has followed that of `epoch_number`.
-    pub async fn has_successor(&self, query_id: QueryId, epoch_number: u32) -> Result<bool> {
-        Ok(self.store.get(&keys::format_epoch(query_id, epoch_number + 1), 0).await?.is_some())
+    /// Returns whether a driver has followed that of `epoch_number`. If so, it records that the
+    /// caller, which is the earlier one, was still running and could reach the store.
+    pub async fn release_if_replaced(&self, query_id: QueryId, epoch_number: u32) -> Result<bool> {
+        if self.store.get(&keys::format_epoch(query_id, epoch_number + 1), 0).await?.is_none() {
+            return Ok(false);
+        }
+        count_write("release");
+        self.store.create(&keys::format_release(query_id, epoch_number), Bytes::new()).await?;
+        Ok(true)
+    }
+
+    /// Records that the query is the cause if `node_id` dies before it deletes the marker.
+    pub async fn write_crash_marker(&self, query_id: QueryId, node_id: NodeId) -> Result<()> {
+        self.store.put(&keys::format_crash_marker(query_id, node_id), Bytes::new()).await
+    }
+
+    /// Undoes [`Self::write_crash_marker`].
+    pub async fn delete_crash_marker(&self, query_id: QueryId, node_id: NodeId) -> Result<()> {
+        self.store.delete(&[keys::format_crash_marker(query_id, node_id)]).await
     }
 
     /// Returns the latest checkpoint that the lookup saw, if it is still there.

@@ -79,7 +79,8 @@ pub struct Epoch {
     pub loss_count: u32,
     /// How many of those drivers were [`TakeoverReason::Crashed`].
     pub crash_count: u32,
-    /// The last epoch with a `loss_count` of zero. The takeover timeout runs from its last write.
+    /// The first epoch whose driver is not known to have released the query. The takeover timeout
+    /// runs from its last write.
     pub last_lossless: u32,
 }
 
@@ -105,8 +106,7 @@ impl Epoch {
         let number = self.number + 1;
         let loss_count = self.loss_count + u32::from(reason != TakeoverReason::HandedOff);
         let crash_count = self.crash_count + u32::from(reason == TakeoverReason::Crashed);
-        let last_lossless = if loss_count == 0 { number } else { self.last_lossless };
-        Self { number, driver, loss_count, crash_count, last_lossless }
+        Self { number, driver, loss_count, crash_count, ..self }
     }
 }
 

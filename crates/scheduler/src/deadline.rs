@@ -2,11 +2,14 @@
 //!
 //! The takeover timeout runs from the first loss, so every later driver inherits it. It does not
 //! apply while the driver that was presumed lost still writes, so a wrong suspicion fails nothing.
+//!
+//! Every replaced driver counts as lost until it releases the query in the ledger. One that drains,
+//! is slow or has paused briefly does so, and one that is dead or cut off from the store cannot.
 
 use std::time::Duration;
 
 use shoal_core::{Error, ErrorKind, Result};
-use shoal_ledger::RunningQuery;
+use shoal_ledger::{RELEASE_PERIOD, RunningQuery};
 
 use crate::driver::STALE_DRIVER_SILENCE;
 
@@ -22,7 +25,10 @@ pub(crate) fn check_takeover_deadline(query: &RunningQuery) -> Result<Option<Dur
     let allowed = timeout - COMMIT_MARGIN.min(timeout / 4);
     let until_timeout = allowed.saturating_sub(time_since_loss.max(query.lossless_silence));
     let until_stale = STALE_DRIVER_SILENCE.min(allowed).saturating_sub(query.lossless_silence);
-    let remaining = until_timeout.max(until_stale);
+    // However short the timeout, a driver that asked to be replaced has time for its release.
+    let release_period = if query.epoch.loss_count == 0 { RELEASE_PERIOD } else { Duration::ZERO };
+    let remaining =
+        until_timeout.max(until_stale).max(release_period.saturating_sub(time_since_loss));
     if remaining.is_zero() {
         let message = format!(
             "the query did not finish within shoal.takeover_timeout ({timeout:?}) of losing its driver"

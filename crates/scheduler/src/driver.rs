@@ -11,7 +11,7 @@ use crate::Action;
 use crate::context::Context;
 use crate::deadline::check_takeover_deadline;
 use crate::durable::{Inheritance, Request};
-use crate::lease_table::{LeaseTable, QUARANTINE_CRASH_COUNT};
+use crate::lease_table::{LeaseTable, QUARANTINE_CRASH_COUNT, check_attributed_crashes};
 use crate::message::{ToDriver, ToWatcher, ToWorker};
 
 /// Most dashboard queries end before their first checkpoint.
@@ -24,7 +24,8 @@ pub(crate) const STALE_DRIVER_SILENCE: Duration = Duration::from_secs(8);
 pub(crate) const OVERDUE_DRIVER_SILENCE: Duration = Duration::from_secs(4);
 
 pub(crate) struct Driver {
-    pub(crate) started_at: Instant,
+    /// Since when the accept record is known to exist.
+    pub(crate) durable_since: Option<Instant>,
     header: Arc<QueryHeader>,
     epoch: Epoch,
     table: LeaseTable,
@@ -39,8 +40,8 @@ pub(crate) struct Driver {
     /// a successor. Any other driver continues, because the successor may be the node at fault.
     is_replaceable: bool,
     statement_deadline: Option<Instant>,
-    /// `None` before any loss, and while the ledger is asked whether the deadline has moved.
-    takeover_deadline: Option<Instant>,
+    /// When to check the limits on losses. `None` before any loss, and while the ledger is asked.
+    next_lookup_at: Option<Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -69,9 +70,7 @@ impl Driver {
     /// Continues a query that another node accepted, with the outputs that survive.
     pub(crate) fn resume(context: &mut Context, inheritance: Inheritance) -> Self {
         let Inheritance { mut query, epoch, graph, checkpoint } = inheritance;
-        if epoch.loss_count > 0 {
-            query.time_since_loss.get_or_insert_default();
-        }
+        query.time_since_loss.get_or_insert_default();
         let header = Arc::clone(&query.header);
         tracing::info!(query_id = %header.query_id, epoch = epoch.number, "took over a query");
         metrics::counter!("shoal_takeovers_total").increment(1);
@@ -87,14 +86,14 @@ impl Driver {
         let mut driver = Self::new(context, header, epoch, table);
         driver.watchers.insert(query.epoch.driver);
         driver.set_statement_deadline(context, query.age);
-        driver.update_takeover_deadline(context, &query);
+        driver.apply_loss_limits(context, &query);
         driver.begin_driving(context);
         driver
     }
 
     fn new(context: &Context, header: Arc<QueryHeader>, epoch: Epoch, table: LeaseTable) -> Self {
         Self {
-            started_at: context.now,
+            durable_since: (epoch.number > 0).then_some(context.now),
             header,
             epoch,
             table,
@@ -105,7 +104,7 @@ impl Driver {
             has_checkpointed: false,
             is_replaceable: false,
             statement_deadline: None,
-            takeover_deadline: None,
+            next_lookup_at: None,
         }
     }
 
@@ -123,11 +122,12 @@ impl Driver {
             timeout.and_then(|timeout| context.now.checked_add(timeout.saturating_sub(age)));
     }
 
-    /// Derives the takeover deadline from the ledger, and fails the query if it has passed.
-    pub(crate) fn update_takeover_deadline(&mut self, context: &mut Context, query: &RunningQuery) {
-        match check_takeover_deadline(query) {
+    /// Derives the takeover deadline from the ledger, and fails the query if it has passed or if
+    /// the query has crashed too many nodes.
+    pub(crate) fn apply_loss_limits(&mut self, context: &mut Context, query: &RunningQuery) {
+        match check_attributed_crashes(&context.peers, query).and(check_takeover_deadline(query)) {
             Ok(remaining) => {
-                self.takeover_deadline = remaining.and_then(|it| context.now.checked_add(it));
+                self.next_lookup_at = remaining.and_then(|it| context.now.checked_add(it));
             }
             Err(error) => self.fail(context, error),
         }
@@ -211,6 +211,10 @@ impl Driver {
     }
 
     pub(crate) fn handle_node_lost(&mut self, context: &mut Context, node_id: NodeId) {
+        if self.table.has_lease(node_id) {
+            // The node may have left a crash marker.
+            self.next_lookup_at = Some(context.now);
+        }
         self.table.handle_node_lost(context, node_id);
         let lost_count =
             self.table.list_workers().filter(|&id| !context.peers.is_eligible(id)).count();
@@ -223,6 +227,7 @@ impl Driver {
 
     pub(crate) fn handle_local_pause(&mut self, context: &Context) {
         self.is_replaceable = true;
+        self.next_checkpoint_at = self.next_checkpoint_at.min(Some(context.now));
         self.table.extend_leases(context.now);
     }
 
@@ -230,7 +235,7 @@ impl Driver {
         if self.phase == Phase::Committing {
             return None;
         }
-        let deadlines = [self.next_checkpoint_at, self.statement_deadline, self.takeover_deadline];
+        let deadlines = [self.next_checkpoint_at, self.statement_deadline, self.next_lookup_at];
         deadlines.into_iter().chain([self.table.poll_timeout()]).flatten().min()
     }
 
@@ -243,7 +248,7 @@ impl Driver {
             let message = "canceling statement due to statement timeout";
             return self.fail(context, Error::new(ErrorKind::Cancelled, message));
         }
-        if self.takeover_deadline.take_if(|due| *due <= now).is_some() {
+        if self.next_lookup_at.take_if(|due| *due <= now).is_some() {
             context.look_up_query(self.get_query_id());
         }
         if self.next_checkpoint_at.take_if(|due| *due <= now).is_some() {

@@ -29,7 +29,7 @@ pub(crate) enum Request {
     Checkpoint {
         query_id: QueryId,
         epoch_number: u32,
-        /// Whether to write nothing if the driver has a successor.
+        /// Whether to release the query instead if the driver has a successor.
         is_replaceable: bool,
         checkpoint: Checkpoint,
     },
@@ -99,7 +99,7 @@ impl LedgerRequest {
             }
             Request::Checkpoint { query_id, epoch_number, is_replaceable, checkpoint } => {
                 let is_replaced = if is_replaceable {
-                    ledger.has_successor(query_id, epoch_number).await
+                    ledger.release_if_replaced(query_id, epoch_number).await
                 } else {
                     Ok(false)
                 };

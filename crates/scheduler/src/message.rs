@@ -116,7 +116,7 @@ pub(crate) enum ToWatcher {
 }
 
 /// Why a worker should claim.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum OfferKind {
     /// Tasks are homed on it.
     Home,

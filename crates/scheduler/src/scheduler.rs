@@ -488,6 +488,9 @@ impl Scheduler {
                 if submission.is_keyed {
                     self.start_driver(submission);
                 }
+                if let Some(driver) = self.drivers.get_mut(&query_id) {
+                    driver.durable_since.get_or_insert(self.context.now);
+                }
                 (header, self.context.node_id)
             }
             Ok(Some(Lookup::Running(query))) => (query.header, query.epoch.driver),
@@ -502,7 +505,7 @@ impl Scheduler {
             Lookup::Finished(manifest) => self.finish_query(manifest, false),
             Lookup::Running(query) => {
                 if let Some(driver) = self.drivers.get_mut(&query_id) {
-                    driver.update_takeover_deadline(&mut self.context, &query);
+                    driver.apply_loss_limits(&mut self.context, &query);
                 } else if let Some(watcher) = self.watchers.get_mut(&query_id) {
                     watcher.handle_running(&mut self.context, query, &self.engine_version);
                 }
@@ -512,9 +515,10 @@ impl Scheduler {
     }
 
     /// A lookup may miss an accept record that is still being written, so its "unknown" holds only
-    /// for a driver or a client that was already here when it began.
+    /// for a record that was durable, or a client that was here, when it began.
     fn handle_unknown_query(&mut self, query_id: QueryId, started_at: Instant) {
-        if self.drivers.get(&query_id).is_some_and(|driver| driver.started_at <= started_at) {
+        let durable_since = self.drivers.get(&query_id).and_then(|driver| driver.durable_since);
+        if durable_since.is_some_and(|time| time <= started_at) {
             return self.abandon_query(query_id, report_unknown_query(query_id));
         }
         let Some(watcher) = self.watchers.get_mut(&query_id) else { return };

@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::deadline::check_takeover_deadline;
 use crate::driver::{OVERDUE_DRIVER_SILENCE, STALE_DRIVER_SILENCE};
 use crate::durable::Request;
-use crate::lease_table::MAX_DRIVER_CRASHES;
+use crate::lease_table::{MAX_DRIVER_CRASHES, check_attributed_crashes};
 use crate::message::{ToDriver, ToWatcher};
 
 const PING_INTERVAL: Duration = Duration::from_millis(200);
@@ -134,7 +134,8 @@ impl Watcher {
         engine_version: &str,
     ) {
         let State::LookingUp { suspicion } = self.state else { return };
-        if let Err(error) = check_takeover_deadline(&query) {
+        let crash_verdict = check_attributed_crashes(&context.peers, &query);
+        if let Err(error) = crash_verdict.and(check_takeover_deadline(&query)) {
             return self.fail_query(context, &query, error);
         }
         let driver = query.epoch.driver;

@@ -53,8 +53,8 @@ impl AddAssign for Statistics {
 pub(crate) struct Checker {
     attempts: BTreeSet<AttemptId>,
     deaths: BTreeMap<NodeId, Time>,
-    /// For each query with an accept record, the last driver that came before any loss.
-    lossless_drivers: BTreeMap<QueryId, NodeId>,
+    /// For each query with an accept record, the drivers that have not released it, by epoch.
+    drivers: BTreeMap<QueryId, BTreeMap<u32, NodeId>>,
     /// The first manifest of each query.
     manifests: BTreeMap<QueryId, Manifest>,
     takeover_count: u64,
@@ -84,20 +84,19 @@ impl Checker {
     }
 
     pub(crate) fn record_write(&mut self, key: &str, value: &[u8]) {
+        let parse_query_id = || -> QueryId {
+            key.split('/').nth(1).and_then(|id| id.parse().ok()).expect("the key names a query")
+        };
         if key.starts_with("active/") {
             let header: QueryHeader = parse_record(value).0;
-            self.lossless_drivers.entry(header.query_id).or_insert(header.accepted_by);
+            self.drivers.entry(header.query_id).or_insert([(0, header.accepted_by)].into());
         } else if key.ends_with(".epoch") {
             self.takeover_count += 1;
             let epoch: Epoch = parse_record(value).0;
-            let query_id = key
-                .split('/')
-                .nth(1)
-                .and_then(|id| id.parse().ok())
-                .expect("the key names a query");
-            if epoch.loss_count == 0 {
-                self.lossless_drivers.insert(query_id, epoch.driver);
-            }
+            self.drivers.entry(parse_query_id()).or_default().insert(epoch.number, epoch.driver);
+        } else if let Some((_, number)) = key.split_once("/released-") {
+            let number = number.parse().expect("the key names an epoch");
+            self.drivers.entry(parse_query_id()).or_default().remove(&number);
         } else if key.ends_with(".manifest") {
             let manifest = parse_manifest(value);
             self.manifests.entry(manifest.header.query_id).or_insert(manifest);
@@ -143,7 +142,7 @@ impl World {
         header: &QueryHeader,
     ) -> Result<(), String> {
         let query = &mut self.queries[index];
-        if !self.checker.lossless_drivers.contains_key(&query.id)
+        if !self.checker.drivers.contains_key(&query.id)
             && !self.checker.manifests.contains_key(&query.id)
         {
             return Err(format!("query {} was acknowledged before it was durable", query.id));
@@ -203,7 +202,7 @@ impl World {
         let deadline = FAULTS_END.max(checker.long_pauses_end) + RECOVERY_PERIOD + 2 * total_work;
         let mut have_all_ended = true;
         for (index, query) in self.queries.iter().enumerate() {
-            let driver = checker.lossless_drivers.get(&query.id);
+            let driver = checker.drivers.get(&query.id).and_then(|drivers| drivers.values().next());
             let is_running = driver.is_some()
                 && !checker.manifests.contains_key(&query.id)
                 && !self.may_have_expired(index);

@@ -38,7 +38,9 @@ use shoal_ledger::QueryHeader;
 use xxhash_rust::xxh3::Xxh3;
 
 pub(crate) use self::checkpoint::Checkpoint;
-pub(crate) use self::crashes::{MAX_DRIVER_CRASHES, QUARANTINE_CRASH_COUNT};
+pub(crate) use self::crashes::{
+    MAX_DRIVER_CRASHES, QUARANTINE_CRASH_COUNT, check_attributed_crashes,
+};
 pub(crate) use self::estimator::ScanRates;
 pub(crate) use self::help::CopyBudget;
 use self::holders::HolderPings;

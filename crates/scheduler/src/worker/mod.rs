@@ -26,9 +26,8 @@ const COLD_LOAD_THRESHOLD: Duration = Duration::from_millis(25);
 const CLAIM_TIMEOUT: Duration = Duration::from_millis(400);
 /// Bounds the memory of batches that are loading or loaded, for each class.
 const MAX_ATTEMPTS_PER_THREAD: u32 = 8;
-/// An analyst's query ranks as if it had arrived later by this multiple of its compute time. So a
-/// short query overtakes a heavy one, but not for ever.
-const SERVICE_PENALTY_FACTOR: u64 = 8;
+/// An older batch keeps no other query from being leased, because its end cannot be foreseen.
+const LONG_BATCH_AGE: Duration = Duration::from_millis(200);
 
 pub(crate) struct Worker {
     thread_count: u32,
@@ -77,6 +76,7 @@ struct Attempt {
     query_id: QueryId,
     priority: Priority,
     task_count: usize,
+    started_at: Instant,
     /// `None` once the inputs are loaded.
     loading_since: Option<Instant>,
     renewed_at: Instant,
@@ -84,9 +84,20 @@ struct Attempt {
 
 /// Batches that run here, or will when a claim is answered.
 struct Occupancy {
-    priority: Priority,
+    rank: Rank,
     batch_count: u32,
     needs_thread: bool,
+    is_long: bool,
+}
+
+/// The order in which queries are served: least service first, by user and then by query.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    class: WorkloadClass,
+    /// `None` for a dashboard.
+    user_service: Option<Duration>,
+    query_rank: u64,
+    query_id: QueryId,
 }
 
 impl Worker {
@@ -187,11 +198,7 @@ impl Worker {
     }
 
     fn start_attempt(&mut self, context: &mut Context, key: OfferKey, lease: GrantedLease) {
-        let OfferKey { mut priority, query_id, driver } = key;
-        if priority.class == WorkloadClass::Analyst {
-            // The order of the claims decides among analysts, so their batches run in that order.
-            priority.accepted_at_micros = 0;
-        }
+        let OfferKey { priority, query_id, driver } = key;
         let GrantedLease {
             attempt_id,
             stage,
@@ -211,6 +218,7 @@ impl Worker {
             query_id,
             priority,
             task_count: tasks.len(),
+            started_at: context.now,
             loading_since: Some(context.now),
             renewed_at: context.now,
         };
@@ -325,62 +333,59 @@ impl Worker {
     /// Claims for dashboards before analysts, and within a class home tasks before help.
     fn send_claims(&mut self, context: &mut Context) {
         let mut occupancy = self.measure_occupancy(context.now);
-        for class in [WorkloadClass::Dashboard, WorkloadClass::Analyst] {
-            for kind in [OfferKind::Home, OfferKind::Help] {
-                while let Some(key) = self.choose_offer(class, kind) {
-                    let (batch_count, idle_thread_count) =
-                        compute_room(self.thread_count, &occupancy, key.priority, kind);
-                    if batch_count == 0 {
-                        break;
+        let open_offers = self.offers.iter().filter(|(_, offer)| offer.pending_claim.is_none());
+        let mut open_offers: Vec<_> = open_offers
+            .map(|(&key, offer)| {
+                ((key.priority.class, offer.kind), self.compute_rank(key.query_id), key)
+            })
+            .collect();
+        open_offers.sort_unstable();
+        for offers in open_offers.chunk_by(|left, right| left.0 == right.0) {
+            for &((_, kind), rank, key) in offers {
+                let (batch_count, idle_thread_count) =
+                    compute_room(self.thread_count, &occupancy, rank, kind);
+                if batch_count == 0 {
+                    // Unless the query's own batches are the obstacle, no later query has room.
+                    if occupancy.iter().any(|entry| entry.rank == rank) {
+                        continue;
                     }
-                    let pending_claim = Some(PendingClaim { batch_count, sent_at: context.now });
-                    self.offers.insert(key, Offer { kind, pending_claim });
-                    occupancy.push(Occupancy {
-                        priority: key.priority,
-                        batch_count,
-                        needs_thread: true,
-                    });
-                    let known_stages =
-                        self.queries[&key.query_id].fragments.keys().copied().collect();
-                    let is_warm = context.peers.is_warm(context.node_id);
-                    let claim = Claim { batch_count, idle_thread_count, known_stages, is_warm };
-                    context.send(key.driver, key.query_id, ToDriver::Claim(claim));
+                    break;
                 }
+                let pending_claim = Some(PendingClaim { batch_count, sent_at: context.now });
+                self.offers.insert(key, Offer { kind, pending_claim });
+                occupancy.push(Occupancy { rank, batch_count, needs_thread: true, is_long: false });
+                let known_stages = self.queries[&key.query_id].fragments.keys().copied().collect();
+                let is_warm = context.peers.is_warm(context.node_id);
+                let claim = Claim { batch_count, idle_thread_count, known_stages, is_warm };
+                context.send(key.driver, key.query_id, ToDriver::Claim(claim));
             }
         }
     }
 
-    /// Returns the oldest dashboard, or a query of the analyst who has received the least.
-    fn choose_offer(&self, class: WorkloadClass, kind: OfferKind) -> Option<OfferKey> {
-        let is_open = |offer: &Offer| offer.kind == kind && offer.pending_claim.is_none();
-        let offers =
-            self.offers.iter().filter(|(key, offer)| key.priority.class == class && is_open(offer));
-        let mut keys = offers.map(|(&key, _)| key);
-        match class {
-            WorkloadClass::Dashboard => keys.next(),
-            WorkloadClass::Analyst => keys.min_by_key(|key| {
-                let query = &self.queries[&key.query_id];
-                let penalty = SERVICE_PENALTY_FACTOR * query.compute_time.as_micros() as u64;
-                let arrival = key.priority.accepted_at_micros.saturating_add(penalty);
-                (self.user_service.get(&query.label.user), arrival)
-            }),
+    fn compute_rank(&self, query_id: QueryId) -> Rank {
+        let query = &self.queries[&query_id];
+        let QueryLabel { priority, user, .. } = query.label;
+        let is_analyst = priority.class == WorkloadClass::Analyst;
+        Rank {
+            class: priority.class,
+            user_service: self.user_service.get(&user).copied().filter(|_| is_analyst),
+            query_rank: priority.compute_rank(query.compute_time / self.thread_count.max(1)),
+            query_id,
         }
     }
 
     fn measure_occupancy(&self, now: Instant) -> Vec<Occupancy> {
         let is_recent = |time: Instant| now < time + IO_WAIT_THRESHOLD;
         let attempts = self.attempts.values().map(|attempt| Occupancy {
-            priority: attempt.priority,
+            rank: self.compute_rank(attempt.query_id),
             batch_count: 1,
             needs_thread: attempt.loading_since.is_none_or(is_recent),
+            is_long: now >= attempt.started_at + LONG_BATCH_AGE,
         });
         let claims = self.offers.iter().filter_map(|(key, offer)| {
             let PendingClaim { batch_count, sent_at } = offer.pending_claim?;
-            Some(Occupancy {
-                priority: key.priority,
-                batch_count,
-                needs_thread: is_recent(sent_at),
-            })
+            let rank = self.compute_rank(key.query_id);
+            Some(Occupancy { rank, batch_count, needs_thread: is_recent(sent_at), is_long: false })
         });
         attempts.chain(claims).collect()
     }
@@ -428,34 +433,36 @@ impl Worker {
 
 /// Returns how many batches to claim for an offer, and how many of them may be help.
 ///
-/// Home tasks wait only for work of a higher priority, because the executor preempts the rest, and
+/// Home tasks wait only for work of a lesser rank, because the executor preempts the rest, and
 /// a few are claimed ahead so that no thread waits for a round trip. Help needs a thread that no
 /// work of the same or a higher class will want, even after loading.
 fn compute_room(
     thread_count: u32,
     occupancy: &[Occupancy],
-    priority: Priority,
+    rank: Rank,
     kind: OfferKind,
 ) -> (u32, u32) {
     let count_batches = |is_counted: &dyn Fn(&Occupancy) -> bool| -> u32 {
         occupancy.iter().filter(|entry| is_counted(entry)).map(|entry| entry.batch_count).sum()
     };
-    let in_class = count_batches(&|entry| entry.priority.class == priority.class);
-    let ahead = count_batches(&|entry| {
-        entry.needs_thread
-            && (priority.class == WorkloadClass::Analyst || entry.priority <= priority)
+    let in_class = count_batches(&|entry| entry.rank.class == rank.class);
+    let is_obstacle = |entry: &Occupancy| entry.rank == rank || !entry.is_long;
+    let ahead =
+        count_batches(&|entry| entry.needs_thread && entry.rank <= rank && is_obstacle(entry));
+    let ahead_in_class = count_batches(&|entry| {
+        entry.rank.class == rank.class && entry.rank <= rank && is_obstacle(entry)
     });
-    let competing = count_batches(&|entry| entry.priority.class <= priority.class);
+    let competing = count_batches(&|entry| entry.rank.class <= rank.class);
 
     let memory_room = (thread_count * MAX_ATTEMPTS_PER_THREAD).saturating_sub(in_class);
     let idle_thread_count = thread_count.saturating_sub(competing).min(memory_room);
     let batch_count = match kind {
         OfferKind::Help => idle_thread_count,
-        // A class with nothing here always gets a batch: that is the analysts' guaranteed share.
+        // The first query of each class always gets a batch, whatever the others hold.
         OfferKind::Home => (thread_count + thread_count.div_ceil(4))
             .saturating_sub(ahead)
-            .max(u32::from(in_class == 0))
-            .min(memory_room),
+            .min(memory_room)
+            .max(u32::from(ahead_in_class == 0)),
     };
     (batch_count, idle_thread_count)
 }

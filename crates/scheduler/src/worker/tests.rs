@@ -110,5 +110,23 @@ fn analysts_keep_a_batch_while_dashboards_wait() {
     (1..=3).for_each(|id| fixture.offer_query(id, WorkloadClass::Dashboard, 1));
     fixture.offer_query(4, WorkloadClass::Analyst, 2);
     assert_eq!(fixture.deferred, [QueryId(2), QueryId(3)]);
-    assert!(fixture.run_batches(30).iter().filter(|&&id| id == 4).count() >= 5);
+    for _ in 0..30 {
+        fixture.run_batches(1);
+        assert!(fixture.running.iter().any(|&(query_id, _)| query_id == QueryId(4)));
+    }
+}
+
+#[test]
+fn endless_batches_keep_no_query_from_starting() {
+    for class in [WorkloadClass::Dashboard, WorkloadClass::Analyst] {
+        let mut fixture = Fixture::new();
+        for id in 1..=40 {
+            fixture.offer_query(id, class, id % 2);
+            assert_eq!(fixture.running.last().unwrap().0, QueryId(id.into()));
+            for &(_, attempt_id) in &fixture.running {
+                fixture.worker.handle_attempt_loaded(fixture.context.now, attempt_id);
+            }
+            fixture.context.now += LONG_BATCH_AGE;
+        }
+    }
 }
