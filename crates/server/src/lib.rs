@@ -4,21 +4,25 @@
 //! nothing of how a query runs, and a client's disconnect never cancels one.
 
 mod authorization;
+mod drain;
 mod encoding;
 mod flight;
 mod http;
 mod listener;
 mod postgres;
+mod quota;
 mod service;
 mod tls;
 mod users;
 
 use shoal_pgcatalog::types;
 
+pub use drain::Drain;
 pub use flight::serve_flight;
 pub use http::serve_http;
 pub use listener::ServerOptions;
 pub use postgres::serve_postgres;
+pub use quota::{Permit, Quota};
 pub use service::{QueryRequest, QueryResult, QueryService};
 pub use tls::Tls;
 pub use users::{UserOptions, Users};

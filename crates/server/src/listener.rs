@@ -7,11 +7,11 @@ use std::time::Duration;
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_sql::Session;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::{Tls, Users};
+use crate::drain::CloseSignal;
+use crate::{Drain, Permit, Quota, Tls, Users};
 
 const DEFAULT_MAX_CONNECTIONS: usize = 4096;
 
@@ -24,17 +24,24 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The settings of one listener.
 #[derive(Clone, Debug)]
 pub struct ServerOptions {
-    /// Further connections receive an error. The process's file descriptor limit must exceed it.
+    /// The limit of the listener's [`Quota`]. The process's file descriptor limit must exceed it.
     pub max_connections: usize,
     /// Who may log in. If there are none, anyone may, and the listener must be on loopback.
     pub users: Users,
     /// If set, clients must use TLS.
     pub tls: Option<Tls>,
+    /// Ends the listener and its connections.
+    pub drain: Drain,
 }
 
 impl Default for ServerOptions {
     fn default() -> Self {
-        Self { max_connections: DEFAULT_MAX_CONNECTIONS, users: Users::default(), tls: None }
+        Self {
+            max_connections: DEFAULT_MAX_CONNECTIONS,
+            users: Users::default(),
+            tls: None,
+            drain: Drain::default(),
+        }
     }
 }
 

@@ -11,7 +11,7 @@ use shoal_core::{NodeId, Priority, QueryId, Result, WorkloadClass};
 use shoal_ledger::{Lookup, Manifest, Outcome, QueryHeader};
 use shoal_scheduler::{Event, Progress, Submission};
 
-use crate::node::{ENGINE_VERSION, LookupPurpose, Step};
+use crate::node::{LookupPurpose, Step};
 use crate::scenario::{ACTIVE_PERIOD, draw_duration, draw_log_millis};
 use crate::timeline::{Time, Timeline};
 use crate::workload::{QueryShape, Row};
@@ -127,25 +127,15 @@ impl World {
         let now = self.get_now();
         let snapshot = (now.as_millis() / SNAPSHOT_INTERVAL.as_millis()) as u8;
         let node = &self.nodes[&node_id];
-        *node.store.uptime.lock() = node.measure_uptime(now);
         let query = &mut self.queries[index];
         query.submitted_at.get_or_insert(now);
         query.waiting_at.insert(node_id);
+        // The wall clock may be anything.
+        let priority = Priority { class: query.class, accepted_at_micros: self.random.random() };
         let header = QueryHeader {
-            tables: Default::default(),
-            query_id: query.id,
-            user: String::new(),
-            sql: String::new(),
-            parameters: Vec::new(),
-            settings: Default::default(),
             snapshots: [(TABLE_NAME.to_owned(), snapshot.to_string())].into(),
-            // The wall clock may be anything.
-            priority: Priority { class: query.class, accepted_at_micros: self.random.random() },
-            accepted_by: node_id,
-            accepted_at: node.ledger.get_store_time(),
-            engine_version: ENGINE_VERSION.to_owned(),
             statement_timeout: query.statement_timeout,
-            takeover_timeout: Some(TAKEOVER_TIMEOUT),
+            ..node.create_header(now, query.id, priority)
         };
         let graph = Arc::new(query.shape.plan_graph(snapshot));
         Submission { header: Arc::new(header), graph, is_keyed: query.is_keyed }

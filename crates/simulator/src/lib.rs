@@ -8,6 +8,7 @@ mod checker;
 mod clients;
 mod execution;
 mod faults;
+mod load;
 mod node;
 mod scenario;
 mod store;
@@ -21,6 +22,7 @@ use std::panic::catch_unwind;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 pub use checker::Statistics;
+pub use load::{LoadOptions, LoadReport, SlowKind, WorkloadKind, run_load};
 
 /// A broken promise.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -2,7 +2,8 @@
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{Parser, Subcommand};
+use shoal_simulator::LoadOptions;
 
 /// Checks Shoal's promises in simulated clusters under random faults
 #[derive(Parser)]
@@ -16,10 +17,21 @@ struct Arguments {
     /// Print every event and action of the first seed
     #[arg(long, conflicts_with = "count")]
     trace: bool,
+    #[command(subcommand)]
+    command: Option<Command>,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    Load(LoadOptions),
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, trace } = Arguments::parse();
+    let Arguments { seed, count, trace, command } = Arguments::parse();
+    if let Some(Command::Load(options)) = command {
+        println!("{}", shoal_simulator::run_load(&options));
+        return ExitCode::SUCCESS;
+    }
     let result = if trace {
         shoal_simulator::run_seed(seed, true)
     } else {

@@ -6,11 +6,12 @@ use std::time::{Duration, Instant};
 
 use futures::executor::LocalPool;
 use futures::task::LocalSpawnExt;
-use shoal_core::{Assignment, AttemptId, NodeId, QueryId, Result};
-use shoal_ledger::{Ledger, Lookup};
-use shoal_scheduler::{Event, Peer, Scheduler};
+use shoal_core::{Assignment, AttemptId, NodeId, Priority, QueryId, Result};
+use shoal_ledger::{Ledger, Lookup, QueryHeader};
+use shoal_scheduler::{Event, Peer, Scheduler, SchedulerOptions};
 
-use crate::store::{Reply, ReplySender, StoreClient};
+use crate::clients::TAKEOVER_TIMEOUT;
+use crate::store::{Operation, Reply, ReplySender, StoreClient};
 use crate::timeline::Time;
 use crate::workload::Row;
 
@@ -67,17 +68,18 @@ pub(crate) struct Node {
 }
 
 impl Node {
-    pub(crate) fn new(peer: Peer, machine: usize, now: Time, clock_rate: f64) -> Self {
+    pub(crate) fn new(
+        peer: Peer,
+        machine: usize,
+        options: SchedulerOptions,
+        now: Time,
+        clock_rate: f64,
+    ) -> Self {
         let store = Arc::new(StoreClient::default());
         Self {
             peer,
             machine,
-            scheduler: Scheduler::new(
-                peer,
-                ENGINE_VERSION.to_owned(),
-                Default::default(),
-                *CLOCK_ORIGIN,
-            ),
+            scheduler: Scheduler::new(peer, ENGINE_VERSION.to_owned(), options, *CLOCK_ORIGIN),
             ledger: Arc::new(Ledger::new(peer.id, store.clone())),
             store,
             attempts: BTreeMap::new(),
@@ -120,9 +122,43 @@ impl Node {
         self.futures.spawner().spawn_local(task).expect("the pool is alive");
     }
 
-    /// Polls the tasks until all of them wait for the store, and returns the steps of those that ended.
-    pub(crate) fn run_tasks(&mut self) -> Vec<Step> {
+    /// Polls the tasks until all of them wait for the store. Returns the steps of those that ended,
+    /// and the new requests of the others.
+    pub(crate) fn run_tasks(&mut self, now: Time) -> (Vec<Step>, Vec<(Operation, ReplySender)>) {
+        *self.store.uptime.lock() = self.measure_uptime(now);
         self.futures.run_until_stalled();
-        self.completions.1.try_iter().collect()
+        (self.completions.1.try_iter().collect(), std::mem::take(&mut *self.store.requests.lock()))
+    }
+
+    /// Moves the timer to the scheduler's timeout if that is earlier, and then returns its time.
+    pub(crate) fn advance_timer(&mut self, now: Time) -> Option<Time> {
+        let due =
+            now + self.convert_duration(self.scheduler.poll_timeout()? - self.read_clock(now));
+        self.timer_at.is_none_or(|timer_at| due < timer_at).then(|| *self.timer_at.insert(due))
+    }
+
+    /// Returns the header of a query that this node accepts at `now`.
+    pub(crate) fn create_header(
+        &self,
+        now: Time,
+        query_id: QueryId,
+        priority: Priority,
+    ) -> QueryHeader {
+        *self.store.uptime.lock() = self.measure_uptime(now);
+        QueryHeader {
+            tables: Default::default(),
+            query_id,
+            user: String::new(),
+            sql: String::new(),
+            parameters: Vec::new(),
+            settings: Default::default(),
+            snapshots: Default::default(),
+            priority,
+            accepted_by: self.peer.id,
+            accepted_at: self.ledger.get_store_time(),
+            engine_version: ENGINE_VERSION.to_owned(),
+            statement_timeout: None,
+            takeover_timeout: Some(TAKEOVER_TIMEOUT),
+        }
     }
 }

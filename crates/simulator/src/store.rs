@@ -50,7 +50,7 @@ impl Objects {
             Operation::Put(key, value) | Operation::Create(key, value) => {
                 self.0.insert(key.clone(), (value.clone(), modified_at));
             }
-            Operation::Delete(keys) => self.0.retain(|key, _| !keys.contains(key)),
+            Operation::Delete(keys) => keys.iter().for_each(|key| drop(self.0.remove(key))),
             Operation::List(directory) => reply.entries = self.list_directory(directory),
             Operation::Sleep(_) => {}
         }

@@ -158,7 +158,7 @@ impl World {
             thread_count: self.random.random_range(1..=3),
         };
         let clock_rate = 1.0 + self.scenario.max_clock_drift * self.random.random_range(-1.0..1.0);
-        let mut node = Node::new(peer, machine, self.get_now(), clock_rate);
+        let mut node = Node::new(peer, machine, Default::default(), self.get_now(), clock_rate);
         if self.scenario.starts_warm(machine) {
             node.scheduler.assume_warm_cache();
         }
@@ -232,9 +232,7 @@ impl World {
     pub(crate) fn run_tasks(&mut self, node_id: NodeId) -> Result<(), String> {
         let now = self.get_now();
         let Some(node) = self.nodes.get_mut(&node_id) else { return Ok(()) };
-        *node.store.uptime.lock() = node.measure_uptime(now);
-        let steps = node.run_tasks();
-        let requests = std::mem::take(&mut *node.store.requests.lock());
+        let (steps, requests) = node.run_tasks(now);
         for (operation, sender) in requests {
             self.send_request(node_id, operation, sender);
         }
@@ -247,14 +245,9 @@ impl World {
         }
         let now = self.get_now();
         let Some(node) = self.nodes.get_mut(&node_id) else { return Ok(()) };
-        let local_now = node.read_clock(now);
-        node.scheduler.handle_event(local_now, event);
-        if let Some(due) = node.scheduler.poll_timeout() {
-            let due = now + node.convert_duration(due - local_now);
-            if node.timer_at.is_none_or(|timer_at| due < timer_at) {
-                node.timer_at = Some(due);
-                self.timeline.schedule_at(due, Occurrence::Node(node_id, Step::Timer(due)));
-            }
+        node.scheduler.handle_event(node.read_clock(now), event);
+        if let Some(due) = node.advance_timer(now) {
+            self.timeline.schedule_at(due, Occurrence::Node(node_id, Step::Timer(due)));
         }
         while let Some(node) = self.nodes.get_mut(&node_id)
             && let Some(action) = node.scheduler.poll_action()

@@ -1,0 +1,95 @@
+//! Measures the latency and goodput that the scheduler's policy gives under load.
+//!
+//! The scheduler and the ledger protocol are the production code. Each node has compute threads, a
+//! control thread, a cache and a link of limited bandwidth. Tasks have sizes, but no rows.
+
+mod execution;
+mod machine;
+mod report;
+#[cfg(test)]
+mod tests;
+mod workload;
+mod world;
+
+use clap::{Parser, ValueEnum};
+use shoal_scheduler::Mechanism;
+
+pub use self::report::LoadReport;
+
+/// Measures latency and goodput in a simulated cluster
+#[derive(Clone, Debug, Parser)]
+pub struct LoadOptions {
+    /// Determines the queries, the faults and every delay
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// The number of nodes
+    #[arg(long, default_value_t = 20)]
+    pub nodes: usize,
+    /// The compute threads of each node
+    #[arg(long, default_value_t = 4)]
+    pub threads: u32,
+    /// The cache of each node, in MB for each thread
+    #[arg(long, default_value_t = 2000)]
+    pub cache_megabytes: u64,
+    /// The bandwidth of each node's link in each direction, in MB/s for each thread
+    #[arg(long, default_value_t = 40)]
+    pub link_megabytes: u64,
+    /// The queries
+    #[arg(long, value_enum, default_value_t = WorkloadKind::Mixed)]
+    pub workload: WorkloadKind,
+    /// The offered compute time on warm caches, as a share of the cluster's
+    #[arg(long, default_value_t = 0.4)]
+    pub load: f64,
+    /// Multiplies the compute time of the measured queries, and so their load
+    #[arg(long, default_value_t = 1.0)]
+    pub cost_factor: f64,
+    /// The seconds of low load before the measurement. Zero measures a cold start
+    #[arg(long, default_value_t = 60)]
+    pub warm_up: u64,
+    /// The seconds of measured arrivals
+    #[arg(long, default_value_t = 60)]
+    pub duration: u64,
+    /// The number of nodes that are slow. Others take their place every 20 s
+    #[arg(long, default_value_t = 0)]
+    pub slow_nodes: usize,
+    /// Their slow resource
+    #[arg(long, value_enum, default_value_t = SlowKind::Cpu)]
+    pub slow_kind: SlowKind,
+    /// How many times slower a slow CPU is
+    #[arg(long, default_value_t = 10.0)]
+    pub slowdown: f64,
+    /// The seconds between two kills of a node, which is then replaced
+    #[arg(long)]
+    pub kill_every: Option<u64>,
+    /// The share of attempts that take ten times as long
+    #[arg(long, default_value_t = 0.0)]
+    pub stragglers: f64,
+    /// The scheduler's mechanisms to switch off
+    #[arg(long, value_delimiter = ',')]
+    pub disable: Vec<Mechanism>,
+}
+
+/// A model of one of `shoal-bench`'s workloads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum WorkloadKind {
+    /// Eight similar panels, which all aggregate the same files
+    Uniform,
+    /// Panels whose costs differ a thousandfold, a third of them with large shuffles, and analysts
+    Mixed,
+}
+
+/// The resource of a node that is slow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum SlowKind {
+    /// The process runs for a part of every 20 ms
+    Cpu,
+    /// Traffic from peers takes 200 ms longer
+    PeerLink,
+    /// Store requests take 400 ms longer
+    StoreLink,
+}
+
+/// Simulates one run.
+pub fn run_load(options: &LoadOptions) -> LoadReport {
+    world::LoadWorld::new(options.clone()).run()
+}

@@ -1,0 +1,64 @@
+//! What a run under load measured.
+
+use std::fmt;
+use std::time::Duration;
+
+/// The figures of the queries that arrived after the warm-up.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct LoadReport {
+    /// Of the admitted dashboard queries.
+    pub(super) dashboard_latencies: Vec<Duration>,
+    /// Of those without a large shuffle.
+    pub(super) light_latencies: Vec<Duration>,
+    pub(super) analyst_latencies: Vec<Duration>,
+    pub(super) refused_dashboard_count: usize,
+    pub(super) failed_count: usize,
+    /// The warm compute time of the queries that finished before the arrivals ended.
+    pub(super) useful_time: Duration,
+    pub(super) cpu_time: Duration,
+    /// The time of all compute threads while queries arrived.
+    pub(super) provisioned_time: Duration,
+    pub(super) missed_bytes: u64,
+    pub(super) message_count: usize,
+    pub(super) slow_verdict_count: usize,
+}
+
+impl LoadReport {
+    pub(super) fn compute_dashboard_p99(&self) -> Duration {
+        find_percentile(&self.dashboard_latencies, 99)
+    }
+
+    pub(super) fn compute_goodput(&self) -> f64 {
+        self.useful_time.div_duration_f64(self.provisioned_time)
+    }
+}
+
+impl fmt::Display for LoadReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let admitted_count = self.dashboard_latencies.len();
+        let offered_count = admitted_count + self.refused_dashboard_count;
+        write!(
+            formatter,
+            "p50_ms={} p99_ms={} light_p99_ms={} analyst_p99_ms={} refused_percent={:.1} failed={} \
+             goodput_percent={:.0} cpu_percent={:.1} missed_gigabytes={:.1} messages_per_query={} \
+             slow_verdicts={}",
+            find_percentile(&self.dashboard_latencies, 50).as_millis(),
+            self.compute_dashboard_p99().as_millis(),
+            find_percentile(&self.light_latencies, 99).as_millis(),
+            find_percentile(&self.analyst_latencies, 99).as_millis(),
+            100.0 * self.refused_dashboard_count as f64 / offered_count as f64,
+            self.failed_count,
+            100.0 * self.compute_goodput(),
+            100.0 * self.cpu_time.div_duration_f64(self.provisioned_time),
+            self.missed_bytes as f64 / 1e9,
+            self.message_count / (admitted_count + self.analyst_latencies.len()).max(1),
+            self.slow_verdict_count,
+        )
+    }
+}
+
+fn find_percentile(latencies: &[Duration], percent: usize) -> Duration {
+    let mut sorted = latencies.to_vec();
+    sorted.sort_unstable();
+    sorted.get(sorted.len() * percent / 100).copied().unwrap_or_default()
+}

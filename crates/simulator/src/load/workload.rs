@@ -1,0 +1,183 @@
+//! The queries of a run under load: their graphs, and what their stages cost.
+
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use serde::{Deserialize, Serialize};
+use shoal_core::{InputMode, QueryGraph, ScanTask, Stage, StageInput, Tasks, WorkloadClass};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{LoadOptions, WorkloadKind};
+use crate::timeline::Time;
+
+const PANEL_COUNT: u64 = 8;
+const MIXED_TEMPLATE_COUNT: u64 = 24;
+const COMMIT_INTERVAL: Duration = Duration::from_secs(5);
+/// The lake grows with the cluster up to this size. A larger cluster gets more queries instead.
+const MAX_SCALED_THREAD_COUNT: u64 = 100;
+
+/// The stand-in for an encoded plan.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct StageModel {
+    pub(super) nanos_per_byte: f64,
+    /// The output bytes for each input byte.
+    pub(super) selectivity: f64,
+    /// What each attempt adds to that, as a partial aggregate does.
+    pub(super) fixed_output_bytes: u64,
+    pub(super) bucket_count: u32,
+}
+
+/// The stand-in for a task's descriptor.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct FileRange {
+    pub(super) key: u64,
+    pub(super) size_bytes: u64,
+}
+
+pub(super) struct PlannedQuery {
+    pub(super) class: WorkloadClass,
+    pub(super) user: String,
+    pub(super) graph: QueryGraph,
+    /// On warm caches.
+    pub(super) compute_time: Duration,
+    pub(super) has_large_shuffle: bool,
+}
+
+pub(super) struct Workload {
+    random: SmallRng,
+    kind: WorkloadKind,
+    thread_count: u64,
+    mean_refresh_time: Duration,
+}
+
+impl Workload {
+    pub(super) fn new(options: &LoadOptions) -> Self {
+        const SAMPLE_COUNT: u32 = 200;
+        let mut workload = Self {
+            random: SmallRng::seed_from_u64(0),
+            kind: options.workload,
+            thread_count: options.nodes as u64 * u64::from(options.threads),
+            mean_refresh_time: Duration::ZERO,
+        };
+        let samples = (0..SAMPLE_COUNT).flat_map(|_| workload.draw_refresh(Time::ZERO, 1.0));
+        let total_time: Duration = samples.map(|query| query.compute_time).sum();
+        let random = SmallRng::seed_from_u64(options.seed);
+        Self { random, mean_refresh_time: total_time / SAMPLE_COUNT, ..workload }
+    }
+
+    /// Returns the time until the next refresh of a Poisson process that offers `load`.
+    pub(super) fn draw_interval(&mut self, load: f64) -> Duration {
+        let exponential = -(1.0 - self.random.random::<f64>()).ln();
+        self.mean_refresh_time.mul_f64(exponential / load / self.thread_count as f64)
+    }
+
+    /// Returns the panels of one dashboard, and sometimes an analyst's query.
+    pub(super) fn draw_refresh(&mut self, now: Time, cost_factor: f64) -> Vec<PlannedQuery> {
+        let has_analyst = self.kind == WorkloadKind::Mixed && self.random.random_bool(0.4);
+        let panels = (0..PANEL_COUNT).map(|panel| (WorkloadClass::Dashboard, panel));
+        (panels.chain(has_analyst.then_some((WorkloadClass::Analyst, 0))))
+            .map(|(class, panel)| self.draw_query(now, class, panel, cost_factor))
+            .collect()
+    }
+
+    fn draw_query(
+        &mut self,
+        now: Time,
+        class: WorkloadClass,
+        panel: u64,
+        cost_factor: f64,
+    ) -> PlannedQuery {
+        let user = match class {
+            WorkloadClass::Dashboard => "dashboard".to_owned(),
+            WorkloadClass::Analyst => format!("analyst{}", self.random.random_range(0..30)),
+        };
+        let scale = self.thread_count.min(MAX_SCALED_THREAD_COUNT) as f64;
+        let (template, file_count, file_bytes) = match (self.kind, class) {
+            (WorkloadKind::Uniform, _) => (panel, 20.0 * scale, 14_000_000),
+            (WorkloadKind::Mixed, class) => {
+                let (min, max): (f64, f64) =
+                    if class == WorkloadClass::Analyst { (1.0, 5.0) } else { (0.05, 2.5) };
+                let files_per_thread = min * (max / min).powf(self.random.random());
+                let template = self.random.random_range(0..MIXED_TEMPLATE_COUNT);
+                (template, (files_per_thread * scale).ceil(), 2_400_000)
+            }
+        };
+        let is_mixed = self.kind == WorkloadKind::Mixed;
+        let has_large_shuffle = is_mixed && template % 3 == 0;
+        let first_file = (now.as_millis() / COMMIT_INTERVAL.as_millis()) as u64;
+        let table = if is_mixed { template / PANEL_COUNT } else { 0 };
+        let files = (first_file..first_file + file_count as u64).map(|index| FileRange {
+            key: xxh3_64_with_seed(&index.to_le_bytes(), table),
+            size_bytes: file_bytes,
+        });
+
+        let weight = 0.5 + (template % PANEL_COUNT) as f64 / 7.0;
+        let mut builder = GraphBuilder { template, cost_factor, ..GraphBuilder::default() };
+        let bucket_count = (file_count * file_bytes as f64 / 16e6).clamp(1.0, 4.0 * scale) as u32;
+        let create_model = |nanos_per_byte, selectivity, bucket_count| StageModel {
+            nanos_per_byte,
+            selectivity,
+            fixed_output_bytes: 2000 << (template % 6),
+            bucket_count,
+        };
+        if has_large_shuffle {
+            builder.add_scan(create_model(6.0 * weight, 0.4, bucket_count), files);
+            builder.add_consumer(create_model(15.0 * weight, 0.0, 1));
+        } else {
+            let nanos_per_byte = weight * if is_mixed { 0.6 } else { 0.15 };
+            builder.add_scan(create_model(nanos_per_byte, 0.0, bucket_count), files);
+            builder.add_consumer(create_model(4.0, 0.0, 1));
+        }
+        builder.add_consumer(create_model(4.0, 0.0, 1));
+        let graph = QueryGraph { stages: builder.stages, result_schema: Default::default() };
+        PlannedQuery { class, user, graph, compute_time: builder.compute_time, has_large_shuffle }
+    }
+}
+
+/// Builds a chain of stages.
+#[derive(Default)]
+struct GraphBuilder {
+    template: u64,
+    cost_factor: f64,
+    stages: Vec<Stage>,
+    compute_time: Duration,
+    /// Of the last stage, like the next field.
+    output_bytes: f64,
+    bucket_count: u32,
+}
+
+impl GraphBuilder {
+    fn add_scan(&mut self, model: StageModel, files: impl Iterator<Item = FileRange>) {
+        let create_task = |file: FileRange| ScanTask {
+            descriptor: postcard::to_stdvec(&file).expect("a range has a fixed size").into(),
+            locality_key: file.key,
+            cost_bytes: file.size_bytes,
+        };
+        let tasks: Vec<_> = files.map(create_task).collect();
+        let input_bytes = tasks.iter().map(|task| task.cost_bytes as f64).sum();
+        self.add_stage(model, Tasks::Scan(tasks), Vec::new(), input_bytes);
+    }
+
+    fn add_consumer(&mut self, model: StageModel) {
+        let input =
+            StageInput { stage: self.stages.len() as u32 - 1, mode: InputMode::Partitioned };
+        self.add_stage(model, Tasks::Buckets(self.bucket_count), vec![input], self.output_bytes);
+    }
+
+    fn add_stage(
+        &mut self,
+        mut model: StageModel,
+        tasks: Tasks,
+        inputs: Vec<StageInput>,
+        input_bytes: f64,
+    ) {
+        model.nanos_per_byte *= self.cost_factor;
+        self.compute_time += Duration::from_nanos((input_bytes * model.nanos_per_byte) as u64);
+        (self.output_bytes, self.bucket_count) =
+            (input_bytes * model.selectivity, model.bucket_count);
+        let fragment = postcard::to_stdvec(&(model, self.template, self.stages.len()));
+        let fragment = fragment.expect("a model has a fixed size").into();
+        self.stages.push(Stage { fragment, tasks, inputs, is_deterministic: true });
+    }
+}
