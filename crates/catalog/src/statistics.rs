@@ -83,7 +83,7 @@ fn estimate_column(data_type: &DataType, bounds: Bounds, row_count: usize) -> Co
     statistics
 }
 
-/// Returns the limits of `range` if it is bounded and the values of `data_type` are their own keys.
+/// Returns the limits of `range` if it has any and the values of `data_type` are their own keys.
 fn decode_range(range: KeyRange, data_type: &DataType) -> Option<(ScalarValue, ScalarValue)> {
     let decode_key = |key: Key| {
         Some(match data_type {
@@ -100,5 +100,5 @@ fn decode_range(range: KeyRange, data_type: &DataType) -> Option<(ScalarValue, S
             _ => return None,
         })
     };
-    decode_key(range.lower).zip(decode_key(range.upper))
+    decode_key(range.lower).zip(decode_key(range.upper)).filter(|_| !range.is_empty())
 }

@@ -15,6 +15,9 @@ pub enum TestSwitch {
     /// Each task is a batch of its own, record batches have few rows, and every output is fetched
     /// from its producer.
     TinyTasks,
+    /// The rows of every operator are checked against the orderings, keys, constants and ranges
+    /// that it claims. Nothing is fused.
+    CheckClaims,
     /// Every join that can be shuffled is, and no node scans a build side for itself.
     ShuffleJoins,
     /// Scans skip no manifest, file or row group.
@@ -36,6 +39,7 @@ pub enum TestSwitch {
 
 const NAMES: &[(&str, TestSwitch)] = &[
     ("tiny-tasks", TestSwitch::TinyTasks),
+    ("check-claims", TestSwitch::CheckClaims),
     ("shuffle-joins", TestSwitch::ShuffleJoins),
     ("no-pruning", TestSwitch::NoPruning),
     ("no-caches", TestSwitch::NoCaches),

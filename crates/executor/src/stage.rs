@@ -16,7 +16,7 @@ use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::work_table::WorkTableExec;
 use shoal_core::{InputMode, TestSwitch};
-use shoal_planner::{Exchange, Fragment, PlanRef};
+use shoal_planner::{Exchange, Fragment, PlanRef, add_claim_checks};
 use shoal_scan::TableScanExec;
 use tokio::sync::OnceCell;
 
@@ -72,6 +72,8 @@ impl Template {
         leaves: Vec<PlanRef>,
         reservation: MemoryReservation,
     ) -> Result<Self> {
+        let plan =
+            if TestSwitch::CheckClaims.is_enabled() { &add_claim_checks(plan)? } else { plan };
         let loaded = copy_plan(plan, LeafScope::Stage, false, &mut leaves.into_iter())?;
         let fused =
             copy_fusible_builds(&loaded)?.map(|builds| FusedStage::new(Arc::clone(plan), builds));

@@ -23,9 +23,11 @@ use shoal_scan::{ScanSpec, Split, TableScanExec};
 use shoal_sql::ValueSet;
 
 use crate::PlanRef;
+use crate::claims::{decode_scan_ranges, encode_scan_ranges};
 use crate::fragment::{decode_schema, encode_schema};
 use crate::nesting::{NestingConverter, run_with_stack};
 use crate::operators::{Concat, Exchange, OperatorExec};
+use crate::ordering::hide_untrusted_claims;
 use crate::skew::SkewOperator;
 
 /// An operator without its children. Fragments are stored in the ledger: only append variants.
@@ -59,6 +61,7 @@ impl PhysicalExtensionCodec for OperatorCodec {
     ) -> Result<()> {
         let encoded = encode_value(&(encode_schema(&plan.schema())?, describe_operator(&plan)?))?;
         buffer.extend_from_slice(&encoded);
+        buffer.extend_from_slice(&encode_scan_ranges(&plan)?);
         Ok(())
     }
 
@@ -69,8 +72,10 @@ impl PhysicalExtensionCodec for OperatorCodec {
         context: &TaskContext,
         _: &dyn PhysicalProtoConverterExtension,
     ) -> Result<PlanRef> {
-        let (schema, operator) = decode_value(encoded)?;
-        create_operator(operator, decode_schema(schema)?, inputs, context)
+        let ((schema, operator), ranges) =
+            postcard::take_from_bytes(encoded).map_err(create_format_error)?;
+        let plan = create_operator(operator, decode_schema(schema)?, inputs, context)?;
+        decode_scan_ranges(plan, ranges)
     }
 
     /// Any other function is found by its name.
@@ -169,7 +174,8 @@ pub(crate) fn encode_plan(plan: &PlanRef) -> Result<Vec<u8>> {
 
 pub(crate) fn decode_plan(encoded: &[u8], context: &TaskContext) -> Result<PlanRef> {
     let context = PhysicalPlanDecodeContext::new(context, &OperatorCodec);
-    NestingConverter::default().proto_to_execution_plan(&decode_protobuf(encoded)?, &context)
+    let node = decode_protobuf(encoded)?;
+    hide_untrusted_claims(NestingConverter::default().proto_to_execution_plan(&node, &context)?)
 }
 
 pub(crate) fn encode_expression(expression: &PhysicalExprRef) -> Result<Bytes> {

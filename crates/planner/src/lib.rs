@@ -8,6 +8,7 @@
 
 mod analysis;
 mod cache_key;
+mod claims;
 mod codec;
 mod digest;
 mod estimates;
@@ -29,11 +30,12 @@ use shoal_core::{QueryGraph, Result, TestSwitch};
 use shoal_sql::convert_error;
 
 pub use analysis::{is_deterministic, is_reducing};
+pub use claims::add_claim_checks;
 pub use digest::compute_digest;
 pub use fragment::{BucketRule, Fragment, TaskDescriptor, decode_schema};
 pub use hash::assign_buckets;
 pub use operators::{BatchStream, Exchange, OperatorExec, RowSource, StreamOperator, cast_batch};
-pub use ordering::has_order;
+pub use ordering::{has_order, hide_untrusted_claims};
 pub use skew::HotKeyCounters;
 pub use stages::StagedPlan;
 

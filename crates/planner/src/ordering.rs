@@ -1,26 +1,41 @@
 //! Which row orders a plan relies on, and how to restore them.
 //!
-//! The optimiser removes sorts that an input already satisfies, and a projection may drop the sort
-//! columns. A plan can therefore rely on an order that its properties no longer show.
+//! DataFusion's operators claim orderings, keys and constants that their rows can lack. No answer
+//! may depend on any order but that of [`derive_trusted_ordering`].
 
 use std::sync::Arc;
 
 use datafusion::common::Result;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::physical_expr::{LexOrdering, PhysicalSortExpr};
 use datafusion::physical_plan::ExecutionPlanProperties;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
+use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
+use shoal_sql::{add_required_sorts, derive_trusted_ordering};
 
 use crate::PlanRef;
 use crate::analysis::{has_limit, is_order_independent};
+use crate::operators::{Concat, OperatorExec};
 
 /// Returns whether `plan` produces its rows in a defined order, even by columns that it drops.
 pub fn has_order(plan: &PlanRef) -> bool {
-    plan.output_ordering().is_some()
-        || std::iter::zip(plan.children(), plan.maintains_input_order())
-            .any(|(child, is_maintained)| is_maintained && has_order(child))
+    let children = std::iter::zip(plan.children(), plan.maintains_input_order());
+    match children.into_iter().find(|(_, is_maintained)| *is_maintained) {
+        Some((child, _)) => has_order(child),
+        None => plan.is::<SortExec>() || plan.output_ordering().is_some(),
+    }
+}
+
+/// Returns the keys of a sort that restores the order of `plan`. What it claims only breaks ties.
+pub(crate) fn list_sort_keys(plan: &PlanRef) -> Vec<PhysicalSortExpr> {
+    if let Some(sort) = plan.downcast_ref::<SortExec>() {
+        return sort.expr().to_vec();
+    }
+    let claimed_keys = plan.output_ordering().into_iter().flatten().cloned();
+    derive_trusted_ordering(plan).into_iter().chain(claimed_keys).collect()
 }
 
 /// Returns whether the order of the child at `child_index` can affect the query's result, given
@@ -44,26 +59,48 @@ pub(crate) fn reads_rows_in_order(plan: &PlanRef) -> bool {
 }
 
 /// Returns `plan` over `children`, each sorted if it lacks an order that `plan` requires.
+pub(crate) fn rebuild_plan(plan: &PlanRef, children: Vec<PlanRef>) -> Result<PlanRef> {
+    add_required_sorts(replace_children_if_necessary(Arc::clone(plan), children)?)
+}
+
+/// Hides untrusted claims from the operators that act on them while they run: a sort skips the keys
+/// by which its input claims to be sorted, and an aggregate ends a group when such a key changes.
 ///
-/// An exchange hides that a column is constant or equal to another, so a sort that was sufficient
-/// in the original plan may no longer be provably so.
-pub(crate) fn rebuild_plan(plan: &PlanRef, mut children: Vec<PlanRef>) -> Result<PlanRef> {
-    let requirements = std::iter::zip(plan.children(), plan.required_input_ordering());
-    for (child, (original, requirement)) in children.iter_mut().zip(requirements) {
-        let Some(requirement) = requirement else { continue };
-        // An aggregate lists its constant keys as a requirement, but works without it.
-        let is_optional = plan.is::<AggregateExec>() && !has_order(original);
-        let required = requirement.into_single();
-        if is_optional
-            || child.equivalence_properties().ordering_satisfy_requirement(required.clone())?
-        {
-            continue;
-        }
-        let mut ordering = LexOrdering::from(required);
-        ordering.extend(child.output_ordering().into_iter().flatten().cloned());
-        *child = sort_plan(strip_sort(child), ordering, None);
-    }
-    replace_children_if_necessary(Arc::clone(plan), children)
+/// Decoding derives all claims again, so this applies to a decoded plan.
+pub fn hide_untrusted_claims(plan: PlanRef) -> Result<PlanRef> {
+    let visit = |operator: PlanRef| {
+        let Some(keys) = restrict_input_ordering(&operator)? else {
+            return Ok(Transformed::no(operator));
+        };
+        let mut children: Vec<_> = operator.children().into_iter().cloned().collect();
+        let (input, schema) = (Arc::clone(&children[0]), children[0].schema());
+        children[0] =
+            OperatorExec::create_sorted_plan(Concat, vec![input], schema, LexOrdering::new(keys));
+        replace_children_if_necessary(operator, children).map(Transformed::yes)
+    };
+    plan.transform_up(visit).data()
+}
+
+/// If `operator` would act on the claims of its first input, returns the keys that it may rely on.
+fn restrict_input_ordering(operator: &PlanRef) -> Result<Option<Vec<PhysicalSortExpr>>> {
+    let Some(&input) = operator.children().first() else { return Ok(None) };
+    let claims = input.equivalence_properties();
+    Ok(if let Some(sort) = operator.downcast_ref::<SortExec>() {
+        let (prefix, is_sorted) = claims.extract_common_sort_prefix(sort.expr().clone())?;
+        let pairs = std::iter::zip(derive_trusted_ordering(input), sort.expr());
+        let keys = pairs.map_while(|(trusted, key)| (trusted == *key).then_some(trusted));
+        (is_sorted || !prefix.is_empty()).then(|| keys.collect())
+    } else if claims.oeq_class().is_empty() {
+        None
+    } else if let Some(aggregate) = operator.downcast_ref::<AggregateExec>() {
+        let group_keys = aggregate.group_expr().input_exprs();
+        let keys = derive_trusted_ordering(input).into_iter();
+        Some(keys.take_while(|key| group_keys.contains(&key.expr)).collect())
+    } else {
+        // A hash join claims the order of its build side. Hidden here, it does not prevent the
+        // fusion of an aggregate above.
+        operator.is::<HashJoinExec>().then(Vec::new)
+    })
 }
 
 /// Returns the input of `plan` if it is a sort without a limit, and otherwise `plan`.

@@ -18,6 +18,7 @@ use datafusion::physical_plan::{
 };
 use futures::{Stream, TryStreamExt};
 use shoal_core::Result;
+use shoal_core::TestSwitch;
 
 use crate::loader::{Loader, SharedScan};
 use crate::stream::{create_batch_stream, create_segment_stream};
@@ -96,7 +97,7 @@ impl TableScanExec {
         Self {
             loader: Loader::new(self.loader.scan.clone(), splits),
             properties: self.properties.clone(),
-            statistics: None,
+            statistics: self.statistics.clone().filter(|_| TestSwitch::CheckClaims.is_enabled()),
             row_width_bytes: self.row_width_bytes,
         }
     }

@@ -37,3 +37,4 @@ pub use statement::{CursorCommand, Query, Reattach, Statement};
 pub use syntax::{MAX_NESTING_DEPTH, MAX_SQL_BYTES, parse};
 pub use tables::{TableName, TableResolver};
 pub use value_set::ValueSet;
+pub use workarounds::sorts::{add_required_sorts, derive_trusted_ordering};

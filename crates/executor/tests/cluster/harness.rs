@@ -23,7 +23,7 @@ use shoal_core::{
 };
 use shoal_executor::{Executor, ExecutorOptions, PeerFetcher, ResultStore};
 use shoal_ledger::{ResultChunk, ResultFile, ResultPart};
-use shoal_planner::{Fragment, SkewHandling, SplitOptions, plan_stages};
+use shoal_planner::{Fragment, SkewHandling, SplitOptions, hide_untrusted_claims, plan_stages};
 use shoal_scan::ScanContext;
 use shoal_storage::Storage;
 use tempfile::TempDir;
@@ -154,7 +154,8 @@ impl Cluster {
         let normalize = |rows: Vec<String>| {
             if is_ordered { rows } else { rows.into_iter().sorted().collect() }
         };
-        let unsplit = collect(tables.plan_query(sql).await.plan, Arc::clone(&self.context)).await;
+        let unsplit = hide_untrusted_claims(tables.plan_query(sql).await.plan);
+        let unsplit = collect(unsplit.unwrap(), Arc::clone(&self.context)).await;
         let expected =
             normalize(format_rows(&unsplit.unwrap_or_else(|error| panic!("{error}: {sql}"))));
         let query = tables.plan_query(sql).await;
@@ -167,7 +168,9 @@ impl Cluster {
             assert!(normalize(actual) == expected, "wrong rows: {sql}\n{stages}");
             for (fragment, stage) in stages.list_fragments().zip(&graph.stages) {
                 let decoded = Fragment::decode(&stage.fragment, &self.context).unwrap();
-                assert_eq!(describe_fragment(&decoded), describe_fragment(fragment), "{sql}");
+                let plan = hide_untrusted_claims(Arc::clone(&fragment.plan)).unwrap();
+                let fragment = Fragment { plan, ..fragment.clone() };
+                assert_eq!(describe_fragment(&decoded), describe_fragment(&fragment), "{sql}");
             }
         }
         expected.len()

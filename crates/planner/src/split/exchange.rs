@@ -1,14 +1,13 @@
 //! Ends a stage and returns the leaf that reads it.
 
 use datafusion::physical_expr::PhysicalExprRef;
-use datafusion::physical_plan::ExecutionPlanProperties;
 use shoal_core::{InputMode, StageIndex, StageInput};
 
 use super::columns::list_columns;
 use super::distribution::{Distribution, get_key_columns};
 use super::{Splitter, Subplan};
 use crate::operators::Exchange;
-use crate::ordering::sort_plan;
+use crate::ordering::{list_sort_keys, sort_plan};
 use crate::stages::{PlannedStage, PlannedTasks};
 use crate::{Fragment, PlanRef};
 
@@ -95,5 +94,5 @@ impl Splitter<'_> {
 
 /// Sorts `plan` as `original` is sorted.
 pub(super) fn restore_order(plan: PlanRef, original: &PlanRef) -> PlanRef {
-    sort_plan(plan, original.output_ordering().into_iter().flatten().cloned(), None)
+    sort_plan(plan, list_sort_keys(original), None)
 }

@@ -13,8 +13,8 @@ use datafusion::physical_expr::window::{
     WindowExpr,
 };
 use datafusion::physical_expr::{PhysicalExprRef, PhysicalSortExpr};
+use datafusion::physical_plan::InputOrderMode;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec, WindowUDFExpr};
-use datafusion::physical_plan::{ExecutionPlanProperties, InputOrderMode};
 
 use super::columns::{ComputedColumns, apply_filter, cast_expression, create_column};
 use super::distribution::Distribution;
@@ -23,7 +23,7 @@ use super::{Splitter, Subplan};
 use crate::PlanRef;
 use crate::analysis::read_integer;
 use crate::operators::OperatorExec;
-use crate::ordering::sort_plan;
+use crate::ordering::{list_sort_keys, sort_plan};
 use crate::skew::{Carry, FinishWindow, Merge, RouteWindow, SkewOperator};
 
 /// Every producer sends every cell up to this many boundary rows from each direction.
@@ -80,7 +80,7 @@ impl<'a> DivisibleWindow<'a> {
         (0..functions.len()).try_for_each(|index| window.add_function(index))?;
         // The plan above may rely on the order in which the original input has its ties.
         window.sort = functions[0].order_by().to_vec();
-        window.sort.extend(child.output_ordering().into_iter().flatten().cloned());
+        window.sort.extend(list_sort_keys(child));
         let arguments =
             functions.iter().flat_map(list_arguments).map(PhysicalSortExpr::new_default);
         let arguments: Vec<_> = arguments.filter(|key| !key.expr.is::<Literal>()).collect();

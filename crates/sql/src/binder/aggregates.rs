@@ -26,7 +26,7 @@ use super::{Binder, call_builtin, create_signature_error};
 use crate::context::get_shared_state;
 use crate::kernels::moving_frame::find_moving_variant;
 use crate::kernels::numeric::get_scale;
-use crate::kernels::{IDENTITY, decimal, floats, interval, lists};
+use crate::kernels::{decimal, floats, interval, lists};
 
 /// DataFusion's `sum` wraps. With this many digits, 128 bits hold the sum of 10^13 values, and
 /// any wider decimal is summed in 256 bits.
@@ -44,11 +44,6 @@ impl Binder {
         };
         match (name, arguments) {
             ("regr_r2", _) => return bind_determination(call),
-            // DataFusion assumes that the count of a moving frame is sorted, even across partitions.
-            ("count", _) if matches!(&call, Expr::WindowFunction(it) if !it.params.window_frame.is_ever_expanding()) =>
-            {
-                return IDENTITY.call([call], &DataType::Int64);
-            }
             ("corr", _) => return bind_correlation(&call),
             ("stddev" | "stddev_pop" | "var" | "var_pop", [argument]) => {
                 let argument = Operand::new(argument.clone(), schema)?;
@@ -81,11 +76,6 @@ impl Binder {
                 INTERVAL => select_interval([argument.expr], |mut values| {
                     replace_function(&call, function, values.remove(0))
                 }),
-                // DataFusion assumes that a running extremum is sorted, even if it starts with NULL.
-                _ if matches!(call, Expr::WindowFunction(_)) => {
-                    let data_type = call.get_type(schema)?;
-                    IDENTITY.call([call], &data_type)
-                }
                 _ => Ok(call),
             };
         }

@@ -27,7 +27,6 @@ use super::types::{INTERVAL, TIMESTAMP, create_decimal_type};
 use crate::error::wrap_error;
 use crate::kernels::numeric::parse_decimal;
 use crate::kernels::{floats, interval};
-use crate::workarounds::false_keys::{hide_keys, may_have_false_key};
 
 impl Binder {
     /// Binds the keys of every operator in `plan` and in its subqueries.
@@ -43,10 +42,6 @@ impl Binder {
                     order_nested_nulls(&mut sort.expr, sort.input.schema());
                     let keys = sort.expr.iter_mut().map(|key| &mut key.expr);
                     normalize_keys(keys, sort.input.schema())?;
-                    if may_have_false_key(&sort.input)? {
-                        let keys = sort.expr.iter_mut().map(|key| &mut key.expr).collect();
-                        hide_keys(keys, 1, sort.input.schema())?;
-                    }
                 }
                 LogicalPlan::Distinct(distinct) => bind_distinct_keys(distinct)?,
                 LogicalPlan::Aggregate(_) | LogicalPlan::Window(_) => plan = bind_calls(plan)?,
@@ -137,12 +132,6 @@ fn bind_distinct_keys(distinct: &mut Distinct) -> Result<()> {
 /// Binds the `ORDER BY`, `PARTITION BY` and `DISTINCT` of each aggregate or window function.
 fn bind_calls(plan: LogicalPlan) -> Result<LogicalPlan> {
     let (names, schema) = (NamePreserver::new(&plan), Arc::clone(plan.inputs()[0].schema()));
-    // The windows of one select list come in an order in which none extends the keys of the last.
-    let mut input = plan.inputs()[0];
-    while let (LogicalPlan::Window(_), LogicalPlan::Window(window)) = (&plan, input) {
-        input = &window.input;
-    }
-    let has_false_key = may_have_false_key(input)?;
     let bind_call = |mut call: Expr| {
         let (name, is_distinct, arguments, partition_keys, sort_keys) = match &mut call {
             Expr::AggregateFunction(aggregate) => {
@@ -175,13 +164,8 @@ fn bind_calls(plan: LogicalPlan) -> Result<LogicalPlan> {
             }
             normalize_keys(arguments, &schema)?;
         }
-        let partition_key_count = partition_keys.len();
         let sort_keys = sort_keys.iter_mut().map(|key| &mut key.expr);
-        let mut keys = partition_keys.iter_mut().chain(sort_keys).collect_vec();
-        normalize_keys(keys.iter_mut().map(|key| &mut **key), &schema)?;
-        if has_false_key {
-            hide_keys(keys, partition_key_count, &schema)?;
-        }
+        normalize_keys(partition_keys.iter_mut().chain(sort_keys), &schema)?;
         Ok(Transformed::yes(call))
     };
     let bind_expr = |expr: Expr| {

@@ -55,7 +55,7 @@ fn correct_operator(mut plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let is_changed = match &mut plan {
         // Only all keys together are certain to be unique.
         LogicalPlan::Aggregate(aggregate) => {
-            let keys = vec![None; aggregate.group_expr.len()];
+            let keys = vec![None; aggregate.group_expr_len()?];
             let dependencies =
                 aggregate_functional_dependencies(&DFSchema::empty(), &keys, &aggregate.schema);
             set_dependencies(&mut aggregate.schema, dependencies)?

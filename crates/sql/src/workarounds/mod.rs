@@ -1,11 +1,9 @@
 //! Workarounds for defects in DataFusion's optimiser, and the lists of rules that apply them.
 
 mod dependencies;
-pub(crate) mod false_keys;
 mod filter_pushdown;
-mod missing_sorts;
 mod projection_pushdown;
-mod sort_barriers;
+pub(crate) mod sorts;
 
 use std::sync::Arc;
 
@@ -15,9 +13,8 @@ use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 
 use self::dependencies::RemoveFalseDependencies;
 use self::filter_pushdown::GuardedPushDownFilter;
-use self::missing_sorts::AddMissingSorts;
 use self::projection_pushdown::GuardedProjectionPushdown;
-use self::sort_barriers::EnsureRequirementsWithBarriers;
+use self::sorts::PlaceSorts;
 use crate::decorrelation::{self, RuleWithBarriers};
 
 pub(crate) type LogicalRule = Arc<dyn OptimizerRule + Send + Sync>;
@@ -41,11 +38,13 @@ pub(crate) fn create_physical_rules() -> Vec<PhysicalRule> {
     let mut rules = PhysicalOptimizer::new().rules;
     // This rule answers an aggregate that has a `FILTER` from the statistics of one further down.
     replace_rule(&mut rules, "aggregate_statistics", |_| Vec::new());
-    replace_rule(&mut rules, "EnsureRequirements", |_| {
-        vec![Arc::new(EnsureRequirementsWithBarriers)]
-    });
+    // These act on the orderings that operators claim.
+    for name in ["OutputRequirements", "OptimizeAggregateOrder", "LimitAggregation", "PushdownSort"]
+    {
+        replace_rule(&mut rules, name, |_| Vec::new());
+    }
+    replace_rule(&mut rules, "EnsureRequirements", |_| vec![Arc::new(PlaceSorts)]);
     replace_rule(&mut rules, "ProjectionPushdown", |_| vec![Arc::new(GuardedProjectionPushdown)]);
-    rules.push(Arc::new(AddMissingSorts));
     rules
 }
 

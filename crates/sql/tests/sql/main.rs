@@ -1,5 +1,6 @@
 //! Tests of the SQL crate through its public interface.
 
+mod datafusion_defects;
 mod fuzz;
 mod planning;
 mod statements;

@@ -1,0 +1,112 @@
+//! A reproducer on plain DataFusion for each defect that `src/workarounds` avoids.
+//!
+//! Each asserts the wrong outcome, so it fails once an upgrade fixes the defect. A workaround can be
+//! removed when all tests of its module fail. `tests/sql` has the right answers.
+
+use arrow::util::display::array_value_to_string;
+use datafusion::common::Result;
+use datafusion::prelude::SessionContext;
+use itertools::Itertools;
+use shoal_sql::create_session_config;
+
+async fn run_query(sql: &str) -> Result<String> {
+    let context = SessionContext::new_with_config(create_session_config());
+    let mut rows = Vec::new();
+    for batch in context.sql(sql).await?.collect().await? {
+        for row in 0..batch.num_rows() {
+            let values = batch.columns().iter().map(|column| array_value_to_string(column, row));
+            rows.push(values.process_results(|mut values| values.join(" "))?);
+        }
+    }
+    Ok(rows.join("; "))
+}
+
+/// Defines a test that `sql` gives exactly `wrong_outcome`, or an error that contains it.
+macro_rules! reproduce {
+    ($name:ident, $sql:expr, $wrong_outcome:expr) => {
+        #[tokio::test]
+        async fn $name() {
+            match super::run_query($sql).await {
+                Ok(rows) => assert_eq!(rows, $wrong_outcome),
+                Err(error) => assert!(error.to_string().contains($wrong_outcome), "{error}"),
+            }
+        }
+    };
+}
+
+mod sorts {
+    reproduce!(
+        window_is_evaluated_backwards,
+        "SELECT array_agg(k) OVER (ORDER BY k), rank() OVER (ORDER BY k DESC)
+         FROM (VALUES (1), (2)) t (k) ORDER BY k",
+        "[1] 2; [2, 1] 1"
+    );
+    reproduce!(
+        running_maximum_claims_that_nulls_are_last,
+        "SELECT k, max(v) OVER (ORDER BY k) FROM (VALUES (1, NULL), (2, 5)) t (k, v) ORDER BY 2",
+        "1 ; 2 5"
+    );
+    reproduce!(
+        moving_count_claims_to_be_sorted,
+        "SELECT count(*) OVER (PARTITION BY k ORDER BY v ROWS 1 PRECEDING)
+         FROM (VALUES (1, 1), (1, 2), (2, 1)) t (k, v) ORDER BY 1",
+        "1; 2; 1"
+    );
+    reproduce!(
+        projection_claims_the_wrong_key,
+        "SELECT rank() OVER (ORDER BY n), k
+         FROM (SELECT k, count(*) AS n FROM (VALUES (2), (3), (1)) t (k) GROUP BY k) ORDER BY 1, 2",
+        "1 2; 1 3; 1 1"
+    );
+    reproduce!(
+        filter_claims_that_both_zeros_are_one_constant,
+        "SELECT x::text FROM (VALUES ('0'::double), ('-0'::double)) t (x) WHERE x = 0 ORDER BY 1",
+        "0.0; -0.0"
+    );
+    reproduce!(
+        sort_that_an_aggregate_observes_is_removed,
+        "SELECT array_agg(k) FROM (SELECT * FROM (VALUES (2), (1)) t (k) ORDER BY k)",
+        "[2, 1]"
+    );
+}
+
+mod removed_rules {
+    reproduce!(
+        statistics_answer_an_aggregate_with_a_filter,
+        "SELECT count(*) FILTER (WHERE n > 5) FROM (SELECT count(*) AS n FROM (SELECT 1))",
+        "does not match with the projection expression"
+    );
+    reproduce!(
+        limit_removes_groups_below_a_window,
+        "SELECT max(k) AS m, count(*) OVER () FROM (VALUES (1), (2), (3)) t (k)
+         GROUP BY k ORDER BY m DESC NULLS LAST LIMIT 1",
+        "3 1"
+    );
+}
+
+mod dependencies {
+    reproduce!(
+        key_of_a_join_input_determines_all_group_keys,
+        "SELECT DISTINCT k FROM (
+             SELECT k, v, count(*) FROM (SELECT k FROM (VALUES (1)) t (k) GROUP BY k)
+             JOIN (VALUES (1, 1), (1, 2)) u (j, v) ON j = k GROUP BY k, v)",
+        "1; 1"
+    );
+}
+
+mod filter_pushdown {
+    reproduce!(
+        condition_moves_below_a_total,
+        "SELECT * FROM (SELECT 2 AS c, count(*) FROM (VALUES (1), (2)) t (k)) WHERE c = 1",
+        "2 0"
+    );
+}
+
+mod projection_pushdown {
+    reproduce!(
+        projection_moves_below_a_filter_with_a_projection,
+        "SELECT b.k, b.v + b.w FROM (VALUES (1)) a (k) FULL JOIN (VALUES (2, 10, 20)) b (k, v, w)
+         ON true WHERE a.k IS DISTINCT FROM 5",
+        "does not match with the projection expression"
+    );
+}
