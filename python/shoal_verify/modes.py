@@ -39,6 +39,7 @@ MODES = {
     "duplicate-tasks": Mode(switches=("duplicate-tasks",)),
     "forced-skew": Mode(switches=("force-skew", "shuffle-joins")),
     "killed-driver": Mode(kills_driver=True),
+    "fluctuating-memory": Mode(node_count=1, switches=("fluctuate-memory",), run_count=3),
 }
 
 

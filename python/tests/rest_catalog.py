@@ -31,6 +31,8 @@ class RestServer:
         self.credential_lifetime_seconds = 900.0
         #: Statuses with which the next requests for a table fail.
         self.injected_statuses: list[int] = []
+        #: Further members of the response for each table, by its name.
+        self.table_members: dict[str, dict] = {}
         self.status_counts: Counter[int] = Counter()
         self.vend_counts: Counter[str] = Counter()
         self._catalog, self._minio = catalog, minio
@@ -103,7 +105,7 @@ class RestServer:
             self.vend_counts[name] += 1
             document["config"] = {"s3.endpoint": self._minio.endpoint}
             document["storage-credentials"] = [self._vend_credentials(table.location())]
-        response = jsonify(document)
+        response = jsonify(document | self.table_members.get(name, {}))
         response.add_etag()
         return response.make_conditional(request)
 

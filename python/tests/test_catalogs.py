@@ -316,3 +316,36 @@ def test_mistake_stops_the_node_without_revealing_a_secret(
     assert result.returncode != 0
     assert expected in result.stderr
     assert "31415" not in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("members", "cause"),
+    [
+        ({"read-restrictions": {"required-row-filter": {"type": "false"}}}, "required-row-filter"),
+        ({"read-restrictions": {"required-column-projections": [{"field-id": 1}]}}, "masks"),
+        ({"config": {"scan-planning-mode": "server"}}, "scan-planning-mode"),
+    ],
+)
+def test_rest_table_with_restrictions_is_refused(get_lake, namespace, members, cause):
+    lake = get_lake("vending_rest")
+    name = f"t_{namespace}"
+    lake.create_table(namespace, name, 1)
+    lake.server.rest_server.table_members[name] = {
+        "read-restrictions": {"required-column-projections": []}
+    }
+    assert lake.list_ids(f"{namespace}.{name}") == [1]
+    lake.server.rest_server.table_members[name] = members
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match=cause):
+        lake.list_ids(f"{namespace}.{name}")
+
+
+def test_table_that_is_registered_again_at_the_same_metadata_url_is_noticed(get_lake, namespace):
+    lake = get_lake("sqlite")
+    tables = [lake.create_table(namespace, f"source_{value}", value) for value in range(2)]
+    url = f"{tables[0].location()}/metadata/v1.metadata.json"
+    for value, table in enumerate(tables):
+        with table.io.new_output(url).create(overwrite=True) as output:
+            output.write(table.metadata.model_dump_json().encode())
+        lake.server.writer.register_table((namespace, "t"), url)
+        assert lake.list_ids(f"{namespace}.t") == [value]
+        lake.server.writer.drop_table((namespace, "t"))

@@ -43,6 +43,11 @@ fn create_unsupported_error(subject: &str, feature: impl std::fmt::Display) -> E
     Error::new(ErrorKind::Unsupported, format!("{subject} uses an unsupported feature: {feature}"))
 }
 
+fn contains_uuid(file_name: &str) -> bool {
+    let digit_runs = file_name.split(|character: char| !character.is_ascii_hexdigit());
+    Vec::from_iter(digit_runs.map(str::len)).windows(5).any(|lengths| lengths == [8, 4, 4, 4, 12])
+}
+
 /// Runs `decode` outside the asynchronous workers, which also serve leases and clients.
 async fn run_decoder<T: Send + 'static>(
     runtime: &tokio::runtime::Handle,

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream, try_join};
 use quick_cache::sync::Cache;
 use shoal_core::Result;
 use shoal_storage::Storage;
@@ -12,7 +12,7 @@ use tokio::runtime::Handle;
 
 use crate::MAX_TRACKED_TABLES;
 use crate::backend::{Backend, TableState, is_valid_name};
-use crate::directory::DirectoryLoader;
+use crate::directory::{DirectoryLoader, detect_enclosing_format};
 use crate::hadoop::MetadataDirectory;
 use crate::iceberg::{ManifestCache, TableMetadata};
 use crate::tracker::TableTracker;
@@ -64,8 +64,13 @@ impl Warehouse {
         Ok(metadata)
     }
 
+    /// The subdirectories of a table are neither namespaces nor tables.
     async fn list_directories(&self, url: &str) -> Result<Vec<String>> {
-        let prefixes = self.storage.list_children(url).await?.common_prefixes;
+        let (children, format) = try_join!(
+            self.storage.list_children(url),
+            detect_enclosing_format(&self.storage, url)
+        )?;
+        let prefixes = if format.is_some() { Vec::new() } else { children.common_prefixes };
         let names = prefixes.iter().filter_map(|prefix| prefix.filename());
         Ok(names.filter(|name| is_valid_name(name)).map(String::from).collect())
     }

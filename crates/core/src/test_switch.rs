@@ -35,6 +35,8 @@ pub enum TestSwitch {
     StallDriver,
     /// Every shuffle that can divide hot keys is sampled, and every sampled key counts as hot.
     ForceSkew,
+    /// Caches and memory limits shrink and grow again at random while queries run.
+    FluctuateMemory,
 }
 
 const NAMES: &[(&str, TestSwitch)] = &[
@@ -48,6 +50,7 @@ const NAMES: &[(&str, TestSwitch)] = &[
     ("duplicate-tasks", TestSwitch::DuplicateTasks),
     ("stall-driver", TestSwitch::StallDriver),
     ("force-skew", TestSwitch::ForceSkew),
+    ("fluctuate-memory", TestSwitch::FluctuateMemory),
 ];
 
 impl TestSwitch {

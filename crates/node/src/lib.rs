@@ -13,6 +13,7 @@ mod control;
 mod forwarding;
 mod ledger_store;
 mod membership;
+mod memory_fluctuation;
 mod memory_guard;
 mod metadata;
 mod monitoring;

@@ -28,6 +28,7 @@ use crate::control::{ControlHandle, ControlLoop};
 use crate::forwarding::Forwarder;
 use crate::ledger_store::LedgerStore;
 use crate::membership::{collect_garbage, join_cluster, leave_cluster, maintain_registration};
+use crate::memory_fluctuation::start_memory_fluctuation;
 use crate::memory_guard::start_memory_guard;
 use crate::monitoring::NodeInspector;
 use crate::owners::QueryOwners;
@@ -109,6 +110,7 @@ impl Node {
             bind_cluster(id, &options, &ledger, control_thread.get_handle()).await?;
         let scan = create_scan_context(&options, storage.clone()).await;
         start_memory_guard(&options, &scan).map_err(report_failure)?;
+        start_memory_fluctuation(&scan, options.get_scan_cache_bytes()).map_err(report_failure)?;
         let executor = create_executor(id, &options, scan, &cluster, Arc::clone(&ledger))?;
         let seeds = join_cluster(&ledger, &cluster).await?;
         let history = Arc::new(History::new(id, options.get_history_bytes()));

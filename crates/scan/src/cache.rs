@@ -32,9 +32,11 @@ const ENTRY_OVERHEAD_BYTES: u64 = 160;
 pub(crate) struct FileKey(pub(crate) u128);
 
 impl FileKey {
-    pub(crate) fn new(Split { url, file_size, e_tag, .. }: &Split) -> Self {
-        let version = e_tag.as_ref().map(|e_tag| xxh3_64_with_seed(e_tag.as_bytes(), *file_size));
-        Self(xxh3_128_with_seed(url.as_bytes(), version.unwrap_or(*file_size)))
+    /// Unlike `Hash`, this is the same in every build.
+    pub(crate) fn new(Split { url, file_size, e_tag, generation, .. }: &Split) -> Self {
+        let seed = xxh3_64_with_seed(&generation.to_le_bytes(), *file_size);
+        let seed = e_tag.as_ref().map_or(seed, |e_tag| xxh3_64_with_seed(e_tag.as_bytes(), seed));
+        Self(xxh3_128_with_seed(url.as_bytes(), seed))
     }
 
     /// Returns the key of this file together with the values of the columns that it omits.
@@ -98,6 +100,38 @@ enum Entry {
 pub(crate) struct CachedVectors {
     pub(crate) vectors: Arc<[Vector]>,
     pub(crate) memory_bytes: usize,
+}
+
+/// Retains the vectors of a column while it is decoded.
+#[derive(Default)]
+pub(crate) struct ColumnCollector {
+    vectors: Vec<Vector>,
+    row_count: usize,
+    memory_bytes: usize,
+    /// It stays set if the limit rises again.
+    has_exceeded_limit: bool,
+}
+
+impl ColumnCollector {
+    pub(crate) fn add_vector(&mut self, vector: &Vector, limit_bytes: usize) {
+        if self.has_exceeded_limit {
+            return;
+        }
+        self.memory_bytes += vector.measure_unshared_bytes(self.vectors.last());
+        self.row_count += vector.get_row_count();
+        self.vectors.push(vector.clone());
+        if self.memory_bytes > limit_bytes {
+            *self = Self { has_exceeded_limit: true, ..Self::default() };
+        }
+    }
+
+    /// Returns the column if the retained vectors have all of its `row_count` rows.
+    pub(crate) fn take_column(&mut self, row_count: usize) -> Option<CachedVectors> {
+        (self.row_count == row_count).then(|| {
+            let Self { vectors, memory_bytes, .. } = std::mem::take(self);
+            CachedVectors { vectors: vectors.into(), memory_bytes }
+        })
+    }
 }
 
 #[derive(Clone)]

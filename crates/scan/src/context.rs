@@ -3,6 +3,7 @@
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use arrow::datatypes::Fields;
 use bytes::Bytes;
@@ -31,7 +32,7 @@ pub struct ScanContext {
     pub(crate) disk_cache: Option<DiskCache>,
     /// A scan stops loading when its unread chunks and vectors reach this size. It exceeds the limit
     /// by less than one row group.
-    pub(crate) max_loaded_bytes: u64,
+    max_loaded_bytes: AtomicU64,
     small_files: WeakMap<FileKey, SmallFile>,
     pub(crate) shared_columns: WeakMap<ColumnKey, SharedColumn>,
     pub(crate) signatures: SignatureHistory,
@@ -50,7 +51,7 @@ impl ScanContext {
             storage,
             cache,
             disk_cache: None,
-            max_loaded_bytes: MAX_LOADED_BYTES,
+            max_loaded_bytes: MAX_LOADED_BYTES.into(),
             small_files: WeakMap::new(cache_bytes > 0),
             shared_columns: WeakMap::new(cache_bytes > 0),
             signatures: SignatureHistory::default(),
@@ -66,7 +67,17 @@ impl ScanContext {
 
     /// Lowers the bytes that each scan loads ahead of its reader. It always loads one row group.
     pub fn with_load_limit(self, limit_bytes: u64) -> Self {
-        Self { max_loaded_bytes: limit_bytes.clamp(1, MAX_LOADED_BYTES), ..self }
+        self.set_load_limit(limit_bytes);
+        self
+    }
+
+    /// Like [`Self::with_load_limit`], and also for the scans that are running.
+    pub fn set_load_limit(&self, limit_bytes: u64) {
+        self.max_loaded_bytes.store(limit_bytes.clamp(1, MAX_LOADED_BYTES), Relaxed);
+    }
+
+    pub(crate) fn get_load_limit(&self) -> u64 {
+        self.max_loaded_bytes.load(Relaxed)
     }
 
     /// Waits until the disk cache has written all its entries.
@@ -134,7 +145,12 @@ impl ScanContext {
     /// Reads the footer of the file that `split` is a part of.
     pub async fn read_file_summary(&self, split: &Split) -> Result<FileSummary> {
         let footer = open_file(self, split).await?.footer;
-        Ok(FileSummary { fields: footer.schema.fields.clone(), row_count: footer.row_count })
+        let created_by = footer.get_writer_name().into();
+        Ok(FileSummary {
+            fields: footer.schema.fields.clone(),
+            row_count: footer.row_count,
+            created_by,
+        })
     }
 }
 
@@ -145,6 +161,8 @@ pub struct FileSummary {
     pub fields: Fields,
     /// The total of the row groups' row counts.
     pub row_count: u64,
+    /// The name and version of the writer. It may be empty.
+    pub created_by: Box<str>,
 }
 
 impl fmt::Debug for ScanContext {

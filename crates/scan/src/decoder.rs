@@ -11,7 +11,7 @@ use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::RowGroupMetaData;
 use shoal_vector::{Selection, Vector};
 
-use crate::cache::CachedVectors;
+use crate::cache::{CachedVectors, ColumnCollector};
 use crate::conversion::Converter;
 use crate::direct::{DirectReader, open_direct_reader};
 use crate::projection::ProjectedColumn;
@@ -44,9 +44,7 @@ struct ColumnDecoder {
     direct_reader: Option<Box<dyn DirectReader>>,
     /// Opened when the direct reader declines a column that the file stores.
     array_reader: Option<Box<ParquetRecordBatchReader>>,
-    /// The vectors so far, unless they are too large to cache.
-    vectors: Vec<Vector>,
-    memory_bytes: usize,
+    collector: ColumnCollector,
 }
 
 impl RowGroupDecoder {
@@ -125,8 +123,8 @@ impl RowGroupDecoder {
         column_index: usize,
         row_count: usize,
     ) -> Result<Vector> {
-        let ColumnDecoder { direct_reader, array_reader, vectors, memory_bytes } = match &mut self
-            .readers[column_index]
+        let ColumnDecoder { direct_reader, array_reader, collector } = match &mut self.readers
+            [column_index]
         {
             ColumnReader::Cached(cached) => return Ok(cached.vectors[self.segment_index].clone()),
             ColumnReader::Decoding(decoder) => decoder,
@@ -159,15 +157,8 @@ impl RowGroupDecoder {
             }
         };
 
-        *memory_bytes += vector.measure_unshared_bytes(vectors.last());
-        if *memory_bytes > context.cache.get_max_column_bytes() {
-            vectors.clear();
-            return Ok(vector);
-        }
-        vectors.push(vector.clone());
-        if self.positions.is_empty() {
-            let cached =
-                CachedVectors { vectors: mem::take(vectors).into(), memory_bytes: *memory_bytes };
+        collector.add_vector(&vector, context.cache.get_max_column_bytes());
+        if let Some(cached) = collector.take_column(row_group.get_metadata().num_rows() as usize) {
             row_group.publish_column(column_index, &cached);
             if context.cache.insert_column(row_group.get_column_key(column), cached) {
                 for (_, range) in row_group.list_chunks(column) {

@@ -22,6 +22,10 @@ pub(crate) fn run_decoder<T>(
     match catch_unwind(AssertUnwindSafe(decode)) {
         Ok(Ok(value)) => Ok(value),
         Ok(Err(ParquetError::General(message))) => Err(create_corrupt_error(url, message)),
+        Ok(Err(ParquetError::NYI(cause))) => Err(Error::new(
+            ErrorKind::Unsupported,
+            format!("cannot read Parquet file {url}: {cause}"),
+        )),
         Ok(Err(error)) => Err(create_corrupt_error(url, error)),
         Err(payload) => {
             let message = payload.downcast_ref::<String>().map(String::as_str);

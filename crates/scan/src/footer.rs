@@ -39,6 +39,10 @@ pub(crate) struct Footer {
 }
 
 impl Footer {
+    pub(crate) fn get_writer_name(&self) -> &str {
+        self.metadata.file_metadata().created_by().unwrap_or_default()
+    }
+
     /// Returns the indices of the row groups that `split` owns.
     pub(crate) fn list_row_groups(&self, split: &Split) -> impl Iterator<Item = usize> {
         (0..self.row_group_offsets.len())

@@ -124,7 +124,7 @@ impl TableScanExec {
     fn list_unproven_ranges(&self, context: &ScanContext, split: &Split) -> Option<Vec<usize>> {
         let scan = self.get_shared_scan();
         let footer = context.cache.get_footer(FileKey::new(split))?;
-        let projection = scan.get_projection(&split.url, &footer.schema, false).ok()?;
+        let projection = scan.get_projection(split, &footer.schema, false).ok()?;
         let is_unproven = |&index: &usize| {
             let mut row_groups = footer.list_row_groups(split);
             row_groups.any(|row_group| {

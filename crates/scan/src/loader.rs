@@ -96,21 +96,29 @@ impl SharedScan {
 
     pub(crate) fn get_projection(
         &self,
-        url: &str,
+        split: &Split,
         schema: &Arc<FileSchema>,
         reads_keys: bool,
     ) -> Result<Arc<Projection>> {
         let output_count = self.spec.schema.fields().len();
+        let constant_ids = || split.constants.iter().map(|(id, _)| id);
         let mut projections = self.projections.lock();
         let known = projections.iter().find(|known| {
             Arc::ptr_eq(&known.file_schema, schema)
                 && (known.columns.len() > output_count) == reads_keys
+                && known.constant_ids.iter().eq(constant_ids())
         });
         if let Some(projection) = known {
             return Ok(projection.clone());
         }
-        let projection =
-            Arc::new(run_decoder(url, || Projection::new(&self.spec, schema.clone(), reads_keys))?);
+        let projection = Arc::new(run_decoder(&split.url, || {
+            Projection::new(
+                &self.spec,
+                schema.clone(),
+                constant_ids().copied().collect(),
+                reads_keys,
+            )
+        })?);
         projections.push(projection.clone());
         Ok(projection)
     }
@@ -136,7 +144,7 @@ impl Loader {
     /// Returns whether row groups remain to be loaded and there is memory for them.
     pub(crate) fn can_load(&self, context: &ScanContext) -> bool {
         let has_input = !self.selected.is_empty() || self.opened_split_count < self.splits.len();
-        has_input && self.loaded_bytes < context.max_loaded_bytes
+        has_input && self.loaded_bytes < context.get_load_limit()
     }
 
     /// Loads further row groups concurrently, with at most one round of footer reads. It may load
@@ -146,7 +154,7 @@ impl Loader {
             self.selected = self.select_row_groups(context).await?.into();
         }
         let mut row_groups = Vec::with_capacity(self.selected.len());
-        while self.loaded_bytes < context.max_loaded_bytes
+        while self.loaded_bytes < context.get_load_limit()
             && let Some(row_group) = self.selected.pop_front()
         {
             self.loaded_bytes = self.loaded_bytes.saturating_add(row_group.get_loaded_bytes());
@@ -180,8 +188,7 @@ impl Loader {
         for ((split, file), split_index) in splits.iter().zip(files).zip(first_index..) {
             let row_filter = if split.deletes.is_empty() { None } else { row_filters.next() };
             let reads_keys = row_filter.as_ref().is_some_and(|filter| filter.reads_keys());
-            let projection =
-                self.scan.get_projection(&split.url, &file.footer.schema, reads_keys)?;
+            let projection = self.scan.get_projection(split, &file.footer.schema, reads_keys)?;
 
             let rows = file.key.with_constants(&split.constants);
             row_groups.extend(file.footer.list_row_groups(split).map(|row_group_index| {

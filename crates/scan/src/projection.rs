@@ -11,9 +11,11 @@ use crate::conversion::{Conversion, Source, is_convertible};
 use crate::file_schema::FileSchema;
 use crate::{MappedField, ScanSpec, get_field_id};
 
-/// How a scan reads the files that have one schema.
+/// How a scan reads the files that have one schema and the same identity partition fields.
 pub(crate) struct Projection {
     pub(crate) file_schema: Arc<FileSchema>,
+    /// The IDs of the fields for which the splits have constants.
+    pub(crate) constant_ids: Vec<i32>,
     /// The columns of the scan, followed by the key columns if equality deletes need them.
     pub(crate) columns: Vec<ProjectedColumn>,
 }
@@ -35,18 +37,24 @@ impl Projection {
     pub(crate) fn new(
         spec: &ScanSpec,
         file_schema: Arc<FileSchema>,
+        constant_ids: Vec<i32>,
         reads_keys: bool,
     ) -> Result<Self> {
         let fields = &file_schema.fields;
         let has_ids = fields.iter().any(|field| get_field_id(field).is_some());
-        let uses_ordinals = !has_ids && spec.name_mapping.is_empty();
-        let mut children = list_children(fields, 0, &spec.name_mapping);
-        if uses_ordinals {
-            children.iter_mut().zip(1..).for_each(|(child, ordinal)| child.id = Some(ordinal));
+        let uses_names = !has_ids && spec.name_mapping.is_empty();
+        if let Some(conflict) = spec.name_mapping_conflict.as_ref().filter(|_| !has_ids) {
+            return Err(ParquetError::NYI(format!(
+                "it has no field IDs, and the table's name mapping (schema.name-mapping.default) \
+                 contradicts its schema: {conflict}"
+            )));
         }
+        let children = list_children(fields, 0, &spec.name_mapping);
 
         let project_column = |field: &FieldRef| {
-            let mut matcher = Matcher { uses_ordinals, column_indices: Vec::new() };
+            let mut matcher =
+                Matcher { uses_names, constant_ids: &constant_ids, column_indices: Vec::new() };
+            matcher.check_ordinal(field, &children)?;
             let source = matcher.match_fields(slice::from_ref(field), &children)?.remove(0);
             let mut column_indices = matcher.column_indices;
             column_indices.sort_unstable();
@@ -58,7 +66,7 @@ impl Projection {
         let key_columns = spec.key_columns.fields().iter().filter(|_| reads_keys);
         let targets = spec.schema.fields().iter().chain(key_columns);
         let columns = targets.map(project_column).collect::<Result<_>>()?;
-        Ok(Self { file_schema, columns })
+        Ok(Self { file_schema, constant_ids, columns })
     }
 
     /// Returns what the `parquet` crate needs to decode the column at `column_index`.
@@ -119,13 +127,14 @@ fn count_columns(field: &Field) -> usize {
 }
 
 /// Walks the table's schema and the file's together, and collects the Parquet columns to decode.
-struct Matcher {
+struct Matcher<'a> {
     /// Whether neither the file nor a name mapping provides IDs.
-    uses_ordinals: bool,
+    uses_names: bool,
+    constant_ids: &'a [i32],
     column_indices: Vec<usize>,
 }
 
-impl Matcher {
+impl Matcher<'_> {
     fn match_fields(
         &mut self,
         targets: &[FieldRef],
@@ -154,11 +163,29 @@ impl Matcher {
 
     fn find_field(&self, target: &Field, children: &[FileField]) -> Option<usize> {
         let target_id = get_field_id(target);
+        let is_constant = target_id.is_some_and(|id| self.constant_ids.contains(&id));
         children.iter().position(|child| match (target_id, child.id) {
+            _ if is_constant => get_field_id(child.field) == target_id,
             (Some(target_id), Some(child_id)) => target_id == child_id,
-            (Some(_), None) if !self.uses_ordinals => false,
+            (Some(_), None) if !self.uses_names => false,
             _ => target.name() == child.field.name(),
         })
+    }
+
+    /// Fails if the name of the column `target` and its ID, as an ordinal, select different fields.
+    fn check_ordinal(&self, target: &Field, children: &[FileField]) -> Result<()> {
+        let id =
+            get_field_id(target).filter(|id| self.uses_names && !self.constant_ids.contains(id));
+        let Some(id) = id else { return Ok(()) };
+        let ordinal_index = (id as usize).checked_sub(1).filter(|&index| index < children.len());
+        if ordinal_index == self.find_field(target, children) {
+            return Ok(());
+        }
+        Err(ParquetError::NYI(format!(
+            "it has no field IDs, and its names and positions disagree on the column \"{}\"; give \
+             the table a name mapping (schema.name-mapping.default)",
+            target.name()
+        )))
     }
 
     /// Selects at least one Parquet column of `file`.

@@ -5,18 +5,25 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, UInt64Array};
+use arrow::compute::kernels::cmp::gt;
 use arrow::compute::nullif;
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::pruning::PruningStatistics;
 use datafusion::common::{Column, ScalarValue};
 use datafusion::physical_optimizer::pruning::PruningPredicate;
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
-use parquet::basic::{ColumnOrder, SortOrder, Type as PhysicalType};
+use parquet::basic::{ColumnOrder, ConvertedType, Encoding, SortOrder, Type as PhysicalType};
+use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::statistics::Statistics;
 
 use crate::conversion::{Source, convert_primitive};
 use crate::footer::Footer;
 use crate::row_group::SelectedRowGroup;
+
+/// Arrow before version 4 (`parquet-cpp version …`, PARQUET-1655), Polars and ClickHouse have all
+/// compared the bytes of decimals in a wrong order.
+const RELIABLE_DECIMAL_WRITERS: [&str; 4] =
+    ["parquet-mr", "parquet-cpp-arrow", "parquet-rs", "DuckDB"];
 
 /// Removes the row groups in which `predicate` is never true, and keeps the order of the others.
 ///
@@ -68,16 +75,21 @@ impl RowGroupStatistics<'_> {
         let converter =
             StatisticsConverter::from_column_index(index, file_field, descriptor).ok()?;
         let metadata = self.row_groups.iter().map(SelectedRowGroup::get_metadata);
+        let minima = converter.row_group_mins(metadata.clone()).ok()?;
+        let maxima = converter.row_group_maxes(metadata).ok()?;
+        let is_reversed = gt(&minima, &maxima).ok()?;
         let values = match bound {
-            Bound::Min => converter.row_group_mins(metadata),
-            Bound::Max => converter.row_group_maxes(metadata),
+            Bound::Min => minima,
+            Bound::Max => maxima,
         };
         let is_float = file_field.data_type().is_floating();
-        let is_invalid = |group: &SelectedRowGroup| {
-            !is_bound_valid(&group.footer, group.key.row_group_index, index, is_float, bound)
+        let is_invalid = |(group, is_reversed): (&SelectedRowGroup, Option<bool>)| {
+            is_reversed == Some(true)
+                || !is_bound_valid(&group.footer, group.key.row_group_index, index, is_float, bound)
         };
-        let is_invalid: BooleanArray = self.row_groups.iter().map(is_invalid).collect();
-        convert_primitive(&nullif(&values.ok()?, &is_invalid).ok()?, target).ok()
+        let is_invalid: BooleanArray =
+            self.row_groups.iter().zip(&is_reversed).map(is_invalid).collect();
+        convert_primitive(&nullif(&values, &is_invalid).ok()?, target).ok()
     }
 }
 
@@ -133,7 +145,9 @@ fn is_bound_valid(
 ) -> bool {
     let column = footer.metadata.row_group(row_group_index).column(index);
     let Some(statistics) = column.statistics() else { return false };
-    if is_float && !is_float_bound_valid(statistics, bound) {
+    if is_float && !is_float_bound_valid(statistics, bound)
+        || !is_writer_reliable(footer.get_writer_name(), column)
+    {
         return false;
     }
     let order = footer.metadata.file_metadata().column_order(index);
@@ -147,6 +161,21 @@ fn is_bound_valid(
         ColumnOrder::TYPE_DEFINED_ORDER(SortOrder::SIGNED | SortOrder::UNSIGNED)
             | ColumnOrder::IEEE_754_TOTAL_ORDER
     )
+}
+
+/// Returns whether `writer` computes the bounds of such a column in the order of its type. Wrong
+/// bounds need not be reversed, so only the writer's name reveals them.
+fn is_writer_reliable(writer: &str, column: &ColumnChunkMetaData) -> bool {
+    use PhysicalType::{BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY};
+    if matches!(column.column_type(), BYTE_ARRAY | FIXED_LEN_BYTE_ARRAY)
+        && column.column_descr().converted_type() == ConvertedType::DECIMAL
+    {
+        return RELIABLE_DECIMAL_WRITERS.iter().any(|prefix| writer.starts_with(prefix));
+    }
+    // fastparquet writes a categorical with a dictionary, and with bounds in category order.
+    let is_dictionary =
+        |encoding| matches!(encoding, Encoding::PLAIN_DICTIONARY | Encoding::RLE_DICTIONARY);
+    !(writer.starts_with("fastparquet") && column.encodings().any(is_dictionary))
 }
 
 /// Floating-point bounds exclude NaN, and a bound of zero may have either sign.

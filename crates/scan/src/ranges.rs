@@ -136,7 +136,8 @@ impl ColumnRange {
             Statistics::Int64(bounds) => (*bounds.min_opt()?, *bounds.max_opt()?),
             _ => return None,
         };
-        let is_proven = self.bounds.contains(&min.into())
+        let is_proven = min <= max
+            && self.bounds.contains(&min.into())
             && self.bounds.contains(&max.into())
             && statistics.null_count_opt() == Some(0)
             && file_field.data_type() == column.field.data_type()

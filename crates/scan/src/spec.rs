@@ -13,8 +13,8 @@ use crate::{Constant, DeleteGroup};
 /// The columns that a scan produces, and the rules that find them in a data file.
 ///
 /// A field that has `PARQUET:field_id` metadata takes its values from the first of these that
-/// exists, at any depth: the file's field with that ID, the file's field that `name_mapping` gives
-/// that ID, the split's constant, the entry in `defaults`, NULL. A field without an ID is matched
+/// exists, at any depth: the file's field with that ID, the split's constant, the file's field that
+/// `name_mapping` gives that ID, the entry in `defaults`, NULL. A field without an ID is matched
 /// by name.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ScanSpec {
@@ -25,9 +25,11 @@ pub struct ScanSpec {
     pub schema: SchemaRef,
     /// Iceberg's `schema.name-mapping.default`: the IDs of file fields that have none.
     ///
-    /// If it is empty and a file has no IDs, the file's top-level fields are numbered from 1 and
-    /// its nested fields are matched by name.
+    /// If it is empty and a file has no IDs, its fields are matched by name. The file is refused if
+    /// numbering its top-level fields from 1, as Java's reader does, would match them otherwise.
     pub name_mapping: Vec<MappedField>,
+    /// How `name_mapping` contradicts the table's schema. A file that needs it is then refused.
+    pub name_mapping_conflict: Option<String>,
     /// Iceberg's `initial-default` values, by field ID.
     pub defaults: BTreeMap<i32, Constant>,
     /// The delete files that splits refer to by index.
@@ -45,6 +47,7 @@ impl ScanSpec {
             table_name: table_name.into(),
             schema,
             name_mapping: Vec::new(),
+            name_mapping_conflict: None,
             defaults: BTreeMap::new(),
             delete_groups: Vec::new(),
             key_columns: Arc::new(Schema::empty()),

@@ -15,6 +15,10 @@ pub struct Split {
     pub url: Arc<str>,
     /// The file's size according to the table's metadata. A wrong value loses no rows.
     pub file_size: u64,
+    /// Distinguishes the files that have had this URL, so that caches do not confuse them. For an
+    /// Iceberg file it is a hash of the table's UUID and of the commit that added the file.
+    #[serde(with = "postcard::fixint::le")]
+    pub generation: u64,
     /// The split reads the row groups whose first byte is in this range.
     ///
     /// Ranges that cover `0..file_size` without overlap read each row group exactly once, wherever
@@ -36,6 +40,7 @@ impl Split {
         Self {
             url: url.into(),
             file_size,
+            generation: 0,
             range: 0..file_size,
             row_count,
             constants: Vec::new(),

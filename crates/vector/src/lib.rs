@@ -65,6 +65,14 @@ pub enum Values {
 }
 
 impl Vector {
+    /// Returns the number of rows.
+    pub fn get_row_count(&self) -> usize {
+        match self {
+            Self::Coded(coded) => coded.codes.get_count(),
+            Self::Plain(array) => array.len(),
+        }
+    }
+
     /// Returns the coded form, if the vector has one.
     pub fn as_coded(&self) -> Option<&CodedVector> {
         match self {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashMap;
 use shoal_core::Result;
@@ -9,18 +10,23 @@ use shoal_scan::{FileSummary, ScanContext, get_field_id};
 use shoal_storage::Storage;
 use tokio::runtime::Handle;
 
-use super::listing::{has_data_children, list_data_files};
+use super::commit_markers::CommitReader;
+use super::listing::{has_data_children, list_directory};
+use super::table_formats::detect_enclosing_format;
 use super::{Directory, ListedFile};
 use crate::memory::{MemoryCache, create_cache};
 use crate::{create_unsupported_error, run_decoder};
 
 const MAX_CONCURRENT_FOOTER_READS: usize = 64;
+/// Commit markers get one part in this many of the memory.
+const MARKER_MEMORY_DIVISOR: u64 = 8;
 
 pub(crate) struct DirectoryLoader {
     storage: Storage,
     runtime: Handle,
     /// Has no cache: `previous` keeps all that is needed of a footer.
     footers: ScanContext,
+    commits: CommitReader,
     /// The latest listing of each directory, by URL.
     previous: MemoryCache<String, Directory>,
 }
@@ -28,7 +34,15 @@ pub(crate) struct DirectoryLoader {
 impl DirectoryLoader {
     pub(crate) fn new(storage: Storage, runtime: Handle, memory_bytes: u64) -> Result<Self> {
         let footers = ScanContext::new(storage.clone(), 0);
-        Ok(Self { storage, runtime, footers, previous: create_cache(memory_bytes)? })
+        let marker_bytes = memory_bytes / MARKER_MEMORY_DIVISOR;
+        let commits = CommitReader::new(storage.clone(), marker_bytes)?;
+        Ok(Self {
+            storage,
+            runtime,
+            footers,
+            commits,
+            previous: create_cache(memory_bytes - marker_bytes)?,
+        })
     }
 
     /// Returns whether the latest lookup of `url` found a directory of Parquet files.
@@ -56,7 +70,8 @@ impl DirectoryLoader {
         url: &str,
         previous: Option<Arc<Directory>>,
     ) -> Result<Option<Arc<Directory>>> {
-        let listed = list_data_files(&self.storage, url).await?;
+        let listing = list_directory(&self.storage, url).await?;
+        let listed = self.commits.select_committed_files(listing).await?;
         if listed.is_empty() {
             return Ok(None);
         }
@@ -64,6 +79,7 @@ impl DirectoryLoader {
         if previous_files.iter().map(|file| &file.listed).eq(&listed) {
             return Ok(previous);
         }
+        self.check_ancestors(url).await?;
         let known: FxHashMap<_, _> =
             previous_files.iter().map(|file| (&file.listed, &file.summary)).collect();
         let summarize_file = |file: ListedFile| {
@@ -80,6 +96,19 @@ impl DirectoryLoader {
         let (files, url) = (files.try_collect().await?, url.to_owned());
         run_decoder(&self.runtime, move || Directory::new(&url, files).map(Arc::new).map(Some))
             .await
+    }
+
+    /// Fails if the namespace or the warehouse of the table at `url` is itself a table.
+    async fn check_ancestors(&self, url: &str) -> Result<()> {
+        let check_ancestor = async |ancestor: &str| {
+            let format = detect_enclosing_format(&self.storage, ancestor).await?;
+            format.map_or(Ok(()), |format| {
+                Err(create_unsupported_error(url, format!("{format} in the enclosing {ancestor}")))
+            })
+        };
+        let (namespace_url, _) = url.rsplit_once('/').unwrap_or_default();
+        let (warehouse_url, _) = namespace_url.rsplit_once('/').unwrap_or_default();
+        try_join(check_ancestor(namespace_url), check_ancestor(warehouse_url)).await.map(drop)
     }
 
     async fn read_summary(&self, url: &str, file: &ListedFile) -> Result<FileSummary> {

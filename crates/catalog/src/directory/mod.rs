@@ -3,22 +3,27 @@
 //! A directory has no snapshots. Each lookup lists it, and the query reads the listed version of
 //! each listed file or fails.
 
+mod commit_markers;
 mod listing;
 mod loader;
 mod partitions;
 mod schema;
+mod table_formats;
 
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::common::Statistics;
+use object_store::ObjectMeta;
 use rustc_hash::FxHashMap;
 use shoal_core::Result;
 use shoal_scan::{Constant, FileSummary, Split, get_field_id};
+use shoal_storage::get_e_tag;
 
 pub(crate) use self::loader::DirectoryLoader;
 use self::partitions::{PartitionColumn, parse_partitions};
 use self::schema::merge_schemas;
+pub(crate) use self::table_formats::detect_enclosing_format;
 use crate::iceberg::{PartitionField, Transform};
 use crate::memory::MemorySize;
 use crate::pruning::{BoundsIndex, BoundsIndexBuilder, Dimension, compile_filters};
@@ -32,11 +37,28 @@ struct ListedFile {
     url: Arc<str>,
     size: u64,
     e_tag: Option<Arc<str>>,
+    /// The time of the last modification if the store has no entity tags, and otherwise 0.
+    generation: u64,
 }
 
 impl ListedFile {
+    fn new(url: String, object: &ObjectMeta) -> Self {
+        let e_tag = get_e_tag(object).map(Arc::from);
+        let generation = if e_tag.is_some() { 0 } else { object.last_modified.timestamp_micros() };
+        Self { url: url.into(), size: object.size, e_tag, generation: generation as u64 }
+    }
+
+    /// Returns the URL of the file's directory, and the file's name.
+    fn split_url(&self) -> (&str, &str) {
+        self.url.rsplit_once('/').unwrap_or_default()
+    }
+
     fn create_split(&self, row_count: u64) -> Split {
-        Split { e_tag: self.e_tag.clone(), ..Split::new(self.url.clone(), self.size, row_count) }
+        Split {
+            e_tag: self.e_tag.clone(),
+            generation: self.generation,
+            ..Split::new(self.url.clone(), self.size, row_count)
+        }
     }
 }
 
@@ -66,8 +88,7 @@ impl Directory {
             summary,
         };
         let files: Vec<_> = files.into_iter().map(create_file).collect();
-        let paths: Vec<&str> = files.iter().map(|file| &file.listed.url[url.len() + 1..]).collect();
-        let partitions = parse_partitions(url, &paths)?;
+        let partitions = parse_partitions(url, &files)?;
         let is_stored = |field: &Field| partitions.iter().all(|it| it.field.name() != field.name());
         let mut fields = merge_schemas(&files, is_stored)?;
         fields.extend(partitions.iter().map(|column| column.field.clone()));
@@ -76,7 +97,11 @@ impl Directory {
         let mut bucket_dimensions = Vec::new();
         for column in &partitions {
             let types = FxHashMap::from_iter([(column.id, column.field.data_type().clone())]);
-            let field = PartitionField { source_id: column.id, transform: Transform::Identity };
+            let field = PartitionField {
+                source_id: column.id,
+                field_id: None,
+                transform: Transform::Identity,
+            };
             let field =
                 field.bind_source(&types).expect("an identity transform of a known column binds");
             bucket_dimensions.extend(field.get_bucket_dimension());

@@ -9,9 +9,12 @@ use percent_encoding::percent_decode_str;
 use shoal_core::Result;
 use shoal_scan::Constant;
 
+use super::DataFile;
 use crate::create_unsupported_error;
 
 const NULL_MARKER: &str = "__HIVE_DEFAULT_PARTITION__";
+/// DuckDB's marker before version 1.5. Other writers mean the string, if the column is text.
+const DUCKDB_NULL_MARKER: &str = "NULL";
 
 /// Partition columns are numbered from here, so that no field of a file has the ID of one. The
 /// path's value then replaces a stored column of the same name, as pruning assumes.
@@ -34,8 +37,9 @@ pub(super) struct PartitionColumn {
     pub values: Vec<Constant>,
 }
 
-/// Returns the partition columns of the files at `paths`, which are relative to the table's `url`.
-pub(super) fn parse_partitions(url: &str, paths: &[&str]) -> Result<Vec<PartitionColumn>> {
+/// Returns the partition columns of the `files` of the table at `url`.
+pub(super) fn parse_partitions(url: &str, files: &[DataFile]) -> Result<Vec<PartitionColumn>> {
+    let paths: Vec<&str> = files.iter().map(|file| &file.listed.url[url.len() + 1..]).collect();
     let names: Vec<_> =
         paths.iter().take(1).flat_map(|path| parse_path(path)).map(|it| it.0).collect();
     if let Some(index) = (0..names.len()).find(|&index| names[..index].contains(&names[index])) {
@@ -43,13 +47,16 @@ pub(super) fn parse_partitions(url: &str, paths: &[&str]) -> Result<Vec<Partitio
         return Err(create_unsupported_error(url, feature));
     }
     let mut texts = vec![Vec::with_capacity(paths.len()); names.len()];
-    for path in paths {
+    for (path, file) in paths.iter().zip(files) {
         let (path_names, values): (Vec<_>, Vec<_>) = parse_path(path).unzip();
         if path_names != names {
             let feature = format!("different partition columns in {} and {path}", paths[0]);
             return Err(create_unsupported_error(url, feature));
         }
-        texts.iter_mut().zip(values).for_each(|(column, value)| column.push(value));
+        for (column, value) in texts.iter_mut().zip(values) {
+            let is_null = value == DUCKDB_NULL_MARKER && is_from_early_duckdb(file);
+            column.push(if is_null { NULL_MARKER.into() } else { value });
+        }
     }
     let create_column = |((name, texts), id): ((Cow<str>, Vec<Cow<str>>), i32)| {
         let (data_type, values) = parse_values(&texts);
@@ -61,6 +68,13 @@ pub(super) fn parse_partitions(url: &str, paths: &[&str]) -> Result<Vec<Partitio
         }
     };
     Ok(names.into_iter().zip(texts).zip(FIRST_FIELD_ID..).map(create_column).collect())
+}
+
+fn is_from_early_duckdb(file: &DataFile) -> bool {
+    let Some(suffix) = file.summary.created_by.strip_prefix("DuckDB") else { return false };
+    let numbers =
+        suffix.trim_start_matches(" version v").split('.').map_while(|it| it.parse::<u32>().ok());
+    numbers.lt([1, 5])
 }
 
 /// Returns the decoded name and value of each partition directory of `path`.
@@ -75,20 +89,21 @@ fn decode_escapes(text: &str) -> Cow<'_, str> {
 }
 
 fn parse_values(texts: &[Cow<str>]) -> (DataType, Vec<Constant>) {
-    let parse_all = |parse: Parser| -> Option<Vec<Constant>> {
-        texts
-            .iter()
-            .map(|text| if text == NULL_MARKER { Some(Constant::Null) } else { parse(text) })
-            .collect()
+    let parse_all = |parse: Parser, null_markers: &[&str]| -> Option<Vec<Constant>> {
+        let parse_value = |text: &Cow<str>| {
+            if null_markers.contains(&&**text) { Some(Constant::Null) } else { parse(text) }
+        };
+        texts.iter().map(parse_value).collect()
     };
-    let has_values = texts.iter().any(|text| text != NULL_MARKER);
+    let null_markers = [NULL_MARKER, DUCKDB_NULL_MARKER];
+    let has_values = texts.iter().any(|text| !null_markers.contains(&&**text));
     let mut parsers = PARSERS.into_iter().filter(|_| has_values);
-    parsers.find_map(|(data_type, parse)| Some((data_type, parse_all(parse)?))).unwrap_or_else(
-        || {
-            let values = parse_all(|text| Some(Constant::String(text.into())));
-            (DataType::Utf8View, values.expect("every text is a string"))
-        },
-    )
+    let typed =
+        parsers.find_map(|(data_type, parse)| Some((data_type, parse_all(parse, &null_markers)?)));
+    typed.unwrap_or_else(|| {
+        let values = parse_all(|text| Some(Constant::String(text.into())), &[NULL_MARKER]);
+        (DataType::Utf8View, values.expect("every text is a string"))
+    })
 }
 
 /// Text such as `007` or `+1` stays text, because a number would not print as it was written.

@@ -7,7 +7,8 @@ use arrow::array::{
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
-use arrow_avro::reader::ReaderBuilder;
+use arrow_avro::reader::{ReaderBuilder, read_header_info};
+use serde_json::Value;
 use shoal_core::Error;
 
 use super::container::decode_container;
@@ -121,6 +122,19 @@ impl Records {
 pub(super) fn read_header_value(bytes: &[u8], key: &str) -> DecodeResult<Option<String>> {
     let reader = ReaderBuilder::new().build(bytes)?;
     Ok(reader.avro_header().get(key).map(|value| String::from_utf8_lossy(value).into_owned()))
+}
+
+/// Returns the Iceberg IDs of the fields of the record at `path` in the schema of the Avro file
+/// `bytes`. The result is empty unless all of them have one.
+pub(super) fn read_field_ids(bytes: &[u8], path: &[&str]) -> DecodeResult<Vec<i64>> {
+    let schema = read_header_info(bytes)?.writer_schema()?;
+    let schema: Value = serde_json::from_str(&schema.json_string)
+        .map_err(|error| DecodeError::Corrupt(error.to_string()))?;
+    let record = path.iter().try_fold(&schema, |record, name| {
+        Some(&record["fields"].as_array()?.iter().find(|field| field["name"] == *name)?["type"])
+    });
+    let fields = record.and_then(|record| record["fields"].as_array()).into_iter().flatten();
+    Ok(fields.map(|field| field["field-id"].as_i64()).collect::<Option<_>>().unwrap_or_default())
 }
 
 /// Returns the value at `row`, or `None` if it is NULL.

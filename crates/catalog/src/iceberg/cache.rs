@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use shoal_core::Result;
+use shoal_core::{ErrorKind, Result};
 use shoal_storage::Storage;
 use tokio::runtime::Handle;
 
 use super::avro::DecodeResult;
+use super::summary::ContentCounts;
 use super::{Manifest, ManifestFile, ManifestList, Snapshot, TableMetadata};
 use crate::memory::{MemoryCache, create_cache};
 use crate::{create_corrupt_error, create_unsupported_error, run_decoder};
@@ -19,8 +20,8 @@ const MANIFEST_LIST_MEMORY_DIVISOR: u64 = 8;
 pub(crate) struct ManifestCache {
     storage: Storage,
     runtime: Handle,
-    /// The keys are the list's URL and the snapshot ID.
-    lists: MemoryCache<(String, i64), ManifestList>,
+    /// The keys are the table's ID, the list's URL and the snapshot ID.
+    lists: MemoryCache<(u64, String, i64), ManifestList>,
     manifests: MemoryCache<ManifestFile, Manifest>,
 }
 
@@ -46,22 +47,40 @@ impl ManifestCache {
         Ok(list)
     }
 
-    /// A list that ends at an earlier block is valid Avro, so only the totals reveal it. But a
-    /// writer derives them from the parent's, and one miscount stays in all later snapshots.
+    /// A list that ends at an earlier block is valid Avro, so only the summary reveals it. But a
+    /// writer derives the totals from the parent's, and one miscount stays in all later snapshots.
+    /// So a list is intact if it agrees with the parent's list and the change that the commit made.
     async fn is_truncated(
         &self,
         metadata: &Arc<TableMetadata>,
         snapshot: &Snapshot,
         list: &ManifestList,
     ) -> Result<bool> {
-        let is_miscounted = snapshot.summary.is_some_and(|it| it.deleted_duplicate_files > 0);
-        if !list.is_below_totals || is_miscounted {
+        let summary = snapshot.summary.unwrap_or_default();
+        let has_totals = !summary.totals.is_unknown();
+        let is_suspect =
+            if has_totals { list.counts.is_below(summary.totals) } else { summary.is_append };
+        if !is_suspect || summary.has_removed_duplicates {
             return Ok(false);
         }
-        match metadata.find_parent(snapshot) {
-            Some(parent) => Ok(!self.load_unchecked_list(metadata, parent).await?.is_below_totals),
-            None => Ok(snapshot.parent_snapshot_id.is_none() || list.manifests.is_empty()),
-        }
+        let (parent_counts, parent_totals) = match metadata.find_parent(snapshot) {
+            Some(parent) => match self.load_unchecked_list(metadata, parent).await {
+                Err(error) if error.kind == ErrorKind::MissingFile => return Ok(has_totals),
+                list => (list?.counts, parent.summary.unwrap_or_default().totals),
+            },
+            None if snapshot.sequence_number == Some(1) => {
+                (ContentCounts::ZERO, ContentCounts::ZERO)
+            }
+            None => return Ok(has_totals),
+        };
+        let is_below =
+            |added, removed| list.counts.is_below(parent_counts.apply_change(added, removed));
+        let has_only_totals =
+            has_totals && summary.added.is_unknown() && summary.removed.is_unknown();
+        let matches_change = !has_only_totals && !is_below(summary.added, summary.removed);
+        let matches_totals =
+            has_totals && !parent_totals.is_unknown() && !is_below(summary.totals, parent_totals);
+        Ok(!matches_change && !matches_totals)
     }
 
     async fn load_unchecked_list(
@@ -77,12 +96,14 @@ impl ManifestCache {
         }
         let load = async {
             metrics::counter!("shoal_catalog_manifest_list_loads_total").increment(1);
-            let (metadata, totals) = (metadata.clone(), snapshot.summary.unwrap_or_default());
+            let metadata = metadata.clone();
             let types = metadata.get_column_types(snapshot);
-            let decode = move |bytes: &[u8]| ManifestList::decode(bytes, totals, &metadata, types);
+            let decode = move |bytes: &[u8]| ManifestList::decode(bytes, &metadata, types);
             self.load_file(url, decode).await
         };
-        self.lists.get_or_insert_async(&(url.clone(), snapshot.snapshot_id), load).await
+        self.lists
+            .get_or_insert_async(&(metadata.table_id, url.clone(), snapshot.snapshot_id), load)
+            .await
     }
 
     /// The index of `file` is valid for every `list` that has it.

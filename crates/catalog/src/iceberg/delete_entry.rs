@@ -63,7 +63,11 @@ pub(super) fn read_delete_entries(
     let read_entry = |(&row, &scope): (&usize, &Scope)| {
         let url = urls.value(row);
         let reject = |cause: &str| DecodeError::Corrupt(format!("delete file {url} {cause}"));
-        let file = DeleteFile { url: url.into(), file_size: sizes.value(row).max(0) as u64 };
+        let file = DeleteFile {
+            url: url.into(),
+            file_size: sizes.value(row).max(0) as u64,
+            generation: scope.generation,
+        };
         let mut entry = DeleteEntry {
             file,
             scope,

@@ -65,7 +65,7 @@ impl<'a> DeleteIndex<'a> {
         let mut deletes: Vec<_> = own_entries
             .filter(|entry| is_applicable(entry))
             .map(|entry| match entry.vector_range.clone() {
-                Some(range) => Deletes::Vector { url: entry.file.url.clone(), range },
+                Some(range) => Deletes::Vector { file: entry.file.clone(), range },
                 None => Deletes::Positions(entry.file.clone()),
             })
             .collect();

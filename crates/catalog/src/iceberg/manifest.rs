@@ -7,10 +7,11 @@ use arrow::array::{Array, AsArray};
 use arrow::datatypes::{Int32Type, Int64Type};
 use datafusion::common::ScalarValue;
 use shoal_scan::{Constant, Split};
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed, xxh3_128};
 
 use super::avro::{
-    DecodeError, DecodeResult, Records, get_element_range, get_value, read_header_value,
+    DecodeError, DecodeResult, Records, get_element_range, get_value, read_field_ids,
+    read_header_value,
 };
 use super::column_metrics::index_metrics;
 use super::delete_entry::{DeleteEntry, read_delete_entries};
@@ -36,10 +37,12 @@ pub(crate) struct Manifest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct PartitionKey([u8; 16]);
 
-/// Decides which delete files apply to which data files.
+/// The commit and the partition of a file. They decide which delete files apply to a data file.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Scope {
     pub sequence_number: i64,
+    /// See [`Split::generation`].
+    pub generation: u64,
     /// `None` if the file's spec is unpartitioned.
     pub partition: Option<PartitionKey>,
 }
@@ -60,7 +63,11 @@ impl DataFile {
     /// Returns the whole file as a split, with the constants whose field ID satisfies `is_needed`.
     pub(super) fn create_split(&self, is_needed: impl Fn(i32) -> bool) -> Split {
         let constants = self.constants.iter().filter(|it| is_needed(it.0)).cloned().collect();
-        Split { constants, ..Split::new(self.url.clone(), self.size, self.row_count) }
+        Split {
+            constants,
+            generation: self.scope.generation,
+            ..Split::new(self.url.clone(), self.size, self.row_count)
+        }
     }
 
     fn get_memory_bytes(&self) -> usize {
@@ -101,12 +108,21 @@ impl Manifest {
 
         let spec_id = find_spec_id(bytes, manifest)?;
         let fields = metadata.get_partition_fields(spec_id).map_err(DecodeError::Corrupt)?;
-        let partitions = read_partitions(&records, &rows, fields.len())?;
+        let partitions =
+            read_partitions(&records, &rows, &locate_partition_fields(bytes, fields)?)?;
+        let snapshot_ids = entries.get_numbers::<Int64Type>("snapshot_id")?;
         let sequence_numbers = entries.get_numbers::<Int64Type>("sequence_number")?;
         let is_partitioned = fields.iter().any(|field| field.transform != Transform::Void);
-        let create_scope = |(&row, values): (&usize, &Vec<Constant>)| Scope {
-            sequence_number: get_value(&sequence_numbers, row).unwrap_or(manifest.sequence_number),
-            partition: is_partitioned.then(|| hash_partition(spec_id, values)),
+        let create_scope = |(&row, values): (&usize, &Vec<Constant>)| {
+            let sequence_number =
+                get_value(&sequence_numbers, row).unwrap_or(manifest.sequence_number);
+            let snapshot_id = get_value(&snapshot_ids, row).or(manifest.added_snapshot_id);
+            let commit = [snapshot_id.unwrap_or_default(), sequence_number].map(i64::to_le_bytes);
+            Scope {
+                sequence_number,
+                generation: xxh3_64_with_seed(commit.as_flattened(), manifest.table_id),
+                partition: is_partitioned.then(|| hash_partition(spec_id, values)),
+            }
         };
         let scopes: Vec<_> = rows.iter().zip(&partitions).map(create_scope).collect();
         if manifest.has_deletes {
@@ -185,22 +201,35 @@ fn read_files(records: &Records, rows: &[usize], scopes: &[Scope]) -> DecodeResu
     rows.iter().zip(scopes).map(read_file).collect()
 }
 
-/// The partition record has the spec's fields in order. Its field names may have been sanitised.
+/// Returns the index of each of `fields` in the partition record of the manifest `bytes`.
+///
+/// The record's names may have been sanitised. Without matching IDs, it has the spec's order.
+fn locate_partition_fields(bytes: &[u8], fields: &[PartitionField]) -> DecodeResult<Vec<usize>> {
+    let ids = match fields.len() {
+        0 | 1 => Vec::new(),
+        _ => read_field_ids(bytes, &["data_file", "partition"])?,
+    };
+    let find_field = |field: &PartitionField| ids.iter().position(|&id| Some(id) == field.field_id);
+    let indexes: Option<_> = fields.iter().map(find_field).collect();
+    Ok(indexes.unwrap_or_else(|| (0..fields.len()).collect()))
+}
+
+/// Returns, for each of `rows`, the values at `indexes` of its partition record.
 fn read_partitions(
     records: &Records,
     rows: &[usize],
-    field_count: usize,
+    indexes: &[usize],
 ) -> DecodeResult<Vec<Vec<Constant>>> {
-    if field_count == 0 {
+    if indexes.is_empty() {
         return Ok(vec![Vec::new(); rows.len()]);
     }
     let partitions = records.get_records("partition")?;
     let columns = partitions.get_columns();
-    if columns.len() != field_count {
+    if columns.len() != indexes.len() {
         return Err(DecodeError::Corrupt("the partition values do not match their spec".into()));
     }
     rows.iter()
-        .map(|&row| columns.iter().map(|values| read_constant(values, row)).collect())
+        .map(|&row| indexes.iter().map(|&index| read_constant(&columns[index], row)).collect())
         .collect()
 }
 

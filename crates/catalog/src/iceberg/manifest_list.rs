@@ -7,9 +7,9 @@ use arrow::datatypes::{Int32Type, Int64Type};
 use shoal_core::Result;
 
 use super::avro::{DecodeError, DecodeResult, Records, get_element_range, get_value};
-use super::metadata::SnapshotTotals;
 use super::partition::FieldSummary;
 use super::schema::ColumnTypes;
+use super::summary::ContentCounts;
 use super::{Snapshot, TableMetadata};
 use crate::create_corrupt_error;
 use crate::memory::MemorySize;
@@ -20,6 +20,8 @@ const DATA_CONTENT: i32 = 0;
 /// A manifest list's entry for one manifest. It identifies immutable content.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct ManifestFile {
+    /// See [`TableMetadata::table_id`].
+    pub table_id: u64,
     pub url: Arc<str>,
     pub size: u64,
     /// Whether it lists delete files instead of data files.
@@ -43,16 +45,13 @@ pub(crate) struct ManifestList {
     pub bounds: BoundsIndex,
     /// The types with which `bounds` and the manifests are indexed.
     pub column_types: Arc<ColumnTypes>,
-    /// The number of rows in the data files. Format 1 may omit it.
-    pub row_count: Option<u64>,
-    /// Whether the snapshot's summary counts more files and rows.
-    pub is_below_totals: bool,
+    /// The live files and their rows. Format 1 may omit them.
+    pub counts: ContentCounts,
 }
 
 impl ManifestList {
     pub(super) fn decode(
         bytes: &[u8],
-        totals: SnapshotTotals,
         metadata: &TableMetadata,
         column_types: Arc<ColumnTypes>,
     ) -> DecodeResult<Self> {
@@ -72,6 +71,7 @@ impl ManifestList {
         let spec_ids = records.get_numbers::<Int32Type>("partition_spec_id")?;
         let row_counts = LiveCounts::read(&records, &["rows_count"])?;
         let create_manifest_file = |&row: &usize| ManifestFile {
+            table_id: metadata.table_id,
             url: urls.value(row).into(),
             size: sizes.value(row).max(0) as u64,
             has_deletes: get_value(&contents, row).is_some_and(|content| content != DATA_CONTENT),
@@ -82,10 +82,8 @@ impl ManifestList {
             live_row_count: row_counts.get_count(row),
         };
         let manifests: Vec<_> = rows.iter().map(create_manifest_file).collect();
-        let is_below_totals = is_below_totals(&manifests, totals);
         let bounds = index_summaries(&records, &rows, &manifests, metadata, &column_types)?;
-        let row_count = sum_counts(&manifests, false, |manifest| manifest.live_row_count);
-        Ok(Self { manifests, bounds, column_types, row_count, is_below_totals })
+        Ok(Self { counts: count_contents(&manifests), manifests, bounds, column_types })
     }
 
     /// Creates the list of a snapshot that names its manifests in the metadata file.
@@ -97,15 +95,17 @@ impl ManifestList {
             let cause = format!("snapshot {} has no `manifest-list`", snapshot.snapshot_id);
             create_corrupt_error(&metadata.url, cause)
         })?;
-        let create_manifest_file =
-            |url: &String| ManifestFile { url: url.as_str().into(), ..ManifestFile::default() };
+        let create_manifest_file = |url: &String| ManifestFile {
+            table_id: metadata.table_id,
+            url: url.as_str().into(),
+            ..ManifestFile::default()
+        };
         let manifests = urls.iter().map(create_manifest_file).collect();
         Ok(Self {
             manifests,
             bounds: BoundsIndexBuilder::new(urls.len()).build(),
             column_types: metadata.get_column_types(snapshot),
-            row_count: None,
-            is_below_totals: false,
+            counts: ContentCounts::default(),
         })
     }
 }
@@ -117,18 +117,13 @@ impl MemorySize for ManifestList {
     }
 }
 
-/// Returns whether `manifests` have both fewer files and fewer rows than `totals`, among either the
-/// data or the deletes. Some writers get one of the two totals wrong.
-fn is_below_totals(manifests: &[ManifestFile], totals: SnapshotTotals) -> bool {
-    let is_below = |has_deletes, total_files, total_rows| {
-        let file_count = sum_counts(manifests, has_deletes, |manifest| manifest.live_file_count);
-        let row_count = sum_counts(manifests, has_deletes, |manifest| manifest.live_row_count);
-        file_count.is_some_and(|count| count < total_files)
-            && row_count.is_none_or(|count| count < total_rows)
-    };
-    let deleted_rows = totals.total_position_deletes.saturating_add(totals.total_equality_deletes);
-    is_below(false, totals.total_data_files, totals.total_records)
-        || is_below(true, totals.total_delete_files, deleted_rows)
+fn count_contents(manifests: &[ManifestFile]) -> ContentCounts {
+    ContentCounts([
+        sum_counts(manifests, false, |manifest| manifest.live_file_count),
+        sum_counts(manifests, false, |manifest| manifest.live_row_count),
+        sum_counts(manifests, true, |manifest| manifest.live_file_count),
+        sum_counts(manifests, true, |manifest| manifest.live_row_count),
+    ])
 }
 
 /// Sums a count over the delete manifests or the data manifests, if all of them have it.

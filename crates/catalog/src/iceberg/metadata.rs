@@ -10,9 +10,12 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer};
 use shoal_core::{Error, ErrorKind, Result, TableVersion};
 use shoal_scan::{MappedField, contains_field_id};
+use xxhash_rust::xxh3::xxh3_64;
 
+use super::name_mapping::find_mapping_conflict;
 use super::partition::{PartitionField, PartitionSpec};
 use super::schema::{ColumnTypes, IcebergSchema, TableSchema, convert_schemas};
+use super::summary::SnapshotSummary;
 use crate::pruning::Dimension;
 use crate::{create_corrupt_error, create_unsupported_error};
 
@@ -25,6 +28,7 @@ const MAX_DECOMPRESSED_BYTES: u64 = 512 << 20;
 #[serde(rename_all = "kebab-case")]
 struct Document {
     format_version: u32,
+    table_uuid: Option<String>,
     schema: Option<IcebergSchema>,
     schemas: Option<Vec<IcebergSchema>>,
     current_schema_id: Option<i32>,
@@ -44,30 +48,12 @@ pub(crate) struct Snapshot {
     pub manifest_list: Option<String>,
     /// Early format 1 tables have this instead of `manifest_list`.
     pub manifests: Option<Vec<String>>,
-    pub summary: Option<SnapshotTotals>,
+    pub summary: Option<SnapshotSummary>,
+    pub sequence_number: Option<i64>,
     /// The key that the manifest list is encrypted with.
     pub key_id: Option<String>,
     schema_id: Option<i32>,
     pub parent_snapshot_id: Option<i128>,
-}
-
-/// The live files and rows of a snapshot, according to its optional summary.
-#[derive(Clone, Copy, Debug, Default, Deserialize)]
-#[serde(default, rename_all = "kebab-case")]
-pub(crate) struct SnapshotTotals {
-    #[serde(deserialize_with = "deserialize_total")]
-    pub total_data_files: u64,
-    #[serde(deserialize_with = "deserialize_total")]
-    pub total_records: u64,
-    #[serde(deserialize_with = "deserialize_total")]
-    pub total_delete_files: u64,
-    #[serde(deserialize_with = "deserialize_total")]
-    pub total_position_deletes: u64,
-    #[serde(deserialize_with = "deserialize_total")]
-    pub total_equality_deletes: u64,
-    /// Files that were listed twice and removed. Java subtracts them from the totals only once.
-    #[serde(deserialize_with = "deserialize_total")]
-    pub deleted_duplicate_files: u64,
 }
 
 #[derive(Debug, Deserialize)]
@@ -83,16 +69,12 @@ fn deserialize_id<'de, D: Deserializer<'de>>(deserializer: D) -> Result<i64, D::
     i128::deserialize(deserializer).map(|id| id as i64)
 }
 
-/// A total is a string. One that is not a count reads as 0, which contradicts no manifest list.
-fn deserialize_total<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
-    let total = serde_json::Value::deserialize(deserializer)?;
-    Ok(total.as_str().and_then(|text| text.parse().ok()).unwrap_or(0))
-}
-
 /// One version of a table's metadata, whichever catalog supplied it.
 #[derive(Debug)]
 pub(crate) struct TableMetadata {
     pub url: String,
+    /// A hash of the table's UUID. A table that replaces a dropped one may reuse all of its URLs.
+    pub table_id: u64,
     schemas: BTreeMap<i32, TableSchema>,
     current_schema_id: i32,
     partition_specs: Vec<PartitionSpec>,
@@ -100,6 +82,8 @@ pub(crate) struct TableMetadata {
     snapshots: FxHashMap<i64, Snapshot>,
     snapshot_log: Vec<SnapshotLogEntry>,
     pub name_mapping: Vec<MappedField>,
+    /// See [`shoal_scan::ScanSpec::name_mapping_conflict`].
+    pub name_mapping_conflict: Option<String>,
 }
 
 impl TableMetadata {
@@ -115,7 +99,7 @@ impl TableMetadata {
             return Err(create_unsupported_error(url, "encryption"));
         }
         let name_mapping = properties.get("schema.name-mapping.default").and_then(|it| it.as_str());
-        let name_mapping = serde_json::from_str(name_mapping.unwrap_or("[]"))
+        let name_mapping: Vec<MappedField> = serde_json::from_str(name_mapping.unwrap_or("[]"))
             .map_err(|error| create_corrupt_error(url, format!("name mapping: {error}")))?;
 
         let legacy_schema_id = document.schema.as_ref().map(|schema| schema.schema_id);
@@ -125,9 +109,13 @@ impl TableMetadata {
         let legacy_spec =
             document.partition_spec.map(|fields| PartitionSpec { spec_id: 0, fields });
         let snapshots = document.snapshots.into_iter().flatten();
+        let schemas = convert_schemas(&schemas);
+        let name_mapping_conflict = (schemas.get(&current_schema_id))
+            .and_then(|schema| find_mapping_conflict(&name_mapping, schema.arrow_schema.fields()));
         Ok(Self {
             url: url.to_owned(),
-            schemas: convert_schemas(&schemas),
+            table_id: xxh3_64(document.table_uuid.unwrap_or_default().as_bytes()),
+            schemas,
             current_schema_id,
             partition_specs: document.partition_specs.unwrap_or(Vec::from_iter(legacy_spec)),
             // Java writes -1 for a table that has no snapshot.
@@ -138,6 +126,7 @@ impl TableMetadata {
             snapshots: snapshots.map(|snapshot| (snapshot.snapshot_id, snapshot)).collect(),
             snapshot_log: document.snapshot_log.unwrap_or_default(),
             name_mapping,
+            name_mapping_conflict,
         })
     }
 

@@ -10,9 +10,11 @@ mod delete_index;
 mod manifest;
 mod manifest_list;
 mod metadata;
+mod name_mapping;
 mod partition;
 mod schema;
 mod snapshot;
+mod summary;
 
 pub(crate) use cache::ManifestCache;
 pub(crate) use manifest::Manifest;

@@ -31,6 +31,8 @@ pub(crate) struct PartitionField {
     /// Absent for the multi-argument transforms of later formats.
     #[serde(default)]
     pub source_id: i32,
+    /// The ID in a manifest's partition record. Format 1 may omit it.
+    pub field_id: Option<i64>,
     pub transform: Transform,
 }
 
@@ -68,7 +70,7 @@ impl From<String> for Transform {
 impl PartitionField {
     /// Returns `None` if this field says nothing about a column that filters can prune by.
     pub(crate) fn bind_source<'a>(&self, column_types: &'a ColumnTypes) -> Option<BoundField<'a>> {
-        let Self { source_id, transform } = *self;
+        let Self { source_id, transform, .. } = *self;
         let source_type = column_types.get(&source_id)?;
         let is_usable = match transform {
             Transform::Void | Transform::Opaque => false,

@@ -56,7 +56,7 @@ impl PinnedSnapshot {
     pub(crate) fn estimate_statistics(&self) -> Option<Statistics> {
         let mut statistics = StatisticsBuilder::new(self.get_schema().clone());
         if let Some((_, list)) = &self.snapshot {
-            statistics.add_rows(list.row_count?);
+            statistics.add_rows(list.counts.get_data_row_count()?);
             statistics.add_bounds(&list.bounds, &Vec::from_iter(0..list.manifests.len()));
         }
         Some(statistics.build())
@@ -69,6 +69,7 @@ impl PinnedSnapshot {
         }
         let Some((_, list)) = &self.snapshot else { return Ok(()) };
         plan.spec.name_mapping = self.metadata.name_mapping.clone();
+        plan.spec.name_mapping_conflict = self.metadata.name_mapping_conflict.clone();
         plan.spec.defaults = self.schema.defaults.clone();
         let predicate = self.compile_predicate(plan, &list.column_types);
         // A delete manifest is pruned only with partitions in which no row passes the filters.

@@ -23,7 +23,7 @@ pub(crate) use self::rest::RestCatalog;
 pub(crate) use self::sql::SqlCatalog;
 use crate::backend::{Backend, TableState};
 use crate::iceberg::TableMetadata;
-use crate::{MAX_TRACKED_TABLES, run_decoder};
+use crate::{MAX_TRACKED_TABLES, contains_uuid, run_decoder};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAYS: [Duration; 3] =
@@ -55,7 +55,7 @@ pub(crate) enum Lookup {
     Absent,
     /// The given entity tag is still current.
     Unchanged,
-    /// The URL of the metadata file, whose content never changes.
+    /// The URL of the metadata file.
     Location(String),
     /// The metadata itself.
     Content {
@@ -68,7 +68,7 @@ pub(crate) enum Lookup {
 #[derive(Clone)]
 struct Version {
     metadata: Arc<TableMetadata>,
-    /// Of the URL or of the content, whichever the service gave. Equal versions are parsed once.
+    /// Of the location or of the content, whichever the service gave. Equal versions are parsed once.
     digest: u128,
     e_tag: Option<String>,
 }
@@ -136,7 +136,10 @@ impl MetastoreBackend {
                 Lookup::Location(url) => (url, None, None),
                 Lookup::Content { url, json, e_tag } => (url, Some(json), e_tag),
             };
-        let digest = xxh3_128(json.as_deref().unwrap_or(url.as_bytes()));
+        let digest = match &json {
+            Some(json) => xxh3_128(json),
+            None => self.identify_file(&url).await?,
+        };
         if let Some(known) = known.filter(|known| known.digest == digest) {
             return Ok(Some(Version { e_tag, ..known }));
         }
@@ -147,6 +150,17 @@ impl MetastoreBackend {
         let metadata =
             run_decoder(&self.runtime, move || TableMetadata::parse(&url, &json)).await?;
         Ok(Some(Version { metadata: Arc::new(metadata), digest, e_tag }))
+    }
+
+    /// Returns a digest that changes with the content of the metadata file at `url`. A name without
+    /// a UUID, such as `v1.metadata.json`, is used again by a table that replaces a dropped one.
+    async fn identify_file(&self, url: &str) -> Result<u128> {
+        if url.rsplit('/').next().is_some_and(contains_uuid) {
+            return Ok(xxh3_128(url.as_bytes()));
+        }
+        let object = self.storage.head_optional(url).await?;
+        let version = object.map(|object| (object.e_tag, object.size, object.last_modified));
+        Ok(xxh3_128(format!("{url} {version:?}").as_bytes()))
     }
 }
 

@@ -66,7 +66,7 @@ async fn totals_that_a_writer_miscounted_do_not_refuse_a_table() {
     for (parent_summary, summary, is_readable) in [
         (Some(&right), &deduplicated, true),
         (Some(&deduplicated), &wrong, true),
-        (None, &wrong, true),
+        (None, &wrong, false),
         (Some(&right), &wrong, false),
     ] {
         let warehouse = Warehouse::new().await;

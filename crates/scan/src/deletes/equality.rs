@@ -55,6 +55,7 @@ impl EqualityDeletes {
         };
         let spec = ScanSpec {
             name_mapping,
+            name_mapping_conflict: table.name_mapping_conflict.clone(),
             ..ScanSpec::new(&table.table_name, Arc::new(Schema::new(fields)))
         };
         let key_ids = group.key_ids.clone();

@@ -150,8 +150,10 @@ fn load_deletes<'a>(
 ) -> BoxFuture<'a, Result<Arc<DecodedDeletes>>> {
     let load = async move {
         let position_files = match deletes {
-            Deletes::Vector { url, range } => {
-                return load_vector(context, url, range.clone()).await.map(DecodedDeletes::Vector);
+            Deletes::Vector { file, range } => {
+                return load_vector(context, &file.url, range.clone())
+                    .await
+                    .map(DecodedDeletes::Vector);
             }
             Deletes::Positions(file) => slice::from_ref(file),
             Deletes::Group { group_index, .. } => {

@@ -16,13 +16,15 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::filter::{DecodedDeletes, GroupKeys, RowFilter, load_row_filters};
 
-/// A Parquet file of position deletes or equality deletes.
+/// A Parquet file of position deletes or equality deletes, or a Puffin file of deletion vectors.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DeleteFile {
     /// The file's URL.
     pub url: Arc<str>,
     /// The file's size according to the table's metadata. It may be wrong.
     pub file_size: u64,
+    /// See [`Split::generation`](crate::Split::generation).
+    pub generation: u64,
 }
 
 /// Delete files that have one scope and one key.
@@ -39,8 +41,8 @@ pub struct DeleteGroup {
 pub enum Deletes {
     /// A deletion vector.
     Vector {
-        /// The URL of a Puffin file.
-        url: Arc<str>,
+        /// A Puffin file.
+        file: DeleteFile,
         /// The bytes of the blob in that file.
         range: Range<u64>,
     },

@@ -26,7 +26,10 @@ pub(super) async fn read_delete_files(
     mut add_batch: impl FnMut(usize, &RecordBatch) -> Result<usize, ArrowError>,
 ) -> Result<()> {
     context.counters.delete_loads.increment(files.len() as u64);
-    let splits = files.iter().map(|file| Split::new(file.url.clone(), file.file_size.max(1), 0));
+    let splits = files.iter().map(|file| Split {
+        generation: file.generation,
+        ..Split::new(file.url.clone(), file.file_size.max(1), 0)
+    });
     let mut loader = Loader::new(Arc::new(SharedScan::new(Arc::new(spec), None)), splits.collect());
     while loader.can_load(context) {
         loader.load_row_groups(context).await?;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use arrow::array::{BinaryViewArray, RecordBatch, StringViewArray};
 use futures::FutureExt;
-use futures::executor::block_on;
+use futures::executor::{block_on, block_on_stream};
 use futures::future::try_join_all;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
@@ -252,4 +252,19 @@ fn caches_a_million_distinct_strings() {
         assert_eq!(fixture.read_splits(&spec, &splits).unwrap().num_rows(), 1 << 20);
     }
     assert_eq!(fixture.get_counter("cache_misses_total{entry=\"column\"}"), 1);
+}
+
+#[test]
+fn caches_no_part_of_a_column_when_the_cache_shrinks_and_grows_during_a_scan() {
+    let fixture = Fixture::new();
+    let (batch, spec) = create_sequence(100_000, 1);
+    let splits = [fixture.write_file(&batch)];
+    let scan = create_scan(&spec, None, &splits);
+    let mut segments = block_on_stream(Box::pin(scan.read_segments(fixture.context.clone())));
+    for cache_bytes in [256 << 20, 0, 256 << 20, 256 << 20] {
+        fixture.context.set_cache_capacity(cache_bytes);
+        segments.next().unwrap().unwrap();
+    }
+    assert!(segments.next().is_none());
+    assert_eq!(fixture.read_splits(&spec, &splits).unwrap(), batch);
 }

@@ -90,7 +90,7 @@ fn resolves_nested_fields_by_id() {
 }
 
 #[test]
-fn resolves_a_file_without_ids_by_name_mapping_or_else_by_position() {
+fn resolves_a_file_without_ids_by_name_mapping_or_else_by_name_and_position() {
     let fixture = Fixture::new();
     let point = create_struct([Field::new("x", Int32, true)]);
     let list = Field::new("l", create_list(Field::new("item", point, true)), true);
@@ -99,7 +99,7 @@ fn resolves_a_file_without_ids_by_name_mapping_or_else_by_position() {
     let point = create_struct([create_field(5, "x", Int32), create_field(6, "y", Int32)]);
     let mut spec = create_spec([
         create_field(1, "a", Int32),
-        create_field(2, "list", create_list(create_field(4, "element", point))),
+        create_field(2, "l", create_list(create_field(4, "element", point))),
         create_field(3, "b", Int32),
     ]);
     assert_eq!(read_rows(&fixture, &spec, &splits), ["1|[{x: 2, y: NULL}]|3"]);

@@ -13,7 +13,8 @@ fn round_trips_a_spec() {
     spec.name_mapping =
         vec![MappedField { field_id: None, names: vec!["t".into()], fields: vec![] }];
     spec.defaults.insert(1, Constant::Integer(-5));
-    let files = vec![DeleteFile { url: "s3://lake/deletes.parquet".into(), file_size: 9 }];
+    let files =
+        vec![DeleteFile { url: "s3://lake/deletes.parquet".into(), file_size: 9, generation: 7 }];
     spec.delete_groups.push(DeleteGroup { key_ids: vec![1], files });
     spec.key_columns = spec.schema.clone();
     for spec in [spec, create_spec([])] {
@@ -28,6 +29,6 @@ fn encodes_a_split_in_little_more_than_its_url() {
     split.constants.push((4, Constant::Integer(20_000)));
     split.deletes.push(Deletes::Group { group_index: 3, first_file_index: 900 });
     let encoded = postcard::to_stdvec(&split).unwrap();
-    assert!(encoded.len() <= split.url.len() + 22, "{}", encoded.len());
+    assert!(encoded.len() <= split.url.len() + 30, "{}", encoded.len());
     assert_eq!(postcard::from_bytes::<Split>(&encoded).unwrap(), split);
 }

@@ -26,17 +26,21 @@ pub(super) struct RestClient {
     api_url: String,
     warehouse: Option<String>,
     tokens: TokenSource,
-    /// `api_url` and the prefix.
-    root_url: OnceCell<String>,
+    config: OnceCell<ServerConfig>,
 }
 
 #[derive(Deserialize)]
-struct ServerConfig {
+pub(super) struct ServerConfig {
     defaults: Option<HashMap<String, Value>>,
     overrides: Option<HashMap<String, Value>>,
 }
 
 impl ServerConfig {
+    pub(super) fn get_property(&self, key: &str) -> Option<&str> {
+        let mut properties = self.overrides.iter().chain(&self.defaults);
+        properties.find_map(|properties| properties.get(key)?.as_str())
+    }
+
     /// Nessie moves a branch from the path of `uri` to `prefix`. A `uri` on another origin is
     /// ignored, so that credentials go only to the configured one.
     fn derive_root_url(&self, api_url: &str) -> String {
@@ -46,8 +50,7 @@ impl ServerConfig {
             Some(uri) => &format!("{}/v1", uri.trim_end_matches('/')),
             None => api_url,
         };
-        let mut properties = self.overrides.iter().chain(&self.defaults);
-        let prefix = properties.find_map(|properties| properties.get("prefix")?.as_str());
+        let prefix = self.get_property("prefix");
         format!("{api_url}/{}", prefix.unwrap_or_default()).trim_end_matches('/').to_owned()
     }
 }
@@ -70,21 +73,21 @@ impl RestClient {
         url.set_query(None);
         url.set_fragment(None);
         let api_url = format!("{}/v1", url.as_str().trim_end_matches('/'));
-        Ok(Self { client: create_client()?, api_url, warehouse, tokens, root_url: OnceCell::new() })
+        Ok(Self { client: create_client()?, api_url, warehouse, tokens, config: OnceCell::new() })
     }
 
-    pub(super) async fn get_root_url(&self) -> Result<&String> {
-        self.root_url.get_or_try_init(|| self.fetch_root_url()).await
+    pub(super) async fn load_config(&self) -> Result<&ServerConfig> {
+        self.config.get_or_try_init(|| self.fetch_config()).await
     }
 
-    async fn fetch_root_url(&self) -> Result<String> {
+    async fn fetch_config(&self) -> Result<ServerConfig> {
         let query = Vec::from_iter(self.warehouse.as_deref().map(|name| ("warehouse", name)));
         let url = format!("{}/config", self.api_url);
         let response = self.get_url(&url, &query, None).await?.ok_or_else(|| {
             let cause = format!("{url} was not found; check the URL and catalog.warehouse");
             create_service_error(ErrorKind::InvalidParameter, cause)
         })?;
-        Ok(response.parse_body::<ServerConfig>()?.derive_root_url(&self.api_url))
+        response.parse_body()
     }
 
     /// Returns a response with status 200 or 304, or `None` for 404.
@@ -94,7 +97,7 @@ impl RestClient {
         query: &[(&str, &str)],
         header: Option<(&str, &str)>,
     ) -> Result<Option<Response>> {
-        let mut url = self.get_root_url().await?.clone();
+        let mut url = self.load_config().await?.derive_root_url(&self.api_url);
         for segment in path {
             url.push('/');
             url.extend(utf8_percent_encode(segment, RESERVED_CHARACTERS));

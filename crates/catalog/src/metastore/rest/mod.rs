@@ -3,6 +3,7 @@
 mod client;
 mod credentials;
 mod oauth;
+mod restrictions;
 
 use std::sync::Arc;
 
@@ -18,6 +19,7 @@ use tokio::runtime::Handle;
 use self::client::RestClient;
 use self::credentials::parse_credentials;
 use self::oauth::{ClientCredentials, TokenSource};
+use self::restrictions::{PLANNING_MODE_KEY, Restrictions};
 use super::http::{Response, collect_pages};
 use super::{Lookup, Metastore};
 use crate::options::create_option_error;
@@ -101,6 +103,10 @@ impl RestCatalog {
         Ok(catalog)
     }
 
+    async fn get_planning_mode(&self) -> Result<Option<String>> {
+        Ok(self.client.load_config().await?.get_property(PLANNING_MODE_KEY).map(String::from))
+    }
+
     async fn load_table(
         &self,
         namespace: &str,
@@ -139,7 +145,7 @@ impl RestCatalog {
 #[async_trait]
 impl Metastore for RestCatalog {
     async fn check_access(&self) -> Result<()> {
-        self.client.get_root_url().await.map(drop)
+        self.client.load_config().await.map(drop)
     }
 
     async fn look_up_table(
@@ -155,7 +161,10 @@ impl Metastore for RestCatalog {
         if response.status == StatusCode::NOT_MODIFIED && e_tag.is_some() {
             return Ok(Lookup::Unchanged);
         }
+        let table_name = format!("{namespace}.{name}");
+        let planning_mode = self.get_planning_mode().await?;
         run_decoder(&Handle::current(), move || {
+            response.parse_body::<Restrictions>()?.check_table(&table_name, planning_mode)?;
             let LoadedTable { metadata_location: url, metadata } = response.parse_body()?;
             let json = response.body.slice_ref(metadata.get().as_bytes());
             Ok(Lookup::Content { url, json, e_tag: response.e_tag })
@@ -198,6 +207,8 @@ impl CredentialVendor for RestCatalog {
         for (index, _) in table_name.rmatch_indices('.') {
             let (namespace, name) = (&table_name[..index], &table_name[index + 1..]);
             if let Some(response) = self.load_table(namespace, name, delegation).await? {
+                let planning_mode = self.get_planning_mode().await?;
+                response.parse_body::<Restrictions>()?.check_table(table_name, planning_mode)?;
                 return Ok(parse_credentials(response.parse_body()?));
             }
         }

@@ -1,0 +1,78 @@
+//! Recognises the directories of other table formats. Their metadata says which files and rows are
+//! live, so reading all files would return deleted and uncommitted rows.
+
+use shoal_core::{ErrorKind, Result};
+use shoal_storage::Storage;
+
+/// Returns the format of the table that has a file at `path`, relative to the table's directory.
+pub(super) fn detect_format_in_path(path: &str) -> Option<&'static str> {
+    let mut names = path.rsplit('/');
+    names
+        .next()
+        .and_then(detect_format_by_file)
+        .or_else(|| names.find_map(detect_format_by_directory))
+}
+
+/// DuckLake keeps its metadata in a database, so only the names of its files reveal it.
+pub(super) fn detect_format_by_file(name: &str) -> Option<&'static str> {
+    (name.starts_with("ducklake-") && crate::contains_uuid(name)).then_some("the DuckLake format")
+}
+
+/// Returns the format whose tables have a subdirectory called `name`.
+pub(super) fn detect_format_by_directory(name: &str) -> Option<&'static str> {
+    match name {
+        "metadata" => Some("Iceberg metadata without a file named vN.metadata.json"),
+        _ => detect_format_by_log(name).or_else(|| detect_format_by_data_directory(name)),
+    }
+}
+
+fn detect_format_by_log(name: &str) -> Option<&'static str> {
+    match name {
+        "_delta_log" => Some("the Delta Lake format"),
+        ".hoodie" => Some("the Hudi format"),
+        "_spark_metadata" => Some("the commit log of a Spark streaming sink"),
+        _ => None,
+    }
+}
+
+fn detect_format_by_data_directory(name: &str) -> Option<&'static str> {
+    let is_transaction = |prefix: &str| {
+        let id = name.strip_prefix(prefix).and_then(|rest| rest.split('_').next());
+        id.is_some_and(|id| id.len() >= 7 && id.bytes().all(|byte| byte.is_ascii_digit()))
+    };
+    match name {
+        "bucket-0" => Some("the Paimon format"),
+        _ => ["base_", "delta_", "delete_delta_"]
+            .into_iter()
+            .any(is_transaction)
+            .then_some("Hive transactions"),
+    }
+}
+
+/// Returns the format of the table whose root is `url`, where a warehouse or a namespace was
+/// expected. Its partitions would otherwise pass for tables.
+///
+/// Ordinary tables may be called `metadata` or `delta_20260101`, so those names prove nothing here.
+pub(crate) async fn detect_enclosing_format(
+    storage: &Storage,
+    url: &str,
+) -> Result<Option<&'static str>> {
+    let children = match storage.list_children(url).await {
+        // A policy may permit only the listing of tables.
+        Err(error) if error.kind == ErrorKind::PermissionDenied => return Ok(None),
+        children => children?.common_prefixes,
+    };
+    let names = Vec::from_iter(children.iter().filter_map(|path| path.filename()));
+    if names.contains(&"data") && names.contains(&"metadata") {
+        let objects = storage.list_children(&format!("{url}/metadata")).await?.objects;
+        if objects.iter().any(|object| object.location.as_ref().contains(".metadata.json")) {
+            return Ok(Some("Iceberg metadata"));
+        }
+    }
+    let detect_format = |name: &&str| {
+        let has_leading_zero = name.split(['_', '-']).nth(1).is_some_and(|id| id.starts_with('0'));
+        detect_format_by_log(name)
+            .or(detect_format_by_data_directory(name).filter(|_| has_leading_zero))
+    };
+    Ok(names.iter().find_map(detect_format))
+}
