@@ -13,6 +13,13 @@ from shoal_check import check_record
 MAX_PRINTED_MISMATCHES = 20
 
 
+def parse_shard(text: str) -> tuple[int, int]:
+    index, count = map(int, text.split("/"))
+    if not 0 <= index < count:
+        raise argparse.ArgumentTypeError(f"INDEX is {index}, expected 0 to {count - 1}")
+    return index, count
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         prog="python -m shoal_check",
@@ -22,13 +29,27 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--lake", type=Path, required=True, help="the directory of commits.jsonl")
     parser.add_argument("--record", type=Path, required=True, help="one JSON line per request")
     parser.add_argument("--threads", type=int, default=os.cpu_count(), help="concurrent queries")
+    parser.add_argument("--sample", type=int, metavar="N", help="check only N random answers")
+    parser.add_argument(
+        "--shard",
+        type=parse_shard,
+        default=(0, 1),
+        metavar="INDEX/COUNT",
+        help="check only one of COUNT disjoint parts of the answers",
+    )
     return parser.parse_args()
 
 
 def main() -> int:
     arguments = parse_arguments()
     try:
-        summary = check_record(arguments.lake, arguments.record, arguments.threads)
+        summary = check_record(
+            arguments.lake,
+            arguments.record,
+            arguments.threads,
+            sample_size=arguments.sample,
+            shard=arguments.shard,
+        )
     except (OSError, ValueError) as error:
         print(f"error: {error}", file=sys.stderr)
         return 2

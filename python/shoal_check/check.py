@@ -1,10 +1,11 @@
 """The check of a record: were the snapshots current, and are the rows correct on them?"""
 
 import json
+import random
 import re
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -13,7 +14,8 @@ from typing import Any, Literal
 import duckdb
 
 from shoal_check.compare import find_difference
-from shoal_check.history import TableHistory, read_histories
+from shoal_check.history import TableHistory, is_mixed_lake, read_histories
+from shoal_check.parquet_reference import ParquetReference
 from shoal_check.reference import Reference
 
 Request = dict[str, Any]
@@ -41,35 +43,59 @@ class Summary:
     mismatches: list[Mismatch]
 
 
-def check_record(lake_directory: Path, record_path: Path, thread_count: int) -> Summary:
-    """Check every successful request in `record_path`. The lake's writer must have stopped."""
+def check_record(
+    lake_directory: Path,
+    record_path: Path,
+    thread_count: int,
+    *,
+    sample_size: int | None = None,
+    shard: tuple[int, int] = (0, 1),
+) -> Summary:
+    """Check the successful requests in `record_path`. The lake's writer must have stopped.
+
+    `sample_size` limits the check to a random sample. With a `shard` of (index, count), it covers
+    one of `count` disjoint parts of that sample or of the record.
+    """
     histories = read_histories(lake_directory)
     lines = record_path.read_bytes().splitlines()
-    with (
-        TemporaryDirectory(prefix="shoal-check-") as spill_directory,
-        closing(Reference(lake_directory, histories, spill_directory)) as reference,
-        ThreadPoolExecutor(thread_count) as pool,
-    ):
 
-        def check_line(line_number: int, line: bytes) -> Mismatch | bool:
-            """Return the mismatch, or else whether the request has an answer."""
-            try:
-                request = json.loads(line)
-                if request["error"] is not None:
-                    return False
-                return _check_request(line_number, request, histories, reference) or True
-            except (KeyError, json.JSONDecodeError) as error:
-                message = f"line {line_number} of {record_path} is not a request: {error!r}"
-                raise ValueError(message) from error
+    @contextmanager
+    def parse_line(line_number: int) -> Iterator[Request]:
+        try:
+            yield json.loads(lines[line_number - 1])
+        except (KeyError, json.JSONDecodeError) as error:
+            message = f"line {line_number} of {record_path} is not a request: {error!r}"
+            raise ValueError(message) from error
 
-        outcomes = list(pool.map(check_line, range(1, len(lines) + 1), lines))
-    failed_request_count = outcomes.count(False)
-    mismatches = [outcome for outcome in outcomes if isinstance(outcome, Mismatch)]
-    return Summary(len(outcomes) - failed_request_count, failed_request_count, mismatches)
+    def has_answer(line_number: int) -> bool:
+        with parse_line(line_number) as request:
+            return request["error"] is None
+
+    def check_line(line_number: int) -> Mismatch | None:
+        with parse_line(line_number) as request:
+            return _check_request(line_number, request, histories, reference)
+
+    answered = list(filter(has_answer, range(1, len(lines) + 1)))
+    # The seed is constant, so that all shards divide the same permutation.
+    random.Random(0).shuffle(answered)
+    shard_index, shard_count = shard
+    selected = sorted(answered[shard_index:sample_size:shard_count])
+    with TemporaryDirectory(prefix="shoal-check-") as spill_directory:
+        reference = (
+            ParquetReference(lake_directory, histories, spill_directory, thread_count)
+            if is_mixed_lake(lake_directory)
+            else Reference(lake_directory, histories, spill_directory)
+        )
+        with closing(reference), ThreadPoolExecutor(thread_count) as pool:
+            mismatches = [mismatch for mismatch in pool.map(check_line, selected) if mismatch]
+    return Summary(len(selected), len(lines) - len(answered), mismatches)
 
 
 def _check_request(
-    line_number: int, request: Request, histories: Mapping[str, TableHistory], reference: Reference
+    line_number: int,
+    request: Request,
+    histories: Mapping[str, TableHistory],
+    reference: Reference | ParquetReference,
 ) -> Mismatch | None:
     sql, snapshots = request["sql"], request["snapshots"]
 

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 COMMIT_LOG_FILE = "commits.jsonl"
+DESCRIPTOR_FILE = "lake.json"
 ARCHIVE_DIRECTORY = "_archive"
 
 
@@ -19,6 +20,15 @@ class Snapshot:
     superseded_micros: int | None = None
 
 
+@dataclass(frozen=True)
+class DeleteFile:
+    """Deletes rows by their value in `equality_column` or, without one, by their position."""
+
+    relative_path: str
+    added_index: int
+    equality_column: str | None
+
+
 @dataclass(slots=True)
 class DataFile:
     """A file that belongs to the snapshots whose index is in [added_index, removed_index)."""
@@ -26,13 +36,10 @@ class DataFile:
     relative_path: str
     added_index: int
     removed_index: int | None = None
+    delete_files: tuple[DeleteFile, ...] = ()
 
     def find_path(self, lake_directory: Path) -> Path:
-        """Return the file's path in its table or, after snapshot expiry, in the archive."""
-        for directory in (lake_directory, lake_directory / ARCHIVE_DIRECTORY):
-            if (path := directory / self.relative_path).exists():
-                return path
-        raise FileNotFoundError(f"data file {self.relative_path} is not in {lake_directory}")
+        return find_file(lake_directory, self.relative_path)
 
 
 @dataclass
@@ -53,6 +60,23 @@ class TableHistory:
         for path in commit["added_files"]:
             self._live_files[path] = DataFile(path, index)
             self.files.append(self._live_files[path])
+        if record := commit.get("delete_file"):
+            delete_file = DeleteFile(record["path"], index, record["equality_column"])
+            for path in record["data_files"]:
+                self._live_files[path].delete_files += (delete_file,)
+
+
+def find_file(lake_directory: Path, relative_path: str) -> Path:
+    """Return a file's path in its table or, after snapshot expiry, in the archive."""
+    for directory in (lake_directory, lake_directory / ARCHIVE_DIRECTORY):
+        if (path := directory / relative_path).exists():
+            return path
+    raise FileNotFoundError(f"data file {relative_path} is not in {lake_directory}")
+
+
+def is_mixed_lake(lake_directory: Path) -> bool:
+    path = lake_directory / DESCRIPTOR_FILE
+    return path.exists() and json.loads(path.read_text())["spec"].get("benchmark") == "mixed"
 
 
 def read_histories(lake_directory: Path) -> dict[str, TableHistory]:

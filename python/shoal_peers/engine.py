@@ -1,8 +1,7 @@
 """What the measurements need from an engine."""
 
-import os
+import time
 from collections.abc import Iterable, Sequence
-from pathlib import Path
 from typing import Any, Protocol
 
 from shoal_check.compare import TextRow
@@ -28,8 +27,9 @@ def format_rows(rows: Iterable[Sequence[Any]]) -> list[TextRow]:
 
 def measure_cpu_seconds(engine: Engine) -> float:
     """Return the user and system time of the engine's processes."""
-    tick_count = 0
-    for pid in engine.pids:
-        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-        tick_count += int(fields[11]) + int(fields[12])
-    return tick_count / os.sysconf("SC_CLK_TCK")
+    return measure_process_cpu_seconds(engine.pids)
+
+
+def measure_process_cpu_seconds(pids: Iterable[int]) -> float:
+    # Linux's value of clock_getcpuclockid(pid), which Python does not expose.
+    return sum(time.clock_gettime(~pid << 3 | 2) for pid in pids)

@@ -11,7 +11,7 @@ from urllib.request import urlopen
 import psycopg
 
 from shoal_check.cluster import Cluster, run_cluster
-from shoal_peers.workspace import CORE_COUNT, DUMMY_CREDENTIAL, REGION, WAREHOUSE_URL, Workspace
+from shoal_peers.workspace import CORE_COUNT, WAREHOUSE_URL, Workspace, create_store_environment
 
 SHOAL_ENGINES = ("shoal", "shoal-cold", "shoal-small-cache", "shoal-no-cache")
 
@@ -50,20 +50,13 @@ def get_memory_limit(workspace: Workspace) -> str:
 
 @contextmanager
 def run_shoal(workspace: Workspace, node_arguments: Sequence[str]) -> Iterator[Shoal]:
-    endpoint_names = ("AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3")
-    environment = {
-        **dict.fromkeys(endpoint_names, workspace.store_url),
-        **dict.fromkeys(("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"), DUMMY_CREDENTIAL),
-        "AWS_ALLOW_HTTP": "true",
-        "AWS_REGION": REGION,
-    }
     with run_cluster(
         WAREHOUSE_URL,
         node_count=workspace.options.shoal_nodes,
         thread_count=get_thread_count(workspace),
         memory_limit=get_memory_limit(workspace),
         ledger_url=f"s3://ledger/{uuid.uuid4()}",
-        environment=environment,
+        environment=create_store_environment(workspace.store_url),
         node_arguments=node_arguments,
     ) as cluster:
         yield Shoal(cluster)

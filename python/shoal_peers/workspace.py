@@ -46,16 +46,33 @@ class Workspace:
         urlopen(Request(f"{self.store_url}/_shoal/profile", body, method="PUT")).close()
 
 
+def create_store_environment(store_url: str) -> dict[str, str]:
+    endpoint_names = ("AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3")
+    return {
+        **dict.fromkeys(endpoint_names, store_url),
+        **dict.fromkeys(("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"), DUMMY_CREDENTIAL),
+        "AWS_ALLOW_HTTP": "true",
+        "AWS_REGION": REGION,
+    }
+
+
+@contextmanager
+def run_store(root: Path, profile: str) -> Iterator[str]:
+    """Serve the buckets in `root` from the stand-in, and yield its URL."""
+    address = find_free_address()
+    command = [str(get_binary_directory() / "shoal-store"), f"--root={root}"]
+    command += [f"--listen={address}", f"--profile={profile}"]
+    with run_server(command, lambda: is_healthy(f"http://{address}/_shoal/profile")):
+        yield f"http://{address}"
+
+
 @contextmanager
 def open_workspace(options: argparse.Namespace) -> Iterator[Workspace]:
     """Generate or reuse the freight lake, and serve it from the stand-in."""
-    address = find_free_address()
-    workspace = Workspace(options, options.output.resolve(), f"http://{address}")
-    root = workspace.directory / "store"
-    (root / "ledger").mkdir(parents=True, exist_ok=True)
-    subprocess.run(workspace.get_bench_command("generate") + options.lake_arguments, check=True)
-    program = get_binary_directory() / "shoal-store"
-    command = [str(program), f"--root={root}", f"--listen={address}"]
-    command += [f"--profile={options.profile}"]
-    with run_server(command, lambda: is_healthy(f"{workspace.store_url}/_shoal/profile")):
+    directory = options.output.resolve()
+    for bucket in ("lake", "ledger"):
+        (directory / "store" / bucket).mkdir(parents=True, exist_ok=True)
+    with run_store(directory / "store", options.profile) as store_url:
+        workspace = Workspace(options, directory, store_url)
+        subprocess.run(workspace.get_bench_command("generate") + options.lake_arguments, check=True)
         yield workspace

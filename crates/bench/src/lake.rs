@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use shoal_lake::{Aliases, KeyDistribution, Lake, LakeSpec, LakeWriter};
+use shoal_lake::{Aliases, Benchmark, KeyDistribution, Lake, LakeSpec, LakeWriter};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -19,13 +19,19 @@ pub struct LakeOptions {
     /// The lake's directory. An existing lake is reused [default: under target/bench]
     #[arg(long, value_name = "DIR")]
     lake: Option<PathBuf>,
+    /// Use the mixed benchmark: its lake, by default 18 million shipments in 32 days, and its load
+    #[arg(long, conflicts_with = "aliases")]
+    mixed: bool,
     /// Rows of freight.shipments
+    #[arg(default_value_if("mixed", "true", "18000000"))]
     #[arg(long, value_name = "ROWS", default_value_t = LakeSpec::default().shipment_rows)]
     shipments: u64,
     /// Daily partitions. A dashboard query reads a quarter of them
+    #[arg(default_value_if("mixed", "true", "32"))]
     #[arg(long, value_name = "N", default_value_t = LakeSpec::default().days)]
     days: u32,
-    /// Files of freight.shipments per partition
+    /// Files of freight.shipments per partition. With --mixed: in the two newest, by default 96
+    #[arg(default_value_if("mixed", "true", "96"))]
     #[arg(long, value_name = "N", default_value_t = LakeSpec::default().files_per_day)]
     files_per_day: u32,
     /// The seed of the data
@@ -49,6 +55,7 @@ impl LakeOptions {
     pub(crate) fn get_spec(&self) -> LakeSpec {
         let Self { history_days, history_file_rows, .. } = *self;
         LakeSpec {
+            benchmark: if self.mixed { Benchmark::Mixed } else { Benchmark::First },
             seed: self.lake_seed,
             shipment_rows: self.shipments,
             days: self.days,
@@ -64,7 +71,8 @@ impl LakeOptions {
     fn get_directory(&self) -> PathBuf {
         let Self { shipments, days, files_per_day, lake_seed, .. } = *self;
         let keys = if self.uniform_keys { "uniform" } else { "skewed" };
-        let mut name = format!("lake-{shipments}-{days}x{files_per_day}-{keys}-{lake_seed}");
+        let prefix = if self.mixed { "mixed" } else { "lake" };
+        let mut name = format!("{prefix}-{shipments}-{days}x{files_per_day}-{keys}-{lake_seed}");
         if let Some(count) = self.aliases {
             name += &format!("-{count}-{}x{}", self.history_days, self.history_file_rows);
         }

@@ -15,12 +15,14 @@ use shoal_bench::monitor::Monitor;
 use shoal_bench::nodes::{NodeDirectory, StateFile};
 use shoal_bench::options::RunOptions;
 use shoal_bench::output::{OutputDirectory, RunSummary};
-use shoal_bench::peers::{TrinoOptions, generate_dashboard_queries, measure_trino};
+use shoal_bench::peers::{
+    TemplateOptions, TrinoOptions, generate_dashboard_queries, list_template_cases, measure_trino,
+};
 use shoal_bench::process::listen_for_shutdown;
 use shoal_bench::report::Report;
 use shoal_bench::run::run_benchmark;
 use shoal_bench::stand_in::CATALOG_URL;
-use shoal_lake::Lake;
+use shoal_lake::{Lake, LakeWriter};
 
 /// Measures a Shoal cluster from outside, and checks every answer
 #[derive(Parser)]
@@ -90,6 +92,17 @@ enum Command {
         #[arg(long, value_name = "N", default_value_t = 1)]
         seed: u64,
     },
+    /// Print the mixed benchmark's queries for each template and range, as JSON lines
+    Templates(TemplateOptions),
+    /// Make the next live changes to a lake
+    Commit {
+        /// The lake's directory, which is modified
+        #[arg(long, value_name = "DIR")]
+        lake: PathBuf,
+        /// The number of changes
+        #[arg(long, value_name = "N", default_value_t = 1)]
+        count: usize,
+    },
     /// Check the answers of a recorded run against DuckDB, and update its report
     Check {
         #[command(flatten)]
@@ -148,6 +161,17 @@ async fn main() -> Result<ExitCode> {
             for query in generate_dashboard_queries(&Lake::open(&lake)?, seed).take(count) {
                 println!("{}", serde_json::to_string(&query)?);
             }
+            true
+        }
+        Command::Templates(options) => {
+            for case in list_template_cases(&options)? {
+                println!("{}", serde_json::to_string(&case)?);
+            }
+            true
+        }
+        Command::Commit { lake, count } => {
+            let mut writer = LakeWriter::open(&Lake::open(&lake)?)?;
+            (0..count).try_for_each(|_| writer.commit_next_change().map(drop))?;
             true
         }
         Command::Check { output, checker } => check_run(&output, &checker).await?,

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use shoal_lake::{Lake, Workload, WorkloadMode, WorkloadQuery};
+use shoal_lake::{
+    Lake, MixedWorkload, TemplateCase, TemplateSet, Workload, WorkloadMode, WorkloadQuery,
+};
 use tokio::time::sleep_until;
 
 use crate::driver::{StartTime, Target, TrinoClient};
@@ -60,4 +62,31 @@ pub async fn measure_trino(options: &TrinoOptions, output: &OutputDirectory) -> 
 pub fn generate_dashboard_queries(lake: &Lake, seed: u64) -> impl Iterator<Item = WorkloadQuery> {
     let mut workload = Workload::new(&lake.spec, seed, WorkloadMode::NeverRepeating);
     (0..).flat_map(move |index| workload.generate_refresh(index, Duration::ZERO))
+}
+
+/// The options of `shoal-bench templates`.
+#[derive(Clone, Debug, clap::Args)]
+pub struct TemplateOptions {
+    /// The directory of a mixed lake
+    #[arg(long, value_name = "DIR")]
+    lake: PathBuf,
+    /// A file of templates [default: the built-in panels]
+    #[arg(long, value_name = "FILE")]
+    panels: Option<PathBuf>,
+    /// How often to print each range of each template, with one refresh interval between rounds
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    rounds: u32,
+    /// End all ranges at the current time, instead of one in four
+    #[arg(long)]
+    live: bool,
+    /// The seed of the parameters
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    seed: u64,
+}
+
+/// Returns the cases of all rounds, in order.
+pub fn list_template_cases(options: &TemplateOptions) -> Result<Vec<TemplateCase>> {
+    let panels = TemplateSet::load_panels(options.panels.as_deref())?;
+    let workload = MixedWorkload::new(&Lake::open(&options.lake)?.spec, panels, options.seed)?;
+    Ok((0..options.rounds).flat_map(|round| workload.list_cases(round, options.live)).collect())
 }

@@ -21,6 +21,19 @@ pub enum Operation {
     Overwrite,
     /// Files were replaced by files with the same rows.
     Replace,
+    /// Delete files were added.
+    Delete,
+}
+
+/// A delete file. Paths are relative to the lake's directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeleteRecord {
+    /// A Parquet file with the column `equality_column`, or else with row positions in `pos`.
+    pub path: String,
+    /// The column whose values identify the deleted rows.
+    pub equality_column: Option<String>,
+    /// The data files that it applies to.
+    pub data_files: Vec<String>,
 }
 
 /// One line of the commit log.
@@ -43,6 +56,9 @@ pub struct CommitRecord {
     pub added_files: Vec<String>,
     /// Removed data files, relative to the lake's directory.
     pub removed_files: Vec<String>,
+    /// The added delete file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub delete_file: Option<DeleteRecord>,
 }
 
 impl CommitRecord {

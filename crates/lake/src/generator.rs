@@ -8,10 +8,13 @@ use rayon::prelude::*;
 use crate::commit_log::{CommitRecord, Operation};
 use crate::freight::dimensions::{ForeignKeys, generate_dimensions};
 use crate::freight::shipments::ShipmentRange;
-use crate::freight::{invoices, shipments, tracking_events};
+use crate::freight::{invoices, irregularities, shipments, tracking_events};
 use crate::iceberg::{DataFile, Partitioning, Table};
 use crate::lake::Lake;
-use crate::spec::{END_MICROS, LakeSpec, MICROS_PER_DAY, NEWEST_DAY, Random, convert_to_day};
+use crate::mixed;
+use crate::spec::{
+    Benchmark, END_MICROS, LakeSpec, MICROS_PER_DAY, NEWEST_DAY, Random, convert_to_day,
+};
 
 /// Files of `shipments` per file of each derived fact table.
 const SHIPMENT_FILES_PER_GROUP: usize = 4;
@@ -47,13 +50,14 @@ impl FactTables {
             tracking_events: Table::create(
                 lake,
                 tracking_events::TABLE_NAME,
-                tracking_events::generate_batch(&[], &keys, random).schema_ref(),
+                tracking_events::generate_batch(&[], lake.spec.benchmark, &keys, random)
+                    .schema_ref(),
                 tracking_events::PARTITIONING,
             )?,
             invoices: Table::create(
                 lake,
                 invoices::TABLE_NAME,
-                invoices::generate_batch(&[], random).schema_ref(),
+                invoices::generate_batch(&[], lake.spec.benchmark, random).schema_ref(),
                 invoices::PARTITIONING,
             )?,
         })
@@ -67,13 +71,17 @@ impl FactTables {
         })
     }
 
-    /// Generates the shipments of `range` and commits one snapshot to each table.
-    pub(crate) fn append_range(
+    pub(crate) fn get_tables(&mut self) -> [&mut Table; 3] {
+        [&mut self.shipments, &mut self.tracking_events, &mut self.invoices]
+    }
+
+    /// Commits one snapshot to each table, with one file for each of `ranges`.
+    pub(crate) fn append_ranges(
         &mut self,
         spec: &LakeSpec,
-        range: ShipmentRange,
+        ranges: &[ShipmentRange],
     ) -> Result<Vec<CommitRecord>> {
-        let files = self.write_group(spec, &[range])?;
+        let files = self.write_groups(spec, ranges.chunks(1).collect())?;
         self.commit_files(&files)
     }
 
@@ -87,10 +95,16 @@ impl FactTables {
 
     /// Writes the files that the lake starts with, in parallel.
     fn write_initial_files(&self, spec: &LakeSpec) -> Result<FactFiles> {
+        if spec.benchmark == Benchmark::Mixed {
+            return self.write_groups(spec, mixed::plan_files(spec).chunks(1).collect());
+        }
         let (history, ranges) = (plan_history_files(spec), plan_shipment_files(spec));
         let days = ranges.chunks(spec.files_per_day as usize);
         let recent_groups = days.flat_map(|day| day.chunks(SHIPMENT_FILES_PER_GROUP));
-        let groups: Vec<_> = history.chunks(1).chain(recent_groups).collect();
+        self.write_groups(spec, history.chunks(1).chain(recent_groups).collect())
+    }
+
+    fn write_groups(&self, spec: &LakeSpec, groups: Vec<&[ShipmentRange]>) -> Result<FactFiles> {
         let groups = groups.par_iter().with_max_len(1).map(|it| self.write_group(spec, it));
         let mut files = FactFiles::default();
         for group in groups.collect::<Result<Vec<_>>>()? {
@@ -108,17 +122,22 @@ impl FactTables {
         let random = &mut spec.create_random(&format!("facts {}", ranges[0].ids.start));
         let (mut rows, mut shipment_files) = (Vec::new(), Vec::new());
         for range in ranges {
-            let file_rows = shipments::generate_shipments(range, &keys, random);
+            let mut file_rows = shipments::generate_shipments(range, &keys, random);
+            if spec.benchmark == Benchmark::Mixed {
+                irregularities::reorder_ids(&mut file_rows, spec);
+                irregularities::add_outliers(&mut file_rows, random);
+            }
             shipment_files
                 .extend(self.shipments.write_file(day, &shipments::build_batch(&file_rows))?);
             rows.extend(file_rows);
         }
-        let events = tracking_events::generate_batch(&rows, &keys, random);
+        let events = tracking_events::generate_batch(&rows, spec.benchmark, &keys, random);
         Ok(FactFiles {
             shipments: shipment_files,
             tracking_events: Vec::from_iter(self.tracking_events.write_file(day, &events)?),
             invoices: Vec::from_iter(
-                self.invoices.write_file(day, &invoices::generate_batch(&rows, random))?,
+                self.invoices
+                    .write_file(day, &invoices::generate_batch(&rows, spec.benchmark, random))?,
             ),
         })
     }

@@ -16,12 +16,14 @@ mod freight;
 mod generator;
 mod iceberg;
 mod lake;
+mod mixed;
 mod spec;
 mod workload;
 mod writer;
 
-pub use commit_log::{CommitRecord, Operation};
+pub use commit_log::{CommitRecord, DeleteRecord, Operation};
 pub use lake::Lake;
-pub use spec::{Aliases, KeyDistribution, LakeSpec};
+pub use mixed::{MixedWorkload, REFRESH_INTERVAL, TemplateCase, TemplateSet};
+pub use spec::{Aliases, Benchmark, KeyDistribution, LakeSpec};
 pub use workload::{DASHBOARD_COUNT, PANEL_COUNT, Workload, WorkloadMode, WorkloadQuery};
 pub use writer::LakeWriter;

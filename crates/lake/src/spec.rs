@@ -1,5 +1,7 @@
 //! The parameters that determine a lake's content, and the lake's calendar.
 
+use std::ops::RangeInclusive;
+
 use anyhow::{Result, ensure};
 use chrono::{DateTime, NaiveDateTime};
 use rand::SeedableRng;
@@ -14,6 +16,8 @@ pub(crate) const NEWEST_DAY: i32 = 20_634;
 /// The exclusive upper bound of `shipments.created_at`: noon of [`NEWEST_DAY`].
 pub(crate) const END_MICROS: i64 = NEWEST_DAY as i64 * MICROS_PER_DAY + 12 * MICROS_PER_HOUR;
 const MAX_DAYS: u32 = 20_000;
+/// The default of pyiceberg and Arrow, in rows.
+const MAX_ROW_GROUP_SIZE: usize = 1 << 20;
 
 /// A generator whose output is the same on every platform.
 pub(crate) type Random = Xoshiro256PlusPlus;
@@ -27,6 +31,50 @@ pub enum KeyDistribution {
     Skewed,
     /// All shippers are equally likely: the control for skew measurements.
     Uniform,
+}
+
+/// The benchmark that a lake is for, which determines its layout, its live commits and its SQL.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Benchmark {
+    /// Eight panels over many similar files of `shipments`.
+    #[default]
+    First,
+    /// BI tools' panels over all fact tables, with outliers, large files and row-level deletes.
+    Mixed,
+}
+
+/// The sizes of the other tables, absolute or relative to `shipments`.
+pub(crate) struct Cardinalities {
+    pub(crate) shipper_count: i32,
+    pub(crate) carrier_count: i32,
+    pub(crate) location_count: i32,
+    pub(crate) tracked_share: f64,
+    pub(crate) last_event_indexes: RangeInclusive<i32>,
+    pub(crate) invoiced_share: f64,
+}
+
+impl Benchmark {
+    pub(crate) fn get_cardinalities(self) -> Cardinalities {
+        match self {
+            Self::First => Cardinalities {
+                shipper_count: 10_000,
+                carrier_count: 200,
+                location_count: 500,
+                tracked_share: 0.125,
+                last_event_indexes: 1..=5,
+                invoiced_share: 0.25,
+            },
+            Self::Mixed => Cardinalities {
+                shipper_count: 300_000,
+                carrier_count: 500,
+                location_count: 5_000,
+                tracked_share: 1.0,
+                last_event_indexes: 3..=8,
+                invoiced_share: 0.95,
+            },
+        }
+    }
 }
 
 /// Enlarges `shipments` by listing each generated file under many names, which the stand-in serves
@@ -44,6 +92,10 @@ pub struct Aliases {
 /// Everything that determines the data files of a generated lake.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LakeSpec {
+    /// The comments on the other fields describe [`Benchmark::First`]. In a mixed lake,
+    /// `files_per_day` applies to all fact tables, and only to the two newest days.
+    #[serde(default)]
+    pub benchmark: Benchmark,
     /// The seed of all random choices.
     pub seed: u64,
     /// Rows of `shipments`. `tracking_events` has about half as many, `invoices` about a quarter.
@@ -62,6 +114,7 @@ impl Default for LakeSpec {
     /// 20 million shipments in 2,000 files, of which a dashboard query reads more than 500.
     fn default() -> Self {
         Self {
+            benchmark: Benchmark::First,
             seed: 1,
             shipment_rows: 20_000_000,
             days: 100,
@@ -120,14 +173,22 @@ impl LakeSpec {
     /// Returns the row group size at which a mean-sized file has one row group and the largest
     /// files have several.
     pub(crate) fn get_row_group_size(&self) -> usize {
-        (2 * self.shipment_rows / self.get_shipment_file_count()).clamp(256, 1 << 20) as usize
+        let row_count = (2 * self.shipment_rows / self.get_shipment_file_count()) as usize;
+        match self.benchmark {
+            Benchmark::First => row_count.clamp(256, MAX_ROW_GROUP_SIZE),
+            Benchmark::Mixed => MAX_ROW_GROUP_SIZE,
+        }
     }
 
     /// Returns the random stream named `label`. Streams are independent of each other, so the
     /// order in which threads use them does not affect the lake.
     pub(crate) fn create_random(&self, label: &str) -> Random {
-        Random::seed_from_u64(xxh3_64_with_seed(label.as_bytes(), self.seed))
+        create_random(self.seed, label)
     }
+}
+
+pub(crate) fn create_random(seed: u64, label: &str) -> Random {
+    Random::seed_from_u64(xxh3_64_with_seed(label.as_bytes(), seed))
 }
 
 pub(crate) fn convert_to_day(micros: i64) -> i32 {

@@ -10,7 +10,8 @@ use crate::freight::shipments::{self, SHIPMENT_ID_FIELD_ID, ShipmentRange};
 use crate::generator::FactTables;
 use crate::iceberg::{DataFile, Table, read_data_file};
 use crate::lake::Lake;
-use crate::spec::{END_MICROS, MICROS_PER_HOUR, NEWEST_DAY, Random};
+use crate::mixed;
+use crate::spec::{Benchmark, END_MICROS, MICROS_PER_HOUR, NEWEST_DAY, Random};
 
 /// Every commit of `shipments` whose sequence number is a multiple of this is an overwrite.
 const OVERWRITE_PERIOD: i64 = 5;
@@ -38,8 +39,11 @@ impl LakeWriter {
     }
 
     /// Makes the next change of the standard mix: four appends, each of about a tenth of a
-    /// mean-sized file, to one overwrite.
+    /// mean-sized file, to one overwrite. A mixed lake has its own cycle, which includes compactions.
     pub fn commit_next_change(&mut self) -> Result<Vec<CommitRecord>> {
+        if self.lake.spec.benchmark == Benchmark::Mixed {
+            return mixed::commit_next_change(&self.lake, &mut self.tables);
+        }
         if self.tables.shipments.get_next_sequence_number() % OVERWRITE_PERIOD == 0 {
             return Ok(self.overwrite_shipments()?.into_iter().collect());
         }
@@ -55,7 +59,7 @@ impl LakeWriter {
         let ids = self.next_shipment_id..self.next_shipment_id + i64::try_from(row_count)?;
         self.next_shipment_id = ids.end;
         let range = ShipmentRange { ids, created_micros: END_MICROS - MICROS_PER_HOUR..END_MICROS };
-        self.tables.append_range(&self.lake.spec, range)
+        self.tables.append_ranges(&self.lake.spec, &[range])
     }
 
     /// Updates and deletes rows in one recent file of `shipments` by copy-on-write. Returns
@@ -78,20 +82,22 @@ impl LakeWriter {
 
     /// In each fact table, merges the newest partition's files that are below twice the typical size.
     pub fn compact_files(&mut self) -> Result<Vec<CommitRecord>> {
-        let lake = self.lake.clone();
-        let tables = self.get_tables().into_iter();
-        tables.filter_map(|table| compact_table(&lake, table).transpose()).collect()
+        let compact = match self.lake.spec.benchmark {
+            Benchmark::First => compact_table,
+            Benchmark::Mixed => mixed::compact_table,
+        };
+        let tables = self.tables.get_tables().into_iter();
+        tables.filter_map(|table| compact(&self.lake, table).transpose()).collect()
     }
 
     /// Expires all but the newest `retained_count` snapshots (at least one) of each fact table,
     /// and returns the number of data files that were moved to the archive.
     pub fn expire_snapshots(&mut self, retained_count: usize) -> Result<usize> {
-        self.get_tables().into_iter().map(|table| table.expire_snapshots(retained_count)).sum()
-    }
-
-    fn get_tables(&mut self) -> [&mut Table; 3] {
-        let FactTables { shipments, tracking_events, invoices } = &mut self.tables;
-        [shipments, tracking_events, invoices]
+        self.tables
+            .get_tables()
+            .into_iter()
+            .map(|table| table.expire_snapshots(retained_count))
+            .sum()
     }
 
     fn create_random(&self) -> Random {

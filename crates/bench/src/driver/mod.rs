@@ -159,7 +159,7 @@ pub async fn drive_traffic(
         for query in queries {
             let record = RequestRecord {
                 class,
-                template: query.template.to_owned(),
+                template: query.template,
                 sql: query.sql,
                 is_ordered: query.is_ordered,
                 refresh_id: (class == Class::Dashboard).then_some(scheduled_micros as u64),

@@ -5,11 +5,8 @@ use rand::RngExt;
 use rand_distr::Zipf;
 
 use super::columns::BatchBuilder;
-use crate::spec::{KeyDistribution, LakeSpec, NEWEST_DAY, Random};
+use crate::spec::{Benchmark, KeyDistribution, LakeSpec, NEWEST_DAY, Random};
 
-const SHIPPER_COUNT: i32 = 10_000;
-const CARRIER_COUNT: i32 = 200;
-const LOCATION_COUNT: i32 = 500;
 const HOT_SHIPPER_SHARE: f64 = 0.3;
 /// A prime that divides no key count. Multiplying by it permutes popularity ranks, so that
 /// popular keys are spread over the key range and column bounds do not isolate them.
@@ -74,18 +71,19 @@ pub(crate) struct ForeignKeys {
 
 impl ForeignKeys {
     pub(crate) fn new(spec: &LakeSpec) -> Self {
+        let counts = spec.benchmark.get_cardinalities();
         Self {
             distribution: spec.key_distribution,
-            shippers: KeySampler::new(SHIPPER_COUNT, 1.0),
-            carriers: KeySampler::new(CARRIER_COUNT, 0.9),
-            locations: KeySampler::new(LOCATION_COUNT, 0.7),
+            shippers: KeySampler::new(counts.shipper_count, 1.0),
+            carriers: KeySampler::new(counts.carrier_count, 0.9),
+            locations: KeySampler::new(counts.location_count, 0.7),
         }
     }
 
     pub(crate) fn sample_shipper(&self, random: &mut Random) -> i32 {
         let hot_key = self.shippers.convert_rank(1);
         match self.distribution {
-            KeyDistribution::Uniform => random.random_range(1..=SHIPPER_COUNT),
+            KeyDistribution::Uniform => random.random_range(1..=self.shippers.count),
             KeyDistribution::Skewed if random.random_bool(HOT_SHIPPER_SHARE) => hot_key,
             KeyDistribution::Skewed => loop {
                 let key = self.shippers.sample_key(random);
@@ -100,10 +98,11 @@ impl ForeignKeys {
 /// Returns each dimension table's name and rows.
 pub(crate) fn generate_dimensions(spec: &LakeSpec) -> [(&'static str, RecordBatch); 3] {
     let random = &mut spec.create_random("dimensions");
+    let counts = spec.benchmark.get_cardinalities();
     [
-        ("shippers", generate_shippers(random)),
-        ("carriers", generate_carriers(random)),
-        ("locations", generate_locations(random)),
+        ("shippers", generate_shippers(counts.shipper_count, spec.benchmark, random)),
+        ("carriers", generate_carriers(counts.carrier_count, random)),
+        ("locations", generate_locations(counts.location_count, random)),
     ]
 }
 
@@ -130,12 +129,16 @@ fn generate_rows(count: i32, random: &mut Random) -> Vec<DimensionRow> {
     (1..=count).map(|id| DimensionRow { id, bits: random.random() }).collect()
 }
 
-fn generate_shippers(random: &mut Random) -> RecordBatch {
-    BatchBuilder::new(&generate_rows(SHIPPER_COUNT, random))
+fn generate_shippers(count: i32, benchmark: Benchmark, random: &mut Random) -> RecordBatch {
+    BatchBuilder::new(&generate_rows(count, random))
         .add_required::<Int32Array, _>("shipper_id", |row| row.id)
         .add_required::<StringArray, _>("shipper_name", |row| {
             let legal_form = row.select_value(1, &["Inc.", "LLC", "& Sons", "GmbH", "Co., Ltd."]);
-            format!("{} {} {legal_form}", row.format_name(), row.select_value(0, &INDUSTRIES))
+            let (name, industry) = (row.format_name(), row.select_value(0, &INDUSTRIES));
+            match benchmark {
+                Benchmark::First => format!("{name} {industry} {legal_form}"),
+                Benchmark::Mixed => format!("{name} {industry} {} {legal_form}", row.id),
+            }
         })
         .add_optional::<StringArray, _>("industry", |row| {
             (row.bits[3] % 25 != 0).then(|| row.select_value(0, &INDUSTRIES))
@@ -149,8 +152,8 @@ fn generate_shippers(random: &mut Random) -> RecordBatch {
         .build_batch()
 }
 
-fn generate_carriers(random: &mut Random) -> RecordBatch {
-    BatchBuilder::new(&generate_rows(CARRIER_COUNT, random))
+fn generate_carriers(count: i32, random: &mut Random) -> RecordBatch {
+    BatchBuilder::new(&generate_rows(count, random))
         .add_required::<Int32Array, _>("carrier_id", |row| row.id)
         .add_required::<StringArray, _>("carrier_name", |row| {
             let trade = row.select_value(0, &["Freight", "Haulage", "Lines", "Logistics"]);
@@ -163,9 +166,9 @@ fn generate_carriers(random: &mut Random) -> RecordBatch {
         .build_batch()
 }
 
-fn generate_locations(random: &mut Random) -> RecordBatch {
+fn generate_locations(count: i32, random: &mut Random) -> RecordBatch {
     let scale = |bits: u32| f64::from(bits) / f64::from(u32::MAX);
-    BatchBuilder::new(&generate_rows(LOCATION_COUNT, random))
+    BatchBuilder::new(&generate_rows(count, random))
         .add_required::<Int32Array, _>("location_id", |row| row.id)
         .add_required::<StringArray, _>("city", DimensionRow::format_name)
         .add_required::<StringArray, _>("region", |row| row.select_value(0, &REGIONS))

@@ -2,15 +2,16 @@
 
 use arrow::array::{Date32Array, Int32Array, Int64Array, RecordBatch, StringArray};
 use rand::RngExt;
+use uuid::Uuid;
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::columns::BatchBuilder;
 use super::shipments::Shipment;
 use crate::iceberg::Partitioning;
-use crate::spec::{NEWEST_DAY, Random};
+use crate::spec::{Benchmark, NEWEST_DAY, Random};
 
 pub(crate) const TABLE_NAME: &str = "invoices";
 pub(crate) const PARTITIONING: Partitioning = Partitioning::IdentityOfDate("ship_date");
-const INVOICED_SHARE: f64 = 0.25;
 const PAYMENT_TERM_DAYS: i32 = 30;
 
 struct Invoice<'a> {
@@ -22,10 +23,15 @@ struct Invoice<'a> {
     is_disputed: bool,
 }
 
-pub(crate) fn generate_batch(shipments: &[Shipment], random: &mut Random) -> RecordBatch {
+pub(crate) fn generate_batch(
+    shipments: &[Shipment],
+    benchmark: Benchmark,
+    random: &mut Random,
+) -> RecordBatch {
+    let share = benchmark.get_cardinalities().invoiced_share;
     let invoices: Vec<_> =
-        shipments.iter().filter_map(|shipment| generate_invoice(shipment, random)).collect();
-    BatchBuilder::new(&invoices)
+        shipments.iter().filter_map(|shipment| generate_invoice(shipment, share, random)).collect();
+    let builder = BatchBuilder::new(&invoices)
         .add_required::<StringArray, _>("invoice_number", |row| {
             format!("INV-{:010}", row.shipment.id)
         })
@@ -42,12 +48,23 @@ pub(crate) fn generate_batch(shipments: &[Shipment], random: &mut Random) -> Rec
             Some(_) => "paid",
             None if row.is_disputed => "disputed",
             None => "open",
-        })
-        .build_batch()
+        });
+    match benchmark {
+        Benchmark::First => builder.build_batch(),
+        Benchmark::Mixed => builder
+            .add_required::<StringArray, _>("reference_number", |row| {
+                Uuid::from_u128(xxh3_128(&row.shipment.id.to_le_bytes())).to_string()
+            })
+            .build_batch(),
+    }
 }
 
-fn generate_invoice<'a>(shipment: &'a Shipment, random: &mut Random) -> Option<Invoice<'a>> {
-    random.random_bool(INVOICED_SHARE).then(|| {
+fn generate_invoice<'a>(
+    shipment: &'a Shipment,
+    share: f64,
+    random: &mut Random,
+) -> Option<Invoice<'a>> {
+    random.random_bool(share).then(|| {
         let is_disputed = random.random_bool(0.04);
         let paid_day = shipment.get_day() + random.random_range(1..2 * PAYMENT_TERM_DAYS);
         Invoice {

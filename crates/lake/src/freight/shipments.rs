@@ -63,7 +63,7 @@ pub(crate) struct Shipment {
     mode: &'static TransportMode,
     service_level: &'static str,
     status: &'static str,
-    weight_kg: Option<f64>,
+    pub(super) weight_kg: Option<f64>,
     piece_count: i32,
     surcharge_cents: Option<i64>,
     is_hazardous: bool,

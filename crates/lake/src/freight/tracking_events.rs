@@ -11,11 +11,10 @@ use super::columns::BatchBuilder;
 use super::dimensions::ForeignKeys;
 use super::shipments::Shipment;
 use crate::iceberg::Partitioning;
-use crate::spec::{END_MICROS, MICROS_PER_HOUR, Random};
+use crate::spec::{Benchmark, END_MICROS, MICROS_PER_HOUR, Random};
 
 pub(crate) const TABLE_NAME: &str = "tracking_events";
 pub(crate) const PARTITIONING: Partitioning = Partitioning::IdentityOfDate("ship_date");
-const TRACKED_SHARE: f64 = 0.125;
 const REMARKS: [&str; 5] = [
     "Held at terminal: paperwork incomplete",
     "Weather delay, rerouted",
@@ -36,13 +35,16 @@ struct TrackingEvent<'a> {
 
 pub(crate) fn generate_batch(
     shipments: &[Shipment],
+    benchmark: Benchmark,
     keys: &ForeignKeys,
     random: &mut Random,
 ) -> RecordBatch {
+    let counts = benchmark.get_cardinalities();
     let mut events = Vec::new();
     for shipment in shipments {
-        if random.random_bool(TRACKED_SHARE) {
-            append_events(&mut events, shipment, keys, random);
+        if random.random_bool(counts.tracked_share) {
+            let last_index = random.random_range(counts.last_event_indexes.clone());
+            append_events(&mut events, shipment, last_index, keys, random);
         }
     }
     events.sort_by_key(|event| event.event_micros);
@@ -63,10 +65,10 @@ pub(crate) fn generate_batch(
 fn append_events<'a>(
     events: &mut Vec<TrackingEvent<'a>>,
     shipment: &'a Shipment,
+    last_index: i32,
     keys: &ForeignKeys,
     random: &mut Random,
 ) {
-    let last_index = random.random_range(1..=5);
     let transit_micros = i64::from(shipment.transit_hours) * MICROS_PER_HOUR;
     let is_refrigerated = random.random_bool(0.3);
     for index in 0..=last_index {

@@ -21,11 +21,14 @@ use crate::lake::Lake;
 use crate::spec::{MICROS_PER_DAY, convert_to_timestamp};
 
 const ALIAS_SEPARATOR: char = '~';
+pub(super) const CONTENT_DATA: i32 = 0;
+pub(super) const CONTENT_POSITION_DELETES: i32 = 1;
+pub(super) const CONTENT_EQUALITY_DELETES: i32 = 2;
 
 /// A manifest's `data_file` record.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct DataFile {
-    content: i32,
+    pub(super) content: i32,
     pub(crate) file_path: String,
     file_format: String,
     pub(crate) partition: Partition,
@@ -38,6 +41,8 @@ pub(crate) struct DataFile {
     lower_bounds: Option<Vec<ColumnMetric<Bytes>>>,
     upper_bounds: Option<Vec<ColumnMetric<Bytes>>>,
     split_offsets: Option<Vec<i64>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) equality_ids: Option<Vec<i32>>,
 }
 
 /// A partition tuple. It has no fields in an unpartitioned table.
@@ -95,6 +100,10 @@ impl DataFile {
         Self { file_path: format!("{name}{ALIAS_SEPARATOR}{index}.parquet"), ..self.clone() }
     }
 
+    pub(super) fn is_data(&self) -> bool {
+        self.content == CONTENT_DATA
+    }
+
     pub(crate) fn is_alias(&self) -> bool {
         self.file_path.rsplit('/').next().is_some_and(|name| name.contains(ALIAS_SEPARATOR))
     }
@@ -111,7 +120,8 @@ impl DataFile {
         column: &dyn Array,
         metadata: &ParquetMetaData,
     ) -> Result<()> {
-        let field_id = index as i32 + 1;
+        let descriptor = metadata.file_metadata().schema_descr().column(index);
+        let field_id = descriptor.self_type().get_basic_info().id();
         let sizes = metadata.row_groups().iter().map(|group| group.column(index).compressed_size());
         push_metric(&mut self.column_sizes, field_id, sizes.sum());
         push_metric(&mut self.value_counts, field_id, column.len() as i64);

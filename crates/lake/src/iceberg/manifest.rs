@@ -58,7 +58,7 @@ impl ManifestEntry {
 }
 
 impl ManifestFile {
-    /// Writes `entries` to `path` as a manifest of `snapshot`.
+    /// Writes `entries` to `path` as a manifest of `snapshot`. Either all or none are data files.
     pub(super) fn write(
         lake: &Lake,
         path: &str,
@@ -67,14 +67,15 @@ impl ManifestFile {
         entries: &[ManifestEntry],
     ) -> Result<Self> {
         let partition_fields = &table.partition_specs[0].fields;
+        let is_data = entries.iter().all(|entry| entry.data_file.is_data());
         let header = [
             ("schema", table.schemas[0].to_string()),
             ("schema-id", "0".to_owned()),
             ("partition-spec", serde_json::to_string(partition_fields)?),
             ("partition-spec-id", "0".to_owned()),
-            ("content", "data".to_owned()),
+            ("content", if is_data { "data" } else { "deletes" }.to_owned()),
         ];
-        let schema = build_manifest_schema(!partition_fields.is_empty());
+        let schema = build_manifest_schema(!partition_fields.is_empty(), is_data);
         let content = encode_avro(schema, &header, entries)?;
         let filter_entries = |status| entries.iter().filter(move |entry| entry.status == status);
         let count_files = |status| filter_entries(status).count() as i32;
@@ -86,7 +87,7 @@ impl ManifestFile {
             manifest_path: lake.write_file(path, &content)?,
             manifest_length: content.len() as i64,
             partition_spec_id: 0,
-            content: 0,
+            content: (!is_data).into(),
             sequence_number: snapshot.sequence_number,
             min_sequence_number: min_sequence_number.unwrap_or(snapshot.sequence_number),
             added_snapshot_id: snapshot.snapshot_id,
@@ -108,6 +109,10 @@ impl ManifestFile {
             entry.file_sequence_number.get_or_insert(self.sequence_number);
         }
         Ok(entries)
+    }
+
+    pub(super) fn is_data(&self) -> bool {
+        self.content == 0
     }
 
     pub(super) fn get_live_file_count(&self) -> usize {
@@ -204,11 +209,11 @@ fn build_metric_map(key_id: i32, value_type: &str) -> Value {
     json!({"type": "array", "logicalType": "map", "items": entry})
 }
 
-fn build_manifest_schema(is_partitioned: bool) -> Value {
+fn build_manifest_schema(is_partitioned: bool, is_data: bool) -> Value {
     let date_type = json!({"type": "int", "logicalType": "date"});
     let day_field =
         is_partitioned.then(|| build_optional(PARTITION_FIELD_ID, PARTITION_FIELD_NAME, date_type));
-    let data_file_fields = [
+    let mut data_file_fields = vec![
         build_required(134, "content", "int"),
         build_required(100, "file_path", "string"),
         build_required(101, "file_format", "string"),
@@ -223,6 +228,9 @@ fn build_manifest_schema(is_partitioned: bool) -> Value {
         build_optional(128, "upper_bounds", build_metric_map(129, "bytes")),
         build_optional(132, "split_offsets", build_list(133, "long")),
     ];
+    if !is_data {
+        data_file_fields.push(build_optional(135, "equality_ids", build_list(136, "int")));
+    }
     let fields = [
         build_required(0, "status", "int"),
         build_optional(1, "snapshot_id", "long"),

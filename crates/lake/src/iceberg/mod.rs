@@ -2,6 +2,7 @@
 //! or partitioned by one day-valued field.
 
 mod data_file;
+mod deletes;
 mod manifest;
 mod metadata;
 mod table;

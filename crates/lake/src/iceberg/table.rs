@@ -9,10 +9,12 @@ use chrono::Utc;
 use rayon::prelude::*;
 use uuid::Uuid;
 
-use super::data_file::DataFile;
+use super::data_file::{
+    CONTENT_DATA, CONTENT_EQUALITY_DELETES, CONTENT_POSITION_DELETES, DataFile,
+};
 use super::manifest::{ManifestEntry, ManifestFile, STATUS_ADDED, STATUS_DELETED, STATUS_EXISTING};
 use super::metadata::{Partitioning, Snapshot, Summary, TableMetadata};
-use crate::commit_log::{CommitRecord, Operation};
+use crate::commit_log::{CommitRecord, DeleteRecord, Operation};
 use crate::lake::Lake;
 
 const NAMESPACE: &str = "freight";
@@ -25,7 +27,7 @@ const MAX_SMALL_MANIFESTS: usize = 8;
 /// The only writer of a table. It must be reopened after a failed commit.
 #[derive(Debug)]
 pub(crate) struct Table {
-    lake: Lake,
+    pub(super) lake: Lake,
     name: &'static str,
     version: u64,
     metadata: TableMetadata,
@@ -75,14 +77,18 @@ impl Table {
         DataFile::write(&self.lake, &path, self.get_next_sequence_number(), day, batch).map(Some)
     }
 
-    /// Lists the current snapshot's files in the partition `day`, ordered by path.
+    /// Lists the current snapshot's data files in the partition `day`, ordered by path.
     pub(crate) fn list_files(&self, day: i32) -> Result<Vec<DataFile>> {
+        self.list_files_with_content(day, CONTENT_DATA)
+    }
+
+    pub(super) fn list_files_with_content(&self, day: i32, content: i32) -> Result<Vec<DataFile>> {
         let mut files = Vec::new();
         for manifest in self.manifests.iter().filter(|file| file.may_contain_day(Some(day))) {
             let entries = manifest.read_entries(&self.lake)?.into_iter();
             files.extend(entries.filter(ManifestEntry::is_live).map(|entry| entry.data_file));
         }
-        files.retain(|file| file.partition.day == Some(day));
+        files.retain(|file| file.partition.day == Some(day) && file.content == content);
         files.sort_by(|left, right| left.file_path.cmp(&right.file_path));
         Ok(files)
     }
@@ -93,6 +99,17 @@ impl Table {
         operation: Operation,
         added: &[DataFile],
         removed: &[DataFile],
+    ) -> Result<CommitRecord> {
+        self.commit_files(operation, added, removed, None)
+    }
+
+    /// `delete_file` describes the delete file in `added`, if there is one.
+    pub(super) fn commit_files(
+        &mut self,
+        operation: Operation,
+        added: &[DataFile],
+        removed: &[DataFile],
+        delete_file: Option<DeleteRecord>,
     ) -> Result<CommitRecord> {
         let mut snapshot = self.create_snapshot(operation);
         let snapshot_id = snapshot.snapshot_id;
@@ -106,7 +123,7 @@ impl Table {
         }));
         self.add_manifests(&snapshot, entries)?;
         snapshot.write_manifests(&self.lake, &self.manifests)?;
-        snapshot.summary.counters = self.compute_summary_counters(added, removed);
+        snapshot.summary.counters = self.compute_summary_counters(added, removed)?;
         self.metadata.add_snapshot(snapshot);
         let (started_micros, visible_micros) = self.publish_metadata()?;
         let record = CommitRecord {
@@ -117,6 +134,7 @@ impl Table {
             visible_micros,
             added_files: self.list_relative_paths(added)?,
             removed_files: self.list_relative_paths(removed)?,
+            delete_file,
         };
         record.append_to_log(&self.lake)?;
         Ok(record)
@@ -217,8 +235,11 @@ impl Table {
         mut entries: Vec<ManifestEntry>,
     ) -> Result<()> {
         entries.sort_by_key(|entry| entry.data_file.partition.day);
-        let chunks = entries.par_chunks(MAX_MANIFEST_ENTRIES).enumerate();
-        let manifests = chunks.map(|(index, chunk)| {
+        let (data, deletes): (Vec<_>, Vec<_>) =
+            entries.into_iter().partition(|entry| entry.data_file.is_data());
+        let chunks =
+            data.par_chunks(MAX_MANIFEST_ENTRIES).chain(deletes.par_chunks(MAX_MANIFEST_ENTRIES));
+        let manifests = chunks.enumerate().map(|(index, chunk)| {
             let name = format!("{}-m{index}.avro", snapshot.snapshot_id);
             let path = format_metadata_path(self.name, &name);
             ManifestFile::write(&self.lake, &path, &self.metadata, snapshot, chunk)
@@ -231,21 +252,34 @@ impl Table {
         &self,
         added: &[DataFile],
         removed: &[DataFile],
-    ) -> BTreeMap<String, String> {
-        let count_rows = |files: &[DataFile]| files.iter().map(|file| file.record_count).sum();
-        let file_count: usize = self.manifests.iter().map(ManifestFile::get_live_file_count).sum();
+    ) -> Result<BTreeMap<String, String>> {
+        let count_files =
+            |files: &[DataFile]| files.iter().filter(|it| it.is_data()).count() as i64;
+        let count_rows = |files: &[DataFile], content| {
+            files.iter().filter(|file| file.content == content).map(|file| file.record_count).sum()
+        };
+        let (mut file_count, mut row_count, mut delete_files) = (0, 0, Vec::new());
+        for manifest in &self.manifests {
+            if manifest.is_data() {
+                file_count += manifest.get_live_file_count();
+                row_count += manifest.get_live_row_count();
+            } else {
+                let entries = manifest.read_entries(&self.lake)?.into_iter();
+                delete_files.extend(entries.filter(ManifestEntry::is_live).map(|it| it.data_file));
+            }
+        }
         let counters = [
-            ("added-data-files", added.len() as i64),
-            ("added-records", count_rows(added)),
-            ("deleted-data-files", removed.len() as i64),
-            ("deleted-records", count_rows(removed)),
+            ("added-data-files", count_files(added)),
+            ("added-records", count_rows(added, CONTENT_DATA)),
+            ("deleted-data-files", count_files(removed)),
+            ("deleted-records", count_rows(removed, CONTENT_DATA)),
             ("total-data-files", file_count as i64),
-            ("total-records", self.manifests.iter().map(ManifestFile::get_live_row_count).sum()),
-            ("total-delete-files", 0),
-            ("total-position-deletes", 0),
-            ("total-equality-deletes", 0),
+            ("total-records", row_count),
+            ("total-delete-files", delete_files.len() as i64),
+            ("total-position-deletes", count_rows(&delete_files, CONTENT_POSITION_DELETES)),
+            ("total-equality-deletes", count_rows(&delete_files, CONTENT_EQUALITY_DELETES)),
         ];
-        counters.into_iter().map(|(name, value)| (name.to_owned(), value.to_string())).collect()
+        Ok(counters.map(|(name, value)| (name.to_owned(), value.to_string())).into())
     }
 
     /// Publishes the next version, and returns Unix times in microseconds from just before and
@@ -273,8 +307,10 @@ impl Table {
         Ok(files)
     }
 
-    fn list_relative_paths(&self, files: &[DataFile]) -> Result<Vec<String>> {
-        files.iter().map(|file| Ok(self.lake.get_relative_path(&file.file_path)?.into())).collect()
+    /// Lists the data files among `files`.
+    pub(super) fn list_relative_paths(&self, files: &[DataFile]) -> Result<Vec<String>> {
+        let files = files.iter().filter(|file| file.is_data());
+        files.map(|file| Ok(self.lake.get_relative_path(&file.file_path)?.into())).collect()
     }
 }
 

@@ -40,7 +40,7 @@ pub enum WorkloadMode {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct WorkloadQuery {
     /// The name of the query's shape.
-    pub template: &'static str,
+    pub template: String,
     /// The statement, with tables named `freight.<table>`.
     pub sql: String,
     /// Whether the order of the rows is part of the answer.
@@ -111,12 +111,12 @@ impl Workload {
 }
 
 impl WorkloadQuery {
-    fn new_ordered(template: &'static str, sql: String) -> Self {
-        Self { template, sql, is_ordered: true }
+    fn new_ordered(template: &str, sql: String) -> Self {
+        Self { template: template.to_owned(), sql, is_ordered: true }
     }
 
-    fn new_unordered(template: &'static str, sql: String) -> Self {
-        Self { template, sql, is_ordered: false }
+    fn new_unordered(template: &str, sql: String) -> Self {
+        Self { template: template.to_owned(), sql, is_ordered: false }
     }
 }
 

@@ -1,0 +1,91 @@
+"""A DuckDB database that reads any snapshot of the lake from its Parquet files, without loading it.
+
+Each snapshot is a view, created when a query first needs it. The name that queries use selects one
+of those views through a per-connection variable.
+"""
+
+from collections import defaultdict
+from collections.abc import Mapping
+from pathlib import Path
+from threading import Lock
+
+from shoal_check.client import connect_reference
+from shoal_check.compare import ExpectedResult, fetch_expected_result
+from shoal_check.history import DeleteFile, TableHistory, find_file
+
+
+class ParquetReference:
+    """Safe to query from several threads at once. All queries share `thread_count` threads."""
+
+    def __init__(
+        self,
+        lake_directory: Path,
+        histories: Mapping[str, TableHistory],
+        spill_directory: str,
+        thread_count: int,
+    ) -> None:
+        self._lake_directory, self._histories = lake_directory, histories
+        self._views: set[str] = set()
+        self._lock = Lock()
+        self._database = connect_reference()
+        self._database.execute("SET temp_directory = $1", [spill_directory])
+        self._database.execute(f"SET threads = {thread_count}")
+        self._database.execute("SET GLOBAL integer_division = true")
+        self._database.execute("SET GLOBAL TimeZone = 'UTC'")
+        self._database.execute("SET GLOBAL parquet_metadata_cache = true")
+        for table, index in self.get_current_indexes().items():
+            view = self._create_view(table, index)
+            self._database.execute(f"""SET VARIABLE "{table}" = '{view}'""")
+            self._database.execute(
+                f"CREATE VIEW {table} AS FROM query_table(getvariable('{table}'))"
+            )
+
+    def get_current_indexes(self) -> dict[str, int]:
+        return {table: len(history.snapshots) - 1 for table, history in self._histories.items()}
+
+    def run_query(self, sql: str, snapshot_indexes: Mapping[str, int]) -> ExpectedResult:
+        """Run `sql`, which fails if it reads a table without an entry in `snapshot_indexes`."""
+        with self._database.cursor() as cursor:
+            cursor.execute("SET enable_progress_bar = false")
+            for table, index in snapshot_indexes.items():
+                cursor.execute(f"""SET VARIABLE "{table}" = '{self._create_view(table, index)}'""")
+            return fetch_expected_result(cursor, sql)
+
+    def close(self) -> None:
+        self._database.close()
+
+    def _create_view(self, table: str, index: int) -> str:
+        view = f"{table}_snapshot_{index}"
+        with self._lock:
+            if view not in self._views:
+                self._database.execute(f"CREATE SCHEMA IF NOT EXISTS {table.partition('.')[0]}")
+                self._database.execute(f"CREATE VIEW {view} AS {self._format_scan(table, index)}")
+                self._views.add(view)
+        return view
+
+    def _format_scan(self, table: str, index: int) -> str:
+        """Return a union with one scan for each set of data files that have the same deletes."""
+        groups: defaultdict[tuple[DeleteFile, ...], list[str]] = defaultdict(list)
+        for file in self._histories[table].files:
+            if file.added_index <= index < (file.removed_index or index + 1):
+                deletes = tuple(it for it in file.delete_files if it.added_index <= index)
+                groups[deletes].append(str(file.find_path(self._lake_directory)))
+        scans = []
+        for deletes, paths in groups.items():
+            scan = f"SELECT data.* FROM {_format_files(paths)} data"
+            for column in {it.equality_column for it in deletes}:
+                delete_paths = [
+                    str(find_file(self._lake_directory, it.relative_path))
+                    for it in deletes
+                    if it.equality_column == column
+                ]
+                data_key, delete_key = (column, column) if column else ("file_row_number", "pos")
+                scan += f" ANTI JOIN {_format_files(delete_paths)} by_{delete_key}"
+                scan += f" ON data.{data_key} = by_{delete_key}.{delete_key}"
+            scans.append(scan)
+        return " UNION ALL ".join(scans)
+
+
+def _format_files(paths: list[str]) -> str:
+    literals = ", ".join("'" + path.replace("'", "''") + "'" for path in paths)
+    return f"read_parquet([{literals}], hive_partitioning = false)"

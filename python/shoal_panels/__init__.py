@@ -1,0 +1,1 @@
+"""Measures the CPU time of each template of the mixed benchmark, and checks its answers."""

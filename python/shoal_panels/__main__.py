@@ -1,0 +1,66 @@
+"""The command line."""
+
+import argparse
+import json
+import sys
+from dataclasses import asdict
+from pathlib import Path
+
+from shoal_panels.cases import list_rounds
+from shoal_panels.measurement import measure_rounds
+from shoal_panels.report import format_report
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        prog="python -m shoal_panels",
+        description="Run each template over each of its ranges, one query at a time with fresh "
+        "parameters, and compare the nodes' CPU time and answers with DuckDB's on the same files.",
+        epilog="Shoal's programs come from SHOAL_BIN_DIR. Arguments after -- go to every node.",
+        formatter_class=argparse.ArgumentDefaultsHelpFormatter,
+    )
+    add = parser.add_argument
+    add("--lake", type=Path, required=True, help="from `shoal-bench generate --mixed`; not changed")
+    add("--panels", type=Path, help="a file of templates to use instead of the built-in panels")
+    add("--templates", default="", help="a regular expression that selects templates by name")
+    add("--print-sql", action="store_true", help="print the selected queries and exit")
+    add(
+        "--refresh", action="store_true", help="compare repeating queries with never-repeating ones"
+    )
+    add("--changes", type=int, default=3, help="live changes before each round of --refresh")
+    add("--warm-up-rounds", type=int, default=2, help="neither measured nor checked")
+    add("--rounds", type=int, default=2, help="measured executions of each range")
+    add("--seed", type=int, default=1, help="of the parameters")
+    add("--nodes", type=int, default=6, help="node processes")
+    add("--threads", type=int, default=4, help="of each node, and of DuckDB")
+    add("--memory-limit", default="12GiB", help="of each node")
+    add("--profile", default="instant", help="the stand-in's latency and faults")
+    add("--bench", type=Path, help="a shoal-bench other than the one in SHOAL_BIN_DIR")
+    add("--output", type=Path, help="a file for every sample, as JSON lines")
+    add("node_arguments", nargs="*", help=argparse.SUPPRESS)
+    arguments = parser.parse_args()
+    if arguments.rounds < 1 or arguments.warm_up_rounds < 0:
+        parser.error("--rounds must be at least 1, and --warm-up-rounds at least 0")
+    return arguments
+
+
+def main() -> int:
+    options = parse_arguments()
+    rounds = list_rounds(options)
+    if options.print_sql:
+        for case in rounds[0]:
+            print(f"-- {case.template}, {case.range}\n{case.sql};\n")
+        return 0
+    samples = list(measure_rounds(options, rounds))
+    if options.output:
+        options.output.write_text("".join(json.dumps(asdict(it)) + "\n" for it in samples))
+    print(
+        format_report(
+            samples, ("Repeating", "Never-repeating") if options.refresh else ("Shoal", "DuckDB")
+        )
+    )
+    return int(any(sample.get_failure() for sample in samples))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,47 @@
+"""The queries to measure, which `shoal-bench` generates."""
+
+import argparse
+import json
+import re
+import subprocess
+from dataclasses import dataclass
+
+from shoal_check.cluster import get_binary_directory
+
+
+@dataclass(frozen=True)
+class Case:
+    """One template over one of its ranges. Only `repeating_sql` keeps its parameters."""
+
+    round: int
+    template: str
+    range: str
+    is_hard: bool
+    is_ordered: bool
+    sql: str
+    repeating_sql: str
+
+
+def run_bench(options: argparse.Namespace, *arguments: str) -> bytes:
+    """Return the standard output of `shoal-bench`, or exit with its status."""
+    program = options.bench or get_binary_directory() / "shoal-bench"
+    process = subprocess.run([program, *arguments], stdout=subprocess.PIPE)
+    if process.returncode != 0:
+        raise SystemExit(process.returncode)
+    return process.stdout
+
+
+def list_rounds(options: argparse.Namespace) -> list[list[Case]]:
+    """Return the selected cases of each round, starting with the warm-up."""
+    round_count = options.warm_up_rounds + options.rounds
+    arguments = [f"--lake={options.lake}", f"--rounds={round_count}", f"--seed={options.seed}"]
+    arguments += [f"--panels={options.panels}"] if options.panels else []
+    arguments += ["--live"] if options.refresh else []
+    cases = [
+        Case(**json.loads(line))
+        for line in run_bench(options, "templates", *arguments).splitlines()
+    ]
+    cases = [case for case in cases if re.search(options.templates, case.template)]
+    if not cases:
+        raise SystemExit(f"error: no template matches --templates {options.templates}")
+    return [[case for case in cases if case.round == index] for index in range(round_count)]

@@ -1,0 +1,150 @@
+"""Runs the cases on a cluster and on DuckDB, over a private copy of the lake."""
+
+import argparse
+import os
+import shutil
+import sys
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, closing, suppress
+from dataclasses import dataclass
+from itertools import cycle
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+import psycopg
+
+from shoal_check.client import Failure, check_query, connect_shoal
+from shoal_check.cluster import run_cluster
+from shoal_check.compare import ExpectedResult
+from shoal_check.history import read_histories
+from shoal_check.parquet_reference import ParquetReference
+from shoal_panels.cases import Case, run_bench
+from shoal_peers.engine import measure_process_cpu_seconds
+from shoal_peers.workspace import WAREHOUSE_URL, create_store_environment, run_store
+
+# Nodes release a query's outputs and update the ledger after its last row. That CPU time counts.
+CLEANUP_SECONDS = 0.03
+
+
+@dataclass(frozen=True)
+class Execution:
+    cpu_seconds: float
+    wall_seconds: float
+    failure: Failure | None = None
+
+
+@dataclass(frozen=True)
+class Sample:
+    """Shoal against DuckDB or, with `--refresh`, a repeating against a never-repeating query."""
+
+    case: Case
+    measured: Execution
+    control: Execution
+
+    def get_failure(self) -> Failure | None:
+        return self.measured.failure or self.control.failure
+
+
+class Engines:
+    """The stand-in, the nodes and DuckDB, which run until `stack` is closed."""
+
+    def __init__(self, options: argparse.Namespace, stack: ExitStack) -> None:
+        # Beside the lake, because hard links need one file system.
+        directory = stack.enter_context(
+            TemporaryDirectory(prefix="shoal-panels-", dir=options.lake.resolve().parent)
+        )
+        root = Path(directory, "store")
+        self._options, self._lake = options, root / "lake/warehouse"
+        shutil.copytree(options.lake, self._lake, copy_function=_link_or_copy_file)
+        (root / "ledger").mkdir()
+        store_url = stack.enter_context(run_store(root, options.profile))
+        cluster = stack.enter_context(
+            run_cluster(
+                WAREHOUSE_URL,
+                node_count=options.nodes,
+                thread_count=options.threads,
+                memory_limit=options.memory_limit,
+                ledger_url="s3://ledger/shoal",
+                environment=create_store_environment(store_url),
+                node_arguments=options.node_arguments,
+            )
+        )
+        self._pids = [node["pid"] for node in cluster.nodes]
+        dsns = [cluster.get_dsn(index, "dashboard") for index in range(options.nodes)]
+        print(f"Nodes {self._pids}; the first: {dsns[0]} {cluster.get_http_url()}", file=sys.stderr)
+        self._connections = cycle(
+            [stack.enter_context(connect_shoal(dsn, "freight")) for dsn in dsns]
+        )
+        self._histories = read_histories(self._lake)
+        reference = ParquetReference(
+            self._lake, self._histories, f"{directory}/spill", options.threads
+        )
+        self._reference = stack.enter_context(closing(reference))
+
+    def commit_changes(self) -> None:
+        run_bench(
+            self._options, "commit", f"--lake={self._lake}", f"--count={self._options.changes}"
+        )
+        self._histories.update(read_histories(self._lake))
+
+    def run_duckdb(self, sql: str) -> tuple[Execution, ExpectedResult]:
+        start_cpu_seconds, start = time.process_time(), time.monotonic()
+        result = self._reference.run_query(sql, self._reference.get_current_indexes())
+        return Execution(time.process_time() - start_cpu_seconds, time.monotonic() - start), result
+
+    def warm_up_shoal(self, sql: str) -> None:
+        # A measured round reports the error.
+        with suppress(psycopg.Error):
+            next(self._connections).execute(sql)
+
+    def run_shoal(self, sql: str, expected: ExpectedResult, *, is_ordered: bool) -> Execution:
+        """The wall time includes the comparison of the rows."""
+        start_cpu_seconds, start = measure_process_cpu_seconds(self._pids), time.monotonic()
+        failure = check_query(next(self._connections), sql, expected, is_ordered=is_ordered)
+        wall_seconds = time.monotonic() - start
+        time.sleep(CLEANUP_SECONDS)
+        cpu_seconds = measure_process_cpu_seconds(self._pids) - start_cpu_seconds
+        return Execution(cpu_seconds, wall_seconds, failure)
+
+
+def measure_rounds(
+    options: argparse.Namespace, rounds: Sequence[Sequence[Case]]
+) -> Iterator[Sample]:
+    with ExitStack() as stack:
+        engines = Engines(options, stack)
+        for index, cases in enumerate(rounds):
+            print(f"Round {index + 1} of {len(rounds)}", file=sys.stderr)
+            if options.refresh:
+                engines.commit_changes()
+            for case in cases:
+                if index >= options.warm_up_rounds:
+                    yield (_compare_refresh if options.refresh else _compare_engines)(engines, case)
+                    continue
+                engines.warm_up_shoal(case.sql)
+                if options.refresh:
+                    engines.warm_up_shoal(case.repeating_sql)
+                elif index == 0:
+                    engines.run_duckdb(case.sql)
+
+
+def _compare_engines(engines: Engines, case: Case) -> Sample:
+    control, expected = engines.run_duckdb(case.sql)
+    return Sample(case, engines.run_shoal(case.sql, expected, is_ordered=case.is_ordered), control)
+
+
+def _compare_refresh(engines: Engines, case: Case) -> Sample:
+    """The repeating query runs first, so it is the one that fetches new files."""
+    repeating, never_repeating = (
+        engines.run_shoal(sql, engines.run_duckdb(sql)[1], is_ordered=case.is_ordered)
+        for sql in (case.repeating_sql, case.sql)
+    )
+    return Sample(case, repeating, never_repeating)
+
+
+def _link_or_copy_file(source: str, target: str) -> None:
+    """Only immutable files may be shared with the original lake."""
+    if source.endswith(".parquet"):
+        os.link(source, target)
+    else:
+        shutil.copy(source, target)
