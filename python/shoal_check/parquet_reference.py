@@ -24,7 +24,7 @@ class ParquetReference:
         spill_directory: str,
         thread_count: int,
     ) -> None:
-        self._lake_directory, self._histories = lake_directory, histories
+        self._lake_directory, self._histories = lake_directory.resolve(), histories
         self._views: set[str] = set()
         self._lock = Lock()
         self._database = connect_reference()
@@ -33,6 +33,8 @@ class ParquetReference:
         self._database.execute("SET GLOBAL integer_division = true")
         self._database.execute("SET GLOBAL TimeZone = 'UTC'")
         self._database.execute("SET GLOBAL parquet_metadata_cache = true")
+        self._database.execute("SET allowed_directories = $1", [[str(self._lake_directory)]])
+        self._database.execute("SET enable_external_access = false")
         for table, index in self.get_current_indexes().items():
             view = self._create_view(table, index)
             self._database.execute(f"""SET VARIABLE "{table}" = '{view}'""")

@@ -66,7 +66,11 @@ class Engines:
                 thread_count=options.threads,
                 memory_limit=options.memory_limit,
                 ledger_url="s3://ledger/shoal",
-                environment=create_store_environment(store_url),
+                environment={
+                    "SHOAL_LOG": "error",
+                    **os.environ,
+                    **create_store_environment(store_url),
+                },
                 node_arguments=options.node_arguments,
             )
         )

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
 use tokio::process::Command;
 
 use crate::process::Process;
@@ -13,6 +14,18 @@ pub struct Checker {
     /// The Python that has shoal_check [default: the one that `cargo xtask setup` installs]
     #[arg(long, value_name = "PATH", env = "SHOAL_PYTHON")]
     python: Option<PathBuf>,
+    /// Check only this many random answers
+    #[arg(long, value_name = "N")]
+    check_sample: Option<usize>,
+}
+
+/// The outcome of a check.
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub struct Verdict {
+    /// Whether there were answers, and all that were checked are right.
+    pub is_correct: bool,
+    /// The limit on the number of checked answers.
+    pub sample_size: Option<usize>,
 }
 
 impl Checker {
@@ -29,12 +42,23 @@ impl Checker {
             .context("the checker is not installed: run `cargo xtask setup` or set --python")
     }
 
-    /// Returns whether every answer in `record_path` is right. The checker prints the details.
-    pub async fn check_answers(&self, lake_directory: &Path, record_path: &Path) -> Result<bool> {
+    /// Checks one of `shard_count` parts of the answers in `record_path`, and prints the details.
+    pub async fn check_answers(
+        &self,
+        lake_directory: &Path,
+        record_path: &Path,
+        shard_index: usize,
+        shard_count: usize,
+    ) -> Result<Verdict> {
         let mut command = self.create_command()?;
         command.args(["-m", "shoal_check", "--lake"]).arg(lake_directory);
         command.arg("--record").arg(record_path);
-        run_to_completion(command).await
+        command.arg(format!("--shard={shard_index}/{shard_count}"));
+        command.args(self.check_sample.map(|size| format!("--sample={size}")));
+        Ok(Verdict {
+            is_correct: run_to_completion(command).await?,
+            sample_size: self.check_sample,
+        })
     }
 
     fn create_command(&self) -> Result<Command> {

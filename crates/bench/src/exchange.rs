@@ -1,8 +1,10 @@
 //! The documents that the machines of a run exchange, in a bucket of the stand-in.
 //!
-//! They carry addresses, one start time and measurements. Each machine takes what it does from its
-//! own command line.
+//! They carry addresses, one start time, measurements and answers to check. Each machine takes what
+//! it does from its own command line.
 
+use std::fs;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -16,6 +18,10 @@ use crate::host::HostUsage;
 use crate::nodes::{HttpClient, NodeInfo};
 
 pub(crate) const BUCKET: &str = "bench";
+/// The run's record, relative to the stand-in's root.
+pub(crate) const RECORD_PATH: &str = "bench/requests.jsonl";
+const DOCUMENT_TIMEOUT: Duration = Duration::from_secs(2);
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(600);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How long the stand-in may be unreachable once it has answered. It ends with the load driver.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -62,12 +68,12 @@ impl Exchange {
     }
 
     pub(crate) async fn publish_run(&self, state: RunState) -> Result<()> {
-        self.send_request(Method::PUT, "run", serde_json::to_vec(&state)?).await.map(drop)
+        self.send_document_request(Method::PUT, "run", serde_json::to_vec(&state)?).await.map(drop)
     }
 
     pub(crate) async fn publish_machine(&self, index: usize, state: &MachineState) -> Result<()> {
         let name = format!("machine-{index}");
-        self.send_request(Method::PUT, &name, serde_json::to_vec(state)?).await.map(drop)
+        self.send_document_request(Method::PUT, &name, serde_json::to_vec(state)?).await.map(drop)
     }
 
     /// Returns the run's state once it satisfies `is_expected`.
@@ -106,7 +112,7 @@ impl Exchange {
         is_expected: impl Fn(&T) -> bool,
     ) -> Result<T> {
         loop {
-            if let Some(bytes) = self.send_request(Method::GET, name, Vec::new()).await? {
+            if let Some(bytes) = self.send_document_request(Method::GET, name, Vec::new()).await? {
                 let document = serde_json::from_slice(&bytes)?;
                 if is_expected(&document) {
                     return Ok(document);
@@ -116,17 +122,36 @@ impl Exchange {
         }
     }
 
-    /// Returns the reply's body, or `None` for a missing document. Retries the stand-in's faults.
-    async fn send_request(
+    /// Copies the object `BUCKET/KEY` to the file `target`.
+    pub(crate) async fn download_object(&self, object: &str, target: &Path) -> Result<()> {
+        let content =
+            self.send_object_request(Method::GET, object, Vec::new(), DOWNLOAD_TIMEOUT).await?;
+        fs::create_dir_all(target.parent().context("target has no parent directory")?)?;
+        Ok(fs::write(target, content.with_context(|| format!("the stand-in has no {object}"))?)?)
+    }
+
+    async fn send_document_request(
         &self,
         method: Method,
         name: &str,
         body: Vec<u8>,
     ) -> Result<Option<Vec<u8>>> {
-        let path = format!("/{BUCKET}/{name}.json");
+        let object = format!("{BUCKET}/{name}.json");
+        self.send_object_request(method, &object, body, DOCUMENT_TIMEOUT).await
+    }
+
+    /// Returns the reply's body, or `None` for a missing object. Retries the stand-in's faults.
+    async fn send_object_request(
+        &self,
+        method: Method,
+        object: &str,
+        body: Vec<u8>,
+        timeout: Duration,
+    ) -> Result<Option<Vec<u8>>> {
+        let path = format!("/{object}");
         let send = async || {
             let request = self.http.create_request(method.clone(), &self.address, &path);
-            let response = request.body(body.clone()).send().await?;
+            let response = request.timeout(timeout).body(body.clone()).send().await?;
             if response.status() == StatusCode::NOT_FOUND {
                 return Ok(None);
             }

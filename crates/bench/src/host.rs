@@ -12,7 +12,9 @@ use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 use tokio::time::{sleep, sleep_until};
 
-use crate::driver::StartTime;
+use crate::check::{Checker, Verdict};
+use crate::distributed_check::check_shard;
+use crate::driver::{StartTime, list_analyst_users};
 use crate::exchange::{Exchange, MachineState};
 use crate::faults::{Fault, FaultEvent, inject_faults};
 use crate::launcher::{LaunchOptions, LocalCluster, Machine};
@@ -34,6 +36,8 @@ pub(crate) struct HostUsage {
     pub(crate) nodes: BTreeMap<String, NodeUsage>,
     pub(crate) faults: Vec<FaultEvent>,
     pub(crate) replica: Option<StoreUsage>,
+    /// On this machine's part of the answers, with `--distributed-check`.
+    pub(crate) verdict: Option<Verdict>,
 }
 
 /// The nodes of one machine.
@@ -107,7 +111,10 @@ impl<'a> Host<'a> {
         let ((outcome, ()), nodes) = monitor.measure_during(measurement_start, run).await?;
         let Self { core_count, start_up_seconds, .. } = *self;
         let faults = events.into_inner();
-        Ok((outcome, HostUsage { core_count, start_up_seconds, nodes, faults, replica: None }))
+        Ok((
+            outcome,
+            HostUsage { core_count, start_up_seconds, nodes, faults, ..Default::default() },
+        ))
     }
 }
 
@@ -142,8 +149,10 @@ fn write_node_config(options: &RunOptions) -> Result<Option<NamedTempFile>> {
         // A JSON string is also a TOML string.
         let secret = serde_json::to_string(secret)?;
         text = format!("peer_secret = {secret}\n{text}");
-        for class in [Class::Dashboard, Class::Analyst] {
-            text += &format!("\n[users.{}]\npassword = {secret}\n", class.get_user());
+        let class_users =
+            [Class::Dashboard, Class::Analyst].map(|class| class.get_user().to_owned());
+        for user in class_users.into_iter().chain(list_analyst_users()) {
+            text += &format!("\n[users.{user}]\npassword = {secret}\n");
         }
     }
     if text.is_empty() {
@@ -173,6 +182,7 @@ pub struct HostOptions {
 pub async fn run_host(
     options: &RunOptions,
     host: &HostOptions,
+    checker: &Checker,
     output: &OutputDirectory,
 ) -> Result<()> {
     let count = options.machines.context("--machines is required")?.get();
@@ -182,13 +192,16 @@ pub async fn run_host(
     let machine = Machine { index, count, address, first_port: host.first_port };
     let upstream = options.stand_in.stand_in.as_deref().context("--stand-in is required")?;
 
+    if options.distributed_check {
+        checker.verify_installation().await?;
+    }
     output.prepare()?;
     let replica = match options.stand_in.replicas {
         true => Some(StandInProcess::start_replica(options, upstream, count, output).await?),
         false => None,
     };
     let exchange = Exchange::connect(upstream).await?;
-    let outcome = serve_run(options, machine, upstream, replica, &exchange, output).await;
+    let outcome = serve_run(options, machine, upstream, replica, &exchange, checker, output).await;
     if let Err(error) = &outcome {
         let state = MachineState { error: Some(format!("{error:#}")), ..Default::default() };
         // The first error is the one to report.
@@ -203,6 +216,7 @@ async fn serve_run(
     upstream: &str,
     replica: Option<StandInProcess>,
     exchange: &Exchange,
+    checker: &Checker,
     output: &OutputDirectory,
 ) -> Result<()> {
     let store_address = match &replica {
@@ -242,10 +256,15 @@ async fn serve_run(
         let (replica, usage) = host.measure_during(start, wait_for_end).await?;
         anyhow::Ok(HostUsage { replica, ..usage })
     };
-    let usage = tokio::select! {
+    let mut usage = tokio::select! {
         outcome = publish_changes => return outcome,
         usage = follow_schedule => usage?,
     };
+    if let Some(replica) = replica.filter(|_| options.distributed_check) {
+        // The checker needs the nodes' memory.
+        drop(host);
+        usage.verdict = Some(check_shard(checker, exchange, &replica.root, machine).await?);
+    }
     exchange
         .publish_machine(machine.index, &MachineState { usage: Some(usage), ..get_state() })
         .await

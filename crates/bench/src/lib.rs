@@ -6,6 +6,7 @@
 
 mod capacity;
 pub mod check;
+mod distributed_check;
 pub mod driver;
 mod exchange;
 pub mod faults;

@@ -3,19 +3,25 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use humantime::parse_duration;
-use shoal_lake::{Lake, Workload, WorkloadMode};
+use shoal_lake::{Benchmark, Lake, LakeSpec, MixedWorkload, TemplateSet, Workload, WorkloadMode};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::time::sleep_until;
 use tokio_util::sync::CancellationToken;
 
 use crate::capacity::{CapacitySearch, is_sustained};
-use crate::driver::{ClientOptions, RateStep, StartTime, Target, Traffic, drive_traffic};
+use crate::driver::{
+    ClientOptions, MixedSchedule, RateStep, StartTime, Target, Traffic, drive_arrivals,
+    drive_traffic,
+};
 use crate::lake::commit_changes_until;
 use crate::output::{OutputDirectory, RunSummary, Step};
 use crate::process::{measure_cpu_seconds, raise_file_descriptor_limit};
 use crate::record::{RequestRecord, write_records};
+
+/// Analysts' queries a minute in the first benchmark.
+const DEFAULT_ANALYST_RATE: u32 = 20;
 
 /// The load of a benchmark.
 #[derive(Clone, Debug, clap::Args)]
@@ -27,9 +33,12 @@ pub struct LoadOptions {
     /// Synchronise the refreshes: those of each interval of this length all arrive at its start
     #[arg(long, value_name = "TIME", value_parser = parse_interval)]
     burst_every: Option<Duration>,
-    /// Analysts' queries a minute
-    #[arg(long, value_name = "N", default_value_t = 20)]
-    analyst_rate: u32,
+    /// Analysts' queries a minute [default: 20; on a mixed lake, a twentieth of the dashboards']
+    #[arg(long, value_name = "N")]
+    analyst_rate: Option<u32>,
+    /// On a mixed lake: a file of templates to use instead of the built-in panels
+    #[arg(long, value_name = "FILE")]
+    panels: Option<PathBuf>,
     /// Whether only the time range of a dashboard changes, or its other predicates too
     #[arg(long, value_name = "repeating|never-repeating", default_value = "never-repeating", value_parser = parse_mode)]
     workload: WorkloadMode,
@@ -100,6 +109,18 @@ impl LoadOptions {
         self.list_steps().iter().map(|step| step.duration).sum()
     }
 
+    /// Fails if an option does not apply to the benchmark of `spec`.
+    pub(crate) fn create_query_source(&self, spec: &LakeSpec) -> Result<QuerySource> {
+        if spec.benchmark == Benchmark::First {
+            ensure!(self.panels.is_none(), "--panels needs a lake generated with --mixed");
+            return Ok(QuerySource::First(Workload::new(spec, self.seed, self.workload)));
+        }
+        ensure!(self.burst_every.is_none(), "--burst-every does not apply to a mixed lake");
+        let panels = TemplateSet::load_panels(self.panels.as_deref())?;
+        let workload = MixedWorkload::new(spec, panels, self.seed)?;
+        Ok(QuerySource::Mixed(MixedSchedule::new(workload, self.workload, self.analyst_rate)))
+    }
+
     fn list_steps(&self) -> Vec<RateStep> {
         if self.steps.is_empty() {
             return vec![RateStep { duration: self.duration, dashboard_rate: self.rate }];
@@ -113,7 +134,7 @@ impl LoadOptions {
 }
 
 /// Runs the warm-up and the measurement from `start` on, and writes the record to `output`.
-/// Both users log in with `password`.
+/// All users log in with `password`.
 pub async fn measure_load(
     options: &LoadOptions,
     lake: &Lake,
@@ -126,8 +147,8 @@ pub async fn measure_load(
     eprintln!("Warming up for {:?}, then measuring", options.warm_up);
     let (sender, receiver) = unbounded_channel();
     let target = target.into();
-    let workload = Workload::new(&lake.spec, options.seed, options.workload);
-    let load = Load { options, workload, target, password, records: sender, steps: Vec::new() };
+    let source = options.create_query_source(&lake.spec)?;
+    let load = Load { options, source, target, password, records: sender, steps: Vec::new() };
     let end = CancellationToken::new();
     let offer_load = async {
         let _end = end.drop_guard_ref();
@@ -179,10 +200,16 @@ fn list_public_arguments() -> Vec<String> {
     public_arguments
 }
 
+/// The generator of each benchmark's queries.
+pub(crate) enum QuerySource {
+    First(Workload),
+    Mixed(MixedSchedule),
+}
+
 struct Load<'a> {
     options: &'a LoadOptions,
     /// One for all steps, so that they share their dashboards and nothing else repeats.
-    workload: Workload,
+    source: QuerySource,
     target: Target,
     password: Option<String>,
     records: UnboundedSender<RequestRecord>,
@@ -238,7 +265,7 @@ impl Load<'_> {
         let traffic = Traffic {
             steps,
             burst_interval: options.burst_every,
-            analyst_rate: options.analyst_rate,
+            analyst_rate: options.analyst_rate.unwrap_or(DEFAULT_ANALYST_RATE),
             time_offset,
             seed,
             client: ClientOptions {
@@ -264,8 +291,18 @@ impl Load<'_> {
             }
             Ok(latencies)
         };
-        let traffic =
-            drive_traffic(&traffic, &mut self.workload, self.target.clone(), start, sender);
+        let traffic = async {
+            let target = self.target.clone();
+            match &mut self.source {
+                QuerySource::First(workload) => {
+                    drive_traffic(&traffic, workload, target, start, sender).await
+                }
+                QuerySource::Mixed(schedule) => {
+                    let arrivals = schedule.list_arrivals(&traffic);
+                    drive_arrivals(&traffic, arrivals, target, start, sender).await
+                }
+            }
+        };
         Ok(tokio::try_join!(traffic, collect_latencies)?.1)
     }
 }

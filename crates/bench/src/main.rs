@@ -35,7 +35,7 @@ enum Command {
         #[command(flatten)]
         checker: Checker,
         /// Leave the answers unchecked, for a later `shoal-bench check`
-        #[arg(long)]
+        #[arg(long, conflicts_with = "distributed_check")]
         defer_check: bool,
         #[command(flatten)]
         options: Box<RunOptions>,
@@ -46,6 +46,8 @@ enum Command {
         output: OutputDirectory,
         #[command(flatten)]
         host: HostOptions,
+        #[command(flatten)]
+        checker: Checker,
         #[command(flatten)]
         options: Box<RunOptions>,
     },
@@ -65,7 +67,7 @@ enum Command {
         /// The directory of the lake that the nodes read
         #[arg(long, value_name = "DIR")]
         lake: PathBuf,
-        /// The password of the users dashboard and analyst
+        /// The password of all users
         #[arg(long, value_name = "TEXT", env = "SHOAL_BENCH_SECRET", hide_env_values = true)]
         secret: Option<String>,
         #[command(flatten)]
@@ -126,13 +128,13 @@ async fn main() -> Result<ExitCode> {
             tokio::select! {
                 outcome = async {
                     run_benchmark(&options, &lake, &output).await?;
-                    if defer_check { report_run(&output) } else { check_run(&output, &checker).await }
+                    if defer_check || options.distributed_check { report_run(&output) } else { check_run(&output, &checker).await }
                 } => outcome?,
                 () = listen_for_shutdown()? => bail!("interrupted by a signal"),
             }
         }
-        Command::Host { output, host, options } => tokio::select! {
-            outcome = run_host(&options, &host, &output) => outcome.map(|()| true)?,
+        Command::Host { output, host, checker, options } => tokio::select! {
+            outcome = run_host(&options, &host, &checker, &output) => outcome.map(|()| true)?,
             () = listen_for_shutdown()? => bail!("interrupted by a signal"),
         },
         Command::Generate { location, lake } => {
@@ -183,11 +185,11 @@ async fn main() -> Result<ExitCode> {
 /// Returns whether there were answers and all of them are right.
 async fn check_run(output: &OutputDirectory, checker: &Checker) -> Result<bool> {
     let mut summary = output.read_summary()?;
-    let is_correct =
-        checker.check_answers(&summary.lake_directory, &output.get_record_path()).await?;
-    summary.is_correct = Some(is_correct);
+    let verdict =
+        checker.check_answers(&summary.lake_directory, &output.get_record_path(), 0, 1).await?;
+    summary.set_verdicts(&[verdict]);
     output.write_summary(&summary)?;
-    Ok(report_run(output)? && is_correct)
+    Ok(report_run(output)? && verdict.is_correct)
 }
 
 /// Returns whether any query was answered.

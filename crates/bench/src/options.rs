@@ -32,7 +32,10 @@ pub struct RunOptions {
     /// Run the nodes on this many other machines, each with `shoal-bench host` and the same options
     #[arg(long, value_name = "N", requires_all = ["stand_in", "secret"])]
     pub(crate) machines: Option<NonZeroUsize>,
-    /// The nodes' peer secret and the password of both users; at least 16 bytes
+    /// Divide the check of the answers among the nodes' machines, each of which needs the checker
+    #[arg(long, requires = "replicas", conflicts_with_all = ["aliases", "retain_snapshots"])]
+    pub distributed_check: bool,
+    /// The nodes' peer secret and the password of all users; at least 16 bytes
     #[arg(long, value_name = "TEXT", env = "SHOAL_BENCH_SECRET", hide_env_values = true)]
     pub(crate) secret: Option<String>,
     /// TOML to put at the start of the nodes' --config
@@ -55,9 +58,10 @@ pub struct RunOptions {
 impl RunOptions {
     /// Describes the options that decide the lake and the fault schedule.
     pub(crate) fn describe_shared_options(&self) -> String {
-        let Self { nodes, machines, load, faults, .. } = self;
+        let Self { nodes, machines, load, faults, distributed_check, .. } = self;
         format!(
-            "{nodes} nodes, {machines:?} machines, {:?}, {load:?}, {faults:?}",
+            "{nodes} nodes, {machines:?} machines, {:?}, {load:?}, {faults:?}, \
+             distributed check: {distributed_check}",
             self.lake.get_spec()
         )
     }

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::check::Verdict;
 use crate::faults::FaultEvent;
 use crate::host::HostUsage;
 use crate::monitor::NodeUsage;
@@ -61,9 +62,17 @@ pub struct RunSummary {
     pub store_counters: BTreeMap<String, f64>,
     /// The checker's verdict, once it has run.
     pub is_correct: Option<bool>,
+    /// The limit on the number of checked answers.
+    pub check_sample_size: Option<usize>,
 }
 
 impl RunSummary {
+    /// Records the outcome of a check, given the verdict of each of its shards.
+    pub fn set_verdicts(&mut self, verdicts: &[Verdict]) {
+        self.is_correct = verdicts.iter().map(|verdict| verdict.is_correct).min();
+        self.check_sample_size = verdicts.iter().filter_map(|verdict| verdict.sample_size).min();
+    }
+
     pub(crate) fn add_store(&mut self, name: &str, usage: StoreUsage) {
         *self.harness_cpu_seconds.entry(name.to_owned()).or_default() += usage.cpu_seconds;
         for (name, value) in usage.counters {
@@ -72,6 +81,7 @@ impl RunSummary {
     }
 
     pub(crate) fn add_hosts(&mut self, hosts: Vec<HostUsage>) {
+        self.set_verdicts(&Vec::from_iter(hosts.iter().filter_map(|host| host.verdict)));
         self.machine_count = hosts.len();
         self.provisioned_core_count = Some(hosts.iter().map(|host| host.core_count).sum());
         for host in hosts {

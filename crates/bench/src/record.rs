@@ -44,6 +44,9 @@ impl Class {
 pub struct RequestRecord {
     /// The workload class.
     pub class: Class,
+    /// The user, unless it is the one that is named after `class`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub user: Option<String>,
     /// The template that `sql` was made from.
     pub template: String,
     /// The text that was submitted.
@@ -81,6 +84,10 @@ pub struct RequestRecord {
 }
 
 impl RequestRecord {
+    pub(crate) fn get_user(&self) -> &str {
+        self.user.as_deref().unwrap_or(self.class.get_user())
+    }
+
     /// Returns whether the request ended in the busy error without having been accepted.
     pub fn is_refused(&self) -> bool {
         self.query_id.is_none() && self.error.as_ref().is_some_and(|error| error.code == BUSY_CODE)

@@ -9,7 +9,7 @@ use shoal_lake::Lake;
 use tokio::time::{sleep, sleep_until};
 
 use crate::driver::StartTime;
-use crate::exchange::{Exchange, MachineState, RunState};
+use crate::exchange::{Exchange, MachineState, RECORD_PATH, RunState};
 use crate::host::{Host, HostUsage, assign_cpus};
 use crate::lake::copy_lake;
 use crate::launcher::Machine;
@@ -33,6 +33,7 @@ pub async fn run_benchmark(
     output: &OutputDirectory,
 ) -> Result<()> {
     options.faults.plan_faults(options.load.get_duration(), options.nodes.get())?;
+    options.load.create_query_source(&lake.spec)?;
     output.prepare()?;
     let store_root = recreate_directory(&output.path.join("stand-in"))?;
     let lake = copy_lake(lake, &create_buckets(&store_root)?)?;
@@ -105,6 +106,9 @@ impl Run<'_> {
             outcome = follow_replacements => return outcome,
             summary = load => summary?,
         };
+        if self.options.distributed_check {
+            std::fs::hard_link(self.output.get_record_path(), self.store.root.join(RECORD_PATH))?;
+        }
         exchange.publish_run(RunState { start_micros, has_ended: true }).await?;
         let machines = exchange.wait_for_machines(count, |state| state.usage.is_some()).await?;
         Ok((summary, machines.into_iter().filter_map(|state| state.usage).collect()))

@@ -25,6 +25,8 @@ use crate::process::Process;
 
 /// Where nodes read the lake.
 pub const CATALOG_URL: &str = "s3://lake/warehouse";
+/// The same, relative to the stand-in's root.
+pub(crate) const LAKE_PATH: &str = "lake/warehouse";
 /// In its own bucket, so that throttled scans do not throttle the ledger.
 const LEDGER_URL: &str = "s3://ledger/shoal";
 
@@ -57,7 +59,7 @@ pub fn create_buckets(root: &Path) -> Result<PathBuf> {
     fs::create_dir_all(root.join("lake"))?;
     fs::create_dir_all(root.join("ledger"))?;
     fs::create_dir_all(root.join(exchange::BUCKET))?;
-    Ok(root.join("lake/warehouse"))
+    Ok(root.join(LAKE_PATH))
 }
 
 /// Returns the options that point nodes at the stand-in on `address`.
@@ -89,6 +91,7 @@ pub fn create_launch_options(address: SocketAddr) -> LaunchOptions {
 /// A `shoal-store` process. Being separate from the driver, its CPU time can be told apart.
 pub(crate) struct StandInProcess {
     process: Process,
+    pub(crate) root: PathBuf,
     address: SocketAddr,
 }
 
@@ -148,7 +151,7 @@ impl StandInProcess {
         let (process, stdout) = Process::spawn(command, &[])?;
         let stdout = BufReader::new(stdout.context("the stand-in's stdout is not piped")?);
         let line = stdout.lines().next_line().await?.context("the stand-in exited at start-up")?;
-        Ok(Self { process, address: line.parse()? })
+        Ok(Self { process, root: root.to_owned(), address: line.parse()? })
     }
 
     pub(crate) fn get_address(&self) -> SocketAddr {

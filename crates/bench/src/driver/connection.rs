@@ -13,7 +13,7 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::ClientOptions;
-use crate::record::{Class, Column, get_wall_clock_micros};
+use crate::record::{Column, get_wall_clock_micros};
 use crate::tls::create_tls_config;
 
 /// Receives the ID from a `query_id=<id>` notice. It is shared, so that the ID survives the loss
@@ -34,9 +34,8 @@ pub(super) struct Connection {
 }
 
 impl Connection {
-    async fn open(address: &str, class: Class, pool: &ConnectionPool) -> Result<Self, Error> {
-        let mut config: Config =
-            format!("postgresql://{}@{address}/shoal", class.get_user()).parse()?;
+    async fn open(address: &str, user: &str, pool: &ConnectionPool) -> Result<Self, Error> {
+        let mut config: Config = format!("postgresql://{user}@{address}/shoal").parse()?;
         if let Some(password) = &pool.options.password {
             config.password(password);
         }
@@ -98,7 +97,7 @@ impl Connection {
 pub(super) struct ConnectionPool {
     options: ClientOptions,
     tls: MakeRustlsConnect,
-    idle: Mutex<HashMap<(String, Class), Vec<Connection>>>,
+    idle: Mutex<HashMap<(String, String), Vec<Connection>>>,
 }
 
 impl ConnectionPool {
@@ -107,20 +106,26 @@ impl ConnectionPool {
         Ok(Self { options, tls, idle: Mutex::default() })
     }
 
-    pub(super) async fn acquire(&self, address: &str, class: Class) -> Result<Connection, Error> {
-        let idle = self.idle.lock().get_mut(&(address.to_owned(), class)).and_then(|connections| {
-            connections.retain(|connection| !connection.client.is_closed());
-            connections.pop()
-        });
+    pub(super) async fn acquire(&self, address: &str, user: &str) -> Result<Connection, Error> {
+        let idle = self.idle.lock().get_mut(&(address.to_owned(), user.to_owned())).and_then(
+            |connections| {
+                connections.retain(|connection| !connection.client.is_closed());
+                connections.pop()
+            },
+        );
         match idle {
             Some(connection) => Ok(connection),
-            None => Connection::open(address, class, self).await,
+            None => Connection::open(address, user, self).await,
         }
     }
 
-    pub(super) fn release(&self, address: &str, class: Class, connection: Connection) {
+    pub(super) fn release(&self, address: &str, user: &str, connection: Connection) {
         if self.options.reuses_connections {
-            self.idle.lock().entry((address.to_owned(), class)).or_default().push(connection);
+            self.idle
+                .lock()
+                .entry((address.to_owned(), user.to_owned()))
+                .or_default()
+                .push(connection);
         }
     }
 }

@@ -2,6 +2,7 @@
 //! earlier ones, so a slow cluster cannot lower the load that it is measured under.
 
 mod connection;
+mod mixed;
 mod request;
 mod schedule;
 #[cfg(test)]
@@ -15,11 +16,12 @@ use anyhow::{Result, ensure};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
-use shoal_lake::{DASHBOARD_COUNT, Workload};
+use shoal_lake::{DASHBOARD_COUNT, Workload, WorkloadQuery};
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
+pub(crate) use self::mixed::{MixedSchedule, list_analyst_users};
 pub use self::request::ClientOptions;
 use self::request::ClusterClient;
 pub use self::trino::TrinoClient;
@@ -125,8 +127,17 @@ impl Client {
     }
 }
 
-/// Offers `traffic` from `start` on, sends one record per request to `records`, and returns when
-/// every request has ended.
+/// Queries that are submitted together.
+pub(crate) struct Arrival {
+    time: Duration,
+    class: Class,
+    /// Replaces the user that is named after `class`.
+    user: Option<String>,
+    queries: Vec<WorkloadQuery>,
+}
+
+/// Offers the first benchmark's `traffic` from `start` on, sends one record per request to
+/// `records`, and returns when every request has ended.
 pub async fn drive_traffic(
     traffic: &Traffic,
     workload: &mut Workload,
@@ -134,7 +145,6 @@ pub async fn drive_traffic(
     start: StartTime,
     records: UnboundedSender<RequestRecord>,
 ) -> Result<()> {
-    let client = Client::new(target.into(), traffic)?;
     let mut random = StdRng::seed_from_u64(traffic.seed);
     let arrivals = schedule::list_arrivals(
         &traffic.steps,
@@ -142,9 +152,7 @@ pub async fn drive_traffic(
         traffic.analyst_rate.into(),
         random.random(),
     );
-
-    let mut requests = JoinSet::new();
-    for (time, class) in arrivals {
+    let arrivals = arrivals.map(|(time, class)| {
         let mut queries = match class {
             Class::Dashboard => {
                 let index = random.random_range(0..DASHBOARD_COUNT);
@@ -154,11 +162,28 @@ pub async fn drive_traffic(
         };
         // Nodes take turns, so a fixed order would tie each template to the same few nodes.
         queries.shuffle(&mut random);
+        Arrival { time, class, user: None, queries }
+    });
+    drive_arrivals(traffic, arrivals, target.into(), start, records).await
+}
+
+/// Like [`drive_traffic`], for any `arrivals` in ascending order of time.
+pub(crate) async fn drive_arrivals(
+    traffic: &Traffic,
+    arrivals: impl Iterator<Item = Arrival>,
+    target: Target,
+    start: StartTime,
+    records: UnboundedSender<RequestRecord>,
+) -> Result<()> {
+    let client = Client::new(target, traffic)?;
+    let mut requests = JoinSet::new();
+    for Arrival { time, class, user, queries } in arrivals {
         sleep_until(start.instant + time).await;
         let scheduled_micros = start.get_micros_after(time);
         for query in queries {
             let record = RequestRecord {
                 class,
+                user: user.clone(),
                 template: query.template,
                 sql: query.sql,
                 is_ordered: query.is_ordered,

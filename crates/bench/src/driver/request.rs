@@ -25,7 +25,7 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(10);
 /// How clients log in and retry.
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
-    /// The password of both users, if the nodes have users.
+    /// The password of all users, if the nodes have users.
     pub password: Option<String>,
     /// If set, connections use TLS and trust the certificates in this file.
     pub ca_certificate: Option<PathBuf>,
@@ -128,13 +128,13 @@ impl ClusterClient {
             let sql = reattach_sql.as_ref().unwrap_or(&record.sql);
 
             let start_micros = get_wall_clock_micros();
-            let outcome = match self.pool.acquire(&node.pg, record.class).await {
+            let outcome = match self.pool.acquire(&node.pg, record.get_user()).await {
                 Ok(connection) => {
                     let outcome = connection.run_query(sql, slot).await;
                     if outcome.as_ref().is_err_and(is_connection_fatal) {
                         drop(connection);
                     } else {
-                        self.pool.release(&node.pg, record.class, connection);
+                        self.pool.release(&node.pg, record.get_user(), connection);
                     }
                     outcome
                 }
@@ -163,21 +163,20 @@ impl ClusterClient {
     async fn look_up(&self, node: &NodeInfo, id: &str, record: &mut RequestRecord) -> Result<()> {
         let status = self
             .http
-            .get_query_status(node, id, record.class.get_user(), self.options.password.as_deref())
+            .get_query_status(node, id, record.get_user(), self.options.password.as_deref())
             .await?;
         (record.snapshots, record.driver) = (status.snapshots, status.driver);
 
         let cell =
             self.columns_by_template.lock().entry(record.template.clone()).or_default().clone();
         let describe = || async {
-            let connection = self.pool.acquire(&node.pg, record.class).await?;
+            let connection = self.pool.acquire(&node.pg, record.get_user()).await?;
             let columns = connection.describe_query(&record.sql).await?;
-            self.pool.release(&node.pg, record.class, connection);
+            self.pool.release(&node.pg, record.get_user(), connection);
             anyhow::Ok(columns)
         };
-        for (column, described) in
-            record.columns.iter_mut().zip(cell.get_or_try_init(describe).await?)
-        {
+        let described_columns = cell.get_or_try_init(describe).await?;
+        for (column, described) in record.columns.iter_mut().zip(described_columns) {
             column.type_name.clone_from(&described.type_name);
         }
         Ok(())

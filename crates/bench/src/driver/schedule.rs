@@ -36,7 +36,7 @@ pub(super) fn list_arrivals(
 }
 
 /// Takes consecutive periods, each with its length and its events per minute.
-fn list_poisson_times(
+pub(super) fn list_poisson_times(
     mut periods: VecDeque<(Duration, f64)>,
     seed: u64,
 ) -> impl Iterator<Item = Duration> {

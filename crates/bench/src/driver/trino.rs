@@ -101,7 +101,7 @@ impl TrinoClient {
 
     fn create_request(&self, method: Method, url: &str, record: &RequestRecord) -> RequestBuilder {
         (self.http.request(method, url))
-            .header("X-Trino-User", record.class.get_user())
+            .header("X-Trino-User", record.get_user())
             .header("X-Trino-Catalog", "lake")
             .header("X-Trino-Session", &self.session_properties)
             // Without this, timestamps are rounded to milliseconds.

@@ -113,11 +113,14 @@ impl Report {
         self.answer_count
     }
 
-    fn describe_verdict(&self) -> &'static str {
-        match self.run.is_correct {
-            Some(true) => "every answer matches DuckDB",
-            Some(false) => "THE CHECK FAILED",
-            None => "the answers are not checked",
+    fn describe_verdict(&self) -> String {
+        match (self.run.is_correct, self.run.check_sample_size) {
+            (Some(true), None) => "every answer matches DuckDB".to_owned(),
+            (Some(true), Some(size)) => {
+                format!("a random sample of up to {size} answers matches DuckDB")
+            }
+            (Some(false), _) => "THE CHECK FAILED".to_owned(),
+            (None, _) => "the answers are not checked".to_owned(),
         }
     }
 

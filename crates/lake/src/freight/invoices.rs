@@ -3,7 +3,7 @@
 use arrow::array::{Date32Array, Int32Array, Int64Array, RecordBatch, StringArray};
 use rand::RngExt;
 use uuid::Uuid;
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::columns::BatchBuilder;
 use super::shipments::Shipment;
@@ -54,6 +54,9 @@ pub(crate) fn generate_batch(
         Benchmark::Mixed => builder
             .add_required::<StringArray, _>("reference_number", |row| {
                 Uuid::from_u128(xxh3_128(&row.shipment.id.to_le_bytes())).to_string()
+            })
+            .add_required::<StringArray, _>("purchase_order_number", |row| {
+                format!("PO-{:013}", xxh3_64(&row.shipment.id.to_le_bytes()) >> 24)
             })
             .build_batch(),
     }
