@@ -100,7 +100,11 @@ class UnconditionalStore(BaseHTTPRequestHandler):
     """It has no objects, and acknowledges every write."""
 
     def do_GET(self) -> None:
-        self.send_error(HTTPStatus.NOT_FOUND)
+        if "list-type=" not in self.path:
+            return self.send_error(HTTPStatus.NOT_FOUND)
+        self.send_response(HTTPStatus.OK)
+        self.end_headers()
+        self.wfile.write(b"<ListBucketResult></ListBucketResult>")
 
     def do_PUT(self) -> None:
         self.rfile.read(int(self.headers["Content-Length"]))

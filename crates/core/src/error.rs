@@ -117,12 +117,16 @@ define_error_kinds! {
     InvalidPortalState = "55000",
     /// The query was cancelled, or exceeded `statement_timeout`.
     Cancelled = "57014",
+    /// The node ended the session between two statements, because it is shutting down.
+    Shutdown = "57P01",
     /// The query lost its driver and did not finish in time, or lost too many drivers.
     DriverLost = "57P02",
     /// The object store, a catalog or a peer did not answer.
     Unavailable = "58030",
     /// A file that a table references does not exist.
     MissingFile = "58P01",
+    /// A conditional write found that its object exists.
+    AlreadyExists = "58P02",
     /// A broken invariant in Shoal.
     Internal = "XX000",
     /// A file or record violates its format.

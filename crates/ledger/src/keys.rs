@@ -2,6 +2,8 @@
 
 use shoal_core::{NodeId, QueryId};
 
+use crate::ListEntry;
+
 /// Holds the cluster's ID.
 pub(crate) const CLUSTER: &str = "cluster";
 /// One empty object for each running node, named after it.
@@ -61,6 +63,36 @@ pub(crate) fn list_result_directories() -> impl Iterator<Item = String> {
     (0..1 << RESULT_SHARD_BITS).map(|shard| format!("{RESULTS}/{shard:x}"))
 }
 
+/// Returns whether the ledger could have written the object. It ignores, and so never deletes, any
+/// other: a prefix has no owner, and a user's table may lie under `members/`.
+pub(crate) fn is_ledger_object(ListEntry { key, size_bytes, .. }: &ListEntry) -> bool {
+    match key.split('/').collect::<Vec<_>>()[..] {
+        [MEMBERS, name] => *size_bytes == 0 && name.split('_').next().and_then(parse_node_id).is_some(),
+        [WATERMARKS, micros] => *size_bytes == 0 && micros.parse::<u64>().is_ok(),
+        _ => reformat_query_key(key).as_ref() == Some(key),
+    }
+}
+
+/// Parses the key of one of a query's objects, and formats it again.
+fn reformat_query_key(key: &str) -> Option<String> {
+    Some(match key.split(['/', '.', '-']).collect::<Vec<_>>()[..] {
+        [ACTIVE, id] => format_accept(id.parse().ok()?),
+        [PROGRESS, id, epoch, "epoch"] => format_epoch(id.parse().ok()?, epoch.parse().ok()?),
+        [PROGRESS, id, epoch, "checkpoint"] => {
+            format_checkpoint(id.parse().ok()?, epoch.parse().ok()?)
+        }
+        [RESULTS, _, id, "manifest"] => format_manifest(id.parse().ok()?),
+        [RESULTS, _, id, writer, sequence, "arrows"] => {
+            format_result_file(id.parse().ok()?, parse_node_id(writer)?, sequence.parse().ok()?)
+        }
+        _ => return None,
+    })
+}
+
+fn parse_node_id(text: &str) -> Option<NodeId> {
+    u64::from_str_radix(text, 16).ok().map(NodeId).filter(|id| id.to_string() == text)
+}
+
 /// Returns the query that a key under [`ACTIVE`] or [`PROGRESS`] belongs to.
 pub(crate) fn parse_query_id(key: &str) -> Option<QueryId> {
     key.split('/').nth(1)?.parse().ok()
@@ -82,6 +114,28 @@ pub(crate) fn is_checkpoint(key: &str) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_keys_in_the_ledgers_formats_are_its_objects() {
+        let is_own = |key: &str, size_bytes| {
+            is_ledger_object(&ListEntry { key: key.into(), size_bytes, modified_at: Default::default() })
+        };
+        let id = QueryId(u128::MAX / 3);
+        for key in [
+            format_accept(id),
+            format_epoch(id, 1),
+            format_checkpoint(id, 12),
+            format_manifest(id),
+            format_result_file(id, NodeId(7), 3),
+        ] {
+            assert!(is_own(&key, 100), "{key}");
+            assert!(!is_own(&format!("{key}.parquet"), 100) && !is_own(&format!("{key}/0"), 100));
+        }
+        for key in ["members/00000000000000ab_127.0.0.1_7000_4_0.1.0-ab.cd", "watermarks/2024"] {
+            assert!(is_own(key, 0) && !is_own(key, 1), "{key}");
+        }
+        assert!(!is_own("members/_SUCCESS", 0) && !is_own(&format!("results/0/{id}.manifest"), 9));
+    }
 
     #[test]
     fn fuzz_keys() {

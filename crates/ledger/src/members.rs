@@ -20,18 +20,12 @@ impl Ledger {
     ///
     /// It also verifies that the store enforces conditional writes, on which every outcome rests.
     pub async fn get_cluster_id(&self) -> Result<u64> {
-        let propose = |cluster_id: u64| async move {
-            let record = encode_record(&cluster_id, &[]);
-            match self.store.create(keys::CLUSTER, record).await? {
-                None => Ok::<_, Error>(cluster_id),
-                Some(stored) => Ok(decode_record(keys::CLUSTER, &stored)?.0),
-            }
+        let record = match self.store.get(keys::CLUSTER, 0).await? {
+            Some(record) => record,
+            None => self.create_cluster_record().await?,
         };
-        let cluster_id = match self.store.get(keys::CLUSTER, 0).await? {
-            Some(stored) => decode_record(keys::CLUSTER, &stored)?.0,
-            None => propose(self.node_id.0).await?,
-        };
-        if propose(!cluster_id).await? != cluster_id {
+        let (cluster_id, _) = decode_record(keys::CLUSTER, &record)?;
+        if !self.store.is_overwrite_refused(keys::CLUSTER, record).await? {
             let message = format!(
                 "the store of {} overwrote an object despite If-None-Match, so it cannot hold a ledger",
                 self.store.get_url(keys::CLUSTER)
@@ -39,6 +33,22 @@ impl Ledger {
             return Err(Error::new(ErrorKind::Unsupported, message));
         }
         Ok(cluster_id)
+    }
+
+    /// Starts a cluster in an empty prefix. Returns the record of the node that did so first.
+    async fn create_cluster_record(&self) -> Result<Bytes> {
+        let Some(key) = self.store.find_any_key().await? else {
+            let record = encode_record(&self.node_id.0, &[]);
+            return Ok(self.store.create(keys::CLUSTER, record.clone()).await?.unwrap_or(record));
+        };
+        // The object may belong to a cluster that another node has just started.
+        self.store.get(keys::CLUSTER, 0).await?.ok_or_else(|| {
+            let message = format!(
+                "--ledger must be an empty prefix or an existing ledger, but it holds {}",
+                self.store.get_url(&key)
+            );
+            Error::new(ErrorKind::InvalidParameter, message)
+        })
     }
 
     /// Registers this node under `name`, sets the clock, and returns the other nodes' names.

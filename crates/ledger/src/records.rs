@@ -52,7 +52,6 @@ pub struct QueryHeader {
     pub snapshots: Snapshots,
     /// The namespace and name of each table that it reads, which a reader of the result needs a
     /// grant for.
-    #[serde(default)]
     pub tables: BTreeSet<(String, String)>,
     /// The class and the position in its queue.
     pub priority: Priority,

@@ -10,7 +10,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use shoal_core::{Error, ErrorKind, Result};
 
-use crate::{ListEntry, RecordStore};
+use crate::{ListEntry, RecordStore, keys};
 
 /// An operation that has not succeeded after this time, plus its transfer time, fails.
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(8);
@@ -89,10 +89,31 @@ impl HedgedStore {
             let Err(error) = self.store.create(key, value.clone()).await else {
                 return Ok(None);
             };
-            let stored = self.store.get(key).await?.ok_or(error)?;
+            let stored = self.store.get(key).await?.ok_or(match error.kind {
+                // The object has been deleted since, so a retry may succeed.
+                ErrorKind::AlreadyExists => Error::new(ErrorKind::Unavailable, error.message),
+                _ => error,
+            })?;
             Ok((stored != value).then_some(stored))
         };
         self.run_measured(&self.write_latency, key, value.len(), create).await
+    }
+
+    /// Returns whether the store refuses to create the object `key`, which exists with `value`.
+    /// Only a failed precondition counts as a refusal, and throttling or a conflict does not.
+    pub(crate) async fn is_overwrite_refused(&self, key: &str, value: Bytes) -> Result<bool> {
+        let create = || async {
+            match self.store.create(key, value.clone()).await {
+                Err(error) if error.kind == ErrorKind::AlreadyExists => Ok(true),
+                result => result.map(|()| false),
+            }
+        };
+        self.run(key, OPERATION_TIMEOUT / 4, 2 * OPERATION_TIMEOUT, create).await
+    }
+
+    pub(crate) async fn find_any_key(&self) -> Result<Option<String>> {
+        let find = || self.store.find_any_key();
+        self.run("", OPERATION_TIMEOUT / 2, 2 * OPERATION_TIMEOUT, find).await
     }
 
     /// Deletes a few objects.
@@ -105,20 +126,27 @@ impl HedgedStore {
     /// Lists a directory that holds up to a few thousand objects.
     pub(crate) async fn list(&self, directory: &str) -> Result<Vec<ListEntry>> {
         let hedge_delay = 2 * self.read_latency.get_hedge_delay();
-        self.run(directory, hedge_delay, OPERATION_TIMEOUT, || self.store.list(directory)).await
+        self.run(directory, hedge_delay, OPERATION_TIMEOUT, || self.list_once(directory)).await
     }
 
     /// Like [`Self::list`], for a listing that all nodes may request at once. Early hedges would
     /// multiply the load that delays it.
     pub(crate) async fn list_contended(&self, directory: &str) -> Result<Vec<ListEntry>> {
-        let list = || self.store.list(directory);
+        let list = || self.list_once(directory);
         self.run(directory, OPERATION_TIMEOUT / 2, 2 * OPERATION_TIMEOUT, list).await
     }
 
     /// Lists a directory of any size.
     pub(crate) async fn list_bulk(&self, directory: &str) -> Result<Vec<ListEntry>> {
-        let list = || self.store.list(directory);
+        let list = || self.list_once(directory);
         self.run(directory, BULK_OPERATION_TIMEOUT / 2, BULK_OPERATION_TIMEOUT, list).await
+    }
+
+    /// Every listing passes through here, so no other code sees an object of another writer.
+    async fn list_once(&self, directory: &str) -> Result<Vec<ListEntry>> {
+        let mut entries = self.store.list(directory).await?;
+        entries.retain(keys::is_ledger_object);
+        Ok(entries)
     }
 
     async fn run_measured<T, F: Future<Output = Result<T>>>(

@@ -20,7 +20,8 @@ pub trait RecordStore: Send + Sync {
     /// Writes the object unconditionally.
     async fn put(&self, key: &str, value: Bytes) -> Result<()>;
 
-    /// Writes the object atomically if it does not exist, and returns an error otherwise.
+    /// Writes the object atomically if it does not exist. The error is `AlreadyExists` only if the
+    /// store reported that this precondition failed.
     async fn create(&self, key: &str, value: Bytes) -> Result<()>;
 
     /// Deletes those of the objects that exist.
@@ -28,6 +29,9 @@ pub trait RecordStore: Send + Sync {
 
     /// Returns all objects under `directory`, at any depth.
     async fn list(&self, directory: &str) -> Result<Vec<ListEntry>>;
+
+    /// Returns the key of any object that is not empty. Directory markers are empty.
+    async fn find_any_key(&self) -> Result<Option<String>>;
 
     /// Returns the URL of an object.
     fn get_url(&self, key: &str) -> String;
@@ -45,6 +49,8 @@ pub trait RecordStore: Send + Sync {
 pub struct ListEntry {
     /// The key, relative to the ledger's URL.
     pub key: String,
+    /// The size of the object.
+    pub size_bytes: u64,
     /// When the object was last written.
     pub modified_at: StoreTime,
 }

@@ -8,8 +8,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use chrono::{DateTime, Days, NaiveDate, Utc};
-use futures::future::join_all;
+use chrono::{DateTime, Days, NaiveDate, NaiveTime, Utc};
+use futures::future::{join_all, ready};
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -137,12 +137,20 @@ impl QueryLog {
             let day = day.and_then(|day| day.strip_prefix('=')?.parse::<NaiveDate>().ok());
             if day.is_some() && day < first_day {
                 let paths = self.store.list(Some(&directory)).map_ok(|object| object.location);
+                let paths = paths.try_filter(|path| ready(path.filename().is_some_and(is_log_file_name)));
                 let deletions = self.store.delete_stream(paths.boxed());
                 deletions.try_for_each(async |_| Ok(())).await.map_err(classify_error)?;
             }
         }
         Ok(())
     }
+}
+
+/// Returns whether [`QueryLog::format_path`] could have chosen `name`. No other file is deleted.
+fn is_log_file_name(name: &str) -> bool {
+    name.strip_suffix(".parquet").and_then(|stem| stem.split_once('-')).is_some_and(|(time, id)| {
+        NaiveTime::parse_from_str(time, "%H%M%S").is_ok() && id.len() == 16 && u64::from_str_radix(id, 16).is_ok()
+    })
 }
 
 fn encode_records(records: &[QueryRecord]) -> Result<Vec<u8>, ParquetError> {

@@ -1,16 +1,17 @@
 //! The ledger's environment in production: an object store and Tokio's clock.
 
+use std::future::ready;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::stream::{self, StreamExt, TryStreamExt};
+use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_ledger::{ListEntry, RecordStore, StoreTime};
-use shoal_storage::{Storage, classify_error};
+use shoal_storage::{Storage, classify_error, is_failed_precondition};
 
 pub(crate) struct LedgerStore {
     store: Arc<dyn ObjectStore>,
@@ -32,6 +33,16 @@ impl LedgerStore {
 
     fn resolve_key(&self, key: &str) -> Path {
         self.root.parts().chain(key.split('/').map(Into::into)).collect()
+    }
+
+    fn list_objects(&self, prefix: &Path) -> impl Stream<Item = Result<ListEntry>> {
+        self.store.list(Some(prefix)).map_err(classify_error).map_ok(|object| ListEntry {
+            key: object.location.as_ref()[self.root.as_ref().len()..]
+                .trim_start_matches('/')
+                .to_owned(),
+            size_bytes: object.size,
+            modified_at: StoreTime(object.last_modified.timestamp_micros() as u64),
+        })
     }
 }
 
@@ -55,9 +66,8 @@ impl RecordStore for LedgerStore {
             .put_opts(&self.resolve_key(key), value.into(), PutMode::Create.into())
             .await
         {
-            // S3 also answers so when a racing write failed, which leaves no object: a retry is due.
-            Err(error @ object_store::Error::AlreadyExists { .. }) => {
-                Err(Error::new(ErrorKind::Unavailable, error.to_string()))
+            Err(error) if is_failed_precondition(&error) => {
+                Err(Error::new(ErrorKind::AlreadyExists, error.to_string()))
             }
             result => result.map(drop).map_err(classify_error),
         }
@@ -76,14 +86,12 @@ impl RecordStore for LedgerStore {
     }
 
     async fn list(&self, directory: &str) -> Result<Vec<ListEntry>> {
-        let objects = self.store.list(Some(&self.resolve_key(directory)));
-        let entries = objects.map_ok(|object| ListEntry {
-            key: object.location.as_ref()[self.root.as_ref().len()..]
-                .trim_start_matches('/')
-                .to_owned(),
-            modified_at: StoreTime(object.last_modified.timestamp_micros() as u64),
-        });
-        entries.try_collect().await.map_err(classify_error)
+        self.list_objects(&self.resolve_key(directory)).try_collect().await
+    }
+
+    async fn find_any_key(&self) -> Result<Option<String>> {
+        let mut entries = self.list_objects(&self.root).try_filter(|entry| ready(entry.size_bytes > 0));
+        Ok(entries.try_next().await?.map(|entry| entry.key))
     }
 
     fn get_url(&self, key: &str) -> String {

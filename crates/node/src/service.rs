@@ -7,7 +7,7 @@ use arrow::datatypes::DataType;
 use async_trait::async_trait;
 use metrics_exporter_prometheus::PrometheusHandle;
 use sha2::{Digest, Sha256};
-use shoal_core::{NodeId, Priority, QueryId, QueryState, QueryStatus, Result};
+use shoal_core::{Error, ErrorKind, NodeId, Priority, QueryId, QueryState, QueryStatus, Result};
 use shoal_ledger::{Ledger, Lookup, Manifest, Outcome, QueryHeader, report_unknown_query};
 use shoal_monitor::{Monitor, Overview, PlanningTimes, QueryRecord, QueryReport};
 use shoal_pgcatalog::{Backends, SystemCatalog};
@@ -54,11 +54,17 @@ impl QueryService for NodeService {
     }
 
     async fn submit(&self, request: QueryRequest) -> Result<QueryStatus> {
+        let keyed_query = request.idempotency_key.is_some().then(|| request.query.clone());
         let progress = match self.forwarder.forward_query(&request).await? {
             Some(progress) => progress,
             None => self.submit_locally(request).await?,
         };
-        self.owners.record_owner(progress.get_header());
+        let header = progress.get_header();
+        if keyed_query.is_some_and(|query| query.get_text() != header.sql) {
+            let message = format!("idempotency_key belongs to query {}, which has other SQL", header.query_id);
+            return Err(Error::new(ErrorKind::InvalidParameter, message));
+        }
+        self.owners.record_owner(header);
         Ok(self.describe_progress(&progress))
     }
 

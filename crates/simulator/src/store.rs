@@ -65,7 +65,7 @@ impl Objects {
         // `0` follows `/` in ASCII.
         let objects = self.0.range(format!("{directory}/")..format!("{directory}0"));
         objects
-            .map(|(key, &(_, modified_at))| ListEntry { key: key.clone(), modified_at })
+            .map(|(key, (value, modified_at))| ListEntry { key: key.clone(), size_bytes: value.len() as u64, modified_at: *modified_at })
             .collect()
     }
 }
@@ -113,6 +113,10 @@ impl RecordStore for StoreClient {
 
     async fn list(&self, directory: &str) -> Result<Vec<ListEntry>> {
         Ok(self.send_request(Operation::List(directory.to_owned())).await?.entries)
+    }
+
+    async fn find_any_key(&self) -> Result<Option<String>> {
+        unreachable!("simulated nodes need no cluster ID")
     }
 
     fn get_url(&self, key: &str) -> String {

@@ -86,6 +86,7 @@ pub(crate) fn create_client(
                 }
             }
             check_http_is_allowed(&builder)?;
+            let builder = resolve_virtual_host(builder, bucket)?;
             // Sessions of S3 Express are requested from AWS, whatever the endpoint is.
             let is_express = is_directory_bucket(bucket) && get_endpoint(&builder).is_none();
             let builder =
@@ -123,12 +124,39 @@ fn get_endpoint(builder: &AmazonS3Builder) -> Option<String> {
     keys.iter().find_map(|key| builder.get_config_value(key))
 }
 
+/// With virtual-hosted requests, the client sends those of every bucket to the endpoint as it is. So
+/// the endpoint must name `bucket`, literally or as `{bucket}`.
+fn resolve_virtual_host(builder: AmazonS3Builder, bucket: &str) -> Result<AmazonS3Builder> {
+    let is_virtual_hosted = is_enabled(&builder, AmazonS3ConfigKey::VirtualHostedStyleRequest);
+    let Some(endpoint) = get_endpoint(&builder).filter(|_| is_virtual_hosted) else {
+        return Ok(builder);
+    };
+    let resolved = endpoint.replace("{bucket}", bucket);
+    let is_bucket_named = match endpoint.trim_end_matches('/').split('/').collect::<Vec<_>>()[..] {
+        [_scheme, "", host] => host.starts_with(&format!("{bucket}.")),
+        [.., last_segment] => last_segment == bucket,
+        [] => false,
+    };
+    if resolved == endpoint && !is_bucket_named {
+        let message = format!(
+            "the S3 endpoint does not name bucket {bucket}, as AWS_VIRTUAL_HOSTED_STYLE_REQUEST \
+             requires: write it as https://{{bucket}}.<host>"
+        );
+        return Err(Error::new(ErrorKind::InvalidParameter, message));
+    }
+    Ok(builder.with_config(AmazonS3ConfigKey::S3Endpoint, resolved))
+}
+
+/// Reads a Boolean option as `object_store` does.
+fn is_enabled(builder: &AmazonS3Builder, key: AmazonS3ConfigKey) -> bool {
+    let value = builder.get_config_value(&key).unwrap_or_default().to_ascii_lowercase();
+    matches!(value.as_str(), "1" | "true" | "on" | "yes" | "y")
+}
+
 /// Reports the misconfiguration that the client would report as "builder error" on each request.
 fn check_http_is_allowed(builder: &AmazonS3Builder) -> Result<()> {
-    let allow_http =
-        builder.get_config_value(&AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp));
     if get_endpoint(builder).is_some_and(|endpoint| endpoint.starts_with("http://"))
-        && allow_http.is_none_or(|value| value == "false")
+        && !is_enabled(builder, AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp))
     {
         let message = "the S3 endpoint starts with http://, which requires AWS_ALLOW_HTTP=true";
         return Err(Error::new(ErrorKind::InvalidParameter, message));

@@ -32,8 +32,23 @@ pub fn classify_error(error: object_store::Error) -> Error {
     Error::new(kind, message)
 }
 
+/// Returns whether a conditional create failed because its object exists.
+///
+/// `object_store` also reports every 409 as `AlreadyExists`. That is what Azure's `BlobAlreadyExists`
+/// means, but S3's 409 only reports a concurrent request.
+pub fn is_failed_precondition(error: &object_store::Error) -> bool {
+    let is_conflict = find_source::<RetryError>(error).is_some_and(|response| {
+        response.status().is_some_and(|status| status == 409) && !has_code(response, "BlobAlreadyExists")
+    });
+    matches!(error, object_store::Error::AlreadyExists { .. }) && !is_conflict
+}
+
+fn has_code(response: &RetryError, code: &str) -> bool {
+    response.body().is_some_and(|body| body.contains(&format!("<Code>{code}<")))
+}
+
 fn classify_response(error: &RetryError) -> ErrorKind {
-    let has_code = |code| error.body().is_some_and(|it| it.contains(&format!("<Code>{code}<")));
+    let has_code = |code| has_code(error, code);
     match error.status().map(|status| status.as_u16()) {
         Some(400) if has_code("RequestTimeout") => ErrorKind::Unavailable,
         Some(400) if REJECTED_TOKEN_CODES.into_iter().any(has_code) => ErrorKind::PermissionDenied,

@@ -23,7 +23,7 @@ use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::client::Client;
-pub use crate::error::classify_error;
+pub use crate::error::{classify_error, is_failed_precondition};
 use crate::listing::ListScope;
 use crate::location::{Location, Provider};
 use crate::policy::{Policy, RequestClass};
