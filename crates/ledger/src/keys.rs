@@ -67,7 +67,9 @@ pub(crate) fn list_result_directories() -> impl Iterator<Item = String> {
 /// other: a prefix has no owner, and a user's table may lie under `members/`.
 pub(crate) fn is_ledger_object(ListEntry { key, size_bytes, .. }: &ListEntry) -> bool {
     match key.split('/').collect::<Vec<_>>()[..] {
-        [MEMBERS, name] => *size_bytes == 0 && name.split('_').next().and_then(parse_node_id).is_some(),
+        [MEMBERS, name] => {
+            *size_bytes == 0 && name.split('_').next().and_then(parse_node_id).is_some()
+        }
         [WATERMARKS, micros] => *size_bytes == 0 && micros.parse::<u64>().is_ok(),
         _ => reformat_query_key(key).as_ref() == Some(key),
     }
@@ -118,7 +120,11 @@ mod tests {
     #[test]
     fn only_keys_in_the_ledgers_formats_are_its_objects() {
         let is_own = |key: &str, size_bytes| {
-            is_ledger_object(&ListEntry { key: key.into(), size_bytes, modified_at: Default::default() })
+            is_ledger_object(&ListEntry {
+                key: key.into(),
+                size_bytes,
+                modified_at: Default::default(),
+            })
         };
         let id = QueryId(u128::MAX / 3);
         for key in [

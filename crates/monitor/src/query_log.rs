@@ -137,7 +137,8 @@ impl QueryLog {
             let day = day.and_then(|day| day.strip_prefix('=')?.parse::<NaiveDate>().ok());
             if day.is_some() && day < first_day {
                 let paths = self.store.list(Some(&directory)).map_ok(|object| object.location);
-                let paths = paths.try_filter(|path| ready(path.filename().is_some_and(is_log_file_name)));
+                let paths =
+                    paths.try_filter(|path| ready(path.filename().is_some_and(is_log_file_name)));
                 let deletions = self.store.delete_stream(paths.boxed());
                 deletions.try_for_each(async |_| Ok(())).await.map_err(classify_error)?;
             }
@@ -149,7 +150,9 @@ impl QueryLog {
 /// Returns whether [`QueryLog::format_path`] could have chosen `name`. No other file is deleted.
 fn is_log_file_name(name: &str) -> bool {
     name.strip_suffix(".parquet").and_then(|stem| stem.split_once('-')).is_some_and(|(time, id)| {
-        NaiveTime::parse_from_str(time, "%H%M%S").is_ok() && id.len() == 16 && u64::from_str_radix(id, 16).is_ok()
+        NaiveTime::parse_from_str(time, "%H%M%S").is_ok()
+            && id.len() == 16
+            && u64::from_str_radix(id, 16).is_ok()
     })
 }
 

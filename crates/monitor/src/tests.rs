@@ -238,7 +238,11 @@ async fn only_whole_expired_days_are_deleted() {
     let log = cluster.create_log(0, 2);
     let parse_time = |text: &str| text.parse::<DateTime<Utc>>().unwrap();
     let expired = log.format_path(parse_time("2030-02-26T23:59:59Z"));
-    let kept = [Path::from("log/log_date=2020-01-01/other.parquet"), log.format_path(parse_time("2030-02-27T00:00:00Z")), Path::from("log/other/file")];
+    let kept = [
+        Path::from("log/log_date=2020-01-01/other.parquet"),
+        log.format_path(parse_time("2030-02-27T00:00:00Z")),
+        Path::from("log/other/file"),
+    ];
     for path in kept.iter().chain([&expired]) {
         cluster.store.put(path, "".into()).await.unwrap();
     }

@@ -2,6 +2,7 @@
 //!
 //! The peer becomes the query's first driver and sends back what it committed, so the client's node
 //! needs neither CPU time nor the store. If the peer fails, the node continues as it would have.
+//! Such a node also asks a peer for the outcomes and result files that its clients wait for.
 
 use std::io::Cursor;
 use std::sync::Arc;
@@ -21,7 +22,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_cluster::Cluster;
 use shoal_core::{Error, ErrorKind, NodeId, QueryId, Result};
-use shoal_ledger::{Manifest, QueryHeader};
+use shoal_ledger::{Ledger, Manifest, QueryHeader, ResultFile};
 use shoal_scheduler::Progress;
 use shoal_server::{QueryRequest, Users};
 use shoal_sql::{Session, Statement, convert_error, parse};
@@ -35,6 +36,8 @@ use crate::service::NodeService;
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// After this time the node also watches the query through the ledger, in case the peer is lost.
 const WATCH_DELAY: Duration = Duration::from_secs(1);
+/// After this time another peer is asked, in case the first is paused.
+const RELAY_TIMEOUT: Duration = Duration::from_secs(5);
 /// Clients ask for a result soon after they submit. A miss costs a ledger lookup.
 const REMEMBERED_QUERY_COUNT: usize = 4096;
 
@@ -42,6 +45,7 @@ const REMEMBERED_QUERY_COUNT: usize = 4096;
 enum Request {
     Submit(EncodedRequest),
     WaitForOutcome(QueryId),
+    ReadResultFile(ResultFile),
 }
 
 /// A [`QueryRequest`] without the user's grants, which the receiver looks up for itself.
@@ -66,14 +70,20 @@ enum EncodedProgress {
 pub(crate) struct Forwarder {
     cluster: Cluster,
     control: ControlHandle,
+    ledger: Arc<Ledger>,
     users: Users,
     /// The peer that received each forwarded query.
     substitutes: Cache<QueryId, NodeId>,
 }
 
 impl Forwarder {
-    pub(crate) fn new(cluster: Cluster, control: ControlHandle, users: Users) -> Self {
-        Self { cluster, control, users, substitutes: Cache::new(REMEMBERED_QUERY_COUNT) }
+    pub(crate) fn new(
+        cluster: Cluster,
+        control: ControlHandle,
+        ledger: Arc<Ledger>,
+        users: Users,
+    ) -> Self {
+        Self { cluster, control, ledger, users, substitutes: Cache::new(REMEMBERED_QUERY_COUNT) }
     }
 
     /// Returns a peer's answer to the submission, or `None` if this node must submit it.
@@ -81,9 +91,7 @@ impl Forwarder {
         if self.control.state.borrow().is_available || !request.query.has_tables() {
             return Ok(None);
         }
-        let key = rand::random();
-        let substitute = self.control.inspect_scheduler(move |it| it.find_substitute(key)).await?;
-        let Some(substitute) = substitute else { return Ok(None) };
+        let Some(substitute) = self.find_substitute().await else { return Ok(None) };
         let request = Request::Submit(EncodedRequest::new(request)?);
         let progress = match timeout(SUBMIT_TIMEOUT, self.call_peer(substitute, &request)).await {
             Ok(Ok(progress)) => progress,
@@ -105,17 +113,53 @@ impl Forwarder {
 
     /// Returns the committed outcome of any query, from its substitute if it was forwarded.
     pub(crate) async fn wait_for_outcome(&self, query_id: QueryId) -> Result<Arc<Manifest>> {
-        let Some((_, substitute)) = self.substitutes.remove(&query_id) else {
-            return self.control.wait_for_outcome(query_id).await;
-        };
-        let ask_substitute = async {
-            match self.call_peer(substitute, &Request::WaitForOutcome(query_id)).await {
-                Ok(manifest) => Manifest::decode(&manifest).map(Arc::new),
-                Err(_) => self.control.wait_for_outcome(query_id).await,
+        let request = Request::WaitForOutcome(query_id);
+        let decode = |manifest: Bytes| Manifest::decode(&manifest).map(Arc::new);
+        let watch_ledger = async || {
+            tokio::select! {
+                outcome = self.control.wait_for_outcome(query_id) => outcome,
+                manifest = self.ask_peers_while_unavailable(&request) => decode(manifest),
             }
         };
-        let watch_ledger = sleep(WATCH_DELAY).then(|()| self.control.wait_for_outcome(query_id));
-        Ok(select_ok([ask_substitute.boxed(), watch_ledger.boxed()]).await?.0)
+        let Some((_, substitute)) = self.substitutes.remove(&query_id) else {
+            return watch_ledger().await;
+        };
+        let ask_substitute = async {
+            match self.call_peer(substitute, &request).await {
+                Ok(manifest) => decode(manifest),
+                Err(_) => watch_ledger().await,
+            }
+        };
+        let watch_later = sleep(WATCH_DELAY).then(|()| watch_ledger());
+        Ok(select_ok([ask_substitute.boxed(), watch_later.boxed()]).await?.0)
+    }
+
+    /// Returns the verified content of `file`.
+    pub(crate) async fn read_result_file(&self, file: ResultFile) -> Result<Bytes> {
+        let request = Request::ReadResultFile(file.clone());
+        tokio::select! {
+            content = self.ledger.read_result_file(&file) => content,
+            content = self.ask_peers_while_unavailable(&request) => Ok(content),
+        }
+    }
+
+    /// Completes with a peer's answer. It asks only while this node may be cut off from the store.
+    async fn ask_peers_while_unavailable(&self, request: &Request) -> Bytes {
+        loop {
+            sleep(WATCH_DELAY).await;
+            let is_available = self.control.state.borrow().is_available;
+            if !is_available
+                && let Some(peer) = self.find_substitute().await
+                && let Ok(Ok(answer)) = timeout(RELAY_TIMEOUT, self.call_peer(peer, request)).await
+            {
+                return answer;
+            }
+        }
+    }
+
+    async fn find_substitute(&self) -> Option<NodeId> {
+        let key = rand::random();
+        self.control.inspect_scheduler(move |it| it.find_substitute(key)).await.ok()?
     }
 
     async fn call_peer<T: DeserializeOwned>(&self, peer: NodeId, request: &Request) -> Result<T> {
@@ -139,6 +183,9 @@ impl NodeService {
             }
             Request::WaitForOutcome(query_id) => {
                 encode_value(&self.control.wait_for_outcome(query_id).await?.encode())
+            }
+            Request::ReadResultFile(file) => {
+                encode_value(&self.ledger.read_result_file(&file).await?)
             }
         })
     }

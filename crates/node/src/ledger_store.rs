@@ -90,7 +90,8 @@ impl RecordStore for LedgerStore {
     }
 
     async fn find_any_key(&self) -> Result<Option<String>> {
-        let mut entries = self.list_objects(&self.root).try_filter(|entry| ready(entry.size_bytes > 0));
+        let mut entries =
+            self.list_objects(&self.root).try_filter(|entry| ready(entry.size_bytes > 0));
         Ok(entries.try_next().await?.map(|entry| entry.key))
     }
 

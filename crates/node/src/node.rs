@@ -16,7 +16,7 @@ use shoal_monitor::{History, Monitor, QueryLog};
 use shoal_pgcatalog::Backends;
 use shoal_scan::{DiskCache, ScanContext};
 use shoal_scheduler::{Event, Mechanism};
-use shoal_server::{serve_flight, serve_http, serve_postgres};
+use shoal_server::{Drain, serve_flight, serve_http, serve_postgres};
 use shoal_storage::Storage;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -45,7 +45,10 @@ use crate::version::derive_peer_cluster_id;
 const LISTEN_BACKLOG: u32 = 4096;
 /// Shorter than the 30 s that Kubernetes allows between SIGTERM and SIGKILL by default.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
-/// A draining node exits once it has been idle this long, which lets it send its last results.
+/// After [`DRAIN_TIMEOUT`], clients get this long to read the errors that end their requests.
+const DRAIN_ERROR_TIMEOUT: Duration = Duration::from_secs(2);
+/// A draining node listens until it has been idle this long, because an HTTP or Flight SQL client
+/// may open another connection to fetch its result.
 const DRAIN_IDLE_PERIOD: Duration = Duration::from_secs(1);
 
 /// A running node. Dropping it stops the node as a crash would.
@@ -55,6 +58,7 @@ pub struct Node {
     ledger: Arc<Ledger>,
     control: ControlHandle,
     query_log: Arc<QueryLog>,
+    clients: Drain,
     /// None of these ends while the node is healthy.
     tasks: JoinSet<Result<()>>,
     _control_thread: ControlThread,
@@ -138,14 +142,16 @@ impl Node {
             backends,
             split_options: options.create_split_options(),
             ledger: Arc::clone(&ledger),
-            results: ResultReader::new(Arc::clone(&ledger), options.get_read_ahead_bytes()),
+            results: ResultReader::new(options.get_read_ahead_bytes()),
             owners: QueryOwners::new(options.server.users.clone()),
             control: control.clone(),
-            forwarder: Forwarder::new(
+            drain_expiry: options.server.drain.expiry.clone(),
+            forwarder: Arc::new(Forwarder::new(
                 cluster.clone(),
                 control.clone(),
+                Arc::clone(&ledger),
                 options.server.users.clone(),
-            ),
+            )),
             monitor: monitor.clone(),
             metrics: metrics.clone(),
         });
@@ -166,6 +172,7 @@ impl Node {
                 .map(Ok),
         );
         let server_options = options.server;
+        let clients = server_options.drain.clone();
         tasks.spawn(
             serve_postgres(postgres_listener, service.clone(), server_options.clone())
                 .map_err(report_failure),
@@ -184,6 +191,7 @@ impl Node {
             ledger,
             control,
             query_log,
+            clients,
             tasks,
             _control_thread: control_thread,
         })
@@ -204,20 +212,25 @@ impl Node {
         }
     }
 
-    /// Hands the node's queries over, finishes the work that it has, and leaves the cluster.
+    /// Hands the node's queries over, finishes its work and its clients' requests, and leaves
+    /// the cluster.
     pub async fn drain(mut self) {
         self.control.send_event(Event::DrainStarted);
         let state = &mut self.control.state;
-        let wait_until_idle = async {
+        let finish_work = async {
+            self.clients.close_connections().await;
             while state.wait_for(|state| state.is_idle).await.is_ok() {
                 let busy = state.wait_for(|state| !state.is_idle);
                 if tokio::time::timeout(DRAIN_IDLE_PERIOD, busy).await.is_err() {
                     break;
                 }
             }
+            self.clients.close_all().await;
         };
-        if tokio::time::timeout(DRAIN_TIMEOUT, wait_until_idle).await.is_err() {
+        if tokio::time::timeout(DRAIN_TIMEOUT, finish_work).await.is_err() {
             tracing::info!("other nodes finish the queries that are still running");
+            self.clients.expiry.cancel();
+            _ = tokio::time::timeout(DRAIN_ERROR_TIMEOUT, self.clients.close_all()).await;
         }
         tokio::join!(
             leave_cluster(&self.ledger, &self.cluster),
@@ -316,6 +329,8 @@ fn bind_listener(
     let bind = || {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
+        // Connections inherit it, so that those of vanished clients end.
+        socket.set_keepalive(true)?;
         socket.bind(address)?;
         let bound = socket.local_addr()?;
         Ok((socket.listen(LISTEN_BACKLOG)?, bound))

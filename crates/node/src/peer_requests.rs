@@ -16,6 +16,7 @@ use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::control::report_shutdown;
 use crate::service::NodeService;
 
 /// How long a paused or unreachable member may delay a broadcast.
@@ -94,8 +95,4 @@ impl RequestHandler for RequestRouter {
 
 fn upgrade_target<T>(target: &Weak<T>) -> Result<Arc<T>> {
     target.upgrade().ok_or_else(report_shutdown)
-}
-
-fn report_shutdown() -> Error {
-    Error::new(ErrorKind::Unavailable, "the node is shutting down")
 }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::iter::from_fn;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use arrow::buffer::Buffer;
 use arrow::datatypes::SchemaRef;
@@ -13,37 +14,59 @@ use arrow::record_batch::RecordBatch;
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use shoal_core::{Error, ErrorKind, Result};
-use shoal_ledger::{Ledger, ResultFile, SavedResult};
-use shoal_server::QueryResult;
+use shoal_ledger::{ResultFile, SavedResult};
+use shoal_server::{Permit, QueryResult, Quota};
 use tokio::sync::Semaphore;
 use tokio::task::{JoinError, spawn_blocking};
+use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
+
+use crate::forwarding::Forwarder;
 
 /// The number of result files that are read, verified and decoded for one client at a time. Those
 /// beyond the least need room in the node's budget, so a stalled client only slows the others.
-const MIN_READ_AHEAD_FILE_COUNT: usize = 8;
+const MIN_READ_AHEAD_FILE_COUNT: usize = 2;
+const INITIAL_READ_AHEAD_FILE_COUNT: usize = 8;
 const MAX_READ_AHEAD_FILE_COUNT: usize = 32;
+/// What a stalled client holds besides that: its least files, and the rows encoded ahead of it.
+const MAX_TRANSFER_BYTES: usize = 10 << 20;
+/// A smaller transfer fits the socket's buffer, and is not counted.
+const MIN_TRANSFER_BYTES: usize = 64 << 10;
+/// How long a transfer waits for others to end, and how often it checks.
+const TRANSFER_QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
+const TRANSFER_QUEUE_INTERVAL: Duration = Duration::from_millis(20);
 
 type DecodedChunk = (SchemaRef, Vec<RecordBatch>);
 
 pub(crate) struct ResultReader {
-    ledger: Arc<Ledger>,
     /// A permit is a byte of a file.
     budget: Arc<Semaphore>,
+    /// The bytes that transfers hold however slow their clients are.
+    transfers: Arc<Quota>,
 }
 
 impl ResultReader {
-    pub(crate) fn new(ledger: Arc<Ledger>, budget_bytes: u64) -> Self {
-        Self { ledger, budget: Arc::new(Semaphore::new(budget_bytes as usize)) }
+    /// Transfers hold about four times `budget_bytes` at most, three quarters in their [`Quota`].
+    pub(crate) fn new(budget_bytes: u64) -> Self {
+        let budget_bytes = budget_bytes as usize;
+        // The quota's reserve must fit one transfer.
+        let transfers = Quota::new((3 * budget_bytes).max(8 * MAX_TRANSFER_BYTES));
+        Self { budget: Arc::new(Semaphore::new(budget_bytes)), transfers }
     }
 
-    pub(crate) async fn read_result(&self, result: SavedResult) -> Result<QueryResult> {
+    pub(crate) async fn read_result(
+        &self,
+        user: &str,
+        result: SavedResult,
+        source: &Arc<Forwarder>,
+    ) -> Result<QueryResult> {
+        let permit = self.admit_transfer(user, &result).await?;
         let mut chunks = if result.files.is_empty() {
             stream::iter([decode_chunk(result.inline)]).boxed()
         } else {
-            let ledger = Arc::clone(&self.ledger);
+            let source = Arc::clone(source);
             let reads = (result.files.into_iter())
-                .map(move |file| (file.byte_count as u32, read_file(Arc::clone(&ledger), file)));
+                .map(move |file| (file.byte_count as u32, read_file(Arc::clone(&source), file)));
             read_ahead(reads, Arc::clone(&self.budget)).boxed()
         };
         let first = chunks.next().await.expect("both branches have a chunk")?;
@@ -51,8 +74,31 @@ impl ResultReader {
         let batches = stream::iter([Ok(first)])
             .chain(chunks)
             .map_ok(|(_, batches)| stream::iter(batches).map(Ok))
-            .try_flatten();
+            .try_flatten()
+            .inspect(move |_| {
+                let _held_until_the_stream_drops = &permit;
+            });
         Ok(QueryResult { schema, batches: batches.boxed() })
+    }
+
+    async fn admit_transfer(&self, user: &str, result: &SavedResult) -> Result<Option<Permit>> {
+        let file_bytes: u64 = result.files.iter().map(|file| file.byte_count).sum();
+        // Rows are held twice: decoded, and in the client's encoding.
+        let size_bytes = MAX_TRANSFER_BYTES.min(2 * (file_bytes as usize + result.inline.len()));
+        if size_bytes < MIN_TRANSFER_BYTES {
+            return Ok(None);
+        }
+        for _ in 0..TRANSFER_QUEUE_TIMEOUT.as_millis() / TRANSFER_QUEUE_INTERVAL.as_millis() {
+            if let Some(permit) = self.transfers.try_acquire(user, size_bytes) {
+                return Ok(Some(permit));
+            }
+            sleep(TRANSFER_QUEUE_INTERVAL).await;
+        }
+        let message = format!(
+            "this node holds too many unread results to send another to user {user:?}: close \
+             cursors or connections, then reattach with query_result"
+        );
+        Err(Error::new(ErrorKind::TooManyConnections, message))
     }
 }
 
@@ -66,7 +112,7 @@ fn read_ahead<T: Send + 'static>(
     budget: Arc<Semaphore>,
 ) -> impl Stream<Item = Result<T>> {
     let (mut reads, mut tasks) = (reads.peekable(), VecDeque::new());
-    let mut window = MIN_READ_AHEAD_FILE_COUNT;
+    let mut window = INITIAL_READ_AHEAD_FILE_COUNT;
     stream::poll_fn(move |context| {
         while tasks.len() < window
             && let Some((size_bytes, _)) = reads.peek()
@@ -86,8 +132,8 @@ fn read_ahead<T: Send + 'static>(
     })
 }
 
-async fn read_file(ledger: Arc<Ledger>, file: ResultFile) -> Result<DecodedChunk> {
-    let chunk = ledger.read_result_file(&file).await?;
+async fn read_file(source: Arc<Forwarder>, file: ResultFile) -> Result<DecodedChunk> {
+    let chunk = source.read_result_file(file).await?;
     spawn_blocking(|| decode_chunk(chunk)).await.map_err(report_failed_task)?
 }
 
@@ -118,7 +164,7 @@ mod tests {
 
     #[tokio::test]
     async fn window_grows_within_the_budget_while_the_store_is_slow() {
-        for (budget_bytes, expected_count) in [(0, 8), (35, 11), (1000, 32)] {
+        for (budget_bytes, expected_count) in [(0, 2), (35, 5), (1000, 32)] {
             let (budget, mut reads) = (Arc::new(Semaphore::new(budget_bytes)), 0..100);
             let stalled = reads.by_ref().map(|_| (10, pending::<Result<()>>()));
             let mut chunks = read_ahead(stalled, Arc::clone(&budget));

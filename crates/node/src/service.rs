@@ -5,6 +5,7 @@ use std::time::{Instant, SystemTime};
 
 use arrow::datatypes::DataType;
 use async_trait::async_trait;
+use futures::StreamExt;
 use metrics_exporter_prometheus::PrometheusHandle;
 use sha2::{Digest, Sha256};
 use shoal_core::{Error, ErrorKind, NodeId, Priority, QueryId, QueryState, QueryStatus, Result};
@@ -15,9 +16,10 @@ use shoal_planner::SplitOptions;
 use shoal_scheduler::{AdmissionRequest, Progress, Submission};
 use shoal_server::{QueryRequest, QueryResult, QueryService};
 use shoal_sql::{Description, Query, Session};
+use tokio_util::sync::CancellationToken;
 
 use crate::ENGINE_VERSION;
-use crate::control::{ControlHandle, NodeState};
+use crate::control::{ControlHandle, NodeState, report_shutdown};
 use crate::forwarding::Forwarder;
 use crate::owners::QueryOwners;
 use crate::planning::{PinnedPlan, QueryPlanner};
@@ -32,7 +34,9 @@ pub(crate) struct NodeService {
     pub(crate) results: ResultReader,
     pub(crate) owners: QueryOwners,
     pub(crate) control: ControlHandle,
-    pub(crate) forwarder: Forwarder,
+    pub(crate) forwarder: Arc<Forwarder>,
+    /// Cancelled when the grace period of a drain ends.
+    pub(crate) drain_expiry: CancellationToken,
     pub(crate) monitor: Arc<Monitor>,
     pub(crate) backends: Arc<Backends>,
     pub(crate) metrics: PrometheusHandle,
@@ -54,6 +58,9 @@ impl QueryService for NodeService {
     }
 
     async fn submit(&self, request: QueryRequest) -> Result<QueryStatus> {
+        if self.drain_expiry.is_cancelled() {
+            return Err(report_shutdown());
+        }
         let keyed_query = request.idempotency_key.is_some().then(|| request.query.clone());
         let progress = match self.forwarder.forward_query(&request).await? {
             Some(progress) => progress,
@@ -61,7 +68,10 @@ impl QueryService for NodeService {
         };
         let header = progress.get_header();
         if keyed_query.is_some_and(|query| query.get_text() != header.sql) {
-            let message = format!("idempotency_key belongs to query {}, which has other SQL", header.query_id);
+            let message = format!(
+                "idempotency_key belongs to query {}, which has other SQL",
+                header.query_id
+            );
             return Err(Error::new(ErrorKind::InvalidParameter, message));
         }
         self.owners.record_owner(header);
@@ -74,13 +84,14 @@ impl QueryService for NodeService {
     }
 
     async fn wait_for_result(&self, user: &str, query_id: QueryId) -> Result<QueryResult> {
-        self.owners.check_owner(&self.ledger, user, query_id).await?;
-        let manifest = self.forwarder.wait_for_outcome(query_id).await?;
-        self.owners.check_tables(user, &manifest.header)?;
-        match &manifest.outcome {
-            Outcome::Succeeded(result) => self.results.read_result(result.clone()).await,
-            Outcome::Failed(error) | Outcome::Cancelled(error) => Err(error.clone()),
-        }
+        let expiry = self.drain_expiry.clone();
+        let result = expiry.run_until_cancelled(self.open_result(user, query_id)).await;
+        let QueryResult { schema, batches } =
+            result.ok_or_else(|| report_drain_expiry(query_id))??;
+        let batches = batches.map(move |batch| {
+            if expiry.is_cancelled() { Err(report_drain_expiry(query_id)) } else { batch }
+        });
+        Ok(QueryResult { schema, batches: batches.boxed() })
     }
 
     async fn cancel(&self, user: &str, query_id: QueryId) -> Result<QueryStatus> {
@@ -144,6 +155,18 @@ impl NodeService {
             self.plan_submission(request, keyed_id),
         )?;
         self.control.submit_query(submission, reservation).await
+    }
+
+    async fn open_result(&self, user: &str, query_id: QueryId) -> Result<QueryResult> {
+        self.owners.check_owner(&self.ledger, user, query_id).await?;
+        let manifest = self.forwarder.wait_for_outcome(query_id).await?;
+        self.owners.check_tables(user, &manifest.header)?;
+        match &manifest.outcome {
+            Outcome::Succeeded(result) => {
+                self.results.read_result(user, result.clone(), &self.forwarder).await
+            }
+            Outcome::Failed(error) | Outcome::Cancelled(error) => Err(error.clone()),
+        }
     }
 
     async fn plan_query(&self, request: &QueryRequest) -> Result<PinnedPlan> {
@@ -224,6 +247,14 @@ impl NodeService {
         let manifest_url = Some(self.ledger.get_manifest_url(manifest.header.query_id));
         QueryStatus { state, manifest_url, ..describe_running(&manifest.header, manifest.driver) }
     }
+}
+
+fn report_drain_expiry(query_id: QueryId) -> Error {
+    let message = format!(
+        "{}: reattach at another node with SELECT * FROM query_result('{query_id}')",
+        report_shutdown()
+    );
+    Error::new(ErrorKind::Unavailable, message)
 }
 
 fn describe_running(header: &QueryHeader, driver: NodeId) -> QueryStatus {

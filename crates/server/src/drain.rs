@@ -19,6 +19,8 @@ const MIN_CONNECTION_LIFETIME: Duration = Duration::from_secs(1);
 pub struct Drain {
     early: Generation,
     late: Generation,
+    /// Cancel it when the grace period ends. Requests that are still open then fail.
+    pub expiry: CancellationToken,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -30,6 +32,7 @@ struct Generation {
 /// Tells its holder when to end. The drain waits until it is dropped.
 pub(crate) struct CloseSignal {
     closing: CancellationToken,
+    pub(crate) expiry: CancellationToken,
     created_at: Instant,
     _membership: TaskTrackerToken,
 }
@@ -46,20 +49,24 @@ impl Drain {
     }
 
     pub(crate) fn register_listener(&self) -> CloseSignal {
-        self.late.register_member()
+        self.register_member(&self.late)
     }
 
     pub(crate) fn register_connection(&self) -> CloseSignal {
-        if self.early.closing.is_cancelled() { &self.late } else { &self.early }.register_member()
+        self.register_member(if self.early.closing.is_cancelled() { &self.late } else { &self.early })
+    }
+
+    fn register_member(&self, generation: &Generation) -> CloseSignal {
+        CloseSignal {
+            closing: generation.closing.clone(),
+            expiry: self.expiry.clone(),
+            created_at: Instant::now(),
+            _membership: generation.members.token(),
+        }
     }
 }
 
 impl Generation {
-    fn register_member(&self) -> CloseSignal {
-        let closing = self.closing.clone();
-        CloseSignal { closing, created_at: Instant::now(), _membership: self.members.token() }
-    }
-
     async fn close(&self) {
         self.closing.cancel();
         self.members.close();

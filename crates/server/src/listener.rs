@@ -4,11 +4,13 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_sql::Session;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 
 use crate::drain::CloseSignal;
 use crate::{Drain, Permit, Quota, Tls, Users};
@@ -36,12 +38,7 @@ pub struct ServerOptions {
 
 impl Default for ServerOptions {
     fn default() -> Self {
-        Self {
-            max_connections: DEFAULT_MAX_CONNECTIONS,
-            users: Users::default(),
-            tls: None,
-            drain: Drain::default(),
-        }
+        Self { max_connections: DEFAULT_MAX_CONNECTIONS, users: Users::default(), tls: None, drain: Drain::default() }
     }
 }
 
@@ -58,22 +55,57 @@ impl ServerOptions {
     }
 }
 
-/// Runs `serve` in a task for each connection, until this future is dropped. Beyond the limit,
-/// `serve` receives the error to send in its own protocol.
+/// A connection's share of [`ServerOptions::max_connections`]. Cheap to clone.
+#[derive(Clone)]
+pub(crate) struct Admission {
+    permit: Option<Arc<Permit>>,
+    limit: usize,
+    /// Starts [`REFUSAL_TIMEOUT`].
+    refusal: CancellationToken,
+}
+
+impl Admission {
+    /// Fails if the listener is full, whoever the client is.
+    pub(crate) fn check_capacity(&self) -> Result<()> {
+        if self.permit.is_some() { Ok(()) } else { Err(self.report_refusal()) }
+    }
+
+    /// Fails if the remaining connections are reserved for others than the authenticated `user`.
+    pub(crate) fn check_user(&self, user: &str) -> Result<()> {
+        let is_admitted = self.permit.as_ref().is_some_and(|permit| permit.try_assign(user));
+        if is_admitted { Ok(()) } else { Err(self.report_refusal()) }
+    }
+
+    fn report_refusal(&self) -> Error {
+        metrics::counter!("shoal_server_connections_refused_total").increment(1);
+        self.refusal.cancel();
+        let message = format!("too many connections: the limit is {}", self.limit);
+        Error::new(ErrorKind::TooManyConnections, message)
+    }
+}
+
+/// Runs `serve` in a task for each connection, until this future is dropped or the drain has ended
+/// them all. `serve` sends the errors of its [`Admission`] in its own protocol.
 pub(crate) async fn accept_connections<F>(
     listener: TcpListener,
     options: &ServerOptions,
-    serve: impl Fn(TcpStream, Result<()>) -> F,
+    serve: impl Fn(TcpStream, Admission, CloseSignal) -> F,
 ) -> io::Result<()>
 where
     F: Future<Output = io::Result<()>> + Send + 'static,
 {
     let address = listener.local_addr()?;
     let limit = options.max_connections;
-    let slots = Arc::new(Semaphore::new(limit));
+    let (quota, close) = (Quota::new(limit), options.drain.register_listener());
     let mut connections = JoinSet::new();
     loop {
-        let stream = match listener.accept().await {
+        let accepted = tokio::select! {
+            // Closing the listener would reset the connections in its backlog.
+            biased;
+            accepted = listener.accept() => accepted,
+            () = close.wait_for_request() => break,
+        };
+        let stream = match accepted {
             Ok((stream, _)) => stream,
             Err(error) => {
                 tracing::warn!(%address, %error, "cannot accept a client connection");
@@ -82,20 +114,24 @@ where
             }
         };
         while connections.try_join_next().is_some() {}
-        if let Ok(slot) = slots.clone().try_acquire_owned() {
-            metrics::counter!("shoal_server_connections_total").increment(1);
-            let connection = serve(stream, Ok(()));
-            connections.spawn(async move {
-                if let Err(error) = connection.await {
-                    tracing::debug!(%address, %error, "client connection failed");
-                }
-                drop(slot);
-            });
-        } else {
-            metrics::counter!("shoal_server_connections_refused_total").increment(1);
-            let message = format!("too many connections: the limit is {limit}");
-            let refusal = serve(stream, Err(Error::new(ErrorKind::TooManyConnections, message)));
-            connections.spawn(async move { drop(timeout(REFUSAL_TIMEOUT, refusal).await) });
+        let (permit, refusal) = (quota.try_acquire_unassigned(1).map(Arc::new), CancellationToken::new());
+        match permit {
+            Some(_) => metrics::counter!("shoal_server_connections_total").increment(1),
+            None => refusal.cancel(),
         }
+        let admission = Admission { permit, limit, refusal };
+        let connection = serve(stream, admission.clone(), options.drain.register_connection());
+        connections.spawn(async move {
+            tokio::select! {
+                result = connection => if let Err(error) = result {
+                    tracing::debug!(%address, %error, "client connection failed");
+                },
+                () = admission.refusal.cancelled().then(|()| sleep(REFUSAL_TIMEOUT)) => {}
+            }
+            drop(admission);
+        });
     }
+    drop((listener, close));
+    while connections.join_next().await.is_some() {}
+    Ok(())
 }

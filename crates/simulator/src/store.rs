@@ -65,7 +65,11 @@ impl Objects {
         // `0` follows `/` in ASCII.
         let objects = self.0.range(format!("{directory}/")..format!("{directory}0"));
         objects
-            .map(|(key, (value, modified_at))| ListEntry { key: key.clone(), size_bytes: value.len() as u64, modified_at: *modified_at })
+            .map(|(key, (value, modified_at))| ListEntry {
+                key: key.clone(),
+                size_bytes: value.len() as u64,
+                modified_at: *modified_at,
+            })
             .collect()
     }
 }

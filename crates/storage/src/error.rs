@@ -38,7 +38,8 @@ pub fn classify_error(error: object_store::Error) -> Error {
 /// means, but S3's 409 only reports a concurrent request.
 pub fn is_failed_precondition(error: &object_store::Error) -> bool {
     let is_conflict = find_source::<RetryError>(error).is_some_and(|response| {
-        response.status().is_some_and(|status| status == 409) && !has_code(response, "BlobAlreadyExists")
+        response.status().is_some_and(|status| status == 409)
+            && !has_code(response, "BlobAlreadyExists")
     });
     matches!(error, object_store::Error::AlreadyExists { .. }) && !is_conflict
 }

@@ -26,7 +26,8 @@ use tonic::service::interceptor::InterceptedService;
 
 use self::error::convert_error;
 use self::handlers::FlightHandlers;
-use crate::listener::accept_connections;
+use crate::drain::CloseSignal;
+use crate::listener::{Admission, accept_connections};
 use crate::tls::accept_stream;
 use crate::{QueryService, ServerOptions};
 
@@ -44,33 +45,37 @@ pub async fn serve_flight(
 ) -> io::Result<()> {
     let server = FlightServiceServer::new(FlightHandlers { service })
         .max_decoding_message_size(MAX_MESSAGE_BYTES);
-    accept_connections(listener, &options, |stream, admission| {
-        serve_connection(stream, admission, server.clone(), options.clone())
+    accept_connections(listener, &options, |stream, admission, close| {
+        serve_connection(stream, admission, close, server.clone(), options.clone())
     })
     .await
 }
 
 async fn serve_connection(
     stream: TcpStream,
-    admission: Result<()>,
+    admission: Admission,
+    close: CloseSignal,
     server: FlightServiceServer<FlightHandlers>,
     options: ServerOptions,
 ) -> io::Result<()> {
     let (stream, encryption) =
         accept_stream(stream, options.tls.as_ref().map(|tls| &tls.flight)).await?;
-    let admission = admission.and(encryption);
+    let create_session = move |request: &Request<()>| -> Result<_> {
+        admission.check_capacity().and(encryption.clone())?;
+        let session = access::create_session(request.metadata(), &options)?;
+        admission.check_user(session.get_user())?;
+        Ok(session)
+    };
     // It runs before any message is decoded, so no handler can be reached without a session.
     let attach_session = move |mut request: Request<()>| {
-        let session =
-            admission.clone().and_then(|()| access::create_session(request.metadata(), &options));
-        request.extensions_mut().insert(session.map_err(convert_error)?);
+        let session = create_session(&request).map_err(convert_error)?;
+        request.extensions_mut().insert(session);
         Ok(request)
     };
     let service = TowerToHyperService::new(InterceptedService::new(server, attach_session));
-    http2::Builder::new(TokioExecutor::new())
+    let connection = http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
         .keep_alive_interval(PING_INTERVAL)
-        .serve_connection(TokioIo::new(stream), service)
-        .await
-        .map_err(io::Error::other)
+        .serve_connection(TokioIo::new(stream), service);
+    close.run_connection(connection, |it| it.graceful_shutdown()).await        .map_err(io::Error::other)
 }

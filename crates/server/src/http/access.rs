@@ -7,7 +7,7 @@
 
 use std::net::IpAddr;
 
-use axum::extract::{Request, State};
+use axum::extract::{Extension, Request, State};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, header};
 use axum::middleware::Next;
@@ -17,6 +17,7 @@ use shoal_core::{Error, ErrorKind, Result};
 use super::error::ApiError;
 use crate::ServerOptions;
 use crate::authorization::authenticate_header;
+use crate::listener::Admission;
 use crate::tls::report_missing_tls;
 
 /// These need no credentials, so load balancers and scrapers may read them without TLS.
@@ -28,11 +29,13 @@ pub(super) struct User(pub(super) String);
 
 pub(super) async fn identify_user(
     State(options): State<ServerOptions>,
+    Extension(admission): Extension<Admission>,
     mut request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
     let header = request.headers().get(header::AUTHORIZATION).map(HeaderValue::as_bytes);
     let user = authenticate_header(&options.users, header)?;
+    admission.check_user(&user)?;
     request.extensions_mut().insert(User(user));
     request.extensions_mut().insert(options);
     Ok(next.run(request).await)

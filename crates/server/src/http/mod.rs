@@ -11,7 +11,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
+use axum::{Extension, Router};
 use axum::extract::{DefaultBodyLimit, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::{from_fn, from_fn_with_state};
@@ -20,11 +20,11 @@ use axum::routing::{get, post};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use shoal_core::Result;
 use tokio::net::TcpListener;
 
 use self::error::ApiError;
-use crate::listener::accept_connections;
+use crate::drain::CloseSignal;
+use crate::listener::{Admission, accept_connections};
 use crate::tls::{ClientStream, accept_stream};
 use crate::{QueryService, ServerOptions};
 
@@ -44,13 +44,13 @@ pub async fn serve_http(
 ) -> io::Result<()> {
     let router = create_router(service, &options);
     let probe_router = router.clone().layer(from_fn(access::refuse_plaintext));
-    accept_connections(listener, &options, |stream, admission| {
+    accept_connections(listener, &options, |stream, admission, close| {
         let (router, probe_router, tls) =
             (router.clone(), probe_router.clone(), options.tls.clone());
         async move {
             let (stream, encryption) =
                 accept_stream(stream, tls.map(|tls| tls.http).as_ref()).await?;
-            serve_connection(stream, admission, encryption.map_or(probe_router, |()| router)).await
+            serve_connection(stream, admission, close, encryption.map_or(probe_router, |()| router)).await
         }
     })
     .await
@@ -78,21 +78,23 @@ fn create_router(service: Arc<dyn QueryService>, options: &ServerOptions) -> Rou
 
 async fn serve_connection(
     stream: ClientStream,
-    admission: Result<()>,
+    admission: Admission,
+    close: CloseSignal,
     api: Router,
 ) -> io::Result<()> {
+    let capacity = admission.check_capacity();
     let mut builder = http1::Builder::new();
     builder
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)
-        .keep_alive(admission.is_ok());
-    let router = match admission {
-        Ok(()) => api,
+        .keep_alive(capacity.is_ok());
+    let router = match capacity {
+        Ok(()) => Router::new().fallback_service(api).layer(Extension(admission)),
         Err(error) => Router::new().fallback(async move || ApiError::from(error)),
     };
     let connection =
         builder.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
-    connection.await.map_err(io::Error::other)
+    close.run_connection(connection, |it| it.graceful_shutdown()).await.map_err(io::Error::other)
 }
 
 async fn get_readiness(State(service): Service) -> impl IntoResponse {

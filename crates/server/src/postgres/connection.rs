@@ -14,12 +14,13 @@ use shoal_core::Result;
 use shoal_pgcatalog::CancelSignal;
 use shoal_sql::{Session, Setting, Statement};
 
+use super::closing::{Purpose, SessionCloser, SessionState, report_shutdown};
 use super::extended::PreparedStatement;
-use super::portals::Portal;
+use super::portals::{Portal, PortalState};
 use super::rows::describe_rows;
 use super::statements::Outcome;
 use super::transaction::Transaction;
-use super::wire::{Failure, MAX_MESSAGE_BYTES, Wire, create_protocol_error, escape_nul};
+use super::wire::{CheckedMessage, Failure, MAX_MESSAGE_BYTES, Wire, create_protocol_error, escape_nul};
 use crate::QueryService;
 use crate::encoding::Format;
 
@@ -59,7 +60,7 @@ impl Connection {
         }
     }
 
-    pub(super) async fn run(mut self) -> io::Result<()> {
+    pub(super) async fn run(mut self, mut closer: SessionCloser) -> io::Result<()> {
         self.wire.write_message(Authentication::Ok)?;
         self.report_settings()?;
         let (process_id, secret) = self.cancel.get_key();
@@ -68,10 +69,14 @@ impl Connection {
 
         // After an error in the extended protocol, messages are discarded until Sync.
         let mut is_discarding = false;
-        while let Some((request, check)) = self.wire.read_message(MAX_MESSAGE_BYTES).await? {
+        let mut ends_exchange = true;
+        while let Some((request, check)) = match ends_exchange {
+            true => self.start_exchange(&mut closer).await?,
+            false => self.wire.read_message(MAX_MESSAGE_BYTES).await?,
+        } {
             // A cancellation that arrived between statements applies to none.
             self.cancel.take_request();
-            let ends_exchange = match request {
+            ends_exchange = match request {
                 Request::Terminate(_) => break,
                 Request::Sync(_) => true,
                 _ if is_discarding => continue,
@@ -97,6 +102,38 @@ impl Connection {
             }
         }
         self.wire.flush().await
+    }
+
+    /// Returns the first message of an exchange, unless the client or a drain ends the session.
+    async fn start_exchange(&mut self, closer: &mut SessionCloser) -> io::Result<Option<CheckedMessage>> {
+        let state = self.get_session_state();
+        if self.wire.wait_for_input(closer.wait_for_timeout(state)).await? {
+            let Some((request, check)) = self.wire.read_message(MAX_MESSAGE_BYTES).await? else { return Ok(None) };
+            if closer.admit_exchange(self.get_purpose(&request), state) {
+                return Ok(Some((request, check)));
+            }
+        }
+        self.wire.close_with_error(&report_shutdown()).await.map(|()| None)
+    }
+
+    fn get_session_state(&self) -> SessionState {
+        if self.portals.values().any(|portal| matches!(portal.state, PortalState::Open(_))) {
+            SessionState::Fetching
+        } else if self.transaction.status == TransactionStatus::Idle {
+            SessionState::Idle
+        } else {
+            SessionState::InTransaction
+        }
+    }
+
+    fn get_purpose(&self, request: &Request) -> Purpose {
+        match request {
+            Request::Query(query) => Purpose::from_sql(&query.query),
+            Request::Parse(parse) => Purpose::from_sql(&parse.query),
+            Request::Bind(bind) => (self.statements.get(bind.statement_name.as_deref().unwrap_or_default()))
+                .map_or(Purpose::Query, |prepared| prepared.purpose),
+            _ => Purpose::Query,
+        }
     }
 
     async fn handle_request(&mut self, request: Request) -> Result<(), Failure> {

@@ -13,6 +13,7 @@ use pgwire::messages::extendedquery::*;
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_sql::{LiteralParser, Query, Reattach, Statement};
 
+use super::closing::Purpose;
 use super::connection::Connection;
 use super::parameters::decode_parameter;
 use super::portals::Portal;
@@ -26,6 +27,7 @@ const MAX_STATEMENTS_PER_CONNECTION: usize = 10_000;
 pub(super) struct PreparedStatement {
     /// `None` for the empty query.
     statement: Option<Statement>,
+    pub(super) purpose: Purpose,
     /// `None` where the client declared no type and none has been inferred yet.
     parameter_types: Vec<Option<Type>>,
     /// The columns that the client was last told. It may decode later executions by them.
@@ -50,7 +52,7 @@ impl Connection {
             parse.type_oids.into_iter().map(find_declared_type).collect::<Result<_>>()?;
         let parameter_count = statement.as_ref().map_or(0, count_parameters);
         parameter_types.resize(parameter_count.max(parameter_types.len()), None);
-        let prepared = PreparedStatement { statement, parameter_types, described_schema: None };
+        let prepared = PreparedStatement { statement, purpose: Purpose::from_sql(&parse.query), parameter_types, described_schema: None };
         self.statements.insert(name, prepared);
         Ok(self.wire.write_message(ParseComplete::new())?)
     }

@@ -4,6 +4,7 @@
 //! own, so that rows are encoded straight into the socket's buffer and a query's ID reaches the
 //! client while the query runs.
 
+mod closing;
 mod connection;
 mod cursors;
 mod extended;
@@ -19,11 +20,12 @@ mod wire;
 use std::io;
 use std::sync::Arc;
 
-use shoal_core::Result;
 use tokio::net::{TcpListener, TcpStream};
 
+use self::closing::SessionCloser;
 use self::connection::Connection;
-use crate::listener::accept_connections;
+use crate::drain::CloseSignal;
+use crate::listener::{Admission, accept_connections};
 use crate::{QueryService, ServerOptions};
 
 /// Serves PostgreSQL clients. Dropping the future closes the listener and every connection.
@@ -32,22 +34,23 @@ pub async fn serve_postgres(
     service: Arc<dyn QueryService>,
     options: ServerOptions,
 ) -> io::Result<()> {
-    accept_connections(listener, &options, |stream, admission| {
-        serve_connection(stream, admission, service.clone(), options.clone())
+    accept_connections(listener, &options, |stream, admission, close| {
+        serve_connection(stream, admission, close, service.clone(), options.clone())
     })
     .await
 }
 
 async fn serve_connection(
     stream: TcpStream,
-    admission: Result<()>,
+    admission: Admission,
+    close: CloseSignal,
     service: Arc<dyn QueryService>,
     options: ServerOptions,
 ) -> io::Result<()> {
     match startup::start_session(stream, admission, service.get_backends(), &options).await? {
         Some((wire, session)) => {
             let cancel = service.get_backends().clone().register_connection(session.get_user());
-            Connection::new(wire, session, service, cancel).run().await
+            Connection::new(wire, session, service, cancel).run(SessionCloser::new(close)).await
         }
         None => Ok(()),
     }

@@ -17,15 +17,16 @@ use tokio::time::timeout;
 use super::scram::authenticate_client;
 use super::wire::{Failure, Wire, create_protocol_error};
 use crate::ServerOptions;
+use crate::listener::Admission;
 use crate::tls::report_missing_tls;
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Returns `None` if the connection was refused or carried a `CancelRequest`, which is served
-/// even when `admission` is an error, and without TLS because older drivers send it so.
+/// even when the listener is full, and without TLS because older drivers send it so.
 pub(super) async fn start_session(
     stream: TcpStream,
-    admission: Result<()>,
+    admission: Admission,
     backends: &Backends,
     options: &ServerOptions,
 ) -> io::Result<Option<(Wire, Session)>> {
@@ -35,11 +36,11 @@ pub(super) async fn start_session(
             return Ok(None);
         };
         let is_tls_missing = options.tls.is_some() && !matches!(socket.get_ref(), MaybeTls::Tls(_));
-        let admission = if is_tls_missing { Err(report_missing_tls()) } else { admission };
         let parameters = match socket.next().await {
             Some(Ok(PgWireFrontendMessage::Startup(startup))) => {
                 protocol_negotiation(&mut socket, &startup).await?;
-                admission.map(|()| startup.parameters)
+                let check = if is_tls_missing { Err(report_missing_tls()) } else { admission.check_capacity() };
+                check.map(|()| startup.parameters)
             }
             Some(Ok(PgWireFrontendMessage::CancelRequest(request))) => {
                 if let Some(secret) = request.secret_key.as_i32() {
@@ -52,7 +53,7 @@ pub(super) async fn start_session(
         };
         let parts = socket.into_parts();
         let mut wire = Wire::new(parts.io, parts.read_buf, parts.write_buf);
-        let session = async { log_in(&mut wire, &parameters?, options).await }.await;
+        let session = async { log_in(&mut wire, &parameters?, &admission, options).await }.await;
         match session {
             Ok(session) => Ok(Some((wire, session))),
             Err(Failure::Statement(error)) => wire.close_with_error(&error).await.map(|()| None),
@@ -65,6 +66,7 @@ pub(super) async fn start_session(
 async fn log_in(
     wire: &mut Wire,
     parameters: &BTreeMap<String, String>,
+    admission: &Admission,
     server_options: &ServerOptions,
 ) -> Result<Session, Failure> {
     let get_name = |key| parameters.get(key).filter(|name| !name.is_empty());
@@ -73,6 +75,7 @@ async fn log_in(
     if !server_options.users.is_empty() {
         authenticate_client(wire, server_options, user).await?;
     }
+    admission.check_user(user)?;
     let mut session = server_options.create_session(user, get_name("database").unwrap_or(user));
     if let Some(options) = parameters.get("options") {
         apply_options(&mut session, options)?;

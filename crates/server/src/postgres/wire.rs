@@ -1,6 +1,7 @@
 //! A socket with its buffers, after start-up.
 
 use std::io;
+use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
@@ -8,13 +9,17 @@ use pgwire::messages::simplequery::Query;
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage};
 use pgwire::tokio::server::MaybeTls;
 use shoal_core::{Error, ErrorKind, Result};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, sink};
+use tokio::time::timeout;
 
 /// Messages are handed to the socket whenever this many bytes are buffered.
 const OUTPUT_CHUNK_BYTES: usize = 64 << 10;
 
 /// Bounds a message with its parameter values. SQL text has a lower limit of its own.
 pub(super) const MAX_MESSAGE_BYTES: usize = 16 << 20;
+
+/// How long the rest of a refused message is read and discarded.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The minimum free space that each read is given.
 const READ_BYTES: usize = 4 << 10;
@@ -48,7 +53,7 @@ impl From<io::Error> for Failure {
 }
 
 /// A message, and an error if it must not be run.
-type CheckedMessage = (PgWireFrontendMessage, Result<()>);
+pub(super) type CheckedMessage = (PgWireFrontendMessage, Result<()>);
 
 pub(super) struct Wire {
     stream: MaybeTls,
@@ -73,11 +78,29 @@ impl Wire {
             match self.decode_message(max_bytes) {
                 Ok(Some(message)) => return Ok(Some(message)),
                 Ok(None) => self.flush().await?,
-                Err(error) => return self.close_with_error(&error).await.map(|()| None),
+                Err(error) => {
+                    self.close_with_error(&error).await?;
+                    // A client reads the error only once it has sent its whole message.
+                    _ = timeout(LINGER_TIMEOUT, copy(&mut self.stream, &mut sink())).await;
+                    return Ok(None);
+                }
             }
             if self.read_input().await? == 0 {
                 return Ok(None);
             }
+        }
+    }
+
+    /// Returns whether input, or its end, arrives before `timeout` completes.
+    pub(super) async fn wait_for_input(&mut self, timeout: impl Future<Output = ()>) -> io::Result<bool> {
+        if !self.input.is_empty() {
+            return Ok(true);
+        }
+        self.flush().await?;
+        tokio::select! {
+            biased;
+            result = self.read_input() => result.map(|_| true),
+            () = timeout => Ok(false),
         }
     }
 

@@ -36,6 +36,7 @@ fn parse_config(text: &str, directory: &Path) -> Result<Config> {
         max_connections: max_connections.get_count()?.unwrap_or(defaults.max_connections),
         users,
         tls: tls.is_present().then(|| parse_tls(&tls, directory)).transpose()?,
+        ..defaults
     };
     let peer_secret = peer_secret.parse_string(PeerSecret::new)?;
     Ok(Config { server, peer_secret, catalog: parse_catalog(&catalog)?, user_query_limits })

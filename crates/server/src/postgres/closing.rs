@@ -1,0 +1,85 @@
+//! Chooses the moment at which a draining node ends a session.
+//!
+//! The protocol cannot ask a client to reconnect. But a pool validates a connection with a *ping*
+//! before it lends it out, and silently replaces one that fails. So a session is best ended at a
+//! ping or while it lies idle in its pool, and never between a ping and the query that follows.
+
+use std::time::Duration;
+
+use shoal_core::{Error, ErrorKind};
+use tokio::time::{Instant, sleep_until};
+
+use crate::drain::CloseSignal;
+
+/// A session that is silent this long is taken to be in its pool. HikariCP validates a connection
+/// only if it has been unused for 500 ms.
+const POOLED_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Applies instead if the application is known to hold the session. It also ends one that is
+/// neither idle nor validated.
+const BORROWED_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What a session keeps from one exchange to the next.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum SessionState {
+    Idle,
+    InTransaction,
+    /// A cursor is open.
+    Fetching,
+}
+
+/// What the first message of an exchange is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    Ping,
+    /// `SELECT 1`, which is the application's own query if a ping precedes it.
+    LikelyPing,
+    Query,
+}
+
+impl Purpose {
+    pub(super) fn from_sql(sql: &str) -> Self {
+        match sql.trim().trim_end_matches(';') {
+            "" | "-- ping" => Self::Ping,
+            text if text.eq_ignore_ascii_case("select 1") => Self::LikelyPing,
+            _ => Self::Query,
+        }
+    }
+}
+
+pub(super) struct SessionCloser {
+    signal: CloseSignal,
+    requested_at: Option<Instant>,
+    /// Whether the last exchange was a ping or the start-up, so that a query is about to follow.
+    is_validated: bool,
+}
+
+impl SessionCloser {
+    pub(super) fn new(signal: CloseSignal) -> Self {
+        Self { signal, requested_at: None, is_validated: true }
+    }
+
+    /// Completes when a session that awaits its next exchange should end.
+    pub(super) async fn wait_for_timeout(&mut self, state: SessionState) {
+        self.signal.wait_for_request().await;
+        let now = Instant::now();
+        let busy_deadline = *self.requested_at.get_or_insert(now) + BORROWED_TIMEOUT;
+        let deadline = match state {
+            SessionState::Fetching => return self.signal.expiry.cancelled().await,
+            SessionState::Idle if !self.is_validated => busy_deadline.min(now + POOLED_IDLE_TIMEOUT),
+            SessionState::Idle | SessionState::InTransaction => now + BORROWED_TIMEOUT,
+        };
+        self.signal.expiry.run_until_cancelled(sleep_until(deadline)).await;
+    }
+
+    /// Returns whether an exchange may start. Otherwise the session should end.
+    pub(super) fn admit_exchange(&mut self, purpose: Purpose, state: SessionState) -> bool {
+        let was_validated = std::mem::replace(&mut self.is_validated, purpose != Purpose::Query);
+        let is_ping = purpose == Purpose::Ping || (purpose == Purpose::LikelyPing && !was_validated);
+        !(is_ping && state == SessionState::Idle && self.signal.is_requested())
+    }
+}
+
+pub(super) fn report_shutdown() -> Error {
+    let message = "terminating connection because the node is shutting down: connect to another node";
+    Error::new(ErrorKind::Shutdown, message)
+}
