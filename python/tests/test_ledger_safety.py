@@ -84,17 +84,28 @@ def test_virtual_hosted_endpoint_reaches_only_the_named_bucket(create_command, s
 class ThrottledStore(UnconditionalStore):
     """Ignores `If-None-Match`, and throttles the first overwrite."""
 
+    def do_GET(self):
+        if not (self.path.endswith("/cluster") and self.server.values):
+            return super().do_GET()
+        self.send_object(self.server.values[0])
+
     def do_PUT(self):
-        self.server.put_count += 1
-        if self.server.put_count != 2:
-            return super().do_PUT()
-        self.rfile.read(int(self.headers["Content-Length"]))
-        self.send_error(429)
+        self.server.values.append(self.rfile.read(int(self.headers["Content-Length"])))
+        if len(self.server.values) == 2:
+            return self.send_error(429)
+        self.send_object(b"")
+
+    def send_object(self, value):
+        self.send_response(200)
+        self.send_header("ETag", '"1"')
+        self.send_header("Content-Length", str(len(value)))
+        self.end_headers()
+        self.wfile.write(value)
 
 
 def test_throttled_overwrite_does_not_prove_conditional_writes(create_command, tmp_path):
     with ThreadingHTTPServer(("127.0.0.1", 0), ThrottledStore) as server:
-        server.put_count = 0
+        server.values = []
         threading.Thread(target=server.serve_forever).start()
         environment = S3Server(f"http://127.0.0.1:{server.server_port}", tmp_path).get_environment()
         try:
