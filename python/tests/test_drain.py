@@ -72,7 +72,10 @@ def test_rolling_restart_fails_no_query_of_a_validating_pool(start_node):
     nodes, stop = [start_node() for _ in range(3)], threading.Event()
     pings = ["", ";", "SELECT 1", None] * 2
     with ThreadPoolExecutor(len(pings)) as pool:
-        clients = [pool.submit(run_pooled_client, nodes, ping, seed, stop) for seed, ping in enumerate(pings)]
+        clients = [
+            pool.submit(run_pooled_client, nodes, ping, seed, stop)
+            for seed, ping in enumerate(pings)
+        ]
         try:
             for index in range(int(os.environ.get("SHOAL_DRAIN_COUNT", 2))):
                 time.sleep(1)
@@ -92,7 +95,9 @@ def test_drain_waits_for_transfers_and_ends_idle_sessions(start_node):
     query_id = requests.post(url, json={"sql": LARGE_QUERY}).json()["query_id"]
     response = requests.get(f"{url}/{query_id}/result", headers={"Accept": "text/csv"}, stream=True)
     _, ticket = flight.Connection(node["flight"], {}, TIMEOUT_SECONDS).submit_query(LARGE_QUERY)
-    client = flight.flight.FlightClient(f"grpc://{node['flight']}", generic_options=flight.CHANNEL_OPTIONS)
+    client = flight.flight.FlightClient(
+        f"grpc://{node['flight']}", generic_options=flight.CHANNEL_OPTIONS
+    )
     stream = client.do_get(flight.flight.Ticket(ticket))
     with connect(node) as idle, connect(node) as exporting:
         with exporting.transaction(), exporting.cursor("export") as cursor:
@@ -124,7 +129,9 @@ def test_one_user_cannot_take_the_last_connections(start_node, tmp_path):
             stack.enter_context(connect(node))
         with pytest.raises(psycopg.OperationalError, match="too many connections"):
             connect(node)
-        assert stack.enter_context(connect(node, "dashboard")).execute("SELECT 2").fetchone() == (2,)
+        assert stack.enter_context(connect(node, "dashboard")).execute("SELECT 2").fetchone() == (
+            2,
+        )
 
 
 def test_clients_that_stop_reading_hold_bounded_memory(start_node):

@@ -8,7 +8,6 @@ from http.server import ThreadingHTTPServer
 
 import pytest
 import requests
-
 from conftest import S3Server
 from nodes import TIMEOUT_SECONDS, run_node, wait_until
 from test_fault_limits import UnconditionalStore
@@ -51,7 +50,13 @@ def write_old_file(path):
 
 def test_collection_spares_objects_of_other_writers(create_command, tmp_path):
     with run_node([*create_command(), "--result-retention=1m"], tmp_path):
-        directories = ["members/accounts", "progress/lessons", "active/users", "results/a", "active"]
+        directories = [
+            "members/accounts",
+            "progress/lessons",
+            "active/users",
+            "results/a",
+            "active",
+        ]
         paths = [write_old_file(tmp_path / "ledger" / name / "0.parquet") for name in directories]
         # The second deletion shows that the first collection has ended.
         for _ in range(2):

@@ -53,7 +53,11 @@ impl Drain {
     }
 
     pub(crate) fn register_connection(&self) -> CloseSignal {
-        self.register_member(if self.early.closing.is_cancelled() { &self.late } else { &self.early })
+        self.register_member(if self.early.closing.is_cancelled() {
+            &self.late
+        } else {
+            &self.early
+        })
     }
 
     fn register_member(&self, generation: &Generation) -> CloseSignal {

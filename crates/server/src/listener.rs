@@ -38,7 +38,12 @@ pub struct ServerOptions {
 
 impl Default for ServerOptions {
     fn default() -> Self {
-        Self { max_connections: DEFAULT_MAX_CONNECTIONS, users: Users::default(), tls: None, drain: Drain::default() }
+        Self {
+            max_connections: DEFAULT_MAX_CONNECTIONS,
+            users: Users::default(),
+            tls: None,
+            drain: Drain::default(),
+        }
     }
 }
 
@@ -114,7 +119,8 @@ where
             }
         };
         while connections.try_join_next().is_some() {}
-        let (permit, refusal) = (quota.try_acquire_unassigned(1).map(Arc::new), CancellationToken::new());
+        let (permit, refusal) =
+            (quota.try_acquire_unassigned(1).map(Arc::new), CancellationToken::new());
         match permit {
             Some(_) => metrics::counter!("shoal_server_connections_total").increment(1),
             None => refusal.cancel(),

@@ -77,5 +77,5 @@ async fn serve_connection(
         .timer(TokioTimer::new())
         .keep_alive_interval(PING_INTERVAL)
         .serve_connection(TokioIo::new(stream), service);
-    close.run_connection(connection, |it| it.graceful_shutdown()).await        .map_err(io::Error::other)
+    close.run_connection(connection, |it| it.graceful_shutdown()).await.map_err(io::Error::other)
 }

@@ -11,12 +11,12 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::{Extension, Router};
 use axum::extract::{DefaultBodyLimit, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::{from_fn, from_fn_with_state};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
+use axum::{Extension, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -50,7 +50,8 @@ pub async fn serve_http(
         async move {
             let (stream, encryption) =
                 accept_stream(stream, tls.map(|tls| tls.http).as_ref()).await?;
-            serve_connection(stream, admission, close, encryption.map_or(probe_router, |()| router)).await
+            serve_connection(stream, admission, close, encryption.map_or(probe_router, |()| router))
+                .await
         }
     })
     .await
@@ -84,10 +85,7 @@ async fn serve_connection(
 ) -> io::Result<()> {
     let capacity = admission.check_capacity();
     let mut builder = http1::Builder::new();
-    builder
-        .timer(TokioTimer::new())
-        .header_read_timeout(IDLE_TIMEOUT)
-        .keep_alive(capacity.is_ok());
+    builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).keep_alive(capacity.is_ok());
     let router = match capacity {
         Ok(()) => Router::new().fallback_service(api).layer(Extension(admission)),
         Err(error) => Router::new().fallback(async move || ApiError::from(error)),

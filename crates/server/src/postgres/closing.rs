@@ -65,7 +65,9 @@ impl SessionCloser {
         let busy_deadline = *self.requested_at.get_or_insert(now) + BORROWED_TIMEOUT;
         let deadline = match state {
             SessionState::Fetching => return self.signal.expiry.cancelled().await,
-            SessionState::Idle if !self.is_validated => busy_deadline.min(now + POOLED_IDLE_TIMEOUT),
+            SessionState::Idle if !self.is_validated => {
+                busy_deadline.min(now + POOLED_IDLE_TIMEOUT)
+            }
             SessionState::Idle | SessionState::InTransaction => now + BORROWED_TIMEOUT,
         };
         self.signal.expiry.run_until_cancelled(sleep_until(deadline)).await;
@@ -74,12 +76,14 @@ impl SessionCloser {
     /// Returns whether an exchange may start. Otherwise the session should end.
     pub(super) fn admit_exchange(&mut self, purpose: Purpose, state: SessionState) -> bool {
         let was_validated = std::mem::replace(&mut self.is_validated, purpose != Purpose::Query);
-        let is_ping = purpose == Purpose::Ping || (purpose == Purpose::LikelyPing && !was_validated);
+        let is_ping =
+            purpose == Purpose::Ping || (purpose == Purpose::LikelyPing && !was_validated);
         !(is_ping && state == SessionState::Idle && self.signal.is_requested())
     }
 }
 
 pub(super) fn report_shutdown() -> Error {
-    let message = "terminating connection because the node is shutting down: connect to another node";
+    let message =
+        "terminating connection because the node is shutting down: connect to another node";
     Error::new(ErrorKind::Shutdown, message)
 }

@@ -20,7 +20,9 @@ use super::portals::{Portal, PortalState};
 use super::rows::describe_rows;
 use super::statements::Outcome;
 use super::transaction::Transaction;
-use super::wire::{CheckedMessage, Failure, MAX_MESSAGE_BYTES, Wire, create_protocol_error, escape_nul};
+use super::wire::{
+    CheckedMessage, Failure, MAX_MESSAGE_BYTES, Wire, create_protocol_error, escape_nul,
+};
 use crate::QueryService;
 use crate::encoding::Format;
 
@@ -105,10 +107,15 @@ impl Connection {
     }
 
     /// Returns the first message of an exchange, unless the client or a drain ends the session.
-    async fn start_exchange(&mut self, closer: &mut SessionCloser) -> io::Result<Option<CheckedMessage>> {
+    async fn start_exchange(
+        &mut self,
+        closer: &mut SessionCloser,
+    ) -> io::Result<Option<CheckedMessage>> {
         let state = self.get_session_state();
         if self.wire.wait_for_input(closer.wait_for_timeout(state)).await? {
-            let Some((request, check)) = self.wire.read_message(MAX_MESSAGE_BYTES).await? else { return Ok(None) };
+            let Some((request, check)) = self.wire.read_message(MAX_MESSAGE_BYTES).await? else {
+                return Ok(None);
+            };
             if closer.admit_exchange(self.get_purpose(&request), state) {
                 return Ok(Some((request, check)));
             }
@@ -130,8 +137,10 @@ impl Connection {
         match request {
             Request::Query(query) => Purpose::from_sql(&query.query),
             Request::Parse(parse) => Purpose::from_sql(&parse.query),
-            Request::Bind(bind) => (self.statements.get(bind.statement_name.as_deref().unwrap_or_default()))
-                .map_or(Purpose::Query, |prepared| prepared.purpose),
+            Request::Bind(bind) => {
+                (self.statements.get(bind.statement_name.as_deref().unwrap_or_default()))
+                    .map_or(Purpose::Query, |prepared| prepared.purpose)
+            }
             _ => Purpose::Query,
         }
     }

@@ -52,7 +52,12 @@ impl Connection {
             parse.type_oids.into_iter().map(find_declared_type).collect::<Result<_>>()?;
         let parameter_count = statement.as_ref().map_or(0, count_parameters);
         parameter_types.resize(parameter_count.max(parameter_types.len()), None);
-        let prepared = PreparedStatement { statement, purpose: Purpose::from_sql(&parse.query), parameter_types, described_schema: None };
+        let prepared = PreparedStatement {
+            statement,
+            purpose: Purpose::from_sql(&parse.query),
+            parameter_types,
+            described_schema: None,
+        };
         self.statements.insert(name, prepared);
         Ok(self.wire.write_message(ParseComplete::new())?)
     }

@@ -39,7 +39,11 @@ pub(super) async fn start_session(
         let parameters = match socket.next().await {
             Some(Ok(PgWireFrontendMessage::Startup(startup))) => {
                 protocol_negotiation(&mut socket, &startup).await?;
-                let check = if is_tls_missing { Err(report_missing_tls()) } else { admission.check_capacity() };
+                let check = if is_tls_missing {
+                    Err(report_missing_tls())
+                } else {
+                    admission.check_capacity()
+                };
                 check.map(|()| startup.parameters)
             }
             Some(Ok(PgWireFrontendMessage::CancelRequest(request))) => {

@@ -92,7 +92,10 @@ impl Wire {
     }
 
     /// Returns whether input, or its end, arrives before `timeout` completes.
-    pub(super) async fn wait_for_input(&mut self, timeout: impl Future<Output = ()>) -> io::Result<bool> {
+    pub(super) async fn wait_for_input(
+        &mut self,
+        timeout: impl Future<Output = ()>,
+    ) -> io::Result<bool> {
         if !self.input.is_empty() {
             return Ok(true);
         }
