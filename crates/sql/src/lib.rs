@@ -7,12 +7,9 @@
 mod binder;
 mod bounded_functions;
 mod context;
-mod correlation;
-mod decorrelation;
 mod dimensions;
 mod error;
 mod kernels;
-mod lateral;
 pub mod names;
 mod planner;
 mod provider;
@@ -20,10 +17,10 @@ mod result_size;
 mod scalar;
 mod session;
 mod statement;
-mod subqueries;
 mod syntax;
 mod tables;
 mod timeout;
+mod unnesting;
 mod value_set;
 mod workarounds;
 

@@ -15,13 +15,11 @@ use shoal_core::{Error, ErrorKind, Result, TableVersion};
 
 use crate::binder::{Binder, adapt_inexact_results};
 use crate::context::get_shared_state;
-use crate::correlation::rename_correlated_columns;
 use crate::dimensions::check_dimensions;
-use crate::lateral::inline_lateral_joins;
 use crate::provider::QueryContext;
-use crate::subqueries::hoist_subqueries;
 use crate::tables::{TableSources, VersionClause, resolve_tables};
 use crate::timeout::run_with_timeout;
+use crate::unnesting::unnest_subqueries;
 use crate::{Query, Session, TableResolver, convert_error};
 
 /// What a client learns of a prepared statement before it supplies parameters.
@@ -81,7 +79,7 @@ impl SqlPlanner {
             }
             let plan = self.create_logical_plan(query, &sources, &binder).and_then(|plan| {
                 self.state.analyzer().execute_and_check(
-                    plan,
+                    unnest_subqueries(plan)?,
                     self.state.config_options(),
                     |_, _| {},
                 )
@@ -111,7 +109,7 @@ impl SqlPlanner {
             let binder = Binder::for_values(session, parameters).map_err(convert_error)?;
             let sources = self.pin_tables(session, query, &binder, tables).await?;
             let plan = self.create_logical_plan(query, &sources, &binder).map_err(convert_error)?;
-            let plan = rename_correlated_columns(plan).map_err(convert_error)?;
+            let plan = unnest_subqueries(plan).map_err(convert_error)?;
             let mut state = self.state.clone();
             state.mark_start_execution();
             let plan = state.create_physical_plan(&plan).await.map_err(convert_error)?;
@@ -162,7 +160,7 @@ impl SqlPlanner {
         let statement = ast::Statement::Query(query.0.tree.clone());
         let plan = binder.bind_keys(SqlToRel::new(&context).sql_statement_to_plan(statement)?)?;
         check_dimensions(&plan)?;
-        hoist_subqueries(inline_lateral_joins(adapt_inexact_results(plan)?)?)
+        adapt_inexact_results(plan)
     }
 }
 

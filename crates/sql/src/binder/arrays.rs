@@ -70,14 +70,7 @@ impl Binder {
 }
 
 /// Binds `ARRAY(subquery)`.
-pub(super) fn bind_array_subquery(subquery: Subquery) -> Result<Expr> {
-    let (rows, element_type) = collect_rows(subquery)?;
-    let empty = ScalarValue::List(ScalarValue::new_list_nullable(&[], &element_type));
-    Ok(call_builtin("coalesce", vec![rows, lit(empty)]))
-}
-
-/// Returns a scalar subquery for the list of the rows of `subquery`, and the type of a row.
-pub(super) fn collect_rows(mut subquery: Subquery) -> Result<(Expr, DataType)> {
+pub(super) fn bind_array_subquery(mut subquery: Subquery) -> Result<Expr> {
     let plan = Arc::clone(&subquery.subquery);
     let [field] = &plan.schema().fields()[..] else {
         return Err(wrap_error(ErrorKind::Syntax, "the subquery must return only one column"));
@@ -85,7 +78,8 @@ pub(super) fn collect_rows(mut subquery: Subquery) -> Result<(Expr, DataType)> {
     let rows = array_agg(list_columns(&plan).remove(0)).alias("rows");
     let builder = LogicalPlanBuilder::from(Arc::clone(&plan));
     subquery.subquery = Arc::new(builder.aggregate(Vec::<Expr>::new(), [rows])?.build()?);
-    Ok((Expr::ScalarSubquery(subquery), field.data_type().clone()))
+    let empty = ScalarValue::List(ScalarValue::new_list_nullable(&[], field.data_type()));
+    Ok(call_builtin("coalesce", vec![Expr::ScalarSubquery(subquery), lit(empty)]))
 }
 
 /// The functions that search an array compare floats by their bits, so they get normalised ones.

@@ -31,9 +31,7 @@ use datafusion::logical_expr::planner::{
     ExprPlanner, PlannerResult, RawBinaryExpr, RawFieldAccessExpr, RawScalarExpr, TypePlanner,
 };
 use datafusion::logical_expr::simplify::SimplifyContext;
-use datafusion::logical_expr::{
-    Cast, Expr, ExprSchemable, GetFieldAccess, LogicalPlanBuilder, Operator, lit, when,
-};
+use datafusion::logical_expr::{Cast, Expr, ExprSchemable, GetFieldAccess, Operator, lit, when};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator};
 use itertools::Itertools;
@@ -159,19 +157,8 @@ impl Binder {
                 let operands = Operand::from_list(list.list, schema)?;
                 self.bind_in_list(Operand::new(*list.expr, schema)?, operands, list.negated)
             }
-            Expr::ScalarSubquery(subquery) => relations::bind_scalar_subquery(subquery),
-            Expr::Exists(mut test) => {
-                let mut rows = LogicalPlanBuilder::from(test.subquery.subquery);
-                // DataFusion cannot plan a mark join with an input that has no columns.
-                if rows.schema().fields().is_empty() {
-                    rows = rows.project([lit(true)])?;
-                }
-                // DataFusion would compute all rows of the subquery.
-                if test.subquery.outer_ref_columns.is_empty() {
-                    rows = rows.limit(0, Some(1))?;
-                }
-                test.subquery.subquery = Arc::new(rows.build()?);
-                Ok(Expr::Exists(test))
+            Expr::ScalarSubquery(it) if it.subquery.schema().fields().is_empty() => {
+                Err(wrap_error(ErrorKind::Syntax, "the subquery must return only one column"))
             }
             Expr::InSubquery(mut test) => {
                 self.unify_with_subquery(&mut test.expr, &mut test.subquery, schema)?;

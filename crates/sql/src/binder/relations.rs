@@ -10,29 +10,28 @@ use datafusion::catalog::TableProvider;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::datasource::{ViewTable, provider_as_source};
-use datafusion::functions_aggregate::expr_fn::array_agg;
 use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::planner::{
     PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning,
 };
 use datafusion::logical_expr::{
-    Distinct, Expr, ExprFunctionExt, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Subquery,
-    TableSource, Union, cast, col, lit,
+    Distinct, Expr, ExprFunctionExt, ExprSchemable, Join, JoinType, LogicalPlan,
+    LogicalPlanBuilder, Subquery, TableSource, Union, cast, col, lit,
 };
 use datafusion::sql::sqlparser::ast::{self, SetExpr, TableFactor};
 use itertools::Itertools;
 use shoal_core::{ErrorKind, TableVersion};
 
-use super::arrays::collect_rows;
 use super::types::{
     BIGINT_SCALE, Category, INEXACT_SCALE, INTERVAL, Operand, TIMESTAMP, create_decimal_type,
     create_timestamptz_type, find_common_type, normalize_type,
 };
 use super::{Binder, create_signature_error, evaluate_constant, markers};
 use crate::error::wrap_error;
-use crate::kernels::{IDENTITY, lists};
+use crate::kernels::IDENTITY;
 use crate::tables::VersionClause;
 use crate::timeout::check_deadline;
+use crate::unnesting::has_subquery;
 
 impl RelationPlanner for Binder {
     fn plan_relation(
@@ -79,6 +78,14 @@ impl RelationPlanner for Binder {
                     context.plan(TableFactor::NestedJoin { table_with_joins, alias: None })?;
                 self.merge_join_keys(join, &alias.name.value)?
             }
+            TableFactor::Derived { lateral: true, subquery, alias, sample } => {
+                mark_lateral(context.plan(TableFactor::Derived {
+                    lateral: false,
+                    subquery,
+                    alias,
+                    sample,
+                })?)?
+            }
             _ => return Ok(RelationPlanning::Original(Box::new(relation))),
         };
         Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, None))))
@@ -97,7 +104,15 @@ impl Binder {
             cells.map(|cell| Operand::new(context.sql_to_expr(cell, &schema)?, &schema)).collect()
         });
         let rows = rows.collect::<Result<_>>()?;
-        LogicalPlanBuilder::values(self.unify_columns(rows)?)?.build()
+        let mut rows = self.unify_columns(rows)?;
+        // The cells of a column must have equal metadata, which a table's field IDs prevent.
+        for cell in rows.iter_mut().flatten().filter(|cell| cell.as_literal().is_none()) {
+            let field = cell.to_field(&schema)?.1;
+            if !field.metadata().is_empty() && field.extension_type_name().is_none() {
+                *cell = IDENTITY.call([cell.clone()], field.data_type())?;
+            }
+        }
+        LogicalPlanBuilder::values(rows)?.build()
     }
 
     /// Converts each column of `rows` to its common type.
@@ -258,30 +273,14 @@ impl Binder {
     }
 }
 
-/// DataFusion turns an uncorrelated scalar subquery into a join, which repeats the outer rows if
-/// the subquery has several. It refuses a correlated one that may have several.
-pub(super) fn bind_scalar_subquery(mut subquery: Subquery) -> Result<Expr> {
-    let plan = Arc::clone(&subquery.subquery);
-    let [field] = &plan.schema().fields()[..] else {
-        return Err(wrap_error(ErrorKind::Syntax, "the subquery must return only one column"));
-    };
-    if plan.max_rows().is_none_or(|row_count| row_count > 1)
-        && (subquery.outer_ref_columns.is_empty()
-            || !plan.exists(|it| Ok(matches!(it, LogicalPlan::Aggregate(_))))?)
-    {
-        if !subquery.outer_ref_columns.is_empty() {
-            // The check runs above the join, so that it ignores the groups that no row asks for.
-            let (rows, data_type) = collect_rows(subquery)?;
-            return lists::SINGLE_ELEMENT.call([rows], &data_type);
-        }
-        let rows = array_agg(list_columns(&plan).remove(0)).alias("rows");
-        let value =
-            lists::SINGLE_ELEMENT.call([col("rows")], field.data_type())?.alias(field.name());
-        let builder = LogicalPlanBuilder::from(Arc::clone(&plan)).limit(0, Some(2))?;
-        subquery.subquery =
-            Arc::new(builder.aggregate(Vec::<Expr>::new(), [rows])?.project([value])?.build()?);
+/// DataFusion marks a lateral table with a `Subquery` operator, but not if all its outer references
+/// are in subquery expressions.
+fn mark_lateral(plan: LogicalPlan) -> Result<LogicalPlan> {
+    if !plan.exists(|operator| Ok(has_subquery(operator)))? {
+        return Ok(plan);
     }
-    Ok(Expr::ScalarSubquery(subquery))
+    let (outer_ref_columns, spans) = Default::default();
+    Ok(LogicalPlan::Subquery(Subquery { subquery: Arc::new(plan), outer_ref_columns, spans }))
 }
 
 /// The operands of a recursive `UNION` must have equal metadata, which a table's field IDs prevent.

@@ -17,9 +17,7 @@ use crate::kernels::floats;
 /// Rewrites `plan` if it is an aggregate or a `DISTINCT` with a float key.
 pub(super) fn restore_signed_zeros(plan: LogicalPlan) -> Result<LogicalPlan> {
     let fields = plan.schema().fields();
-    // DataFusion decorrelates a `DISTINCT` under more conditions than an aggregate.
-    if !fields.iter().any(|it| it.data_type().is_floating()) || !plan.all_out_ref_exprs().is_empty()
-    {
+    if !fields.iter().any(|it| it.data_type().is_floating()) {
         return Ok(plan);
     }
     let (input, keys, mut aggregates) = match &plan {

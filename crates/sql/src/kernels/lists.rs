@@ -9,6 +9,7 @@ use arrow::array::{
 use arrow::buffer::NullBuffer;
 use arrow::compute::{SortOptions, sort_to_indices, take};
 use arrow::datatypes::{DataType, Float64Type};
+use arrow::row::{RowConverter, SortField};
 use datafusion::common::{Result, internal_err};
 use datafusion::logical_expr::{ColumnarValue, Operator};
 use datafusion::physical_expr_common::datum::apply_cmp;
@@ -51,6 +52,15 @@ pub(crate) const SINGLE_ELEMENT: Kernel = Kernel::new("pg.single_element", |argu
         }
     });
     Ok(take(lists.values(), &indices.collect::<Result<UInt64Array>>()?, None)?)
+});
+
+/// `(T, U, …) -> bytea`: bytes that are equal exactly if all arguments are identical. Never NULL.
+pub(crate) const ENCODE_KEY: Kernel = Kernel::new("pg.encode_key", |arguments| {
+    let columns = (0..arguments.values.len() - 1).map(|index| arguments.get_array(index));
+    let columns = columns.collect::<Result<Vec<_>>>()?;
+    let fields = columns.iter().map(|column| SortField::new(column.data_type().clone()));
+    let rows = RowConverter::new(fields.collect())?.convert_columns(&columns)?;
+    Ok(Arc::new(rows.try_into_binary()?))
 });
 
 /// `(T[] among literals, literal kernel name) -> U[]`: applies a kernel of `T` to each element.

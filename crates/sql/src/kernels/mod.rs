@@ -98,6 +98,7 @@ const KERNELS: &[Kernel] = &[
     json::VALIDATE,
     lists::COMPARE_ANY,
     lists::COMPARE_NESTED,
+    lists::ENCODE_KEY,
     lists::MAP_ELEMENTS,
     lists::PERCENTILE_CONTINUOUS,
     lists::PERCENTILE_DISCRETE,

@@ -15,7 +15,6 @@ use self::dependencies::RemoveFalseDependencies;
 use self::filter_pushdown::GuardedPushDownFilter;
 use self::projection_pushdown::GuardedProjectionPushdown;
 use self::sorts::PlaceSorts;
-use crate::decorrelation::{self, RuleWithBarriers};
 
 pub(crate) type LogicalRule = Arc<dyn OptimizerRule + Send + Sync>;
 pub(crate) type PhysicalRule = Arc<dyn PhysicalOptimizerRule + Send + Sync>;
@@ -24,8 +23,14 @@ pub(crate) type PhysicalRule = Arc<dyn PhysicalOptimizerRule + Send + Sync>;
 pub(crate) fn create_logical_rules() -> Vec<LogicalRule> {
     let mut rules = Optimizer::new().rules;
     replace_rule(&mut rules, "push_down_filter", |_| vec![Arc::new(GuardedPushDownFilter)]);
-    for name in decorrelation::RULE_NAMES {
-        replace_rule(&mut rules, name, |rule| vec![Arc::new(RuleWithBarriers(rule))]);
+    // No subquery reaches the optimiser: see `crate::unnesting`.
+    for name in [
+        "decorrelate_lateral_join",
+        "decorrelate_predicate_subquery",
+        "rewrite_set_comparison",
+        "scalar_subquery_to_join",
+    ] {
+        replace_rule(&mut rules, name, |_| Vec::new());
     }
     for name in dependencies::RULE_NAMES {
         replace_rule(&mut rules, name, |rule| vec![Arc::new(RemoveFalseDependencies), rule]);
