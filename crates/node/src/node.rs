@@ -20,11 +20,12 @@ use shoal_server::{Drain, serve_flight, serve_http, serve_postgres};
 use shoal_storage::Storage;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 
 use crate::NodeOptions;
-use crate::control::{ControlHandle, ControlLoop};
+use crate::control::{ControlHandle, ControlLoop, NodeState};
 use crate::forwarding::Forwarder;
 use crate::ledger_store::LedgerStore;
 use crate::membership::{collect_garbage, join_cluster, leave_cluster, maintain_registration};
@@ -47,8 +48,7 @@ const LISTEN_BACKLOG: u32 = 4096;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
 /// After [`DRAIN_TIMEOUT`], clients get this long to read the errors that end their requests.
 const DRAIN_ERROR_TIMEOUT: Duration = Duration::from_secs(2);
-/// A draining node listens until it has been idle this long, because an HTTP or Flight SQL client
-/// may open another connection to fetch its result.
+/// Peers get this long to fetch the last outputs of a draining node, and clients its last results.
 const DRAIN_IDLE_PERIOD: Duration = Duration::from_secs(1);
 
 /// A running node. Dropping it stops the node as a crash would.
@@ -216,26 +216,34 @@ impl Node {
     /// the cluster.
     pub async fn drain(mut self) {
         self.control.send_event(Event::DrainStarted);
-        let state = &mut self.control.state;
-        let finish_work = async {
-            self.clients.close_connections().await;
-            while state.wait_for(|state| state.is_idle).await.is_ok() {
-                let busy = state.wait_for(|state| !state.is_idle);
-                if tokio::time::timeout(DRAIN_IDLE_PERIOD, busy).await.is_err() {
-                    break;
-                }
-            }
+        let close_clients = async {
+            _ = timeout(DRAIN_TIMEOUT / 2, self.clients.close_connections()).await;
+            sleep(DRAIN_IDLE_PERIOD).await;
             self.clients.close_all().await;
         };
-        if tokio::time::timeout(DRAIN_TIMEOUT, finish_work).await.is_err() {
+        let state = &mut self.control.state;
+        let finish_work = async {
+            tokio::join!(close_clients, wait_until_idle(state));
+            // The last clients may have left queries behind.
+            _ = state.wait_for(|state| state.is_idle).await;
+        };
+        if timeout(DRAIN_TIMEOUT, finish_work).await.is_err() {
             tracing::info!("other nodes finish the queries that are still running");
             self.clients.expiry.cancel();
-            _ = tokio::time::timeout(DRAIN_ERROR_TIMEOUT, self.clients.close_all()).await;
+            _ = timeout(DRAIN_ERROR_TIMEOUT, self.clients.close_all()).await;
         }
         tokio::join!(
             leave_cluster(&self.ledger, &self.cluster),
             self.query_log.write_last_records()
         );
+    }
+}
+
+async fn wait_until_idle(state: &mut watch::Receiver<NodeState>) {
+    while state.wait_for(|state| state.is_idle).await.is_ok() {
+        if timeout(DRAIN_IDLE_PERIOD, state.wait_for(|state| !state.is_idle)).await.is_err() {
+            break;
+        }
     }
 }
 

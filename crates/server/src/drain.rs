@@ -90,7 +90,7 @@ impl CloseSignal {
 
     /// Runs one of hyper's connections, and calls `shut_down` on it when it should end.
     pub(crate) async fn run_connection<C: Future>(
-        self,
+        &self,
         connection: C,
         shut_down: impl FnOnce(Pin<&mut C>),
     ) -> C::Output {

@@ -9,7 +9,8 @@ use shoal_core::{Error, ErrorKind, Result};
 use shoal_sql::Session;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
+use tokio::io::{AsyncRead, copy, sink};
 use tokio_util::sync::CancellationToken;
 
 use crate::drain::CloseSignal;
@@ -19,6 +20,8 @@ const DEFAULT_MAX_CONNECTIONS: usize = 4096;
 
 /// How long a connection beyond the limit may take to receive its error.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
+
+const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// `accept` fails while the process has no free file descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -140,4 +143,10 @@ where
     drop((listener, close));
     while connections.join_next().await.is_some() {}
     Ok(())
+}
+
+/// Reads `stream` until its end or [`LINGER_TIMEOUT`]. Closing a socket that has unread input resets
+/// the connection, and the client then loses what it has not yet read.
+pub(crate) async fn discard_input(stream: &mut (impl AsyncRead + Unpin)) {
+    _ = timeout(LINGER_TIMEOUT, copy(stream, &mut sink())).await;
 }

@@ -27,7 +27,7 @@ use tonic::service::interceptor::InterceptedService;
 use self::error::convert_error;
 use self::handlers::FlightHandlers;
 use crate::drain::CloseSignal;
-use crate::listener::{Admission, accept_connections};
+use crate::listener::{Admission, accept_connections, discard_input};
 use crate::tls::accept_stream;
 use crate::{QueryService, ServerOptions};
 
@@ -58,7 +58,7 @@ async fn serve_connection(
     server: FlightServiceServer<FlightHandlers>,
     options: ServerOptions,
 ) -> io::Result<()> {
-    let (stream, encryption) =
+    let (mut stream, encryption) =
         accept_stream(stream, options.tls.as_ref().map(|tls| &tls.flight)).await?;
     let create_session = move |request: &Request<()>| -> Result<_> {
         admission.check_capacity().and(encryption.clone())?;
@@ -76,6 +76,9 @@ async fn serve_connection(
     let connection = http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
         .keep_alive_interval(PING_INTERVAL)
-        .serve_connection(TokioIo::new(stream), service);
-    close.run_connection(connection, |it| it.graceful_shutdown()).await.map_err(io::Error::other)
+        .serve_connection(TokioIo::new(&mut stream), service);
+    close.run_connection(connection, |it| it.graceful_shutdown()).await.map_err(io::Error::other)?;
+    // The client goes on acknowledging the last rows.
+    discard_input(&mut stream).await;
+    Ok(())
 }

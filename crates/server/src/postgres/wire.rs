@@ -1,7 +1,6 @@
 //! A socket with its buffers, after start-up.
 
 use std::io;
-use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
@@ -9,17 +8,15 @@ use pgwire::messages::simplequery::Query;
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage};
 use pgwire::tokio::server::MaybeTls;
 use shoal_core::{Error, ErrorKind, Result};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, sink};
-use tokio::time::timeout;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::listener::discard_input;
 
 /// Messages are handed to the socket whenever this many bytes are buffered.
 const OUTPUT_CHUNK_BYTES: usize = 64 << 10;
 
 /// Bounds a message with its parameter values. SQL text has a lower limit of its own.
 pub(super) const MAX_MESSAGE_BYTES: usize = 16 << 20;
-
-/// How long the rest of a refused message is read and discarded.
-const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The minimum free space that each read is given.
 const READ_BYTES: usize = 4 << 10;
@@ -79,10 +76,11 @@ impl Wire {
                 Ok(Some(message)) => return Ok(Some(message)),
                 Ok(None) => self.flush().await?,
                 Err(error) => {
-                    self.close_with_error(&error).await?;
-                    // A client reads the error only once it has sent its whole message.
-                    _ = timeout(LINGER_TIMEOUT, copy(&mut self.stream, &mut sink())).await;
-                    return Ok(None);
+                    // A client reads the error only if it could send its whole message.
+                    if error.kind == ErrorKind::LimitExceeded {
+                        discard_input(&mut self.stream).await;
+                    }
+                    return self.close_with_error(&error).await.map(|()| None);
                 }
             }
             if self.read_input().await? == 0 {
