@@ -4,13 +4,13 @@ use std::mem;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
 use datafusion::functions_aggregate::expr_fn::array_agg;
 use datafusion::logical_expr::expr::{SetQuantifier, in_subquery_tuple_values};
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprSchemable, JoinType, LogicalPlan, LogicalPlanBuilder, Operator,
+    BinaryExpr, Case, Expr, ExprSchemable, JoinType, LogicalPlan, LogicalPlanBuilder, Operator,
     binary_expr, lit, when,
 };
 use shoal_core::ErrorKind;
@@ -18,8 +18,8 @@ use shoal_core::ErrorKind;
 use super::create_unsupported_error;
 use super::outer_rows::{JoinInput, OuterRows};
 use super::plans::{
-    any_expression, any_node, any_operator, create_join, create_projection, evaluate_integer,
-    get_subquery, has_at_most_one_row, is_null_literal, list_columns,
+    any_expression, any_node, any_operator, contains_subquery, create_join, create_projection,
+    evaluate_integer, get_subquery, has_at_most_one_row, is_null_literal, list_columns,
 };
 use crate::error::wrap_error;
 use crate::kernels::lists;
@@ -95,25 +95,71 @@ impl OuterRows<'_> {
 
     /// Joins each subquery of `expr`, and replaces it with an expression of the joined columns.
     pub(super) fn replace_subqueries(&mut self, expr: Expr) -> Result<Transformed<Expr>> {
-        let is_conditional = any_node(&expr, |node| match node {
-            Expr::ScalarFunction(call) => call.func.short_circuits(),
-            _ => matches!(node, Expr::Case(_)),
-        });
+        self.replace_in_expression(expr, false)
+    }
+
+    /// `is_conditional` says that there may be no row that evaluates `expr`.
+    fn replace_in_expression(
+        &mut self,
+        expr: Expr,
+        is_conditional: bool,
+    ) -> Result<Transformed<Expr>> {
+        let is_conditional = is_conditional
+            || any_node(&expr, |it| matches!(it, Expr::ScalarFunction(_)) && it.short_circuits());
         expr.transform_down(|node| {
-            let Some(subquery) = get_subquery(&node) else { return Ok(Transformed::no(node)) };
-            if let Some((_, value)) = self.values.iter().find(|(it, _)| is_repetition(it, &node)) {
-                return Ok(Transformed::yes(value.clone()));
-            }
-            let value = match Search::from_expression(&node)? {
-                Some(search) => self.join_search(search, Usage::Value)?,
-                None => self.join_scalar(subquery.subquery.as_ref().clone(), is_conditional)?,
+            let value = match node {
+                Expr::Case(case) => Expr::Case(self.replace_in_case(case)?),
+                _ if get_subquery(&node).is_some() => {
+                    self.replace_subquery(node, is_conditional)?
+                }
+                _ => return Ok(Transformed::no(node)),
             };
-            self.values.push((node, value.clone()));
-            Ok(Transformed::yes(value))
+            Ok(Transformed::new(value, true, TreeNodeRecursion::Jump))
         })
     }
 
-    /// `is_conditional` says that there may be no row that evaluates the subquery.
+    /// Restricts each subquery to the rows that can reach its branch, because others may make it fail.
+    fn replace_in_case(&mut self, mut case: Case) -> Result<Case> {
+        let outer_guard = self.guard.clone();
+        let mut guards = Vec::from_iter(outer_guard.clone());
+        let mut replace =
+            |expr: &mut Box<Expr>, guards: &[Expr], test: Option<Expr>| -> Result<()> {
+                if contains_subquery(expr) {
+                    self.guard = conjunction(guards.iter().cloned().chain(test));
+                    **expr = self.replace_in_expression(mem::take(expr), true)?.data;
+                }
+                Ok(())
+            };
+        for (test, result) in &mut case.when_then_expr {
+            let guard =
+                case.expr.iter().fold((**test).clone(), |it, value| it.eq((**value).clone()));
+            let guard = Some(guard).filter(is_infallible_test);
+            replace(test, &guards, None)?;
+            replace(result, &guards, guard.clone())?;
+            guards.extend(guard.map(Expr::is_not_true));
+        }
+        case.else_expr.iter_mut().try_for_each(|it| replace(it, &guards, None))?;
+        case.expr.iter_mut().try_for_each(|it| replace(it, &[], outer_guard.clone()))?;
+        self.guard = outer_guard;
+        Ok(case)
+    }
+
+    fn replace_subquery(&mut self, expr: Expr, is_conditional: bool) -> Result<Expr> {
+        let mut known = self.values.iter().filter(|(_, guard, _)| *guard == self.guard);
+        if let Some((.., value)) = known.find(|(it, ..)| is_repetition(it, &expr)) {
+            return Ok(value.clone());
+        }
+        let value = match (Search::from_expression(&expr)?, &expr) {
+            (Some(search), _) => self.join_search(search, Usage::Value)?,
+            (_, Expr::ScalarSubquery(it)) => {
+                self.join_scalar((*it.subquery).clone(), is_conditional)?
+            }
+            _ => return Ok(expr),
+        };
+        self.values.push((expr, self.guard.clone(), value.clone()));
+        Ok(value)
+    }
+
     fn join_scalar(&mut self, subquery: LogicalPlan, is_conditional: bool) -> Result<Expr> {
         let (subquery, decorrelator) = self.capture(subquery)?;
         if has_at_most_one_row(&subquery) {
@@ -178,7 +224,7 @@ impl OuterRows<'_> {
         Ok(if search.is_negated { !is_found } else { is_found })
     }
 
-    fn create_search_input(&self, search: &Search, observes_null: bool) -> Result<JoinInput> {
+    fn create_search_input(&mut self, search: &Search, observes_null: bool) -> Result<JoinInput> {
         let (subquery, select_list) = match search.values[..] {
             [] => (skip_to_row_source(&search.subquery), Vec::new()),
             _ => (&*search.subquery, list_columns(search.subquery.schema())),
@@ -195,7 +241,7 @@ impl OuterRows<'_> {
         if observes_null || !relation.default_row.as_ref().is_some_and(is_null) {
             relation = decorrelator.add_default_rows(relation)?;
         }
-        decorrelator.create_join_input(relation, select_list)
+        self.create_join_input(relation, select_list, &decorrelator.parameters)
     }
 
     /// Adds a semi, anti or mark join, and returns whether a remaining row has a match.
@@ -246,6 +292,21 @@ impl OuterRows<'_> {
         self.plan = create_projection(mem::take(&mut self.plan), columns)?;
         Ok(Expr::Column(name))
     }
+}
+
+/// Returns whether `test` only compares columns and constants, and so may be evaluated for any row.
+fn is_infallible_test(test: &Expr) -> bool {
+    !any_node(test, |node| match node {
+        Expr::BinaryExpr(binary) => !binary.op.is_logic_operator() && binary.op.negate().is_none(),
+        Expr::Alias(_)
+        | Expr::Between(_)
+        | Expr::Column(_)
+        | Expr::InList(_)
+        | Expr::IsNotNull(_)
+        | Expr::IsNull(_)
+        | Expr::Not(_) => false,
+        _ => node.any_column_refs() || node.is_volatile_node() || get_subquery(node).is_some(),
+    })
 }
 
 fn compare(value: &Expr, operator: Operator, column: &Expr, data_type: &DataType) -> Result<Expr> {

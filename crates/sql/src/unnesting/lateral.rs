@@ -20,7 +20,7 @@ use super::decorrelation::Decorrelator;
 use super::outer_rows::OuterRows;
 use super::plans::{
     add_filter, contains_subquery, fill_default_row, grow_stack, has_at_most_one_row, has_subquery,
-    list_columns, rename_columns, replace_columns, restore_columns,
+    list_columns, may_restrict_join_key, rename_columns, replace_columns, restore_columns,
 };
 use super::references::{Parameters, convert_to_references, refers_to_schema};
 use super::{Unnester, create_unsupported_error};
@@ -42,8 +42,9 @@ pub(super) fn filter_before_lateral_join(plan: LogicalPlan) -> Result<LogicalPla
             && !contains_subquery(condition)
             && !condition.is_volatile()
     };
-    let (below, above): (Vec<_>, Vec<_>) =
+    let (below, mut above): (Vec<_>, Vec<_>) =
         split_conjunction_owned(filter.predicate.clone()).into_iter().partition(can_move);
+    above.extend(below.iter().filter(|it| may_restrict_join_key(it)).cloned());
     let left = Arc::new(add_filter(join.left.as_ref().clone(), below)?);
     add_filter(LogicalPlan::Join(Join { left, ..join.clone() }), above)
 }
@@ -173,7 +174,11 @@ impl OuterRows<'_> {
     ) -> Result<SubqueryRow> {
         let mut relation = decorrelator.decorrelate(plan)?;
         let default_row = relation.default_row.take();
-        let input = decorrelator.create_join_input(relation, list_columns(plan.schema()))?;
+        let input = self.create_join_input(
+            relation,
+            list_columns(plan.schema()),
+            &decorrelator.parameters,
+        )?;
         let (columns, marker) = (input.columns.clone(), input.marker.clone());
         let keeps_all_rows = is_outer || default_row.is_some();
         self.join(input, if keeps_all_rows { JoinType::Left } else { JoinType::Inner })?;

@@ -27,7 +27,7 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DataFusionError, Result};
-use datafusion::logical_expr::utils::split_conjunction_owned;
+use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{Distinct, Expr, Filter, Join, JoinType, LogicalPlan, Projection};
 use shoal_core::ErrorKind;
 
@@ -36,7 +36,7 @@ use self::outer_rows::OuterRows;
 pub(crate) use self::plans::has_subquery;
 use self::plans::{
     add_filter, any_expression, any_operator, contains_subquery, get_subquery, grow_stack,
-    list_columns, rebuild_aggregate, rename_columns, restore_columns,
+    list_columns, may_restrict_join_key, rebuild_aggregate, rename_columns, restore_columns,
 };
 use self::references::{check_aggregate_levels, check_resolved, expose_sort_columns, reads_schema};
 use crate::error::wrap_error;
@@ -115,7 +115,7 @@ impl Unnester {
             _ => return Err(create_unsupported_error("a subquery in this clause")),
         };
         let mut columns = list_columns(input.schema());
-        let mut rows = OuterRows::new(self, input);
+        let mut rows = OuterRows::with_order(self, input)?;
         let operator = operator.map_expressions(|it| rows.replace_subqueries(it))?.data;
         let input = rows.into_plan()?;
         let input_width = input.schema().fields().len();
@@ -135,7 +135,7 @@ impl Unnester {
     }
 
     fn unnest_projection(&self, projection: Projection) -> Result<LogicalPlan> {
-        let mut rows = OuterRows::new(self, Arc::unwrap_or_clone(projection.input));
+        let mut rows = OuterRows::with_order(self, Arc::unwrap_or_clone(projection.input))?;
         let exprs = projection.expr.into_iter().map(|expr| rows.replace_subqueries(expr).data());
         let exprs = exprs.collect::<Result<_>>()?;
         rename_columns(rows.into_plan()?, exprs, &projection.schema, &[])
@@ -145,9 +145,14 @@ impl Unnester {
         let schema = Arc::clone(filter.input.schema());
         let (nested, plain): (Vec<_>, Vec<_>) =
             split_conjunction_owned(filter.predicate).into_iter().partition(contains_subquery);
+        let repeated = conjunction(plain.iter().filter(|it| may_restrict_join_key(it)).cloned());
         // The plain conditions come first: they define the joins of `FROM`, and shrink any domain.
-        let mut rows = OuterRows::new(self, add_filter(Arc::unwrap_or_clone(filter.input), plain)?);
-        nested.into_iter().try_for_each(|condition| rows.apply_condition(condition))?;
+        let mut rows =
+            OuterRows::with_order(self, add_filter(Arc::unwrap_or_clone(filter.input), plain)?)?;
+        nested
+            .into_iter()
+            .chain(repeated)
+            .try_for_each(|condition| rows.apply_condition(condition))?;
         restore_columns(rows.into_plan()?, &schema)
     }
 

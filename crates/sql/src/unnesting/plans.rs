@@ -9,7 +9,8 @@ use datafusion::common::{Column, DFSchema, DFSchemaRef, JoinConstraint, NullEqua
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::utils::{conjunction, grouping_set_to_exprlist};
 use datafusion::logical_expr::{
-    Aggregate, Expr, Filter, Join, JoinType, LogicalPlan, Projection, Subquery, Window, lit, when,
+    Aggregate, Expr, Filter, Join, JoinType, LogicalPlan, MaterializedCteId, MaterializedCtePlan,
+    Projection, Sort, SortExpr, Subquery, Window, lit, when,
 };
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use itertools::Itertools;
@@ -264,4 +265,48 @@ pub(super) fn fill_default_row(
 pub(super) fn add_window(input: LogicalPlan, call: Expr, column: &Column) -> Result<LogicalPlan> {
     let call = name_expression(call, column.clone());
     Window::try_new(vec![call], Arc::new(input)).map(LogicalPlan::Window)
+}
+
+pub(super) fn add_sort(input: LogicalPlan, keys: Vec<SortExpr>) -> LogicalPlan {
+    if keys.is_empty() {
+        return input;
+    }
+    LogicalPlan::Sort(Sort { expr: keys, input: Arc::new(input), fetch: None })
+}
+
+/// Replaces each scan of the materialised query `id` in `plan` with `body`.
+pub(super) fn inline_cte(
+    plan: LogicalPlan,
+    id: MaterializedCteId,
+    body: &LogicalPlan,
+) -> Result<LogicalPlan> {
+    let replace_scan = |operator| match operator {
+        LogicalPlan::MaterializedCte(MaterializedCtePlan::Scan(scan)) if scan.id == id => {
+            Ok(Transformed::yes(body.clone()))
+        }
+        _ => Ok(Transformed::no(operator)),
+    };
+    plan.transform_up_with_subqueries(replace_scan).data()
+}
+
+/// Returns whether `plan` or one of its subqueries calls a volatile function.
+pub(super) fn is_volatile(plan: &LogicalPlan) -> bool {
+    any_operator(plan, |operator| any_expression(operator, Expr::is_volatile))
+}
+
+/// Skips the operators at the root of `plan` that keep the order of their input.
+pub(super) fn find_order_source(plan: &LogicalPlan) -> &LogicalPlan {
+    match plan {
+        LogicalPlan::Filter(_)
+        | LogicalPlan::Limit(_)
+        | LogicalPlan::Projection(_)
+        | LogicalPlan::SubqueryAlias(_) => find_order_source(plan.inputs()[0]),
+        _ => plan,
+    }
+}
+
+/// Returns whether `condition` should be repeated above a join when it moves below. Only from there
+/// does the optimiser apply a condition on a key to the other input too, where it can prune.
+pub(super) fn may_restrict_join_key(condition: &Expr) -> bool {
+    condition.column_refs().len() == 1 && !condition.is_volatile() && !condition.contains_outer()
 }

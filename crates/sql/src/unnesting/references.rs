@@ -29,6 +29,9 @@ pub(super) struct Parameters {
     pub(super) columns: Vec<Column>,
     /// The unique name to which its references were redirected.
     names: Vec<Column>,
+    /// Whether a parameter identifies the outer row. Each volatile call counts as a reference to it,
+    /// and so is evaluated anew for each outer row.
+    has_row_id: bool,
 }
 
 impl Parameters {
@@ -43,6 +46,11 @@ impl Parameters {
             has_column(outer_schema, column).then(|| parameters.add_column(column, unnester))
         })?;
         Ok((subquery, parameters))
+    }
+
+    pub(super) fn add_row_id(&mut self, column: &Column, unnester: &Unnester) {
+        self.add_column(column, unnester);
+        self.has_row_id = true;
     }
 
     fn add_column(&mut self, column: &Column, unnester: &Unnester) -> Column {
@@ -87,6 +95,7 @@ impl Parameters {
 
     fn is_reference(&self, expr: &Expr) -> bool {
         get_target(expr).is_some_and(|target| self.names.contains(&target))
+            || self.has_row_id && expr.is_volatile_node()
     }
 
     /// Makes `plan` refer to an element of `columns`, in new outer rows, for each parameter.
@@ -110,7 +119,7 @@ impl Parameters {
 /// Returns the column that `expr` means, if it is an outer reference.
 fn get_target(expr: &Expr) -> Option<Column> {
     let Expr::OuterReferenceColumn(field, column) = expr else { return None };
-    let is_redirected = field.name().starts_with(NAME_PREFIX);
+    let is_redirected = field.name().starts_with(NAME_PREFIX) && *field.name() != column.name;
     Some(if is_redirected { Column::new_unqualified(field.name()) } else { column.clone() })
 }
 

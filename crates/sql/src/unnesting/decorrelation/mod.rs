@@ -26,8 +26,8 @@ use itertools::Itertools;
 use super::domain::{Bindings, create_domain, encode_key};
 use super::lateral::{convert_values, filter_before_lateral_join};
 use super::plans::{
-    add_filter, contains_subquery, create_join, fill_default_row, grow_stack, is_null_literal,
-    list_columns, rename_columns, replace_columns, simplify_expression,
+    add_filter, contains_subquery, create_join, fill_default_row, grow_stack, inline_cte,
+    is_null_literal, list_columns, rename_columns, replace_columns, simplify_expression,
 };
 use super::references::Parameters;
 use super::{Unnester, create_unsupported_error};
@@ -48,7 +48,7 @@ pub(super) struct Relation {
     /// Present if `plan` has the values of the parameters. The only condition is then on their key.
     bindings: Option<Bindings>,
     /// The order of one outer row's rows. `plan` is not sorted.
-    order: Vec<SortExpr>,
+    pub(super) order: Vec<SortExpr>,
 }
 
 impl Relation {
@@ -87,7 +87,12 @@ pub(super) struct Decorrelator<'a> {
     pub(super) parameters: Parameters,
 }
 
-impl Decorrelator<'_> {
+impl<'a> Decorrelator<'a> {
+    /// Creates a decorrelator that only records the order of rows.
+    pub(super) fn without_parameters(unnester: &'a Unnester) -> Self {
+        Self { unnester, outer_rows: LogicalPlan::default(), parameters: Parameters::default() }
+    }
+
     /// The subqueries and lateral joins inside `plan` remain. They read the parameters from columns
     /// of their own outer rows instead.
     pub(super) fn decorrelate(&self, plan: &LogicalPlan) -> Result<Relation> {
@@ -120,14 +125,15 @@ impl Decorrelator<'_> {
                 let plan = LogicalPlan::MaterializedCte(MaterializedCtePlan::Cte(cte));
                 Ok(Relation { plan, ..relation })
             }
+            LogicalPlan::MaterializedCte(MaterializedCtePlan::Cte(cte)) => {
+                self.rewrite_plan(&inline_cte(cte.continuation.as_ref().clone(), cte.id, &cte.cte)?)
+            }
             operator => self.rewrite_unary_operator(operator),
         })
     }
 
     fn rewrite_unary_operator(&self, operator: &LogicalPlan) -> Result<Relation> {
-        let create_error = || {
-            create_unsupported_error("an outer column in an ASOF join or a materialised WITH query")
-        };
+        let create_error = || create_unsupported_error("an outer column in an ASOF join");
         let [input] = operator.inputs()[..] else { return Err(create_error()) };
         let mut input = self.add_default_rows(self.decorrelate_input(input)?)?;
         if self.parameters.occur_in_operator(operator) {
@@ -167,7 +173,7 @@ impl Decorrelator<'_> {
                 rename_columns(LogicalPlan::Join(join), columns, &schema, &[])?
             }
             None if matches!(&relation.plan, LogicalPlan::EmptyRelation(it) if it.produce_one_row) => {
-                domain
+                add_filter(domain, conditions)?
             }
             None => {
                 LogicalPlan::Join(create_join(domain, relation.plan, JoinType::Inner, conditions)?)

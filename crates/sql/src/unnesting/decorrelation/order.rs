@@ -14,22 +14,18 @@ use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, SortExpr, Unnest, ca
 
 use super::{Decorrelator, Relation};
 use crate::kernels::series;
-use crate::unnesting::plans::{add_window, list_columns};
+use crate::unnesting::plans::{add_window, find_order_source, list_columns};
 
 impl Decorrelator<'_> {
     /// As [`Self::decorrelate`], but this also records the order of an uncorrelated `input`.
-    pub(super) fn decorrelate_input(&self, input: &LogicalPlan) -> Result<Relation> {
+    pub(in crate::unnesting) fn decorrelate_input(&self, input: &LogicalPlan) -> Result<Relation> {
         match find_order_source(input) {
             _ if self.parameters.occur_in_plan(input) => self.rewrite_plan(input),
             LogicalPlan::Sort(_) | LogicalPlan::Distinct(Distinct::On(_)) => {
                 self.rewrite_plan(input)
             }
             source if is_sequence(source) => {
-                // The optimiser removes the window unless an operator reads its column.
-                let position = self.unnester.create_column();
-                let plan = add_window(input.clone(), row_number(), &position)?;
-                let order = vec![Expr::Column(position).sort(true, false)];
-                Ok(Relation { plan, order, ..Relation::default() })
+                self.record_positions(Relation::from_plan(input.clone()))
             }
             _ => Ok(Relation::from_plan(input.clone())),
         }
@@ -44,6 +40,14 @@ impl Decorrelator<'_> {
         let columns = self.unnester.append_columns(&mut input.plan, exprs)?;
         input.order = keys.iter().zip(columns).map(|(key, column)| key.with_expr(column)).collect();
         Ok(input)
+    }
+
+    /// Records the order in which the plan of `input` returns its rows. The optimiser removes the
+    /// window unless an operator reads its column.
+    pub(super) fn record_positions(&self, input: Relation) -> Result<Relation> {
+        let position = self.unnester.create_column();
+        let plan = add_window(input.plan, row_number(), &position)?;
+        Ok(Relation { plan, order: vec![Expr::Column(position).sort(true, false)], ..input })
     }
 
     /// Unnests an array of the elements' positions as well.
@@ -66,17 +70,6 @@ impl Decorrelator<'_> {
         }
         let plan = unnest_with_options(input.plan, unnest.exec_columns, unnest.options)?;
         Ok(Relation { plan, ..input })
-    }
-}
-
-/// Skips the operators at the root of `plan` that keep the order of their input.
-fn find_order_source(plan: &LogicalPlan) -> &LogicalPlan {
-    match plan {
-        LogicalPlan::Filter(_)
-        | LogicalPlan::Limit(_)
-        | LogicalPlan::Projection(_)
-        | LogicalPlan::SubqueryAlias(_) => find_order_source(plan.inputs()[0]),
-        _ => plan,
     }
 }
 

@@ -19,8 +19,8 @@ use shoal_core::ErrorKind;
 use super::{Decorrelator, Relation};
 use crate::error::wrap_error;
 use crate::unnesting::plans::{
-    add_filter, add_window, convert_columns, evaluate_integer, list_columns, rebuild_aggregate,
-    restore_columns,
+    add_filter, add_sort, add_window, convert_columns, evaluate_integer, list_columns,
+    rebuild_aggregate, restore_columns,
 };
 use crate::unnesting::{Unnester, create_unsupported_error};
 
@@ -104,7 +104,9 @@ impl Decorrelator<'_> {
         let skip_count = skip.map_or(Ok(Some(0)), evaluate_row_count)?;
         let fetch_count = fetch.map_or(Ok(None), evaluate_row_count)?;
         if let (Some(skip), Some(fetch), []) = (skip_count, fetch_count, &input.conditions[..]) {
-            input.plan = input.sort_rows()?.limit(skip as usize, Some(fetch as usize))?.build()?;
+            input.plan = LogicalPlanBuilder::from(add_sort(input.plan, input.order.clone()))
+                .limit(skip as usize, Some(fetch as usize))?
+                .build()?;
             return Ok(input);
         }
         let (mut input, row_number) = self.number_rows(input, Vec::new())?;
@@ -132,7 +134,11 @@ impl Decorrelator<'_> {
     }
 
     /// Numbers the rows of each outer row and each value of `group_keys`, in their order.
-    fn number_rows(&self, input: Relation, group_keys: Vec<Expr>) -> Result<(Relation, Expr)> {
+    pub(super) fn number_rows(
+        &self,
+        input: Relation,
+        group_keys: Vec<Expr>,
+    ) -> Result<(Relation, Expr)> {
         let (mut input, keys) = self.partition_rows(input)?;
         let call = row_number()
             .partition_by([convert_columns(&keys), group_keys].concat())
@@ -145,21 +151,13 @@ impl Decorrelator<'_> {
     }
 }
 
-impl Relation {
-    fn sort_rows(&self) -> Result<LogicalPlanBuilder> {
-        let builder = LogicalPlanBuilder::from(self.plan.clone());
-        if self.order.is_empty() { Ok(builder) } else { builder.sort(self.order.clone()) }
-    }
-}
-
 impl Unnester {
     /// DataFusion's `LIMIT` takes only constants, so one with a subquery filters on row numbers.
     pub(in crate::unnesting) fn unnest_limit(&self, limit: &Limit) -> Result<LogicalPlan> {
-        let (outer_rows, parameters) = Default::default();
-        let decorrelator = Decorrelator { unnester: self, outer_rows, parameters };
+        let decorrelator = Decorrelator::without_parameters(self);
         let rows =
             decorrelator.rewrite_limit(decorrelator.decorrelate_input(&limit.input)?, limit)?;
-        restore_columns(self.unnest_plan(rows.sort_rows()?.build()?)?, limit.input.schema())
+        restore_columns(self.unnest_plan(add_sort(rows.plan, rows.order))?, limit.input.schema())
     }
 }
 
