@@ -38,6 +38,13 @@ pub(crate) fn list_sort_keys(plan: &PlanRef) -> Vec<PhysicalSortExpr> {
     derive_trusted_ordering(plan).into_iter().chain(claimed_keys).collect()
 }
 
+/// Returns whether the order of `plan` comes from an `ORDER BY`, and not from a window's sort.
+pub(crate) fn is_explicitly_sorted(plan: &PlanRef) -> bool {
+    plan.is::<SortExec>()
+        || matches!(plan.children()[..], [child]
+            if plan.maintains_input_order()[0] && !reads_rows_in_order(plan) && is_explicitly_sorted(child))
+}
+
 /// Returns whether the order of the child at `child_index` can affect the query's result, given
 /// whether the order of `plan` can.
 pub(crate) fn requires_child_order(plan: &PlanRef, child_index: usize, is_ordered: bool) -> bool {

@@ -30,6 +30,7 @@ static SHARED_STATE: LazyLock<SessionState> = LazyLock::new(|| {
     let aggregates = builder.aggregate_functions().get_or_insert_default();
     aggregates.iter_mut().for_each(add_overflow_check);
     aggregates.extend(aggregates.iter().filter_map(find_moving_variant).collect_vec());
+    builder.window_functions().get_or_insert_default().push(kernels::window::create_function());
     builder.build()
 });
 

@@ -127,6 +127,7 @@ impl SqlPlanner {
     ) -> Result<TableSources> {
         let mut mentions = Vec::new();
         for mention in &query.0.tables {
+            mention.check_database(session.get_database())?;
             let version = match &mention.version {
                 Some(clause) => self.evaluate_version(clause, binder).map_err(convert_error)?,
                 None => TableVersion::Current,

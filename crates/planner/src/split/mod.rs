@@ -46,7 +46,9 @@ use crate::analysis::{has_limit, list_operators};
 use crate::estimates::estimate_scanned_bytes;
 use crate::nesting::run_with_stack;
 use crate::operators::{Concat, OperatorExec};
-use crate::ordering::{has_order, rebuild_plan, requires_child_order, sort_plan};
+use crate::ordering::{
+    has_order, is_explicitly_sorted, rebuild_plan, requires_child_order, sort_plan,
+};
 use crate::stages::{PlannedStage, StagedPlan};
 use crate::{PlanRef, SplitOptions};
 
@@ -250,12 +252,14 @@ impl Splitter<'_> {
             .ok_or_else(|| internal_datafusion_err!("materialized CTE {id} is not defined"))?;
         let (exchange, is_single) = match cte {
             MaterializedCte::Staged { exchange, is_single } => (exchange, is_single),
-            MaterializedCte::Unread { body } => match self.split(&body, false)? {
-                rows if rows.is_single() => {
-                    (self.add_exchange(rows, Vec::new(), 1, InputMode::Partitioned), true)
+            MaterializedCte::Unread { body } => {
+                match self.split(&body, is_explicitly_sorted(&body))? {
+                    rows if rows.is_single() => {
+                        (self.add_exchange(rows, Vec::new(), 1, InputMode::Partitioned), true)
+                    }
+                    rows => (self.spread_rows(rows), false),
                 }
-                rows => (self.spread_rows(rows), false),
-            },
+            }
         };
         let staged = MaterializedCte::Staged { exchange: Arc::clone(&exchange), is_single };
         self.materialized_ctes.insert(id, staged);

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType};
 use datafusion::common::{DFSchema, Result};
 use datafusion::functions_aggregate::approx_distinct::approx_distinct_udaf;
+use datafusion::functions_aggregate::array_agg::array_agg_udaf;
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
 use datafusion::functions_aggregate::sum::sum_udaf;
@@ -16,6 +17,7 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 
+use super::clauses::get_text;
 use super::comparisons::get_constant_elements;
 use super::conversions::{lift_conversion, name_cast};
 use super::keys::{encode_interval, normalize_keys, select_interval};
@@ -26,7 +28,7 @@ use super::{Binder, call_builtin, create_signature_error};
 use crate::context::get_shared_state;
 use crate::kernels::moving_frame::find_moving_variant;
 use crate::kernels::numeric::get_scale;
-use crate::kernels::{decimal, floats, interval, lists};
+use crate::kernels::{decimal, floats, interval, lists, ordered_sets};
 
 /// DataFusion's `sum` wraps. With this many digits, 128 bits hold the sum of 10^13 values, and
 /// any wider decimal is summed in 256 bits.
@@ -154,6 +156,7 @@ impl Binder {
             }
             _ => return Err(create_signature_error("a percentile", [&values])),
         };
+        let value_count = substitute_function(&values.expr, "count");
         let values = self.convert(values, &DataType::new_list(element_type.clone(), true))?;
         let bind_fraction = |fraction: Operand| {
             let fraction = self.convert(fraction, &DataType::Float64)?;
@@ -168,13 +171,48 @@ impl Binder {
         let fractions =
             if fraction.data_type.is_nested() { get_constant_elements(&fraction)? } else { None };
         match fractions {
-            Some(fractions) => Ok(call_builtin(
-                "make_array",
-                fractions.into_iter().map(bind_fraction).try_collect()?,
-            )),
+            Some(fractions) => {
+                let results = fractions.into_iter().map(bind_fraction).try_collect()?;
+                when(value_count.gt(lit(0_i64)), call_builtin("make_array", results)).end()
+            }
             None => bind_fraction(fraction),
         }
     }
+
+    /// Binds [`markers::HYPOTHETICAL_RANK`](super::markers::HYPOTHETICAL_RANK).
+    pub(super) fn bind_hypothetical_rank(
+        &self,
+        function: &str,
+        aggregate: &Expr,
+        keys: &[[Expr; 3]],
+        schema: &DFSchema,
+    ) -> Result<Expr> {
+        let (mut added_row, mut row) = (Vec::new(), Vec::new());
+        for [value, key, _] in keys {
+            let operands = Operand::from_list(vec![value.clone(), key.clone()], schema)?;
+            let mut operands = self.unify(operands)?;
+            normalize_keys(&mut operands, schema)?;
+            row.extend(operands.pop());
+            added_row.extend(operands);
+        }
+        let rows = replace_function(aggregate, array_agg_udaf(), call_builtin("struct", row));
+        let options = keys.iter().map(|[.., options]| get_text(options)).join(",");
+        let is_integer = matches!(function, "rank" | "dense_rank");
+        ordered_sets::HYPOTHETICAL_RANK.call(
+            [rows, call_builtin("struct", added_row), lit(function), lit(options)],
+            if is_integer { &DataType::Int64 } else { &DataType::Float64 },
+        )
+    }
+}
+
+/// `values` is the list of a group's values.
+pub(super) fn bind_mode(mut values: Expr, direction: Expr, schema: &DFSchema) -> Result<Expr> {
+    let operand = Operand::new(values.clone(), schema)?;
+    let DataType::List(element) = &operand.data_type else {
+        return Err(create_signature_error("mode", [&operand]));
+    };
+    normalize_keys([&mut values], schema)?;
+    ordered_sets::MODE.call([values, direction], element.data_type())
 }
 
 /// Returns the type of an average or a variance of decimals of `argument_type`.

@@ -11,6 +11,7 @@ use shoal_core::ErrorKind;
 
 use super::arrays::{bind_array_subquery, normalize_searched_floats};
 use super::builtins::ADAPTED_FUNCTIONS;
+use super::clauses::CLAUSE_MARKERS;
 use super::conversions::name_cast;
 use super::types::{Category, Operand, TEXT, TIME, TIMESTAMP, create_timestamptz_type};
 use super::{Binder, call_builtin, create_signature_error, markers};
@@ -103,7 +104,7 @@ fn find_text_function(name: &str) -> Option<&'static TextFunction> {
 
 /// Returns a stand-in that makes DataFusion hand a call of `name` to the binder, which replaces it.
 pub(crate) fn find_function(name: &str) -> Option<Arc<ScalarUDF>> {
-    let own_name = OWN_FUNCTIONS.iter().find(|candidate| **candidate == name);
+    let own_name = OWN_FUNCTIONS.iter().chain(CLAUSE_MARKERS).find(|candidate| **candidate == name);
     let name = own_name.or_else(|| find_text_function(name).map(|(name, ..)| name))?;
     Some(Kernel::new(name, |_| internal_err!("a function was not bound")).create_function())
 }

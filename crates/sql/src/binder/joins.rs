@@ -12,7 +12,8 @@ use datafusion::common::{
     Column, DFSchema, Dependency, FunctionalDependence, FunctionalDependencies, JoinConstraint,
     JoinType, Result, TableReference,
 };
-use datafusion::logical_expr::{Expr, Join, LogicalPlan, Projection};
+use datafusion::logical_expr::utils::expand_wildcard;
+use datafusion::logical_expr::{Expr, Join, LogicalPlan, LogicalPlanBuilder, Projection};
 use itertools::Itertools;
 use shoal_core::ErrorKind;
 
@@ -20,12 +21,16 @@ use super::types::{INTERVAL, Operand};
 use super::{Binder, call_builtin, markers};
 use crate::error::wrap_error;
 
+/// In the qualifier of a merged column, precedes that of the column which it copies.
+const SOURCE_SEPARATOR: char = ':';
+
 impl Binder {
     /// Projects the merged columns of the join `plan` under `qualifier`, before its other columns.
     pub(super) fn merge_join_keys(
         &self,
         plan: LogicalPlan,
         qualifier: &str,
+        is_natural: bool,
     ) -> Result<LogicalPlan> {
         let mut join = match plan {
             LogicalPlan::Join(join) if join.filter.is_none() && !join.on.is_empty() => join,
@@ -36,14 +41,22 @@ impl Binder {
             }
         };
         let (mut exprs, mut columns) = (Vec::new(), join.schema.columns());
+        if is_natural {
+            join.on.sort_by_key(|(left, _)| {
+                columns.iter().position(|it| Some(it) == left.try_as_col())
+            });
+        }
         for (left, right) in join.on.clone() {
             let name = left.qualified_name().1;
             let mut keys = self.unify(Operand::from_list(vec![left, right], &join.schema)?)?;
             let value = match join.join_type {
                 JoinType::Full => call_builtin("coalesce", keys),
                 JoinType::Right => keys.swap_remove(1),
+                JoinType::Inner if keys[0].try_as_col().is_none() => keys.swap_remove(1),
                 _ => keys.swap_remove(0),
             };
+            let source = value.try_as_col().and_then(get_source_name).unwrap_or_default();
+            let qualifier = &*format!("{qualifier}{SOURCE_SEPARATOR}{source}");
             exprs.push(value.alias_qualified(Some(TableReference::bare(qualifier)), &name));
             // A pair of equal columns only names a column. `bind_join_keys` removes it.
             let same_name_columns = columns.iter().filter(|column| column.name == name).cloned();
@@ -115,6 +128,25 @@ pub(super) fn qualify_merged_columns(expr: Expr, schema: &DFSchema) -> Result<Ex
 pub(super) fn find_merged_column(name: &str, schema: &DFSchema) -> Option<Expr> {
     let columns = schema.columns_with_unqualified_name(name).into_iter();
     columns.filter(is_merged).exactly_one().ok().map(Expr::Column)
+}
+
+/// Returns the merged column that copies `expr`, so that both are one grouping key, or else `expr`.
+pub(super) fn prefer_merged_column(expr: &Expr, schema: &DFSchema) -> Expr {
+    let get_source = |expr: &Expr| expr.try_as_col().and_then(get_source_name).map(str::to_owned);
+    let merged = expr.try_as_col().and_then(|column| find_merged_column(&column.name, schema));
+    merged.filter(|merged| get_source(merged) == get_source(expr)).unwrap_or_else(|| expr.clone())
+}
+
+/// Returns the name of the `FROM` item that supplies the values of `column`.
+fn get_source_name(column: &Column) -> Option<&str> {
+    let qualifier = column.relation.as_ref()?.table();
+    Some(if is_merged(column) { qualifier.split_once(SOURCE_SEPARATOR)?.1 } else { qualifier })
+}
+
+/// Removes from the join `plan` the columns that its merged columns hide from `*`.
+pub(super) fn hide_merged_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let columns = expand_wildcard(plan.schema(), &plan, None)?;
+    LogicalPlanBuilder::from(plan).project(columns)?.build()
 }
 
 fn is_merged(column: &Column) -> bool {

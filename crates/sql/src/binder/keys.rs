@@ -14,7 +14,7 @@ use datafusion::functions_aggregate::expr_fn::min;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{
     Aggregate, Distinct, DistinctOn, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder,
-    SortExpr, WindowFrame, WindowFrameBound, WindowFrameUnits, cast, ident,
+    SortExpr, ident,
 };
 use itertools::Itertools;
 use shoal_core::ErrorKind;
@@ -23,9 +23,8 @@ use super::Binder;
 use super::arrays::refuse_nested_intervals;
 use super::relations::list_columns;
 use super::signed_zeros::restore_signed_zeros;
-use super::types::{INTERVAL, TIMESTAMP, create_decimal_type};
+use super::types::{INTERVAL, create_decimal_type};
 use crate::error::wrap_error;
-use crate::kernels::numeric::parse_decimal;
 use crate::kernels::{floats, interval};
 
 impl Binder {
@@ -146,7 +145,6 @@ fn bind_calls(plan: LogicalPlan) -> Result<LogicalPlan> {
             }
             Expr::WindowFunction(window) => {
                 let params = &mut window.params;
-                widen_range_key(&mut params.order_by, &params.window_frame, &schema);
                 (
                     window.fun.name(),
                     params.distinct,
@@ -173,26 +171,6 @@ fn bind_calls(plan: LogicalPlan) -> Result<LogicalPlan> {
         Ok(expr.transform_up(bind_call)?.update_data(|expr| name.restore(expr)))
     };
     plan.map_expressions(bind_expr).data()
-}
-
-/// DataFusion rounds the offset of a `RANGE` frame to the type of its key, so that must hold it.
-fn widen_range_key(keys: &mut [SortExpr], frame: &WindowFrame, schema: &DFSchema) {
-    let ([key], WindowFrameUnits::Range) = (keys, frame.units) else { return };
-    let offsets = [&frame.start_bound, &frame.end_bound].into_iter().filter_map(|it| match it {
-        WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset) => {
-            offset.try_as_str().flatten()
-        }
-        WindowFrameBound::CurrentRow => None,
-    });
-    let scales = offsets.map(|offset| parse_decimal(offset).map_or(0, |(_, _, scale)| scale));
-    let key_type = match (key.expr.get_type(schema), scales.max()) {
-        (Ok(DataType::Date32), Some(_)) => TIMESTAMP,
-        (Ok(DataType::Decimal128(_, key_scale)), Some(scale)) if scale > key_scale => {
-            create_decimal_type(scale)
-        }
-        _ => return,
-    };
-    key.expr = cast(mem::take(&mut key.expr), key_type);
 }
 
 /// Groups by the length of each interval key, and returns one of the group's intervals for it.

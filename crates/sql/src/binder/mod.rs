@@ -9,6 +9,7 @@ mod aggregates;
 mod arithmetic;
 mod arrays;
 mod builtins;
+mod clauses;
 mod comparisons;
 mod conversions;
 mod datetime;
@@ -16,19 +17,23 @@ mod decimals;
 mod functions;
 mod joins;
 mod keys;
+mod names;
 mod parameters;
 mod relations;
 mod signed_zeros;
 mod types;
+mod windows;
 
-use std::sync::{Arc, OnceLock};
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, OnceLock};
 
 use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, DataFusionError, Result, ScalarValue};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::planner::{
-    ExprPlanner, PlannerResult, RawBinaryExpr, RawFieldAccessExpr, RawScalarExpr, TypePlanner,
+    ExprPlanner, PlannerResult, RawAggregateExpr, RawBinaryExpr, RawFieldAccessExpr, RawScalarExpr,
+    RawWindowExpr, TypePlanner,
 };
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{Cast, Expr, ExprSchemable, GetFieldAccess, Operator, lit, when};
@@ -73,6 +78,23 @@ pub(crate) mod markers {
     pub(crate) const PERCENTILE_CONTINUOUS: &str = "$percentile_cont";
     /// `(values, fraction, direction)`.
     pub(crate) const PERCENTILE_DISCRETE: &str = "$percentile_disc";
+    /// `(values, direction)`.
+    pub(crate) const MODE: &str = "$mode";
+    /// `(function, aggregate, [value, key, sort options]…)`: `function(value…) WITHIN GROUP (…)`.
+    /// The aggregate carries the `FILTER`.
+    pub(crate) const HYPOTHETICAL_RANK: &str = "$hypothetical_rank";
+    /// `(window function, units, exclusion, start, its offset, end, its offset)`.
+    pub(crate) const FRAME: &str = "$frame";
+    /// `(value, number)`: a grouping key that differs from every other with the same value.
+    pub(crate) const KEY: &str = "$key";
+    /// `(column)`: the merged column of a join that copies it or, if there is none, itself.
+    pub(crate) const MERGED: &str = "$merged";
+    /// `(name, whether an outer join may pad it[, column of that name])`: a `FROM` item's row.
+    pub(crate) const ROW: &str = "$row";
+    /// `(value or table.*…)`: a row constructor.
+    pub(crate) const EXPANDED_ROW: &str = "$expanded_row";
+    /// Starts the name of a `FROM` item's column that is NULL only where an outer join padded it.
+    pub(crate) const PRESENCE_PREFIX: &str = "$present#";
     /// The alias of a derived table that holds `VALUES` or a set operation.
     pub(crate) const UNIFY: &str = "$unify";
     /// The alias of a derived table that holds an operand of a recursive `UNION`.
@@ -97,6 +119,8 @@ pub(crate) struct Binder {
     parameters: Vec<OnceLock<ScalarValue>>,
     /// Whether the parameters' values are only NULLs that stand for their types.
     is_describing: bool,
+    /// The operands of the aggregates and window functions so far.
+    exprs_by_name: Mutex<HashMap<String, Vec<Expr>>>,
 }
 
 impl Binder {
@@ -121,7 +145,14 @@ impl Binder {
     ) -> Result<Arc<Self>> {
         let zone = parse_zone(session.get_value("TimeZone"))?;
         let now_micros = chrono::Utc::now().timestamp_micros();
-        Ok(Arc::new(Self { session: session.clone(), zone, now_micros, parameters, is_describing }))
+        Ok(Arc::new(Self {
+            session: session.clone(),
+            zone,
+            now_micros,
+            parameters,
+            is_describing,
+            exprs_by_name: Mutex::default(),
+        }))
     }
 
     /// Returns the session's time zone as a kernel's argument.
@@ -177,39 +208,8 @@ impl Binder {
                     Operand::new(*binary.right, schema)?,
                 )
             }
-            Expr::WindowFunction(mut window) if matches!(window.fun.name(), "lag" | "lead") => {
-                if window
-                    .params
-                    .args
-                    .get(1)
-                    .and_then(Expr::as_literal)
-                    .is_some_and(ScalarValue::is_null)
-                {
-                    return Err(wrap_error(
-                        ErrorKind::Unsupported,
-                        "the offset of lag or lead must not be NULL",
-                    ));
-                }
-                if let [value, _, default] = &mut window.params.args[..] {
-                    let operands =
-                        Operand::from_list(vec![value.clone(), default.clone()], schema)?;
-                    (*value, *default) =
-                        self.unify(operands)?.into_iter().collect_tuple().unwrap_or_default();
-                }
-                Ok(Expr::WindowFunction(window))
-            }
-            Expr::WindowFunction(ref window) if window.fun.name() == "nth_value" => {
-                match window.params.args.get(1).and_then(Expr::as_literal) {
-                    Some(ScalarValue::Int64(Some(..=0))) => {
-                        let message = "the position of nth_value must be greater than zero";
-                        Err(wrap_error(ErrorKind::InvalidParameter, message))
-                    }
-                    _ => Ok(expr),
-                }
-            }
-            Expr::AggregateFunction(_) | Expr::WindowFunction(_) => {
-                self.bind_aggregate(expr, schema)
-            }
+            Expr::WindowFunction(call) => self.bind_window_function(call, schema),
+            Expr::AggregateFunction(_) => self.bind_aggregate(expr, schema),
             _ => Ok(Operand::new(expr, schema)?.expr),
         }
     }
@@ -279,7 +279,27 @@ impl ExprPlanner for Binder {
         schema: &DFSchema,
     ) -> Result<PlannerResult<RawScalarExpr>> {
         check_deadline()?;
+        if clauses::CLAUSE_MARKERS.contains(&raw.func.name()) {
+            return self.bind_clause(raw.func.name(), raw.args, schema).map(PlannerResult::Planned);
+        }
         self.bind_function(raw, schema)
+    }
+
+    fn plan_aggregate(&self, mut raw: RawAggregateExpr) -> Result<PlannerResult<RawAggregateExpr>> {
+        if let ("count", false, [row]) = (raw.func.name(), raw.distinct, &mut raw.args[..])
+            && names::is_unpadded_row(row)
+        {
+            *row = lit(1_i64);
+        }
+        let keys = raw.order_by.iter_mut().map(|key| &mut key.expr);
+        self.distinguish_names(raw.args.iter_mut().chain(keys).chain(raw.filter.as_deref_mut()));
+        Ok(PlannerResult::Original(raw))
+    }
+
+    fn plan_window(&self, mut raw: RawWindowExpr) -> Result<PlannerResult<RawWindowExpr>> {
+        let keys = raw.order_by.iter_mut().map(|key| &mut key.expr).chain(&mut raw.partition_by);
+        self.distinguish_names(raw.args.iter_mut().chain(keys).chain(raw.filter.as_deref_mut()));
+        Ok(PlannerResult::Original(raw))
     }
 }
 

@@ -22,13 +22,15 @@ use datafusion::sql::sqlparser::ast::{self, SetExpr, TableFactor};
 use itertools::Itertools;
 use shoal_core::{ErrorKind, TableVersion};
 
+use super::joins::hide_merged_keys;
 use super::types::{
-    BIGINT_SCALE, Category, INEXACT_SCALE, INTERVAL, Operand, TIMESTAMP, create_decimal_type,
+    BIGINT_SCALE, Category, INEXACT_SCALE, INTERVAL, Operand, TEXT, TIMESTAMP, create_decimal_type,
     create_timestamptz_type, find_common_type, normalize_type,
 };
 use super::{Binder, create_signature_error, evaluate_constant, markers};
 use crate::error::wrap_error;
 use crate::kernels::IDENTITY;
+use crate::syntax::{get_alias, is_natural_join};
 use crate::tables::VersionClause;
 use crate::timeout::check_deadline;
 use crate::unnesting::has_subquery;
@@ -74,9 +76,15 @@ impl RelationPlanner for Binder {
             TableFactor::NestedJoin { table_with_joins, alias: Some(alias) }
                 if alias.name.value.starts_with(markers::USING) =>
             {
+                let is_natural = table_with_joins.joins.last().is_some_and(is_natural_join);
                 let join =
                     context.plan(TableFactor::NestedJoin { table_with_joins, alias: None })?;
-                self.merge_join_keys(join, &alias.name.value)?
+                self.merge_join_keys(join, &alias.name.value, is_natural)?
+            }
+            TableFactor::NestedJoin { table_with_joins, alias: Some(alias) } => {
+                let join =
+                    context.plan(TableFactor::NestedJoin { table_with_joins, alias: None })?;
+                return Ok(apply_alias(hide_merged_keys(join)?, alias));
             }
             TableFactor::Derived { lateral: true, subquery, alias, sample } => {
                 mark_lateral(context.plan(TableFactor::Derived {
@@ -86,10 +94,27 @@ impl RelationPlanner for Binder {
                     sample,
                 })?)?
             }
-            _ => return Ok(RelationPlanning::Original(Box::new(relation))),
+            mut relation => {
+                let alias =
+                    get_alias(&mut relation).and_then(|it| it.take_if(|it| !it.columns.is_empty()));
+                return Ok(match alias {
+                    Some(alias) => apply_alias(context.plan(relation)?, alias),
+                    None => RelationPlanning::Original(Box::new(relation)),
+                });
+            }
         };
         Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, None))))
     }
+}
+
+/// Columns beyond those that `alias` lists keep their names.
+fn apply_alias(plan: LogicalPlan, mut alias: ast::TableAlias) -> RelationPlanning {
+    if !alias.columns.is_empty() {
+        let fields = plan.schema().fields().iter().skip(alias.columns.len());
+        let names = fields.map(|field| ast::Ident::with_quote('"', field.name()));
+        alias.columns.extend(names.map(|name| ast::TableAliasColumnDef { name, data_type: None }));
+    }
+    RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, Some(alias))))
 }
 
 impl Binder {
@@ -284,7 +309,7 @@ fn mark_lateral(plan: LogicalPlan) -> Result<LogicalPlan> {
 }
 
 /// The operands of a recursive `UNION` must have equal metadata, which a table's field IDs prevent.
-/// An extension type, such as `uuid`, is kept. Decimals get one type, which no iteration changes.
+/// An extension type, such as `uuid`, is kept. Decimals get one type, as does text.
 fn normalize_recursive_term(plan: LogicalPlan) -> Result<LogicalPlan> {
     let columns = list_columns(&plan).into_iter().zip(plan.schema().iter());
     let columns = columns.map(|(column, (qualifier, field))| {
@@ -294,6 +319,7 @@ fn normalize_recursive_term(plan: LogicalPlan) -> Result<LogicalPlan> {
                     create_decimal_type(if scale > INEXACT_SCALE { scale } else { BIGINT_SCALE });
                 IDENTITY.call([cast(column, data_type.clone())], &data_type)?
             }
+            DataType::Utf8 => IDENTITY.call([cast(column, TEXT)], &TEXT)?,
             _ if field.metadata().is_empty() || field.extension_type_name().is_some() => {
                 return Ok(column);
             }

@@ -56,7 +56,7 @@ pub(crate) const EXTRACT: Kernel = Kernel::new("pg.extract_interval", |arguments
     arguments.map_with_compiled::<Intervals, Decimal128Type, _>(Field::parse, extract)
 });
 
-fn count_micros(interval: Interval) -> i128 {
+pub(super) fn count_micros(interval: Interval) -> i128 {
     let days = i128::from(interval.months) * i128::from(DAYS_PER_MONTH) + i128::from(interval.days);
     days * i128::from(MICROS_PER_DAY) + i128::from(interval.nanoseconds / NANOS_PER_MICRO)
 }

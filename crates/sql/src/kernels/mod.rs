@@ -16,11 +16,13 @@ pub(crate) mod json;
 pub(crate) mod lists;
 pub(crate) mod moving_frame;
 pub(crate) mod numeric;
+pub(crate) mod ordered_sets;
 pub(crate) mod patterns;
 pub(crate) mod regex;
 pub(crate) mod series;
 pub(crate) mod strings;
 pub(crate) mod text;
+pub(crate) mod window;
 
 use std::hash::{Hash, Hasher};
 use std::sync::{Arc, LazyLock};
@@ -108,6 +110,8 @@ const KERNELS: &[Kernel] = &[
     numeric::ROUND_TO_EVEN,
     numeric::SUBTRACT,
     numeric::WIDE_LITERAL,
+    ordered_sets::HYPOTHETICAL_RANK,
+    ordered_sets::MODE,
     patterns::FORMAT,
     patterns::FORMAT_NUMBER,
     patterns::PARSE,
@@ -165,22 +169,24 @@ impl Kernel {
         arguments: impl IntoIterator<Item = Expr>,
         return_type: &DataType,
     ) -> Result<Expr> {
-        // Literals compare equal whatever their time zones, so the values must tell these apart.
-        let type_marker = match return_type {
-            DataType::List(field)
-                if matches!(field.data_type(), DataType::Timestamp(_, Some(_))) =>
-            {
-                ScalarValue::List(ScalarValue::new_list_nullable(&[], field.data_type()))
-            }
-            DataType::Timestamp(_, Some(_)) => ScalarValue::new_zero(return_type)?,
-            _ => ScalarValue::try_from(return_type)?,
-        };
-        let arguments = arguments.into_iter().chain([lit(type_marker)]);
+        let arguments = arguments.into_iter().chain([create_type_marker(return_type)?]);
         Ok(Expr::ScalarFunction(ScalarFunction::new_udf(
             self.create_function(),
             arguments.collect(),
         )))
     }
+}
+
+/// Returns the unused argument that carries `return_type`.
+fn create_type_marker(return_type: &DataType) -> Result<Expr> {
+    // Literals compare equal whatever their time zones, so the values must tell these apart.
+    Ok(lit(match return_type {
+        DataType::List(field) if matches!(field.data_type(), DataType::Timestamp(_, Some(_))) => {
+            ScalarValue::List(ScalarValue::new_list_nullable(&[], field.data_type()))
+        }
+        DataType::Timestamp(_, Some(_)) => ScalarValue::new_zero(return_type)?,
+        _ => ScalarValue::try_from(return_type)?,
+    }))
 }
 
 impl PartialEq for Kernel {

@@ -7,12 +7,14 @@
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
-use arrow::datatypes::{DataType, FieldRef, Schema};
-use datafusion::common::{Result, ScalarValue, internal_err};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema};
+use datafusion::common::{DataFusionError, Result, ScalarValue, internal_err};
 use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Signature};
 use datafusion::physical_plan::PhysicalExpr;
+use datafusion::physical_plan::expressions::{Column, Literal};
 use itertools::Itertools;
+use shoal_core::check_preemption;
 
 /// The aggregates whose inverse is inexact or missing, by the start of their names.
 const NAME_PREFIXES: [&str; 7] = ["bit_", "covar", "regr_", "stddev", "string_agg", "sum", "var"];
@@ -59,8 +61,9 @@ impl AggregateUDFImpl for MovingAggregate {
     }
 }
 
+/// A queue of rows, and their aggregate.
 #[derive(Debug)]
-struct MovingFrame {
+pub(super) struct MovingFrame {
     function: Arc<AggregateUDF>,
     return_field: FieldRef,
     schema: Schema,
@@ -73,13 +76,65 @@ struct MovingFrame {
 }
 
 impl MovingFrame {
+    /// Returns an empty queue for rows of `arguments`, which are the values of `exprs`.
+    pub(super) fn from_arguments(
+        function: &Arc<AggregateUDF>,
+        exprs: &[Arc<dyn PhysicalExpr>],
+        arguments: &[ArrayRef],
+        return_type: &DataType,
+    ) -> Self {
+        let create_field = |data_type: &DataType| Arc::new(Field::new("", data_type.clone(), true));
+        let expr_fields = arguments.iter().map(|it| create_field(it.data_type())).collect_vec();
+        // An aggregate may read a literal, such as a separator, from its expression.
+        let exprs = exprs.iter().enumerate().map(|(index, expr)| match expr.is::<Literal>() {
+            true => Arc::clone(expr),
+            false => Arc::new(Column::new("", index)),
+        });
+        Self {
+            function: Arc::clone(function),
+            return_field: create_field(return_type),
+            schema: Schema::new(expr_fields.clone()),
+            exprs: exprs.collect(),
+            expr_fields,
+            older_states: Vec::new(),
+            newer_batches: Vec::new(),
+            newer_state: None,
+        }
+    }
+
+    pub(super) fn add_rows(&mut self, rows: Vec<ArrayRef>) -> Result<()> {
+        self.newer_state = Some(self.accumulate(&self.newer_state, Some(&rows), None)?.state()?);
+        self.newer_batches.push(rows);
+        Ok(())
+    }
+
+    /// Removes the `row_count` oldest rows.
+    pub(super) fn remove_rows(&mut self, row_count: usize) -> Result<()> {
+        for _ in 0..row_count {
+            if self.older_states.is_empty() {
+                self.move_newer_rows()?;
+            }
+            self.older_states.pop();
+        }
+        Ok(())
+    }
+
+    /// Returns the aggregate of these rows followed by those of `others`.
+    pub(super) fn evaluate_with(&self, others: &[&Self]) -> Result<ScalarValue> {
+        let queues = [self].into_iter().chain(others.iter().copied());
+        let states =
+            queues.flat_map(|it| it.older_states.last().into_iter().chain(&it.newer_state));
+        self.accumulate(states, None, None)?.evaluate()
+    }
+
     /// Returns an accumulator that has seen `before`, then `rows`, then `after`.
-    fn accumulate(
+    fn accumulate<'a>(
         &self,
-        before: Option<&State>,
+        before: impl IntoIterator<Item = &'a State>,
         rows: Option<&[ArrayRef]>,
         after: Option<&State>,
     ) -> Result<Box<dyn Accumulator>> {
+        check_preemption().map_err(|error| DataFusionError::External(error.into()))?;
         let mut accumulator = self.function.accumulator(AccumulatorArgs {
             return_field: Arc::clone(&self.return_field),
             schema: &self.schema,
@@ -95,7 +150,7 @@ impl MovingFrame {
             let arrays: Vec<_> = state.iter().map(ScalarValue::to_array).try_collect()?;
             accumulator.merge_batch(&arrays)
         };
-        before.map(|state| merge(&mut *accumulator, state)).transpose()?;
+        before.into_iter().try_for_each(|state| merge(&mut *accumulator, state))?;
         rows.map(|rows| accumulator.update_batch(rows)).transpose()?;
         after.map(|state| merge(&mut *accumulator, state)).transpose()?;
         Ok(accumulator)
@@ -116,20 +171,11 @@ impl MovingFrame {
 
 impl Accumulator for MovingFrame {
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        let state = self.accumulate(self.newer_state.as_ref(), Some(values), None)?.state()?;
-        self.newer_state = Some(state);
-        self.newer_batches.push(values.to_vec());
-        Ok(())
+        self.add_rows(values.to_vec())
     }
 
     fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        for _ in 0..values[0].len() {
-            if self.older_states.is_empty() {
-                self.move_newer_rows()?;
-            }
-            self.older_states.pop();
-        }
-        Ok(())
+        self.remove_rows(values[0].len())
     }
 
     fn supports_retract_batch(&self) -> bool {
@@ -137,7 +183,7 @@ impl Accumulator for MovingFrame {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        self.accumulate(self.older_states.last(), None, self.newer_state.as_ref())?.evaluate()
+        self.evaluate_with(&[])
     }
 
     fn size(&self) -> usize {

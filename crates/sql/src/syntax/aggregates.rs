@@ -1,16 +1,16 @@
 //! The aggregates that are written in terms of DataFusion's.
 
-use std::ops::ControlFlow;
-
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr,
-    FunctionArgumentClause, FunctionArguments, JoinOperator, OrderByExpr, OrderByOptions,
-    OrderBySort, Select, TableFactor, Value, visit_expressions,
+    FunctionArgumentClause, FunctionArguments, OrderByExpr, OrderByOptions, OrderBySort, Value,
 };
+use itertools::chain;
 use shoal_core::Result;
 
 use super::create_unsupported_error;
-use super::normalize::{create_call, create_function, create_string, list_plain_arguments};
+use super::normalize::{
+    create_call, create_function, create_number, create_string, list_plain_arguments,
+};
 use crate::binder::markers;
 
 /// Returns whether the binder computes the aggregate `name` from several others.
@@ -20,20 +20,50 @@ pub(super) fn is_copying_aggregate(name: &str) -> bool {
         || name.starts_with("var_")
 }
 
-/// `percentile(f) WITHIN GROUP (ORDER BY x)` becomes `marker(array_agg(x), f, direction)`.
-pub(super) fn normalize_percentile(function: Function, marker: &str) -> Result<Expr> {
-    let [fraction] = expect_arguments(&function)?;
+/// `f(a…) WITHIN GROUP (ORDER BY x)`, with `N` arguments, becomes
+/// `marker(array_agg(x), a…, direction)`.
+pub(super) fn normalize_ordered_set<const N: usize>(
+    function: Function,
+    marker: &str,
+) -> Result<Expr> {
+    let arguments = expect_arguments::<N>(&function)?;
     let [key] = &function.within_group[..] else {
-        return Err(create_unsupported_error("a percentile without WITHIN GROUP"));
+        let feature = format!("{} without WITHIN GROUP and one sort key", function.name);
+        return Err(create_unsupported_error(&feature));
     };
-    let direction = match &key.options.sort {
-        None | Some(OrderBySort::Asc) => "ASC",
-        Some(OrderBySort::Desc) => "DESC",
-        Some(_) => return Err(create_unsupported_error("ORDER BY with USING")),
-    };
+    let direction = create_string(get_direction(key));
     let values =
         Function { filter: function.filter, ..create_function("array_agg", [key.expr.clone()]) };
-    Ok(create_call(marker, [Expr::Function(values), fraction, create_string(direction)]))
+    Ok(create_call(marker, chain!([Expr::Function(values)], arguments, [direction])))
+}
+
+/// Normalises `rank(a…) WITHIN GROUP (ORDER BY x…)`, or another ranking function `name`.
+pub(super) fn normalize_hypothetical_rank(function: Function, name: &str) -> Result<Expr> {
+    let values = list_plain_arguments(&function)
+        .filter(|values| values.len() == function.within_group.len() && function.over.is_none())
+        .ok_or_else(|| {
+            create_unsupported_error(&format!(
+                "{name} WITHIN GROUP with OVER, or without one argument for each key,"
+            ))
+        })?;
+    let keys = values.into_iter().zip(&function.within_group).flat_map(|(value, key)| {
+        let direction = get_direction(key);
+        let nulls =
+            if key.options.nulls_first.unwrap_or(direction == "DESC") { "FIRST" } else { "LAST" };
+        [value.clone(), key.expr.clone(), create_string(format!("{direction} NULLS {nulls}"))]
+    });
+    let rows = Function {
+        filter: function.filter.clone(),
+        ..create_function("array_agg", [create_number(1)])
+    };
+    Ok(create_call(
+        markers::HYPOTHETICAL_RANK,
+        chain!([create_string(name), Expr::Function(rows)], keys),
+    ))
+}
+
+fn get_direction(key: &OrderByExpr) -> &'static str {
+    if key.options.sort == Some(OrderBySort::Desc) { "DESC" } else { "ASC" }
 }
 
 /// Trino's `approx_percentile(x, f)` is exact here, so it doesn't depend on the split into tasks.
@@ -93,33 +123,6 @@ pub(super) fn order_distinct_values(function: &mut Function) {
         };
         list.clauses.push(FunctionArgumentClause::OrderBy(vec![key]));
     }
-}
-
-/// DataFusion reads `count(t.*)` as `count(*)`, which also counts the rows that an outer join pads.
-pub(super) fn check_row_counts(select: &Select) -> Result<()> {
-    let has_outer_join = select.from.iter().any(|from| {
-        matches!(from.relation, TableFactor::NestedJoin { .. })
-            || from.joins.iter().any(|join| {
-                use JoinOperator::{CrossJoin, Inner, Join};
-                !matches!(join.join_operator, Join(_) | Inner(_) | CrossJoin(_))
-                    || matches!(join.relation, TableFactor::NestedJoin { .. })
-            })
-    });
-    let find_row_argument = |expr: &Expr| match expr {
-        Expr::Function(Function { args: FunctionArguments::List(list), .. })
-            if matches!(
-                list.args[..],
-                [FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(_))]
-            ) =>
-        {
-            ControlFlow::Break(())
-        }
-        _ => ControlFlow::Continue(()),
-    };
-    if has_outer_join && visit_expressions(select, find_row_argument).is_break() {
-        return Err(create_unsupported_error("count(table.*) above an outer join"));
-    }
-    Ok(())
 }
 
 fn expect_arguments<const N: usize>(function: &Function) -> Result<[Expr; N]> {

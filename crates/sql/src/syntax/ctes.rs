@@ -1,38 +1,160 @@
-//! Makes all references to a `WITH` query see the same rows.
+//! The scopes of `WITH` queries, and which of them are evaluated only once.
 //!
 //! DataFusion evaluates the query once for each reference, and two evaluations of `random()`, of a
 //! `LIMIT` or of a sum of floats may differ. PostgreSQL materialises whatever is referenced twice.
 
+use std::collections::{HashMap, VecDeque};
+use std::mem;
 use std::ops::ControlFlow;
 
 use datafusion::logical_expr::Volatility;
 use datafusion::sql::sqlparser::ast::{
-    self, CteAsMaterialized, Distinct, Expr, Select, Visit, Visitor, visit_relations,
+    self, Cte, CteAsMaterialized, Distinct, Expr, Ident, Select, SetExpr, SetOperator, Visit,
+    Visitor, With, visit_expressions, visit_relations,
 };
+use itertools::Itertools;
+use shoal_core::{Error, ErrorKind, Result};
 
-use super::{fold_identifier, fold_object_name};
-use crate::binder::find_function;
+use super::{create_unsupported_error, fold_identifier, fold_object_name};
 use crate::context::get_shared_state;
 
-/// Marks as `MATERIALIZED` each `WITH` query of `query` that has several references, unless it only
-/// filters and joins. Such a query stays inline, where the filters of each reference can prune.
-pub(super) fn materialize_shared_ctes(query: &mut ast::Query) {
-    if query.with.as_ref().is_none_or(|with| with.recursive) {
-        return;
+/// Resolves references to `WITH` queries during a traversal, and gives each such query a name that
+/// is unique in the statement. DataFusion lets no name hide another.
+#[derive(Default)]
+pub(super) struct CteScopes {
+    /// One per enclosing query.
+    scopes: Vec<Scope>,
+    cte_count: usize,
+}
+
+/// Pairs of a written and a unique name. Without `RECURSIVE`, a query is visible only after its
+/// own definition.
+#[derive(Default)]
+struct Scope {
+    visible: HashMap<String, Ident>,
+    pending: VecDeque<(String, Ident)>,
+}
+
+impl CteScopes {
+    pub(super) fn enter_query(&mut self, query: &mut ast::Query) -> Result<()> {
+        let mut scope = Scope::default();
+        for cte in query.with.iter_mut().flat_map(|with| &mut with.cte_tables) {
+            let name = fold_identifier(&cte.alias.name);
+            if scope.pending.iter().any(|(other, _)| *other == name) {
+                let message = format!("WITH query name {name:?} specified more than once");
+                return Err(Error::new(ErrorKind::InvalidQuery, message));
+            }
+            self.cte_count += 1;
+            cte.alias.name = Ident::with_quote('"', format!("{name}#{}", self.cte_count));
+            scope.pending.push_back((name, cte.alias.name.clone()));
+        }
+        if query.with.as_ref().is_some_and(|with| with.recursive) {
+            scope.visible.extend(scope.pending.drain(..));
+        }
+        self.scopes.push(scope);
+        Ok(())
     }
+
+    pub(super) fn leave_query(&mut self, query: &mut ast::Query) -> Result<()> {
+        self.scopes.pop();
+        // A query's CTEs are its first subqueries to be visited, in order.
+        if let Some(parent) = self.scopes.last_mut() {
+            parent.visible.extend(parent.pending.pop_front());
+        }
+        query.with.as_mut().filter(|with| with.recursive).map_or(Ok(()), order_recursive_ctes)
+    }
+
+    /// Returns the unique name of the `WITH` query that `name` denotes.
+    pub(super) fn find_cte(&self, name: &str) -> Option<&Ident> {
+        self.scopes.iter().rev().find_map(|scope| scope.visible.get(name))
+    }
+}
+
+/// Returns the name in each reference of `query` to a table or a `WITH` query.
+fn list_relations(query: &ast::Query) -> Vec<String> {
     let mut names = Vec::new();
-    let _: ControlFlow<()> = visit_relations(&*query, |name| {
-        names.push(fold_object_name(name));
+    let _: ControlFlow<()> = visit_relations(query, |name| {
+        names.push(fold_object_name(name).join("."));
         ControlFlow::Continue(())
     });
-    for cte in query.with.iter_mut().flat_map(|with| &mut with.cte_tables) {
-        let name = [fold_identifier(&cte.alias.name)];
-        if names.iter().filter(|other| **other == name).count() > 1
-            && cte.query.visit(&mut VariationFinder).is_break()
-        {
+    names
+}
+
+pub(super) fn is_recursive(cte: &Cte) -> bool {
+    list_relations(&cte.query).contains(&cte.alias.name.value)
+}
+
+/// Puts each query of `with` after those that it reads. DataFusion ignores every clause around a
+/// recursive `UNION`, so the queries of an inner `WITH` join the list.
+fn order_recursive_ctes(with: &mut With) -> Result<()> {
+    let mut pending = Vec::new();
+    for mut cte in mem::take(&mut with.cte_tables) {
+        if is_recursive(&cte) {
+            let ast::Query { with, body, order_by, limit_clause, fetch, .. } = &mut *cte.query;
+            if !matches!(**body, SetExpr::SetOperation { op: SetOperator::Union, .. })
+                || order_by.is_some()
+                || limit_clause.is_some()
+                || fetch.is_some()
+            {
+                let feature = "a recursive query other than a UNION without ORDER BY or LIMIT";
+                return Err(create_unsupported_error(feature));
+            }
+            pending.extend(with.take().into_iter().flat_map(|with| with.cte_tables));
+        }
+        pending.push(cte);
+    }
+    let mut pending: Vec<_> =
+        pending.into_iter().map(|cte| (list_relations(&cte.query), cte)).collect();
+    while !pending.is_empty() {
+        let is_ready = |(relations, cte): &(Vec<String>, Cte)| {
+            let mut others = pending.iter().map(|(_, it)| &it.alias.name);
+            others.all(|name| *name == cte.alias.name || !relations.contains(&name.value))
+        };
+        let index = pending.iter().position(is_ready);
+        let index = index.ok_or_else(|| create_unsupported_error("mutual recursion in WITH"))?;
+        with.cte_tables.push(pending.remove(index).1);
+    }
+    Ok(())
+}
+
+/// Marks as `MATERIALIZED` each `WITH` query of the normalised `query` that is volatile, or that
+/// would be evaluated several times and does more than filter and join. Any other stays inline,
+/// where the filters of each reference can prune.
+pub(super) fn materialize_shared_ctes(query: &mut ast::Query) {
+    let Some(mut with) = query.with.take() else { return };
+    let mut evaluation_counts = list_relations(query).into_iter().counts();
+    for cte in with.cte_tables.iter_mut().rev() {
+        let is_shared = evaluation_counts.get(&cte.alias.name.value).is_some_and(|it| *it > 1);
+        let find_volatile_call = |expr: &Expr| stop_if(classify_call(expr) == Some(Call::Volatile));
+        if visit_expressions(&cte.query, find_volatile_call).is_break() {
+            cte.materialized = Some(CteAsMaterialized::Materialized);
+        } else if is_shared && cte.query.visit(&mut VariationFinder).is_break() {
             cte.materialized.get_or_insert(CteAsMaterialized::Materialized);
         }
+        let is_inline = cte.materialized != Some(CteAsMaterialized::Materialized);
+        let count = if is_shared && is_inline || is_recursive(cte) { 2 } else { 1 };
+        for name in list_relations(&cte.query) {
+            *evaluation_counts.entry(name).or_default() += count;
+        }
     }
+    query.with = Some(with);
+}
+
+/// A function call whose result may vary between evaluations.
+#[derive(PartialEq)]
+enum Call {
+    Volatile,
+    AggregateOrWindow,
+}
+
+fn classify_call(expr: &Expr) -> Option<Call> {
+    let Expr::Function(call) = expr else { return None };
+    let (name, state) = (fold_object_name(&call.name).pop()?, get_shared_state());
+    if call.over.is_some() || state.aggregate_functions().contains_key(&name) {
+        return Some(Call::AggregateOrWindow);
+    }
+    let volatility = state.scalar_functions().get(&name)?.signature().volatility;
+    (volatility == Volatility::Volatile).then_some(Call::Volatile)
 }
 
 /// Stops at the first construct whose result may vary between evaluations.
@@ -42,7 +164,7 @@ impl Visitor for VariationFinder {
     type Break = ();
 
     fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
-        stop_if(query.limit_clause.is_some() || query.fetch.is_some())
+        stop_if(query.limit_clause.is_some())
     }
 
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
@@ -50,12 +172,7 @@ impl Visitor for VariationFinder {
     }
 
     fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
-        let Expr::Function(call) = expr else { return ControlFlow::Continue(()) };
-        let name = fold_object_name(&call.name).pop().unwrap_or_default();
-        let function = get_shared_state().scalar_functions().get(&name);
-        let is_volatile = function.map(|it| it.signature().volatility == Volatility::Volatile);
-        // Any other function is an aggregate or a window function.
-        stop_if(is_volatile.unwrap_or_else(|| find_function(&name).is_none()))
+        stop_if(classify_call(expr).is_some())
     }
 }
 

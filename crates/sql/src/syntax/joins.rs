@@ -3,7 +3,7 @@
 use std::mem;
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, JoinConstraint, JoinOperator, Select, TableFactor, TableWithJoins,
+    Expr, GroupByExpr, Join, JoinConstraint, JoinOperator, Select, TableFactor, TableWithJoins,
 };
 
 use super::normalize::{create_call, take_expr};
@@ -18,7 +18,7 @@ pub(super) fn mark_merging_joins(
     marker_count: &mut usize,
 ) -> TableWithJoins {
     for join in mem::take(&mut from.joins) {
-        let is_merging = merges_columns(&join.join_operator);
+        let is_merging = merges_columns(&join);
         from.joins.push(join);
         if is_merging {
             *marker_count += 1;
@@ -36,39 +36,46 @@ pub(super) fn mark_merging_joins(
 /// Marks the unqualified names in `select` if it has a marked join. DataFusion finds the name of a
 /// merged column ambiguous, and would take an outer query's column of that name instead.
 pub(super) fn mark_unqualified_names(select: &mut Select) {
-    if select.from.iter().any(has_marked_join) {
-        visit_names(select, |_, expr| {
-            if let Expr::Identifier(_) = expr {
-                *expr = create_call(markers::BIND, [take_expr(expr)]);
-            }
+    if select.from.iter().any(has_merging_join) {
+        let has_sets = matches!(&select.group_by, GroupByExpr::Expressions(keys, _)
+            if matches!(keys[..], [Expr::GroupingSets(_)]));
+        visit_names(select, |_, expr| match expr {
+            Expr::Identifier(_) => *expr = create_call(markers::BIND, [take_expr(expr)]),
+            _ if has_sets => *expr = create_call(markers::MERGED, [take_expr(expr)]),
+            _ => {}
         });
     }
 }
 
-pub(super) fn has_marked_join(from: &TableWithJoins) -> bool {
+/// Returns whether `from` has a column that `USING` or `NATURAL` merges.
+pub(super) fn has_merging_join(from: &TableWithJoins) -> bool {
     let mut factors =
         std::iter::once(&from.relation).chain(from.joins.iter().map(|join| &join.relation));
-    factors.any(|factor| match factor {
-        TableFactor::NestedJoin { alias: Some(alias), .. } => {
-            alias.name.value.starts_with(markers::USING)
-        }
-        TableFactor::NestedJoin { table_with_joins, .. } => has_marked_join(table_with_joins),
-        _ => false,
-    })
+    from.joins.iter().any(merges_columns)
+        || factors.any(|factor| {
+            matches!(factor, TableFactor::NestedJoin { table_with_joins, .. }
+                if has_merging_join(table_with_joins))
+        })
 }
 
-fn merges_columns(operator: &JoinOperator) -> bool {
+fn merges_columns(join: &Join) -> bool {
+    matches!(get_constraint(join), Some(JoinConstraint::Using(_) | JoinConstraint::Natural))
+}
+
+pub(crate) fn is_natural_join(join: &Join) -> bool {
+    get_constraint(join) == Some(&JoinConstraint::Natural)
+}
+
+fn get_constraint(join: &Join) -> Option<&JoinConstraint> {
     use JoinOperator::{FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
-    match operator {
+    match &join.join_operator {
         Join(constraint)
         | Inner(constraint)
         | Left(constraint)
         | LeftOuter(constraint)
         | Right(constraint)
         | RightOuter(constraint)
-        | FullOuter(constraint) => {
-            matches!(constraint, JoinConstraint::Using(_) | JoinConstraint::Natural)
-        }
-        _ => false,
+        | FullOuter(constraint) => Some(constraint),
+        _ => None,
     }
 }

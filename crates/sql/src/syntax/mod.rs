@@ -7,8 +7,10 @@ mod column_names;
 mod commands;
 mod ctes;
 mod cursors;
+mod dialect;
 mod expansion;
 mod fixed_text;
+mod grouping;
 mod joins;
 mod limits;
 mod long_lists;
@@ -16,28 +18,32 @@ mod macros;
 mod normalize;
 mod relations;
 mod rows;
+mod scope;
 mod sort_keys;
 mod time_travel;
 mod tokens;
+mod whole_rows;
+mod windows;
 
 use std::collections::HashMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{self, Ident};
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 use shoal_core::{Error, ErrorKind, Result};
 
 pub use self::column_names::get_item_name;
 pub use self::commands::quote_identifier;
+pub(crate) use self::joins::is_natural_join;
 pub use self::limits::{MAX_NESTING_DEPTH, MAX_SQL_BYTES};
 pub(crate) use self::normalize::normalize_tree;
+pub(crate) use self::relations::get_alias;
 use crate::statement::{ParsedQuery, Query, Statement};
 use crate::tables::VersionClause;
 
-const DIALECT: PostgreSqlDialect = PostgreSqlDialect {};
+const DIALECT: dialect::ShoalDialect = dialect::ShoalDialect;
 
 /// Parses statements that are separated by semicolons. Blank or comment-only text has none.
 pub fn parse(sql: &str) -> Result<Vec<Statement>> {
@@ -76,7 +82,7 @@ fn parse_statement(tokens: &[TokenWithSpan], text: &str) -> Result<Statement> {
         return fetch;
     }
     limits::check_bracket_depth(tokens)?;
-    let tokens = tokens::rewrite_tokens(tokens)?;
+    let tokens = windows::rewrite_exclusions(tokens::rewrite_tokens(tokens)?);
     let mut parser = create_parser(time_travel::rewrite_clauses(&tokens)?);
     let statement = parser.parse_statement().map_err(convert_parser_error)?;
     parser.expect_token(&Token::EOF).map_err(convert_parser_error)?;
@@ -97,6 +103,10 @@ fn normalize_query(
     let is_catalog_query = catalog_queries::is_catalog_query(&tree);
     let (mut tables, mut column_names) = (Vec::new(), HashMap::new());
     if !is_catalog_query {
+        scope::rewrite_selects(&mut tree, |select, order_by| {
+            windows::inline_named_windows(select, order_by)?;
+            grouping::flatten_grouping(select)
+        })?;
         fixed_text::check_padding(&tree)?;
         tables = relations::collect_tables(&mut tree)?;
         column_names = column_names::name_columns(&mut tree);
@@ -104,6 +114,7 @@ fn normalize_query(
     }
     for clause in tables.iter_mut().filter_map(|table| table.version.as_mut()) {
         let (VersionClause::Snapshot(expr) | VersionClause::Timestamp(expr)) = clause;
+        time_travel::keep_stated_zones(expr);
         normalize::normalize_tree(expr)?;
     }
     Ok(Query(Arc::new(ParsedQuery {

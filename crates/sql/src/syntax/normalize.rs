@@ -10,19 +10,21 @@ use std::sync::LazyLock;
 use datafusion::sql::sqlparser::ast::{
     self, AccessExpr, BinaryOperator, CastKind, CharacterLength, DataType, ExactNumberInfo, Expr,
     Function, FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident,
-    LimitClause, NamedWindowDefinition, NamedWindowExpr, OrderBySort, Select, SelectItem, SetExpr,
-    TableFactor, UnaryOperator, Value, VisitMut, VisitorMut, WindowFrameBound, WindowSpec,
-    WindowType, visit_expressions_mut,
+    LimitClause, OrderBySort, Select, SelectItem, SetExpr, TableFactor, UnaryOperator, Value,
+    VisitMut, VisitorMut,
 };
 use datafusion::sql::sqlparser::parser::Parser;
 use shoal_core::{Error, Result};
 
 use super::fixed_text::get_fixed_length;
-use super::joins::{has_marked_join, mark_merging_joins, mark_unqualified_names};
+use super::joins::{mark_merging_joins, mark_unqualified_names};
 use super::long_lists::get_packed_list;
 use super::macros::expand_macro;
+use super::relations::create_alias;
+use super::whole_rows::mark_whole_rows;
+use super::windows::normalize_window_call;
 use super::{
-    DIALECT, aggregates, break_on_error, create_unsupported_error, fold_identifier,
+    DIALECT, aggregates, break_on_error, create_unsupported_error, ctes, fold_identifier,
     fold_object_name, rows,
 };
 use crate::binder::markers;
@@ -40,9 +42,9 @@ const SYNONYMS: [(&str, &str); 6] = [
     ("variance", "var"),
 ];
 
-static MARKED_QUERY: LazyLock<ast::Query> = LazyLock::new(|| {
-    let sql = format!("SELECT * FROM (SELECT 1) AS \"{}\"", markers::UNIFY);
-    let query = Parser::new(&DIALECT).try_with_sql(&sql).and_then(|mut it| it.parse_query());
+static QUERY_TEMPLATE: LazyLock<ast::Query> = LazyLock::new(|| {
+    let query =
+        Parser::new(&DIALECT).try_with_sql("SELECT * FROM t").and_then(|mut it| it.parse_query());
     *query.expect("the template is valid SQL")
 });
 
@@ -65,18 +67,15 @@ struct Normalizer {
 impl VisitorMut for Normalizer {
     type Break = Error;
 
-    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
-        super::ctes::materialize_shared_ctes(query);
-        ControlFlow::Continue(())
-    }
-
     fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
+        ctes::materialize_shared_ctes(query);
         // A recursive CTE must stay a plain UNION. Its first operand decides its types.
         for cte in query
             .with
             .iter_mut()
             .filter(|with| with.recursive)
             .flat_map(|with| &mut with.cte_tables)
+            .filter(|cte| ctes::is_recursive(cte))
         {
             if let Some(body) = get_marked_body(&mut cte.query.body) {
                 *cte.query.body = body.clone();
@@ -96,41 +95,31 @@ impl VisitorMut for Normalizer {
                 *expr = create_call(markers::BIND, [take_expr(expr)]);
             }
         }
-        let mut frameless_names = Vec::new();
-        for NamedWindowDefinition(name, definition) in &mut select.named_window {
-            if let NamedWindowExpr::WindowSpec(window) = definition {
-                restore_frame_offsets(window);
-                if window.window_frame.is_none() && !window.order_by.is_empty() {
-                    frameless_names.push(name.clone());
-                }
-            }
-        }
-        frameless_names.iter().for_each(|name| add_default_frames(select, name));
         let mark = |from| mark_merging_joins(from, &mut self.merging_join_count);
         select.from = mem::take(&mut select.from).into_iter().map(mark).collect();
         mark_unqualified_names(select);
-        break_on_error(aggregates::check_row_counts(select))
+        mark_whole_rows(select);
+        ControlFlow::Continue(())
     }
 
-    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
-        if let TableFactor::NestedJoin { table_with_joins: from, alias } = factor {
-            **from = mark_merging_joins((**from).clone(), &mut self.merging_join_count);
-            if alias.is_some() && has_marked_join(from) {
-                return ControlFlow::Break(create_unsupported_error(
-                    "an alias for a join with USING or NATURAL",
-                ));
-            }
+    fn pre_visit_order_by_expr(&mut self, key: &mut ast::OrderByExpr) -> ControlFlow<Error> {
+        if let Some(OrderBySort::Using(operator)) = &key.options.sort {
+            key.options.sort = Some(match operator.to_string().as_str() {
+                "<" => OrderBySort::Asc,
+                ">" => OrderBySort::Desc,
+                _ => {
+                    return ControlFlow::Break(create_unsupported_error(&format!(
+                        "USING {operator}"
+                    )));
+                }
+            });
         }
         ControlFlow::Continue(())
     }
 
-    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
-        // In PostgreSQL a sign binds more tightly than `^`, and in the parser less tightly.
-        if let Expr::UnaryOp { op: UnaryOperator::Minus, expr: power } = expr
-            && let Expr::BinaryOp { left: base, op: BinaryOperator::PGExp, .. } = &mut **power
-        {
-            **base = Expr::UnaryOp { op: UnaryOperator::Minus, expr: Box::new(take_expr(base)) };
-            *expr = take_expr(power);
+    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        if let TableFactor::NestedJoin { table_with_joins: from, .. } = factor {
+            **from = mark_merging_joins((**from).clone(), &mut self.merging_join_count);
         }
         ControlFlow::Continue(())
     }
@@ -159,21 +148,24 @@ fn mark_bodies(body: &mut SetExpr, is_outermost: bool) {
 }
 
 fn mark_body(body: &mut SetExpr, marker: &str) {
-    let mut query = MARKED_QUERY.clone();
+    let mut query = QUERY_TEMPLATE.clone();
     mem::swap(body, &mut query.body);
     *body = *create_marked_query(marker, query).body;
 }
 
 /// Returns `SELECT * FROM (<query>) AS <marker>`.
 pub(super) fn create_marked_query(marker: &str, query: ast::Query) -> ast::Query {
-    let mut marked = MARKED_QUERY.clone();
-    if let SetExpr::Select(select) = &mut *marked.body
-        && let TableFactor::Derived { subquery, alias: Some(alias), .. } =
-            &mut select.from[0].relation
-    {
-        (**subquery, alias.name.value) = (query, marker.to_owned());
+    let (subquery, alias) = (Box::new(query), Some(create_alias(marker)));
+    select_all_from(TableFactor::Derived { lateral: false, subquery, alias, sample: None })
+}
+
+/// Returns `SELECT * FROM <relation>`.
+pub(super) fn select_all_from(relation: TableFactor) -> ast::Query {
+    let mut query = QUERY_TEMPLATE.clone();
+    if let SetExpr::Select(select) = &mut *query.body {
+        select.from[0].relation = relation;
     }
-    marked
+    query
 }
 
 fn get_marked_body(body: &mut SetExpr) -> Option<&mut SetExpr> {
@@ -308,7 +300,7 @@ fn normalize_expr(expr: Expr) -> Result<Expr> {
             Some(name) if COLLATIONS.contains(&name.as_str()) => *expr,
             _ => return Err(create_unsupported_error(&format!("collation {collation}"))),
         },
-        Expr::Function(function) => normalize_function(function)?,
+        Expr::Function(call) => normalize_window_call(call, normalize_function)?,
         _ => expr,
     })
 }
@@ -347,53 +339,6 @@ fn normalize_interval(interval: ast::Interval) -> Result<Expr> {
     Ok(normalize_cast(text, DataType::Interval { fields: None, precision: None }))
 }
 
-/// Spells out the default frame of each call over the named window `name`, which has none. The
-/// definition must stay without one, because another call may add its own.
-fn add_default_frames(select: &mut Select, name: &Ident) {
-    let has_name = |other: &Ident| fold_identifier(other) == fold_identifier(name);
-    let _: ControlFlow<()> = visit_expressions_mut(select, |expr| {
-        let Expr::Function(Function { over: Some(window), .. }) = expr else {
-            return ControlFlow::Continue(());
-        };
-        match window {
-            WindowType::NamedWindow(other) if has_name(other) => {
-                *window = WindowType::WindowSpec(WindowSpec {
-                    window_name: Some(name.clone()),
-                    partition_by: Vec::new(),
-                    order_by: Vec::new(),
-                    window_frame: Some(Default::default()),
-                });
-            }
-            WindowType::WindowSpec(window) if window.window_name.as_ref().is_some_and(has_name) => {
-                window.window_frame.get_or_insert_default();
-            }
-            _ => {}
-        }
-        ControlFlow::Continue(())
-    });
-}
-
-/// DataFusion accepts only a literal as the offset of a frame, so this undoes [`normalize_interval`].
-fn restore_frame_offsets(window: &mut WindowSpec) {
-    let Some(frame) = &mut window.window_frame else { return };
-    for bound in std::iter::once(&mut frame.start_bound).chain(&mut frame.end_bound) {
-        if let WindowFrameBound::Preceding(Some(offset)) | WindowFrameBound::Following(Some(offset)) =
-            bound
-            && let Expr::Function(call) = &**offset
-            && let Some([Expr::Cast { expr, data_type: DataType::Interval { .. }, .. }]) =
-                list_plain_arguments(call).as_deref()
-        {
-            **offset = Expr::Interval(ast::Interval {
-                value: expr.clone(),
-                leading_field: None,
-                leading_precision: None,
-                last_field: None,
-                fractional_seconds_precision: None,
-            });
-        }
-    }
-}
-
 fn normalize_cast(operand: Expr, data_type: DataType) -> Expr {
     let fixed_length = get_fixed_length(&data_type);
     let max_length = match &data_type {
@@ -426,13 +371,6 @@ fn normalize_function(mut function: Function) -> Result<Expr> {
     }
     // DataFusion renames such an aggregate when it answers it from statistics.
     function.filter.take_if(|condition| **condition == Expr::value(Value::Boolean(true)));
-    if let Some(WindowType::WindowSpec(window)) = &mut function.over {
-        restore_frame_offsets(window);
-        // DataFusion would choose the default frame by functional dependencies that may be false.
-        if !window.order_by.is_empty() {
-            window.window_frame.get_or_insert_default();
-        }
-    }
     let name = parts.join(".");
     if let Some((_, new_name)) = SYNONYMS.iter().find(|(synonym, _)| *synonym == name) {
         return normalize_function(Function { name: Ident::new(*new_name).into(), ..function });
@@ -459,11 +397,17 @@ fn normalize_function(mut function: Function) -> Result<Expr> {
         "approx_percentile" => aggregates::normalize_approximate_percentile(function),
         "max_by" => aggregates::normalize_extremum(function, OrderBySort::Desc),
         "min_by" => aggregates::normalize_extremum(function, OrderBySort::Asc),
+        "mode" => aggregates::normalize_ordered_set::<0>(function, markers::MODE),
+        "rank" | "dense_rank" | "percent_rank" | "cume_dist"
+            if !function.within_group.is_empty() =>
+        {
+            aggregates::normalize_hypothetical_rank(function, &name)
+        }
         "percentile_cont" => {
-            aggregates::normalize_percentile(function, markers::PERCENTILE_CONTINUOUS)
+            aggregates::normalize_ordered_set::<1>(function, markers::PERCENTILE_CONTINUOUS)
         }
         "percentile_disc" => {
-            aggregates::normalize_percentile(function, markers::PERCENTILE_DISCRETE)
+            aggregates::normalize_ordered_set::<1>(function, markers::PERCENTILE_DISCRETE)
         }
         _ if function.over.is_some()
             || aggregates::is_copying_aggregate(&name)

@@ -1,6 +1,5 @@
 //! Finds the tables that a query reads, and refuses every clause that would write or lock.
 
-use std::collections::VecDeque;
 use std::mem;
 use std::ops::ControlFlow;
 
@@ -12,10 +11,9 @@ use datafusion::sql::sqlparser::ast::{
 use shoal_core::{Error, ErrorKind, Result};
 
 use super::commands::create_read_only_error;
+use super::ctes::CteScopes;
 use super::normalize::{create_call, create_number};
-use super::{
-    break_on_error, create_unsupported_error, fold_identifier, fold_object_name, time_travel,
-};
+use super::{break_on_error, create_unsupported_error, fold_object_name, time_travel};
 use crate::binder::markers;
 use crate::tables::TableMention;
 
@@ -30,16 +28,8 @@ pub(super) fn collect_tables(tree: &mut ast::Query) -> Result<Vec<TableMention>>
 
 #[derive(Default)]
 struct TableCollector {
-    /// One per enclosing query.
-    scopes: Vec<CteScope>,
+    ctes: CteScopes,
     tables: Vec<TableMention>,
-}
-
-/// A non-recursive CTE is visible only after its own definition.
-#[derive(Default)]
-struct CteScope {
-    visible: Vec<String>,
-    pending: VecDeque<String>,
 }
 
 impl TableCollector {
@@ -57,7 +47,9 @@ impl TableCollector {
                 }
                 *args = None;
                 let mut mention = parse_table_name(name)?;
-                if self.is_cte(&mention) {
+                if let (None, Some(cte)) = (&mention.namespace, self.ctes.find_cte(&mention.name)) {
+                    *name = cte.clone().into();
+                    alias.get_or_insert_with(|| create_alias(&mention.name));
                     let error = || create_unsupported_error("time travel on a WITH query");
                     return version.map_or(Ok(()), |_| Err(error()));
                 }
@@ -86,11 +78,6 @@ impl TableCollector {
             _ => Ok(()),
         }
     }
-
-    fn is_cte(&self, mention: &TableMention) -> bool {
-        mention.namespace.is_none()
-            && self.scopes.iter().any(|scope| scope.visible.contains(&mention.name))
-    }
 }
 
 impl VisitorMut for TableCollector {
@@ -100,22 +87,11 @@ impl VisitorMut for TableCollector {
         if !query.locks.is_empty() {
             return ControlFlow::Break(create_read_only_error("SELECT with a row lock"));
         }
-        let mut scope = CteScope::default();
-        if let Some(with) = &query.with {
-            let names = with.cte_tables.iter().map(|cte| fold_identifier(&cte.alias.name));
-            if with.recursive { scope.visible.extend(names) } else { scope.pending.extend(names) }
-        }
-        self.scopes.push(scope);
-        ControlFlow::Continue(())
+        break_on_error(self.ctes.enter_query(query))
     }
 
-    fn post_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<Error> {
-        self.scopes.pop();
-        // A query's CTEs are its first subqueries to be visited, in order.
-        if let Some(parent) = self.scopes.last_mut() {
-            parent.visible.extend(parent.pending.pop_front());
-        }
-        ControlFlow::Continue(())
+    fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
+        break_on_error(self.ctes.leave_query(query))
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
@@ -187,7 +163,7 @@ fn add_ordinality(arrays: &mut Vec<Expr>, alias: &mut Option<TableAlias>) {
     arrays.push(create_call(markers::SERIES, [create_number(1), create_call("greatest", lengths)]));
 }
 
-/// Parses `[[<database>.]<namespace>.]<table>`. There is one database, under any name.
+/// Parses `[[<database>.]<namespace>.]<table>`.
 fn parse_table_name(name: &ObjectName) -> Result<TableMention> {
     let parts = fold_object_name(name);
     let mut identifiers = name.0.iter().filter_map(|part| part.as_ident());
@@ -207,7 +183,13 @@ fn parse_table_name(name: &ObjectName) -> Result<TableMention> {
         }
     };
     let namespace = reference.schema().map(str::to_owned);
-    Ok(TableMention { namespace, name: reference.table().to_owned(), reference, version: None })
+    Ok(TableMention {
+        database: reference.catalog().map(str::to_owned),
+        namespace,
+        name: reference.table().to_owned(),
+        reference,
+        version: None,
+    })
 }
 
 /// Also names the function's one column as PostgreSQL does: after the alias or the function.
@@ -231,4 +213,15 @@ fn check_table_function(name: &mut ObjectName, alias: &mut Option<TableAlias>) -
 
 pub(super) fn create_alias(name: &str) -> TableAlias {
     TableAlias { explicit: true, name: Ident::with_quote('"', name), columns: Vec::new(), at: None }
+}
+
+pub(crate) fn get_alias(factor: &mut TableFactor) -> Option<&mut Option<TableAlias>> {
+    match factor {
+        TableFactor::Table { alias, .. }
+        | TableFactor::Derived { alias, .. }
+        | TableFactor::Function { alias, .. }
+        | TableFactor::UNNEST { alias, .. }
+        | TableFactor::NestedJoin { alias, .. } => Some(alias),
+        _ => None,
+    }
 }

@@ -80,6 +80,6 @@ fn compare_rows(left: &Expr, operator: &BinaryOperator, right: &Expr) -> Option<
     Some(test)
 }
 
-fn combine(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
+pub(super) fn combine(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
     Expr::BinaryOp { left: Box::new(left), op, right: Box::new(right) }
 }

@@ -55,7 +55,7 @@ fn find_output_column(select: &Select, name: &Ident) -> Option<usize> {
     names.into_iter().positions(is_match).exactly_one().ok()
 }
 
-fn get_column_name(expr: &Expr) -> Option<&Ident> {
+pub(super) fn get_column_name(expr: &Expr) -> Option<&Ident> {
     match expr {
         Expr::Identifier(name) => Some(name),
         Expr::CompoundIdentifier(parts) => parts.last(),

@@ -4,11 +4,17 @@
 //! name. So `t FOR VERSION AS OF 1` is parsed as `t(<marker>, 1)`, where the marker is a
 //! bit string that is not valid in PostgreSQL.
 
-use datafusion::sql::sqlparser::ast::{Expr, FunctionArg, FunctionArgExpr, Value};
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    DataType, Expr, FunctionArg, FunctionArgExpr, TimezoneInfo, TypedString, Value,
+    visit_expressions_mut,
+};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use shoal_core::Result;
 
+use super::tokens::get_keyword;
 use super::{convert_parser_error, create_parser};
 use crate::tables::VersionClause;
 
@@ -42,11 +48,7 @@ pub(super) fn rewrite_clauses(mut tokens: &[TokenWithSpan]) -> Result<Vec<TokenW
 }
 
 fn match_keywords(tokens: &[TokenWithSpan]) -> Option<&'static str> {
-    let get_keyword = |token: &TokenWithSpan| match &token.token {
-        Token::Word(word) => word.keyword,
-        _ => Keyword::NoKeyword,
-    };
-    match tokens.first_chunk::<KEYWORD_COUNT>()?.each_ref().map(get_keyword) {
+    match tokens.first_chunk::<KEYWORD_COUNT>()?.each_ref().map(|it| get_keyword(&it.token)) {
         [Keyword::FOR, Keyword::VERSION, Keyword::AS, Keyword::OF] => Some(SNAPSHOT_MARKER),
         [Keyword::FOR, Keyword::TIMESTAMP, Keyword::AS, Keyword::OF] => Some(TIMESTAMP_MARKER),
         _ => None,
@@ -68,4 +70,31 @@ pub(super) fn decode_clause(arguments: &[FunctionArg]) -> Option<VersionClause> 
         TIMESTAMP_MARKER => Some(VersionClause::Timestamp(expr.clone())),
         _ => None,
     }
+}
+
+/// Makes each `timestamp` literal in `operand` that states a zone a `timestamptz`, as Trino reads
+/// it. PostgreSQL ignores that zone, which here would select another snapshot.
+pub(super) fn keep_stated_zones(operand: &mut Expr) {
+    let _: ControlFlow<()> = visit_expressions_mut(operand, |expr| {
+        let (literal, data_type) = match expr {
+            Expr::TypedString(TypedString { value, data_type, .. }) => (&*value, data_type),
+            Expr::Cast { expr, data_type, .. } => match &**expr {
+                Expr::Value(value) => (value, data_type),
+                _ => return ControlFlow::Continue(()),
+            },
+            _ => return ControlFlow::Continue(()),
+        };
+        if let DataType::Timestamp(_, zone) = data_type
+            && literal.clone().into_string().is_some_and(|text| states_zone(&text))
+        {
+            *zone = TimezoneInfo::WithTimeZone;
+        }
+        ControlFlow::Continue(())
+    });
+}
+
+/// Returns whether anything follows the date and the time of the timestamp `text`.
+fn states_zone(text: &str) -> bool {
+    let time = text.trim().split_once([' ', 'T', 't']).map_or("", |(_, time)| time);
+    time.contains(|character| !matches!(character, '0'..='9' | ':' | '.' | ' '))
 }

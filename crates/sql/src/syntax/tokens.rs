@@ -1,10 +1,11 @@
 //! Tokens that the parser would take for something else.
 
-use datafusion::sql::sqlparser::keywords::Keyword;
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use datafusion::sql::sqlparser::keywords::{Keyword, RESERVED_FOR_TABLE_ALIAS};
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Word};
 use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result};
 
+use super::grouping::DISTINCT_MARKER;
 use super::{DIALECT, convert_parser_error, create_unsupported_error};
 
 /// Spells out `ISNULL` and the options of `EXPLAIN`, separates a sign from the operator before it,
@@ -14,6 +15,13 @@ pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSp
     for (index, current) in tokens.iter().enumerate() {
         let next = tokens.get(index + 1);
         let is_adjacent = next.is_some_and(|next| next.span.start == current.span.end);
+        let get_previous_keyword = |distance| {
+            index
+                .checked_sub(distance)
+                .map_or(Keyword::NoKeyword, |it| get_keyword(&tokens[it].token))
+        };
+        let starts_grouping = [2, 1].map(get_previous_keyword) == [Keyword::GROUP, Keyword::BY];
+        let locate = |token| TokenWithSpan::new(token, current.span);
         match (&current.token, next.map(|next| &next.token)) {
             (Token::HexStringLiteral(_), _) => {
                 return Err(create_unsupported_error("a hexadecimal literal"));
@@ -25,11 +33,9 @@ pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSp
             (Token::SingleQuotedString(_), Some(Token::SingleQuotedString(_))) => {
                 return Err(create_unsupported_error("continuing a string literal with another"));
             }
-            (Token::Word(word), _)
-                if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("isnull") =>
-            {
+            (token, _) if is_word(token, "isnull") => {
                 let keywords = ["IS", "NULL"].map(Token::make_keyword);
-                rewritten.extend(keywords.map(|token| TokenWithSpan::new(token, current.span)));
+                rewritten.extend(keywords.map(locate));
             }
             // The parser would take the query's parenthesis for that of a list of options.
             (Token::Word(word), Some(Token::LParen))
@@ -37,7 +43,7 @@ pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSp
             {
                 let options = [Token::LParen, Token::make_word("costs", None), Token::RParen];
                 rewritten.push(current.clone());
-                rewritten.extend(options.map(|token| TokenWithSpan::new(token, current.span)));
+                rewritten.extend(options.map(locate));
             }
             (Token::CustomBinaryOperator(name), _)
                 if name.chars().all(|it| "+-*/<>=".contains(it)) =>
@@ -47,7 +53,41 @@ pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSp
                 let parts = Tokenizer::new(&DIALECT, &text).tokenize();
                 let mut parts = parts.map_err(|error| convert_parser_error(error.into()))?;
                 parts.retain(|token| !matches!(token, Token::Whitespace(_)));
-                rewritten.extend(parts.into_iter().map(|it| TokenWithSpan::new(it, current.span)));
+                rewritten.extend(parts.into_iter().map(locate));
+            }
+            // Without a keyword, these reach the dialect, which allows them to nest.
+            (Token::Word(word), _)
+                if matches!(word.keyword, Keyword::CUBE | Keyword::GROUPING | Keyword::ROLLUP) =>
+            {
+                rewritten.push(locate(Token::Word(Word {
+                    keyword: Keyword::NoKeyword,
+                    ..word.clone()
+                })));
+            }
+            (Token::Word(word), _) if starts_grouping && word.keyword == Keyword::DISTINCT => {
+                let marker = Token::SingleQuotedByteStringLiteral(DISTINCT_MARKER.to_owned());
+                rewritten.extend([marker, Token::Comma].map(locate));
+            }
+            // Before a key, `ALL` is the default. Alone, it is DataFusion's `GROUP BY ALL`.
+            (Token::Word(word), Some(next))
+                if starts_grouping
+                    && word.keyword == Keyword::ALL
+                    && *next != Token::RParen
+                    && !RESERVED_FOR_TABLE_ALIAS.contains(&get_keyword(next)) => {}
+            // The parser would take a string that starts the offset of a frame for an interval.
+            (Token::SingleQuotedString(_), Some(next))
+                if (*next == Token::DoubleColon
+                    || matches!(get_keyword(next), Keyword::PRECEDING | Keyword::FOLLOWING))
+                    && matches!(
+                        get_previous_keyword(1),
+                        Keyword::AND
+                            | Keyword::BETWEEN
+                            | Keyword::GROUPS
+                            | Keyword::RANGE
+                            | Keyword::ROWS
+                    ) =>
+            {
+                rewritten.extend([Token::LParen, current.token.clone(), Token::RParen].map(locate));
             }
             _ => rewritten.push(current.clone()),
         }
@@ -59,4 +99,16 @@ fn starts_query(tokens: &[TokenWithSpan]) -> bool {
     let first = tokens.iter().map(|token| &token.token).find(|token| **token != Token::LParen);
     matches!(first, Some(Token::Word(word))
         if matches!(word.keyword, Keyword::SELECT | Keyword::VALUES | Keyword::WITH))
+}
+
+pub(super) fn get_keyword(token: &Token) -> Keyword {
+    match token {
+        Token::Word(word) => word.keyword,
+        _ => Keyword::NoKeyword,
+    }
+}
+
+/// Returns whether `token` is the unquoted word `text`, in any case.
+pub(super) fn is_word(token: &Token, text: &str) -> bool {
+    matches!(token, Token::Word(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case(text))
 }

@@ -1,0 +1,60 @@
+//! The markers that stand for a clause or a name, whose arguments are not plain operands.
+
+use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::{Expr, lit};
+use shoal_core::ErrorKind;
+
+use super::types::Operand;
+use super::{Binder, joins, markers, names};
+use crate::error::wrap_error;
+use crate::kernels::IDENTITY;
+
+pub(super) const CLAUSE_MARKERS: &[&str] = &[
+    markers::EXPANDED_ROW,
+    markers::FRAME,
+    markers::HYPOTHETICAL_RANK,
+    markers::KEY,
+    markers::MERGED,
+    markers::MODE,
+    markers::ROW,
+];
+
+impl Binder {
+    pub(super) fn bind_clause(
+        &self,
+        name: &str,
+        arguments: Vec<Expr>,
+        schema: &DFSchema,
+    ) -> Result<Expr> {
+        match (name, &arguments[..]) {
+            (markers::EXPANDED_ROW, _) => names::bind_expanded_row(arguments, schema),
+            (markers::FRAME, [call, frame @ ..]) if let Ok(frame) = frame.try_into() => {
+                self.bind_frame(call.clone().unalias(), frame, schema)
+            }
+            (markers::HYPOTHETICAL_RANK, [function, rows, keys @ ..]) => {
+                self.bind_hypothetical_rank(get_text(function), rows, keys.as_chunks().0, schema)
+            }
+            (markers::KEY, [value, number]) => {
+                let value = Operand::new(value.clone(), schema)?;
+                IDENTITY.call([value.expr, number.clone()], &value.data_type)
+            }
+            (markers::MERGED, [column]) => Ok(joins::prefer_merged_column(column, schema)),
+            (markers::MODE, [values, direction]) => {
+                super::aggregates::bind_mode(values.clone(), direction.clone(), schema)
+            }
+            (markers::ROW, [relation, may_be_padded, column @ ..]) => {
+                let may_be_padded = *may_be_padded == lit(true);
+                names::bind_whole_row(get_text(relation), may_be_padded, column.first(), schema)
+            }
+            _ => Err(wrap_error(
+                ErrorKind::UndefinedFunction,
+                format!("function {name} does not exist"),
+            )),
+        }
+    }
+}
+
+/// Returns the value of an argument that the syntax tree always has as a string literal.
+pub(super) fn get_text(argument: &Expr) -> &str {
+    argument.as_literal().and_then(|value| value.try_as_str()?).unwrap_or_default()
+}

@@ -1,0 +1,97 @@
+//! Whole-row references, and the names by which DataFusion tells expressions apart.
+
+use std::mem;
+
+use datafusion::common::{Column, DFSchema, Result};
+use datafusion::logical_expr::{Expr, lit, when};
+use itertools::Itertools;
+use shoal_core::ErrorKind;
+
+use super::{Binder, call_builtin, markers};
+use crate::error::wrap_error;
+
+impl Binder {
+    /// Gives an alias to each of `exprs` that has the name of a different, earlier expression.
+    ///
+    /// DataFusion finds the result of an aggregate by a name that it derives from the arguments,
+    /// and that name omits subqueries, casts and some parentheses.
+    pub(super) fn distinguish_names<'a>(&self, exprs: impl IntoIterator<Item = &'a mut Expr>) {
+        let mut exprs_by_name = self.exprs_by_name.lock().expect("no holder of the lock panics");
+        for expr in
+            exprs.into_iter().filter(|it| !matches!(it, Expr::Column(_) | Expr::Literal(..)))
+        {
+            let name = expr.schema_name().to_string();
+            let namesakes = exprs_by_name.entry(name.clone()).or_default();
+            let index = namesakes.iter().position(|other| other == expr).unwrap_or_else(|| {
+                namesakes.push(expr.clone());
+                namesakes.len() - 1
+            });
+            if index > 0 {
+                *expr = mem::take(expr).alias(format!("{name}#{index}"));
+            }
+        }
+    }
+}
+
+/// Binds a reference to the whole row of `relation`, unless `column` of the same name exists.
+pub(super) fn bind_whole_row(
+    relation: &str,
+    may_be_padded: bool,
+    column: Option<&Expr>,
+    schema: &DFSchema,
+) -> Result<Expr> {
+    match column {
+        Some(Expr::Column(_)) if !schema.has_column_with_unqualified_name(relation) => {}
+        Some(column) => return Ok(column.clone()),
+        None => {}
+    }
+    let (presence, columns) = list_row_columns(relation, schema)?;
+    let fields = columns.into_iter().flat_map(|it| [lit(&it.name), Expr::Column(it)]);
+    let row = call_builtin("named_struct", fields.collect());
+    let row = match presence {
+        Some(presence) => when(Expr::Column(presence), row).end()?,
+        None if may_be_padded => {
+            let message = format!("above an outer join, write the row {relation} as {relation}.*");
+            return Err(wrap_error(ErrorKind::Unsupported, message));
+        }
+        None => row,
+    };
+    Ok(row.alias(relation))
+}
+
+/// Returns whether `expr` is a whole row that cannot be NULL, so that counting it reads no column.
+pub(super) fn is_unpadded_row(expr: &Expr) -> bool {
+    matches!(expr, Expr::Alias(row)
+        if matches!(&*row.expr, Expr::ScalarFunction(call) if call.name() == "named_struct"))
+}
+
+/// Binds `ROW(…)`, in which `t.*` stands for the columns of `t`.
+pub(super) fn bind_expanded_row(arguments: Vec<Expr>, schema: &DFSchema) -> Result<Expr> {
+    let mut fields = Vec::new();
+    for argument in arguments {
+        match argument {
+            #[expect(deprecated, reason = "DataFusion still plans an argument `t.*` as this")]
+            Expr::Wildcard { qualifier: Some(relation), .. } => {
+                let (_, columns) = list_row_columns(relation.table(), schema)?;
+                fields.extend(columns.into_iter().map(Expr::Column));
+            }
+            _ => fields.push(argument),
+        }
+    }
+    Ok(call_builtin("struct", fields))
+}
+
+/// Returns the presence column of `relation`, if it has one, and its other columns.
+fn list_row_columns(relation: &str, schema: &DFSchema) -> Result<(Option<Column>, Vec<Column>)> {
+    let columns = schema.columns().into_iter();
+    let mut columns = columns
+        .filter(|it| it.relation.as_ref().is_some_and(|it| it.table() == relation))
+        .collect_vec();
+    let presence = columns.pop_if(|column| column.name.starts_with(markers::PRESENCE_PREFIX));
+    if columns.is_empty() {
+        let message =
+            format!("{relation:?} is not an item with columns in the FROM of this SELECT");
+        return Err(wrap_error(ErrorKind::UndefinedTable, message));
+    }
+    Ok((presence, columns))
+}

@@ -1,0 +1,162 @@
+//! The parser's PostgreSQL dialect, corrected where it differs from PostgreSQL's grammar.
+
+use std::any::TypeId;
+
+use datafusion::sql::sqlparser::ast::{Expr, UnaryOperator};
+use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use datafusion::sql::sqlparser::tokenizer::Token;
+
+use super::tokens::{get_keyword, is_word};
+
+const BASE: PostgreSqlDialect = PostgreSqlDialect {};
+
+#[derive(Debug)]
+pub(super) struct ShoalDialect;
+
+macro_rules! delegate_flags {
+    ($($name:ident)*) => {
+        $(fn $name(&self) -> bool {
+            BASE.$name()
+        })*
+    };
+}
+
+impl Dialect for ShoalDialect {
+    fn dialect(&self) -> TypeId {
+        BASE.dialect()
+    }
+
+    /// The pattern-matching operators have the precedence of `||`, not that of `=`.
+    fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {
+        let token = &parser.peek_token_ref().token;
+        let is_match_operator = matches!(
+            token,
+            Token::Tilde
+                | Token::TildeAsterisk
+                | Token::ExclamationMarkTilde
+                | Token::ExclamationMarkTildeAsterisk
+                | Token::DoubleTilde
+                | Token::DoubleTildeAsterisk
+                | Token::ExclamationMarkDoubleTilde
+                | Token::ExclamationMarkDoubleTildeAsterisk
+        );
+        if is_match_operator || get_keyword(token) == Keyword::OPERATOR {
+            return Some(Ok(BASE.prec_value(Precedence::PgOther)));
+        }
+        BASE.get_next_precedence(parser)
+    }
+
+    fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
+        // A sign binds more tightly than `^`, `AT TIME ZONE` and everything below those.
+        let sign_precedence = BASE.prec_value(Precedence::AtTz);
+        Some(match parser.peek_tokens_ref::<3>().map(|it| &it.token) {
+            [Token::Minus, ..] => parse_unary(parser, UnaryOperator::Minus, sign_precedence),
+            [Token::Plus, ..] => parse_unary(parser, UnaryOperator::Plus, sign_precedence),
+            [Token::Tilde, ..] => {
+                parse_unary(parser, UnaryOperator::BitwiseNot, BASE.prec_value(Precedence::PgOther))
+            }
+            [Token::LParen, Token::RParen, _] => parse_list(parser, 0).map(Expr::Tuple),
+            [Token::LParen, ..] if starts_unusual_subquery(parser) => parse_subquery(parser),
+            [name, Token::LParen, _] if is_word(name, "rollup") => {
+                parse_list(parser, 1).map(|items| Expr::Rollup(vec![items]))
+            }
+            [name, Token::LParen, _] if is_word(name, "cube") => {
+                parse_list(parser, 1).map(|items| Expr::Cube(vec![items]))
+            }
+            [first, second, Token::LParen]
+                if is_word(first, "grouping") && is_word(second, "sets") =>
+            {
+                parse_list(parser, 2).map(|items| Expr::GroupingSets(vec![items]))
+            }
+            _ => return None,
+        })
+    }
+
+    fn prec_value(&self, precedence: Precedence) -> u8 {
+        BASE.prec_value(precedence)
+    }
+
+    fn is_delimited_identifier_start(&self, character: char) -> bool {
+        BASE.is_delimited_identifier_start(character)
+    }
+
+    fn is_identifier_start(&self, character: char) -> bool {
+        BASE.is_identifier_start(character)
+    }
+
+    fn is_identifier_part(&self, character: char) -> bool {
+        BASE.is_identifier_part(character)
+    }
+
+    fn is_custom_operator_part(&self, character: char) -> bool {
+        BASE.is_custom_operator_part(character)
+    }
+
+    fn is_reserved_for_identifier(&self, keyword: Keyword) -> bool {
+        BASE.is_reserved_for_identifier(keyword)
+    }
+
+    fn is_table_alias(&self, keyword: &Keyword, parser: &mut Parser) -> bool {
+        BASE.is_table_alias(keyword, parser)
+    }
+
+    // The other flags of `BASE` concern only statements that write.
+    delegate_flags! {
+        allow_extract_custom allow_extract_single_quotes supports_aliased_function_args
+        supports_array_typedef_with_brackets supports_bitwise_shift_operators
+        supports_comma_separated_trim supports_comment_optimizer_hint supports_empty_projections
+        supports_explain_with_utility_options supports_factorial_operator
+        supports_filter_during_aggregation supports_geometric_types supports_group_by_expr
+        supports_interval_options supports_left_associative_joins_without_parens
+        supports_listen_notify supports_named_fn_args_with_colon_operator
+        supports_named_fn_args_with_expr_name supports_nested_comments supports_notnull_operator
+        supports_numeric_literal_underscores supports_order_by_using_operator
+        supports_select_wildcard_with_alias supports_set_names supports_string_escape_constant
+        supports_unicode_string_literal supports_xml_expressions
+    }
+}
+
+fn parse_unary(
+    parser: &mut Parser,
+    op: UnaryOperator,
+    precedence: u8,
+) -> Result<Expr, ParserError> {
+    parser.advance_token();
+    Ok(Expr::UnaryOp { op, expr: Box::new(parser.parse_subexpr(precedence)?) })
+}
+
+/// Parses `word_count` words and a parenthesised list of expressions.
+fn parse_list(parser: &mut Parser, word_count: usize) -> Result<Vec<Expr>, ParserError> {
+    (0..=word_count).for_each(|_| parser.advance_token());
+    let items = parser.parse_comma_separated0(Parser::parse_expr, Token::RParen)?;
+    parser.expect_token(&Token::RParen)?;
+    Ok(items)
+}
+
+fn parse_subquery(parser: &mut Parser) -> Result<Expr, ParserError> {
+    parser.advance_token();
+    let query = parser.parse_query()?;
+    parser.expect_token(&Token::RParen)?;
+    Ok(Expr::Subquery(query))
+}
+
+/// Returns whether the next parenthesis starts `(VALUES (…))` or `((…) UNION …)`.
+fn starts_unusual_subquery(parser: &Parser) -> bool {
+    let peek_token = |index| &parser.peek_nth_token_ref(index).token;
+    if *peek_token(1) != Token::LParen {
+        return get_keyword(peek_token(1)) == Keyword::VALUES && *peek_token(2) == Token::LParen;
+    }
+    let (mut index, mut depth) = (2, 1);
+    while depth > 0 {
+        match peek_token(index) {
+            Token::LParen => depth += 1,
+            Token::RParen => depth -= 1,
+            Token::EOF => return false,
+            _ => {}
+        }
+        index += 1;
+    }
+    matches!(get_keyword(peek_token(index)), Keyword::UNION | Keyword::INTERSECT | Keyword::EXCEPT)
+}

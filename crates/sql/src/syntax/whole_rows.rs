@@ -1,0 +1,147 @@
+//! References to a whole row of a `FROM` item: `t.*` in an expression, or `t` alone.
+//!
+//! Such a row is NULL where an outer join padded it, which its columns do not show. So the item
+//! gets one more column, which is never NULL and which no wildcard selects.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+
+use datafusion::sql::sqlparser::ast::{
+    ExceptSelectItem, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
+    JoinOperator, ObjectName, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr,
+    TableFactor, TableWithJoins, Value,
+};
+
+use super::normalize::{create_call, create_string, select_all_from, take_expr};
+use super::relations::{create_alias, get_alias};
+use super::scope::visit_own_expressions;
+use super::sort_keys::visit_names;
+use super::{fold_identifier, fold_object_name};
+use crate::binder::markers;
+
+pub(super) fn mark_whole_rows(select: &mut Select) {
+    let mut items = Vec::new();
+    select.from.iter_mut().for_each(|from| list_items(from, false, &mut items));
+    let items: Vec<_> = items.into_iter().map(|item| (item.name, item.may_be_padded)).collect();
+    let find_item = |name: &str| items.iter().find(|(other, _)| other == name);
+    let create_row = |name: &str, column: Option<Expr>| {
+        let may_be_padded = Expr::value(Value::Boolean(find_item(name).is_some_and(|it| it.1)));
+        create_call(markers::ROW, [create_string(name), may_be_padded].into_iter().chain(column))
+    };
+    let mark_name = |name: String, expr: &mut Expr| {
+        if matches!(expr, Expr::Identifier(_)) && find_item(&name).is_some() {
+            *expr = create_row(&name, Some(take_expr(expr)));
+        }
+    };
+    visit_names(&mut select.projection, mark_name);
+    visit_names(&mut select.selection, mark_name);
+
+    let mut wildcard_names = BTreeSet::new();
+    let mut convert_wildcard = |qualifier: &ObjectName| {
+        let name = fold_object_name(qualifier).pop().unwrap_or_default();
+        wildcard_names.insert(name.clone());
+        create_row(&name, None)
+    };
+    let Ok(()) = visit_own_expressions::<Infallible>(select, |expr| {
+        match expr {
+            Expr::QualifiedWildcard(qualifier, _) => *expr = convert_wildcard(qualifier),
+            Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) => {
+                // `ROW(t.*)` lists the columns of `t`.
+                let is_constructor = fold_object_name(name) == ["row"];
+                for argument in &mut list.args {
+                    if let FunctionArg::Unnamed(argument) = argument
+                        && let FunctionArgExpr::QualifiedWildcard(qualifier) = argument
+                    {
+                        if is_constructor {
+                            *name = Ident::new(markers::EXPANDED_ROW).into();
+                        } else {
+                            *argument = FunctionArgExpr::Expr(convert_wildcard(qualifier));
+                        }
+                    }
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    });
+    add_presence_columns(select, &wildcard_names);
+}
+
+struct FromItem<'a> {
+    name: String,
+    factor: &'a mut TableFactor,
+    may_be_padded: bool,
+}
+
+fn list_items<'a>(from: &'a mut TableWithJoins, is_padded: bool, items: &mut Vec<FromItem<'a>>) {
+    use JoinOperator::{AsOf, FullOuter, Left, LeftOuter, Right, RightOuter};
+    let first_index = items.len();
+    list_factor(&mut from.relation, is_padded, items);
+    for join in &mut from.joins {
+        if matches!(join.join_operator, Right(_) | RightOuter(_) | FullOuter(_)) {
+            items[first_index..].iter_mut().for_each(|item| item.may_be_padded = true);
+        }
+        let pads_right =
+            matches!(join.join_operator, Left(_) | LeftOuter(_) | FullOuter(_) | AsOf { .. });
+        list_factor(&mut join.relation, is_padded || pads_right, items);
+    }
+}
+
+fn list_factor<'a>(
+    factor: &'a mut TableFactor,
+    may_be_padded: bool,
+    items: &mut Vec<FromItem<'a>>,
+) {
+    let alias = get_alias(factor).and_then(|alias| Some(fold_identifier(&alias.as_ref()?.name)));
+    let alias = alias.filter(|alias| !alias.starts_with(markers::USING));
+    let name = match &*factor {
+        TableFactor::Table { name, .. } => alias.or_else(|| fold_object_name(name).pop()),
+        _ => alias,
+    };
+    match (name, factor) {
+        (Some(name), factor) => items.push(FromItem { name, factor, may_be_padded }),
+        (None, TableFactor::NestedJoin { table_with_joins, .. }) => {
+            list_items(table_with_joins, may_be_padded, items);
+        }
+        _ => {}
+    }
+}
+
+fn add_presence_columns(select: &mut Select, names: &BTreeSet<String>) {
+    let mut items = Vec::new();
+    select.from.iter_mut().for_each(|from| list_items(from, false, &mut items));
+    for item in items.into_iter().filter(|item| item.may_be_padded && names.contains(&item.name)) {
+        let column = Ident::with_quote('"', format!("{}{}", markers::PRESENCE_PREFIX, item.name));
+        let lateral = matches!(
+            item.factor,
+            TableFactor::Derived { lateral: true, .. } | TableFactor::UNNEST { .. }
+        );
+        let mut subquery = Box::new(select_all_from(item.factor.clone()));
+        if let SetExpr::Select(inner) = &mut *subquery.body {
+            let expr = Expr::value(Value::Boolean(true));
+            inner.projection.push(SelectItem::ExprWithAlias { expr, alias: column.clone() });
+        }
+        let alias = Some(create_alias(&item.name));
+        *item.factor = TableFactor::Derived { lateral, subquery, alias, sample: None };
+        select.projection.iter_mut().for_each(|it| hide_column(it, &item.name, column.clone()));
+    }
+}
+
+/// Removes `column` of `relation` from `item`, if that is a wildcard which would select it.
+fn hide_column(item: &mut SelectItem, relation: &str, column: Ident) {
+    let options = match item {
+        SelectItem::Wildcard(options) => options,
+        SelectItem::QualifiedWildcard(
+            SelectItemQualifiedWildcardKind::ObjectName(name),
+            options,
+        ) if fold_object_name(name) == [relation] => options,
+        _ => return,
+    };
+    match &mut options.opt_except {
+        Some(except) => except.additional_elements.push(column),
+        except => {
+            *except =
+                Some(ExceptSelectItem { first_element: column, additional_elements: Vec::new() });
+        }
+    }
+}
