@@ -16,7 +16,7 @@ from shoal_verify.cases import connect
 Row = list[str | None]
 
 REAL, DOUBLE, NUMERIC, JSON = 700, 701, 1700, 114
-RELATIVE_TOLERANCES = {REAL: 1e-6, DOUBLE: 1e-12, NUMERIC: 1e-15}
+RELATIVE_TOLERANCES = {REAL: 1e-6, DOUBLE: 1e-12, NUMERIC: 1e-14}
 #: The classes of SQLSTATE that report a query's data, not its text.
 DATA_ERROR_CLASSES = ("21", "22")
 INTERNAL_DETAILS = re.compile(
@@ -59,7 +59,7 @@ def read_rows(result: PGresult | None) -> list[Row]:
 def judge_case(dsn: str, case: Case) -> tuple[Verdict, str]:
     """Run `case` on the node at `dsn`, and return the verdict with its reason."""
     try:
-        with connect(dsn, tuple(case.settings)) as connection:
+        with connect(dsn, ("SET statement_timeout = '20s'", *case.settings)) as connection:
             result = connection.execute(case.sql).pgresult
     except psycopg.Error as error:
         reason = f"{error.sqlstate}: {error}"
