@@ -48,6 +48,28 @@ async fn time_travel_selects_a_version() {
 }
 
 #[tokio::test]
+async fn time_travel_keeps_the_zone_of_its_literal() {
+    for literal in [
+        "TIMESTAMP '1970-01-01 09:00:01 Asia/Tokyo'",
+        "'1970-01-01T00:00:01Z'::timestamp",
+        "CAST('1969-12-31 19:00:00-05' AS timestamp) + INTERVAL '1 second'",
+        "TIMESTAMP '1970-01-01 09:00:01' AT TIME ZONE 'Asia/Tokyo'",
+    ] {
+        let sql = format!("SELECT id FROM freight.shipments FOR TIMESTAMP AS OF {literal}");
+        let (_, version) = list_lookups(&sql).await.remove(0);
+        assert_eq!(version, TableVersion::AsOf { micros: 1_000_000 }, "{literal}");
+    }
+}
+
+#[tokio::test]
+async fn catalog_other_than_the_database_is_an_error() {
+    let sql = "SELECT id FROM staging.freight.shipments";
+    let error = plan_query(&create_session(), sql, &[]).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::UndefinedTable);
+    assert!(error.message.contains(r#"catalog "staging""#), "{error}");
+}
+
+#[tokio::test]
 async fn columns_have_postgresql_names() {
     let sql = "SELECT count(*), count(id), 1 + 1, NULL, status, status, max(id)::text, '1'::int,
         CASE WHEN true THEN 1 END, extract(year FROM now()), 1 AS \"A#1\" FROM freight.shipments GROUP BY status";
