@@ -100,6 +100,16 @@ def test_evolved_partitions_give_the_rows_that_were_written(
             assert run_query(sql) == [other for other in rows if other[index] == row[index]], sql
 
 
+def test_filter_selects_files_in_which_a_column_is_all_null(catalog, run_query):
+    rows = pa.table({"day": [1, 2], "refund": pa.array([3, None], pa.int32())})
+    table = create_table(catalog, "all_null", rows.schema)
+    with table.update_spec() as update:
+        update.add_identity("day")
+    table.append(rows)
+    publish_table(table)
+    assert run_query("SELECT * FROM db.all_null WHERE day = 2") == [(2, None)]
+
+
 def test_nested_schema_evolution_and_time_travel(catalog, run_query):
     stop_type = pa.struct([("code", pa.int32()), ("note", pa.string())])
     schema = pa.schema([("id", pa.int32()), ("origin", stop_type), ("stops", pa.list_(stop_type))])

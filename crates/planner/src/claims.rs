@@ -240,3 +240,46 @@ impl fmt::Display for CheckClaims {
         formatter.write_str("CheckClaims")
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{ArrayRef, Int32Array};
+    use datafusion::datasource::memory::MemorySourceConfig;
+    use datafusion::physical_expr::expressions::lit;
+    use datafusion::physical_plan::common::collect;
+    use futures::FutureExt;
+
+    use super::*;
+
+    fn create_batch(values: &[i32]) -> RecordBatch {
+        let column: ArrayRef = Arc::new(Int32Array::from(values.to_vec()));
+        RecordBatch::try_from_iter([("k", column)]).unwrap()
+    }
+
+    #[test]
+    fn violation_is_found_across_batches() {
+        let column: PhysicalExprRef = Arc::new(Column::new("k", 0));
+        for (claim, valid_values, invalid_value) in [
+            (Claim::Sorted(vec![PhysicalSortExpr::new_default(column.clone())]), [1, 3], 2),
+            (Claim::Unique(vec![column.clone()]), [1, 3], 1),
+            (Claim::Constant(column.clone()), [1, 1], 2),
+            (Claim::Equal(column.clone(), lit(1)), [1, 1], 2),
+            (Claim::Range(column, 1.into(), 3.into()), [1, 3], 4),
+        ] {
+            let mut check = ClaimCheck::new(&claim);
+            assert!(check.check_batch(&create_batch(&valid_values)).unwrap(), "{claim}");
+            assert!(!check.check_batch(&create_batch(&[invalid_value])).unwrap(), "{claim}");
+        }
+    }
+
+    #[test]
+    fn false_trusted_claim_fails_the_query() {
+        let (rows, key) = (create_batch(&[2, 1]), Arc::new(Column::new("k", 0)));
+        let (schema, ordering) = (rows.schema(), [PhysicalSortExpr::new_default(key)].into());
+        let input = MemorySourceConfig::try_new_exec(&[vec![rows]], schema.clone(), None).unwrap();
+        let plan = OperatorExec::create_sorted_plan(Concat, vec![input], schema, Some(ordering));
+        let batches = add_claim_checks(&plan).unwrap().execute(0, Arc::default()).unwrap();
+        let error = collect(batches).now_or_never().unwrap().unwrap_err();
+        assert!(error.to_string().contains("the trusted ordering (k@0 ASC) is false"), "{error}");
+    }
+}

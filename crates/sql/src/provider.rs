@@ -21,6 +21,7 @@ use crate::binder::{self, Binder};
 use crate::error::wrap_error;
 use crate::kernels;
 use crate::tables::TableSources;
+use crate::workarounds::dependencies::HideDependencies;
 
 /// Offers the query's pinned tables and the shared functions, and no files or variables.
 pub(crate) struct QueryContext<'a> {
@@ -28,7 +29,7 @@ pub(crate) struct QueryContext<'a> {
     tables: &'a TableSources,
     binder: Arc<Binder>,
     expr_planners: Vec<Arc<dyn ExprPlanner>>,
-    relation_planners: [Arc<dyn RelationPlanner>; 1],
+    relation_planners: [Arc<dyn RelationPlanner>; 2],
 }
 
 impl<'a> QueryContext<'a> {
@@ -44,7 +45,7 @@ impl<'a> QueryContext<'a> {
             tables,
             binder: binder.clone(),
             expr_planners,
-            relation_planners: [binder.clone()],
+            relation_planners: [Arc::new(HideDependencies::default()), binder.clone()],
         }
     }
 }
@@ -67,7 +68,7 @@ impl ContextProvider for QueryContext<'_> {
                 format!("table function {name:?} does not exist"),
             )
         })?;
-        self.binder.bind_series(args, |args| {
+        self.binder.bind_series(name, args, |args| {
             function.create_table_provider_with_args(TableFunctionArgs::new(args, self.state))
         })
     }

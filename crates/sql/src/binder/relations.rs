@@ -8,7 +8,7 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::catalog::TableProvider;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::common::{DFSchema, Result, ScalarValue, UnnestOptions};
 use datafusion::datasource::{ViewTable, provider_as_source};
 use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::planner::{
@@ -16,7 +16,7 @@ use datafusion::logical_expr::planner::{
 };
 use datafusion::logical_expr::{
     Distinct, Expr, ExprFunctionExt, ExprSchemable, Join, JoinType, LogicalPlan,
-    LogicalPlanBuilder, Subquery, TableSource, Union, cast, col, lit,
+    LogicalPlanBuilder, Operator, Subquery, TableSource, Union, cast, col, lit,
 };
 use datafusion::sql::sqlparser::ast::{self, SetExpr, TableFactor};
 use itertools::Itertools;
@@ -229,10 +229,14 @@ impl Binder {
     /// Binds `generate_series`, which DataFusion computes in `bigint` or in nanoseconds.
     pub(crate) fn bind_series(
         &self,
+        name: &str,
         arguments: Vec<Expr>,
         create_table: impl Fn(&[Expr]) -> Result<Arc<dyn TableProvider>>,
     ) -> Result<Arc<dyn TableSource>> {
         let operands = Operand::from_list(arguments, &DFSchema::empty())?;
+        if let Some(plan) = self.bind_listed_series(name, &operands)? {
+            return Ok(provider_as_source(Arc::new(ViewTable::new(plan, None))));
+        }
         let element_type = find_common_type(
             operands
                 .iter()
@@ -273,6 +277,36 @@ impl Binder {
         let plan =
             plan.project([cast(col("value"), normalize_type(&element_type)).alias("value")])?;
         Ok(provider_as_source(Arc::new(ViewTable::new(plan.build()?, None))))
+    }
+
+    /// Returns the series as an unnested list if an operand is NULL, which DataFusion refuses, or if
+    /// the step has days or months: DataFusion stops at a local time that is skipped or repeated.
+    fn bind_listed_series(&self, name: &str, operands: &[Operand]) -> Result<Option<LogicalPlan>> {
+        let ([start, stop] | [start, stop, _]) = operands else { return Ok(None) };
+        let step = match operands.get(2).cloned() {
+            Some(step) if start.data_type.is_temporal() || stop.data_type.is_temporal() => {
+                Some(self.convert_operand(step, INTERVAL)?)
+            }
+            step => step,
+        };
+        let needs_list = |value: ScalarValue| match value {
+            ScalarValue::IntervalMonthDayNano(Some(step)) => step.months != 0 || step.days != 0,
+            _ => value.is_null(),
+        };
+        let values = [start, stop].into_iter().chain(&step).map(|it| evaluate_constant(&it.expr));
+        if !values.process_results(|values| values.flatten().any(needs_list))? {
+            return Ok(None);
+        }
+        let list = self.bind_series_array(start.clone(), stop.clone(), step)?;
+        let options = UnnestOptions::new().with_preserve_nulls(false);
+        let mut plan = LogicalPlanBuilder::empty(true)
+            .project([list.alias("value")])?
+            .unnest_column_with_options("value", options)?;
+        if name == "range" {
+            let value = Operand::new(col("value"), plan.schema())?;
+            plan = plan.filter(self.bind_comparison(value, Operator::NotEq, stop.clone())?)?;
+        }
+        plan.build().map(Some)
     }
 
     /// Evaluates `expr`, the operand of `clause`. While a query is only described, a version that

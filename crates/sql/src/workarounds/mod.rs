@@ -1,6 +1,6 @@
 //! Workarounds for defects in DataFusion's optimiser, and the lists of rules that apply them.
 
-mod dependencies;
+pub(crate) mod dependencies;
 mod filter_pushdown;
 mod projection_pushdown;
 pub(crate) mod sorts;

@@ -10,7 +10,9 @@ use itertools::Itertools;
 use shoal_sql::create_session_config;
 
 async fn run_query(sql: &str) -> Result<String> {
-    let context = SessionContext::new_with_config(create_session_config());
+    let mut config = create_session_config();
+    config.options_mut().optimizer.join_reordering = false;
+    let context = SessionContext::new_with_config(config);
     let mut rows = Vec::new();
     for batch in context.sql(sql).await?.collect().await? {
         for row in 0..batch.num_rows() {
@@ -35,6 +37,13 @@ macro_rules! reproduce {
 }
 
 mod sorts {
+    reproduce!(
+        hash_join_claims_the_order_of_its_build_side,
+        "SELECT DISTINCT b.k, a.v
+         FROM (SELECT * FROM (VALUES (7, 1), (7, 2)) t (k, v) ORDER BY v LIMIT 9) a
+         JOIN (SELECT * FROM (VALUES (7), (7)) t (k) ORDER BY k LIMIT 9) b ON a.k = b.k",
+        "7 1; 7 2; 7 1; 7 2"
+    );
     reproduce!(
         window_is_evaluated_backwards,
         "SELECT array_agg(k) OVER (ORDER BY k), rank() OVER (ORDER BY k DESC)
@@ -85,6 +94,14 @@ mod removed_rules {
 }
 
 mod dependencies {
+    reproduce!(
+        undetermined_column_becomes_a_group_key,
+        "SELECT k, sum(n) FROM (
+             SELECT k, v, count(*) AS n FROM (SELECT k FROM (VALUES (1)) t (k) GROUP BY k)
+             JOIN (VALUES (1, 1), (1, 2)) u (j, v) ON j = k GROUP BY k, v)
+         GROUP BY k HAVING v + sum(n) > 0",
+        "1 1; 1 1"
+    );
     reproduce!(
         key_of_a_join_input_determines_all_group_keys,
         "SELECT DISTINCT k FROM (
