@@ -59,8 +59,9 @@ def write_json_lines(path: Path, documents: list[dict]) -> Path:
     return path
 
 
-@pytest.fixture
-def lake(tmp_path: Path) -> Path:
+@pytest.fixture(params=["first", "mixed"])
+def lake(request: pytest.FixtureRequest, tmp_path: Path) -> Path:
+    (tmp_path / "lake.json").write_text(json.dumps({"spec": {"benchmark": request.param}}))
     (tmp_path / "_archive").mkdir()
     for path, ids in FILE_IDS.items():
         columns = {
@@ -154,3 +155,47 @@ def test_command_prints_summary_last(
     assert summary["checked_count"] == len(answers)
     assert summary["failed_request_count"] == 1
     assert summary["mismatch_count"] == mismatch_count
+
+
+def test_shards_divide_the_answers_or_a_sample(lake: Path):
+    record_path = write_json_lines(lake / "record.jsonl", [create_request(rows=[])] * 10)
+    for sample_size, expected_count in ((None, 10), (4, 4)):
+        summaries = [
+            check_record(lake, record_path, 1, sample_size=sample_size, shard=(index, 3))
+            for index in range(3)
+        ]
+        line_numbers = [it.line_number for summary in summaries for it in summary.mismatches]
+        assert len(line_numbers) == len(set(line_numbers)) == expected_count
+
+
+@pytest.mark.parametrize("lake", ["mixed"], indirect=True)
+def test_deletes_apply_to_their_data_files_from_their_snapshot_on(lake: Path):
+    deletes = [
+        ("position", {"pos": [0]}, None, "b.parquet"),
+        ("other_file", {"id": [2]}, "id", "b.parquet"),
+        ("equality", {"id": [2]}, "id", "c.parquet"),
+    ]
+    with (lake / "commits.jsonl").open("a") as log:
+        for name, columns, equality_column, data_file in deletes:
+            pq.write_table(pa.table(columns), lake / name)
+            commit = {
+                "table": "freight.shipments",
+                "snapshot_id": name,
+                "started_micros": 400,
+                "visible_micros": 410,
+                "added_files": [],
+                "removed_files": [],
+                "delete_file": {
+                    "path": name,
+                    "equality_column": equality_column,
+                    "data_files": [data_file],
+                },
+            }
+            print(json.dumps(commit), file=log)
+    correct = [("overwritten", [2, 3]), ("position", [2]), ("other_file", [2]), ("equality", [])]
+    requests = [
+        create_request(snapshot_id, first_row_micros=500, rows=format_rows(*ids))
+        for snapshot_id, ids in [*correct, ("position", [2, 3]), ("equality", [2])]
+    ]
+    summary = check_record(lake, write_json_lines(lake / "record.jsonl", requests), 2)
+    assert [(it.line_number, it.kind) for it in summary.mismatches] == [(5, "rows"), (6, "rows")]

@@ -1,5 +1,6 @@
 //! Offers load to a running cluster, in steps of constant rate, while snapshots land.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -39,6 +40,9 @@ pub struct LoadOptions {
     /// On a mixed lake: a file of templates to use instead of the built-in panels
     #[arg(long, value_name = "FILE")]
     panels: Option<PathBuf>,
+    /// On a mixed lake: a closed loop with this many queries in flight, and --rate as its upper limit
+    #[arg(long, value_name = "N", conflicts_with_all = ["search_capacity", "steps"])]
+    clients: Option<NonZeroUsize>,
     /// Whether only the time range of a dashboard changes, or its other predicates too
     #[arg(long, value_name = "repeating|never-repeating", default_value = "never-repeating", value_parser = parse_mode)]
     workload: WorkloadMode,
@@ -113,6 +117,7 @@ impl LoadOptions {
     pub(crate) fn create_query_source(&self, spec: &LakeSpec) -> Result<QuerySource> {
         if spec.benchmark == Benchmark::First {
             ensure!(self.panels.is_none(), "--panels needs a lake generated with --mixed");
+            ensure!(self.clients.is_none(), "--clients needs a lake generated with --mixed");
             return Ok(QuerySource::First(Workload::new(spec, self.seed, self.workload)));
         }
         ensure!(self.burst_every.is_none(), "--burst-every does not apply to a mixed lake");
@@ -299,7 +304,7 @@ impl Load<'_> {
                 }
                 QuerySource::Mixed(schedule) => {
                     let arrivals = schedule.list_arrivals(&traffic);
-                    drive_arrivals(&traffic, arrivals, target, start, sender).await
+                    drive_arrivals(&traffic, arrivals, options.clients, target, start, sender).await
                 }
             }
         };

@@ -128,7 +128,10 @@ async fn main() -> Result<ExitCode> {
             tokio::select! {
                 outcome = async {
                     run_benchmark(&options, &lake, &output).await?;
-                    if defer_check || options.distributed_check { report_run(&output) } else { check_run(&output, &checker).await }
+                    if !defer_check && !options.distributed_check {
+                        return check_run(&output, &checker).await;
+                    }
+                    Ok(report_run(&output)? && output.read_summary()?.is_correct != Some(false))
                 } => outcome?,
                 () = listen_for_shutdown()? => bail!("interrupted by a signal"),
             }

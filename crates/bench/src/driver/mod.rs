@@ -9,6 +9,7 @@ mod schedule;
 mod tests;
 mod trino;
 
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -164,20 +165,35 @@ pub async fn drive_traffic(
         queries.shuffle(&mut random);
         Arrival { time, class, user: None, queries }
     });
-    drive_arrivals(traffic, arrivals, target.into(), start, records).await
+    drive_arrivals(traffic, arrivals, None, target.into(), start, records).await
 }
 
 /// Like [`drive_traffic`], for any `arrivals` in ascending order of time.
+///
+/// A `client_count` closes the loop: an arrival is postponed while that many requests are in
+/// flight, and dropped if that takes until the end of the schedule.
 pub(crate) async fn drive_arrivals(
     traffic: &Traffic,
     arrivals: impl Iterator<Item = Arrival>,
+    client_count: Option<NonZeroUsize>,
     target: Target,
     start: StartTime,
     records: UnboundedSender<RequestRecord>,
 ) -> Result<()> {
     let client = Client::new(target, traffic)?;
     let mut requests = JoinSet::new();
-    for Arrival { time, class, user, queries } in arrivals {
+    for Arrival { mut time, class, user, queries } in arrivals {
+        if let Some(client_count) = client_count {
+            while requests.len() >= client_count.get()
+                && let Some(outcome) = requests.join_next().await
+            {
+                outcome??;
+            }
+            time = time.max(start.instant.elapsed());
+            if time >= traffic.get_duration() {
+                break;
+            }
+        }
         sleep_until(start.instant + time).await;
         let scheduled_micros = start.get_micros_after(time);
         for query in queries {
