@@ -7,10 +7,10 @@ use std::time::Duration;
 use futures::FutureExt;
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_sql::Session;
+use tokio::io::{AsyncRead, copy, sink};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use tokio::io::{AsyncRead, copy, sink};
 use tokio_util::sync::CancellationToken;
 
 use crate::drain::CloseSignal;

@@ -29,7 +29,7 @@ pub use error::convert_error;
 pub use planner::{Description, PlannedQuery, SqlPlanner};
 pub use result_size::set_memory_probe;
 pub use scalar::{LiteralParser, ScalarExpression};
-pub use session::{SERVER_VERSION, Session, Setting};
+pub use session::{SERVER_VERSION, Session, Setting, TimeZone};
 pub use statement::{CursorCommand, Query, Reattach, Statement};
 pub use syntax::{MAX_NESTING_DEPTH, MAX_SQL_BYTES, parse};
 pub use tables::{TableName, TableResolver};

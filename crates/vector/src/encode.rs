@@ -59,9 +59,12 @@ impl CodedVector {
         if validity.len() == self.codes.get_count() {
             return self;
         }
-        let codes = crate::with_codes!(&self.codes, |codes| expand_values(codes, validity).into());
+        let codes =
+            crate::with_codes!(&self.codes, |codes| expand_values(codes, validity, 0).into());
         let values = match self.values {
-            Values::Floats(floats) => Values::Floats(expand_values(&floats, validity).into()),
+            Values::Floats(floats) => {
+                Values::Floats(expand_values(&floats, validity, NULL_FLOAT).into())
+            }
             values => values,
         };
         Self { codes, values, has_nulls: true, ..self }
@@ -134,25 +137,28 @@ fn encode_integers<T: Copy + Into<i64>>(
     let mut codes =
         Codes::from_values(values, max_code, move |value| value.into().wrapping_sub(base) as u64);
     if let Some(validity) = validity {
-        codes = crate::with_codes!(codes, |codes| clear_nulls(codes.into(), validity).into());
+        codes = crate::with_codes!(codes, |codes| clear_nulls(codes.into(), validity, 0).into());
     }
     Some((codes, max_code, Values::Integers { base }))
 }
 
-fn clear_nulls<T: Copy + Default>(mut values: Vec<T>, validity: &[bool]) -> Vec<T> {
+/// Stands for NULL. Unlike `0.0`, it changes no sum, not even that of negative zeros.
+const NULL_FLOAT: f64 = -0.0;
+
+fn clear_nulls<T: Copy>(mut values: Vec<T>, validity: &[bool], zero: T) -> Vec<T> {
     update_pairs(&mut values, validity, |value, is_valid| {
-        *value = if is_valid { *value } else { T::default() };
+        *value = if is_valid { *value } else { zero };
     });
     values
 }
 
-/// Returns the next of `values` where `validity` is true, and zero elsewhere.
-fn expand_values<T: Copy + Default>(values: &[T], validity: &[bool]) -> Vec<T> {
+/// Returns the next of `values` where `validity` is true, and `zero` elsewhere.
+fn expand_values<T: Copy>(values: &[T], validity: &[bool], zero: T) -> Vec<T> {
     let mut next_index = 0;
     let take_value = |&is_valid: &bool| {
-        let value = values.get(next_index).copied().unwrap_or_default();
+        let value = values.get(next_index).copied().unwrap_or(zero);
         next_index += usize::from(is_valid);
-        select_unpredictable(is_valid, value, T::default())
+        select_unpredictable(is_valid, value, zero)
     };
     validity.iter().map(take_value).collect()
 }
@@ -160,7 +166,9 @@ fn expand_values<T: Copy + Default>(values: &[T], validity: &[bool]) -> Vec<T> {
 fn encode_floats(array: &Float64Array, validity: Option<&[bool]>) -> Encoding {
     let floats = array.values().to_vec();
     let (codes, floats) = match validity {
-        Some(validity) => (map_values(validity, u8::from), clear_nulls(floats, validity)),
+        Some(validity) => {
+            (map_values(validity, u8::from), clear_nulls(floats, validity, NULL_FLOAT))
+        }
         None => (vec![1; floats.len()], floats),
     };
     (codes.into(), 1, Values::Floats(floats.into()))

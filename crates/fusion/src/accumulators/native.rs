@@ -76,7 +76,7 @@ impl NativeAccumulator {
                 sums.add_values(vector, base, &input, entry_count)?
             }
             (State::FloatSums(sums), Values::Floats(values)) => {
-                sums.resize(entry_count, 0.0);
+                sums.resize(entry_count, -0.0);
                 match assignment {
                     Assignment::Single(entry) => {
                         sums[*entry] += sum_floats(values, &selection.get_mask())

@@ -6,12 +6,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::timezone::Tz;
 use bytes::{Bytes, BytesMut};
 use futures::future::{self, BoxFuture};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use shoal_core::{Error, Result};
+use shoal_sql::TimeZone;
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -42,7 +42,7 @@ pub(crate) struct RowChunk {
 pub(crate) fn encode_rows(
     QueryResult { schema, batches }: QueryResult,
     formats: Vec<Format>,
-    zone: Tz,
+    zone: TimeZone,
     write_row: RowWriter,
 ) -> BoxStream<'static, Result<RowChunk>> {
     let jobs = batches.map(move |batch| {

@@ -1,10 +1,10 @@
 //! PostgreSQL's formats for dates, times and intervals, with `DateStyle` ISO and `IntervalStyle`
 //! postgres.
 
-use arrow::array::timezone::Tz;
 use arrow::datatypes::IntervalMonthDayNano;
 use bytes::{BufMut, BytesMut};
-use chrono::{DateTime, Datelike, NaiveDate, Offset, TimeZone};
+use chrono::{Datelike, NaiveDate};
+use shoal_sql::TimeZone;
 
 use super::number::{write_integer, write_padded};
 
@@ -28,11 +28,8 @@ pub(super) fn write_time(micros: i64, output: &mut BytesMut) {
 }
 
 /// Writes local time and its offset if there is a `zone`.
-pub(super) fn write_timestamp(micros: i64, zone: Option<Tz>, output: &mut BytesMut) {
-    let offset_seconds = zone.map(|zone| {
-        let instant = DateTime::from_timestamp_micros(micros).unwrap_or_default();
-        zone.offset_from_utc_datetime(&instant.naive_utc()).fix().local_minus_utc()
-    });
+pub(super) fn write_timestamp(micros: i64, zone: Option<TimeZone>, output: &mut BytesMut) {
+    let offset_seconds = zone.map(|zone| zone.get_offset_seconds(micros));
     let shift = i64::from(offset_seconds.unwrap_or(0)) * MICROS_PER_SECOND;
     let time = micros.rem_euclid(MICROS_PER_DAY) + shift;
     let days = micros.div_euclid(MICROS_PER_DAY) + time.div_euclid(MICROS_PER_DAY);

@@ -9,7 +9,6 @@ mod nested;
 mod number;
 mod scalar;
 
-use arrow::array::timezone::Tz;
 use arrow::array::{Array, ArrayRef};
 use arrow::buffer::NullBuffer;
 use arrow::compute::{CastOptions, cast_with_options};
@@ -18,6 +17,7 @@ use arrow::error::ArrowError;
 use arrow::record_batch::RecordBatch;
 use bytes::{BufMut, BytesMut};
 use shoal_core::{Error, ErrorKind, Result};
+use shoal_sql::TimeZone;
 
 pub(crate) use self::chunks::{RowWriter, encode_rows};
 pub(crate) use self::datetime::{MICROS_PER_DAY, POSTGRES_EPOCH_DAYS, POSTGRES_EPOCH_MICROS};
@@ -41,7 +41,12 @@ pub(crate) struct ColumnEncoder {
 }
 
 impl ColumnEncoder {
-    pub(crate) fn new(field: &Field, array: &ArrayRef, format: Format, zone: Tz) -> Result<Self> {
+    pub(crate) fn new(
+        field: &Field,
+        array: &ArrayRef,
+        format: Format,
+        zone: TimeZone,
+    ) -> Result<Self> {
         let writer = if array.data_type().is_nested() {
             nested::create_writer(field, array, format, zone)?
         } else {
@@ -81,7 +86,7 @@ fn create_encoders(
     schema: &Schema,
     batch: &RecordBatch,
     formats: &[Format],
-    zone: Tz,
+    zone: TimeZone,
 ) -> Result<Vec<ColumnEncoder>> {
     (schema.fields().iter().zip(batch.columns()).zip(formats))
         .map(|((field, array), format)| ColumnEncoder::new(field, array, *format, zone))

@@ -3,13 +3,13 @@
 
 use std::ops::Range;
 
-use arrow::array::timezone::Tz;
 use arrow::array::{Array, ArrayRef, AsArray, MapArray, StructArray};
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{ArrowNativeType, DataType, Field, FieldRef};
 use bytes::{BufMut, BytesMut};
 use pgwire::api::Type;
 use shoal_core::Result;
+use shoal_sql::TimeZone;
 
 use super::{
     ColumnEncoder, Format, ValueWriter, cast_array, create_unsupported_error, quote_suffix,
@@ -21,7 +21,7 @@ pub(super) fn create_writer(
     field: &Field,
     array: &ArrayRef,
     format: Format,
-    zone: Tz,
+    zone: TimeZone,
 ) -> Result<ValueWriter> {
     if let Some(element) = get_list_element(field.data_type()) {
         let format = if get_column_type(field) == Type::JSON { Format::Json } else { format };
@@ -38,7 +38,7 @@ fn create_list_writer(
     element: &FieldRef,
     array: &ArrayRef,
     format: Format,
-    zone: Tz,
+    zone: TimeZone,
 ) -> Result<ValueWriter> {
     let lists = cast_array(array, &DataType::LargeList(element.clone()))?;
     let lists = lists.as_list::<i64>();
@@ -93,7 +93,7 @@ fn write_binary_array(
     range.for_each(|index| elements.write_with_length(index, output));
 }
 
-fn create_struct_writer(structs: &StructArray, zone: Tz) -> Result<ValueWriter> {
+fn create_struct_writer(structs: &StructArray, zone: TimeZone) -> Result<ValueWriter> {
     let members = (structs.fields().iter().zip(structs.columns()))
         .map(|(field, column)| {
             let mut prefix = BytesMut::new();
@@ -112,7 +112,7 @@ fn create_struct_writer(structs: &StructArray, zone: Tz) -> Result<ValueWriter> 
     }))
 }
 
-fn create_map_writer(maps: &MapArray, zone: Tz) -> Result<ValueWriter> {
+fn create_map_writer(maps: &MapArray, zone: TimeZone) -> Result<ValueWriter> {
     let fields = maps.entries().fields();
     let keys = ColumnEncoder::new(&fields[0], maps.keys(), Format::Json, zone)?;
     let values = ColumnEncoder::new(&fields[1], maps.values(), Format::Json, zone)?;

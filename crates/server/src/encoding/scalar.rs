@@ -1,11 +1,11 @@
 //! Selects the writer for a column that is not nested.
 
-use arrow::array::timezone::Tz;
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::*;
 use bytes::{BufMut, BytesMut};
 use pgwire::api::Type;
 use shoal_core::Result;
+use shoal_sql::TimeZone;
 
 use super::datetime::{self, Interval, POSTGRES_EPOCH_DAYS, POSTGRES_EPOCH_MICROS};
 use super::{
@@ -18,7 +18,7 @@ pub(super) fn create_writer(
     column_type: &Type,
     array: &ArrayRef,
     format: Format,
-    zone: Tz,
+    zone: TimeZone,
 ) -> Result<ValueWriter> {
     if matches!(*column_type, Type::TEXT | Type::CHAR | Type::JSON) {
         let strings = cast_array(array, &DataType::Utf8View)?.as_string_view().clone();
@@ -56,7 +56,7 @@ fn get_encodable_type(column_type: &Type, data_type: &DataType) -> Result<DataTy
 }
 
 /// `array` has a type from [`get_encodable_type`].
-fn create_text_writer(array: &ArrayRef, zone: Tz) -> ValueWriter {
+fn create_text_writer(array: &ArrayRef, zone: TimeZone) -> ValueWriter {
     match *array.data_type() {
         DataType::Boolean => map_booleans(array, b"f", b"t"),
         DataType::Int16 => map_values::<Int16Type>(array, number::write_integer),
@@ -112,7 +112,7 @@ fn create_binary_writer(array: &ArrayRef) -> ValueWriter {
 }
 
 /// Values that JSON has no exact literal for are strings that hold their text format.
-fn create_json_writer(array: &ArrayRef, zone: Tz) -> ValueWriter {
+fn create_json_writer(array: &ArrayRef, zone: TimeZone) -> ValueWriter {
     let write_text = create_text_writer(array, zone);
     match array.data_type() {
         DataType::Boolean => map_booleans(array, b"false", b"true"),

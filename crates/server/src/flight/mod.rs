@@ -77,7 +77,10 @@ async fn serve_connection(
         .timer(TokioTimer::new())
         .keep_alive_interval(PING_INTERVAL)
         .serve_connection(TokioIo::new(&mut stream), service);
-    close.run_connection(connection, |it| it.graceful_shutdown()).await.map_err(io::Error::other)?;
+    close
+        .run_connection(connection, |it| it.graceful_shutdown())
+        .await
+        .map_err(io::Error::other)?;
     // The client goes on acknowledging the last rows.
     discard_input(&mut stream).await;
     Ok(())

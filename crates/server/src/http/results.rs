@@ -111,9 +111,9 @@ async fn encode_text(result: QueryResult, format: Format) -> Result<Chunks> {
         _ => (create_csv_header(&result.schema), write_csv_row, None),
     };
     let formats = vec![format; result.schema.fields().len()];
-    let utc = "+00:00".parse().map_err(convert_encoding_error)?;
-    let mut chunks =
-        encode_rows(result, formats, utc, write_row).map_ok(|chunk| chunk.bytes).fuse();
+    let mut chunks = encode_rows(result, formats, shoal_sql::TimeZone::UTC, write_row)
+        .map_ok(|chunk| chunk.bytes)
+        .fuse();
     // No comma precedes the first row of JSON.
     let mut skipped_bytes = usize::from(format == Format::Json);
     while head.len() < MIN_FIRST_CHUNK_BYTES

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use arrow::array::timezone::Tz;
 use arrow::array::{ArrayRef, StringArray};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::record_batch::RecordBatch;
@@ -43,7 +42,8 @@ impl Connection {
         rows: QueryResult,
         formats: Vec<Format>,
     ) -> Result<u64, Failure> {
-        let mut chunks = encode_rows(rows, formats, self.get_time_zone()?, write_row);
+        let zone = self.transaction.get_session().get_time_zone();
+        let mut chunks = encode_rows(rows, formats, zone, write_row);
         let mut row_count = 0;
         while let Some(chunk) = chunks.try_next().await? {
             if row_count > 0 && self.cancel.take_request() {
@@ -54,11 +54,6 @@ impl Connection {
             row_count += chunk.row_count as u64;
         }
         Ok(row_count)
-    }
-
-    fn get_time_zone(&self) -> Result<Tz> {
-        let name = self.transaction.get_session().get_time_zone();
-        name.parse().map_err(|error| Error::internal(format!("invalid session time zone: {error}")))
     }
 }
 

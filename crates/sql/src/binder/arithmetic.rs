@@ -42,14 +42,7 @@ impl Binder {
             }
             (Date, Minus, Date) => self.bind_integers(count_days(left), Minus, count_days(right)),
             (Date, Plus, Time) => {
-                let micros = Operand {
-                    expr: cast(self.convert(right, &TIME)?, DataType::Int64),
-                    data_type: DataType::Int64,
-                };
-                let microsecond =
-                    ScalarValue::IntervalMonthDayNano(Some(IntervalMonthDayNano::new(0, 0, 1_000)));
-                let expr =
-                    self.bind_arithmetic(Operand::from_value(microsecond), Multiply, micros)?;
+                let expr = self.convert_to_interval(right)?;
                 self.bind_arithmetic(left, Plus, Operand { expr, data_type: INTERVAL })
             }
             (Date | Timestamp | TimestampTz, Plus | Minus, Interval) => {
@@ -81,6 +74,21 @@ impl Binder {
             }
             _ => Err(create_signature_error(&format!("operator {operator}"), [&left, &right])),
         }
+    }
+
+    /// Converts an interval, or a time, which is an interval since midnight.
+    pub(super) fn convert_to_interval(&self, value: Operand) -> Result<Expr> {
+        if value.get_category() != Time {
+            return self.convert(value, &INTERVAL);
+        }
+        let expr = cast(self.convert(value, &TIME)?, DataType::Int64);
+        let microsecond =
+            ScalarValue::IntervalMonthDayNano(Some(IntervalMonthDayNano::new(0, 0, 1_000)));
+        self.bind_arithmetic(
+            Operand::from_value(microsecond),
+            Multiply,
+            Operand { expr, data_type: DataType::Int64 },
+        )
     }
 
     /// Gives an untyped operand the type that `other` suggests, preferring `other`'s own.
@@ -157,6 +165,12 @@ impl Binder {
         let common = common.unwrap_or(DataType::Int32);
         if !common.is_integer() || !(right.data_type.is_integer() || right.is_untyped()) {
             return Err(create_signature_error(&format!("operator {operator}"), [&left, &right]));
+        }
+        if is_shift && common == DataType::Int16 {
+            // A `smallint` is shifted as an `integer`, of which it keeps the low half.
+            let shifted =
+                self.bind_bitwise(self.convert_operand(left, DataType::Int32)?, operator, right)?;
+            return Ok(cast(shifted << lit(16) >> lit(16), common));
         }
         Ok(binary_expr(self.convert(left, &common)?, operator, self.convert(right, &common)?))
     }

@@ -1,4 +1,4 @@
-//! Arrays that are made from a subquery or a series, and the order of arrays and rows.
+//! The arguments of array functions, arrays from a subquery or a series, and the order of arrays.
 
 use std::sync::Arc;
 
@@ -6,18 +6,155 @@ use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::functions_aggregate::expr_fn::array_agg;
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, LogicalPlanBuilder, Operator, Subquery, lit, when,
+    Expr, ExprSchemable, LogicalPlanBuilder, Operator, Subquery, cast, ident, lit, when,
 };
 use shoal_core::ErrorKind;
 
 use super::keys::normalize_keys;
 use super::relations::list_columns;
-use super::types::{Category, INTERVAL, Operand, create_timestamptz_type, find_common_type};
+use super::types::{
+    Category, INTERVAL, Operand, TIMESTAMP, create_timestamptz_type, find_common_type,
+};
 use super::{Binder, call_builtin, create_signature_error};
 use crate::error::wrap_error;
 use crate::kernels::{floats, lists, series};
 
+/// The functions whose first arguments share an element type. `a` is an array and `e` an element.
+const ARRAY_PARAMETERS: [(&str, &str); 4] = [
+    ("aa", "array_concat array_except array_has_all array_has_any array_intersect array_union"),
+    (
+        "ae",
+        "array_append array_has array_position array_positions array_remove array_remove_all array_remove_n",
+    ),
+    ("aee", "array_replace array_replace_all array_replace_n"),
+    ("ea", "array_prepend"),
+];
+
 impl Binder {
+    /// Gives the arguments of the function `name` one element type. DataFusion would convert
+    /// timestamps without the session's zone.
+    pub(super) fn unify_array_arguments(
+        &self,
+        name: &str,
+        arguments: &mut Vec<Expr>,
+        schema: &DFSchema,
+    ) -> Result<()> {
+        let entry =
+            ARRAY_PARAMETERS.iter().find(|(_, names)| names.split(' ').any(|it| it == name));
+        let Some((roles, _)) = entry.filter(|(roles, _)| roles.len() <= arguments.len()) else {
+            return Ok(());
+        };
+        let mut operands = Operand::from_list(arguments.drain(..roles.len()).collect(), schema)?;
+        if let ("aa", [left, right]) = (*roles, &mut operands[..]) {
+            (*left, *right) = self.convert_alike(left.clone(), right.clone())?;
+        }
+        arguments.splice(..0, self.unify_elements(operands)?);
+        Ok(())
+    }
+
+    /// Converts one-dimensional arrays and scalars to their common element type, if they have one.
+    pub(super) fn unify_elements(&self, operands: Vec<Operand>) -> Result<Vec<Expr>> {
+        let elements = operands.iter().map(|operand| match &operand.data_type {
+            DataType::List(field) => {
+                Operand { expr: ident("element"), data_type: field.data_type().clone() }
+            }
+            _ => operand.clone(),
+        });
+        let elements: Vec<_> = elements.collect();
+        let is_flat = elements.iter().all(|element| !element.data_type.is_nested());
+        let common = find_common_type(&elements).filter(|_| is_flat);
+        let convert = |operand: Operand| match (&operand.data_type, &common) {
+            (DataType::List(field), Some(common)) if field.data_type() != common => {
+                self.convert(operand, &DataType::new_list(common.clone(), true))
+            }
+            (DataType::List(_), _) | (_, None) => Ok(operand.expr),
+            (_, Some(common)) => self.convert(operand, common),
+        };
+        operands.into_iter().map(convert).collect()
+    }
+
+    /// Binds `@>` or `&&` with DataFusion's function `name`, in which NULL would match NULL.
+    pub(super) fn bind_array_test(
+        &self,
+        name: &str,
+        left: Operand,
+        right: Operand,
+    ) -> Result<Expr> {
+        let (left, right) = self.convert_alike(left, right)?;
+        let is_known = left.expr.clone().is_not_null().and(right.expr.clone().is_not_null());
+        let has_floats = [&left, &right].iter().any(|it| floats::contains_floats(&it.data_type));
+        let mut arrays = self.unify_elements(vec![left, right])?;
+        for array in arrays.iter_mut().filter(|_| has_floats) {
+            *array = floats::NORMALIZE
+                .call([std::mem::take(array)], &DataType::new_list(DataType::Float64, true))?;
+        }
+        arrays[0] = call_builtin("array_compact", vec![std::mem::take(&mut arrays[0])]);
+        when(is_known, call_builtin(name, arrays)).end()
+    }
+
+    /// Binds Trino's `contains(array, value)`, or DataFusion's `contains(text, part)`.
+    pub(super) fn bind_contains(&self, container: Operand, value: Operand) -> Result<Expr> {
+        if container.data_type.is_list() {
+            let is_known = value.expr.clone().is_not_null();
+            return when(is_known, self.bind_any(value, Operator::Eq, container)?).end();
+        }
+        let [text, part] = [container, value].map(|it| self.expect_text("contains", it));
+        Ok(call_builtin("contains", vec![text?, part?]))
+    }
+
+    /// Binds Trino's `sequence`. The default step is one, or one day, towards `stop`.
+    pub(super) fn bind_sequence(
+        &self,
+        start: Operand,
+        stop: Operand,
+        step: Option<Operand>,
+    ) -> Result<Expr> {
+        let common = find_common_type([&start, &stop]).unwrap_or(DataType::Int64);
+        let step = match step {
+            Some(step) => step,
+            None => {
+                let create_step = |count| match common.is_integer() {
+                    true => ScalarValue::from(count),
+                    false => ScalarValue::new_interval_mdn(0, count, 0),
+                };
+                let is_ascending =
+                    self.bind_comparison(start.clone(), Operator::LtEq, stop.clone())?;
+                let expr =
+                    when(is_ascending, lit(create_step(1))).otherwise(lit(create_step(-1)))?;
+                Operand { expr, data_type: create_step(1).data_type() }
+            }
+        };
+        match Category::from_type(&common) {
+            Category::Integer => self.bind_series_array(
+                self.convert_operand(start, DataType::Int64)?,
+                stop,
+                Some(step),
+            ),
+            Category::Date | Category::Timestamp => {
+                let arguments = [
+                    self.convert(start, &TIMESTAMP)?,
+                    self.convert(stop, &TIMESTAMP)?,
+                    self.convert(step, &INTERVAL)?,
+                ];
+                let values = series::GENERATE_MULTIPLES
+                    .call(arguments, &DataType::new_list(TIMESTAMP, true))?;
+                Ok(cast(values, DataType::new_list(common, true)))
+            }
+            _ => Err(create_signature_error("function sequence", [&start, &stop])),
+        }
+    }
+
+    /// Applies [`Self::convert_like`] in both directions.
+    pub(super) fn convert_alike(
+        &self,
+        left: Operand,
+        right: Operand,
+    ) -> Result<(Operand, Operand)> {
+        let left = self.convert_like(left, &right)?;
+        let right = self.convert_like(right, &left)?;
+        Ok((left, right))
+    }
+
     /// Binds `generate_series` as an array.
     pub(super) fn bind_series_array(
         &self,

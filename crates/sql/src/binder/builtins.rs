@@ -7,15 +7,15 @@ use shoal_core::ErrorKind;
 
 use super::keys::select_interval;
 use super::types::{Category, INTERVAL, Operand, TEXT, create_decimal_type, find_common_type};
-use super::{Binder, call_builtin, evaluate_constant};
+use super::{Binder, call_builtin, create_signature_error, evaluate_constant};
 use crate::error::wrap_error;
-use crate::kernels::{floats, numeric, strings};
+use crate::kernels::{buckets, floats, numeric, strings};
 
 /// The functions whose arguments or results [`Binder::bind_builtin`] converts.
 pub(super) const ADAPTED_FUNCTIONS: &str = "acos acosh array_to_string asin asinh atan atan2 atanh \
-    cbrt coalesce concat concat_ws cos cosh cot date_bin degrees encode gcd greatest lcm least ln \
-    log10 log2 make_array nullif radians round sha224 sha256 sha384 sha512 signum sin sinh sqrt tan \
-    tanh to_hex trunc";
+    cbrt ceil coalesce concat concat_ws cos cosh cot date_bin degrees encode floor gcd greatest lcm \
+    least ln log10 log2 make_array nullif nvl radians round sha224 sha256 sha384 sha512 signum sin \
+    sinh sqrt tan tanh to_hex trunc";
 
 impl Binder {
     pub(super) fn bind_builtin(&self, name: &str, mut operands: Vec<Operand>) -> Result<Expr> {
@@ -31,15 +31,8 @@ impl Binder {
                 let message = format!("{name} of arrays or rows is not supported");
                 return Err(wrap_error(ErrorKind::Unsupported, message));
             }
-            // DataFusion compares the bits of these.
-            ("nullif", [value, other])
-                if common.as_ref().is_some_and(|it| *it == INTERVAL || it.is_floating()) =>
-            {
-                let is_equal = self.bind_comparison(value.clone(), Operator::Eq, other.clone())?;
-                let value = self.unify(operands)?.remove(0);
-                return when(is_equal, lit(ScalarValue::Null)).otherwise(value);
-            }
-            ("coalesce" | "greatest" | "least" | "make_array" | "nullif", _) => {
+            ("nullif", [value, other]) => return self.bind_nullif(value.clone(), other.clone()),
+            ("coalesce" | "greatest" | "least" | "make_array" | "nvl", _) => {
                 self.unify(operands)?
             }
             ("concat" | "concat_ws", _) => {
@@ -61,6 +54,12 @@ impl Binder {
                     *value = self.convert_operand(value.clone(), DataType::Binary)?;
                 }
                 list_exprs(operands)
+            }
+            ("ceil" | "floor", [value]) if value.get_category() == Category::Decimal => {
+                list_exprs(operands)
+            }
+            ("trunc", [value]) if value.data_type == DataType::Float32 => {
+                vec![self.convert(value.clone(), &DataType::Float64)?]
             }
             ("round", [value]) if value.get_category() != Category::Decimal => {
                 return self.call_on_floats(numeric::ROUND_TO_EVEN, [value.clone()]);
@@ -110,6 +109,58 @@ impl Binder {
             _ => list_exprs(operands),
         };
         Ok(call_builtin(name, arguments))
+    }
+
+    /// The result has the type that `=` converts `value` to. That has a variant for any two integers,
+    /// any two floats and any two dates or timestamps.
+    fn bind_nullif(&self, value: Operand, other: Operand) -> Result<Expr> {
+        let value = match (value.get_category(), other.get_category()) {
+            (Category::Integer | Category::Text, Category::Decimal) => {
+                self.convert_to_decimal(value)?
+            }
+            (Category::Integer | Category::Decimal, Category::Float) => {
+                self.convert_operand(value, DataType::Float64)?
+            }
+            _ if other.is_untyped() => value,
+            _ => self.convert_like(value, &other)?,
+        };
+        // DataFusion's function returns the common type, and compares the bits of intervals and floats.
+        let needs_case = |common: DataType| {
+            common != value.data_type || common == INTERVAL || common.is_floating()
+        };
+        if value.get_category() != Category::Text
+            && find_common_type([&value, &other]).is_some_and(needs_case)
+        {
+            let is_equal = self.bind_comparison(value.clone(), Operator::Eq, other)?;
+            return when(is_equal, lit(ScalarValue::Null)).otherwise(value.expr);
+        }
+        Ok(call_builtin("nullif", self.unify(vec![value, other])?))
+    }
+
+    pub(super) fn bind_width_bucket(&self, mut operands: Vec<Operand>) -> Result<Expr> {
+        let (kernel, arguments) = match &operands[..] {
+            [value, thresholds]
+                if thresholds.data_type.is_list() && value.data_type != INTERVAL =>
+            {
+                (buckets::OF_THRESHOLDS, self.unify_elements(operands)?)
+            }
+            [.., count] if operands.len() == 4 => {
+                let count = self.convert(count.clone(), &DataType::Int32)?;
+                operands.pop();
+                let (kernel, mut arguments) =
+                    if find_common_type(&operands).is_some_and(|it| it.is_decimal()) {
+                        (buckets::OF_DECIMAL, self.unify_operands(operands)?)
+                    } else {
+                        let values =
+                            operands.into_iter().map(|it| self.convert(it, &DataType::Float64));
+                        (buckets::OF_FLOAT, values.collect::<Result<_>>()?)
+                    };
+                arguments.push(count);
+                (kernel, arguments)
+            }
+            _ => return Err(create_signature_error("function width_bucket", &operands)),
+        };
+        kernel.call(arguments, &DataType::Int32)
     }
 
     /// Binds `round` or `trunc`. The result has exactly `scale` fractional digits, if that is constant.

@@ -5,7 +5,7 @@ use std::mem;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, Int64Array, StringArray};
-use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType, IntervalMonthDayNano};
+use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType};
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_datafusion_err};
 use datafusion::logical_expr::{
     Between, Expr, LogicalPlanBuilder, Operator, Subquery, binary_expr, cast, ident, lit,
@@ -19,9 +19,8 @@ use super::types::{
     BIGINT_SCALE, Category, INTERVAL, Operand, TEXT, TIMESTAMP, find_common_type, prefers_real,
 };
 use super::{Binder, create_signature_error, evaluate_constant, is_constant};
-use crate::kernels::calendar::{MICROS_PER_DAY, NANOS_PER_MICRO};
 use crate::kernels::numeric::get_scale;
-use crate::kernels::{lists, text};
+use crate::kernels::{datetime, lists, text};
 use crate::session::TimeZone;
 use crate::value_set::{ValueSet, create_in_list};
 
@@ -46,7 +45,7 @@ impl Binder {
             (Date, Timestamp | TimestampTz)
                 if is_constant(&right.expr) && operator.returns_null_on_null() =>
             {
-                self.compare_date(left.expr, operator, self.convert_operand(right, TIMESTAMP)?)
+                self.compare_date(left.expr, operator, right)
             }
             // DataFusion's ranks are unsigned, and a bound on one is recognised only without a cast.
             _ if left.data_type == DataType::UInt64
@@ -86,12 +85,10 @@ impl Binder {
     /// Compares `date` with the first or the last date whose midnight is on the same side of
     /// `timestamp`.
     fn compare_date(&self, date: Expr, operator: Operator, timestamp: Operand) -> Result<Expr> {
-        let almost_a_day = IntervalMonthDayNano::new(0, 0, (MICROS_PER_DAY - 1) * NANOS_PER_MICRO);
-        let almost_a_day =
-            Operand::from_value(ScalarValue::IntervalMonthDayNano(Some(almost_a_day)));
-        let expr = self.bind_arithmetic(timestamp.clone(), Operator::Plus, almost_a_day)?;
-        let ceiling = self.convert(Operand { expr, data_type: TIMESTAMP }, &DataType::Date32)?;
-        let floor = self.convert(timestamp, &DataType::Date32)?;
+        let (timestamp, zone) = self.convert_with_zone("a comparison", timestamp)?;
+        let arguments = [timestamp.expr, zone];
+        let ceiling = datetime::CEILING_DATE.call(arguments.clone(), &DataType::Date32)?;
+        let floor = datetime::FLOOR_DATE.call(arguments, &DataType::Date32)?;
         Ok(match operator {
             Operator::Lt | Operator::GtEq => binary_expr(date, operator, ceiling),
             Operator::Gt | Operator::LtEq => binary_expr(date, operator, floor),
@@ -102,6 +99,9 @@ impl Binder {
 
     /// Arrow compares intervals field by field, which makes 1 day longer than 36 hours.
     pub(super) fn unify_for_comparison(&self, operands: Vec<Operand>) -> Result<Vec<Expr>> {
+        if let Some(rows) = self.unify_fields(&operands)? {
+            return Ok(rows);
+        }
         operands.iter().try_for_each(|operand| refuse_nested_intervals(&operand.data_type))?;
         let is_interval = find_common_type(&operands) == Some(INTERVAL);
         let exprs = self.unify_operands(operands)?;

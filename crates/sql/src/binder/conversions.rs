@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use arrow::datatypes::{DataType, TimeUnit};
+use arrow::datatypes::DataType;
 use datafusion::common::utils::list_ndims;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::ScalarFunction;
@@ -13,13 +13,13 @@ use shoal_core::ErrorKind;
 use super::decimals::{is_inexact_type, is_wide_literal, refuse_wide_literals};
 use super::keys::normalize_keys;
 use super::types::{
-    BIGINT_SCALE, Category, Operand, TEXT, TIME, TIMESTAMP, create_decimal_type,
+    BIGINT_SCALE, Category, Operand, TEXT, TIME, TIMESTAMP, TRINO_JSON, create_decimal_type,
     create_timestamptz_type, find_common_type, format_type, normalize_type, prefers_real,
 };
 use super::{Binder, call_builtin, create_signature_error, evaluate_constant, is_constant};
 use crate::error::wrap_error;
 use crate::kernels::interval_input::parse_interval;
-use crate::kernels::{bytes, datetime, decimal, floats, lists, numeric, strings, text};
+use crate::kernels::{bytes, datetime, decimal, floats, json, lists, numeric, strings, text};
 
 impl Binder {
     pub(super) fn bind_cast(&self, operand: Operand, target: &DataType) -> Result<Expr> {
@@ -28,19 +28,18 @@ impl Binder {
         } else if Category::from_type(target) == Category::Text {
             refuse_wide_literals(&[&operand])?;
         }
-        self.convert(operand, target).map(|expr| name_cast(expr, target))
+        self.convert(unquote_json(operand)?, target).map(|expr| name_cast(expr, target))
     }
 
-    /// Binds `TRY_CAST`, whose result is that of `CAST`, or NULL where Arrow's cast fails.
+    /// Binds `TRY_CAST`, whose result is that of `CAST`, or NULL where that fails.
     pub(super) fn bind_try_cast(&self, operand: Operand, target: &DataType) -> Result<Expr> {
+        let operand = unquote_json(operand)?;
         let expr = match (operand.get_category(), Category::from_type(target)) {
             (Category::Decimal | Category::Float, Category::Integer) => {
                 try_cast(self.bind_builtin("round", vec![operand])?, target.clone())
             }
-            (Category::Text, Category::TimestampTz) => {
-                let zone = self.session.get_time_zone().into();
-                let zoned = DataType::Timestamp(TimeUnit::Microsecond, Some(zone));
-                cast(try_cast(operand.expr, zoned), target.clone())
+            (Category::Text, to) if (Category::Date..=Category::Interval).contains(&to) => {
+                text::TRY_PARSE.call([operand.expr, self.get_zone_literal()], target)?
             }
             (from, to) if to == Category::Text || from.is_datetime() && to.is_datetime() => {
                 self.convert(operand, target)?
@@ -102,11 +101,8 @@ impl Binder {
             (Float | Date | Time | Timestamp | TimestampTz | Interval, Text) => {
                 Ok(cast_if_needed(text::FORMAT.call([expr, zone], &TEXT)?, &TEXT, target))
             }
-            (Text, Timestamp | TimestampTz) => text::PARSE_TIMESTAMP.call([expr, zone], target),
-            (Text, Time) => text::PARSE_TIME.call([expr], &TIME),
-            (Text, Interval) => text::PARSE_INTERVAL.call([expr], target),
-            (Text, Date) => {
-                Ok(cast(text::PARSE_TIMESTAMP.call([expr, zone], &TIMESTAMP)?, target.clone()))
+            (Text, Date | Time | Timestamp | TimestampTz | Interval) => {
+                text::PARSE.call([expr, zone], target)
             }
             (Date | Timestamp, TimestampTz) => {
                 datetime::FROM_LOCAL.call([cast_if_needed(expr, &source, &TIMESTAMP), zone], target)
@@ -189,6 +185,8 @@ impl Binder {
             ScalarValue::Binary(Some(bytes::parse_bytes(text, target)?)).cast_to(target)
         } else if *target == TIME {
             Ok(ScalarValue::Time64Microsecond(Some(text::parse_time_of_day(text)?)))
+        } else if *target == DataType::Date32 {
+            Ok(ScalarValue::Date32(Some(text::parse_days(text)?)))
         } else if category.is_datetime() {
             ScalarValue::TimestampMicrosecond(Some(text::parse_timestamp(text, None)?), None)
                 .cast_to(target)
@@ -226,7 +224,7 @@ impl Binder {
     }
 
     pub(super) fn convert_to_text(&self, operand: Operand) -> Result<Expr> {
-        if operand.get_category() == Category::Text {
+        if operand.get_category() == Category::Text && operand.data_type != TRINO_JSON {
             return Ok(operand.expr);
         }
         self.convert(operand, &DataType::Utf8)
@@ -260,14 +258,13 @@ impl Binder {
         let operands = [&left, &right];
         if operands.iter().any(|it| it.data_type.is_nested()) {
             // PostgreSQL reads a string literal as an array here, and DataFusion as an element.
-            let left = self.convert_like(left, &right)?;
-            let right = self.convert_like(right, &left)?;
+            let (left, right) = self.convert_alike(left, right)?;
             let name = match list_ndims(&left.data_type).cmp(&list_ndims(&right.data_type)) {
                 Ordering::Less => "array_prepend",
                 Ordering::Equal => "array_concat",
                 Ordering::Greater => "array_append",
             };
-            Ok(call_builtin(name, vec![left.expr, right.expr]))
+            Ok(call_builtin(name, self.unify_elements(vec![left, right])?))
         } else if operands.into_iter().any(is_bytea) && !operands.into_iter().any(is_text) {
             let bytea = DataType::Binary;
             strings::CONCATENATE
@@ -300,7 +297,7 @@ impl Binder {
     /// Converts an operator's operands to their common type. If there is none, DataFusion reports it.
     pub(super) fn unify_operands(&self, mut operands: Vec<Operand>) -> Result<Vec<Expr>> {
         // A string such as '1.005' must keep its own scale, not be rounded to a column's.
-        if operands.iter().any(|operand| operand.data_type.is_decimal()) {
+        if find_common_type(&operands).is_some_and(|common| common.is_decimal()) {
             for operand in operands.iter_mut().filter(|it| {
                 it.is_untyped()
                     && it.expr.as_literal().is_none_or(|value| value.try_as_str().is_some())
@@ -335,6 +332,14 @@ impl Binder {
         let branches = conditions.into_iter().map(Box::new).zip(&mut results).collect();
         Ok(Expr::Case(Case::new(subject, branches, results.next())))
     }
+}
+
+/// A cast of Trino's JSON applies to a string without its quotes, and to NULL for `null`.
+fn unquote_json(operand: Operand) -> Result<Operand> {
+    if operand.data_type != TRINO_JSON || operand.is_literal_or_parameter() {
+        return Ok(operand);
+    }
+    Ok(Operand { expr: json::UNQUOTE.call([operand.expr], &TEXT)?, data_type: TEXT })
 }
 
 /// Returns the underflow policy of a cast. One that names a scale asks for rounding.

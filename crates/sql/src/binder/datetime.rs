@@ -1,6 +1,7 @@
 //! The date and time functions.
 
 use arrow::datatypes::DataType;
+use chrono::{DateTime, Datelike};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, Operator, cast, lit};
 use shoal_core::ErrorKind;
@@ -26,17 +27,22 @@ impl Binder {
 
     /// Binds `value AT TIME ZONE zone`.
     pub(super) fn bind_timezone(&self, zone: Operand, value: Operand) -> Result<Expr> {
-        let zone = match zone.get_text() {
-            Some(name) => lit(datetime::resolve_abbreviation(name)),
-            None => self.expect_text("AT TIME ZONE", zone)?,
-        };
+        let zone = self.expect_text("AT TIME ZONE", zone)?;
         let value = self.convert_to_timestamp("AT TIME ZONE", value)?;
-        match value.get_category() {
-            Category::Timestamp => {
-                datetime::FROM_LOCAL.call([value.expr, zone], &create_timestamptz_type())
-            }
-            _ => datetime::TO_LOCAL.call([value.expr, zone], &TIMESTAMP),
-        }
+        let data_type =
+            if value.data_type == TIMESTAMP { create_timestamptz_type() } else { TIMESTAMP };
+        datetime::AT_TIME_ZONE.call([value.expr, zone, self.get_zone_literal()], &data_type)
+    }
+
+    /// Returns `value` as a timestamp, and the zone in which a kernel must read it.
+    pub(super) fn convert_with_zone(
+        &self,
+        function: &str,
+        value: Operand,
+    ) -> Result<(Operand, Expr)> {
+        let value = self.convert_to_timestamp(function, value)?;
+        let zone = if value.data_type == TIMESTAMP { lit("UTC") } else { self.get_zone_literal() };
+        Ok((value, zone))
     }
 
     pub(super) fn bind_date_trunc(
@@ -46,22 +52,42 @@ impl Binder {
         zone: Option<Operand>,
     ) -> Result<Expr> {
         let unit = self.expect_text("date_trunc", unit)?;
-        let (value, zone) = match zone {
-            Some(zone) => {
-                let zone = self.expect_constant_text("the time zone of date_trunc", zone)?;
-                (
-                    self.convert_operand(value, create_timestamptz_type())?,
-                    lit(zone.unwrap_or_default()),
-                )
+        if let Some(zone) = zone {
+            let data_type = create_timestamptz_type();
+            let value = self.convert(value, &data_type)?;
+            match self.expect_constant_text("the time zone of date_trunc", zone)? {
+                Some(zone) => datetime::TRUNCATE_IN_ZONE
+                    .call([value, unit, lit(zone), self.get_zone_literal()], &data_type),
+                None => ScalarValue::try_from(data_type).map(lit),
             }
-            None => {
-                let value = self.convert_to_timestamp("date_trunc", value)?;
-                let zone =
-                    if value.data_type == TIMESTAMP { lit("UTC") } else { self.get_zone_literal() };
-                (value, zone)
-            }
+        } else if matches!(value.get_category(), Category::Interval | Category::Time) {
+            interval::TRUNCATE.call([self.convert_to_interval(value)?, unit], &INTERVAL)
+        } else {
+            let (value, zone) = self.convert_with_zone("date_trunc", value)?;
+            datetime::TRUNCATE.call([value.expr, unit, zone], &value.data_type)
+        }
+    }
+
+    /// Binds `OVERLAPS`. Each period is a start, and an end or a length.
+    pub(super) fn bind_overlaps(&self, periods: [[Operand; 2]; 2]) -> Result<Expr> {
+        let bounds = periods.iter().flatten().filter(|it| it.get_category() != Category::Interval);
+        let common = match find_common_type(bounds) {
+            None | Some(DataType::Date32) => create_timestamptz_type(),
+            Some(common @ (DataType::Timestamp(..) | TIME)) => common,
+            Some(_) => return Err(create_signature_error("OVERLAPS", periods.iter().flatten())),
         };
-        datetime::TRUNCATE.call([value.expr, unit, zone], &value.data_type)
+        let mut arguments = Vec::new();
+        for [start, end] in periods {
+            let start = self.convert_operand(start, common.clone())?;
+            let end = match end.get_category() {
+                Category::Interval => self.bind_arithmetic(start.clone(), Operator::Plus, end)?,
+                _ => self.convert(end, &common)?,
+            };
+            arguments.extend(
+                [start.expr, end].map(|it| cast(cast(it, common.clone()), DataType::Int64)),
+            );
+        }
+        datetime::OVERLAPS.call(arguments, &DataType::Boolean)
     }
 
     /// Returns a decimal, as `extract` does.
@@ -76,6 +102,9 @@ impl Binder {
         let is_date = value.get_category() == Category::Date;
         let (kernel, value) = match value.get_category() {
             Category::Interval => (interval::EXTRACT, self.convert(value, &INTERVAL)?),
+            Category::Time if field.get_clock_micros().is_none() && field != Field::Epoch => {
+                return Err(field.create_misuse_error("extract from a time"));
+            }
             Category::Time => (
                 datetime::EXTRACT,
                 cast(cast(self.convert(value, &TIME)?, DataType::Int64), TIMESTAMP),
@@ -97,8 +126,13 @@ impl Binder {
     }
 
     pub(super) fn bind_age(&self, end: Operand, start: Operand) -> Result<Expr> {
-        datetime::AGE
-            .call([self.convert(end, &TIMESTAMP)?, self.convert(start, &TIMESTAMP)?], &INTERVAL)
+        let common = match find_common_type([&end, &start]) {
+            Some(TIMESTAMP) => TIMESTAMP,
+            _ => create_timestamptz_type(),
+        };
+        let [end, start] = [end, start]
+            .map(|it| self.convert(self.convert_operand(it, common.clone())?, &TIMESTAMP));
+        datetime::AGE.call([end?, start?], &INTERVAL)
     }
 
     /// Gives the source and the origin of `date_bin` one type, converting in the session's zone.
@@ -130,11 +164,16 @@ impl Binder {
             return Err(create_signature_error(&format!("date_add by {unit}"), [&count, &value]));
         }
         let value = if is_date { value } else { self.convert_to_timestamp("date_add", value)? };
+        let moves_clock = value.get_category() == Category::TimestampTz && step.nanoseconds == 0;
         let step = Operand::from_value(ScalarValue::IntervalMonthDayNano(Some(step)));
         let count = self.convert_operand(count, DataType::Int64)?;
         let expr = self.bind_arithmetic(step, Operator::Multiply, count)?;
         let sum =
             self.bind_arithmetic(value, Operator::Plus, Operand { expr, data_type: INTERVAL })?;
+        if moves_clock {
+            return datetime::FIRST_OCCURRENCE
+                .call([sum, self.get_zone_literal()], &create_timestamptz_type());
+        }
         Ok(if is_date { cast(sum, DataType::Date32) } else { sum })
     }
 
@@ -159,6 +198,11 @@ impl Binder {
     }
 
     pub(super) fn bind_to_char(&self, value: Operand, pattern: Operand) -> Result<Expr> {
+        if matches!(value.get_category(), Category::Interval | Category::Time) {
+            let arguments =
+                [self.convert_to_interval(value)?, self.expect_text("to_char", pattern)?];
+            return patterns::FORMAT_INTERVAL.call(arguments, &TEXT);
+        }
         let value = self.convert_to_timestamp("to_char", value)?;
         patterns::FORMAT.call(
             [value.expr, self.expect_text("to_char", pattern)?, self.get_zone_literal()],
@@ -188,6 +232,23 @@ impl Binder {
             self.expect_text("a pattern", pattern)?,
         );
         patterns::PARSE.call([text, pattern, self.get_zone_literal()], data_type)
+    }
+
+    /// Binds Trino's `date_parse`, whose two-digit years start in 1970, or `parse_datetime`, whose
+    /// years start 80 years ago.
+    pub(super) fn bind_strict_parse(
+        &self,
+        text: Operand,
+        pattern: Operand,
+        data_type: &DataType,
+    ) -> Result<Expr> {
+        let now = DateTime::from_timestamp_micros(self.now_micros).unwrap_or_default();
+        let first_year = if *data_type == TIMESTAMP { 1970 } else { now.year() - 80 };
+        let text = self.expect_text("parsing by pattern", text)?;
+        patterns::PARSE_STRICTLY.call(
+            [text, pattern.expr, self.get_zone_literal(), lit(first_year.to_string())],
+            data_type,
+        )
     }
 
     /// Binds `to_timestamp(seconds)`.

@@ -13,7 +13,11 @@ use super::arrays::{bind_array_subquery, normalize_searched_floats};
 use super::builtins::ADAPTED_FUNCTIONS;
 use super::clauses::CLAUSE_MARKERS;
 use super::conversions::name_cast;
-use super::types::{Category, Operand, TEXT, TIME, TIMESTAMP, create_timestamptz_type};
+use super::signatures::find_signature;
+use super::strings::truncate_text;
+use super::types::{
+    Category, Operand, TEXT, TIME, TIMESTAMP, create_decimal_type, create_timestamptz_type,
+};
 use super::{Binder, call_builtin, create_signature_error, markers};
 use crate::SERVER_VERSION;
 use crate::error::wrap_error;
@@ -33,10 +37,16 @@ const OWN_FUNCTIONS: &[&str] = &[
     markers::PERCENTILE_CONTINUOUS,
     markers::PERCENTILE_DISCRETE,
     markers::SERIES,
+    "$contains",
+    "$date_parse",
+    "$intersects",
+    "$json",
     "$json_child",
-    "$like",
-    "$to_local_timestamp",
+    "$overlaps",
+    "$parse_datetime",
+    "$truncate",
     "age",
+    "contains",
     "current_catalog",
     "current_database",
     "current_date",
@@ -45,12 +55,14 @@ const OWN_FUNCTIONS: &[&str] = &[
     "current_setting",
     "current_time",
     "current_timestamp",
+    "current_timezone",
     "current_user",
     "date",
     "date_add",
     "date_diff",
     "date_part",
     "date_trunc",
+    "element_at",
     "exp",
     "extract",
     "format",
@@ -65,6 +77,7 @@ const OWN_FUNCTIONS: &[&str] = &[
     "quote_ident",
     "quote_literal",
     "quote_nullable",
+    "sequence",
     "session_user",
     "statement_timestamp",
     "substring",
@@ -72,40 +85,18 @@ const OWN_FUNCTIONS: &[&str] = &[
     "to_char",
     "to_date",
     "to_iso8601",
+    "to_number",
     "to_timestamp",
     "transaction_timestamp",
     "user",
     "version",
+    "width_bucket",
 ];
-
-/// A name for the definitions in `syntax::macros`, its kernel, argument count and return type.
-type TextFunction = (&'static str, Kernel, usize, fn() -> DataType);
-
-/// The kernels whose arguments are all text.
-const TEXT_FUNCTIONS: &[TextFunction] = &[
-    ("$json_extract", json::EXTRACT, 2, || TEXT),
-    ("$json_size", json::COUNT_CHILDREN, 1, || TEXT),
-    ("$json_unquote", json::UNQUOTE, 1, || TEXT),
-    ("$json_validate", json::VALIDATE, 1, || TEXT),
-    ("$regexp_count", regex::COUNT, 4, || DataType::Int32),
-    ("$regexp_match", regex::MATCH, 3, || DataType::new_list(TEXT, true)),
-    ("$regexp_replace", regex::REPLACE, 4, || TEXT),
-    ("$regexp_split", regex::SPLIT, 3, || DataType::new_list(TEXT, true)),
-    ("$translate_joda_pattern", patterns::TRANSLATE_JODA, 1, || TEXT),
-    ("$translate_like", strings::TRANSLATE_LIKE, 2, || TEXT),
-    ("$translate_mysql_pattern", patterns::TRANSLATE_MYSQL, 1, || TEXT),
-    ("$translate_regex", regex::TRANSLATE, 2, || TEXT),
-    ("$translate_similar", regex::TRANSLATE_SIMILAR, 2, || TEXT),
-];
-
-fn find_text_function(name: &str) -> Option<&'static TextFunction> {
-    TEXT_FUNCTIONS.iter().find(|(other, ..)| *other == name)
-}
 
 /// Returns a stand-in that makes DataFusion hand a call of `name` to the binder, which replaces it.
 pub(crate) fn find_function(name: &str) -> Option<Arc<ScalarUDF>> {
     let own_name = OWN_FUNCTIONS.iter().chain(CLAUSE_MARKERS).find(|candidate| **candidate == name);
-    let name = own_name.or_else(|| find_text_function(name).map(|(name, ..)| name))?;
+    let name = own_name.or_else(|| find_signature(name).map(|(name, ..)| name))?;
     Some(Kernel::new(name, |_| internal_err!("a function was not bound")).create_function())
 }
 
@@ -142,25 +133,19 @@ impl Binder {
                 .bind_own_function(name, Operand::from_list(args, schema)?)
                 .map(PlannerResult::Planned);
         }
-        if let Some((_, kernel, argument_count, return_type)) = find_text_function(name)
-            && args.len() == *argument_count
-        {
-            let operands = Operand::from_list(args, schema)?.into_iter();
-            let texts: Vec<_> =
-                operands.map(|it| self.expect_text(&name[1..], it)).try_collect()?;
-            return kernel.call(texts, &return_type()).map(PlannerResult::Planned);
+        if let Some(signature) = find_signature(name) {
+            return self
+                .bind_signature(signature, Operand::from_list(args, schema)?)
+                .map(PlannerResult::Planned);
         }
         if ADAPTED_FUNCTIONS.split(' ').any(|other| other == name) && !args.is_empty() {
             let operands = Operand::from_list(args, schema)?;
             return self.bind_builtin(name, operands).map(PlannerResult::Planned);
         }
-        if name == "character_length"
-            && let [value] = &args[..]
-            && Operand::new(value.clone(), schema)?.data_type.is_binary()
-        {
-            let digits = call_builtin("encode", vec![value.clone(), lit("hex")]);
-            return Ok(PlannerResult::Planned(call_builtin(name, vec![digits]) / lit(2)));
+        if let Some(call) = self.adapt_text_arguments(name, &mut args, schema)? {
+            return Ok(PlannerResult::Planned(call));
         }
+        self.unify_array_arguments(name, &mut args, schema)?;
         normalize_searched_floats(name, &mut args, schema)?;
         let args = self.type_parameters(&func, args, schema)?;
         Ok(PlannerResult::Original(RawScalarExpr { func, args }))
@@ -170,6 +155,9 @@ impl Binder {
         if name == "format" && !operands.is_empty() {
             let arguments = operands.into_iter().map(|it| self.convert_to_output_text(it));
             return strings::FORMAT.call(arguments.collect::<Result<Vec<_>>>()?, &TEXT);
+        }
+        if name == "width_bucket" {
+            return self.bind_width_bucket(operands);
         }
         if let Some(bound) = self.bind_decimal_function(name, &operands) {
             return bound;
@@ -182,6 +170,9 @@ impl Binder {
             [Some(first), Some(second), None, _] => self.bind_binary(name, first, second),
             [Some(first), Some(second), Some(third), None] => {
                 self.bind_ternary(name, first, second, third)
+            }
+            [Some(first), Some(second), Some(third), Some(fourth)] if name == "$overlaps" => {
+                Some(self.bind_overlaps([[first, second], [third, fourth]]))
             }
             _ => None,
         };
@@ -196,6 +187,7 @@ impl Binder {
             "localtimestamp" => self.bind_now(&TIMESTAMP),
             "localtime" | "current_time" => self.bind_now(&TIME),
             "current_date" => self.bind_now(&DataType::Date32),
+            "current_timezone" => Ok(lit(self.session.get_time_zone().to_string())),
             "current_user" | "session_user" | "current_role" | "user" => {
                 Ok(lit(self.session.get_user()))
             }
@@ -224,6 +216,7 @@ impl Binder {
             markers::NUMERIC => {
                 self.convert_to_decimal(value).map(|it| name_cast(it.expr, &it.data_type))
             }
+            "$json" => self.call_on_text(json::VALIDATE, value),
             "age" => self.bind_now(&DataType::Date32).and_then(|expr| {
                 self.bind_age(Operand { expr, data_type: DataType::Date32 }, value)
             }),
@@ -246,8 +239,15 @@ impl Binder {
         Some(match name {
             markers::SERIES => self.bind_series_array(first, second, None),
             "$json_child" => self.bind_json_child(first, second),
-            "$like" => self.convert_like(first, &second).map(|value| value.expr),
-            "$to_local_timestamp" => self.bind_parse_pattern(first, second, &TIMESTAMP),
+            "$contains" => self.bind_array_test("array_has_all", first, second),
+            "$intersects" => self.bind_array_test("array_has_any", first, second),
+            "$date_parse" => self.bind_strict_parse(first, second, &TIMESTAMP),
+            "$parse_datetime" => self.bind_strict_parse(first, second, &create_timestamptz_type()),
+            "$truncate" => truncate_text(first, second.expr),
+            "contains" => self.bind_contains(first, second),
+            "element_at" => self.bind_element_at(first, second),
+            "sequence" => self.bind_sequence(first, second, None),
+            "to_number" => self.bind_to_number(first, second),
             "age" => self.bind_age(first, second),
             "current_setting" => self.bind_setting(first, second.expr == lit(true)),
             "date_part" => {
@@ -285,6 +285,9 @@ impl Binder {
         third: Operand,
     ) -> Option<Result<Expr>> {
         Some(match name {
+            markers::ANY | markers::ALL if third.get_text()?.contains('~') => {
+                self.bind_quantified_match(first, third.get_text()?, second, name == markers::ALL)
+            }
             markers::ANY => lists::parse_comparison(third.get_text()?)
                 .and_then(|operator| self.bind_any(first, operator, second)),
             markers::ALL => lists::parse_comparison(third.get_text()?).and_then(|operator| {
@@ -296,6 +299,7 @@ impl Binder {
             "date_add" => self.bind_date_add(first, second, third),
             "date_diff" => self.bind_date_diff(first, second, third),
             "date_trunc" => self.bind_date_trunc(first, second, Some(third)),
+            "sequence" => self.bind_sequence(first, second, Some(third)),
             "substring" => self.bind_substring(first, [second, third]),
             _ => return None,
         })
@@ -333,6 +337,17 @@ impl Binder {
             _ => self.convert_to_decimal(value)?,
         };
         patterns::FORMAT_NUMBER.call([value.expr, self.expect_text("to_char", pattern)?], &TEXT)
+    }
+
+    fn bind_to_number(&self, text: Operand, pattern: Operand) -> Result<Expr> {
+        let text = self.expect_text("to_number", text)?;
+        match self.expect_constant_text("the pattern of to_number", pattern)? {
+            Some(pattern) if !pattern.is_empty() => {
+                let data_type = create_decimal_type(patterns::count_fraction_digits(&pattern)?);
+                patterns::PARSE_NUMBER.call([text, lit(pattern)], &data_type)
+            }
+            _ => ScalarValue::try_from(create_decimal_type(0)).map(lit),
+        }
     }
 
     fn bind_substring(

@@ -20,7 +20,11 @@ mod keys;
 mod names;
 mod parameters;
 mod relations;
+mod signatures;
 mod signed_zeros;
+mod strings;
+mod structs;
+mod subscripts;
 mod types;
 mod windows;
 
@@ -36,7 +40,7 @@ use datafusion::logical_expr::planner::{
     RawWindowExpr, TypePlanner,
 };
 use datafusion::logical_expr::simplify::SimplifyContext;
-use datafusion::logical_expr::{Cast, Expr, ExprSchemable, GetFieldAccess, Operator, lit, when};
+use datafusion::logical_expr::{Cast, Expr, Operator, lit};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator};
 use itertools::Itertools;
@@ -184,6 +188,8 @@ impl Binder {
             }
             Expr::Between(between) => self.bind_between(between, schema),
             Expr::Case(case) => self.bind_case(case, schema),
+            Expr::IsNull(value) => structs::bind_null_test(*value, false, schema),
+            Expr::IsNotNull(value) => structs::bind_null_test(*value, true, schema),
             Expr::InList(list) => {
                 let operands = Operand::from_list(list.list, schema)?;
                 self.bind_in_list(Operand::new(*list.expr, schema)?, operands, list.negated)
@@ -252,25 +258,12 @@ impl ExprPlanner for Binder {
         bound.map(PlannerResult::Planned)
     }
 
-    /// DataFusion counts a negative subscript from the end. In PostgreSQL it is out of bounds.
     fn plan_field_access(
         &self,
-        mut raw: RawFieldAccessExpr,
+        raw: RawFieldAccessExpr,
         schema: &DFSchema,
     ) -> Result<PlannerResult<RawFieldAccessExpr>> {
-        let bounds = match &mut raw.field_access {
-            GetFieldAccess::ListIndex { key } => vec![(key, 0_i64)],
-            GetFieldAccess::ListRange { start, stop, .. } => vec![(start, 1), (stop, 0)],
-            GetFieldAccess::NamedStructField { .. } => Vec::new(),
-        };
-        if !bounds.is_empty() && matches!(raw.expr.get_type(schema), Ok(DataType::List(_))) {
-            for (bound, minimum) in bounds {
-                let index =
-                    self.convert(Operand::new(std::mem::take(bound), schema)?, &DataType::Int64)?;
-                **bound = when(index.clone().lt(lit(minimum)), lit(minimum)).otherwise(index)?;
-            }
-        }
-        Ok(PlannerResult::Original(raw))
+        self.bind_subscript(raw, schema)
     }
 
     fn plan_scalar(

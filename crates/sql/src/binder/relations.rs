@@ -249,7 +249,7 @@ impl Binder {
             Category::Integer => (element_type, DataType::Int64),
             Category::Timestamp => (TIMESTAMP, DataType::Timestamp(TimeUnit::Nanosecond, None)),
             Category::Date | Category::TimestampTz => {
-                let zone = self.session.get_time_zone().into();
+                let zone = self.session.get_time_zone().to_string().into();
                 (create_timestamptz_type(), DataType::Timestamp(TimeUnit::Nanosecond, Some(zone)))
             }
             _ => return Err(create_signature_error("generate_series", &operands)),

@@ -11,6 +11,8 @@ use super::joins::qualify_merged_columns;
 use crate::error::wrap_error;
 
 pub(super) const TEXT: DataType = DataType::Utf8View;
+/// JSON text from Trino's functions. It has a type of its own because a cast reads it as a scalar.
+pub(super) const TRINO_JSON: DataType = DataType::LargeUtf8;
 pub(super) const TIME: DataType = DataType::Time64(TimeUnit::Microsecond);
 pub(super) const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 pub(super) const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
@@ -144,6 +146,10 @@ fn widen_type(left: &DataType, right: &DataType) -> Option<DataType> {
     let greater = if left_category >= right_category { left } else { right };
     if left == right {
         Some(left.clone())
+    } else if let (DataType::List(left), DataType::List(right)) = (left, right)
+        && [left, right].iter().all(|it| Category::from_type(it.data_type()).is_datetime())
+    {
+        Some(DataType::new_list(widen_type(left.data_type(), right.data_type())?, true))
     } else if left_category.is_number() && right_category.is_number() && greater.is_floating() {
         Some(DataType::Float64)
     } else if Category::from_type(greater).is_datetime()
@@ -179,9 +185,18 @@ pub(super) fn map_sql_type(sql_type: &ast::DataType) -> Result<Option<DataType>>
         Sql::Time(None | Some(6), TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => TIME,
         Sql::Float(ExactNumberInfo::Precision(..=24)) => DataType::Float32,
         Sql::Float(_) => DataType::Float64,
-        Sql::CharacterVarying(None) | Sql::JSON => TEXT,
+        Sql::CharacterVarying(None) | Sql::CharVarying(None) | Sql::JSON => TEXT,
         Sql::Numeric(ExactNumberInfo::None) => create_decimal_type(BIGINT_SCALE),
+        // DataFusion would ignore or misread these modifiers.
         Sql::Timestamp(..)
+        | Sql::Varchar(Some(_))
+        | Sql::CharVarying(Some(_))
+        | Sql::CharacterVarying(Some(_))
+        | Sql::Char(_)
+        | Sql::Character(_)
+        | Sql::String(Some(_))
+        | Sql::Interval { fields: Some(_), .. }
+        | Sql::Interval { precision: Some(_), .. }
         | Sql::Numeric(ExactNumberInfo::PrecisionAndScale(_, ..0))
         | Sql::Decimal(ExactNumberInfo::PrecisionAndScale(_, ..0))
         | Sql::Time(..)
@@ -228,6 +243,9 @@ pub(super) fn format_type(data_type: &DataType) -> String {
         (Category::TimestampTz, _) => "timestamp with time zone",
         (Category::Time, _) => "time",
         (Category::Interval, _) => "interval",
+        (_, DataType::Binary | DataType::BinaryView) => "bytea",
+        (_, DataType::Map(..)) => "map",
+        (_, DataType::Struct(_)) => "record",
         (_, DataType::List(element)) => return format!("{}[]", format_type(element.data_type())),
         (Category::Other, _) => return data_type.to_string().to_lowercase(),
     };

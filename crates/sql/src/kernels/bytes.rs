@@ -1,8 +1,8 @@
-//! The text forms of `bytea` and `uuid`.
+//! Kernels on `bytea` and `uuid`, and their text forms.
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BinaryArray};
+use arrow::array::{ArrayRef, AsArray, BinaryArray, Int32Array};
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
 use datafusion::common::Result;
@@ -26,6 +26,16 @@ pub(crate) const FORMAT: Kernel = Kernel::new("pg.format_bytes", |arguments| {
         }
         Ok(())
     })
+});
+/// `(bytea) -> bytea`.
+pub(crate) const REVERSE: Kernel = Kernel::new("pg.reverse_bytes", |arguments| {
+    Ok(Arc::new(arguments.map_rows::<BinaryArray, Vec<u8>>(|row| {
+        Ok(row.get_bytes(0).iter().rev().copied().collect())
+    })?))
+});
+/// `(bytea) -> integer`.
+pub(crate) const LENGTH: Kernel = Kernel::new("pg.count_bytes", |arguments| {
+    arguments.finish(arguments.map_rows::<Int32Array, _>(|row| Ok(row.get_bytes(0).len() as i32))?)
 });
 
 fn parse_values(arguments: &Arguments) -> Result<ArrayRef> {

@@ -1,12 +1,8 @@
 //! Calendar arithmetic on single values. A *local* timestamp is a wall-clock reading, counted in
 //! microseconds since 1970-01-01 00:00 on that clock.
 
-use std::ops::Range;
-
 use arrow::datatypes::IntervalMonthDayNano as Interval;
-use chrono::{
-    DateTime, Datelike, Months, NaiveDate, NaiveDateTime, NaiveTime, Offset, TimeZone as _,
-};
+use chrono::{DateTime, Datelike, Months, NaiveDate, NaiveDateTime, NaiveTime};
 use datafusion::common::{DataFusionError, Result};
 use shoal_core::ErrorKind;
 
@@ -81,7 +77,7 @@ impl Field {
     }
 
     /// Returns the length of a unit that is shorter than a day.
-    pub(super) fn get_clock_micros(self) -> Option<i64> {
+    pub(crate) fn get_clock_micros(self) -> Option<i64> {
         match self {
             Self::Microsecond => Some(1),
             Self::Millisecond => Some(1_000),
@@ -108,7 +104,7 @@ impl Field {
         })
     }
 
-    pub(super) fn create_misuse_error(self, operation: &str) -> DataFusionError {
+    pub(crate) fn create_misuse_error(self, operation: &str) -> DataFusionError {
         wrap_error(
             ErrorKind::InvalidParameter,
             format!("{operation} does not support the unit {self:?}"),
@@ -130,37 +126,44 @@ pub(super) fn add_micros(timestamp: i64, micros: i64) -> Result<i64> {
 }
 
 /// Returns how far `zone` is ahead of UTC at the instant `utc`, in microseconds.
-pub(super) fn get_offset(utc: i64, zone: &TimeZone) -> Result<i64> {
-    let offset = match zone {
-        TimeZone::Fixed(offset) => *offset,
-        TimeZone::Named(zone) => {
-            zone.offset_from_utc_datetime(&map_to_listed_year(split_timestamp(utc)?)).fix()
-        }
-    };
-    Ok(i64::from(offset.local_minus_utc()) * MICROS_PER_SECOND)
-}
-
-/// The zone data lists transitions until 2099. A later year has those of one with its calendar.
-fn map_to_listed_year(datetime: NaiveDateTime) -> NaiveDateTime {
-    const LISTED_YEARS: Range<i32> = 2072..2100;
-    if datetime.year() < LISTED_YEARS.end {
-        return datetime;
-    }
-    let mut candidates = LISTED_YEARS.filter_map(|year| datetime.with_year(year));
-    candidates.find(|candidate| candidate.weekday() == datetime.weekday()).unwrap_or(datetime)
+pub(super) fn get_offset(utc: i64, zone: &TimeZone) -> i64 {
+    i64::from(zone.get_offset_seconds(utc)) * MICROS_PER_SECOND
 }
 
 pub(crate) fn convert_to_local(utc: i64, zone: &TimeZone) -> Result<i64> {
-    add_micros(utc, get_offset(utc, zone)?)
+    add_micros(utc, get_offset(utc, zone))
 }
 
 /// A reading that a transition skips takes the offset before it, and one that a transition repeats
 /// takes the offset after it. Both rules select the later instant.
 pub(crate) fn convert_from_local(local: i64, zone: &TimeZone) -> Result<i64> {
-    let before = get_offset(add_micros(local, -MICROS_PER_DAY)?, zone)?;
-    let after = get_offset(add_micros(local, MICROS_PER_DAY)?, zone)?;
-    let is_after = before == after || get_offset(local - after, zone)? == after;
+    let before = get_offset(add_micros(local, -MICROS_PER_DAY)?, zone);
+    let after = get_offset(add_micros(local, MICROS_PER_DAY)?, zone);
+    let is_after = before == after || get_offset(local - after, zone) == after;
     Ok(local - if is_after { after } else { before })
+}
+
+/// As [`convert_from_local`], but a repeated reading takes the offset at the instant `reference`.
+pub(super) fn convert_from_local_near(local: i64, reference: i64, zone: &TimeZone) -> Result<i64> {
+    let offset = get_offset(reference, zone);
+    let utc = add_micros(local, -offset)?;
+    if get_offset(utc, zone) == offset { Ok(utc) } else { convert_from_local(local, zone) }
+}
+
+/// As [`convert_from_local`], but a repeated reading is the earlier instant, as in Trino.
+pub(super) fn convert_to_first_instant(local: i64, zone: &TimeZone) -> Result<i64> {
+    convert_from_local_near(local, add_micros(local, -MICROS_PER_DAY)?, zone)
+}
+
+/// Returns the last date that starts at or before the instant `utc`, in days since 1970. It is not
+/// the date on the clock where a transition skips or repeats midnight.
+pub(super) fn find_last_started_date(utc: i64, zone: &TimeZone) -> Result<i32> {
+    let mut day =
+        add_micros(convert_to_local(utc, zone)?, MICROS_PER_DAY)?.div_euclid(MICROS_PER_DAY);
+    while convert_from_local(day * MICROS_PER_DAY, zone)? > utc {
+        day -= 1;
+    }
+    Ok(day as i32)
 }
 
 pub(super) fn truncate(utc: i64, field: Field, zone: &TimeZone) -> Result<i64> {
@@ -244,6 +247,9 @@ pub(super) fn count_units(start: i64, end: i64, unit: Interval, zone: &TimeZone)
     if end < start {
         return count_units(end, start, unit, zone).map(|count| -count);
     }
+    // Trino compares milliseconds.
+    let resolution = if unit.nanoseconds == NANOS_PER_MICRO { 1 } else { 1_000 };
+    let [start, end] = [start, end].map(|it| it.saturating_sub(it.rem_euclid(resolution)));
     let subtract =
         |end: i64, start| end.checked_sub(start).ok_or_else(|| create_range_error("interval"));
     if unit.nanoseconds != 0 {

@@ -1,15 +1,19 @@
 //! Kernels on microsecond timestamps. One without a time zone is passed with the zone `UTC`.
 
-use arrow::array::ArrayRef;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, BooleanArray};
 use arrow::datatypes::{
-    Decimal128Type, Int64Type, IntervalMonthDayNanoType as Intervals,
+    DataType, Date32Type, Decimal128Type, Int64Type, IntervalMonthDayNanoType as Intervals,
     TimestampMicrosecondType as Timestamps,
 };
 use datafusion::common::{DataFusionError, Result};
+use itertools::izip;
 
 use super::calendar::{self, Field};
+use super::text::parse_iso_offset;
 use super::{Arguments, Kernel};
-use crate::session::TimeZone;
+use crate::session::{TimeZone, resolve_abbreviation};
 
 /// `(timestamptz, zone) -> timestamp`.
 pub(crate) const TO_LOCAL: Kernel =
@@ -19,9 +23,55 @@ pub(crate) const FROM_LOCAL: Kernel =
     Kernel::new("pg.from_local", |arguments| shift_zone(arguments, calendar::convert_from_local));
 /// `(timestamp[tz], unit, literal zone)`.
 pub(crate) const TRUNCATE: Kernel = Kernel::new("pg.date_trunc", |arguments| {
-    let zone = parse_zone(arguments.get_literal(2))?;
-    let truncate = |utc, field: &Field| calendar::truncate(utc, *field, &zone);
-    arguments.map_with_compiled::<Timestamps, Timestamps, _>(Field::parse, truncate)
+    truncate_timestamps(arguments, &parse_zone(arguments.get_literal(2))?)
+});
+/// `(timestamptz, unit, literal zone or abbreviation, literal zone)`.
+pub(crate) const TRUNCATE_IN_ZONE: Kernel = Kernel::new("pg.date_trunc_in_zone", |arguments| {
+    let session_zone = parse_zone(arguments.get_literal(3))?;
+    truncate_timestamps(arguments, &parse_zone_argument(arguments.get_literal(2), &session_zone)?)
+});
+/// `(timestamp[tz], zone or abbreviation, literal zone)`: `AT TIME ZONE`.
+pub(crate) const AT_TIME_ZONE: Kernel = Kernel::new("pg.at_time_zone", |arguments| {
+    let session_zone = parse_zone(arguments.get_literal(2))?;
+    let shift = match arguments.return_type {
+        DataType::Timestamp(_, None) => calendar::convert_to_local,
+        _ => calendar::convert_from_local,
+    };
+    let parse = |name: &str| parse_zone_argument(name, &session_zone);
+    arguments.map_with_compiled::<Timestamps, Timestamps, _>(parse, shift)
+});
+/// `(timestamp, zone as Trino names it) -> timestamptz`.
+pub(crate) const WITH_TIME_ZONE: Kernel = Kernel::new("pg.with_timezone", |arguments| {
+    let shift = |local, zone: &TimeZone| calendar::convert_from_local_near(local, local, zone);
+    arguments.map_with_compiled::<Timestamps, Timestamps, _>(parse_trino_zone, shift)
+});
+/// `(timestamptz, zone) -> timestamptz`: the first instant at which the clock shows the same time.
+pub(crate) const FIRST_OCCURRENCE: Kernel = Kernel::new("pg.first_occurrence", |arguments| {
+    shift_zone(arguments, |utc, zone| {
+        calendar::convert_to_first_instant(calendar::convert_to_local(utc, zone)?, zone)
+    })
+});
+/// `(timestamp[tz], zone) -> date`: the greatest date that is not greater than the timestamp.
+pub(crate) const FLOOR_DATE: Kernel = Kernel::new("pg.floor_date", |arguments| {
+    arguments.map_with_compiled::<Timestamps, Date32Type, _>(
+        parse_zone,
+        calendar::find_last_started_date,
+    )
+});
+/// `(timestamp[tz], zone) -> date`: the least date that is not less than the timestamp.
+pub(crate) const CEILING_DATE: Kernel = Kernel::new("pg.ceiling_date", |arguments| {
+    arguments.map_with_compiled::<Timestamps, Date32Type, _>(parse_zone, |utc, zone| {
+        Ok(calendar::find_last_started_date(calendar::add_micros(utc, -1)?, zone)? + 1)
+    })
+});
+/// `(bigint start, bigint end, bigint start, bigint end) -> boolean`.
+pub(crate) const OVERLAPS: Kernel = Kernel::new("pg.overlaps", |arguments| {
+    let [first, second, third, fourth] =
+        [0, 1, 2, 3].map(|index| arguments.get_primitives::<Int64Type>(index));
+    let results: BooleanArray = izip!(&first?, &second?, &third?, &fourth?)
+        .map(|row| test_overlap(order_period(row.0, row.1)?, order_period(row.2, row.3)?))
+        .collect();
+    Ok(Arc::new(results))
 });
 /// `(timestamp, literal field) -> numeric` with the field's scale.
 pub(crate) const EXTRACT: Kernel = Kernel::new("pg.extract", |arguments| {
@@ -46,14 +96,15 @@ pub(crate) const COUNT_UNITS: Kernel = Kernel::new("pg.date_diff", |arguments| {
     arguments.map_pairs::<Timestamps, Timestamps, Int64Type>(count)
 });
 
-/// Outside the `TimeZone` setting, these names are fixed offsets and not zones with summer time.
-pub(crate) fn resolve_abbreviation(name: &str) -> &str {
-    match name.to_ascii_uppercase().as_str() {
-        "WET" => "UTC",
-        "CET" | "MET" => "UTC-1",
-        "EET" => "UTC-2",
-        _ => name,
-    }
+/// Outside the `TimeZone` setting, an abbreviation takes precedence over a zone of the same name.
+pub(super) fn parse_zone_argument(name: &str, session_zone: &TimeZone) -> Result<TimeZone> {
+    resolve_abbreviation(name, session_zone).map_or_else(|| parse_zone(name), Ok)
+}
+
+/// In Trino, `+03:00` and `UTC+3` are east of Greenwich.
+fn parse_trino_zone(name: &str) -> Result<TimeZone> {
+    let offset = name.trim_start_matches(|letter: char| letter.is_ascii_alphabetic());
+    parse_iso_offset(offset).map_or_else(|| parse_zone(name), Ok)
 }
 
 pub(crate) fn parse_zone(name: &str) -> Result<TimeZone> {
@@ -71,4 +122,28 @@ fn shift_zone(
         return arguments.finish(arguments.get_primitives::<Timestamps>(0)?);
     }
     arguments.map_with_compiled::<Timestamps, Timestamps, _>(parse_zone, shift)
+}
+
+fn truncate_timestamps(arguments: &Arguments, zone: &TimeZone) -> Result<ArrayRef> {
+    let truncate = |utc, field: &Field| calendar::truncate(utc, *field, zone);
+    arguments.map_with_compiled::<Timestamps, Timestamps, _>(Field::parse, truncate)
+}
+
+/// A start, and an end that is not before it or is unknown.
+type Period = (i64, Option<i64>);
+
+fn order_period(first: Option<i64>, second: Option<i64>) -> Option<Period> {
+    match (first, second) {
+        (Some(first), Some(second)) => Some((first.min(second), Some(first.max(second)))),
+        _ => Some((first.or(second)?, None)),
+    }
+}
+
+/// A period excludes its end, unless that is also its start.
+fn test_overlap(left: Period, right: Period) -> Option<bool> {
+    let ((start, end), (later_start, later_end)) = (left.min(right), left.max(right));
+    match end? {
+        end if start < later_start && later_start < end => Some(true),
+        _ => later_end.map(|_| start == later_start),
+    }
 }

@@ -1,8 +1,8 @@
 //! Makes DataFusion's aggregates of floats report overflow.
 //!
 //! A state or a result has overflowed if it is infinite or NaN although all that went into it was
-//! finite. States are checked when they are emitted and then count as input, so their layout stays
-//! DataFusion's.
+//! finite. States are checked when they are emitted and then count as input, so their layout does
+//! not change.
 
 use std::sync::Arc;
 
@@ -15,8 +15,10 @@ use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, DistinctHandling, EmitTo, GroupsAccumulator,
     ReversedUDAF, Signature,
 };
+use datafusion_functions_aggregate_common::aggregate::groups_accumulator::prim_op::PrimitiveGroupsAccumulator;
 
 use super::floats::{clear_nan_sign, create_overflow_error};
+use super::moments;
 
 /// The aggregates that add floats, by the start of their names.
 const NAME_PREFIXES: &str = "avg covar regr_avg regr_intercept regr_r2 regr_s stddev sum var";
@@ -24,7 +26,8 @@ const NAME_PREFIXES: &str = "avg covar regr_avg regr_intercept regr_r2 regr_s st
 /// Wraps `function` if it adds floats. It keeps its name.
 pub(crate) fn add_overflow_check(function: &mut Arc<AggregateUDF>) {
     if NAME_PREFIXES.split(' ').any(|prefix| function.name().starts_with(prefix)) {
-        *function = Arc::new(CheckedAggregate(Arc::clone(function)).into());
+        let inner = moments::find_replacement(function).unwrap_or_else(|| Arc::clone(function));
+        *function = Arc::new(CheckedAggregate(inner).into());
     }
 }
 
@@ -68,8 +71,8 @@ impl AggregateUDFImpl for CheckedAggregate {
         if !arguments.return_type().is_floating() {
             return self.0.accumulator(arguments);
         }
-        let inner = self.0.accumulator(arguments)?;
-        Ok(Box::new(CheckedAccumulator { inner, is_input_finite: true }))
+        let (inner, is_negative_zero) = (self.0.accumulator(arguments)?, self.name() == "sum");
+        Ok(Box::new(CheckedAccumulator { inner, is_input_finite: true, is_negative_zero }))
     }
 
     /// Floats in a moving frame use [`super::moving_frame`], unless they are `DISTINCT`.
@@ -91,7 +94,15 @@ impl AggregateUDFImpl for CheckedAggregate {
         if !arguments.return_type().is_floating() {
             return self.0.create_groups_accumulator(arguments);
         }
-        let inner = self.0.create_groups_accumulator(arguments)?;
+        let inner = match self.name() {
+            "sum" => {
+                let add = |sum: &mut f64, value| *sum += value;
+                let sums =
+                    PrimitiveGroupsAccumulator::<Float64Type, _>::new(&DataType::Float64, add);
+                Box::new(sums.with_starting_value(-0.0))
+            }
+            _ => self.0.create_groups_accumulator(arguments)?,
+        };
         Ok(Box::new(CheckedGroups { inner, is_input_finite: Vec::new() }))
     }
 }
@@ -100,6 +111,8 @@ impl AggregateUDFImpl for CheckedAggregate {
 struct CheckedAccumulator {
     inner: Box<dyn Accumulator>,
     is_input_finite: bool,
+    /// Whether this is a sum of nothing but `-0.0`. DataFusion's starts at `0.0` and loses the sign.
+    is_negative_zero: bool,
 }
 
 impl CheckedAccumulator {
@@ -108,6 +121,10 @@ impl CheckedAccumulator {
             // The state of a `DISTINCT` aggregate is a list of its values.
             let values = column.as_list_opt::<i32>().map_or(column, |lists| lists.values());
             self.is_input_finite &= list_non_finite_rows(values).is_empty();
+            self.is_negative_zero &=
+                values.as_primitive_opt::<Float64Type>().is_some_and(|floats| {
+                    floats.iter().flatten().all(|value| value == 0.0 && value.is_sign_negative())
+                });
         }
     }
 
@@ -116,6 +133,7 @@ impl CheckedAccumulator {
             ScalarValue::Float64(Some(number)) if self.is_input_finite && !number.is_finite() => {
                 Err(create_overflow_error())
             }
+            ScalarValue::Float64(Some(_)) if self.is_negative_zero => Ok((-0.0).into()),
             ScalarValue::Float64(number) => Ok(ScalarValue::Float64(number.map(clear_nan_sign))),
             _ => Ok(value),
         }

@@ -173,7 +173,7 @@ pub(super) fn clear_nan_sign(value: f64) -> f64 {
     if value.is_nan() { f64::NAN.abs() } else { value }
 }
 
-fn normalize_floats(values: &ArrayRef) -> ArrayRef {
+pub(super) fn normalize_floats(values: &ArrayRef) -> ArrayRef {
     let normalize = |value: f64| clear_nan_sign(value + 0.0);
     match values.data_type() {
         DataType::Float32 => {

@@ -1,5 +1,6 @@
 //! Kernels on intervals. Where units must be compared, a month is 30 days and a day is 24 hours.
 
+use arrow::array::ArrayRef;
 use arrow::datatypes::{
     DECIMAL256_MAX_PRECISION, DataType, Decimal128Type, Decimal256Type, Float64Type,
     IntervalMonthDayNano as Interval, IntervalMonthDayNanoType as Intervals,
@@ -8,7 +9,7 @@ use arrow::datatypes::{
 use datafusion::common::Result;
 
 use super::calendar::{Field, MICROS_PER_DAY, MICROS_PER_HOUR, MICROS_PER_MINUTE, NANOS_PER_MICRO};
-use super::{Kernel, create_division_error, create_range_error};
+use super::{Arguments, Kernel, create_division_error, create_range_error};
 
 const DAYS_PER_MONTH: i32 = 30;
 /// The return type of [`ENCODE`].
@@ -55,6 +56,61 @@ pub(crate) const DECODE: Kernel = Kernel::new("pg.decode_interval", |arguments| 
 pub(crate) const EXTRACT: Kernel = Kernel::new("pg.extract_interval", |arguments| {
     arguments.map_with_compiled::<Intervals, Decimal128Type, _>(Field::parse, extract)
 });
+/// `(interval, unit) -> interval`.
+pub(crate) const TRUNCATE: Kernel = Kernel::new("pg.truncate_interval", |arguments| {
+    arguments.map_with_compiled::<Intervals, Intervals, _>(Field::parse, truncate)
+});
+/// `(interval) -> interval` with fewer than 30 days, whose sign is that of the months.
+pub(crate) const JUSTIFY_DAYS: Kernel = Kernel::new("pg.justify_days", |arguments| {
+    map_intervals(arguments, |interval| {
+        Some(Interval {
+            nanoseconds: interval.nanoseconds,
+            ..justify(Interval { nanoseconds: 0, ..interval })?
+        })
+    })
+});
+/// `(interval) -> interval` with fewer than 24 hours, whose sign is that of the days.
+pub(crate) const JUSTIFY_HOURS: Kernel = Kernel::new("pg.justify_hours", |arguments| {
+    map_intervals(arguments, |interval| {
+        let justified = justify(Interval { months: 0, ..interval })?;
+        let days = justified.months.checked_mul(DAYS_PER_MONTH)?.checked_add(justified.days)?;
+        Some(Interval::new(interval.months, days, justified.nanoseconds))
+    })
+});
+/// `(interval) -> interval` with fewer than 30 days and 24 hours, and one sign.
+pub(crate) const JUSTIFY: Kernel =
+    Kernel::new("pg.justify_interval", |it| map_intervals(it, justify));
+
+/// `apply` returns `None` for a result that is out of range.
+fn map_intervals(
+    arguments: &Arguments,
+    apply: fn(Interval) -> Option<Interval>,
+) -> Result<ArrayRef> {
+    let apply = |interval| apply(interval).ok_or_else(|| create_range_error("interval"));
+    arguments.finish(arguments.get_primitives::<Intervals>(0)?.try_unary::<_, Intervals, _>(apply)?)
+}
+
+fn justify(interval: Interval) -> Option<Interval> {
+    let (micros, day_micros) = (count_micros(interval), i128::from(MICROS_PER_DAY));
+    let (days, month_days) = (micros / day_micros, i128::from(DAYS_PER_MONTH));
+    let nanoseconds = (micros % day_micros) as i64 * NANOS_PER_MICRO;
+    Some(Interval::new(
+        (days / month_days).try_into().ok()?,
+        (days % month_days) as i32,
+        nanoseconds,
+    ))
+}
+
+fn truncate(interval: Interval, field: &Field) -> Result<Interval> {
+    let Interval { months, days, nanoseconds } = interval;
+    let unit = field.get_interval("date_trunc")?;
+    match (unit.months, unit.days) {
+        (0, 0) => Ok(Interval::new(months, days, nanoseconds - nanoseconds % unit.nanoseconds)),
+        (0, 1) => Ok(Interval::new(months, days, 0)),
+        (0, _) => Err(field.create_misuse_error("date_trunc of an interval")),
+        _ => Ok(Interval::new(months - months % unit.months, 0, 0)),
+    }
+}
 
 pub(super) fn count_micros(interval: Interval) -> i128 {
     let days = i128::from(interval.months) * i128::from(DAYS_PER_MONTH) + i128::from(interval.days);
@@ -112,6 +168,7 @@ fn extract(interval: Interval, field: &Field) -> Result<i128> {
         Field::Minute => micros % MICROS_PER_HOUR / MICROS_PER_MINUTE,
         Field::Hour => micros / MICROS_PER_HOUR,
         Field::Day => interval.days.into(),
+        Field::Week => (interval.days / 7).into(),
         Field::Month => months % 12,
         Field::Quarter if months < 0 => months % 12 / 3 - 1,
         Field::Quarter => months % 12 / 3 + 1,

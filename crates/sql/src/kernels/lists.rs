@@ -1,15 +1,17 @@
-//! Kernels on lists.
+//! Kernels on lists, maps and structs.
 
 use std::cmp::Ordering;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, Float64Array, ListArray, UInt64Array, make_comparator,
+    Array, ArrayRef, AsArray, BooleanArray, Float64Array, Int32Array, ListArray, UInt64Array,
+    make_comparator,
 };
 use arrow::buffer::NullBuffer;
-use arrow::compute::{SortOptions, sort_to_indices, take};
+use arrow::compute::{SortOptions, cast, sort_to_indices, take};
 use arrow::datatypes::{DataType, Float64Type};
 use arrow::row::{RowConverter, SortField};
+use datafusion::common::cast::as_map_array;
 use datafusion::common::{Result, internal_err};
 use datafusion::logical_expr::{ColumnarValue, Operator};
 use datafusion::physical_expr_common::datum::apply_cmp;
@@ -62,6 +64,30 @@ pub(crate) const ENCODE_KEY: Kernel = Kernel::new("pg.encode_key", |arguments| {
     let rows = RowConverter::new(fields.collect())?.convert_columns(&columns)?;
     Ok(Arc::new(rows.try_into_binary()?))
 });
+/// `(struct) -> integer`: how many fields are not NULL.
+pub(crate) const COUNT_FIELDS: Kernel = Kernel::new("pg.count_fields", |arguments| {
+    let rows = arguments.get_array(0)?;
+    let mut counts = vec![0; rows.len()];
+    for column in rows.as_struct_opt().into_iter().flat_map(|rows| rows.columns()) {
+        let nulls = NullBuffer::union(rows.nulls(), column.logical_nulls().as_ref());
+        for (row, count) in counts.iter_mut().enumerate() {
+            *count += i32::from(nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)));
+        }
+    }
+    Ok(Arc::new(Int32Array::from(counts)))
+});
+/// `(map, key) -> value`, which is NULL if the map lacks the key.
+pub(crate) const LOOK_UP_KEY: Kernel = Kernel::new("pg.look_up_key", |arguments| {
+    let maps = arguments.get_array(0)?;
+    let maps = as_map_array(&maps)?;
+    let keys = cast(&arguments.get_array(1)?, maps.key_type())?;
+    let compare = make_comparator(maps.keys(), &keys, SortOptions::default())?;
+    let indices = maps.value_offsets().windows(2).enumerate().map(|(row, bounds)| {
+        let mut entries = bounds[0] as u64..bounds[1] as u64;
+        entries.find(|&entry| compare(entry as usize, row).is_eq()).filter(|_| maps.is_valid(row))
+    });
+    Ok(take(maps.values(), &indices.collect::<UInt64Array>(), None)?)
+});
 
 /// `(T[] among literals, literal kernel name) -> U[]`: applies a kernel of `T` to each element.
 pub(crate) const MAP_ELEMENTS: Kernel = Kernel::new("pg.map_elements", map_elements);
@@ -90,9 +116,11 @@ fn map_elements(arguments: &Arguments) -> Result<ArrayRef> {
 }
 
 pub(crate) fn parse_comparison(symbol: &str) -> Result<Operator> {
-    use Operator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+    use Operator::{Eq, Gt, GtEq, LikeMatch, Lt, LtEq, NotEq, NotLikeMatch};
     let symbol = if symbol == "<>" { "!=" } else { symbol };
-    let operator = [Eq, NotEq, Lt, LtEq, Gt, GtEq].into_iter().find(|it| it.to_string() == symbol);
+    let operator = [Eq, NotEq, Lt, LtEq, Gt, GtEq, LikeMatch, NotLikeMatch]
+        .into_iter()
+        .find(|it| it.to_string() == symbol);
     operator.ok_or_else(|| {
         wrap_error(
             ErrorKind::Unsupported,

@@ -4,8 +4,11 @@
 //! the types that the kernel expects. A serialised plan holds only a function's name, so a kernel
 //! has no state: the time zone is an argument, and a last, unused argument carries the return type.
 
+pub(crate) mod buckets;
 pub(crate) mod bytes;
 pub(crate) mod calendar;
+pub(crate) mod characters;
+pub(crate) mod constructors;
 pub(crate) mod datetime;
 pub(crate) mod decimal;
 pub(crate) mod float_aggregates;
@@ -14,11 +17,13 @@ pub(crate) mod interval;
 pub(crate) mod interval_input;
 pub(crate) mod json;
 pub(crate) mod lists;
+mod moments;
 pub(crate) mod moving_frame;
 pub(crate) mod numeric;
 pub(crate) mod ordered_sets;
 pub(crate) mod patterns;
 pub(crate) mod regex;
+mod row;
 pub(crate) mod series;
 pub(crate) mod strings;
 pub(crate) mod text;
@@ -50,15 +55,37 @@ pub(crate) const IDENTITY: Kernel = Kernel::new("pg.identity", |arguments| argum
 
 const KERNELS: &[Kernel] = &[
     IDENTITY,
+    buckets::OF_DECIMAL,
+    buckets::OF_FLOAT,
+    buckets::OF_THRESHOLDS,
     bytes::FORMAT,
+    bytes::LENGTH,
     bytes::PARSE,
+    bytes::REVERSE,
+    characters::CAPITALIZE,
+    characters::FROM_CODE_POINT,
+    characters::LOWERCASE,
+    characters::SPLIT,
+    characters::TRUNCATE,
+    constructors::DATE,
+    constructors::INTERVAL,
+    constructors::TIME,
+    constructors::TIMESTAMP,
+    constructors::TIMESTAMP_IN_ZONE,
     datetime::ADD_INTERVAL,
     datetime::AGE,
+    datetime::AT_TIME_ZONE,
+    datetime::CEILING_DATE,
     datetime::COUNT_UNITS,
     datetime::EXTRACT,
+    datetime::FIRST_OCCURRENCE,
+    datetime::FLOOR_DATE,
     datetime::FROM_LOCAL,
+    datetime::OVERLAPS,
     datetime::TO_LOCAL,
     datetime::TRUNCATE,
+    datetime::TRUNCATE_IN_ZONE,
+    datetime::WITH_TIME_ZONE,
     decimal::DIVIDE.kernel,
     decimal::ENCODE_SQUARE,
     decimal::EXPONENTIAL.kernel,
@@ -89,9 +116,13 @@ const KERNELS: &[Kernel] = &[
     interval::DIVIDE,
     interval::ENCODE,
     interval::EXTRACT,
+    interval::JUSTIFY,
+    interval::JUSTIFY_DAYS,
+    interval::JUSTIFY_HOURS,
     interval::MULTIPLY,
     interval::SUBTRACT_TIMESTAMPS,
     interval::TO_MICROS,
+    interval::TRUNCATE,
     json::COUNT_CHILDREN,
     json::EXTRACT,
     json::GET_ELEMENT,
@@ -100,12 +131,16 @@ const KERNELS: &[Kernel] = &[
     json::VALIDATE,
     lists::COMPARE_ANY,
     lists::COMPARE_NESTED,
+    lists::COUNT_FIELDS,
     lists::ENCODE_KEY,
+    lists::LOOK_UP_KEY,
     lists::MAP_ELEMENTS,
     lists::PERCENTILE_CONTINUOUS,
     lists::PERCENTILE_DISCRETE,
     lists::SINGLE_ELEMENT,
     numeric::ADD,
+    numeric::CLAMP_NEGATIVE,
+    numeric::FACTORIAL,
     numeric::MULTIPLY,
     numeric::ROUND_TO_EVEN,
     numeric::SUBTRACT,
@@ -113,17 +148,26 @@ const KERNELS: &[Kernel] = &[
     ordered_sets::HYPOTHETICAL_RANK,
     ordered_sets::MODE,
     patterns::FORMAT,
+    patterns::FORMAT_INTERVAL,
     patterns::FORMAT_NUMBER,
     patterns::PARSE,
+    patterns::PARSE_NUMBER,
+    patterns::PARSE_STRICTLY,
     patterns::TRANSLATE_JODA,
     patterns::TRANSLATE_MYSQL,
     regex::COUNT,
     regex::MATCH,
+    regex::MATCHES,
+    regex::POSITION,
     regex::REPLACE,
     regex::SPLIT,
+    regex::SUBSTRING,
     regex::TRANSLATE,
     regex::TRANSLATE_SIMILAR,
+    regex::java::EXTRACT,
+    regex::java::EXTRACT_ALL,
     series::GENERATE,
+    series::GENERATE_MULTIPLES,
     strings::CONCATENATE,
     strings::FORMAT,
     strings::QUOTE_IDENTIFIER,
@@ -131,9 +175,9 @@ const KERNELS: &[Kernel] = &[
     strings::TRANSLATE_LIKE,
     strings::WRAP_LINES,
     text::FORMAT,
-    text::PARSE_INTERVAL,
-    text::PARSE_TIME,
-    text::PARSE_TIMESTAMP,
+    text::PARSE,
+    text::PARSE_ISO_8601,
+    text::TRY_PARSE,
 ];
 
 pub(crate) fn create_functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
@@ -274,7 +318,7 @@ impl Arguments<'_> {
         let columns = self.get_text_columns()?;
         let results =
             (0..self.row_count).map(|row| get_row(&columns, row).map_or(Ok(None), &apply));
-        Ok(Arc::new(results.collect::<Result<StringViewArray>>()?))
+        Ok(cast(&results.collect::<Result<StringViewArray>>()?, self.return_type)?)
     }
 
     /// Unlike [`Self::get_array`], doesn't repeat a constant for every row.

@@ -2,11 +2,13 @@
 
 use arrow::array::{ArrayRef, Datum};
 use arrow::compute::kernels::numeric;
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Float64Type};
+use arrow::datatypes::{
+    DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, Float64Type, Int32Type,
+};
 use arrow::error::ArrowError;
 use datafusion::common::Result;
 
-use super::{Arguments, Kernel};
+use super::{Arguments, Kernel, create_range_error};
 
 /// `(T, T) -> T` for an integer or interval type.
 pub(crate) const ADD: Kernel = Kernel::new("pg.add", |it| apply_checked(it, numeric::add));
@@ -23,6 +25,19 @@ pub(crate) const ROUND_TO_EVEN: Kernel = Kernel::new("pg.round_to_even", |argume
 });
 /// `(float8) -> float8`: marks the float that stands for a `numeric` literal of over 38 digits.
 pub(crate) const WIDE_LITERAL: Kernel = Kernel::new("pg.wide_literal", |it| it.get_array(0));
+/// `(integer) -> integer`: replaces a negative number with 0.
+pub(crate) const CLAMP_NEGATIVE: Kernel = Kernel::new("pg.clamp_negative", |arguments| {
+    arguments
+        .finish(arguments.get_primitives::<Int32Type>(0)?.unary::<_, Int32Type>(|it| it.max(0)))
+});
+/// `(integer) -> numeric`.
+pub(crate) const FACTORIAL: Kernel = Kernel::new("pg.factorial", |arguments| {
+    let values = arguments.get_primitives::<Int32Type>(0)?;
+    arguments.finish(values.try_unary::<_, Decimal128Type, _>(|value| {
+        let product = (1..=i128::from(value)).try_fold(1, i128::checked_mul).filter(|_| value >= 0);
+        product.ok_or_else(|| create_range_error(&format!("the factorial of {value} is")))
+    })?)
+});
 
 type CheckedOperator = fn(&dyn Datum, &dyn Datum) -> Result<ArrayRef, ArrowError>;
 

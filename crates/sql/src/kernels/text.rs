@@ -3,15 +3,14 @@
 use std::fmt::Write;
 use std::sync::Arc;
 
-use arrow::array::ArrayIter;
 use arrow::array::{
-    ArrayAccessor, ArrayRef, AsArray, IntervalMonthDayNanoArray, StringViewBuilder,
-    Time64MicrosecondArray, TimestampMicrosecondArray,
+    ArrayAccessor, ArrayIter, ArrayRef, AsArray, PrimitiveArray, StringViewBuilder,
 };
 use arrow::compute::kernels::cast_utils::string_to_time_nanoseconds;
 use arrow::datatypes::{
-    DataType, Date32Type, Float32Type, Float64Type, IntervalMonthDayNano as Interval,
-    IntervalMonthDayNanoType, Time64MicrosecondType, TimestampMicrosecondType,
+    ArrowPrimitiveType, DataType, Date32Type, Float32Type, Float64Type,
+    IntervalMonthDayNano as Interval, IntervalMonthDayNanoType, Time64MicrosecondType,
+    TimestampMicrosecondType,
 };
 use chrono::{Datelike, FixedOffset, NaiveDate};
 use datafusion::common::{DataFusionError, Result, internal_err};
@@ -20,32 +19,28 @@ use shoal_core::ErrorKind;
 use super::calendar::{
     self, MICROS_PER_DAY, MICROS_PER_HOUR, MICROS_PER_MINUTE, MICROS_PER_SECOND, NANOS_PER_MICRO,
 };
-use super::datetime::{parse_zone, resolve_abbreviation};
+use super::datetime::{parse_zone, parse_zone_argument};
 use super::interval_input::parse_interval;
 use super::{Arguments, Kernel};
 use crate::error::wrap_error;
 use crate::result_size::check_result_bytes;
 use crate::session::{TimeZone, parse_offset_seconds};
 
-/// `(text, literal zone) -> timestamp[tz]`.
-pub(crate) const PARSE_TIMESTAMP: Kernel = Kernel::new("pg.parse_timestamp", |arguments| {
-    let zone = parse_zone(arguments.get_literal(1))?;
-    let zone = matches!(arguments.return_type, DataType::Timestamp(_, Some(_))).then_some(&zone);
-    let texts = arguments.get_texts(0)?;
-    let parse = |text: Option<&str>| text.map(|text| parse_timestamp(text, zone)).transpose();
-    arguments.finish(texts.iter().map(parse).collect::<Result<TimestampMicrosecondArray>>()?)
-});
-/// `(text) -> time`.
-pub(crate) const PARSE_TIME: Kernel = Kernel::new("pg.parse_time", |arguments| {
-    let texts = arguments.get_texts(0)?;
-    let times = texts.iter().map(|text| text.map(parse_time_of_day).transpose());
-    arguments.finish(times.collect::<Result<Time64MicrosecondArray>>()?)
-});
-/// `(text) -> interval`.
-pub(crate) const PARSE_INTERVAL: Kernel = Kernel::new("pg.parse_interval", |arguments| {
-    let texts = arguments.get_texts(0)?;
-    let intervals = texts.iter().map(|text| text.map(parse_interval).transpose());
-    arguments.finish(intervals.collect::<Result<IntervalMonthDayNanoArray>>()?)
+/// `(text, literal zone) -> date, time, timestamp[tz] or interval`.
+pub(crate) const PARSE: Kernel = Kernel::new("pg.parse_temporal", |it| parse_values(it, true));
+/// As [`PARSE`], but the result is NULL for invalid text.
+pub(crate) const TRY_PARSE: Kernel =
+    Kernel::new("pg.try_parse_temporal", |it| parse_values(it, false));
+/// `(text, literal zone) -> timestamptz`: Trino's `from_iso8601_timestamp`, which keeps milliseconds.
+pub(crate) const PARSE_ISO_8601: Kernel = Kernel::new("pg.parse_iso8601", |arguments| {
+    let default_zone = parse_zone(arguments.get_literal(1))?;
+    parse_each::<TimestampMicrosecondType>(arguments, true, |text| {
+        let (date, time, zone) = split_timestamp_text(text, &default_zone)?;
+        calendar::convert_to_first_instant(
+            calendar::get_midnight(date) + time - time % 1_000,
+            &zone,
+        )
+    })
 });
 /// `(boolean, float, date, time, timestamp[tz] or interval, literal zone) -> text`.
 pub(crate) const FORMAT: Kernel = Kernel::new("pg.to_text", format_values);
@@ -57,22 +52,55 @@ pub(super) fn create_input_error(type_name: &str, text: &str) -> DataFusionError
     )
 }
 
-/// Parses ISO 8601 input. With `default_zone` the result is an instant. Without, it is the reading
-/// as written, and a zone in `text` is ignored.
-pub(crate) fn parse_timestamp(text: &str, default_zone: Option<&TimeZone>) -> Result<i64> {
-    let (local, zone) =
-        split_timestamp_text(text.trim()).ok_or_else(|| create_input_error("timestamp", text))?;
-    match default_zone {
-        Some(default_zone) => {
-            calendar::convert_from_local(local, zone.as_ref().unwrap_or(default_zone))
+fn parse_values(arguments: &Arguments, is_strict: bool) -> Result<ArrayRef> {
+    let zone = parse_zone(arguments.get_literal(1))?;
+    match arguments.return_type {
+        DataType::Date32 => parse_each::<Date32Type>(arguments, is_strict, parse_days),
+        DataType::Time64(_) => {
+            parse_each::<Time64MicrosecondType>(arguments, is_strict, parse_time_of_day)
         }
-        None => Ok(local),
+        DataType::Timestamp(_, has_zone) => {
+            let parse = |text: &str| parse_timestamp(text, has_zone.as_ref().map(|_| &zone));
+            parse_each::<TimestampMicrosecondType>(arguments, is_strict, parse)
+        }
+        _ => parse_each::<IntervalMonthDayNanoType>(arguments, is_strict, parse_interval),
     }
 }
 
-fn split_timestamp_text(text: &str) -> Option<(i64, Option<TimeZone>)> {
+fn parse_each<T: ArrowPrimitiveType>(
+    arguments: &Arguments,
+    is_strict: bool,
+    parse: impl Fn(&str) -> Result<T::Native>,
+) -> Result<ArrayRef> {
+    let texts = arguments.get_texts(0)?;
+    let values = texts.iter().map(|text| match text.map(&parse).transpose() {
+        Err(_) if !is_strict => Ok(None),
+        outcome => outcome,
+    });
+    arguments.finish(values.collect::<Result<PrimitiveArray<T>>>()?)
+}
+
+/// Parses ISO 8601 input. With `default_zone` the result is an instant. Without, it is the reading
+/// as written, and a zone in `text` is ignored.
+pub(crate) fn parse_timestamp(text: &str, default_zone: Option<&TimeZone>) -> Result<i64> {
+    let (date, time, zone) = split_timestamp_text(text, default_zone.unwrap_or(&TimeZone::UTC))?;
+    let local = calendar::get_midnight(date) + time;
+    if default_zone.is_some() { calendar::convert_from_local(local, &zone) } else { Ok(local) }
+}
+
+/// Parses a date into days since 1970. A time in `text` is ignored, even if it is `24:00`.
+pub(crate) fn parse_days(text: &str) -> Result<i32> {
+    Ok(split_timestamp_text(text, &TimeZone::UTC)?.0.to_epoch_days())
+}
+
+/// Returns the date, the microseconds since its midnight, and the zone.
+fn split_timestamp_text(text: &str, default_zone: &TimeZone) -> Result<(NaiveDate, i64, TimeZone)> {
+    split_fields(text.trim(), default_zone).ok_or_else(|| create_input_error("timestamp", text))
+}
+
+fn split_fields(text: &str, default_zone: &TimeZone) -> Option<(NaiveDate, i64, TimeZone)> {
     if text.eq_ignore_ascii_case("epoch") {
-        return Some((0, Some(TimeZone::UTC)));
+        return Some((NaiveDate::default(), 0, TimeZone::UTC));
     }
     let (date, rest) = text.split_once([' ', 'T', 't']).unwrap_or((text, ""));
     let rest = rest.trim_start();
@@ -81,12 +109,12 @@ fn split_timestamp_text(text: &str) -> Option<(i64, Option<TimeZone>)> {
     let (time, zone) = rest.split_at(time_length);
     let time = if time.is_empty() { 0 } else { parse_time(time)? };
     let zone = match zone.trim_start() {
-        "" => None,
-        "Z" | "z" => Some(TimeZone::UTC),
-        offset if offset.starts_with(['+', '-']) => Some(parse_iso_offset(offset)?),
-        name => Some(parse_zone(resolve_abbreviation(name)).ok()?),
+        "" => *default_zone,
+        "Z" | "z" => TimeZone::UTC,
+        offset if offset.starts_with(['+', '-']) => parse_iso_offset(offset)?,
+        name => parse_zone_argument(name, default_zone).ok()?,
     };
-    Some((calendar::get_midnight(parse_date(date)?) + time, zone))
+    Some((parse_date(date)?, time, zone))
 }
 
 pub(super) fn parse_iso_offset(text: &str) -> Option<TimeZone> {
@@ -233,7 +261,7 @@ where
 }
 
 fn write_timestamp(output: &mut String, value: i64, zone: Option<&TimeZone>) -> Result<()> {
-    let offset = zone.map(|zone| calendar::get_offset(value, zone)).transpose()?;
+    let offset = zone.map(|zone| calendar::get_offset(value, zone));
     let local = calendar::add_micros(value, offset.unwrap_or(0))?;
     write_date(output, local, |output| {
         output.push(' ');

@@ -1,5 +1,6 @@
 //! The state of one client connection that affects its queries.
 
+mod abbreviations;
 mod settings;
 mod time_zone;
 
@@ -8,8 +9,10 @@ use std::time::Duration;
 
 use shoal_core::{Error, ErrorKind, Grants, Result, WorkloadClass};
 
+pub(crate) use self::abbreviations::resolve_abbreviation;
 use self::settings::{DEFINITIONS, find_definition, parse_name_list, parse_timeout};
-pub(crate) use self::time_zone::{TimeZone, parse_offset_seconds};
+pub use self::time_zone::TimeZone;
+pub(crate) use self::time_zone::{find_named_offset, parse_offset_seconds};
 
 /// The PostgreSQL version that clients are told.
 pub const SERVER_VERSION: &str = "16.0";
@@ -129,11 +132,9 @@ impl Session {
         self.get_value("shoal.fragment_cache") == "on"
     }
 
-    /// Returns `TimeZone` as an IANA name or an ISO offset such as `+05:30`, which
-    /// `arrow::array::timezone::Tz` parses.
-    pub fn get_time_zone(&self) -> String {
-        let name = self.get_value("TimeZone");
-        TimeZone::parse(name).map_or_else(|_| name.to_owned(), |zone| zone.get_arrow_name())
+    /// Returns `TimeZone`.
+    pub fn get_time_zone(&self) -> TimeZone {
+        TimeZone::parse(self.get_value("TimeZone")).unwrap_or(TimeZone::UTC)
     }
 
     /// Returns the namespaces in which an unqualified table name is looked up, in order.

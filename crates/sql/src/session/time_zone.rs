@@ -1,20 +1,29 @@
 //! Time zones as PostgreSQL names them.
 
-use chrono::FixedOffset;
-use chrono_tz::{TZ_VARIANTS, Tz};
+use std::fmt;
+use std::ops::Range;
+
+use chrono::{DateTime, Datelike, FixedOffset, Offset, TimeZone as _};
+use chrono_tz::{TZ_VARIANTS, Tz, TzOffset};
 use shoal_core::Result;
 
+use super::abbreviations::OffsetHistory;
 use super::create_setting_error;
 
-/// A zone from the IANA database, or a constant offset.
+/// A rule that gives each instant an offset from UTC.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum TimeZone {
+pub enum TimeZone {
+    /// A zone of the IANA database.
     Named(Tz),
+    /// A constant offset.
     Fixed(FixedOffset),
+    /// An abbreviation, which has the offset with which its zone used it last.
+    Abbreviated(&'static OffsetHistory),
 }
 
 impl TimeZone {
-    pub(crate) const UTC: Self = Self::Fixed(FixedOffset::east_opt(0).unwrap());
+    /// The offset 0.
+    pub const UTC: Self = Self::Fixed(FixedOffset::east_opt(0).unwrap());
 
     /// Parses a case-insensitive IANA name or a POSIX zone such as `UTC+3`, `+03:00` or
     /// `<-03>+03`. A POSIX offset is positive *west* of Greenwich.
@@ -50,16 +59,49 @@ impl TimeZone {
         }
         Ok(match Self::parse(value)? {
             Self::Named(zone) => zone.name().to_owned(),
-            Self::Fixed(_) => value.to_owned(),
+            Self::Fixed(_) | Self::Abbreviated(_) => value.to_owned(),
         })
     }
 
-    pub(super) fn get_arrow_name(self) -> String {
+    /// Returns how many seconds the zone is ahead of UTC, `utc_micros` after the start of 1970.
+    pub fn get_offset_seconds(&self, utc_micros: i64) -> i32 {
+        let offset = match self {
+            Self::Fixed(offset) => *offset,
+            Self::Named(zone) => find_named_offset(zone, utc_micros).fix(),
+            Self::Abbreviated(history) => {
+                let second = utc_micros.div_euclid(1_000_000);
+                history[history.partition_point(|(start, _)| *start <= second).saturating_sub(1)].1
+            }
+        };
+        offset.local_minus_utc()
+    }
+}
+
+/// Writes an IANA name or an ISO offset such as `+05:30`.
+impl fmt::Display for TimeZone {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Named(zone) => zone.name().to_owned(),
-            Self::Fixed(offset) => offset.to_string(),
+            Self::Named(zone) => zone.fmt(formatter),
+            Self::Fixed(offset) => offset.fmt(formatter),
+            Self::Abbreviated(history) => history[history.len() - 1].1.fmt(formatter),
         }
     }
+}
+
+/// The zone data lists transitions until 2099. A later year has those of one with its calendar.
+pub(crate) fn find_named_offset(zone: &Tz, utc_micros: i64) -> TzOffset {
+    const LISTED_YEARS: Range<i32> = 2072..2100;
+    let limit = if utc_micros < 0 {
+        DateTime::<chrono::Utc>::MIN_UTC
+    } else {
+        DateTime::<chrono::Utc>::MAX_UTC
+    };
+    let mut instant = DateTime::from_timestamp_micros(utc_micros).unwrap_or(limit).naive_utc();
+    if instant.year() >= LISTED_YEARS.end {
+        let mut candidates = LISTED_YEARS.rev().filter_map(|year| instant.with_year(year));
+        instant = candidates.find(|it| it.weekday() == instant.weekday()).unwrap_or(instant);
+    }
+    zone.offset_from_utc_datetime(&instant)
 }
 
 /// Parses `[+-]H[H][:MM]`.

@@ -187,6 +187,12 @@ fn count_levels(expr: &Expr) -> usize {
         | Expr::AnyOp { .. }
         | Expr::AllOp { .. }
         | Expr::Tuple(_)
+        | Expr::Like { any: true, .. }
+        | Expr::ILike { any: true, .. }
+        | Expr::BinaryOp {
+            op: BinaryOperator::AtArrow | BinaryOperator::ArrowAt | BinaryOperator::PGOverlap,
+            ..
+        }
         | Expr::CompoundFieldAccess { .. } => true,
         Expr::Function(call) => match fold_object_name(&call.name).pop().as_deref() {
             // It copies all operands but the last, in which generated SQL nests it.
@@ -200,6 +206,8 @@ fn count_levels(expr: &Expr) -> usize {
                             | "array_replace_all"
                             | "list_remove_all"
                             | "list_replace_all"
+                            | "contains"
+                            | "sequence"
                             | "max_by"
                             | "min_by"
                             | "nullif"

@@ -18,15 +18,20 @@ type Definition = (&'static str, usize, &'static str);
 
 #[rustfmt::skip]
 const POSTGRESQL: &[Definition] = &[
-    ("@>", 2, r#"array_has_all(array_compact(x1), "$like"(x2, x1))"#),
-    ("<@", 2, r#"array_has_all(array_compact(x2), "$like"(x1, x2))"#),
-    ("&&", 2, r#"array_has_any(array_compact(x1), "$like"(x2, x1))"#),
+    ("@>", 2, r#""$contains"(x1, x2)"#),
+    ("<@", 2, r#""$contains"(x2, x1)"#),
+    ("&&", 2, r#""$intersects"(x1, x2)"#),
     ("array_dims", 1,
         "'[1:' || nullif(array_to_string(array_dims(x1), '][1:'), '0') || ']'"),
     ("array_length array_upper", 2, "nullif(array_length(x1, x2), 0)::int"),
     ("array_length", 1, "array_length(x1)::int"),
     ("array_lower", 2, "CASE WHEN array_length(x1, x2) > 0 THEN 1 END"),
     ("array_ndims", 1, "CASE WHEN cardinality(x1) > 0 THEN array_ndims(x1)::int END"),
+    ("array_position", 2, "array_position(x1, x2)::int"),
+    ("array_position", 3,
+        "CASE WHEN greatest(x3, 1) <= cardinality(x1) AND x3 IS NOT NULL \
+         THEN array_position(x1, x2, greatest(x3, 1))::int END"),
+    ("array_positions", 2, "array_positions(x1, x2)::int[]"),
     ("array_remove", 2,
         "CASE WHEN x2 IS NULL THEN array_compact(x1) ELSE array_remove_all(x1, x2) END"),
     ("array_replace", 3, "array_replace_all(x1, x2, x3)"),
@@ -34,6 +39,7 @@ const POSTGRESQL: &[Definition] = &[
     ("array_sort", 2,
         "CASE WHEN x2 THEN array_sort(x1, 'DESC', 'NULLS FIRST') \
          WHEN NOT x2 THEN array_sort(x1, 'ASC', 'NULLS LAST') END"),
+    ("cardinality", 1, "cardinality(x1)::int"),
     ("generate_series", 2, r#"unnest("$series"(x1, x2))"#),
     ("generate_series", 3, r#"unnest("$series"(x1, x2, x3))"#),
 
@@ -44,25 +50,42 @@ const POSTGRESQL: &[Definition] = &[
     ("regexp_like", 3, r#"x1 ~ "$translate_regex"(x2, x3)"#),
     ("similar_to", 3, r#"x1 ~ "$translate_regex"("$translate_similar"(x2, x3), '')"#),
     ("not_similar_to", 3, r#"x1 !~ "$translate_regex"("$translate_similar"(x2, x3), '')"#),
-    ("regexp_count", 2, r#""$regexp_count"(x1, x2, '', '1')"#),
-    ("regexp_count", 3, r#""$regexp_count"(x1, x2, '', x3::int::text)"#),
-    ("regexp_count", 4, r#""$regexp_count"(x1, x2, x4, x3::int::text)"#),
-    ("regexp_instr", 2, r#"regexp_instr(x1, "$translate_regex"(x2, ''))::int"#),
-    ("regexp_instr", 3, r#"regexp_instr(x1, "$translate_regex"(x2, ''), x3)::int"#),
+    ("regexp_count", 2, r#""$regexp_count"(x1, x2, '', 1)"#),
+    ("regexp_count", 3, r#""$regexp_count"(x1, x2, '', x3)"#),
+    ("regexp_count", 4, r#""$regexp_count"(x1, x2, x4, x3)"#),
+    ("regexp_instr", 2, r#""$regexp_instr"(x1, x2, '', 1, 1, 0, 0)"#),
+    ("regexp_instr", 3, r#""$regexp_instr"(x1, x2, '', x3, 1, 0, 0)"#),
+    ("regexp_instr", 4, r#""$regexp_instr"(x1, x2, '', x3, x4, 0, 0)"#),
+    ("regexp_instr", 5, r#""$regexp_instr"(x1, x2, '', x3, x4, 0, x5)"#),
+    ("regexp_instr", 6, r#""$regexp_instr"(x1, x2, x6, x3, x4, 0, x5)"#),
+    ("regexp_instr", 7, r#""$regexp_instr"(x1, x2, x6, x3, x4, x7, x5)"#),
+    ("regexp_substr", 2, r#""$regexp_substr"(x1, x2, '', 1, 1, 0)"#),
+    ("regexp_substr", 3, r#""$regexp_substr"(x1, x2, '', x3, 1, 0)"#),
+    ("regexp_substr", 4, r#""$regexp_substr"(x1, x2, '', x3, x4, 0)"#),
+    ("regexp_substr", 5, r#""$regexp_substr"(x1, x2, x5, x3, x4, 0)"#),
+    ("regexp_substr", 6, r#""$regexp_substr"(x1, x2, x5, x3, x4, x6)"#),
     ("regexp_match", 2, r#""$regexp_match"(x1, x2, '')"#),
     ("regexp_match", 3, r#""$regexp_match"(x1, x2, x3)"#),
-    ("regexp_replace", 3, r#""$regexp_replace"(x1, x2, '', x3)"#),
-    ("regexp_replace", 4, r#""$regexp_replace"(x1, x2, x4, x3)"#),
+    ("regexp_replace", 3, r#""$regexp_replace"(x1, x2, '', x3, 1, 1)"#),
+    ("regexp_replace", 4, r#""$regexp_replace"(x1, x2, x4, x3, 1, 1)"#),
+    ("regexp_replace", 5, r#""$regexp_replace"(x1, x2, '', x3, x4, x5)"#),
+    ("regexp_replace", 6, r#""$regexp_replace"(x1, x2, replace(x6, 'g', ''), x3, x4, x5)"#),
     ("regexp_split_to_array", 2, r#""$regexp_split"(x1, x2, '')"#),
     ("regexp_split_to_array", 3, r#""$regexp_split"(x1, x2, x3)"#),
 
     ("->", 2, r#""$json_child"(x1, x2)"#),
     ("->>", 2, r#""$json_unquote"("$json_child"(x1, x2))"#),
+    ("~~", 2, "x1 LIKE x2"),
+    ("~~*", 2, "x1 ILIKE x2"),
+    ("!~~", 2, "x1 NOT LIKE x2"),
+    ("!~~*", 2, "x1 NOT ILIKE x2"),
     ("^@", 2, "starts_with(x1, x2)"),
     ("ceiling", 1, "ceil(x1)"),
+    ("decode", 2, r"decode(translate(x1, E' \t\r\n', ''), x2)"),
     ("div", 2, "((x1::numeric - x1::numeric % x2::numeric) / x2::numeric)::numeric(38, 0)"),
     ("gen_random_uuid", 0, "uuid()::uuid"),
-    ("make_date", 3, "make_date(CASE WHEN x1 < 0 THEN x1 + 1 ELSE x1 END, x2, x3)"),
+    ("make_timestamptz", 6, "make_timestamp(x1, x2, x3, x4, x5, x6)::timestamptz"),
+    ("make_timestamptz", 7, r#""$make_timestamptz"(x1, x2, x3, x4, x5, x6, x7)"#),
 ];
 
 #[rustfmt::skip]
@@ -81,18 +104,16 @@ const TRINO: &[Definition] = &[
     ("millisecond", 1, "extract(microsecond FROM x1)::bigint / 1000 % 1000"),
     ("last_day_of_month", 1,
         "(date_trunc('month', x1::date::timestamp) + INTERVAL '1 month -1 day')::date"),
-    ("current_timezone", 0, "current_setting('TimeZone')"),
-    ("with_timezone", 2, "timezone(x2, x1::timestamp)"),
-    ("from_unixtime", 1, "to_timestamp(x1)"),
+    ("from_unixtime", 1, "to_timestamp(floor(x1::float8 * 1000 + 0.5) / 1000)"),
     ("to_unixtime", 1, "extract(epoch FROM x1::timestamptz)::float8"),
     ("from_iso8601_date", 1, "x1::date"),
     ("from_iso8601_timestamp", 1, "x1::timestamptz"),
     ("date_format", 2, r#"to_char(x1, "$translate_mysql_pattern"(x2))"#),
-    ("date_parse", 2, r#""$to_local_timestamp"(x1, "$translate_mysql_pattern"(x2))"#),
+    ("date_parse", 2, r#""$date_parse"(x1, "$translate_mysql_pattern"(x2))"#),
     ("format_datetime", 2, r#"to_char(x1, "$translate_joda_pattern"(x2))"#),
-    ("parse_datetime", 2, r#"to_timestamp(x1, "$translate_joda_pattern"(x2))"#),
+    ("parse_datetime", 2, r#""$parse_datetime"(x1, "$translate_joda_pattern"(x2))"#),
 
-    ("json_parse json_format", 1, r#""$json_extract"("$json_validate"(x1), '$')"#),
+    ("json_parse json_format", 1, r#""$json_extract"("$json"(x1), '$')"#),
     ("json_extract", 2, r#""$json_extract"(x1, x2)"#),
     ("json_extract_scalar", 2,
         r#"CASE WHEN left("$json_extract"(x1, x2), 1) NOT IN ('[', '{')
@@ -100,6 +121,23 @@ const TRINO: &[Definition] = &[
     ("json_size", 2, r#""$json_size"("$json_extract"(x1, x2))::bigint"#),
     ("json_array_length", 1,
         r#"CASE WHEN "$json_extract"(x1, '$') LIKE '[%' THEN "$json_size"(x1)::int END"#),
+
+    ("regexp_extract", 2, r#""$regexp_extract"(x1, x2, 0)"#),
+    ("regexp_extract", 3, r#""$regexp_extract"(x1, x2, x3)"#),
+    ("regexp_extract_all", 2, r#""$regexp_extract_all"(x1, x2, 0)"#),
+    ("regexp_extract_all", 3, r#""$regexp_extract_all"(x1, x2, x3)"#),
+    ("split", 2, r#""$split"(x1, x2, 2147483647)"#),
+    ("split", 3, r#""$split"(x1, x2, x3)"#),
+
+    ("array_join", 2, "array_to_string(x1::text[], x2)"),
+    ("array_join", 3, "CASE WHEN x3 IS NOT NULL THEN array_to_string(x1::text[], x2, x3) END"),
+    ("array_max", 1,
+        "CASE WHEN array_length(array_compact(x1)) = array_length(x1) THEN array_max(x1) END"),
+    ("array_min", 1,
+        "CASE WHEN array_length(array_compact(x1)) = array_length(x1) THEN array_min(x1) END"),
+    ("arrays_overlap", 2,
+        r#""$intersects"(x1, x2) OR CASE WHEN array_length(x1) * array_length(x2) = 0
+           OR "$contains"(x1, x1) AND "$contains"(x2, x2) THEN false END"#),
 
     ("if", 2, "CASE WHEN x1 THEN x2 END"),
     ("if", 3, "CASE WHEN x1 THEN x2 ELSE x3 END"),
@@ -137,7 +175,7 @@ pub(super) fn is_copying_macro(expr: &Expr) -> bool {
         Expr::BinaryOp { op, .. } => op.to_string(),
         _ => return false,
     };
-    let repeats = |body: &str| ["x1", "x2"].iter().any(|name| body.matches(name).count() > 1);
+    let repeats = |body: &str| ["x1", "x2", "x3"].iter().any(|name| body.matches(name).count() > 1);
     find_definitions(&name).any(|(.., body)| repeats(body))
 }
 

@@ -18,6 +18,7 @@ mod macros;
 mod normalize;
 mod relations;
 mod rows;
+mod scalars;
 mod scope;
 mod sort_keys;
 mod time_travel;

@@ -8,19 +8,18 @@ use std::ops::ControlFlow;
 use std::sync::LazyLock;
 
 use datafusion::sql::sqlparser::ast::{
-    self, AccessExpr, BinaryOperator, CastKind, CharacterLength, DataType, ExactNumberInfo, Expr,
-    Function, FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident,
-    LimitClause, OrderBySort, Select, SelectItem, SetExpr, TableFactor, UnaryOperator, Value,
-    VisitMut, VisitorMut,
+    self, BinaryOperator, CastKind, DataType, Expr, Function, FunctionArg, FunctionArgExpr,
+    FunctionArgumentList, FunctionArguments, Ident, LimitClause, OrderBySort, Select, SelectItem,
+    SetExpr, TableFactor, UnaryOperator, Value, VisitMut, VisitorMut,
 };
 use datafusion::sql::sqlparser::parser::Parser;
 use shoal_core::{Error, Result};
 
-use super::fixed_text::get_fixed_length;
 use super::joins::{mark_merging_joins, mark_unqualified_names};
 use super::long_lists::get_packed_list;
 use super::macros::expand_macro;
 use super::relations::create_alias;
+use super::scalars::{self, normalize_cast};
 use super::whole_rows::mark_whole_rows;
 use super::windows::normalize_window_call;
 use super::{
@@ -214,28 +213,10 @@ fn normalize_expr(expr: Expr) -> Result<Expr> {
             _ => Expr::Value(value),
         },
         Expr::Identifier(name)
-            if name.quote_style.is_none() && fold_identifier(&name) == "current_schema" =>
+            if name.quote_style.is_none()
+                && matches!(&*fold_identifier(&name), "current_role" | "current_schema") =>
         {
-            create_call("current_schema", [])
-        }
-        Expr::Like { negated, any, expr, pattern, escape_char: Some(escape) } => {
-            let pattern = Box::new(create_call("$translate_like", [*pattern, *escape]));
-            Expr::Like { negated, any, expr, pattern, escape_char: None }
-        }
-        Expr::ILike { negated, any, expr, pattern, escape_char: Some(escape) } => {
-            let pattern = Box::new(create_call("$translate_like", [*pattern, *escape]));
-            Expr::ILike { negated, any, expr, pattern, escape_char: None }
-        }
-        // In `(row).field`, DataFusion accepts the name only as a string.
-        Expr::CompoundFieldAccess { root, mut access_chain }
-            if matches!(*root, Expr::Nested(_)) =>
-        {
-            for access in &mut access_chain {
-                if let AccessExpr::Dot(Expr::Identifier(name)) = access {
-                    *access = AccessExpr::Dot(create_string(fold_identifier(name)));
-                }
-            }
-            Expr::CompoundFieldAccess { root, access_chain }
+            create_call(&fold_identifier(&name), [])
         }
         Expr::Interval(interval) => normalize_interval(interval)?,
         // DataFusion would resolve the elements without the outer query's columns.
@@ -301,12 +282,12 @@ fn normalize_expr(expr: Expr) -> Result<Expr> {
             _ => return Err(create_unsupported_error(&format!("collation {collation}"))),
         },
         Expr::Function(call) => normalize_window_call(call, normalize_function)?,
-        _ => expr,
+        _ => scalars::normalize_scalar(expr)?,
     })
 }
 
 /// The subquery of `ANY` or `ALL` is visited first, and so has been marked as a scalar subquery.
-fn get_marked_subquery(expr: &Expr) -> Option<Box<Expr>> {
+pub(super) fn get_marked_subquery(expr: &Expr) -> Option<Box<Expr>> {
     let Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) = expr else {
         return None;
     };
@@ -325,7 +306,7 @@ fn normalize_interval(interval: ast::Interval) -> Result<Expr> {
     let description = format!("the unit in {interval}");
     let text = match (&interval.leading_field, &interval.last_field) {
         (None, _) => *interval.value,
-        (Some(unit), None) => {
+        (Some(unit), None) if interval.leading_precision.is_none() => {
             let amount = interval.value.to_string();
             let amount = amount.trim_matches(['\'', ' ']);
             let is_seconds = unit.to_string().starts_with("SECOND");
@@ -337,30 +318,6 @@ fn normalize_interval(interval: ast::Interval) -> Result<Expr> {
         _ => return Err(create_unsupported_error(&description)),
     };
     Ok(normalize_cast(text, DataType::Interval { fields: None, precision: None }))
-}
-
-fn normalize_cast(operand: Expr, data_type: DataType) -> Expr {
-    let fixed_length = get_fixed_length(&data_type);
-    let max_length = match &data_type {
-        DataType::Numeric(ExactNumberInfo::None) | DataType::Decimal(ExactNumberInfo::None) => {
-            return create_call(markers::NUMERIC, [operand]);
-        }
-        DataType::JSON => {
-            return create_call("$json_validate", [normalize_cast(operand, DataType::Text)]);
-        }
-        DataType::Varchar(Some(CharacterLength::IntegerLength { length, .. }))
-        | DataType::CharacterVarying(Some(CharacterLength::IntegerLength { length, .. })) => {
-            Some(*length)
-        }
-        _ => fixed_length,
-    };
-    let data_type = if max_length.is_some() { DataType::Text } else { data_type };
-    let cast =
-        Expr::Cast { kind: CastKind::Cast, expr: Box::new(operand), data_type, format: None };
-    let cast = create_call(markers::BIND, [cast]);
-    let Some(max_length) = max_length else { return cast };
-    let text = create_call("left", [cast, create_number(max_length)]);
-    if fixed_length.is_some() { create_call("rtrim", [text]) } else { text }
 }
 
 fn normalize_function(mut function: Function) -> Result<Expr> {
@@ -393,6 +350,7 @@ fn normalize_function(mut function: Function) -> Result<Expr> {
         "approx_distinct" => {
             Ok(create_call(markers::BIND, [aggregates::normalize_approximate_distinct(function)]))
         }
+        "make_interval" => scalars::order_interval_fields(function),
         "count_if" => aggregates::normalize_count_if(function),
         "approx_percentile" => aggregates::normalize_approximate_percentile(function),
         "max_by" => aggregates::normalize_extremum(function, OrderBySort::Desc),

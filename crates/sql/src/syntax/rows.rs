@@ -42,7 +42,7 @@ pub(super) fn expand_row_comparison(expr: &Expr) -> Option<Expr> {
 }
 
 /// Returns the fields of `(a, b)` or `ROW(a, b)`.
-fn list_fields(expr: &Expr) -> Option<Vec<&Expr>> {
+pub(super) fn list_fields(expr: &Expr) -> Option<Vec<&Expr>> {
     match expr {
         Expr::Tuple(fields) => Some(fields.iter().collect()),
         Expr::Function(call) if fold_object_name(&call.name) == ["row"] => {

@@ -255,7 +255,7 @@ fn settings_are_validated_and_reset() {
     assert_eq!(session.get_workload_class(), WorkloadClass::Analyst);
     assert_eq!(session.get_statement_timeout(), Some(Duration::from_millis(1500)));
     assert_eq!(session.get_takeover_timeout(), None);
-    assert_eq!(session.get_time_zone(), "-03:00");
+    assert_eq!(session.get_time_zone().to_string(), "-03:00");
     assert_eq!(session.get_search_path(), ["A", "b"]);
     assert!(!session.is_fragment_cache_enabled());
     for (name, value) in
@@ -267,5 +267,5 @@ fn settings_are_validated_and_reset() {
     apply_settings(&mut session, "RESET ALL");
     assert_eq!(session.get_workload_class(), WorkloadClass::Dashboard);
     assert_eq!(session.get_takeover_timeout(), Some(Duration::from_secs(60)));
-    assert_eq!(session.get_time_zone(), "Europe/Berlin");
+    assert_eq!(session.get_time_zone().to_string(), "Europe/Berlin");
 }

@@ -1,11 +1,11 @@
-//! `to_char` of a timestamp.
+//! `to_char` of a timestamp or an interval.
 
 use std::fmt::Write;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, StringViewBuilder};
-use arrow::datatypes::TimestampMicrosecondType;
-use chrono::{Datelike, NaiveDateTime, TimeZone as _, Timelike};
+use arrow::datatypes::{IntervalMonthDayNano, IntervalMonthDayNanoType, TimestampMicrosecondType};
+use chrono::{Datelike, NaiveDateTime, Timelike};
 use datafusion::common::Result;
 
 use super::{
@@ -15,7 +15,7 @@ use super::{
 use crate::kernels::datetime::parse_zone;
 use crate::kernels::text::write_offset;
 use crate::kernels::{Arguments, calendar};
-use crate::session::TimeZone;
+use crate::session::{TimeZone, find_named_offset};
 
 pub(super) fn format_timestamps(arguments: &Arguments) -> Result<ArrayRef> {
     let values = arguments.get_primitives::<TimestampMicrosecondType>(0)?;
@@ -28,13 +28,15 @@ pub(super) fn format_timestamps(arguments: &Arguments) -> Result<ArrayRef> {
             return Ok(());
         };
         let utc = values.value(row);
-        let offset = zone.map_or(Ok(0), |zone| calendar::get_offset(utc, zone))?;
+        let offset = zone.map_or(0, |zone| calendar::get_offset(utc, zone));
         let local = calendar::split_timestamp(calendar::add_micros(utc, offset)?)?;
         text.clear();
         for item in items {
             match item {
                 Item::Literal(character) => text.push(*character),
-                Item::Keyword(Keyword { name: "OF", .. }) => write_offset(&mut text, offset)?,
+                Item::Keyword(Keyword { name: "OF", .. }) => {
+                    write_offset(&mut text, offset - offset % calendar::MICROS_PER_MINUTE)?;
+                }
                 Item::Keyword(Keyword { name: "TZH", .. }) => {
                     let sign = if offset < 0 { '-' } else { '+' };
                     write!(text, "{sign}{:02}", offset.abs() / calendar::MICROS_PER_HOUR)?;
@@ -43,7 +45,8 @@ pub(super) fn format_timestamps(arguments: &Arguments) -> Result<ArrayRef> {
                     write!(text, "{:02}", offset.abs() / calendar::MICROS_PER_MINUTE % 60)?;
                 }
                 Item::Keyword(Keyword { name: "TZ", case, .. }) => {
-                    write_word(&mut text, &get_zone_abbreviation(utc, zone)?, *case);
+                    let name = zone.map(|it| get_abbreviation(utc, it, arguments.get_literal(2)));
+                    write_word(&mut text, &name.unwrap_or_default(), *case);
                 }
                 Item::Keyword(keyword) => write_field(&mut text, keyword, local)?,
             }
@@ -54,15 +57,78 @@ pub(super) fn format_timestamps(arguments: &Arguments) -> Result<ArrayRef> {
     Ok(Arc::new(results.finish()))
 }
 
-fn get_zone_abbreviation(utc: i64, zone: Option<&TimeZone>) -> Result<String> {
-    Ok(match zone {
-        None => String::new(),
-        Some(&TimeZone::UTC) => "UTC".to_owned(),
-        Some(TimeZone::Fixed(offset)) => offset.to_string(),
-        Some(TimeZone::Named(zone)) => {
-            zone.offset_from_utc_datetime(&calendar::split_timestamp(utc)?).to_string()
+/// A constant offset has the abbreviation that its `setting` starts with, as in `UTC+3` or `<-03>+3`.
+fn get_abbreviation(utc: i64, zone: &TimeZone, setting: &str) -> String {
+    match (zone, setting.strip_prefix('<').and_then(|rest| rest.split_once('>'))) {
+        (TimeZone::Named(zone), _) => find_named_offset(zone, utc).to_string(),
+        (_, Some((quoted, _))) => quoted.to_owned(),
+        _ => setting
+            .trim_start_matches("Etc/")
+            .chars()
+            .take_while(char::is_ascii_alphabetic)
+            .collect(),
+    }
+}
+
+pub(super) fn format_intervals(arguments: &Arguments) -> Result<ArrayRef> {
+    let values = arguments.get_primitives::<IntervalMonthDayNanoType>(0)?;
+    let (mut results, mut text) = (StringViewBuilder::with_capacity(values.len()), String::new());
+    arguments.for_each_compiled(1, compile_pattern, |row, items| {
+        let items = items.filter(|items| !items.is_empty() && values.is_valid(row));
+        text.clear();
+        for item in items.into_iter().flatten() {
+            match item {
+                Item::Literal(character) => text.push(*character),
+                Item::Keyword(keyword) => {
+                    write_interval_field(&mut text, keyword, values.value(row))?
+                }
+            }
         }
-    })
+        results.append_option(items.map(|_| &text));
+        Ok(())
+    })?;
+    Ok(Arc::new(results.finish()))
+}
+
+fn write_interval_field(
+    output: &mut String,
+    keyword: &Keyword,
+    interval: IntervalMonthDayNano,
+) -> Result<()> {
+    let (months, micros) =
+        (i64::from(interval.months), interval.nanoseconds / calendar::NANOS_PER_MICRO);
+    let seconds = micros / calendar::MICROS_PER_SECOND;
+    let pad = |width: usize| if keyword.is_padded { width } else { 0 };
+    let pad_digits = |number: i64, count: usize| (number, pad(count + usize::from(number < 0)));
+    let (number, width) = match keyword.name {
+        "YYYY" => pad_digits(months / 12, 4),
+        name @ ("YYY" | "YY" | "Y") => {
+            pad_digits(months / 12 % 10_i64.pow(name.len() as u32), name.len())
+        }
+        "MM" => pad_digits(months % 12, 2),
+        "DDD" => (months * 30 + i64::from(interval.days), pad(3)),
+        "DD" => (interval.days.into(), pad(2)),
+        "HH24" => pad_digits(seconds / 3600, 2),
+        "HH12" | "HH" if seconds / 3600 % 12 == 0 => (12, pad_digits(seconds / 3600, 2).1),
+        "HH12" | "HH" => pad_digits(seconds / 3600 % 12, 2),
+        "MI" => pad_digits(seconds / 60 % 60, 2),
+        "SS" => pad_digits(seconds % 60, 2),
+        "SSSS" | "SSSSS" => (seconds, 0),
+        "AM" | "PM" | "A.M." | "P.M." => {
+            return write_field(output, keyword, calendar::split_timestamp(micros.max(0))?);
+        }
+        name => {
+            let width = get_fraction_width(name);
+            let width =
+                width.ok_or_else(|| create_keyword_error(keyword, "to_char of an interval"))?;
+            (micros % calendar::MICROS_PER_SECOND / 10_i64.pow(6 - width as u32), width)
+        }
+    };
+    write!(output, "{number:0width$}")?;
+    if let Some(case) = keyword.ordinal {
+        write_word(output, get_ordinal_suffix((number % 100).unsigned_abs() as u32), case);
+    }
+    Ok(())
 }
 
 fn write_field(output: &mut String, keyword: &Keyword, local: NaiveDateTime) -> Result<()> {

@@ -1,13 +1,15 @@
-//! The template patterns of `to_char`, `to_timestamp` and `to_date`.
+//! The template patterns of `to_char`, `to_timestamp`, `to_date` and `to_number`.
 
 mod foreign;
 mod format;
+mod number_input;
 mod numbers;
 mod parse;
 
 use datafusion::common::{DataFusionError, Result};
 use shoal_core::ErrorKind;
 
+pub(crate) use self::number_input::count_fraction_digits;
 use super::Kernel;
 use crate::error::wrap_error;
 
@@ -16,7 +18,19 @@ pub(crate) const FORMAT: Kernel = Kernel::new("pg.to_char", format::format_times
 /// `(numeric or float, pattern) -> text`.
 pub(crate) const FORMAT_NUMBER: Kernel = Kernel::new("pg.number_to_char", numbers::format_numbers);
 /// `(text, pattern, literal zone) -> timestamp[tz]`.
-pub(crate) const PARSE: Kernel = Kernel::new("pg.to_timestamp", parse::parse_timestamps);
+pub(crate) const PARSE: Kernel = Kernel::new("pg.to_timestamp", |arguments| {
+    parse::parse_timestamps(arguments, parse::Rules::PostgreSql)
+});
+/// As [`PARSE`] by Trino's rules. A fourth, literal argument is the first year that `YY` can mean.
+pub(crate) const PARSE_STRICTLY: Kernel = Kernel::new("pg.parse_datetime", |arguments| {
+    let first_year = arguments.get_literal(3).parse().unwrap_or_default();
+    parse::parse_timestamps(arguments, parse::Rules::Trino { first_year })
+});
+/// `(interval, pattern) -> text`.
+pub(crate) const FORMAT_INTERVAL: Kernel =
+    Kernel::new("pg.interval_to_char", format::format_intervals);
+/// `(text, literal pattern) -> numeric`.
+pub(crate) const PARSE_NUMBER: Kernel = Kernel::new("pg.to_number", number_input::parse_numbers);
 /// `(MySQL's pattern) -> pattern`.
 pub(crate) const TRANSLATE_MYSQL: Kernel = Kernel::new("pg.translate_mysql_pattern", |arguments| {
     arguments.map_texts(|[pattern]| foreign::translate_mysql_pattern(pattern).map(Some))

@@ -16,16 +16,17 @@ use crate::kernels::{Arguments, create_range_error};
 const KEYWORDS: &str = "EEEE FM MI PL PR RN SG SP TH 0 9 . , B C D G L S V";
 
 #[derive(Clone, Copy, PartialEq)]
-enum Item {
+pub(super) enum Item {
     Literal(char),
     Digit,
     Point,
     Separator,
     Minus,
+    Currency,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
-enum SignStyle {
+pub(super) enum SignStyle {
     /// A space or `-` before the first digit.
     #[default]
     Plain,
@@ -40,13 +41,13 @@ enum SignStyle {
 }
 
 #[derive(Default)]
-struct Pattern {
-    items: Vec<Item>,
-    sign_style: SignStyle,
+pub(super) struct Pattern {
+    pub(super) items: Vec<Item>,
+    pub(super) sign_style: SignStyle,
     /// Set by `FM`, which suppresses padding and trailing zeros.
-    is_compact: bool,
-    integer_width: usize,
-    fraction_width: usize,
+    pub(super) is_compact: bool,
+    pub(super) integer_width: usize,
+    pub(super) fraction_width: usize,
     /// The digits on each side of the point that a `0` forces.
     min_integer_width: usize,
     min_fraction_width: usize,
@@ -92,7 +93,7 @@ fn round_number(values: &ArrayRef, row: usize, fraction_width: usize) -> Result<
 }
 
 impl Pattern {
-    fn compile(mut text: &str) -> Result<Self> {
+    pub(super) fn compile(mut text: &str) -> Result<Self> {
         let (mut pattern, mut is_in_quotes) = (Self::default(), false);
         while !text.is_empty() {
             let mut keywords = KEYWORDS.split(' ').filter(|_| !is_in_quotes);
@@ -118,7 +119,7 @@ impl Pattern {
         Ok(pattern)
     }
 
-    fn has_point(&self) -> bool {
+    pub(super) fn has_point(&self) -> bool {
         self.items.contains(&Item::Point)
     }
 
@@ -129,6 +130,7 @@ impl Pattern {
             "0" | "9" if !is_complete => self.add_digit(keyword == "0"),
             "." | "D" if !self.has_point() => self.items.push(Item::Point),
             "," | "G" if !self.has_point() => self.items.push(Item::Separator),
+            "L" => self.items.push(Item::Currency),
             "FM" => self.is_compact = true,
             "S" if !has_sign && self.integer_width == 0 => self.sign_style = SignStyle::Leading,
             "S" if !has_sign => self.sign_style = SignStyle::Trailing,
@@ -159,7 +161,7 @@ impl Pattern {
     fn align_digits(&self, magnitude: &str) -> String {
         let (integer, mut fraction) = magnitude.split_once('.').unwrap_or((magnitude, ""));
         if integer.len() > self.integer_width {
-            return "#".repeat(self.integer_width + self.fraction_width);
+            return "#".repeat(self.integer_width + fraction.len());
         }
         if self.is_compact {
             let length = fraction.trim_end_matches('0').len().max(self.min_fraction_width);
@@ -187,13 +189,27 @@ impl Pattern {
         let (mut digits, mut output) = (digits.chars(), String::new());
         // The end of the last digit or point that has been written.
         let mut number_end = None;
+        // PostgreSQL's text ends at the first position for which a float has no digit left.
+        let required_width =
+            if self.is_compact { self.min_fraction_width } else { self.fraction_width };
+        let has_overflow = digits.as_str().starts_with('#');
+        let fraction_width = number.split_once('.').map_or(0, |(_, fraction)| fraction.len());
+        let is_cut =
+            fraction_width < if has_overflow { self.fraction_width } else { required_width };
         for item in &self.items {
             let symbol = match item {
                 Item::Digit => digits.next(),
+                Item::Point if fraction_width == 0 && !has_overflow => return output,
                 Item::Point => Some('.'),
                 _ => None,
             };
             match (item, symbol) {
+                (Item::Digit, None) if is_cut => {
+                    if fraction_width > 0 || has_overflow {
+                        output.push_str(suffix);
+                    }
+                    return output;
+                }
                 (_, Some(' ')) => output.push_str(blank),
                 (_, Some(symbol)) => {
                     output.push_str(if number_end.is_none() { prefix } else { "" });
@@ -203,6 +219,7 @@ impl Pattern {
                 (Item::Literal(character), _) => output.push(*character),
                 (Item::Separator, _) => output.push_str(number_end.map_or(blank, |_| ",")),
                 (Item::Minus, _) => output.push_str(choose("-", blank)),
+                (Item::Currency, _) => output.push(' '),
                 _ => {}
             }
         }
@@ -212,5 +229,8 @@ impl Pattern {
 }
 
 fn create_pattern_error(feature: &str) -> DataFusionError {
-    wrap_error(ErrorKind::Unsupported, format!("{feature} is not supported in to_char of a number"))
+    wrap_error(
+        ErrorKind::Unsupported,
+        format!("{feature} is not supported in the pattern of a number"),
+    )
 }

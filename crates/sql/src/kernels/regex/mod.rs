@@ -1,14 +1,15 @@
 //! Regular expressions with PostgreSQL's syntax and its rule that the longest match wins.
 
 mod groups;
+pub(crate) mod java;
 mod syntax;
 
-use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, Int32Builder, ListBuilder, StringViewBuilder};
-use datafusion::common::Result;
-use regex_automata::meta::Regex;
+use arrow::datatypes::Int32Type;
+use datafusion::common::{DataFusionError, Result};
+use regex_automata::meta::{BuildError, Regex};
 use regex_automata::{Anchored, Input, MatchKind, Span};
 use shoal_core::ErrorKind;
 
@@ -32,36 +33,57 @@ pub(crate) const TRANSLATE_SIMILAR: Kernel = Kernel::new("pg.translate_similar",
         Ok(Some(translate_similar_pattern(pattern, escape.chars().next())))
     })
 });
-/// `(text, pattern, flags, replacement) -> text`.
+/// `(text, pattern, flags, replacement, start, match number) -> text`. The match number 0 stands
+/// for all matches, as the flag `g` does.
 pub(crate) const REPLACE: Kernel = Kernel::new("pg.regexp_replace", replace_matches);
 /// `(text, pattern, flags) -> text[]`: the groups of the first match, or else the whole match.
 pub(crate) const MATCH: Kernel = Kernel::new("pg.regexp_match", |arguments| {
     let mut results = ListBuilder::new(StringViewBuilder::new());
     for_each_row(arguments, |_, row| {
         results.append_option(row.and_then(|(text, pattern)| {
-            let groups = pattern.find_matches(text).next()?;
-            let skipped_count = usize::from(groups.len() > 1);
-            Some(groups.into_iter().skip(skipped_count).map(|group| group.map(|span| &text[span])))
+            Some(list_group_texts(text, pattern.find_matches(text).next()?))
         }));
     })?;
     Ok(Arc::new(results.finish()))
 });
-/// `(text, pattern, flags, position of the first character as text) -> integer`.
-pub(crate) const COUNT: Kernel = Kernel::new("pg.regexp_count", |arguments| {
-    let parse_position = |text: &str| {
-        text.parse::<NonZeroUsize>().map_err(|_| {
-            let message = format!("the start of regexp_count is {text}, but must be positive");
-            wrap_error(ErrorKind::InvalidParameter, message)
-        })
-    };
-    let positions = arguments.get_texts(3)?;
-    let positions = positions.iter().map(|text| text.map(parse_position).transpose());
-    let positions = positions.collect::<Result<Vec<_>>>()?;
-    let mut results = Int32Builder::new();
-    for_each_row(arguments, |index, row| {
-        results.append_option(row.zip(positions[index]).map(|((text, pattern), position)| {
-            let mut offsets = text.char_indices().map(|(offset, _)| offset).chain([text.len()]);
-            pattern.find_matches_from(text, offsets.nth(position.get() - 1)).count() as i32
+/// `(text, pattern, flags) -> text[][]`: as [`MATCH`], and for every match with the flag `g`.
+pub(crate) const MATCHES: Kernel = Kernel::new("pg.regexp_matches", |arguments| {
+    let mut results = ListBuilder::new(ListBuilder::new(StringViewBuilder::new()));
+    for_each_row(arguments, |_, row| {
+        results.append_option(row.map(|(text, pattern)| {
+            let matches =
+                pattern.find_matches(text).take(if pattern.is_global { usize::MAX } else { 1 });
+            matches.map(move |groups| Some(list_group_texts(text, groups)))
+        }));
+    })?;
+    Ok(Arc::new(results.finish()))
+});
+/// `(text, pattern, flags, start) -> integer`.
+pub(crate) const COUNT: Kernel =
+    Kernel::new("pg.regexp_count", |arguments| {
+        let (starts, mut results) = (read_option(arguments, 3, "start", 1)?, Int32Builder::new());
+        for_each_row(arguments, |index, row| {
+            results.append_option(row.zip(starts[index]).map(|((text, pattern), start)| {
+                pattern.find_matches_from(text, start).count() as i32
+            }));
+        })?;
+        Ok(Arc::new(results.finish()))
+    });
+/// `(text, pattern, flags, start, match number, group number) -> text`.
+pub(crate) const SUBSTRING: Kernel = Kernel::new("pg.regexp_substr", |arguments| {
+    let mut results = StringViewBuilder::new();
+    for_each_selected_group(arguments, |_, row| {
+        results.append_option(row.and_then(|(text, span)| Some(&text[span?])));
+    })?;
+    Ok(Arc::new(results.finish()))
+});
+/// As [`SUBSTRING`], then `(0 or 1) -> integer`: the position of the group's start or end, or 0.
+pub(crate) const POSITION: Kernel = Kernel::new("pg.regexp_instr", |arguments| {
+    let (sides, mut results) = (read_option(arguments, 6, "endoption", 0)?, Int32Builder::new());
+    for_each_selected_group(arguments, |index, row| {
+        results.append_option(row.zip(sides[index]).map(|((text, span), side)| {
+            let offset = span.map(|span| if side == 0 { span.start } else { span.end });
+            offset.map_or(0, |offset| text[..offset].chars().count() as i32 + 1)
         }));
     })?;
     Ok(Arc::new(results.finish()))
@@ -107,10 +129,7 @@ impl Pattern {
             let mut builder = Regex::builder();
             let result =
                 builder.configure(Regex::config().match_kind(kind)).build(&translation.pattern);
-            result.map_err(|error| match error.syntax_error() {
-                Some(cause) => create_pattern_error(cause),
-                None => create_pattern_error(error),
-            })
+            result.map_err(convert_build_error)
         };
         Ok(Self {
             first: build(MatchKind::LeftmostFirst)?,
@@ -126,14 +145,17 @@ impl Pattern {
 
     /// Yields the span of each match, followed by those of its groups.
     fn find_matches<'a>(&'a self, text: &'a str) -> impl Iterator<Item = Vec<Option<Span>>> + 'a {
-        self.find_matches_from(text, Some(0))
+        self.find_matches_from(text, 1)
     }
 
+    /// `start` is the number of a character, from 1.
     fn find_matches_from<'a>(
         &'a self,
         text: &'a str,
-        mut position: Option<usize>,
+        start: usize,
     ) -> impl Iterator<Item = Vec<Option<Span>>> + 'a {
+        let mut position =
+            text.char_indices().map(|(offset, _)| offset).chain([text.len()]).nth(start - 1);
         std::iter::from_fn(move || {
             let first = self.first.search(&Input::new(text).range(position?..))?;
             let input = Input::new(text).range(first.start()..).anchored(Anchored::Yes);
@@ -146,12 +168,24 @@ impl Pattern {
                 groups[1..].fill(None);
                 root.assign_groups(text, span, &mut groups);
             }
-            position = match span.is_empty() {
-                true => text[span.end..].chars().next().map(|next| span.end + next.len_utf8()),
-                false => Some(span.end),
-            };
+            position = find_next_position(text, span);
             Some(groups)
         })
+    }
+}
+
+fn convert_build_error(error: BuildError) -> DataFusionError {
+    match error.syntax_error() {
+        Some(cause) => create_pattern_error(cause),
+        None => create_pattern_error(error),
+    }
+}
+
+/// Returns the offset at which the search continues after the match `span`.
+fn find_next_position(text: &str, span: Span) -> Option<usize> {
+    match span.is_empty() {
+        true => text[span.end..].chars().next().map(|next| span.end + next.len_utf8()),
+        false => Some(span.end),
     }
 }
 
@@ -175,19 +209,71 @@ fn for_each_row(
     Ok(())
 }
 
+/// As [`for_each_row`], with the span that arguments 3 to 5 select in place of the pattern.
+fn for_each_selected_group(
+    arguments: &Arguments,
+    mut visit: impl FnMut(usize, Option<(&str, Option<Span>)>),
+) -> Result<()> {
+    let starts = read_option(arguments, 3, "start", 1)?;
+    let match_numbers = read_option(arguments, 4, "n", 1)?;
+    let group_numbers = read_option(arguments, 5, "subexpr", 0)?;
+    for_each_row(arguments, |index, row| {
+        let selection = row.and_then(|(text, pattern)| {
+            let group_number = group_numbers[index]?;
+            let groups =
+                pattern.find_matches_from(text, starts[index]?).nth(match_numbers[index]? - 1);
+            // In a pattern without groups, group 1 is the whole match.
+            let span = groups.and_then(|groups| match groups[..] {
+                [whole] if group_number == 1 => whole,
+                _ => *groups.get(group_number)?,
+            });
+            Some((text, span))
+        });
+        visit(index, selection);
+    })
+}
+
+/// Returns the values of the integer argument at `index`, none of which may be under `minimum`.
+fn read_option(
+    arguments: &Arguments,
+    index: usize,
+    name: &str,
+    minimum: i32,
+) -> Result<Vec<Option<usize>>> {
+    let values = arguments.get_primitives::<Int32Type>(index)?;
+    if let Some(value) = values.iter().flatten().find(|value| *value < minimum) {
+        let message = format!("the parameter {name:?} is {value}, but must be at least {minimum}");
+        return Err(wrap_error(ErrorKind::InvalidParameter, message));
+    }
+    Ok(values.iter().map(|value| value.map(|value| value as usize)).collect())
+}
+
+/// Yields the text of each group of a match, or that of the whole match if there are no groups.
+fn list_group_texts(text: &str, groups: Vec<Option<Span>>) -> impl Iterator<Item = Option<&str>> {
+    let skipped_count = usize::from(groups.len() > 1);
+    groups.into_iter().skip(skipped_count).map(|group| group.map(|span| &text[span]))
+}
+
 fn replace_matches(arguments: &Arguments) -> Result<ArrayRef> {
+    let starts = read_option(arguments, 4, "start", 1)?;
+    let match_numbers = read_option(arguments, 5, "n", 0)?;
     let replacements = arguments.get_texts(3)?;
     let (mut results, mut output) = (StringViewBuilder::new(), String::new());
     let mut added_bytes = 0;
     for_each_row(arguments, |index, row| {
         let is_needed = replacements.is_valid(index) && added_bytes <= MAX_RESULT_BYTES;
-        let Some((text, pattern)) = row.filter(|_| is_needed) else {
+        let (Some((text, pattern)), Some(position), Some(match_number)) =
+            (row.filter(|_| is_needed), starts[index], match_numbers[index])
+        else {
             return results.append_null();
         };
         output.clear();
         let max_bytes = text.len() + MAX_RESULT_BYTES - added_bytes;
-        let (mut start, match_count) = (0, if pattern.is_global { usize::MAX } else { 1 });
-        for groups in pattern.find_matches(text).take(match_count) {
+        let (mut start, match_count) =
+            (0, if match_number == 0 || pattern.is_global { usize::MAX } else { 1 });
+        let matches =
+            pattern.find_matches_from(text, position).skip(match_number.saturating_sub(1));
+        for groups in matches.take(match_count) {
             let Some(span) = groups[0] else { break };
             output.push_str(&text[start..span.start]);
             write_replacement(&mut output, replacements.value(index), text, &groups, max_bytes);

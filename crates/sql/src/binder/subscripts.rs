@@ -1,0 +1,64 @@
+//! Subscripts of arrays and maps.
+
+use arrow::datatypes::DataType;
+use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::planner::{PlannerResult, RawFieldAccessExpr};
+use datafusion::logical_expr::{Expr, ExprSchemable, GetFieldAccess, lit, when};
+
+use super::types::{Category, Operand};
+use super::{Binder, call_builtin, create_signature_error};
+use crate::kernels::lists;
+
+impl Binder {
+    /// DataFusion counts a negative subscript from the end. In PostgreSQL it is out of bounds.
+    pub(super) fn bind_subscript(
+        &self,
+        mut raw: RawFieldAccessExpr,
+        schema: &DFSchema,
+    ) -> Result<PlannerResult<RawFieldAccessExpr>> {
+        let data_type = raw.expr.get_type(schema).unwrap_or(DataType::Null);
+        let bind_key = |key| {
+            let map = Operand { expr: raw.expr.clone(), data_type: data_type.clone() };
+            self.bind_element_at(map, Operand::new(key, schema)?).map(PlannerResult::Planned)
+        };
+        let bounds = match (&data_type, &mut raw.field_access) {
+            (DataType::Map(..), GetFieldAccess::ListIndex { key }) => {
+                return bind_key((**key).clone());
+            }
+            (DataType::Map(..), GetFieldAccess::NamedStructField { name }) => {
+                return bind_key(lit(name.clone()));
+            }
+            (DataType::List(_), GetFieldAccess::ListIndex { key }) => vec![(key, 0_i64)],
+            (DataType::List(_), GetFieldAccess::ListRange { start, stop, .. }) => {
+                vec![(start, 1), (stop, 0)]
+            }
+            _ => Vec::new(),
+        };
+        for (bound, minimum) in bounds {
+            let index =
+                self.convert(Operand::new(std::mem::take(bound), schema)?, &DataType::Int64)?;
+            **bound = when(index.clone().lt(lit(minimum)), lit(minimum)).otherwise(index)?;
+        }
+        Ok(PlannerResult::Original(raw))
+    }
+
+    /// Binds Trino's `element_at`, in which a negative index counts from the end.
+    pub(super) fn bind_element_at(&self, collection: Operand, key: Operand) -> Result<Expr> {
+        let has_key_type =
+            |key_type| key.is_untyped() || key.get_category() <= Category::from_type(key_type);
+        match &collection.data_type {
+            DataType::List(_) if has_key_type(&DataType::Int64) => Ok(call_builtin(
+                "array_element",
+                vec![collection.expr, self.convert(key, &DataType::Int64)?],
+            )),
+            DataType::Map(entries, _)
+                if let DataType::Struct(fields) = entries.data_type()
+                    && has_key_type(fields[0].data_type()) =>
+            {
+                let key = self.convert(key, fields[0].data_type())?;
+                lists::LOOK_UP_KEY.call([collection.expr, key], fields[1].data_type())
+            }
+            _ => Err(create_signature_error("a subscript or element_at", [&collection, &key])),
+        }
+    }
+}
