@@ -4,14 +4,18 @@ Each snapshot is a view, created when a query first needs it. The name that quer
 of those views through a per-connection variable.
 """
 
+import re
 from collections import defaultdict
 from collections.abc import Mapping
+from datetime import date
 from pathlib import Path
 from threading import Lock
 
 from shoal_check.client import connect_reference
 from shoal_check.compare import ExpectedResult, fetch_expected_result
 from shoal_check.history import DeleteFile, TableHistory, find_file
+
+_PARTITION = re.compile(r"/day=([\d-]+)/")
 
 
 class ParquetReference:
@@ -36,7 +40,7 @@ class ParquetReference:
         self._database.execute("SET allowed_directories = $1", [[str(self._lake_directory)]])
         self._database.execute("SET enable_external_access = false")
         for table, index in self.get_current_indexes().items():
-            view = self._create_view(table, index)
+            view = self._create_view(table, index, date.max)
             self._database.execute(f"""SET VARIABLE "{table}" = '{view}'""")
             self._database.execute(
                 f"CREATE VIEW {table} AS FROM query_table(getvariable('{table}'))"
@@ -45,30 +49,40 @@ class ParquetReference:
     def get_current_indexes(self) -> dict[str, int]:
         return {table: len(history.snapshots) - 1 for table, history in self._histories.items()}
 
-    def run_query(self, sql: str, snapshot_indexes: Mapping[str, int]) -> ExpectedResult:
-        """Run `sql`, which fails if it reads a table without an entry in `snapshot_indexes`."""
+    def run_query(
+        self, sql: str, snapshot_indexes: Mapping[str, int], last_day: date = date.max
+    ) -> ExpectedResult:
+        """Run `sql`, which fails if it reads a table without an entry in `snapshot_indexes`.
+
+        Partitions after `last_day` are left out.
+        """
         with self._database.cursor() as cursor:
             cursor.execute("SET enable_progress_bar = false")
             for table, index in snapshot_indexes.items():
-                cursor.execute(f"""SET VARIABLE "{table}" = '{self._create_view(table, index)}'""")
+                view = self._create_view(table, index, last_day)
+                cursor.execute(f"""SET VARIABLE "{table}" = '{view}'""")
             return fetch_expected_result(cursor, sql)
 
     def close(self) -> None:
         self._database.close()
 
-    def _create_view(self, table: str, index: int) -> str:
-        view = f"{table}_snapshot_{index}"
+    def _create_view(self, table: str, index: int, last_day: date) -> str:
+        view = f"{table}_snapshot_{index}_until_{last_day:%Y%m%d}"
         with self._lock:
             if view not in self._views:
                 self._database.execute(f"CREATE SCHEMA IF NOT EXISTS {table.partition('.')[0]}")
-                self._database.execute(f"CREATE VIEW {view} AS {self._format_scan(table, index)}")
+                scan = self._format_scan(table, index, last_day)
+                self._database.execute(f"CREATE VIEW {view} AS {scan}")
                 self._views.add(view)
         return view
 
-    def _format_scan(self, table: str, index: int) -> str:
+    def _format_scan(self, table: str, index: int, last_day: date) -> str:
         """Return a union with one scan for each set of data files that have the same deletes."""
         groups: defaultdict[tuple[DeleteFile, ...], list[str]] = defaultdict(list)
         for file in self._histories[table].files:
+            partition = _PARTITION.search(file.relative_path)
+            if partition and date.fromisoformat(partition[1]) > last_day:
+                continue
             if file.added_index <= index < (file.removed_index or index + 1):
                 deletes = tuple(it for it in file.delete_files if it.added_index <= index)
                 groups[deletes].append(str(file.find_path(self._lake_directory)))

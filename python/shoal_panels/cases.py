@@ -5,6 +5,7 @@ import json
 import re
 import subprocess
 from dataclasses import dataclass
+from datetime import date
 
 from shoal_check.cluster import get_binary_directory
 
@@ -20,6 +21,11 @@ class Case:
     is_ordered: bool
     sql: str
     repeating_sql: str
+
+    def find_last_day(self) -> date:
+        """Return the latest date in the query's literals."""
+        literals = re.findall(r"'(\d{4}-\d\d-\d\d)", self.sql)
+        return max(map(date.fromisoformat, literals), default=date.max)
 
 
 def run_bench(options: argparse.Namespace, *arguments: str) -> bytes:

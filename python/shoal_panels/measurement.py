@@ -8,6 +8,7 @@ import time
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass
+from datetime import date
 from itertools import cycle
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -16,11 +17,11 @@ import psycopg
 
 from shoal_check.client import Failure, check_query, connect_shoal
 from shoal_check.cluster import run_cluster
-from shoal_check.compare import ExpectedResult
+from shoal_check.compare import ExpectedResult, find_difference
 from shoal_check.history import read_histories
 from shoal_check.parquet_reference import ParquetReference
 from shoal_panels.cases import Case, run_bench
-from shoal_peers.engine import measure_process_cpu_seconds
+from shoal_peers.engine import format_rows, measure_process_cpu_seconds
 from shoal_peers.workspace import WAREHOUSE_URL, create_store_environment, run_store
 
 # Nodes release a query's outputs and update the ledger after its last row. That CPU time counts.
@@ -85,6 +86,7 @@ class Engines:
             self._lake, self._histories, f"{directory}/spill", options.threads
         )
         self._reference = stack.enter_context(closing(reference))
+        self._is_prunable: dict[tuple[str, str], bool] = {}
 
     def commit_changes(self) -> None:
         run_bench(
@@ -92,9 +94,24 @@ class Engines:
         )
         self._histories.update(read_histories(self._lake))
 
-    def run_duckdb(self, sql: str) -> tuple[Execution, ExpectedResult]:
+    def choose_last_day(self, case: Case) -> date:
+        """Return the last partition that DuckDB needs for `case`.
+
+        Without Iceberg's metadata, DuckDB would open each small recent file to find that it lies
+        after the range. The first call for a template and range verifies that pruning them does
+        not change the answer, and warms DuckDB's caches.
+        """
+        key, last_day = (case.template, case.range), case.find_last_day()
+        if key not in self._is_prunable:
+            whole, pruned = (self.run_duckdb(case.sql, day)[1] for day in (date.max, last_day))
+            self._is_prunable[key] = not find_difference(
+                whole, len(pruned.types), format_rows(pruned.rows), is_ordered=case.is_ordered
+            )
+        return last_day if self._is_prunable[key] else date.max
+
+    def run_duckdb(self, sql: str, last_day: date = date.max) -> tuple[Execution, ExpectedResult]:
         start_cpu_seconds, start = time.process_time(), time.monotonic()
-        result = self._reference.run_query(sql, self._reference.get_current_indexes())
+        result = self._reference.run_query(sql, self._reference.get_current_indexes(), last_day)
         return Execution(time.process_time() - start_cpu_seconds, time.monotonic() - start), result
 
     def warm_up_shoal(self, sql: str) -> None:
@@ -128,12 +145,10 @@ def measure_rounds(
                 engines.warm_up_shoal(case.sql)
                 if options.refresh:
                     engines.warm_up_shoal(case.repeating_sql)
-                elif index == 0:
-                    engines.run_duckdb(case.sql)
 
 
 def _compare_engines(engines: Engines, case: Case) -> Sample:
-    control, expected = engines.run_duckdb(case.sql)
+    control, expected = engines.run_duckdb(case.sql, engines.choose_last_day(case))
     return Sample(case, engines.run_shoal(case.sql, expected, is_ordered=case.is_ordered), control)
 
 
