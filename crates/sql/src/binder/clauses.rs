@@ -17,6 +17,7 @@ pub(super) const CLAUSE_MARKERS: &[&str] = &[
     markers::MERGED,
     markers::MODE,
     markers::ROW,
+    markers::ROW_SUBQUERY,
 ];
 
 impl Binder {
@@ -46,6 +47,8 @@ impl Binder {
                 let may_be_padded = *may_be_padded == lit(true);
                 names::bind_whole_row(get_text(relation), may_be_padded, column.first(), schema)
             }
+            (markers::ROW_SUBQUERY, [Expr::Exists(rows), test, fields @ ..]) => self
+                .bind_row_subquery(fields.to_vec(), get_text(test), rows.subquery.clone(), schema),
             _ => Err(wrap_error(
                 ErrorKind::UndefinedFunction,
                 format!("function {name} does not exist"),

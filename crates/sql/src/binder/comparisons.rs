@@ -1,15 +1,12 @@
 //! Comparisons. Where a column meets a constant of a wider type, the constant is converted, so
 //! that the predicate can still be checked against a file's bounds.
 
-use std::mem;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, Int64Array, StringArray};
 use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType};
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_datafusion_err};
-use datafusion::logical_expr::{
-    Between, Expr, LogicalPlanBuilder, Operator, Subquery, binary_expr, cast, ident, lit,
-};
+use datafusion::logical_expr::{Between, Expr, Operator, binary_expr, cast, ident, lit};
 use itertools::Itertools;
 
 use super::arrays::refuse_nested_intervals;
@@ -172,30 +169,6 @@ impl Binder {
         let list =
             (0..values.len()).map(|index| ScalarValue::try_from_array(&values, index).map(lit));
         self.bind_in_list(value, Operand::from_list(list.try_collect()?, schema)?, false)
-    }
-
-    /// Converts `value` and the one column of `subquery` so that they can be compared.
-    pub(super) fn unify_with_subquery(
-        &self,
-        value: &mut Expr,
-        subquery: &mut Subquery,
-        schema: &DFSchema,
-    ) -> Result<()> {
-        let plan = Arc::clone(&subquery.subquery);
-        let [column] = &plan.schema().columns()[..] else { return Ok(()) };
-        let column = Expr::Column(column.clone());
-        let operands = vec![
-            Operand::new(mem::take(value), schema)?,
-            Operand::new(column.clone(), plan.schema())?,
-        ];
-        let converted;
-        (*value, converted) =
-            self.unify_for_comparison(operands)?.into_iter().collect_tuple().unwrap_or_default();
-        if converted != column {
-            subquery.subquery =
-                Arc::new(LogicalPlanBuilder::from(plan).project([converted])?.build()?);
-        }
-        Ok(())
     }
 
     /// Binds `value <operator> ANY (array)`. A constant array becomes a predicate that can prune.

@@ -24,11 +24,13 @@ mod signatures;
 mod signed_zeros;
 mod strings;
 mod structs;
+mod subqueries;
 mod subscripts;
 mod types;
 mod windows;
 
 use std::collections::HashMap;
+use std::slice;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use arrow::datatypes::{DataType, Field, FieldRef};
@@ -99,6 +101,8 @@ pub(crate) mod markers {
     pub(crate) const EXPANDED_ROW: &str = "$expanded_row";
     /// Starts the name of a `FROM` item's column that is NULL only where an outer join padded it.
     pub(crate) const PRESENCE_PREFIX: &str = "$present#";
+    /// `(EXISTS subquery, test, fields…)`: a comparison of a row with a subquery.
+    pub(crate) const ROW_SUBQUERY: &str = "$row_subquery";
     /// The alias of a derived table that holds `VALUES` or a set operation.
     pub(crate) const UNIFY: &str = "$unify";
     /// The alias of a derived table that holds an operand of a recursive `UNION`.
@@ -198,11 +202,19 @@ impl Binder {
                 Err(wrap_error(ErrorKind::Syntax, "the subquery must return only one column"))
             }
             Expr::InSubquery(mut test) => {
-                self.unify_with_subquery(&mut test.expr, &mut test.subquery, schema)?;
+                self.unify_with_subquery(
+                    slice::from_mut(&mut *test.expr),
+                    &mut test.subquery,
+                    schema,
+                )?;
                 Ok(Expr::InSubquery(test))
             }
             Expr::SetComparison(mut test) => {
-                self.unify_with_subquery(&mut test.expr, &mut test.subquery, schema)?;
+                self.unify_with_subquery(
+                    slice::from_mut(&mut *test.expr),
+                    &mut test.subquery,
+                    schema,
+                )?;
                 Ok(Expr::SetComparison(test))
             }
             Expr::BinaryExpr(binary)

@@ -23,6 +23,7 @@ use itertools::Itertools;
 use shoal_core::{ErrorKind, TableVersion};
 
 use super::joins::hide_merged_keys;
+use super::subqueries::name_outer_columns;
 use super::types::{
     BIGINT_SCALE, Category, INEXACT_SCALE, INTERVAL, Operand, TEXT, TIMESTAMP, create_decimal_type,
     create_timestamptz_type, find_common_type, normalize_type,
@@ -87,12 +88,13 @@ impl RelationPlanner for Binder {
                 return Ok(apply_alias(hide_merged_keys(join)?, alias));
             }
             TableFactor::Derived { lateral: true, subquery, alias, sample } => {
-                mark_lateral(context.plan(TableFactor::Derived {
+                let plan = context.plan(TableFactor::Derived {
                     lateral: false,
                     subquery,
                     alias,
                     sample,
-                })?)?
+                })?;
+                mark_lateral(name_outer_columns(plan)?)?
             }
             mut relation => {
                 let alias =

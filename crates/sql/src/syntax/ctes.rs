@@ -70,6 +70,11 @@ impl CteScopes {
     }
 }
 
+/// Returns whether `name` has the form that [`CteScopes`] gives to the name of a `WITH` query.
+pub(crate) fn is_cte_name(name: &str) -> bool {
+    name.rsplit_once('#').is_some_and(|(_, number)| number.parse::<usize>().is_ok())
+}
+
 /// Returns the name in each reference of `query` to a table or a `WITH` query.
 fn list_relations(query: &ast::Query) -> Vec<String> {
     let mut names = Vec::new();

@@ -9,6 +9,7 @@ use datafusion::sql::sqlparser::ast::{
 use super::normalize::{create_call, take_expr};
 use super::relations::create_alias;
 use super::sort_keys::visit_names;
+use super::subqueries::parenthesize_lateral_tables;
 use crate::binder::markers;
 
 /// Rewrites `a JOIN b USING (k) JOIN c` to `(a JOIN b USING (k)) AS <marker> JOIN c`. The markers
@@ -17,6 +18,7 @@ pub(super) fn mark_merging_joins(
     mut from: TableWithJoins,
     marker_count: &mut usize,
 ) -> TableWithJoins {
+    parenthesize_lateral_tables(&mut from);
     for join in mem::take(&mut from.joins) {
         let is_merging = merges_columns(&join);
         from.joins.push(join);

@@ -21,6 +21,7 @@ mod rows;
 mod scalars;
 mod scope;
 mod sort_keys;
+mod subqueries;
 mod time_travel;
 mod tokens;
 mod whole_rows;
@@ -37,6 +38,7 @@ use shoal_core::{Error, ErrorKind, Result};
 
 pub use self::column_names::get_item_name;
 pub use self::commands::quote_identifier;
+pub(crate) use self::ctes::is_cte_name;
 pub(crate) use self::joins::is_natural_join;
 pub use self::limits::{MAX_NESTING_DEPTH, MAX_SQL_BYTES};
 pub(crate) use self::normalize::normalize_tree;

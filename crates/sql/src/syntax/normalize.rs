@@ -20,6 +20,7 @@ use super::long_lists::get_packed_list;
 use super::macros::expand_macro;
 use super::relations::create_alias;
 use super::scalars::{self, normalize_cast};
+use super::subqueries::mark_row_subquery;
 use super::whole_rows::mark_whole_rows;
 use super::windows::normalize_window_call;
 use super::{
@@ -195,7 +196,8 @@ fn convert_fetch(query: &mut ast::Query) -> Result<()> {
 }
 
 fn normalize_expr(expr: Expr) -> Result<Expr> {
-    if let Some(expansion) = rows::expand_row_comparison(&expr) {
+    if let Some(expansion) = rows::expand_row_comparison(&expr).or_else(|| mark_row_subquery(&expr))
+    {
         return Ok(expansion);
     }
     Ok(match expr {

@@ -12,6 +12,7 @@ use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan};
 
 use super::plans::{convert_columns, create_projection, name_expression};
 use super::{Unnester, create_unsupported_error};
+use crate::kernels::floats::contains_floats;
 use crate::kernels::lists::ENCODE_KEY;
 
 /// The columns by which a row states the parameter values that it was computed for.
@@ -47,7 +48,7 @@ pub(super) fn create_domain(
         exprs.push(name_expression(Expr::Column(column.clone()), value.clone()));
         let data_type = outer_rows.schema().qualified_field_from_column(column)?.1.data_type();
         // Grouping drops the sign of a zero.
-        if data_type.is_floating() || data_type.is_nested() {
+        if contains_floats(data_type) {
             calls.push(first_value(Expr::Column(value.clone()), Vec::new()).alias(&value.name));
         } else {
             group_keys.push(Expr::Column(value.clone()));

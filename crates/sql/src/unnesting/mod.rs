@@ -38,7 +38,9 @@ use self::plans::{
     add_filter, any_expression, any_operator, contains_subquery, get_subquery, grow_stack,
     list_columns, may_restrict_join_key, rebuild_aggregate, rename_columns, restore_columns,
 };
-use self::references::{check_aggregate_levels, check_resolved, expose_sort_columns, reads_schema};
+use self::references::{
+    check_aggregate_levels, check_cte_references, check_resolved, expose_sort_columns, reads_schema,
+};
 use crate::error::wrap_error;
 use crate::timeout::check_deadline;
 
@@ -52,6 +54,7 @@ pub(crate) fn unnest_subqueries(plan: LogicalPlan) -> Result<LogicalPlan> {
         return Ok(plan);
     }
     check_aggregate_levels(&plan)?;
+    check_cte_references(&plan, &[])?;
     let unnester = Unnester::default();
     let plan = plan.transform_up_with_subqueries(|it| expose_sort_columns(it, &unnester)).data()?;
     let plan = unnester.unnest_plan(plan)?;

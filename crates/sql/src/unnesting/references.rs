@@ -18,6 +18,7 @@ use super::plans::{
 };
 use super::{NAME_PREFIX, Unnester, create_unsupported_error};
 use crate::error::wrap_error;
+use crate::syntax::is_cte_name;
 
 /// Receives the column that a reference means, and may return another for it.
 type Redirect<'a> = dyn FnMut(&Column) -> Option<Column> + 'a;
@@ -266,6 +267,37 @@ pub(super) fn check_aggregate_levels(plan: &LogicalPlan) -> Result<()> {
         Ok(TreeNodeRecursion::Continue)
     };
     plan.apply_with_subqueries(check_operator).map(drop)
+}
+
+/// A `WITH` query is copied to each reference, where a table of a nested query can hide one of its
+/// outer columns. The plan does not show which of the two was meant.
+pub(super) fn check_cte_references(
+    plan: &LogicalPlan,
+    scopes: &[DFSchemaRef],
+) -> Result<TreeNodeRecursion> {
+    if matches!(plan, LogicalPlan::SubqueryAlias(it) if is_cte_name(it.alias.table()))
+        && scopes.len() > 1
+    {
+        let mut ambiguous_name = None;
+        redirect_plan(plan.clone(), &[], &[], &mut |column| {
+            if scopes.iter().filter(|scope| has_column(scope, column)).count() > 1 {
+                ambiguous_name = Some(column.flat_name());
+            }
+            None
+        })?;
+        if let Some(name) = ambiguous_name {
+            let construct =
+                format!("reading {name:?} in WITH while two outer tables have that name");
+            return Err(create_unsupported_error(&construct));
+        }
+    }
+    let inputs = plan.inputs().into_iter().map(|input| Arc::clone(input.schema()));
+    let inner_scopes: Vec<_> = scopes.iter().cloned().chain(inputs).collect();
+    for (index, input) in plan.inputs().into_iter().enumerate() {
+        let sibling_count = if let LogicalPlan::Join(_) = plan { index } else { 0 };
+        grow_stack(|| check_cte_references(input, &inner_scopes[..scopes.len() + sibling_count]))?;
+    }
+    plan.apply_subqueries(|subquery| check_cte_references(subquery, &inner_scopes))
 }
 
 /// Fails if a reference remains after unnesting. Its column did not pass the outer `GROUP BY`.

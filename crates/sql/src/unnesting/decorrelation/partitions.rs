@@ -28,7 +28,7 @@ use crate::unnesting::{Unnester, create_unsupported_error};
 const ORDER_DEPENDENT_AGGREGATES: [&str; 5] =
     ["array_agg", "first_value", "last_value", "nth_value", "string_agg"];
 /// Without an `ORDER BY` of their own, these window functions treat all rows as peers.
-const PEER_FUNCTIONS: [&str; 4] = ["cume_dist", "dense_rank", "percent_rank", "rank"];
+const PEER_FUNCTIONS: [&str; 5] = ["cume_dist", "dense_rank", "percent_rank", "pg.window", "rank"];
 /// The aggregates that are zero for an empty input. All others are NULL.
 const COUNTING_AGGREGATES: [&str; 3] = ["approx_distinct", "count", "regr_count"];
 
