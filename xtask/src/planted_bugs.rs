@@ -19,12 +19,9 @@ struct PlantedBug {
 const PLANTED_BUGS: [PlantedBug; 6] = [
     PlantedBug {
         name: "a duplicate attempt is counted twice",
-        path: "crates/scheduler/src/lease_table/reports.rs",
-        original: "self.revoke_leases(context, &batch.leases);",
-        replacement: "if !batch.leases.is_empty() {
-            let (tasks, leases) = (batch.tasks.clone(), batch.leases.clone());
-            self.batches.insert(key, super::Batch { tasks, cost: batch.cost, home: batch.home, leases });
-        }",
+        path: "crates/scheduler/src/lease_table/mod.rs",
+        original: "if has_enough_rows || stage.has_copy(&tasks) {",
+        replacement: "if has_enough_rows {",
     },
     PlantedBug {
         name: "rows are sent before the commit",
@@ -55,9 +52,9 @@ const PLANTED_BUGS: [PlantedBug; 6] = [
     },
     PlantedBug {
         name: "a lost output is ignored",
-        path: "crates/scheduler/src/lease_table/reports.rs",
-        original: "let lost_count = stage.remove_outputs(&is_lost).len();",
-        replacement: "let lost_count = stage.outputs.extract_if(.., |&id, output| is_lost(id, output)).count();",
+        path: "crates/scheduler/src/lease_table/stage.rs",
+        original: "self.covered_count -= output.tasks.len();",
+        replacement: "",
     },
     PlantedBug {
         name: "outputs with different fingerprints are mixed",

@@ -62,6 +62,15 @@ async fn serve_connection(state: Arc<State>, stream: TcpStream, source: SocketAd
         }
     };
     let Some(superseded) = register_connection(&state, &hello) else { return };
+    state.clone().spawn_for_channel(hello.channel, serve_peer(state, stream, hello, superseded));
+}
+
+async fn serve_peer(
+    state: Arc<State>,
+    stream: PeerStream,
+    hello: Hello,
+    superseded: CancellationToken,
+) {
     let peer = hello.sender.id;
     let exchange = exchange_frames(&state, peer, stream);
     let Some(Err(error)) = superseded.run_until_cancelled(exchange).await else { return };
@@ -112,16 +121,18 @@ async fn exchange_frames(
     });
     tokio::select! {
         result = connection.read_frames(FrameReader::new(reader)) => result,
-        result = write_replies(FrameWriter::new(writer), reply_queue) => result,
+        result = write_replies(state, FrameWriter::new(writer), reply_queue) => result,
         result = connection.send_heartbeats() => result,
     }
 }
 
 async fn write_replies(
+    state: &State,
     mut writer: FrameWriter<impl AsyncWrite + Unpin>,
     mut queue: mpsc::Receiver<Frame>,
 ) -> io::Result<Infallible> {
     while let Some(frame) = queue.recv().await {
+        state.count_traffic(&frame);
         writer.write_frame(frame).await?;
         if queue.is_empty() {
             writer.flush().await?;
@@ -148,6 +159,7 @@ impl Connection {
             let frame = reader.read_frame().await?;
             self.frame_received.notify_one();
             let Some(frame) = frame else { continue };
+            self.state.count_traffic(&frame);
             match frame.kind {
                 Kind::Message => {
                     let event = ClusterEvent::Message { from: self.peer, payload: frame.bytes };

@@ -17,6 +17,7 @@ mod tls;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -29,7 +30,7 @@ pub use frame::MAX_PAYLOAD_BYTES;
 use membership::Command;
 use secret::DatagramCipher;
 pub use secret::PeerSecret;
-use state::State;
+use state::{State, TransferRuntime};
 use tls::PeerTls;
 
 /// A full event queue stops the reading of messages. It never delays gossip or requests.
@@ -107,8 +108,8 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Starts listening. All network I/O runs on the calling runtime, whichever thread uses the
-    /// handle. The first event lists the local member alone.
+    /// Starts listening. Gossip and messages run on the calling runtime, and requests on threads of
+    /// their own. The first event lists the local member alone.
     pub async fn bind(options: ClusterOptions) -> Result<(Self, mpsc::Receiver<ClusterEvent>)> {
         let ClusterOptions {
             id,
@@ -132,7 +133,11 @@ impl Cluster {
         let cipher = DatagramCipher::new(secret.as_ref(), cluster_id);
         let tls = (secret.as_ref().map(PeerTls::new).transpose())
             .map_err(|error| Error::internal(format!("cannot set up TLS for peers: {error}")))?;
-        let state = Arc::new(State::new(local, cluster_id, cipher, tls, event_sender));
+        let transfer_runtime = TransferRuntime::start(thread_count).map_err(|error| {
+            Error::internal(format!("cannot start the transfer threads: {error}"))
+        })?;
+        let state =
+            Arc::new(State::new(local, cluster_id, cipher, tls, event_sender, transfer_runtime));
         state.spawn(inbound::accept_connections(state.clone(), listener));
         let commands = membership::start(&state, gossip_socket);
         let shutdown = Arc::new(state.shutdown.clone().drop_guard());
@@ -152,6 +157,11 @@ impl Cluster {
     /// Returns the live members, the local one included, sorted by ID.
     pub fn list_members(&self) -> Vec<Arc<Member>> {
         self.state.members.borrow().clone()
+    }
+
+    /// Returns the payload bytes that this node has sent and received.
+    pub fn get_transferred_bytes(&self) -> u64 {
+        self.state.transferred_bytes.load(Ordering::Relaxed)
     }
 
     /// Contacts those of `seeds` that are not known to be alive. Call it at start-up and then

@@ -125,7 +125,7 @@ fn use_link<T>(
         let queued_bytes = Arc::new(AtomicUsize::new(0));
         let queue = Queue { operations: receiver, queued_bytes: queued_bytes.clone() };
         let address = address.or_else(|| state.find_address(peer));
-        state.spawn(run_link(state.clone(), peer, channel, address, queue));
+        state.spawn_for_channel(channel, run_link(state.clone(), peer, channel, address, queue));
         Link { operations: sender, queued_bytes }
     }))
 }
@@ -195,8 +195,8 @@ impl Connection {
         metrics::counter!("shoal_cluster_connections_opened_total").increment(1);
         let (reader, writer) = tokio::io::split(stream);
         tokio::select! {
-            result = self.write_operations(FrameWriter::new(writer), queue) => result,
-            result = self.read_responses(FrameReader::new(reader)) => result,
+            result = self.write_operations(state, FrameWriter::new(writer), queue) => result,
+            result = self.read_responses(state, FrameReader::new(reader)) => result,
             result = self.detect_stall() => result,
         }
     }
@@ -221,12 +221,14 @@ impl Connection {
 
     async fn write_operations(
         &self,
+        state: &State,
         mut writer: FrameWriter<impl AsyncWrite + Unpin>,
         queue: &mut Queue,
     ) -> io::Result<Infallible> {
         while let Some(operation) = queue.operations.recv().await {
             for chunk in self.begin_operation(operation, queue).into_chunks() {
                 self.expect_frame();
+                state.count_traffic(&chunk);
                 writer.write_frame(chunk).await?;
             }
             if queue.operations.is_empty() {
@@ -238,10 +240,12 @@ impl Connection {
 
     async fn read_responses(
         &self,
+        state: &State,
         mut reader: FrameReader<impl AsyncRead + Unpin>,
     ) -> io::Result<Infallible> {
         loop {
             if let Some(frame) = reader.read_frame().await? {
+                state.count_traffic(&frame);
                 self.complete_request(frame)?;
             }
             self.silence.store(0, Ordering::Relaxed);

@@ -7,10 +7,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use shoal_core::NodeId;
-use tokio::runtime::Handle;
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
+use crate::frame::Frame;
 use crate::handshake::Channel;
 use crate::inbound::InboundConnection;
 use crate::outbound::Link;
@@ -34,7 +35,36 @@ pub(crate) struct State {
     pub(crate) inbound: Mutex<FxHashMap<(NodeId, Channel), InboundConnection>>,
     pub(crate) shutdown: CancellationToken,
     next_sequence: AtomicU64,
+    /// Of requests, responses and messages, in both directions.
+    pub(crate) transferred_bytes: AtomicU64,
     runtime: Handle,
+    transfer_runtime: TransferRuntime,
+}
+
+/// The threads of the bulk connections. Unlike a bare runtime, it may be dropped inside another.
+pub(crate) struct TransferRuntime(Option<Runtime>);
+
+impl TransferRuntime {
+    const COMPUTE_THREADS_PER_THREAD: u32 = 4;
+
+    pub(crate) fn start(compute_thread_count: u32) -> std::io::Result<Self> {
+        let thread_count = compute_thread_count.div_ceil(Self::COMPUTE_THREADS_PER_THREAD).max(1);
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(thread_count as usize).thread_name("transfer").enable_all();
+        Ok(Self(Some(builder.build()?)))
+    }
+
+    fn get_handle(&self) -> &Handle {
+        self.0.as_ref().expect("the runtime is taken only on drop").handle()
+    }
+}
+
+impl Drop for TransferRuntime {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
 }
 
 impl State {
@@ -44,6 +74,7 @@ impl State {
         cipher: DatagramCipher,
         tls: Option<PeerTls>,
         events: mpsc::Sender<ClusterEvent>,
+        transfer_runtime: TransferRuntime,
     ) -> Self {
         Self {
             members: watch::Sender::new(vec![Arc::new(local.clone())]),
@@ -58,14 +89,33 @@ impl State {
             inbound: Mutex::default(),
             shutdown: CancellationToken::new(),
             next_sequence: AtomicU64::new(1),
+            transferred_bytes: AtomicU64::new(0),
             runtime: Handle::current(),
+            transfer_runtime,
         }
     }
 
     /// Runs `task` until it ends or the last [`crate::Cluster`] handle is dropped.
     pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.spawn_for_channel(Channel::Control, task);
+    }
+
+    /// Like [`Self::spawn`], on the threads of `channel`.
+    pub(crate) fn spawn_for_channel(
+        &self,
+        channel: Channel,
+        task: impl Future<Output = ()> + Send + 'static,
+    ) {
+        let runtime = match channel {
+            Channel::Control => &self.runtime,
+            Channel::Bulk => self.transfer_runtime.get_handle(),
+        };
         // A child token keeps thousands of tasks from contending for one token's lock.
-        self.runtime.spawn(self.shutdown.child_token().run_until_cancelled_owned(task));
+        runtime.spawn(self.shutdown.child_token().run_until_cancelled_owned(task));
+    }
+
+    pub(crate) fn count_traffic(&self, frame: &Frame) {
+        self.transferred_bytes.fetch_add(frame.bytes.len() as u64, Ordering::Relaxed);
     }
 
     /// Returns a positive number greater than all those returned before.

@@ -10,9 +10,9 @@ use crate::{
     UserKey,
 };
 
-/// Queries that need less than this of each thread run in order of arrival, because sharing the
-/// threads would only make all of them finish late.
-const UNPENALIZED_SERVICE: Duration = Duration::from_millis(100);
+/// Less than this of each thread is no evidence of a heavy query. One cold read needs as much, and
+/// a penalty would then delay the query on the very node that it waits for.
+const UNPENALIZED_SERVICE: Duration = Duration::from_millis(500);
 /// A heavy query gets one part in this many of a node's time while lighter ones wait.
 const SERVICE_PENALTY_FACTOR: u64 = 4;
 

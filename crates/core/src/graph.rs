@@ -29,6 +29,10 @@ pub struct QueryGraph {
 pub struct Stage {
     /// The encoded fragment, with the partitioning of its output.
     pub fragment: Bytes,
+    /// A hash of the fragment without its literals. Stages of one shape have similar costs per byte.
+    pub shape: u64,
+    /// Whether the fragment aggregates its rows or keeps the top few, so that it usually outputs little.
+    pub is_reducing: bool,
     /// The tasks.
     pub tasks: Tasks,
     /// The stages whose outputs the fragment reads.
@@ -65,7 +69,7 @@ impl Tasks {
 pub struct ScanTask {
     /// What the executor needs to read the range.
     pub descriptor: Bytes,
-    /// A hash of the file and the range, equal in all queries. It selects the task's home nodes.
+    /// A hash of the file and the range, equal in all queries. It selects the task's replicas.
     pub locality_key: u64,
     /// The estimated size in bytes of the columns that the task reads, once decoded.
     pub cost_bytes: u64,

@@ -41,7 +41,7 @@ pub(crate) struct NodeState {
 
 enum Command {
     Event(Event),
-    ReserveSlot(AdmissionRequest, oneshot::Sender<Result<Reservation>>),
+    StartPlanning(AdmissionRequest, oneshot::Sender<Result<Reservation>>),
     Submit(Submission, Reservation, AcceptSender),
     WaitForOutcome(QueryId, OutcomeSender),
     Cancel(Arc<QueryHeader>, NodeId, OutcomeSender),
@@ -56,9 +56,9 @@ pub(crate) struct ControlHandle {
 }
 
 impl ControlHandle {
-    /// See [`Scheduler::reserve_slot`].
-    pub(crate) async fn reserve_slot(&self, request: AdmissionRequest) -> Result<Reservation> {
-        self.call(|sender| Command::ReserveSlot(request, sender)).await
+    /// See [`Scheduler::start_planning`].
+    pub(crate) async fn start_planning(&self, request: AdmissionRequest) -> Result<Reservation> {
+        self.call(|sender| Command::StartPlanning(request, sender)).await
     }
 
     /// Returns once the ledger has a durable record of the query, or with the busy error.
@@ -196,7 +196,9 @@ impl ControlLoop {
     fn handle_command(&mut self, command: Command) {
         match command {
             Command::Event(event) => self.handle_event(event),
-            Command::ReserveSlot(request, sender) => drop(sender.send(self.reserve_slot(&request))),
+            Command::StartPlanning(request, sender) => {
+                drop(sender.send(self.start_planning(&request)))
+            }
             // The slot is released after the offers, so that the query is always counted.
             Command::Submit(submission, _reservation, sender) => {
                 self.submit_query(submission, sender)
@@ -218,24 +220,21 @@ impl ControlLoop {
         }
     }
 
-    fn reserve_slot(&mut self, request: &AdmissionRequest) -> Result<Reservation> {
-        let id = self.scheduler.reserve_slot(Instant::now(), request)?;
-        let confirmation = self.waiters.add_reservation_waiter(id);
-        self.perform_actions();
-        Ok(Reservation { id, confirmation, control: self.get_handle() })
+    fn start_planning(&mut self, request: &AdmissionRequest) -> Result<Reservation> {
+        self.scheduler.start_planning(Instant::now(), request)?;
+        Ok(Reservation { class: request.class, control: self.get_handle() })
     }
 
     fn submit_query(&mut self, submission: Submission, sender: AcceptSender) {
-        let QueryHeader { query_id, priority, user, .. } = &*submission.header;
-        let request = AdmissionRequest { class: priority.class, user: user.clone() };
-        if let Err(error) = self.scheduler.check_planned_query(Instant::now(), &request) {
+        if let Err(error) = self.scheduler.check_planned_query(Instant::now(), &submission) {
             return drop(sender.send(Err(error)));
         }
-        self.waiters.add_accept_waiter(*query_id, sender);
+        self.waiters.add_accept_waiter(submission.header.query_id, sender);
         self.handle_event(Event::Submitted(submission));
     }
 
     fn handle_cluster_event(&mut self, event: ClusterEvent) {
+        self.scheduler.record_traffic(self.cluster.get_transferred_bytes());
         match event {
             ClusterEvent::MembersChanged(members) => self.handle_members(&members),
             ClusterEvent::PeerUnreachable(node_id) => {
@@ -286,7 +285,6 @@ impl ControlLoop {
                 let payload = postcard::to_stdvec(&message).expect("messages have a known length");
                 self.cluster.send(to, payload.into());
             }
-            Action::ResolveReservation(id, result) => self.waiters.resolve_reservation(id, result),
             Action::StartAttempt { assignment, inline_limit_bytes } => {
                 self.start_attempt(assignment, inline_limit_bytes);
             }

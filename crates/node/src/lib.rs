@@ -4,7 +4,8 @@
 //!
 //! | Threads | Run |
 //! |---|---|
-//! | One control thread | gossip, peer sockets and the scheduler (`control`) |
+//! | One control thread | gossip, peer messages and the scheduler (`control`) |
+//! | Transfer threads | the sockets of shuffles and other requests between peers |
 //! | The caller's Tokio runtime | clients, planning and object store requests (`service`) |
 //! | The executor's pool | fragments |
 

@@ -66,7 +66,7 @@ pub(crate) struct RequestRouter {
     pub(crate) executor: Weak<Executor>,
     pub(crate) monitor: Weak<Monitor>,
     pub(crate) service: Weak<NodeService>,
-    /// Encoding a response must not occupy the control thread, on which requests arrive.
+    /// Encoding a response must not occupy the transfer threads, on which requests arrive.
     pub(crate) runtime: Handle,
 }
 

@@ -149,11 +149,8 @@ impl NodeService {
         }
         let session = &request.session;
         let (class, user) = (session.get_workload_class(), session.get_user().to_owned());
-        let mut reservation = self.control.reserve_slot(AdmissionRequest { class, user }).await?;
-        let ((), submission) = futures::try_join!(
-            reservation.wait_for_confirmation(),
-            self.plan_submission(request, keyed_id),
-        )?;
+        let reservation = self.control.start_planning(AdmissionRequest { class, user }).await?;
+        let submission = self.plan_submission(request, keyed_id).await?;
         self.control.submit_query(submission, reservation).await
     }
 

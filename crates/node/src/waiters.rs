@@ -1,4 +1,4 @@
-//! The clients that wait on this node for a query to be admitted, to be accepted or to finish.
+//! The clients that wait on this node for a query to be accepted or to finish.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use quick_cache::Weighter;
 use quick_cache::unsync::Cache;
 use shoal_core::{QueryId, Result};
 use shoal_ledger::{Manifest, Outcome};
-use shoal_scheduler::{Progress, ReservationId};
+use shoal_scheduler::Progress;
 use tokio::sync::oneshot;
 
 /// A query often finishes before its client asks for the result, so recent manifests are kept.
@@ -20,7 +20,6 @@ pub(crate) type AcceptSender = oneshot::Sender<Result<Progress>>;
 pub(crate) type OutcomeSender = oneshot::Sender<Result<Arc<Manifest>>>;
 
 pub(crate) struct Waiters {
-    reservations: HashMap<ReservationId, oneshot::Sender<Result<()>>>,
     accepts: HashMap<QueryId, Vec<AcceptSender>>,
     outcomes: HashMap<QueryId, Vec<OutcomeSender>>,
     recent_manifests: Cache<QueryId, (Arc<Manifest>, Instant), ManifestWeighter>,
@@ -42,23 +41,8 @@ impl Weighter<QueryId, (Arc<Manifest>, Instant)> for ManifestWeighter {
 impl Waiters {
     pub(crate) fn new() -> Self {
         let recent_manifests = Cache::with_weighter(1024, RECENT_MANIFEST_BYTES, ManifestWeighter);
-        let (reservations, accepts, outcomes) = Default::default();
-        Self { reservations, accepts, outcomes, recent_manifests }
-    }
-
-    pub(crate) fn add_reservation_waiter(
-        &mut self,
-        id: ReservationId,
-    ) -> oneshot::Receiver<Result<()>> {
-        let (sender, receiver) = oneshot::channel();
-        self.reservations.insert(id, sender);
-        receiver
-    }
-
-    pub(crate) fn resolve_reservation(&mut self, id: ReservationId, result: Result<()>) {
-        if let Some(sender) = self.reservations.remove(&id) {
-            let _ = sender.send(result);
-        }
+        let (accepts, outcomes) = Default::default();
+        Self { accepts, outcomes, recent_manifests }
     }
 
     pub(crate) fn add_accept_waiter(&mut self, query_id: QueryId, sender: AcceptSender) {

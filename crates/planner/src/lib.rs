@@ -18,6 +18,7 @@ mod nesting;
 mod normalize;
 mod operators;
 mod ordering;
+mod shape;
 mod skew;
 mod split;
 mod stages;

@@ -11,9 +11,10 @@ use shoal_core::{QueryGraph, ScanTask, Stage, Tasks};
 use shoal_sql::convert_error;
 
 use crate::PlanRef;
-use crate::analysis::{is_deterministic, list_operators, list_scans};
+use crate::analysis::{is_deterministic, is_reducing, list_operators, list_scans};
 use crate::fragment::{BucketRule, Fragment, TaskDescriptor, encode_schema};
 use crate::operators::Exchange;
+use crate::shape::hash_shape;
 
 /// The stages of a query, each after its inputs. It displays as the text of `EXPLAIN`.
 #[derive(Debug)]
@@ -63,7 +64,14 @@ impl PlannedStage {
         };
         let is_deterministic = is_deterministic(&self.fragment.plan);
         let fragment = Fragment { result_schema, ..self.fragment.clone() }.encode()?;
-        Ok(Stage { fragment, tasks, inputs, is_deterministic })
+        Ok(Stage {
+            fragment,
+            shape: hash_shape(&self.fragment.plan),
+            is_reducing: list_operators(&self.fragment.plan).any(is_reducing),
+            tasks,
+            inputs,
+            is_deterministic,
+        })
     }
 }
 

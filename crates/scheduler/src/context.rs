@@ -5,11 +5,12 @@ use std::time::Instant;
 
 use shoal_core::{AttemptId, NodeId, QueryId};
 
+use crate::costs::CostModel;
 use crate::durable::Request;
-use crate::lease_table::{CopyBudget, ScanRates};
-use crate::message::{Body, Subject, ToAdmission, ToMonitor};
+use crate::message::{Body, Subject, ToProber};
 use crate::peers::Peers;
-use crate::{Action, LedgerRequest, Message, ReservationId, SchedulerOptions};
+use crate::policy::RepeatBudget;
+use crate::{Action, LedgerRequest, Message, SchedulerOptions};
 
 pub(crate) struct Context {
     pub(crate) node_id: NodeId,
@@ -19,9 +20,8 @@ pub(crate) struct Context {
     pub(crate) options: SchedulerOptions,
     /// The number of queries that this node drives.
     pub(crate) driver_count: usize,
-    /// Indexed by class.
-    pub(crate) scan_rates: [ScanRates; 2],
-    pub(crate) copy_budget: CopyBudget,
+    pub(crate) costs: CostModel,
+    pub(crate) repeat_budget: RepeatBudget,
     pub(crate) actions: VecDeque<Action>,
     /// Messages between the roles of this node.
     pub(crate) loopback: VecDeque<Message>,
@@ -36,8 +36,8 @@ impl Context {
             peers,
             options,
             driver_count: 0,
-            scan_rates: Default::default(),
-            copy_budget: CopyBudget::new(),
+            costs: CostModel::new(),
+            repeat_budget: RepeatBudget::new(),
             actions: VecDeque::new(),
             loopback: VecDeque::new(),
             attempt_count: 0,
@@ -48,22 +48,13 @@ impl Context {
         self.send_message(to, Message(Subject::Query(query_id, body.into())));
     }
 
-    pub(crate) fn send_to_monitor(&mut self, to: NodeId, message: ToMonitor) {
+    pub(crate) fn send_to_prober(&mut self, to: NodeId, message: ToProber) {
         self.send_message(to, Message(Subject::Health(message)));
     }
 
-    pub(crate) fn send_to_admission(
-        &mut self,
-        to: NodeId,
-        id: ReservationId,
-        message: ToAdmission,
-    ) {
-        self.send_message(to, Message(Subject::Admission(id, message)));
-    }
-
-    pub(crate) fn send_to_neighbours(&mut self, message: ToMonitor) {
+    pub(crate) fn send_to_neighbours(&mut self, message: ToProber) {
         for neighbour in self.peers.list_notice_receivers(self.now) {
-            self.send_to_monitor(neighbour, message);
+            self.send_to_prober(neighbour, message);
         }
     }
 

@@ -9,10 +9,11 @@ use shoal_ledger::{Epoch, Manifest, Outcome, QueryHeader, RunningQuery, SavedRes
 
 use crate::Action;
 use crate::context::Context;
+use crate::costs::CostReport;
 use crate::deadline::check_takeover_deadline;
+use crate::dispatcher::{Dispatcher, QUARANTINE_CRASH_COUNT, check_attributed_crashes};
 use crate::durable::{Inheritance, Request};
-use crate::lease_table::{LeaseTable, QUARANTINE_CRASH_COUNT, check_attributed_crashes};
-use crate::message::{ToDriver, ToWatcher, ToWorker};
+use crate::message::{QueryLabel, ToDriver, ToWatcher, ToWorker};
 
 /// Most dashboard queries end before their first checkpoint.
 const FIRST_CHECKPOINT_DELAY: Duration = Duration::from_secs(1);
@@ -28,7 +29,7 @@ pub(crate) struct Driver {
     pub(crate) durable_since: Option<Instant>,
     header: Arc<QueryHeader>,
     epoch: Epoch,
-    table: LeaseTable,
+    dispatcher: Dispatcher,
     phase: Phase,
     /// The standby and the other nodes that watch this driver.
     watchers: BTreeSet<NodeId>,
@@ -60,8 +61,9 @@ impl Driver {
     ) -> Self {
         let class = header.priority.class.get_name();
         metrics::counter!("shoal_queries_driven_total", "class" => class).increment(1);
-        let table = LeaseTable::new(context, &header, graph);
-        let mut driver = Self::new(context, header, Epoch::create_first(context.node_id), table);
+        let dispatcher = Dispatcher::new(context, &header, graph);
+        let mut driver =
+            Self::new(context, header, Epoch::create_first(context.node_id), dispatcher);
         driver.set_statement_deadline(context, Duration::ZERO);
         driver.begin_driving(context);
         driver
@@ -74,16 +76,16 @@ impl Driver {
         let header = Arc::clone(&query.header);
         tracing::info!(query_id = %header.query_id, epoch = epoch.number, "took over a query");
         metrics::counter!("shoal_takeovers_total").increment(1);
-        context.peers.avoid(query.epoch.driver, context.now);
+        context.peers.exclude(query.epoch.driver, context.now);
 
-        let mut table = LeaseTable::new(context, &header, graph);
+        let mut dispatcher = Dispatcher::new(context, &header, graph);
         if let Some(checkpoint) = checkpoint {
-            table.restore_checkpoint(context, checkpoint, query.epoch.driver);
+            dispatcher.restore_checkpoint(context, checkpoint, query.epoch.driver);
         }
         if epoch.crash_count >= QUARANTINE_CRASH_COUNT {
-            table.quarantine_query(context.node_id);
+            dispatcher.quarantine_query(context.node_id);
         }
-        let mut driver = Self::new(context, header, epoch, table);
+        let mut driver = Self::new(context, header, epoch, dispatcher);
         driver.watchers.insert(query.epoch.driver);
         driver.set_statement_deadline(context, query.age);
         driver.apply_loss_limits(context, &query);
@@ -91,12 +93,17 @@ impl Driver {
         driver
     }
 
-    fn new(context: &Context, header: Arc<QueryHeader>, epoch: Epoch, table: LeaseTable) -> Self {
+    fn new(
+        context: &Context,
+        header: Arc<QueryHeader>,
+        epoch: Epoch,
+        dispatcher: Dispatcher,
+    ) -> Self {
         Self {
             durable_since: (epoch.number > 0).then_some(context.now),
             header,
             epoch,
-            table,
+            dispatcher,
             phase: Phase::Running,
             watchers: BTreeSet::new(),
             checkpoint_interval: FIRST_CHECKPOINT_DELAY,
@@ -110,7 +117,7 @@ impl Driver {
 
     fn begin_driving(&mut self, context: &mut Context) {
         if self.phase == Phase::Running {
-            self.table.update_stages(context);
+            self.dispatcher.start(context);
             self.message_standby(context, ToWatcher::StandBy);
             self.advance(context);
         }
@@ -142,7 +149,7 @@ impl Driver {
     }
 
     pub(crate) fn create_profile(&self, now: Instant) -> QueryProfile {
-        self.table.create_profile(now, self.epoch.number)
+        self.dispatcher.get_table().create_profile(now, self.epoch.number)
     }
 
     pub(crate) fn is_first(&self) -> bool {
@@ -156,12 +163,21 @@ impl Driver {
 
     /// Returns the nodes that hold state for the query.
     pub(crate) fn list_participants(&self) -> impl Iterator<Item = NodeId> {
-        self.table.list_workers().chain(self.watchers.iter().copied())
+        self.dispatcher.list_workers().chain(self.watchers.iter().copied())
     }
 
-    /// See [`LeaseTable::send_warm_ups`].
+    pub(crate) fn create_label(&self, worker: NodeId) -> QueryLabel {
+        self.dispatcher.create_label(worker)
+    }
+
+    /// Returns `None` after a takeover, because this driver has then seen only a part of the work.
+    pub(crate) fn create_cost_report(&self) -> Option<CostReport> {
+        self.is_first().then(|| self.dispatcher.create_cost_report())
+    }
+
+    /// See [`Dispatcher::send_warm_ups`].
     pub(crate) fn send_warm_ups(&self, context: &mut Context) {
-        self.table.send_warm_ups(context);
+        self.dispatcher.send_warm_ups(context);
     }
 
     /// Asks the standby to take over. This driver continues until its next checkpoint.
@@ -173,7 +189,7 @@ impl Driver {
     /// Revokes all leases and returns true, unless only the result remains to be saved.
     pub(crate) fn stop_if_running(&mut self, context: &mut Context) -> bool {
         if self.phase == Phase::Running {
-            self.table.close(context);
+            self.dispatcher.close(context);
         }
         self.phase == Phase::Running
     }
@@ -192,16 +208,19 @@ impl Driver {
         from: NodeId,
         message: ToDriver,
     ) {
-        self.table.mark_heard(from);
+        self.dispatcher.mark_heard(context.now, from);
         match message {
-            ToDriver::Claim(claim) => self.table.handle_claim(context, from, claim),
-            ToDriver::Decline => self.table.handle_decline(context, from),
-            ToDriver::Defer(wait) => self.table.handle_deferral(context.now, from, wait),
-            ToDriver::Renew(renewals) => self.table.handle_renewals(context, from, renewals),
-            ToDriver::Report(attempt_id, result) => {
-                self.table.handle_report(context, attempt_id, result)
+            ToDriver::Claim(claim) => {
+                context.peers.set_warm(from, claim.is_warm);
+                self.dispatcher.handle_claim(context, from, claim);
             }
-            ToDriver::RequestWarmUp => self.table.handle_warm_up_request(from),
+            ToDriver::Decline => self.dispatcher.handle_decline(context, from),
+            ToDriver::Defer(wait) => self.dispatcher.handle_deferral(context, from, wait),
+            ToDriver::Renew(renewals) => self.dispatcher.handle_renewals(context, from, renewals),
+            ToDriver::Report { attempt_id, result, .. } => {
+                self.dispatcher.handle_report(context, attempt_id, result)
+            }
+            ToDriver::RequestWarmUp => self.dispatcher.handle_warm_up_request(from),
             ToDriver::Ping => {
                 self.watchers.insert(from);
                 context.send(from, self.get_query_id(), ToWatcher::Pong { is_driving: true });
@@ -211,14 +230,13 @@ impl Driver {
     }
 
     pub(crate) fn handle_node_lost(&mut self, context: &mut Context, node_id: NodeId) {
-        if self.table.has_lease(node_id) {
+        if self.dispatcher.handle_node_lost(context, node_id) {
             // The node may have left a crash marker.
             self.next_lookup_at = Some(context.now);
         }
-        self.table.handle_node_lost(context, node_id);
         let lost_count =
-            self.table.list_workers().filter(|&id| !context.peers.is_eligible(id)).count();
-        self.is_replaceable |= 2 * lost_count >= self.table.list_workers().count();
+            self.dispatcher.list_workers().filter(|&id| !context.peers.is_eligible(id)).count();
+        self.is_replaceable |= 2 * lost_count >= self.dispatcher.list_workers().count();
         if self.watchers.remove(&node_id) {
             self.message_standby(context, ToWatcher::StandBy);
         }
@@ -228,7 +246,7 @@ impl Driver {
     pub(crate) fn handle_local_pause(&mut self, context: &Context) {
         self.is_replaceable = true;
         self.next_checkpoint_at = self.next_checkpoint_at.min(Some(context.now));
-        self.table.extend_leases(context.now);
+        self.dispatcher.handle_local_pause(context.now);
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<Instant> {
@@ -236,7 +254,7 @@ impl Driver {
             return None;
         }
         let deadlines = [self.next_checkpoint_at, self.statement_deadline, self.next_lookup_at];
-        deadlines.into_iter().chain([self.table.poll_timeout()]).flatten().min()
+        deadlines.into_iter().chain([self.dispatcher.poll_timeout()]).flatten().min()
     }
 
     pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
@@ -254,22 +272,22 @@ impl Driver {
         if self.next_checkpoint_at.take_if(|due| *due <= now).is_some() {
             self.write_checkpoint(context);
         }
-        self.table.handle_timeout(context);
+        self.dispatcher.handle_timeout(context);
         self.advance(context);
     }
 
     fn write_checkpoint(&mut self, context: &mut Context) {
         let query_id = self.get_query_id();
         self.has_checkpointed = true;
-        let checkpoint = self.table.create_checkpoint();
+        let checkpoint = self.dispatcher.get_table().create_checkpoint();
         context.call_ledger(Request::Checkpoint {
             query_id,
             epoch_number: self.epoch.number,
             is_replaceable: self.is_replaceable,
             checkpoint,
         });
-        for worker in self.table.list_workers() {
-            context.send(worker, query_id, ToWorker::Retain(self.table.create_label(worker)));
+        for worker in self.dispatcher.list_workers() {
+            context.send(worker, query_id, ToWorker::Retain(self.dispatcher.create_label(worker)));
         }
         self.message_standby(context, ToWatcher::StandBy);
     }
@@ -289,7 +307,7 @@ impl Driver {
             Err(AttemptError::Failed(error)) => self.fail(context, error),
             Err(AttemptError::InputsLost(locations)) if self.phase == Phase::Saving => {
                 self.phase = Phase::Running;
-                self.table.handle_inputs_lost(context, context.node_id, &locations);
+                self.dispatcher.handle_inputs_lost(context, context.node_id, &locations);
                 self.advance(context);
             }
             Err(AttemptError::InputsLost(_)) => {}
@@ -301,11 +319,11 @@ impl Driver {
         if self.phase != Phase::Running {
             return;
         }
-        if let Some(error) = self.table.get_failure() {
+        if let Some(error) = self.dispatcher.get_failure() {
             self.fail(context, error.clone());
-        } else if let Some(outputs) = self.table.find_result_outputs() {
+        } else if let Some(outputs) = self.dispatcher.get_table().find_result_outputs() {
             self.phase = Phase::Saving;
-            let schema = self.table.get_graph().result_schema.clone();
+            let schema = self.dispatcher.get_table().get_graph().result_schema.clone();
             context.emit(Action::SaveResult { query_id: self.get_query_id(), schema, outputs });
         }
     }
@@ -317,7 +335,7 @@ impl Driver {
     fn commit(&mut self, context: &mut Context, outcome: Outcome) {
         if self.phase != Phase::Committing {
             self.phase = Phase::Committing;
-            self.table.close(context);
+            self.dispatcher.close(context);
             let header = (*self.header).clone();
             let manifest = Manifest { header, driver: context.node_id, outcome };
             context.call_ledger(Request::Commit(Box::new(manifest)));

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use shoal_core::NodeId;
 
-use crate::window::{Window, find_percentile};
+use crate::window::{SlidingWindow, find_percentile};
 
 /// A measurement is the median of this many samples, so one pause or one stall changes nothing.
 const SAMPLE_COUNT: usize = 5;
@@ -24,11 +24,15 @@ const RELAPSE_INTERVAL: Duration = Duration::from_secs(10);
 /// About half of the time for which a short CPU quota stops a process.
 const THROTTLED_SECONDS: f32 = 0.007;
 
+/// A link is saturated at this share of its peak throughput, and at least at the next value.
+const SATURATION_SHARE: f64 = 0.25;
+const MIN_SATURATED_BYTES_PER_SECOND: f64 = 16e6;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Resource {
     /// The time that compute threads hold work, divided by the CPU time that they get for it.
     Cpu,
-    /// The seconds from when a probe of a peer is due until its echo is handled.
+    /// The seconds from when a probe of a peer is due until its reply is handled.
     PeerLink,
     /// The seconds that a small read takes.
     StoreLink,
@@ -52,8 +56,41 @@ impl Resource {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Measurements([f32; 3]);
 
+/// Tells a busy link from a slow one: both delay probes, but only the first does work meanwhile.
+pub(crate) struct Traffic {
+    pub(crate) transferred_bytes: u64,
+    /// The time and the total of the last [`Self::update_peak`].
+    last_sample: (Instant, u64),
+    peak_bytes_per_second: f64,
+}
+
+impl Traffic {
+    pub(crate) fn new(now: Instant) -> Self {
+        Self { transferred_bytes: 0, last_sample: (now, 0), peak_bytes_per_second: 0.0 }
+    }
+
+    pub(crate) fn update_peak(&mut self, now: Instant) {
+        let (time, earlier_bytes) =
+            std::mem::replace(&mut self.last_sample, (now, self.transferred_bytes));
+        if now > time {
+            let throughput = self.measure_throughput(earlier_bytes, now - time);
+            self.peak_bytes_per_second = self.peak_bytes_per_second.max(throughput);
+        }
+    }
+
+    /// Judges the last `duration`, at whose start the total was `earlier_bytes`.
+    pub(crate) fn was_saturated(&self, earlier_bytes: u64, duration: Duration) -> bool {
+        self.measure_throughput(earlier_bytes, duration)
+            > MIN_SATURATED_BYTES_PER_SECOND.max(SATURATION_SHARE * self.peak_bytes_per_second)
+    }
+
+    fn measure_throughput(&self, earlier_bytes: u64, duration: Duration) -> f64 {
+        self.transferred_bytes.saturating_sub(earlier_bytes) as f64 / duration.as_secs_f64()
+    }
+}
+
 #[derive(Clone, Copy)]
-struct Echo {
+struct ProbeReply {
     peer: NodeId,
     round_trip_seconds: f32,
     measurements: Measurements,
@@ -61,17 +98,19 @@ struct Echo {
 
 #[derive(Default)]
 pub(crate) struct Health {
-    slowdowns: Window<f32, SAMPLE_COUNT>,
-    store_latencies: Window<f32, SAMPLE_COUNT>,
-    /// At most one of each peer, so that a slow peer does not look like a slow link.
-    echoes: Window<Echo, PEER_COUNT>,
+    slowdowns: SlidingWindow<f32, SAMPLE_COUNT>,
+    store_latencies: SlidingWindow<f32, SAMPLE_COUNT>,
+    /// As few as possible of each peer, so that a slow peer does not look like a slow link.
+    replies: SlidingWindow<ProbeReply, PEER_COUNT>,
     measurements: Measurements,
     slow_since: Option<Instant>,
     recovered_at: Option<Instant>,
     relapse_count: u32,
-    /// Set while many peers are avoided. The cause is then hardly this node, and it must not add
+    /// Set while many peers are excluded. The cause is then hardly this node, and it must not add
     /// its own tasks to theirs.
     pub(crate) is_needed: bool,
+    /// The number of peers that are probed in turn.
+    pub(crate) peer_count: usize,
 }
 
 impl Health {
@@ -97,20 +136,32 @@ impl Health {
         self.update_verdict(now);
     }
 
-    pub(crate) fn record_echo(
+    pub(crate) fn record_reply(
         &mut self,
         now: Instant,
         peer: NodeId,
         round_trip: Duration,
         measurements: Measurements,
     ) {
-        self.echoes.retain(|echo| echo.peer != peer);
-        self.echoes.push(Echo { peer, round_trip_seconds: round_trip.as_secs_f32(), measurements });
+        // With one peer, a slow link cannot be attributed to either end.
+        let max_count =
+            if self.peer_count > 1 { SAMPLE_COUNT.div_ceil(self.peer_count) } else { 1 };
+        let mut count = self.replies.iter().filter(|reply| reply.peer == peer).count() + 1;
+        self.replies.retain(|reply| {
+            let is_excess = reply.peer == peer && count > max_count;
+            count -= usize::from(is_excess);
+            !is_excess
+        });
+        self.replies.push(ProbeReply {
+            peer,
+            round_trip_seconds: round_trip.as_secs_f32(),
+            measurements,
+        });
         self.update_verdict(now);
     }
 
     pub(crate) fn forget_peer(&mut self, now: Instant, peer: NodeId) {
-        self.echoes.retain(|echo| echo.peer != peer);
+        self.replies.retain(|reply| reply.peer != peer);
         self.update_verdict(now);
     }
 
@@ -130,7 +181,7 @@ impl Health {
     }
 
     fn find_typical(&self, resource: Resource) -> Option<f32> {
-        let measurements = self.echoes.iter().map(|echo| echo.measurements.0[resource as usize]);
+        let measurements = self.replies.iter().map(|reply| reply.measurements.0[resource as usize]);
         // A peer that has too few samples reports zero, which for a link says nothing.
         let known = measurements.filter(|&value| value > 0.0 || resource == Resource::Cpu);
         // Above the median, so that a slowdown of the whole cluster is recognised early.
@@ -147,7 +198,7 @@ impl Health {
     }
 
     fn list_round_trips(&self) -> impl Iterator<Item = f32> {
-        self.echoes.iter().map(|echo| echo.round_trip_seconds)
+        self.replies.iter().map(|reply| reply.round_trip_seconds)
     }
 
     fn exceeds_limit(&self, resource: Resource, share: f32) -> bool {
@@ -159,7 +210,8 @@ impl Health {
     fn update_verdict(&mut self, now: Instant) {
         self.measurements = Measurements([
             summarize_samples(self.slowdowns.iter(), 50),
-            summarize_samples(self.list_round_trips(), 50),
+            // One slow peer of two would move the median.
+            summarize_samples(self.list_round_trips(), if self.peer_count == 2 { 0 } else { 50 }),
             summarize_samples(self.store_latencies.iter(), 50),
         ]);
         let share = if self.is_slow() { RECOVERY_SHARE } else { 1.0 };
@@ -204,7 +256,7 @@ mod tests {
     fn create_health(peer_measurements: Measurements) -> Health {
         let mut health = Health::default();
         for index in 0..6 {
-            health.record_echo(get_start_time(), NodeId(index), FAST, peer_measurements);
+            health.record_reply(get_start_time(), NodeId(index), FAST, peer_measurements);
         }
         health
     }
@@ -245,12 +297,29 @@ mod tests {
     #[test]
     fn peer_link_is_slow_only_if_five_peers_answer_late() {
         let mut health = create_health(HEALTHY);
-        (0..5).for_each(|_| health.record_echo(get_start_time(), NodeId(0), SLOW, HEALTHY));
+        (0..5).for_each(|_| health.record_reply(get_start_time(), NodeId(0), SLOW, HEALTHY));
         assert!(!health.is_slow());
-        (1..4).for_each(|index| health.record_echo(get_start_time(), NodeId(index), SLOW, HEALTHY));
+        (1..4)
+            .for_each(|index| health.record_reply(get_start_time(), NodeId(index), SLOW, HEALTHY));
         assert!(!health.is_slow());
-        health.record_echo(get_start_time(), NodeId(4), SLOW, HEALTHY);
+        health.record_reply(get_start_time(), NodeId(4), SLOW, HEALTHY);
         assert!(health.is_slow());
+    }
+
+    #[test]
+    fn node_with_two_peers_finds_its_link_slow_only_if_both_answer_late() {
+        for (round_trips, expected) in [([SLOW, SLOW], true), ([SLOW, FAST], false)] {
+            let mut health = Health { peer_count: 2, ..Health::default() };
+            for index in [0, 1].repeat(4) {
+                health.record_reply(
+                    get_start_time(),
+                    NodeId(index as u64),
+                    round_trips[index],
+                    HEALTHY,
+                );
+            }
+            assert_eq!(health.is_slow(), expected);
+        }
     }
 
     #[test]

@@ -6,20 +6,20 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shoal_core::{
     Assignment, AttemptError, AttemptId, NodeId, OutputLocation, OutputSummary, QueryGraph,
-    QueryId, QueryProfile, Result,
+    QueryId, QueryProfile, Result, WorkloadClass,
 };
 use shoal_ledger::{Manifest, QueryHeader, SavedResult};
 
-use crate::{LedgerRequest, LedgerResponse, Message, Peer, ReservationId};
+use crate::{LedgerRequest, LedgerResponse, Message, Peer};
 
 /// Something that happened to this node.
 #[derive(Debug)]
 pub enum Event {
     /// A client submitted a query, and this node planned it.
     Submitted(Submission),
-    /// The query of a [`Scheduler::reserve_slot`](crate::Scheduler::reserve_slot) was submitted, or
+    /// A query of [`Scheduler::start_planning`](crate::Scheduler::start_planning) was submitted, or
     /// never will be.
-    PlanningEnded(ReservationId),
+    PlanningEnded(WorkloadClass),
     /// A client waits for the outcome of a query, which any node may have accepted.
     OutcomeRequested(QueryId),
     /// A client cancelled a query that the ledger shows as running.
@@ -88,8 +88,6 @@ pub enum Action {
         /// The message.
         message: Message,
     },
-    /// Let the query be submitted, or refuse it with the busy error.
-    ResolveReservation(ReservationId, Result<()>),
     /// Run a batch and store its output, reporting [`Event::AttemptLoaded`] and then
     /// [`Event::AttemptFinished`].
     StartAttempt {

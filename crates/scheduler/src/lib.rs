@@ -6,8 +6,8 @@
 //! - The **worker** claims batches of tasks from any driver when it has a free thread.
 //! - A **watcher** follows another node's query, and takes it over if its driver is lost.
 //! - The **sweeper** looks in the ledger for queries that have neither a driver nor a watcher.
-//! - The **monitor** compares the node with its peers, and withdraws it while it is slow.
-//! - The **warmer** caches the data of tasks that the node would run if their first home failed.
+//! - The **prober** compares the node with its peers, and withdraws it while it is slow.
+//! - The **warmer** caches the data of tasks that the node would run if their primary replica failed.
 //!
 //! Pass each [`Event`] to [`Scheduler::handle_event`], then perform every [`Action`] from
 //! [`Scheduler::poll_action`], then arrange for an [`Event::Timeout`] at
@@ -19,16 +19,19 @@
 
 mod admission;
 mod context;
+mod costs;
 mod deadline;
+mod dispatcher;
 mod driver;
 mod durable;
 mod health;
 mod interface;
 mod lease_table;
 mod message;
-mod monitor;
 mod options;
 mod peers;
+mod policy;
+mod prober;
 mod scheduler;
 mod sweeper;
 #[cfg(test)]
@@ -38,7 +41,7 @@ mod watcher;
 mod window;
 mod worker;
 
-pub use admission::{AdmissionRequest, ReservationId};
+pub use admission::AdmissionRequest;
 pub use durable::{LedgerRequest, LedgerResponse};
 pub use interface::{Action, Event, FinishedAttempt, Progress, Submission};
 pub use message::Message;

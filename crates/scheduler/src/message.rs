@@ -5,15 +5,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shoal_core::{
-    AttemptError, AttemptId, Fingerprint, InputOutputs, NodeId, Priority, QueryId, StageIndex,
-    TaskIndex,
+    AttemptError, AttemptId, Fingerprint, InputOutputs, NodeId, Priority, QueryGraph, QueryId,
+    StageIndex, TaskIndex, UserKey, derive_user_key,
 };
 use shoal_ledger::QueryHeader;
 
 use crate::FinishedAttempt;
-use crate::admission::{QueueReport, ReservationId, UserKey, derive_user_key};
+use crate::costs::{CostReport, Work};
 use crate::health::Measurements;
 use crate::warmer::WarmUp;
+
+/// An offer that has drawn no claim for this long is repeated, because it may have been lost.
+pub(crate) const OFFER_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A message. Only nodes of the same build exchange them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,30 +25,21 @@ pub struct Message(pub(crate) Subject);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Subject {
     Query(QueryId, Body),
-    Health(ToMonitor),
-    Admission(ReservationId, ToAdmission),
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum ToAdmission {
-    /// Asks the grantor for a slot, for a query of this user.
-    Reserve(UserKey),
-    /// The slot, or the busy error.
-    Reply(shoal_core::Result<()>),
-    /// The query has been offered to its workers, or never will be.
-    Release,
+    Health(ToProber),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum ToMonitor {
-    /// Carries the time at which it was due, by the sender's uptime.
-    Probe { due_after: Duration },
+pub(crate) enum ToProber {
+    /// Carries the time at which it was due, by the sender's uptime, and its traffic until then.
+    Probe { due_after: Duration, transferred_bytes: u64 },
     /// The reply to a probe.
-    Echo { due_after: Duration, measurements: Measurements, dashboards: QueueReport },
+    ProbeReply { due_after: Duration, transferred_bytes: u64, measurements: Measurements },
     /// The sender is slow, draining or cut off from the store.
     Unavailable,
     /// The sender takes work, whatever was said before.
     Available,
+    /// Tells a new member that the sender has a warm cache.
+    Warm,
     /// The sender was wrongly suspected.
     Refutation,
     /// The node did not answer an offer of the sender.
@@ -57,8 +51,11 @@ pub(crate) enum ToMonitor {
 pub(crate) struct QueryLabel {
     pub(crate) priority: Priority,
     pub(crate) user: UserKey,
+    pub(crate) work: Work,
+    /// Of all nodes that know of the query.
+    pub(crate) thread_count: u32,
     /// Whether the worker is outside the query's group, and runs too little of it to count it.
-    pub(crate) is_foreign: bool,
+    pub(crate) is_out_of_group: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,8 +63,8 @@ pub(crate) enum Body {
     ToWorker(ToWorker),
     ToDriver(ToDriver),
     ToWatcher(ToWatcher),
-    /// The query has a manifest.
-    Finished,
+    /// The query has a manifest. The driver of a successful one adds what it cost.
+    Finished(Option<CostReport>),
     /// The reply to [`ToDriver::RequestWarmUp`], once the query has succeeded.
     WarmUp(WarmUp),
 }
@@ -75,9 +72,9 @@ pub(crate) enum Body {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToWorker {
     /// A hint that a claim would succeed.
-    Offer(QueryLabel, OfferKind),
+    Offer(QueryLabel, Offer),
     /// The reply to a claim.
-    Grant(Grant),
+    Grant(QueryLabel, Grant),
     /// The attempts have lost their leases, or their outputs are no longer needed.
     Revoke(Vec<AttemptId>),
     /// The query still runs, so its outputs must be kept.
@@ -95,8 +92,12 @@ pub(crate) enum ToDriver {
     Defer(Duration),
     /// The attempts are still running.
     Renew(Vec<Renewal>),
-    /// The attempt ended.
-    Report(AttemptId, Result<FinishedAttempt, AttemptError>),
+    /// The attempt ended. A standing claim is for one small batch of any of the receiver's queries.
+    Report {
+        attempt_id: AttemptId,
+        result: Result<FinishedAttempt, AttemptError>,
+        has_standing_claim: bool,
+    },
     /// A watcher asks whether the receiver still drives the query.
     Ping,
     /// The sender has time for a warm-up.
@@ -115,21 +116,30 @@ pub(crate) enum ToWatcher {
     Pong { is_driving: bool },
 }
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    pub(crate) kind: OfferKind,
+    /// The estimate for the tasks that are queued at the worker.
+    pub(crate) compute_time: Duration,
+}
+
 /// Why a worker should claim.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum OfferKind {
-    /// Tasks are homed on it.
-    Home,
-    /// There are tasks to steal or to copy, which it may claim only while it is idle.
-    Help,
+    /// It is the best node for some tasks.
+    Preferred,
+    /// There are tasks to steal, which it may claim only while it is idle.
+    IfIdle,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Claim {
     /// The most batches that the worker takes.
     pub(crate) batch_count: u32,
-    /// How many of them may be stolen or speculative.
+    /// How many of them would run on idle threads.
     pub(crate) idle_thread_count: u32,
+    /// The time until it could start a batch on another thread.
+    pub(crate) backlog: Duration,
     /// The stages whose fragments the worker already has.
     pub(crate) known_stages: Vec<StageIndex>,
     /// Whether the worker's recent warm-ups found their data cached.
@@ -149,7 +159,7 @@ pub(crate) struct Grant {
     /// The fragments that `leases` need and that the worker lacked.
     pub(crate) fragments: Vec<(StageIndex, Bytes)>,
     /// Replaces the offer that led to the claim.
-    pub(crate) next_offer: Option<OfferKind>,
+    pub(crate) next_offer: Option<Offer>,
 }
 
 /// An [`Assignment`](shoal_core::Assignment), less what the worker already knows.
@@ -162,11 +172,14 @@ pub(crate) struct GrantedLease {
     pub(crate) descriptors: Vec<Bytes>,
     pub(crate) inputs: Vec<InputOutputs>,
     pub(crate) inline_limit_bytes: Option<u64>,
+    /// An estimate.
+    pub(crate) compute_time: Duration,
 }
 
-impl From<&QueryHeader> for QueryLabel {
-    fn from(header: &QueryHeader) -> Self {
-        Self { priority: header.priority, user: derive_user_key(&header.user), is_foreign: false }
+impl QueryLabel {
+    pub(crate) fn new(header: &QueryHeader, graph: &QueryGraph) -> Self {
+        let (priority, user) = (header.priority, derive_user_key(&header.user));
+        Self { priority, user, work: graph.into(), thread_count: 0, is_out_of_group: false }
     }
 }
 

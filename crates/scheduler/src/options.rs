@@ -2,17 +2,30 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
+use std::time::Duration;
 
 use shoal_core::{Error, ErrorKind};
 
 /// The settings of a [`Scheduler`](crate::Scheduler). All nodes of a cluster should have the same.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct SchedulerOptions {
     /// Every mechanism is on by default. Switching one off is for measuring what it gains:
     /// `journal/tail-latency.md` has the figures.
     pub disabled_mechanisms: BTreeSet<Mechanism>,
     /// The most unfinished queries of each listed user.
     pub user_query_limits: BTreeMap<String, usize>,
+    /// A dashboard query is refused if it or an admitted one would take longer than this.
+    pub dashboard_latency_objective: Duration,
+}
+
+impl Default for SchedulerOptions {
+    fn default() -> Self {
+        Self {
+            disabled_mechanisms: BTreeSet::new(),
+            user_query_limits: BTreeMap::new(),
+            dashboard_latency_objective: Duration::from_secs(3),
+        }
+    }
 }
 
 impl SchedulerOptions {
@@ -27,11 +40,11 @@ impl SchedulerOptions {
 pub enum Mechanism {
     /// Idle nodes take tasks that wait behind a busy node.
     Stealing,
-    /// Idle nodes copy late batches.
+    /// Late batches are copied to other nodes.
     Speculation,
     /// Slow and silent nodes are detected, get no work and pass their queries on.
     Avoidance,
-    /// Second homes cache a dashboard's data, and share its tasks with the first.
+    /// Secondary replicas cache a dashboard's data, and share its tasks with the primary ones.
     Warming,
     /// A late store request is sent again.
     Hedging,

@@ -6,20 +6,25 @@ use std::time::{Duration, Instant};
 
 use shoal_core::NodeId;
 
-use crate::window::Window;
+use crate::window::SlidingWindow;
 
 /// A node that failed this node, or is said to be slow, gets no work from it for this long.
-const AVOIDANCE_PERIOD: Duration = Duration::from_secs(3);
+const EXCLUSION_PERIOD: Duration = Duration::from_secs(3);
 /// The same for a node whose connection timed out, as finding that out again takes seconds.
-const SILENCE_AVOIDANCE_PERIOD: Duration = Duration::from_secs(10);
+const SILENCE_EXCLUSION_PERIOD: Duration = Duration::from_secs(10);
 /// A refused connection counts as evidence of death for this long, unless the node is heard from.
 const UNREACHABLE_PERIOD: Duration = Duration::from_secs(60);
-/// Suspicions are ignored once one member in this many is avoided: the fault is then elsewhere.
+/// Suspicions are ignored once one member in this many is excluded: the fault is then elsewhere.
 const MEMBERS_PER_SUSPECT: usize = 6;
 const REFUTATION_MEMORY: Duration = Duration::from_secs(15);
 const DRIVER_MEMORY: Duration = Duration::from_secs(300);
 /// The smallest groups have between this many nodes and twice as many, on average.
 const MIN_GROUP_SIZE: usize = 32;
+
+/// Groups merge only once they are this many nodes smaller, so that a restart does not merge them.
+const GROUP_SIZE_HYSTERESIS: usize = 4;
+/// As many as a dashboard has panels.
+const MAX_STANDING_CLAIMS: u32 = 12;
 
 /// A member of the cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,8 +43,8 @@ impl Peer {
     }
 }
 
-/// The nodes whose group keys share a prefix. Groups nest, so a file's home in a group is also its
-/// home in one half of that group, and queries of all widths share cached data.
+/// The nodes whose group keys share a prefix. Groups nest, so a file's replica in a group is also
+/// its replica in one half of that group, and queries of all widths share cached data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Group {
     key: u64,
@@ -88,17 +93,21 @@ pub(crate) struct Peers {
     members: BTreeMap<NodeId, Peer>,
     /// `members`, by group key.
     ordered_members: Vec<Peer>,
-    /// Those of `ordered_members` that are not avoided. It holds an unavailable `local` only if it
+    /// Those of `ordered_members` that are not excluded. It holds an unavailable `local` only if it
     /// would otherwise be empty.
     eligible: Vec<Peer>,
     is_local_available: bool,
-    avoided_until: BTreeMap<NodeId, Instant>,
+    excluded_until: BTreeMap<NodeId, Instant>,
     unreachable_until: BTreeMap<NodeId, Instant>,
-    refutations: Window<Instant, 8>,
-    /// The members that last said that they have cached the tasks of which they are second homes.
+    refutations: SlidingWindow<Instant, 8>,
+    /// The members that last said that they have cached the tasks of which they are secondary replicas.
     warm_members: BTreeSet<NodeId>,
     /// Until when drivers count as using this node, by the bits that their group keys share with its.
     drivers_until: BTreeMap<u32, Instant>,
+    /// The number of small batches that each member has claimed in advance.
+    standing_claims: BTreeMap<NodeId, u32>,
+    /// Of the smallest groups.
+    prefix_bits: u32,
 }
 
 impl Peers {
@@ -109,11 +118,13 @@ impl Peers {
             ordered_members: vec![local],
             eligible: vec![local],
             is_local_available: true,
-            avoided_until: BTreeMap::new(),
+            excluded_until: BTreeMap::new(),
             unreachable_until: BTreeMap::new(),
-            refutations: Window::default(),
+            refutations: SlidingWindow::default(),
             warm_members: BTreeSet::new(),
             drivers_until: BTreeMap::new(),
+            standing_claims: BTreeMap::new(),
+            prefix_bits: 0,
         }
     }
 
@@ -127,86 +138,90 @@ impl Peers {
         let previous = std::mem::replace(&mut self.members, members);
         self.ordered_members = self.members.values().copied().collect();
         self.ordered_members.sort_by_key(Peer::get_group_key);
-        self.warm_members.retain(|id| self.members.contains_key(id));
+        let [min_bits, max_bits] = [MIN_GROUP_SIZE, MIN_GROUP_SIZE - GROUP_SIZE_HYSTERESIS]
+            .map(|size| (self.members.len() / size).checked_ilog2().unwrap_or(0));
+        self.prefix_bits = self.prefix_bits.clamp(min_bits, max_bits);
+        self.standing_claims.retain(|id, _| self.members.contains_key(id));
+        self.warm_members.retain(|id| self.members.contains_key(id) || !previous.contains_key(id));
         self.update_eligible();
         previous.into_keys().filter(|&id| !self.is_member(id)).collect()
     }
 
-    pub(crate) fn avoid(&mut self, id: NodeId, now: Instant) {
-        self.avoid_until(id, now + AVOIDANCE_PERIOD);
+    pub(crate) fn exclude(&mut self, id: NodeId, now: Instant) {
+        self.exclude_until(id, now + EXCLUSION_PERIOD);
     }
 
     pub(crate) fn mark_silent(&mut self, id: NodeId, now: Instant) {
-        self.avoid_until(id, now + SILENCE_AVOIDANCE_PERIOD);
+        self.exclude_until(id, now + SILENCE_EXCLUSION_PERIOD);
     }
 
-    fn avoid_until(&mut self, id: NodeId, time: Instant) {
-        if let Some(until) = self.avoided_until.get_mut(&id) {
+    fn exclude_until(&mut self, id: NodeId, time: Instant) {
+        if let Some(until) = self.excluded_until.get_mut(&id) {
             *until = time.max(*until);
         } else if id != self.local.id {
-            self.avoided_until.insert(id, time);
+            self.excluded_until.insert(id, time);
             self.update_eligible();
         }
     }
 
-    /// Avoids a node on weak evidence, unless many are avoided already. Returns whether it did.
+    /// Avoids a node on weak evidence, unless many are excluded already. Returns whether it did.
     pub(crate) fn suspect(&mut self, id: NodeId, now: Instant) -> bool {
         let key = self.members.get(&id).unwrap_or(&self.local).get_group_key();
         let is_plausible = self.can_spare_member(Group { key, ..self.get_local_group() });
         if is_plausible {
-            self.avoid(id, now);
+            self.exclude(id, now);
         }
         is_plausible
     }
 
-    /// Returns whether so few nodes of the local group are avoided that one more may be.
+    /// Returns whether so few nodes of the local group are excluded that one more may be.
     pub(crate) fn can_spare_node(&self) -> bool {
         self.can_spare_member(self.get_local_group())
     }
 
     fn can_spare_member(&self, group: Group) -> bool {
         let group = self.get_members(group);
-        let avoided_count = group.iter().filter(|peer| self.is_avoided(peer.id)).count();
-        avoided_count < group.len().div_ceil(MEMBERS_PER_SUSPECT)
+        let excluded_count = group.iter().filter(|peer| self.is_excluded(peer.id)).count();
+        excluded_count < group.len().div_ceil(MEMBERS_PER_SUSPECT)
     }
 
     /// Takes the node's word that it is available.
-    pub(crate) fn stop_avoiding(&mut self, id: NodeId) {
-        if self.avoided_until.remove(&id).is_some() {
+    pub(crate) fn end_exclusion(&mut self, id: NodeId) {
+        if self.excluded_until.remove(&id).is_some() {
             self.update_eligible();
         }
     }
 
     /// Unlike a recovery, a wrong suspicion shows that the answer timeout is too short.
     pub(crate) fn refute_suspicion(&mut self, id: NodeId, now: Instant) {
-        if self.is_avoided(id) {
+        if self.is_excluded(id) {
             self.refutations.push(now);
         }
-        self.stop_avoiding(id);
+        self.end_exclusion(id);
     }
 
-    /// Returns the number of avoided nodes that recently proved to be available.
+    /// Returns the number of excluded nodes that recently proved to be available.
     pub(crate) fn count_refutations(&self, now: Instant) -> u32 {
         self.refutations.iter().filter(|&time| now < time + REFUTATION_MEMORY).count() as u32
     }
 
     pub(crate) fn mark_unreachable(&mut self, id: NodeId, now: Instant) {
         self.unreachable_until.insert(id, now + UNREACHABLE_PERIOD);
-        self.avoid(id, now);
+        self.exclude(id, now);
     }
 
     pub(crate) fn mark_heard(&mut self, id: NodeId, now: Instant) {
         self.unreachable_until.remove(&id);
-        if let Some(until) = self.avoided_until.get_mut(&id) {
-            *until = (now + AVOIDANCE_PERIOD).min(*until);
+        if let Some(until) = self.excluded_until.get_mut(&id) {
+            *until = (now + EXCLUSION_PERIOD).min(*until);
         }
     }
 
     pub(crate) fn expire_suspicions(&mut self, now: Instant) {
         self.unreachable_until.retain(|_, until| *until > now);
-        let avoided_count = self.avoided_until.len();
-        self.avoided_until.retain(|_, until| *until > now);
-        if self.avoided_until.len() != avoided_count {
+        let excluded_count = self.excluded_until.len();
+        self.excluded_until.retain(|_, until| *until > now);
+        if self.excluded_until.len() != excluded_count {
             self.update_eligible();
         }
     }
@@ -218,8 +233,12 @@ impl Peers {
     }
 
     fn update_eligible(&mut self) {
-        self.eligible =
-            self.ordered_members.iter().filter(|peer| !self.is_avoided(peer.id)).copied().collect();
+        self.eligible = self
+            .ordered_members
+            .iter()
+            .filter(|peer| !self.is_excluded(peer.id))
+            .copied()
+            .collect();
         if !self.is_local_available && self.eligible.len() > 1 {
             self.eligible.retain(|peer| peer.id != self.local.id);
         }
@@ -229,15 +248,15 @@ impl Peers {
         self.members.contains_key(&id)
     }
 
-    pub(crate) fn is_avoided(&self, id: NodeId) -> bool {
-        self.avoided_until.contains_key(&id)
+    pub(crate) fn is_excluded(&self, id: NodeId) -> bool {
+        self.excluded_until.contains_key(&id)
     }
 
     pub(crate) fn is_eligible(&self, id: NodeId) -> bool {
         if id == self.local.id {
             self.is_local_available || self.eligible == [self.local]
         } else {
-            self.is_member(id) && !self.is_avoided(id)
+            self.is_member(id) && !self.is_excluded(id)
         }
     }
 
@@ -251,6 +270,20 @@ impl Peers {
         } else {
             self.warm_members.remove(&id);
         }
+    }
+
+    pub(crate) fn add_standing_claim(&mut self, id: NodeId) {
+        let count = self.standing_claims.entry(id).or_default();
+        *count = MAX_STANDING_CLAIMS.min(*count + 1);
+    }
+
+    /// Returns whether the node had one.
+    pub(crate) fn take_standing_claim(&mut self, id: NodeId) -> bool {
+        self.standing_claims
+            .get_mut(&id)
+            .filter(|count| **count > 0)
+            .map(|count| *count -= 1)
+            .is_some()
     }
 
     pub(crate) fn is_unreachable(&self, id: NodeId) -> bool {
@@ -267,11 +300,10 @@ impl Peers {
 
     /// Returns the smallest group of this node. Most of its traffic stays within that group.
     pub(crate) fn get_local_group(&self) -> Group {
-        let prefix_bits = (self.members.len() / MIN_GROUP_SIZE).checked_ilog2().unwrap_or(0);
-        Group { key: self.local.get_group_key(), prefix_bits }
+        Group { key: self.local.get_group_key(), prefix_bits: self.prefix_bits }
     }
 
-    /// Returns the other members of the local group, avoided ones included.
+    /// Returns the other members of the local group, excluded ones included.
     pub(crate) fn list_neighbours(&self) -> Vec<NodeId> {
         self.list_other_members(self.get_local_group())
     }
@@ -313,41 +345,26 @@ impl Peers {
         Group { key: group.key ^ last_prefix_bit, ..group }.select_peers(&self.eligible)
     }
 
-    /// Like [`Self::get_eligible`], with the avoided nodes.
+    /// Like [`Self::get_eligible`], with the excluded nodes.
     pub(crate) fn get_members(&self, group: Group) -> &[Peer] {
         group.select_or_widen(&self.ordered_members)
     }
 
     /// Returns the eligible node with the highest rendezvous score for `key`. A change of
     /// membership moves only the keys of the nodes that came or went.
-    pub(crate) fn find_home(&self, key: u64) -> NodeId {
+    pub(crate) fn find_owner(&self, key: u64) -> NodeId {
         find_highest(self.eligible.iter(), key).unwrap_or(self.local.id)
-    }
-
-    /// Returns the node at which the local group reserves slots for new queries.
-    pub(crate) fn find_grantor(&self) -> NodeId {
-        find_highest(self.get_eligible(self.get_local_group()).iter(), 0).unwrap_or(self.local.id)
     }
 
     /// Returns a nearby node that can drive a query in this node's stead.
     pub(crate) fn find_substitute(&self, key: u64) -> Option<NodeId> {
-        self.find_other_home(self.get_local_group(), key, self.local.id)
-    }
-
-    /// Like [`Self::find_home`], but within `group` and never `excluded`.
-    fn find_other_home(&self, group: Group, key: u64, excluded: NodeId) -> Option<NodeId> {
-        find_highest(self.get_eligible(group).iter().filter(|peer| peer.id != excluded), key)
-    }
-
-    /// Returns the node that is asked first to help `id`. It is the same at every driver, so its
-    /// cache comes to hold the files of `id` as well.
-    pub(crate) fn find_backup(&self, group: Group, id: NodeId) -> Option<NodeId> {
-        self.find_other_home(group, mix_bits(self.members.get(&id)?.placement_key), id)
+        let group = self.get_eligible(self.get_local_group());
+        find_highest(group.iter().filter(|peer| peer.id != self.local.id), key)
     }
 
     /// Returns `count` eligible nodes, or all of them: those with the highest scores for `key` in
     /// the smallest group that contains `group` and has enough.
-    pub(crate) fn rank_homes(&self, mut group: Group, key: u64, count: usize) -> Vec<NodeId> {
+    pub(crate) fn rank_nodes(&self, mut group: Group, key: u64, count: usize) -> Vec<NodeId> {
         while let Some(wider) = group.widen().filter(|_| self.get_eligible(group).len() < count) {
             group = wider;
         }
@@ -357,11 +374,15 @@ impl Peers {
     }
 }
 
+pub(crate) fn count_threads(peers: &[Peer]) -> u64 {
+    peers.iter().map(|peer| u64::from(peer.thread_count.max(1))).sum()
+}
+
 pub(crate) fn find_highest<'a>(peers: impl Iterator<Item = &'a Peer>, key: u64) -> Option<NodeId> {
     peers.max_by_key(|peer| compute_score(peer, key)).map(|peer| peer.id)
 }
 
-/// Returns the rendezvous score. The node with the highest one for a key is that key's home.
+/// Returns the rendezvous score. The node with the highest one for a key owns that key.
 pub(crate) fn compute_score(peer: &Peer, key: u64) -> u64 {
     mix_bits(peer.placement_key ^ key)
 }
@@ -385,11 +406,11 @@ mod tests {
     }
 
     #[test]
-    fn homes_are_balanced() {
+    fn keys_are_balanced() {
         let peers = create_peers(10);
         let mut counts = BTreeMap::new();
         for key in 0..10_000 {
-            *counts.entry(peers.find_home(key)).or_insert(0) += 1;
+            *counts.entry(peers.find_owner(key)).or_insert(0) += 1;
         }
         assert_eq!(counts.len(), 10);
         assert!(counts.values().all(|count| (850..1150).contains(count)), "{counts:?}");
@@ -398,8 +419,8 @@ mod tests {
     #[test]
     fn removing_a_member_moves_only_its_keys() {
         let (before, after) = (create_peers(10), create_peers(9));
-        for key in (0..1_000).filter(|&key| before.find_home(key) != NodeId(10)) {
-            assert_eq!(before.find_home(key), after.find_home(key));
+        for key in (0..1_000).filter(|&key| before.find_owner(key) != NodeId(10)) {
+            assert_eq!(before.find_owner(key), after.find_owner(key));
         }
     }
 
@@ -415,6 +436,15 @@ mod tests {
     }
 
     #[test]
+    fn groups_do_not_merge_when_a_few_members_leave() {
+        let mut peers = create_peers(64);
+        for (member_count, is_merged) in [(63, false), (56, false), (55, true), (63, true)] {
+            peers.set_members((1..=member_count).map(create_peer).collect());
+            assert_eq!(peers.get_local_group().widen().is_none(), is_merged);
+        }
+    }
+
+    #[test]
     fn notices_reach_the_drivers_of_wider_queries() {
         let (mut peers, now) = (create_peers(400), get_start_time());
         let neighbours = peers.list_neighbours();
@@ -427,9 +457,9 @@ mod tests {
     #[test]
     fn recovery_is_not_a_refutation() {
         let (mut peers, now) = (create_peers(18), get_start_time());
-        peers.avoid(NodeId(2), now);
+        peers.exclude(NodeId(2), now);
         peers.suspect(NodeId(3), now);
-        peers.stop_avoiding(NodeId(2));
+        peers.end_exclusion(NodeId(2));
         peers.refute_suspicion(NodeId(3), now);
         assert_eq!(peers.get_eligible(Group::CLUSTER).len(), 18);
         assert_eq!(peers.count_refutations(now), 1);

@@ -10,13 +10,13 @@ use shoal_core::{
 };
 use shoal_ledger::{Lookup, Manifest, Outcome, QueryHeader, SavedResult, report_unknown_query};
 
-use crate::admission::{Admission, ReservationId, check_planned_query, count_refusal};
+use crate::admission::check_admission;
 use crate::context::Context;
 use crate::driver::Driver;
 use crate::durable::{Request, Response, Takeover};
-use crate::message::{Body, OfferKind, QueryLabel, Subject, ToDriver, ToWatcher, ToWorker};
-use crate::monitor::Monitor;
+use crate::message::{Body, Offer, OfferKind, Subject, ToDriver, ToProber, ToWatcher, ToWorker};
 use crate::peers::Peers;
+use crate::prober::HealthProber;
 use crate::sweeper::Sweeper;
 use crate::warmer::Warmer;
 use crate::watcher::Watcher;
@@ -35,11 +35,10 @@ pub struct Scheduler {
     /// A query has a driver or a watcher here, never both.
     drivers: BTreeMap<QueryId, Driver>,
     watchers: BTreeMap<QueryId, Watcher>,
-    admission: Admission,
     worker: Worker,
     warmer: Warmer,
     sweeper: Sweeper,
-    monitor: Monitor,
+    prober: HealthProber,
     /// The queries whose accept record is being written, each with its deferred clean-up.
     pending_accepts: BTreeMap<QueryId, Option<Request>>,
     next_timeout: Option<Instant>,
@@ -60,11 +59,10 @@ impl Scheduler {
             engine_version,
             drivers: BTreeMap::new(),
             watchers: BTreeMap::new(),
-            admission: Admission::default(),
-            worker: Worker::new(local.thread_count),
+            worker: Worker::new(&context),
             warmer: Warmer::new(now),
             sweeper: Sweeper::new(&context),
-            monitor: Monitor::new(now),
+            prober: HealthProber::new(now),
             pending_accepts: BTreeMap::new(),
             next_timeout: Some(now),
             is_store_unreachable: false,
@@ -84,25 +82,20 @@ impl Scheduler {
     }
 
     /// Returns the busy error if a new query would be late, or would make the admitted ones late.
-    /// Otherwise the query may be planned, and an [`Action::ResolveReservation`] follows.
-    pub fn reserve_slot(
-        &mut self,
-        now: Instant,
-        request: &AdmissionRequest,
-    ) -> Result<ReservationId> {
+    /// Otherwise the query may be planned, and an [`Event::PlanningEnded`] must follow.
+    pub fn start_planning(&mut self, now: Instant, request: &AdmissionRequest) -> Result<()> {
         self.advance_clock(now);
-        let id =
-            (self.admission.reserve_slot(&mut self.context, self.worker.get_queues(), request))
-                .inspect_err(|_| count_refusal(request.class))?;
-        self.next_timeout = self.compute_timeout();
-        Ok(id)
+        check_admission(&self.context, self.worker.get_queues(), request, None)?;
+        self.worker.get_queues()[request.class as usize].planning_count += 1;
+        Ok(())
     }
 
-    /// Returns the busy error if the queue has filled while the query was planned.
-    pub fn check_planned_query(&mut self, now: Instant, request: &AdmissionRequest) -> Result<()> {
+    /// Repeats the check of [`Self::start_planning`] with the query's estimated cost.
+    pub fn check_planned_query(&mut self, now: Instant, submission: &Submission) -> Result<()> {
         self.advance_clock(now);
-        check_planned_query(&self.context, self.worker.get_queues(), request)
-            .inspect_err(|_| count_refusal(request.class))
+        let Submission { header, graph, .. } = submission;
+        let request = AdmissionRequest { class: header.priority.class, user: header.user.clone() };
+        check_admission(&self.context, self.worker.get_queues(), &request, Some((&**graph).into()))
     }
 
     /// Returns a node to which an unavailable node should pass a new query, chosen by `key`.
@@ -132,7 +125,12 @@ impl Scheduler {
 
     /// Returns whether this node judges itself much slower than its peers.
     pub fn is_slow(&self) -> bool {
-        self.monitor.is_slow()
+        self.prober.is_slow()
+    }
+
+    /// Notes the total of the bytes that this node has exchanged with its peers.
+    pub fn record_traffic(&mut self, transferred_bytes: u64) {
+        self.prober.record_traffic(transferred_bytes);
     }
 
     /// Returns the next action to perform.
@@ -152,7 +150,7 @@ impl Scheduler {
         self.dispatch_event(event);
         self.context.peers.set_local_available(self.is_available());
         let is_available = self.is_available();
-        self.monitor.publish_availability(&mut self.context, is_available);
+        self.prober.publish_availability(&mut self.context, is_available);
         if self.is_slow() && !was_slow {
             self.hand_off_when_slow();
         }
@@ -176,7 +174,7 @@ impl Scheduler {
     fn hand_off_when_slow(&mut self) {
         for driver in self.drivers.values_mut().filter(|driver| driver.is_first()) {
             let is_dashboard = driver.get_header().priority.class == WorkloadClass::Dashboard;
-            if is_dashboard || !self.monitor.is_peer_link_slow() {
+            if is_dashboard || !self.prober.is_peer_link_slow() {
                 driver.hand_off(&mut self.context);
             }
         }
@@ -200,8 +198,7 @@ impl Scheduler {
         let sweeper = self.sweeper.poll_timeout(&self.context, self.is_store_unreachable);
         let due = drivers
             .chain(watchers)
-            .chain([self.admission.poll_timeout()])
-            .chain([sweeper, self.worker.poll_timeout(now), self.monitor.poll_timeout(now)])
+            .chain([sweeper, self.worker.poll_timeout(), self.prober.poll_timeout(now)])
             .flatten()
             .min();
         due.map(|due| due.max(now))
@@ -211,8 +208,8 @@ impl Scheduler {
         let context = &mut self.context;
         match event {
             Event::Submitted(submission) => self.handle_submission(submission),
-            Event::PlanningEnded(id) => {
-                self.admission.release_slot(context, self.worker.get_queues(), id)
+            Event::PlanningEnded(class) => {
+                self.worker.get_queues()[class as usize].planning_count -= 1
             }
             Event::OutcomeRequested(query_id) => self.watch_for_manifest(query_id),
             Event::Cancelled { header, driver } => self.cancel_query(&header, driver),
@@ -220,11 +217,7 @@ impl Scheduler {
                 self.is_draining = true;
                 self.drivers.values_mut().for_each(|driver| driver.hand_off(context));
             }
-            Event::MembersChanged(members) => {
-                for node_id in context.peers.set_members(members) {
-                    self.handle_node_lost(node_id);
-                }
-            }
+            Event::MembersChanged(members) => self.handle_members(members),
             Event::PeerUnreachable(node_id) => {
                 context.peers.mark_unreachable(node_id, context.now);
                 self.watchers
@@ -242,27 +235,39 @@ impl Scheduler {
             }
             Event::AttemptLoaded(attempt_id) => {
                 self.warmer.handle_attempt_loaded(context.now, attempt_id);
-                self.worker.handle_attempt_loaded(context.now, attempt_id)
+                self.worker.handle_attempt_loaded(attempt_id)
             }
             Event::AttemptFinished(attempt_id, result) => {
                 let compute_time = result.as_ref().ok().map(|it| it.summary.compute_time);
                 self.warmer.handle_attempt_finished(context, attempt_id, compute_time);
                 self.worker.handle_attempt_finished(context, attempt_id, result);
             }
-            Event::SlowdownMeasured(slowdown) => {
-                self.monitor.handle_slowdown(context.now, slowdown)
-            }
+            Event::SlowdownMeasured(slowdown) => self.prober.handle_slowdown(context.now, slowdown),
             Event::ResultSaved(query_id, result) => self.handle_result_saved(query_id, result),
             Event::LedgerResponded(response) => self.handle_ledger_response(response.0),
             Event::Timeout => {
                 self.drivers.values_mut().for_each(|driver| driver.handle_timeout(context));
                 self.watchers.values_mut().for_each(|watcher| watcher.handle_timeout(context));
-                self.admission.handle_timeout(context);
                 self.worker.handle_timeout(context);
-                self.monitor.handle_timeout(context, self.worker.has_attempts());
+                self.prober.handle_timeout(context, self.worker.has_attempts());
                 self.sweeper.handle_timeout(context, self.is_store_unreachable);
             }
         }
+    }
+
+    fn handle_members(&mut self, members: Vec<Peer>) {
+        let context = &mut self.context;
+        let joined: BTreeSet<_> =
+            members.iter().map(|peer| peer.id).filter(|&id| !context.peers.is_member(id)).collect();
+        let departed = context.peers.set_members(members);
+        // Otherwise a new node would take a full share of its first queries, on an empty cache.
+        if context.peers.is_warm(context.node_id) {
+            let receivers = context.peers.list_notice_receivers(context.now).into_iter();
+            receivers
+                .filter(|id| joined.contains(id))
+                .for_each(|id| context.send_to_prober(id, ToProber::Warm));
+        }
+        departed.into_iter().for_each(|node_id| self.handle_node_lost(node_id));
     }
 
     fn handle_submission(&mut self, submission: Submission) {
@@ -288,12 +293,9 @@ impl Scheduler {
         create_driver: impl FnOnce(&mut Context) -> Driver,
     ) {
         self.watchers.remove(&query_id);
-        self.monitor.mark_active(&self.context);
+        self.prober.mark_active(&self.context);
         self.context.driver_count = self.drivers.len();
-        let driver =
-            self.drivers.entry(query_id).or_insert_with(|| create_driver(&mut self.context));
-        let label = QueryLabel::from(&**driver.get_header());
-        self.worker.retain_query(self.context.now, query_id, label, self.context.node_id);
+        self.drivers.entry(query_id).or_insert_with(|| create_driver(&mut self.context));
     }
 
     fn watch_for_manifest(&mut self, query_id: QueryId) {
@@ -312,7 +314,7 @@ impl Scheduler {
     }
 
     fn handle_node_lost(&mut self, node_id: NodeId) {
-        self.monitor.handle_node_lost(self.context.now, node_id);
+        self.prober.handle_node_lost(self.context.now, node_id);
         self.worker.handle_node_lost(&mut self.context, node_id);
         for driver in self.drivers.values_mut() {
             driver.handle_node_lost(&mut self.context, node_id);
@@ -339,19 +341,13 @@ impl Scheduler {
         let context = &mut self.context;
         let (query_id, body) = match subject {
             Subject::Query(query_id, body) => (query_id, body),
-            Subject::Admission(id, message) => {
-                let queues = self.worker.get_queues();
-                return self.admission.handle_message(context, queues, id, message);
-            }
-            Subject::Health(message) => {
-                let dashboards = self.worker.get_dashboard_queue();
-                return self.monitor.handle_message(context, dashboards, from, message);
-            }
+            Subject::Health(message) => return self.prober.handle_message(context, from, message),
         };
         match body {
             Body::ToWorker(message) => {
-                self.monitor.mark_active(context);
-                if let ToWorker::Offer(label, OfferKind::Home) = &message
+                self.prober.mark_active(context);
+                if let ToWorker::Offer(label, Offer { kind: OfferKind::Preferred, .. })
+                | ToWorker::Grant(label, _) = &message
                     && label.priority.class == WorkloadClass::Dashboard
                 {
                     context.peers.record_driver(from, context.now);
@@ -365,9 +361,12 @@ impl Scheduler {
                 Some(driver) => {
                     // A long pause may have released the query, and nothing would then free an
                     // output that comes with a report.
-                    if matches!(message, ToDriver::Report(..)) {
-                        let label = QueryLabel::from(&**driver.get_header());
-                        self.worker.retain_query(context.now, query_id, label, context.node_id);
+                    if let ToDriver::Report { has_standing_claim, .. } = message {
+                        let label = driver.create_label(context.node_id);
+                        self.worker.retain_query(context, query_id, label, context.node_id);
+                        if has_standing_claim {
+                            context.peers.add_standing_claim(from);
+                        }
                     }
                     driver.handle_message(context, from, message);
                 }
@@ -375,7 +374,10 @@ impl Scheduler {
             },
             Body::ToWatcher(message) => self.handle_watcher_message(from, query_id, message),
             Body::WarmUp(warm_up) => self.warmer.start_warm_up(context, query_id, warm_up),
-            Body::Finished => self.handle_finished_hint(query_id),
+            Body::Finished(report) => {
+                report.inspect(|report| context.costs.record_report(report));
+                self.handle_finished_hint(query_id);
+            }
         }
     }
 
@@ -393,7 +395,7 @@ impl Scheduler {
             | ToDriver::Decline
             | ToDriver::Defer(_)
             | ToDriver::RequestWarmUp
-            | ToDriver::Report(..) => {
+            | ToDriver::Report { .. } => {
                 return;
             }
         };
@@ -466,7 +468,7 @@ impl Scheduler {
             // The sweep finds whatever a failed clean-up leaves.
             Response::CleanedUp(_) => {}
             Response::Probed(latency) => {
-                self.monitor.handle_store_latency(self.context.now, latency)
+                self.prober.handle_store_latency(self.context.now, latency)
             }
             Response::Swept(orphans) => {
                 self.sweeper.handle_orphans(&mut self.context, orphans.unwrap_or_default());
@@ -569,11 +571,14 @@ impl Scheduler {
             participants.extend([manifest.driver, manifest.header.accepted_by]);
         }
         participants.remove(&self.context.node_id);
+        let has_succeeded = matches!(manifest.outcome, Outcome::Succeeded(_));
+        let report = driver.as_ref().filter(|_| has_succeeded).and_then(Driver::create_cost_report);
+        let report = report.inspect(|report| self.context.costs.record_report(report));
         for node_id in participants {
-            self.context.send(node_id, query_id, Body::Finished);
+            self.context.send(node_id, query_id, Body::Finished(report.clone()));
         }
         self.worker.release_query(&mut self.context, query_id);
-        if let (Some(driver), Outcome::Succeeded(_)) = (&driver, &manifest.outcome) {
+        if let Some(driver) = driver.as_ref().filter(|_| has_succeeded) {
             driver.send_warm_ups(&mut self.context);
         }
 

@@ -12,7 +12,7 @@ use crate::peers::mix_bits;
 
 /// The mean time between two sweeps anywhere in the cluster, whatever its size.
 const CLUSTER_SWEEP_INTERVAL: Duration = Duration::from_secs(2);
-/// An orphan this silent was already passed to its home without effect, so the sweeper keeps it.
+/// An orphan this silent was already passed to its owner without effect, so the sweeper keeps it.
 const DELEGATION_LIMIT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Sweeper {
@@ -45,7 +45,7 @@ impl Sweeper {
         self.random_state = mix_bits(self.random_state.wrapping_add(1));
         for Orphan { query_id, silence } in orphans {
             let watcher = if silence < DELEGATION_LIMIT {
-                context.peers.find_home(query_id.0 as u64)
+                context.peers.find_owner(query_id.0 as u64)
             } else {
                 context.node_id
             };

@@ -3,10 +3,13 @@
 use std::sync::LazyLock;
 use std::time::Instant;
 
-use shoal_core::NodeId;
+use shoal_core::{NodeId, Priority, UserKey, WorkloadClass};
 
 use crate::Peer;
-use crate::peers::mix_bits;
+use crate::context::Context;
+use crate::costs::Work;
+use crate::message::QueryLabel;
+use crate::peers::{Peers, mix_bits};
 
 #[expect(clippy::disallowed_methods, reason = "only differences from it are observed")]
 static START_TIME: LazyLock<Instant> = LazyLock::new(Instant::now);
@@ -17,4 +20,20 @@ pub(crate) fn get_start_time() -> Instant {
 
 pub(crate) fn create_peer(index: u64) -> Peer {
     Peer { id: NodeId(index), placement_key: mix_bits(index), thread_count: 1 }
+}
+
+/// Returns the context of one of the nodes 1 to `member_count`.
+pub(crate) fn create_context(index: u64, member_count: u64) -> Context {
+    let mut peers = Peers::new(create_peer(index));
+    peers.set_members((1..=member_count).map(create_peer).collect());
+    Context::new(peers, Default::default(), get_start_time())
+}
+
+pub(crate) fn create_label(
+    class: WorkloadClass,
+    accepted_at_micros: u64,
+    user: UserKey,
+) -> QueryLabel {
+    let priority = Priority { class, accepted_at_micros };
+    QueryLabel { priority, user, work: Work::default(), thread_count: 1, is_out_of_group: false }
 }

@@ -1,7 +1,7 @@
-//! Keeps the data of this node's second-home tasks in its cache, so that it can replace a slow or
+//! Keeps the data of the tasks whose secondary replica this node is in its cache, so that it can replace a slow or
 //! dead node without a cold read.
 //!
-//! A *warm-up* repeats the scan tasks of a finished dashboard query that are homed on this node
+//! A *warm-up* repeats the scan tasks of a finished dashboard query that this node is a replica of
 //! but ran on another. It has the lowest priority of its class, and its outputs are discarded.
 
 use std::collections::BTreeMap;
@@ -16,7 +16,7 @@ use shoal_core::{
 
 use crate::context::Context;
 use crate::message::ToDriver;
-use crate::window::Window;
+use crate::window::SlidingWindow;
 use crate::{Action, Mechanism};
 
 const PRIORITY: Priority =
@@ -61,7 +61,7 @@ pub(crate) struct Warmer {
     /// When the compute time of past warm-ups will be within the duty cycle.
     budget_restored_at: Instant,
     /// Whether each recent warm-up read the store.
-    history: Window<bool, HISTORY_LENGTH>,
+    history: SlidingWindow<bool, HISTORY_LENGTH>,
 }
 
 struct Run {
@@ -82,7 +82,7 @@ impl Warmer {
             request_count: 0,
             skipped_offer_count: 0,
             budget_restored_at: now,
-            history: Window::default(),
+            history: SlidingWindow::default(),
         }
     }
 
@@ -182,7 +182,7 @@ impl Warmer {
         context.peers.set_warm(context.node_id, is_warm);
         metrics::gauge!("shoal_node_warm").set(u8::from(is_warm));
         if is_warm != was_warm {
-            tracing::info!(is_warm, "the state of the second-home cache changed");
+            tracing::info!(is_warm, "the state of the secondary cache changed");
         }
 
         if self.history.iter().filter(|is_cold| !is_cold).count() < HISTORY_LENGTH {

@@ -10,9 +10,9 @@ use shoal_ledger::{Manifest, Outcome, RunningQuery, TakeoverReason};
 
 use crate::context::Context;
 use crate::deadline::check_takeover_deadline;
+use crate::dispatcher::{MAX_DRIVER_CRASHES, check_attributed_crashes};
 use crate::driver::{OVERDUE_DRIVER_SILENCE, STALE_DRIVER_SILENCE};
 use crate::durable::Request;
-use crate::lease_table::{MAX_DRIVER_CRASHES, check_attributed_crashes};
 use crate::message::{ToDriver, ToWatcher};
 
 const PING_INTERVAL: Duration = Duration::from_millis(200);

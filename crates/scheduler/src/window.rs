@@ -3,15 +3,15 @@
 use std::collections::VecDeque;
 
 /// Holds up to `N` samples, and drops the oldest for a new one.
-pub(crate) struct Window<T, const N: usize>(VecDeque<T>);
+pub(crate) struct SlidingWindow<T, const N: usize>(VecDeque<T>);
 
-impl<T, const N: usize> Default for Window<T, N> {
+impl<T, const N: usize> Default for SlidingWindow<T, N> {
     fn default() -> Self {
         Self(VecDeque::new())
     }
 }
 
-impl<T: Copy, const N: usize> Window<T, N> {
+impl<T: Copy, const N: usize> SlidingWindow<T, N> {
     pub(crate) fn push(&mut self, sample: T) {
         if self.0.len() == N {
             self.0.pop_front();

@@ -80,6 +80,9 @@ pub(crate) struct NodeArguments {
     /// The format of the log on standard error; SHOAL_LOG sets its level
     #[arg(long, value_name = "FORMAT", value_enum, default_value_t = LogFormat::Text)]
     log_format: LogFormat,
+    /// The latency that admitted dashboard queries should stay under; further ones are refused
+    #[arg(long, value_name = "DURATION", default_value = "3s", value_parser = humantime::parse_duration)]
+    dashboard_latency_objective: Duration,
     /// Mechanisms to switch off, in order to measure them: stealing, speculation, avoidance,
     /// hedging, warming, balancing, grouping, admission, skew
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
@@ -133,6 +136,7 @@ pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
         scheduler: SchedulerOptions {
             disabled_mechanisms: arguments.disable.into_iter().collect(),
             user_query_limits: config.user_query_limits,
+            dashboard_latency_objective: arguments.dashboard_latency_objective,
         },
     };
     shoal_node::Allocator::share_system_heap();

@@ -105,6 +105,11 @@ impl World {
         match step {
             ClientStep::Submit => {
                 let submission = self.plan_submission(index, node_id);
+                let now = self.get_now();
+                let node = self.nodes.get_mut(&node_id).expect("the chosen node is alive");
+                if node.scheduler.check_planned_query(node.read_clock(now), &submission).is_err() {
+                    return Err(format!("query {query_id} was refused without an overload"));
+                }
                 self.run_step(node_id, Step::Event(Event::Submitted(submission)))
             }
             ClientStep::Reattach if query.acknowledged.is_none() => Ok(()),

@@ -74,7 +74,7 @@ pub(crate) struct Scenario {
 }
 
 impl Scenario {
-    pub(crate) fn generate(random: &mut SmallRng) -> Self {
+    pub(crate) fn generate(random: &mut SmallRng, has_groups: bool) -> Self {
         let kinds: Vec<_> = FAULT_KINDS.into_iter().filter(|_| random.random_bool(0.3)).collect();
         let fault_count = if kinds.is_empty() { 0 } else { random.random_range(0..12) };
         let mut faults = Vec::new();
@@ -93,7 +93,7 @@ impl Scenario {
             store_fault_rate: draw_rate(0.3),
             straggler_rate: draw_rate(0.2),
             max_clock_drift: draw_rate(0.01),
-            node_count: random.random_range(1..=8),
+            node_count: random.random_range(if has_groups { 64..=68 } else { 1..=8 }),
             query_count: random.random_range(1..=10),
             faults,
         }

@@ -177,6 +177,8 @@ impl QueryShape {
                     ShapeTasks::Scan(count) => Tasks::Scan((0..count).map(create_task).collect()),
                     ShapeTasks::Buckets(count) => Tasks::Buckets(count),
                 },
+                shape: fragment.stage.into(),
+                is_reducing: false,
                 inputs: inputs.clone(),
                 is_deterministic: fragment.is_deterministic,
             }

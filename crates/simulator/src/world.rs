@@ -17,6 +17,8 @@ use crate::scenario::{FAULTS_END, FaultKind, Scenario, draw_duration, draw_log_m
 use crate::store::{Objects, Operation, Reply, ReplySender, create_error};
 use crate::timeline::{Time, Timeline};
 
+/// One seed in this many has enough nodes to form groups, and takes far longer than the others.
+const SEEDS_PER_GROUPED_SEED: u64 = 200;
 /// The share of the messages into a partition at which the connection times out.
 const CONNECTION_TIMEOUT_RATE: f64 = 0.05;
 const GOSSIP_INTERVAL: Duration = Duration::from_secs(1);
@@ -56,7 +58,8 @@ pub(crate) struct World {
 impl World {
     pub(crate) fn new(seed: u64, is_traced: bool) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
-        let scenario = Scenario::generate(&mut random);
+        let scenario =
+            Scenario::generate(&mut random, (seed + 1).is_multiple_of(SEEDS_PER_GROUPED_SEED));
         let mut timeline = Timeline::new();
         for machine in 0..scenario.node_count {
             timeline.schedule_at(Time::ZERO, Occurrence::StartProcess { machine });
@@ -267,7 +270,6 @@ impl World {
         self.trace(format_args!("{node_id} -> {action:?}"));
         let node = self.nodes.get_mut(&node_id).expect("the acting node is alive");
         match action {
-            Action::ResolveReservation(..) => unreachable!("simulated clients reserve no slots"),
             Action::Send { to, message } => self.send_message(node_id, to, &message),
             Action::StartAttempt { assignment, inline_limit_bytes } => {
                 self.start_attempt(node_id, assignment, inline_limit_bytes)?;

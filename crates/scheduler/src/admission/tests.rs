@@ -1,98 +1,92 @@
+use std::time::Duration;
+
+use shoal_core::QueryId;
+
 use super::*;
-use crate::testing::{create_peer, get_start_time};
-use crate::{Event, Scheduler};
+use crate::costs::CostReport;
+use crate::message::QueryLabel;
+use crate::testing::{create_context, create_label};
 
-/// A group of idle nodes, whose messages arrive only when the test delivers them.
-struct Group {
-    schedulers: BTreeMap<NodeId, Scheduler>,
-    now: Instant,
+/// A node of one thread, which knows the cost of every query.
+struct TestNode {
+    context: Context,
+    queues: QueryQueues,
+    admitted: Vec<QueryId>,
 }
 
-impl Group {
-    fn new(node_count: u64) -> Self {
-        let (now, members) = (get_start_time(), Vec::from_iter((0..node_count).map(create_peer)));
-        let schedulers = members.iter().map(|&peer| {
-            let mut scheduler = Scheduler::new(peer, String::new(), Default::default(), now);
-            scheduler.handle_event(now, Event::MembersChanged(members.clone()));
-            (peer.id, scheduler)
-        });
-        Self { schedulers: schedulers.collect(), now }
-    }
-
-    /// Gives every node `query_count` dashboard queries at once.
-    fn offer_burst(&mut self, query_count: usize) {
-        let request = AdmissionRequest { class: WorkloadClass::Dashboard, user: "maria".into() };
-        for scheduler in self.schedulers.values_mut() {
-            (0..query_count).for_each(|_| drop(scheduler.reserve_slot(self.now, &request)));
+impl TestNode {
+    fn new() -> Self {
+        let mut context = create_context(1, 1);
+        let query = (Work { input_bytes: 1, ..Work::default() }, Duration::from_millis(1));
+        (0..100)
+            .for_each(|_| context.costs.record_report(&CostReport { query, stages: Vec::new() }));
+        let classes = [WorkloadClass::Dashboard, WorkloadClass::Analyst];
+        Self {
+            queues: classes.map(|class| QueryQueue::new(&context, class)),
+            context,
+            admitted: Vec::new(),
         }
     }
 
-    /// Performs all actions, and returns the confirmed reservations.
-    fn perform_actions(&mut self, are_messages_lost: bool) -> Vec<ReservationId> {
-        let mut confirmed = Vec::new();
-        while let Some((from, action)) =
-            self.schedulers.iter_mut().find_map(|(&id, node)| Some((id, node.poll_action()?)))
-        {
-            match action {
-                Action::Send { to, message } if !are_messages_lost => {
-                    self.apply_event(to, Event::MessageReceived { from, message });
-                }
-                Action::ResolveReservation(id, Ok(())) => confirmed.push(id),
-                Action::ResolveReservation(id, Err(error)) => {
-                    assert_eq!(error.kind, ErrorKind::Busy);
-                    self.apply_event(from, Event::PlanningEnded(id));
-                }
-                _ => {}
-            }
+    /// Returns how many queries that cost `millis` are admitted before the first refusal.
+    fn fill_queue(&mut self, class: WorkloadClass, user: &str, millis: u64) -> usize {
+        let request = AdmissionRequest { class, user: user.to_owned() };
+        let work = Work { input_bytes: millis, ..Work::default() };
+        let label = QueryLabel { work, ..create_label(class, 0, derive_user_key(user)) };
+        let earlier_count = self.admitted.len();
+        while check_admission(&self.context, &mut self.queues, &request, Some(work)).is_ok() {
+            let id = QueryId(self.admitted.len() as u128);
+            self.queues[class as usize].add_query(&self.context, id, label, self.context.node_id);
+            self.admitted.push(id);
         }
-        confirmed
+        self.admitted.len() - earlier_count
     }
 
-    fn apply_event(&mut self, node_id: NodeId, event: Event) {
-        self.schedulers.get_mut(&node_id).unwrap().handle_event(self.now, event);
+    fn fill_dashboard_queue(&mut self, millis: u64) -> usize {
+        self.fill_queue(WorkloadClass::Dashboard, "dashboard", millis)
     }
 
-    fn admit_burst(&mut self, query_count: usize) -> Vec<ReservationId> {
-        self.offer_burst(query_count);
-        self.perform_actions(false)
+    fn finish_dashboards_after(&mut self, seconds: u64) {
+        self.context.now += Duration::from_secs(seconds);
+        self.admitted.drain(..).for_each(|id| self.queues[0].finish_query(&self.context, id));
     }
 }
 
 #[test]
-fn nodes_do_not_admit_into_the_same_free_capacity() {
-    assert_eq!(Group::new(40).admit_burst(8).len(), 320);
-    let admitted_count = Group::new(40).admit_burst(80).len();
-    assert!((320..400).contains(&admitted_count), "{admitted_count}");
+fn burst_is_limited_by_its_cost_and_by_the_objective() {
+    assert_eq!([2, 20].map(|millis| TestNode::new().fill_dashboard_queue(millis)), [913, 91]);
+    let mut node = TestNode::new();
+    node.context.options.dashboard_latency_objective = Duration::from_secs(1);
+    node.queues[0] = QueryQueue::new(&node.context, WorkloadClass::Dashboard);
+    assert_eq!(node.fill_dashboard_queue(20), 30);
 }
 
 #[test]
-fn released_slots_are_granted_again() {
-    let mut group = Group::new(40);
-    for id in group.admit_burst(80) {
-        group.apply_event(id.node_id, Event::PlanningEnded(id));
-    }
-    group.perform_actions(false);
-    group.now += REFUSAL_LIFETIME;
-    assert_eq!(group.admit_burst(8).len(), 320);
+fn queries_without_cost_are_limited_in_number() {
+    assert_eq!(TestNode::new().fill_dashboard_queue(0), 2048);
 }
 
 #[test]
-fn slots_expire_if_their_release_is_lost() {
-    let mut group = Group::new(40);
-    for id in group.admit_burst(80) {
-        group.apply_event(id.node_id, Event::PlanningEnded(id));
-    }
-    group.perform_actions(true);
-    group.now += RESERVATION_LIFETIME;
-    assert_eq!(group.admit_burst(8).len(), 320);
+fn dashboard_that_cannot_meet_the_objective_runs_and_locks_no_light_query_out() {
+    let mut node = TestNode::new();
+    assert_eq!(node.fill_dashboard_queue(60_000), 16);
+    assert!(node.fill_dashboard_queue(10) > 100);
 }
 
 #[test]
-fn silent_grantor_refuses_nothing() {
-    let mut group = Group::new(4);
-    group.offer_burst(1);
-    assert_eq!(group.perform_actions(true).len(), 1);
-    group.now += REPLY_TIMEOUT_PER_QUERY;
-    (0..4).for_each(|index| group.apply_event(NodeId(index), Event::Timeout));
-    assert_eq!(group.perform_actions(true).len(), 3);
+fn late_queue_lowers_the_limit_for_a_while() {
+    let mut node = TestNode::new();
+    let initial_count = node.fill_dashboard_queue(20);
+    node.finish_dashboards_after(5);
+    assert!(node.fill_dashboard_queue(20) < initial_count / 2);
+    node.finish_dashboards_after(1);
+    node.finish_dashboards_after(200);
+    assert_eq!(node.fill_dashboard_queue(20), initial_count);
+}
+
+#[test]
+fn one_analyst_cannot_lock_out_another() {
+    let mut node = TestNode::new();
+    node.fill_queue(WorkloadClass::Analyst, "maria", 1000);
+    assert!(node.fill_queue(WorkloadClass::Analyst, "omar", 1000) > 0);
 }

@@ -10,7 +10,7 @@ use super::stage::Output;
 use crate::Action;
 use crate::context::Context;
 
-pub(super) const MAX_DECISION_BYTES: u64 = 64 << 10;
+pub(crate) const MAX_CHECKPOINTED_OUTPUT_BYTES: u64 = 64 << 10;
 
 /// Leases are left out: they end with their driver, and their batches are short.
 #[derive(Debug, Serialize, Deserialize)]
@@ -29,9 +29,9 @@ impl LeaseTable {
     /// Returns whether a stage has one task and is broadcast, like the choice of hot keys or a
     /// scalar subquery. Checkpoints hold its output if that is small: it runs on the driver, and a
     /// later driver that computed another one would have to discard all that depends on it.
-    pub(super) fn is_decision(&self, stage: StageIndex) -> bool {
-        let input = StageInput { stage, mode: InputMode::Broadcast };
-        self.graph.stages[stage as usize].tasks == Tasks::Buckets(1)
+    pub(crate) fn is_single_task_broadcast(&self, index: usize) -> bool {
+        let input = StageInput { stage: index as StageIndex, mode: InputMode::Broadcast };
+        self.graph.stages[index].tasks == Tasks::Buckets(1)
             && self.graph.stages.iter().any(|consumer| consumer.inputs.contains(&input))
     }
 
@@ -39,7 +39,7 @@ impl LeaseTable {
         let stages = self.stages.iter().map(|stage| StageCheckpoint {
             fingerprint: stage.fingerprint,
             result_fingerprint: stage.result_fingerprint,
-            outputs: stage.outputs.iter().map(|(&id, output)| (id, output.clone())).collect(),
+            outputs: stage.get_outputs().iter().map(|(&id, output)| (id, output.clone())).collect(),
         });
         Checkpoint { stages: stages.collect() }
     }
@@ -49,10 +49,11 @@ impl LeaseTable {
         &mut self,
         context: &mut Context,
         checkpoint: Checkpoint,
+        class: WorkloadClass,
         previous_driver: NodeId,
     ) {
         // An analyst's outputs cost more to recompute than to fetch from a slow node.
-        let is_analyst = self.priority.class == WorkloadClass::Analyst;
+        let is_analyst = class == WorkloadClass::Analyst;
         let has_survived = |output @ &Output { producer, .. }: &Output| {
             let is_alive =
                 context.peers.is_member(producer) && !context.peers.is_unreachable(producer);
@@ -63,14 +64,11 @@ impl LeaseTable {
         for (stage, saved) in self.stages.iter_mut().zip(checkpoint.stages) {
             stage.fingerprint = saved.fingerprint;
             stage.result_fingerprint = saved.result_fingerprint;
-            let mut is_covered = vec![false; stage.costs.len()];
             let have_all_survived = saved.outputs.iter().all(|(_, output)| has_survived(output));
             for (attempt_id, output) in saved.outputs {
                 if has_survived(&output) && (have_all_survived || !output.has_skipped_tasks) {
-                    output.tasks.iter().for_each(|&task| is_covered[task as usize] = true);
                     metrics::counter!("shoal_tasks_inherited_total")
                         .increment(output.tasks.len() as u64);
-                    self.workers.insert(output.producer);
                     let mut holder = output.producer;
                     if let Some(contents) = output.contents.clone() {
                         context.actions.push_back(Action::ImportOutput(
@@ -83,7 +81,7 @@ impl LeaseTable {
                     stage.add_output(attempt_id, Output { holder, ..output });
                 }
             }
-            stage.unplaced.retain(|&task| !is_covered[task as usize]);
         }
+        self.update_stages(context);
     }
 }

@@ -1,284 +1,259 @@
-//! The write-back tier of the ledger: one query's tasks, leases and outputs, at its driver.
+//! The write-back tier of the ledger: one query's leases and outputs, at its driver.
 //!
-//! Each task is in exactly one place:
-//!
-//! ```text
-//! unplaced ──► a home's queue ──► a leased batch ──► a winning output
-//!     ▲──────────────┴──────────────────┴───────────────────┘  on any loss
-//! ```
-//!
-//! A speculative copy leases the same batch, never a part of one. So the first report wins all of
-//! the batch's tasks, and the outputs of a stage cover each task at most once by construction.
+//! Exactly-once coverage depends on this module alone. Any uncovered tasks may be leased, to any
+//! number of workers. The first attempt to finish covers its tasks, and every lease that shares one
+//! of them is revoked whole. So the outputs of a stage never overlap, whatever the policy decides.
 
 mod checkpoint;
-mod claims;
-mod crashes;
-mod estimator;
-mod help;
-mod holders;
-mod homes;
-mod placement;
 mod profile;
-mod reports;
-mod responses;
-mod second_homes;
 mod stage;
-#[cfg(test)]
-mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use shoal_core::{
-    AttemptId, AttemptOutcome, Error, Fingerprint, NodeId, OutputLocation, Priority, QueryGraph,
-    QueryId, StageIndex, TaskIndex,
+    AttemptId, AttemptKind, AttemptOutcome, Fingerprint, InputMode, InputOutputs, NodeId,
+    OutputLocation, QueryGraph, QueryId, StageInput, TaskIndex,
 };
-use shoal_ledger::QueryHeader;
 use xxhash_rust::xxh3::Xxh3;
 
-pub(crate) use self::checkpoint::Checkpoint;
-pub(crate) use self::crashes::{
-    MAX_DRIVER_CRASHES, QUARANTINE_CRASH_COUNT, check_attributed_crashes,
-};
-pub(crate) use self::estimator::ScanRates;
-pub(crate) use self::help::CopyBudget;
-use self::holders::HolderPings;
+pub(crate) use self::checkpoint::{Checkpoint, MAX_CHECKPOINTED_OUTPUT_BYTES};
 use self::profile::ProfileRecorder;
-use self::responses::OfferAnswers;
-use self::stage::StageState;
-use crate::admission::UserKey;
+pub(crate) use self::stage::{Output, StageState};
 use crate::context::Context;
-use crate::message::{OfferKind, QueryLabel, ToWorker};
-use crate::peers::Group;
-
-/// The table looks for late work at an interval that grows with the time since its last progress.
-const MIN_TICK_INTERVAL: Duration = Duration::from_millis(10);
-const MAX_TICK_INTERVAL: Duration = Duration::from_millis(100);
-/// The most output that a query's workers send to its driver with their reports. More would be
-/// merged on several nodes, and so travel twice.
-const INLINE_BUDGET_BYTES: u64 = 8 << 20;
+use crate::message::{Renewal, ToWorker};
+use crate::{Action, FinishedAttempt};
 
 pub(crate) struct LeaseTable {
     query_id: QueryId,
-    priority: Priority,
-    user: UserKey,
     graph: Arc<QueryGraph>,
-    /// The nodes among which scan tasks are homed.
-    group: Group,
     stages: Vec<StageState>,
-    batches: BTreeMap<BatchKey, Batch>,
-    /// The batch of each lease in `batches`.
-    leased_batches: BTreeMap<AttemptId, BatchKey>,
-    /// Every node that may hold state for the query.
-    workers: BTreeSet<NodeId>,
-    /// The offers that their workers are believed to hold, and when each was last confirmed.
-    open_offers: BTreeMap<NodeId, (OfferKind, Instant)>,
-    answers: OfferAnswers,
-    holder_pings: HolderPings,
-    evacuation_count: u32,
-    /// The nodes on which an attempt ran out of memory or spill space, and this node if one of its
-    /// attempts ended with a transient error or the query is quarantined.
-    exhausted_workers: BTreeSet<NodeId>,
-    /// For a quarantined query, the number of workers that died while they held a lease.
-    quarantine_crash_count: Option<u32>,
-    /// The latest result of [`Self::has_warm_second_homes`].
-    is_group_warm: bool,
-    /// The nodes whose scan tasks were moved to their other homes, because a batch was late.
-    late_workers: BTreeSet<NodeId>,
-    /// The nodes of the sibling group that were given tasks because neither home could run them.
-    foreign_workers: BTreeSet<NodeId>,
-    warm_up_requesters: BTreeSet<NodeId>,
-    /// Whether the last look found something to steal or to copy.
-    needs_help: bool,
-    /// The index, among the eligible nodes, of the next one to ask for help.
-    help_cursor: usize,
-    /// For each node that could not fetch an input, the first holder that it blamed.
-    blamed_holders: BTreeMap<NodeId, NodeId>,
-    inline_budget_bytes: u64,
-    progressed_at: Instant,
-    /// `None` once the table is closed.
-    next_tick_at: Option<Instant>,
-    failure: Option<Error>,
+    leases: BTreeMap<AttemptId, Lease>,
+    is_closed: bool,
     profile: ProfileRecorder,
 }
 
-/// A batch's stage and first task.
-type BatchKey = (StageIndex, TaskIndex);
-
-/// Tasks that run together, and the attempts that are running them.
-struct Batch {
-    /// In ascending order.
-    tasks: Vec<TaskIndex>,
-    cost: u64,
-    /// The node whose queue held the tasks.
-    home: NodeId,
-    /// Never empty, and oldest first.
-    leases: Vec<Lease>,
+/// Tasks of one stage that run together.
+pub(crate) struct Batch {
+    pub(crate) stage: usize,
+    /// In ascending order, and never empty.
+    pub(crate) tasks: Vec<TaskIndex>,
+    /// The size of their input, in bytes.
+    pub(crate) cost: u64,
+    pub(crate) kind: AttemptKind,
+    /// Whether the worker is expected to read the store, or has renewed while it was loading.
+    pub(crate) is_cold: bool,
 }
 
-#[derive(Clone, Copy)]
-struct Lease {
-    attempt_id: AttemptId,
-    worker: NodeId,
-    kind: LeaseKind,
-    granted_at: Instant,
-    renewed_at: Instant,
+pub(crate) struct Lease {
+    pub(crate) attempt_id: AttemptId,
+    pub(crate) worker: NodeId,
+    pub(crate) batch: Batch,
+    pub(crate) granted_at: Instant,
+    pub(crate) renewed_at: Instant,
     /// Whether the latest renewal said that the attempt was loading.
-    is_loading: bool,
-    /// Whether any renewal said so.
-    is_cold: bool,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum LeaseKind {
-    Home,
-    Stolen,
-    Speculative,
-}
-
-impl LeaseKind {
-    fn count_tasks(self, metric: &'static str, task_count: usize) {
-        let kind = match self {
-            Self::Home => "home",
-            Self::Stolen => "stolen",
-            Self::Speculative => "speculative",
-        };
-        metrics::counter!(metric, "kind" => kind).increment(task_count as u64);
-    }
+    pub(crate) is_loading: bool,
 }
 
 impl LeaseTable {
-    /// Creates a table that offers nothing until [`Self::update_stages`] is called.
-    pub(crate) fn new(context: &Context, header: &QueryHeader, graph: Arc<QueryGraph>) -> Self {
-        let (query_id, QueryLabel { priority, user, .. }) = (header.query_id, header.into());
-        let create_stage =
-            |stage| StageState::new(stage, &context.scan_rates[priority.class as usize]);
-        Self {
+    pub(crate) fn new(context: &mut Context, query_id: QueryId, graph: Arc<QueryGraph>) -> Self {
+        let mut table = Self {
             query_id,
-            priority,
-            user,
-            group: placement::choose_group(context, &graph, priority.class),
-            stages: graph.stages.iter().map(create_stage).collect(),
+            stages: graph.stages.iter().map(StageState::new).collect(),
             graph,
-            batches: BTreeMap::new(),
-            leased_batches: BTreeMap::new(),
-            workers: BTreeSet::from([context.node_id]),
-            open_offers: BTreeMap::new(),
-            answers: OfferAnswers::default(),
-            holder_pings: HolderPings::default(),
-            evacuation_count: 0,
-            exhausted_workers: BTreeSet::new(),
-            quarantine_crash_count: None,
-            is_group_warm: false,
-            late_workers: BTreeSet::new(),
-            foreign_workers: BTreeSet::new(),
-            warm_up_requesters: BTreeSet::new(),
-            needs_help: false,
-            help_cursor: query_id.0 as u16 as usize,
-            blamed_holders: BTreeMap::new(),
-            inline_budget_bytes: INLINE_BUDGET_BYTES,
-            progressed_at: context.now,
-            next_tick_at: Some(context.now + MIN_TICK_INTERVAL),
-            failure: None,
+            leases: BTreeMap::new(),
+            is_closed: false,
             profile: ProfileRecorder::new(context.now),
-        }
+        };
+        table.update_stages(context);
+        table
     }
 
     pub(crate) fn get_graph(&self) -> &QueryGraph {
         &self.graph
     }
 
-    /// A foreign worker runs its few tasks first, or the query would wait in two groups' queues.
-    pub(crate) fn create_label(&self, worker: NodeId) -> QueryLabel {
-        let is_foreign = self.foreign_workers.contains(&worker);
-        let accepted_at_micros = if is_foreign { 0 } else { self.priority.accepted_at_micros };
-        let priority = Priority { accepted_at_micros, ..self.priority };
-        QueryLabel { priority, user: self.user, is_foreign }
+    pub(crate) fn get_stages(&self) -> &[StageState] {
+        &self.stages
     }
 
-    pub(crate) fn get_failure(&self) -> Option<&Error> {
-        self.failure.as_ref()
+    pub(crate) fn get_lease(&self, attempt_id: AttemptId) -> Option<&Lease> {
+        self.leases.get(&attempt_id)
     }
 
-    pub(crate) fn list_workers(&self) -> impl Iterator<Item = NodeId> {
-        self.workers.iter().copied()
+    pub(crate) fn list_leases(&self) -> impl Iterator<Item = &Lease> + Clone {
+        self.leases.values()
+    }
+
+    /// Returns the outputs that the stage `consumer` reads.
+    pub(crate) fn list_inputs(
+        &self,
+        consumer: usize,
+    ) -> impl Iterator<Item = (&AttemptId, &Output)> {
+        let inputs = self.graph.stages[consumer].inputs.iter();
+        inputs.flat_map(|input| self.stages[input.stage as usize].get_outputs())
+    }
+
+    /// Returns what a batch of `tasks` reads of one producer.
+    pub(crate) fn locate_input(
+        &self,
+        StageInput { stage, mode }: StageInput,
+        tasks: &[TaskIndex],
+    ) -> InputOutputs {
+        let producer = &self.stages[stage as usize];
+        assert!(producer.is_complete(), "a consumer starts only from outputs that cover each task");
+        let (outputs, size_bytes) = producer.locate_outputs(|bucket_bytes| match mode {
+            InputMode::Partitioned => tasks.iter().map(|&task| bucket_bytes[task as usize]).sum(),
+            InputMode::Broadcast => bucket_bytes.iter().sum(),
+        });
+        InputOutputs { stage, mode, outputs, size_bytes }
     }
 
     /// Returns the non-empty outputs of the last stage in task order, once they cover it.
     pub(crate) fn find_result_outputs(&self) -> Option<Vec<OutputLocation>> {
         let root = self.stages.last().filter(|stage| stage.is_complete())?;
-        Some(root.locate_outputs(|bucket_bytes| bucket_bytes.iter().any(|&bytes| bytes > 0)))
+        Some(root.locate_outputs(|bucket_bytes| bucket_bytes.iter().sum()).0)
+    }
+
+    pub(crate) fn grant_lease(
+        &mut self,
+        context: &mut Context,
+        worker: NodeId,
+        batch: Batch,
+    ) -> AttemptId {
+        self.stages[batch.stage].add_lease(&batch.tasks);
+        count_tasks("shoal_tasks_leased_total", &batch);
+        let (attempt_id, now) = (context.create_attempt_id(), context.now);
+        let lease = Lease {
+            attempt_id,
+            worker,
+            batch,
+            granted_at: now,
+            renewed_at: now,
+            is_loading: false,
+        };
+        self.profile.record_grant(&lease);
+        self.leases.insert(attempt_id, lease);
+        attempt_id
+    }
+
+    /// Returns whether the attempt still has a lease, or has won.
+    pub(crate) fn renew_lease(&mut self, now: Instant, renewal: Renewal) -> bool {
+        let Renewal { attempt_id, is_loading } = renewal;
+        let Some(lease) = self.leases.get_mut(&attempt_id) else {
+            return self.stages.iter().any(|stage| stage.get_outputs().contains_key(&attempt_id));
+        };
+        (lease.renewed_at, lease.is_loading) = (now, is_loading);
+        lease.batch.is_cold |= is_loading;
+        true
+    }
+
+    pub(crate) fn extend_leases(&mut self, now: Instant) {
+        self.leases.values_mut().for_each(|lease| lease.renewed_at = now);
+    }
+
+    /// Ends the selected leases, tells their workers, and returns them.
+    pub(crate) fn revoke_leases(
+        &mut self,
+        context: &mut Context,
+        outcome: AttemptOutcome,
+        is_selected: impl Fn(&Lease) -> bool,
+    ) -> Vec<Lease> {
+        let selected = self.leases.extract_if(.., |_, lease| is_selected(lease));
+        let revoked: Vec<_> = selected.map(|(_, lease)| lease).collect();
+        for Lease { attempt_id, worker, batch, .. } in &revoked {
+            self.stages[batch.stage].remove_lease(&batch.tasks);
+            self.profile.record_end(context.now, *attempt_id, outcome);
+            context.send(*worker, self.query_id, ToWorker::Revoke(vec![*attempt_id]));
+        }
+        revoked
+    }
+
+    /// Makes an attempt that has a lease the winner of its tasks.
+    pub(crate) fn complete_lease(
+        &mut self,
+        context: &mut Context,
+        attempt_id: AttemptId,
+        FinishedAttempt { summary, inline_output }: FinishedAttempt,
+    ) {
+        let Lease { worker, batch, .. } =
+            self.leases.remove(&attempt_id).expect("only a leased attempt wins");
+        count_tasks("shoal_tasks_won_total", &batch);
+        self.profile.record_win(context.now, attempt_id, &summary);
+        let Batch { stage: index, mut tasks, .. } = batch;
+
+        let mut holder = worker;
+        let contents = inline_output.clone().filter(|_| self.is_single_task_broadcast(index));
+        if let Some(encoded) = inline_output.filter(|_| holder != context.node_id) {
+            context.emit(Action::ImportOutput(self.query_id, attempt_id, encoded));
+            holder = context.node_id;
+        }
+        let stage = &self.stages[index];
+        let earlier_rows = stage.get_outputs().values().map(|output| output.row_count);
+        let has_enough_rows = summary
+            .row_limit
+            .is_some_and(|limit| summary.row_count + earlier_rows.sum::<u64>() >= limit);
+        if has_enough_rows || stage.has_copy(&tasks) {
+            let is_covered =
+                |task: &TaskIndex| has_enough_rows || tasks.binary_search(task).is_ok();
+            self.revoke_leases(context, AttemptOutcome::Revoked, |Lease { batch, .. }| {
+                batch.stage == index && batch.tasks.iter().any(is_covered)
+            });
+        }
+        let stage = &mut self.stages[index];
+        if has_enough_rows {
+            tasks.extend(stage.list_pending_tasks());
+        }
+        let output = Output {
+            producer: worker,
+            holder,
+            tasks,
+            bucket_bytes: summary.bucket_bytes,
+            row_count: summary.row_count,
+            has_skipped_tasks: has_enough_rows,
+            digest: summary.digest,
+            contents,
+        };
+        stage.add_output(attempt_id, output);
+        if stage.is_complete() {
+            self.update_stages(context);
+        }
+    }
+
+    pub(crate) fn discard_outputs(
+        &mut self,
+        context: &mut Context,
+        is_lost: impl Fn(AttemptId, &Output) -> bool,
+    ) {
+        for stage in &mut self.stages {
+            let lost_count = stage.remove_outputs(&is_lost).len();
+            metrics::counter!("shoal_outputs_lost_total").increment(lost_count as u64);
+        }
+        self.update_stages(context);
     }
 
     /// Stops all work, for good.
     pub(crate) fn close(&mut self, context: &mut Context) {
-        self.next_tick_at = None;
-        for index in 0..self.stages.len() {
-            self.revoke_stage(context, index);
-            self.stages[index].unplace_queues(|_| true);
-        }
-    }
-
-    fn is_closed(&self) -> bool {
-        self.next_tick_at.is_none()
-    }
-
-    pub(crate) fn poll_timeout(&self) -> Option<Instant> {
-        self.next_tick_at
-    }
-
-    pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
-        let Some(due) = self.next_tick_at.filter(|&due| due <= context.now) else { return };
-        let stalled_for = context.now - self.progressed_at;
-        self.next_tick_at =
-            Some(context.now + (stalled_for / 8).clamp(MIN_TICK_INTERVAL, MAX_TICK_INTERVAL));
-        // After a pause of this process, the answers may be waiting in its sockets.
-        if context.now < due + MIN_TICK_INTERVAL {
-            self.suspect_silent_workers(context);
-            self.replace_silent_holders(context);
-        }
-        self.ping_holders(context);
-        self.expire_leases(context);
-        self.evacuate_avoided_workers(context);
-        self.bypass_late_workers(context);
+        self.is_closed = true;
+        self.revoke_leases(context, AttemptOutcome::Revoked, |_| true);
         self.update_stages(context);
-        self.request_help(context);
     }
 
-    /// Works out which stages can run, and offers their unplaced tasks to their homes.
-    pub(crate) fn update_stages(&mut self, context: &mut Context) {
-        if self.is_closed() {
-            return;
-        }
+    /// Works out which stages can run. A lost output is recomputed only if an unfinished stage
+    /// needs it.
+    fn update_stages(&mut self, context: &mut Context) {
         self.update_fingerprints(context);
-        self.is_group_warm = self.has_warm_second_homes(context);
-        // Trying an exhausted worker again is better than waiting for the others to return.
-        if self.are_all_workers_exhausted(context) {
-            self.exhausted_workers.clear();
-        }
-
-        // A lost output is recomputed only if an unfinished stage needs it.
-        let graph = Arc::clone(&self.graph);
-        let mut is_needed = vec![false; graph.stages.len()];
-        is_needed[graph.stages.len() - 1] = true;
-        for (index, stage) in graph.stages.iter().enumerate().rev() {
+        let mut is_needed = vec![false; self.stages.len()];
+        is_needed[self.stages.len() - 1] = !self.is_closed;
+        for (index, stage) in self.graph.stages.iter().enumerate().rev() {
             let is_pending = is_needed[index] && !self.stages[index].is_complete();
             for input in &stage.inputs {
                 is_needed[input.stage as usize] |= is_pending;
             }
             let has_inputs =
                 stage.inputs.iter().all(|input| self.stages[input.stage as usize].is_complete());
-            let is_runnable = is_pending && has_inputs;
-            self.stages[index].is_runnable = is_runnable;
-            self.stages[index].unplace_queues(|home| {
-                !is_runnable
-                    || !context.peers.is_eligible(home)
-                    || self.exhausted_workers.contains(&home)
-            });
-            if is_runnable {
-                self.place_tasks(context, index);
-            }
+            self.stages[index].is_runnable = is_pending && has_inputs;
         }
     }
 
@@ -288,7 +263,7 @@ impl LeaseTable {
         for index in 0..self.stages.len() {
             let fingerprint = self.derive_fingerprint(index);
             if self.stages[index].fingerprint != fingerprint {
-                self.revoke_stage(context, index);
+                self.revoke_leases(context, AttemptOutcome::Revoked, |it| it.batch.stage == index);
                 for (attempt_id, output) in self.stages[index].restart(fingerprint) {
                     for holder in BTreeSet::from([output.producer, output.holder]) {
                         context.send(holder, self.query_id, ToWorker::Revoke(vec![attempt_id]));
@@ -308,31 +283,13 @@ impl LeaseTable {
         }
         Some(Fingerprint(hasher.digest()))
     }
+}
 
-    fn revoke_stage(&mut self, context: &mut Context, index: usize) {
-        let stage = index as StageIndex;
-        let batches: Vec<_> =
-            self.batches.extract_if((stage, 0)..(stage + 1, 0), |_, _| true).collect();
-        for (_, batch) in batches {
-            self.revoke_leases(context, &batch.leases);
-            self.stages[index].unplaced.extend(batch.tasks);
-        }
-    }
-
-    fn revoke_leases(&mut self, context: &mut Context, leases: &[Lease]) {
-        for lease in leases {
-            self.leased_batches.remove(&lease.attempt_id);
-            self.profile.record_end(context.now, lease.attempt_id, AttemptOutcome::Revoked);
-            context.send(lease.worker, self.query_id, ToWorker::Revoke(vec![lease.attempt_id]));
-        }
-    }
-
-    fn send_offer(&mut self, context: &mut Context, worker: NodeId, kind: OfferKind) {
-        self.workers.insert(worker);
-        self.open_offers.insert(worker, (kind, context.now));
-        if kind == OfferKind::Home && worker != context.node_id {
-            self.answers.record_offer(context.now, worker);
-        }
-        context.send(worker, self.query_id, ToWorker::Offer(self.create_label(worker), kind));
-    }
+fn count_tasks(metric: &'static str, batch: &Batch) {
+    let kind = match batch.kind {
+        AttemptKind::Claimed => "home",
+        AttemptKind::Stolen => "stolen",
+        AttemptKind::Speculative => "speculative",
+    };
+    metrics::counter!(metric, "kind" => kind).increment(batch.tasks.len() as u64);
 }

@@ -3,11 +3,11 @@
 use std::time::Instant;
 
 use shoal_core::{
-    AttemptId, AttemptKind, AttemptOutcome, AttemptProfile, OutputSummary, QueryProfile,
-    StageIndex, StageProfile, Tasks,
+    AttemptId, AttemptOutcome, AttemptProfile, OutputSummary, QueryProfile, StageIndex,
+    StageProfile, Tasks,
 };
 
-use super::{Batch, Lease, LeaseKind, LeaseTable};
+use super::{Lease, LeaseTable};
 
 pub(super) struct ProfileRecorder {
     started_at: Instant,
@@ -20,19 +20,12 @@ impl ProfileRecorder {
         Self { started_at, attempts: Vec::new() }
     }
 
-    /// Records the newest lease of `batch`.
-    pub(super) fn record_grant(&mut self, stage: StageIndex, batch: &Batch) {
-        let Some(&Lease { attempt_id, worker, kind, granted_at, .. }) = batch.leases.last() else {
-            return;
-        };
+    pub(super) fn record_grant(&mut self, lease: &Lease) {
+        let &Lease { attempt_id, worker, ref batch, granted_at, .. } = lease;
         let attempt = AttemptProfile {
-            stage,
+            stage: batch.stage as StageIndex,
             node: worker,
-            kind: match kind {
-                LeaseKind::Home => AttemptKind::Claimed,
-                LeaseKind::Stolen => AttemptKind::Stolen,
-                LeaseKind::Speculative => AttemptKind::Speculative,
-            },
+            kind: batch.kind,
             outcome: AttemptOutcome::Running,
             start_micros: self.measure_micros(granted_at),
             end_micros: 0,

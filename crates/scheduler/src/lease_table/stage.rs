@@ -1,138 +1,140 @@
-//! The tasks of one stage that are not leased: unplaced, queued, or covered by an output.
+//! Which tasks of one stage are leased, and which outputs cover the finished ones.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::time::{Duration, Instant};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shoal_core::{AttemptId, Fingerprint, NodeId, OutputLocation, Stage, TaskIndex, TestSwitch};
+use shoal_core::{AttemptId, Fingerprint, NodeId, OutputLocation, Stage, TaskIndex};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_64_with_seed};
 
-use super::estimator::{Estimator, ScanRates};
-use super::homes::ScanHomes;
 use crate::peers::mix_bits;
 
-/// Bounds a batch of tiny files, whose cost is mostly requests.
-const MAX_BATCH_TASKS: usize = 1024;
-
-pub(super) struct StageState {
+pub(crate) struct StageState {
     pub(super) fragment_hash: u64,
     /// What all of `outputs` and all leases were made under. `None` until the inputs are sealed.
     pub(super) fingerprint: Option<Fingerprint>,
     /// Identifies the rows of the last complete set of outputs. It outlasts the loss of an output,
     /// because what consumers derived from that set stays valid until the stage is rerun.
     pub(super) result_fingerprint: Option<Fingerprint>,
-    /// Whether a consumer waits for this stage and all of its inputs are complete.
     pub(super) is_runnable: bool,
-    pub(super) unplaced: Vec<TaskIndex>,
-    /// Never holds an empty queue.
-    pub(super) queues: BTreeMap<NodeId, HomeQueue>,
-    pub(super) outputs: BTreeMap<AttemptId, Output>,
-    /// The cost of each task, in bytes. It is set when the task is placed.
-    pub(super) costs: Vec<u64>,
-    /// It is set with the `costs` of a scan.
-    pub(super) homes: ScanHomes,
-    /// When few of a scan's tasks were first seen to remain.
-    pub(super) tail_started_at: Option<Instant>,
-    pub(super) estimator: Estimator,
-    /// The failures of each task that has had any.
-    pub(super) failures: BTreeMap<TaskIndex, FailureCounts>,
+    tasks: Vec<TaskState>,
+    outputs: BTreeMap<AttemptId, Output>,
     covered_count: usize,
+    release_count: u64,
     is_sealed: bool,
 }
 
-/// The tasks that wait for their home to claim them.
-pub(super) struct HomeQueue {
-    pub(super) tasks: VecDeque<TaskIndex>,
-    pub(super) cost: u64,
-    /// When the home said that it would claim, or else when it last did or the queue was created.
-    pub(super) claim_expected_at: Instant,
-    /// When the home last claimed, or else when the queue was created.
-    pub(super) waiting_since: Instant,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum TaskState {
+    Uncovered { lease_count: u16 },
+    Covered,
 }
 
-impl HomeQueue {
-    /// Returns the time until the next claim. A home that is overdue is expected to take as long again.
-    pub(super) fn estimate_claim_delay(&self, now: Instant) -> Duration {
-        (self.claim_expected_at - now).max(now - self.claim_expected_at)
+impl TaskState {
+    const PENDING: Self = Self::Uncovered { lease_count: 0 };
+
+    fn get_lease_count_mut(&mut self) -> &mut u16 {
+        let Self::Uncovered { lease_count } = self else { panic!("a covered task has no lease") };
+        lease_count
     }
 }
 
 /// The output of a winning attempt.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Output {
+pub(crate) struct Output {
     /// The node that ran the attempt. It keeps the output for any later driver.
-    pub(super) producer: NodeId,
+    pub(crate) producer: NodeId,
     /// The node to fetch from: the driver if it has a copy, and otherwise the producer.
-    pub(super) holder: NodeId,
-    pub(super) tasks: Vec<TaskIndex>,
-    pub(super) bucket_bytes: Vec<u64>,
-    pub(super) row_count: u64,
+    pub(crate) holder: NodeId,
+    pub(crate) tasks: Vec<TaskIndex>,
+    pub(crate) bucket_bytes: Vec<u64>,
+    pub(crate) row_count: u64,
     /// Whether `tasks` includes tasks that never ran, because the stage's outputs had enough rows
     /// for a `LIMIT`. Such an output is valid only together with all the others.
-    pub(super) has_skipped_tasks: bool,
+    pub(crate) has_skipped_tasks: bool,
     pub(super) digest: Option<u64>,
-    /// The encoded rows of a [decision](super::LeaseTable::is_decision).
+    /// The encoded rows of a [single-task broadcast](super::LeaseTable::is_single_task_broadcast).
     pub(super) contents: Option<Bytes>,
 }
 
 impl Output {
     /// Returns whether the output is usable without its producer.
-    pub(super) fn is_self_contained(&self) -> bool {
+    pub(crate) fn is_self_contained(&self) -> bool {
         self.contents.is_some() || self.bucket_bytes.iter().all(|&bytes| bytes == 0)
     }
 }
 
-#[derive(Clone, Copy, Default)]
-pub(super) struct FailureCounts {
-    pub(super) crash_count: u32,
-    pub(super) error_count: u32,
-}
-
-/// Which end of a queue to take from. Thieves take the tasks that the home would reach last.
-#[derive(Clone, Copy)]
-pub(super) enum QueueEnd {
-    Front,
-    Back,
-}
-
 impl StageState {
-    pub(super) fn new(stage: &Stage, scan_rates: &ScanRates) -> Self {
-        let task_count = stage.tasks.get_count();
+    pub(super) fn new(stage: &Stage) -> Self {
         Self {
             fragment_hash: xxh3_64(&stage.fragment),
             fingerprint: None,
             result_fingerprint: None,
             is_runnable: false,
-            unplaced: (0..task_count).collect(),
-            queues: BTreeMap::new(),
+            tasks: vec![TaskState::PENDING; stage.tasks.get_count() as usize],
             outputs: BTreeMap::new(),
-            costs: vec![0; task_count as usize],
-            estimator: Estimator::new(&stage.tasks, scan_rates),
-            homes: ScanHomes::default(),
-            tail_started_at: None,
-            failures: BTreeMap::new(),
             covered_count: 0,
+            release_count: 0,
             is_sealed: false,
         }
     }
 
-    /// Returns whether the outputs cover each task exactly once.
-    pub(super) fn is_complete(&self) -> bool {
-        self.fingerprint.is_some() && self.covered_count == self.costs.len()
+    pub(crate) fn get_fingerprint(&self) -> Option<Fingerprint> {
+        self.fingerprint
     }
 
-    pub(super) fn compute_uncovered_share(&self) -> f64 {
-        1.0 - self.covered_count as f64 / self.costs.len() as f64
+    pub(crate) fn get_outputs(&self) -> &BTreeMap<AttemptId, Output> {
+        &self.outputs
+    }
+
+    /// Returns a number that increases whenever a task may have become pending.
+    pub(crate) fn get_release_count(&self) -> u64 {
+        self.release_count
+    }
+
+    /// Returns whether a consumer waits for this stage and all of its inputs are complete.
+    pub(crate) fn is_runnable(&self) -> bool {
+        self.is_runnable
+    }
+
+    /// Returns whether the outputs cover each task exactly once.
+    pub(crate) fn is_complete(&self) -> bool {
+        self.fingerprint.is_some() && self.covered_count == self.tasks.len()
+    }
+
+    pub(crate) fn is_pending(&self, task: TaskIndex) -> bool {
+        self.tasks[task as usize] == TaskState::PENDING
+    }
+
+    /// Returns whether any of `tasks` has several leases.
+    pub(crate) fn has_copy(&self, tasks: &[TaskIndex]) -> bool {
+        let mut states = tasks.iter().map(|&task| self.tasks[task as usize]);
+        states.any(|state| matches!(state, TaskState::Uncovered { lease_count: 2.. }))
+    }
+
+    /// Returns the tasks that have neither an output nor a lease.
+    pub(crate) fn list_pending_tasks(&self) -> impl Iterator<Item = TaskIndex> {
+        (0..self.tasks.len() as TaskIndex).filter(|&task| self.is_pending(task))
+    }
+
+    pub(super) fn add_lease(&mut self, tasks: &[TaskIndex]) {
+        assert!(self.is_runnable && !tasks.is_empty() && tasks.is_sorted_by(PartialOrd::lt));
+        tasks.iter().for_each(|&task| *self.tasks[task as usize].get_lease_count_mut() += 1);
+    }
+
+    pub(super) fn remove_lease(&mut self, tasks: &[TaskIndex]) {
+        tasks.iter().for_each(|&task| *self.tasks[task as usize].get_lease_count_mut() -= 1);
+        self.release_count += 1;
     }
 
     pub(super) fn add_output(&mut self, attempt_id: AttemptId, output: Output) {
+        output.tasks.iter().for_each(|&task| self.tasks[task as usize] = TaskState::Covered);
         self.covered_count += output.tasks.len();
         self.is_sealed = false;
         self.outputs.insert(attempt_id, output);
     }
 
-    /// Removes the selected outputs, returns them, and makes their tasks unplaced.
+    /// Removes the selected outputs, returns them, and makes their tasks pending.
     pub(super) fn remove_outputs(
         &mut self,
         is_selected: impl Fn(AttemptId, &Output) -> bool,
@@ -141,10 +143,11 @@ impl StageState {
             self.outputs.extract_if(.., |&id, output| is_selected(id, output)).collect();
         if !removed.is_empty() {
             removed.extend(self.outputs.extract_if(.., |_, output| output.has_skipped_tasks));
+            self.release_count += 1;
         }
         for (_, output) in &removed {
             self.covered_count -= output.tasks.len();
-            self.unplaced.extend(&output.tasks);
+            output.tasks.iter().for_each(|&task| self.tasks[task as usize] = TaskState::PENDING);
         }
         removed
     }
@@ -154,7 +157,6 @@ impl StageState {
         self.fingerprint = fingerprint;
         self.result_fingerprint = None;
         self.is_sealed = false;
-        self.unplace_queues(|_| true);
         self.remove_outputs(|_, _| true)
     }
 
@@ -164,6 +166,7 @@ impl StageState {
         else {
             return;
         };
+        self.check_invariants();
         let mut hasher = Xxh3::with_seed(fingerprint.0);
         if !is_deterministic {
             // An output without a digest is assumed to differ from every other attempt's.
@@ -178,93 +181,29 @@ impl StageState {
         self.is_sealed = true;
     }
 
-    /// Returns, in task order, the outputs whose bucket sizes satisfy `has_rows`.
-    pub(super) fn locate_outputs(&self, has_rows: impl Fn(&[u64]) -> bool) -> Vec<OutputLocation> {
-        let mut outputs: Vec<_> =
-            self.outputs.iter().filter(|(_, output)| has_rows(&output.bucket_bytes)).collect();
-        outputs.sort_unstable_by_key(|(_, output)| output.tasks[0]);
-        outputs
-            .into_iter()
-            .map(|(&attempt_id, output)| OutputLocation { holder: output.holder, attempt_id })
-            .collect()
+    /// Recounts the coverage of a complete stage from its outputs alone, before anything reads them.
+    fn check_invariants(&self) {
+        let mut output_counts = vec![0_u32; self.tasks.len()];
+        for &task in self.outputs.values().flat_map(|output| &output.tasks) {
+            output_counts[task as usize] += 1;
+        }
+        assert!(output_counts.iter().all(|&count| count == 1), "one output covers each task");
     }
 
-    pub(super) fn enqueue_task(&mut self, home: NodeId, task: TaskIndex, now: Instant) {
-        let empty = HomeQueue {
-            tasks: VecDeque::new(),
-            cost: 0,
-            claim_expected_at: now,
-            waiting_since: now,
-        };
-        let queue = self.queues.entry(home).or_insert(empty);
-        queue.tasks.push_back(task);
-        queue.cost += self.costs[task as usize];
-    }
-
-    /// Returns the compute time of the tasks that are queued at `home`.
-    pub(super) fn estimate_queue_time(&self, home: NodeId) -> Duration {
-        self.estimator.estimate_time(self.queues.get(&home).map_or(0, |queue| queue.cost))
-    }
-
-    /// Moves tasks whose other home is `to` from the queue of `from`, until the queue of `to` would
-    /// run for `duration`. Returns their number.
-    pub(super) fn move_shared_tasks(
-        &mut self,
-        from: NodeId,
-        to: NodeId,
-        duration: Duration,
-        now: Instant,
-    ) -> u64 {
-        let mut queue = self.queues.remove(&from).expect("the caller chose an existing queue");
-        let task_count = queue.tasks.len();
-        queue.tasks.retain(|&task| {
-            let is_moved =
-                self.homes.get_pair(task).contains(&to) && self.estimate_queue_time(to) < duration;
-            if is_moved {
-                queue.cost -= self.costs[task as usize];
-                self.enqueue_task(to, task, now);
+    /// Returns, in task order, the outputs that have any of the bytes that `measure_buckets`
+    /// counts, and the total of those bytes.
+    pub(super) fn locate_outputs(
+        &self,
+        measure_buckets: impl Fn(&[u64]) -> u64,
+    ) -> (Vec<OutputLocation>, u64) {
+        let (mut locations, mut total_bytes) = (BTreeMap::new(), 0);
+        for (&attempt_id, Output { holder, tasks, bucket_bytes, .. }) in &self.outputs {
+            let size_bytes = measure_buckets(bucket_bytes);
+            if size_bytes > 0 {
+                locations.insert(tasks[0], OutputLocation { holder: *holder, attempt_id });
+                total_bytes += size_bytes;
             }
-            !is_moved
-        });
-        let moved_count = task_count - queue.tasks.len();
-        if !queue.tasks.is_empty() {
-            self.queues.insert(from, queue);
         }
-        moved_count as u64
-    }
-
-    pub(super) fn unplace_queues(&mut self, is_selected: impl Fn(NodeId) -> bool) {
-        for (_, queue) in self.queues.extract_if(.., |&home, _| is_selected(home)) {
-            self.unplaced.extend(queue.tasks);
-        }
-    }
-
-    /// Takes at least one task from the queue of `home`, and more until they would run for
-    /// `duration`. Returns them in ascending order, with their cost.
-    pub(super) fn take_tasks(
-        &mut self,
-        home: NodeId,
-        end: QueueEnd,
-        duration: Duration,
-    ) -> (Vec<TaskIndex>, u64) {
-        let task_limit = if TestSwitch::TinyTasks.is_enabled() { 1 } else { MAX_BATCH_TASKS };
-        let cost_limit = self.estimator.estimate_cost(duration);
-        let queue = self.queues.get_mut(&home).expect("the caller chose an existing queue");
-        let (mut tasks, mut cost) = (Vec::new(), 0);
-        while tasks.is_empty() || (cost <= cost_limit && tasks.len() < task_limit) {
-            let task = match end {
-                QueueEnd::Front => queue.tasks.pop_front(),
-                QueueEnd::Back => queue.tasks.pop_back(),
-            };
-            let Some(task) = task else { break };
-            cost += self.costs[task as usize];
-            tasks.push(task);
-        }
-        queue.cost -= cost;
-        if queue.tasks.is_empty() {
-            self.queues.remove(&home);
-        }
-        tasks.sort_unstable();
-        (tasks, cost)
+        (locations.into_values().collect(), total_bytes)
     }
 }

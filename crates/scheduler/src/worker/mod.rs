@@ -5,13 +5,14 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use shoal_core::{
-    Assignment, AttemptError, AttemptId, NodeId, Priority, QueryId, StageIndex, WorkloadClass,
+    Assignment, AttemptError, AttemptId, NodeId, Priority, QueryId, StageIndex, UserKey,
+    WorkloadClass,
 };
 
-use crate::admission::{QueryQueue, QueryQueues, UserKey};
+use crate::admission::{QueryQueue, QueryQueues};
 use crate::context::Context;
 use crate::message::{
-    Claim, Grant, GrantedLease, OfferKind, QueryLabel, Renewal, ToDriver, ToWorker,
+    Claim, Grant, GrantedLease, Offer, OfferKind, QueryLabel, Renewal, ToDriver, ToWorker,
 };
 use crate::{Action, FinishedAttempt};
 
@@ -20,8 +21,6 @@ pub(crate) const RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
 const RETENTION_PERIOD: Duration = Duration::from_secs(30);
 /// A claim or a load that takes longer than this waits on the network and occupies no thread.
 const IO_WAIT_THRESHOLD: Duration = Duration::from_millis(8);
-/// A longer load has read the store.
-const COLD_LOAD_THRESHOLD: Duration = Duration::from_millis(25);
 /// An offer whose claim is unanswered for this long is forgotten. A live driver repeats it.
 const CLAIM_TIMEOUT: Duration = Duration::from_millis(400);
 /// Bounds the memory of batches that are loading or loaded, for each class.
@@ -32,16 +31,21 @@ const LONG_BATCH_AGE: Duration = Duration::from_millis(200);
 pub(crate) struct Worker {
     thread_count: u32,
     queries: BTreeMap<QueryId, QueryState>,
-    offers: BTreeMap<OfferKey, Offer>,
+    offers: BTreeMap<OfferKey, OpenOffer>,
     attempts: BTreeMap<AttemptId, Attempt>,
     /// The highest sequence number granted by each driver. An attempt ID must never run twice,
     /// because the two outputs could differ, so a repeated grant is ignored.
     granted_sequences: BTreeMap<NodeId, u64>,
-    /// The offers of home tasks that were received during this event.
+    /// The preferred offers that were received during this event.
     unanswered_offers: Vec<OfferKey>,
     queues: QueryQueues,
     /// The compute time that each user with an analyst's query has received, from a common origin.
     user_service: BTreeMap<UserKey, Duration>,
+    /// Whether an offer or an attempt has changed since the offers were last answered.
+    has_changed: bool,
+    next_timeout: Option<Instant>,
+    /// No query's retention period ends before this time.
+    next_expiry_at: Option<Instant>,
 }
 
 struct QueryState {
@@ -50,8 +54,6 @@ struct QueryState {
     label: QueryLabel,
     /// The total of its finished attempts on this node.
     compute_time: Duration,
-    /// Whether an attempt had to read the store.
-    is_cold: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,8 +63,10 @@ struct OfferKey {
     driver: NodeId,
 }
 
-struct Offer {
-    kind: OfferKind,
+struct OpenOffer {
+    offer: Offer,
+    /// As of the last change of the service of the query or its user.
+    rank: Rank,
     pending_claim: Option<PendingClaim>,
 }
 
@@ -72,11 +76,23 @@ struct PendingClaim {
     sent_at: Instant,
 }
 
+impl PendingClaim {
+    fn measure_occupancy(self, now: Instant, rank: Rank) -> Occupancy {
+        Occupancy {
+            rank,
+            batch_count: self.batch_count,
+            needs_thread: now < self.sent_at + IO_WAIT_THRESHOLD,
+            is_long: false,
+            remaining_time: Duration::ZERO,
+        }
+    }
+}
+
 struct Attempt {
     query_id: QueryId,
-    priority: Priority,
     task_count: usize,
     started_at: Instant,
+    estimated_time: Duration,
     /// `None` once the inputs are loaded.
     loading_since: Option<Instant>,
     renewed_at: Instant,
@@ -88,6 +104,7 @@ struct Occupancy {
     batch_count: u32,
     needs_thread: bool,
     is_long: bool,
+    remaining_time: Duration,
 }
 
 /// The order in which queries are served: least service first, by user and then by query.
@@ -98,29 +115,29 @@ struct Rank {
     user_service: Option<Duration>,
     query_rank: u64,
     query_id: QueryId,
+    user: UserKey,
 }
 
 impl Worker {
-    pub(crate) fn new(thread_count: u32) -> Self {
+    pub(crate) fn new(context: &Context) -> Self {
         Self {
-            thread_count,
+            thread_count: context.peers.get_local().thread_count,
             queries: BTreeMap::new(),
             offers: BTreeMap::new(),
             attempts: BTreeMap::new(),
             granted_sequences: BTreeMap::new(),
             unanswered_offers: Vec::new(),
             queues: [WorkloadClass::Dashboard, WorkloadClass::Analyst]
-                .map(|class| QueryQueue::new(class, thread_count.max(1))),
+                .map(|class| QueryQueue::new(context, class)),
             user_service: BTreeMap::new(),
+            has_changed: false,
+            next_timeout: None,
+            next_expiry_at: None,
         }
     }
 
     pub(crate) fn has_attempts(&self) -> bool {
         !self.attempts.is_empty()
-    }
-
-    pub(crate) fn get_dashboard_queue(&mut self) -> &mut QueryQueue {
-        &mut self.queues[WorkloadClass::Dashboard as usize]
     }
 
     pub(crate) fn get_queues(&mut self) -> &mut QueryQueues {
@@ -134,16 +151,22 @@ impl Worker {
         query_id: QueryId,
         message: ToWorker,
     ) {
+        self.has_changed |= !matches!(message, ToWorker::Ping | ToWorker::Retain(_));
         match message {
-            ToWorker::Offer(label, kind) => {
-                self.retain_query(context.now, query_id, label, driver);
+            ToWorker::Offer(label, offer) => {
+                self.retain_query(context, query_id, label, driver);
                 let key = OfferKey { priority: label.priority, query_id, driver };
-                self.offers.entry(key).or_insert(Offer { kind, pending_claim: None }).kind = kind;
-                if kind == OfferKind::Home {
+                let pending_claim = self.offers.get(&key).and_then(|open| open.pending_claim);
+                let rank = self.compute_rank(query_id);
+                self.offers.insert(key, OpenOffer { offer, rank, pending_claim });
+                if offer.kind == OfferKind::Preferred {
                     self.unanswered_offers.push(key);
                 }
             }
-            ToWorker::Grant(grant) => self.handle_grant(context, driver, query_id, grant),
+            ToWorker::Grant(label, grant) => {
+                self.retain_query(context, query_id, label, driver);
+                self.handle_grant(context, driver, query_id, grant);
+            }
             ToWorker::Revoke(attempts) => {
                 for attempt_id in attempts {
                     self.attempts.remove(&attempt_id);
@@ -151,29 +174,30 @@ impl Worker {
                 }
             }
             ToWorker::Ping => context.send(driver, query_id, ToDriver::Renew(Vec::new())),
-            ToWorker::Retain(label) => self.retain_query(context.now, query_id, label, driver),
+            ToWorker::Retain(label) => self.retain_query(context, query_id, label, driver),
         }
     }
 
     pub(crate) fn retain_query(
         &mut self,
-        now: Instant,
+        context: &Context,
         query_id: QueryId,
         label: QueryLabel,
         driver: NodeId,
     ) {
-        let (retained_until, class) = (now + RETENTION_PERIOD, label.priority.class);
+        let (retained_until, class) = (context.now + RETENTION_PERIOD, label.priority.class);
         let (fragments, compute_time) = Default::default();
-        let state = QueryState { fragments, retained_until, label, compute_time, is_cold: false };
+        let state = QueryState { fragments, retained_until, label, compute_time };
+        self.next_expiry_at.get_or_insert(retained_until);
         let state = self.queries.entry(query_id).or_insert(state);
         (state.retained_until, state.label) = (retained_until, label);
-        if !label.is_foreign {
-            self.queues[class as usize].add_query(now, query_id, label.user, driver);
+        if !label.is_out_of_group {
+            self.queues[class as usize].add_query(context, query_id, label, driver);
         }
-        if class == WorkloadClass::Analyst {
+        if class == WorkloadClass::Analyst && !self.user_service.contains_key(&label.user) {
             // A user gets no credit for the time in which they had no query.
             let least_service = self.user_service.values().min().copied().unwrap_or_default();
-            self.user_service.entry(label.user).or_insert(least_service);
+            self.user_service.insert(label.user, least_service);
         }
     }
 
@@ -185,11 +209,11 @@ impl Worker {
         grant: Grant,
     ) {
         let Some(query) = self.queries.get_mut(&query_id) else { return };
-        query.retained_until = context.now + RETENTION_PERIOD;
         query.fragments.extend(grant.fragments);
         let key = OfferKey { priority: query.label.priority, query_id, driver };
+        let rank = self.compute_rank(query_id);
         match grant.next_offer {
-            Some(kind) => self.offers.insert(key, Offer { kind, pending_claim: None }),
+            Some(offer) => self.offers.insert(key, OpenOffer { offer, rank, pending_claim: None }),
             None => self.offers.remove(&key),
         };
         for lease in grant.leases {
@@ -207,6 +231,7 @@ impl Worker {
             descriptors,
             inputs,
             inline_limit_bytes,
+            compute_time,
         } = lease;
         let granted_sequence = self.granted_sequences.entry(driver).or_default();
         let fragment = self.queries[&query_id].fragments.get(&stage);
@@ -216,9 +241,9 @@ impl Worker {
         *granted_sequence = attempt_id.sequence;
         let attempt = Attempt {
             query_id,
-            priority,
             task_count: tasks.len(),
             started_at: context.now,
+            estimated_time: compute_time,
             loading_since: Some(context.now),
             renewed_at: context.now,
         };
@@ -239,12 +264,9 @@ impl Worker {
         context.emit(Action::StartAttempt { assignment, inline_limit_bytes });
     }
 
-    pub(crate) fn handle_attempt_loaded(&mut self, now: Instant, attempt_id: AttemptId) {
-        if let Some(attempt) = self.attempts.get_mut(&attempt_id)
-            && let Some(loading_since) = attempt.loading_since.take()
-            && let Some(query) = self.queries.get_mut(&attempt.query_id)
-        {
-            query.is_cold |= now > loading_since + COLD_LOAD_THRESHOLD;
+    pub(crate) fn handle_attempt_loaded(&mut self, attempt_id: AttemptId) {
+        if let Some(attempt) = self.attempts.get_mut(&attempt_id) {
+            attempt.loading_since = None;
         }
     }
 
@@ -256,15 +278,32 @@ impl Worker {
     ) {
         let Some(attempt) = self.attempts.remove(&attempt_id) else { return };
         metrics::counter!("shoal_tasks_executed_total").increment(attempt.task_count as u64);
-        if let (Ok(finished), Some(query)) = (&result, self.queries.get_mut(&attempt.query_id)) {
-            query.compute_time += finished.summary.compute_time;
-            if attempt.priority.class == WorkloadClass::Analyst
-                && let Some(service) = self.user_service.get_mut(&query.label.user)
-            {
-                *service += finished.summary.compute_time;
+        self.has_changed = true;
+        if let Ok(finished) = &result {
+            self.record_service(attempt.query_id, finished.summary.compute_time);
+        }
+        let has_standing_claim = result.is_ok() && context.peers.is_eligible(context.node_id);
+        let report = ToDriver::Report { attempt_id, result, has_standing_claim };
+        context.send(attempt_id.driver, attempt.query_id, report);
+    }
+
+    fn record_service(&mut self, query_id: QueryId, compute_time: Duration) {
+        let Some(query) = self.queries.get_mut(&query_id) else { return };
+        query.compute_time += compute_time;
+        let QueryLabel { priority: Priority { class, .. }, user, .. } = query.label;
+        self.queues[class as usize]
+            .record_service(query_id, compute_time / self.thread_count.max(1));
+        if class == WorkloadClass::Analyst {
+            self.user_service.entry(user).and_modify(|service| *service += compute_time);
+        }
+        let rank = self.compute_rank(query_id);
+        for open in self.offers.values_mut() {
+            if open.rank.query_id == query_id {
+                open.rank = rank;
+            } else if (open.rank.class, open.rank.user) == (class, user) {
+                open.rank.user_service = rank.user_service;
             }
         }
-        context.send(attempt_id.driver, attempt.query_id, ToDriver::Report(attempt_id, result));
     }
 
     /// Stops the work of a lost driver. Finished outputs stay for its successor.
@@ -277,11 +316,7 @@ impl Worker {
     pub(crate) fn release_query(&mut self, context: &mut Context, query_id: QueryId) {
         if let Some(query) = self.queries.remove(&query_id) {
             let QueryLabel { priority, user, .. } = query.label;
-            self.queues[priority.class as usize].finish_query(
-                context.now,
-                query_id,
-                (!query.is_cold).then_some(query.compute_time),
-            );
+            self.queues[priority.class as usize].finish_query(context, query_id);
             if priority.class == WorkloadClass::Analyst
                 && self.queries.values().all(|other| other.label.user != user)
             {
@@ -298,6 +333,7 @@ impl Worker {
         context: &mut Context,
         is_selected: impl Fn(AttemptId, &Attempt) -> bool,
     ) {
+        self.has_changed = true;
         for (attempt_id, attempt) in
             self.attempts.extract_if(.., |&id, attempt| is_selected(id, attempt))
         {
@@ -315,49 +351,70 @@ impl Worker {
 
     /// Claims as much as fits, and tells the drivers of the other new offers how long they wait.
     pub(crate) fn answer_offers(&mut self, context: &mut Context) {
-        if self.offers.values().any(|offer| offer.pending_claim.is_none()) {
-            self.send_claims(context);
+        if !std::mem::take(&mut self.has_changed) {
+            return;
         }
-        for key in std::mem::take(&mut self.unanswered_offers) {
-            if self.offers.get(&key).is_some_and(|offer| offer.pending_claim.is_none()) {
-                let ahead = self.offers.range(..key).filter(|(other, offer)| {
-                    other.priority.class == key.priority.class && offer.kind == OfferKind::Home
-                });
-                let wait = self.queues[key.priority.class as usize]
-                    .estimate_compute_time(1 + ahead.count());
-                context.send(key.driver, key.query_id, ToDriver::Defer(wait));
+        if self.offers.values().any(|open| open.pending_claim.is_none()) {
+            let mut occupancy = self.measure_occupancy(context.now);
+            for class in [WorkloadClass::Dashboard, WorkloadClass::Analyst] {
+                for kind in [OfferKind::Preferred, OfferKind::IfIdle] {
+                    self.send_claims(context, &mut occupancy, class, kind);
+                }
             }
+            self.send_deferrals(context, &occupancy);
+        }
+        self.unanswered_offers.clear();
+        self.next_timeout = self.compute_timeout(context.now);
+    }
+
+    fn send_claims(
+        &mut self,
+        context: &mut Context,
+        occupancy: &mut Vec<Occupancy>,
+        class: WorkloadClass,
+        kind: OfferKind,
+    ) {
+        let mut previous = None;
+        while let Some((rank, key)) = (self.offers.iter())
+            .filter(|(_, it)| {
+                (it.rank.class, it.offer.kind) == (class, kind) && it.pending_claim.is_none()
+            })
+            .map(|(&key, open)| (open.rank, key))
+            .filter(|&candidate| Some(candidate) > previous)
+            .min()
+        {
+            previous = Some((rank, key));
+            let (batch_count, idle_thread_count) =
+                compute_room(self.thread_count, occupancy, rank, kind);
+            if batch_count == 0 {
+                // Unless the query's own batches are the obstacle, no later query has room.
+                if occupancy.iter().any(|entry| entry.rank == rank) {
+                    continue;
+                }
+                return;
+            }
+            let claim = Claim {
+                batch_count,
+                idle_thread_count,
+                backlog: sum_remaining_times(occupancy, rank) / self.thread_count.max(1),
+                known_stages: self.queries[&key.query_id].fragments.keys().copied().collect(),
+                is_warm: context.peers.is_warm(context.node_id),
+            };
+            context.send(key.driver, key.query_id, ToDriver::Claim(claim));
+            let claim = PendingClaim { batch_count, sent_at: context.now };
+            self.offers.entry(key).and_modify(|open| open.pending_claim = Some(claim));
+            occupancy.push(claim.measure_occupancy(context.now, rank));
         }
     }
 
-    /// Claims for dashboards before analysts, and within a class home tasks before help.
-    fn send_claims(&mut self, context: &mut Context) {
-        let mut occupancy = self.measure_occupancy(context.now);
-        let open_offers = self.offers.iter().filter(|(_, offer)| offer.pending_claim.is_none());
-        let mut open_offers: Vec<_> = open_offers
-            .map(|(&key, offer)| {
-                ((key.priority.class, offer.kind), self.compute_rank(key.query_id), key)
-            })
-            .collect();
-        open_offers.sort_unstable();
-        for offers in open_offers.chunk_by(|left, right| left.0 == right.0) {
-            for &((_, kind), rank, key) in offers {
-                let (batch_count, idle_thread_count) =
-                    compute_room(self.thread_count, &occupancy, rank, kind);
-                if batch_count == 0 {
-                    // Unless the query's own batches are the obstacle, no later query has room.
-                    if occupancy.iter().any(|entry| entry.rank == rank) {
-                        continue;
-                    }
-                    break;
-                }
-                let pending_claim = Some(PendingClaim { batch_count, sent_at: context.now });
-                self.offers.insert(key, Offer { kind, pending_claim });
-                occupancy.push(Occupancy { rank, batch_count, needs_thread: true, is_long: false });
-                let known_stages = self.queries[&key.query_id].fragments.keys().copied().collect();
-                let is_warm = context.peers.is_warm(context.node_id);
-                let claim = Claim { batch_count, idle_thread_count, known_stages, is_warm };
-                context.send(key.driver, key.query_id, ToDriver::Claim(claim));
+    fn send_deferrals(&self, context: &mut Context, occupancy: &[Occupancy]) {
+        for key in &self.unanswered_offers {
+            if let Some(&OpenOffer { rank, pending_claim: None, .. }) = self.offers.get(key) {
+                let ahead = self.offers.values().filter(|other| other.rank < rank);
+                let offered_time: Duration = ahead.map(|other| other.offer.compute_time).sum();
+                let backlog = (offered_time + sum_remaining_times(occupancy, rank))
+                    / self.thread_count.max(1);
+                context.send(key.driver, key.query_id, ToDriver::Defer(backlog));
             }
         }
     }
@@ -371,6 +428,7 @@ impl Worker {
             user_service: self.user_service.get(&user).copied().filter(|_| is_analyst),
             query_rank: priority.compute_rank(query.compute_time / self.thread_count.max(1)),
             query_id,
+            user,
         }
     }
 
@@ -381,16 +439,18 @@ impl Worker {
             batch_count: 1,
             needs_thread: attempt.loading_since.is_none_or(is_recent),
             is_long: now >= attempt.started_at + LONG_BATCH_AGE,
+            remaining_time: attempt.estimated_time.saturating_sub(now - attempt.started_at),
         });
-        let claims = self.offers.iter().filter_map(|(key, offer)| {
-            let PendingClaim { batch_count, sent_at } = offer.pending_claim?;
-            let rank = self.compute_rank(key.query_id);
-            Some(Occupancy { rank, batch_count, needs_thread: is_recent(sent_at), is_long: false })
-        });
+        let claims = (self.offers.values())
+            .filter_map(|open| Some(open.pending_claim?.measure_occupancy(now, open.rank)));
         attempts.chain(claims).collect()
     }
 
-    pub(crate) fn poll_timeout(&self, now: Instant) -> Option<Instant> {
+    pub(crate) fn poll_timeout(&self) -> Option<Instant> {
+        self.next_timeout.into_iter().chain(self.next_expiry_at).min()
+    }
+
+    fn compute_timeout(&self, now: Instant) -> Option<Instant> {
         let claim_times =
             || self.offers.values().filter_map(|offer| Some(offer.pending_claim?.sent_at));
         let has_open_offer = self.offers.values().any(|offer| offer.pending_claim.is_none());
@@ -401,20 +461,25 @@ impl Worker {
         thread_releases
             .chain(claim_times().map(|time| time + CLAIM_TIMEOUT))
             .chain(self.attempts.values().map(|attempt| attempt.renewed_at + RENEWAL_INTERVAL))
-            .chain(self.queries.values().map(|query| query.retained_until))
             .min()
     }
 
     pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
         let now = context.now;
+        if self.next_expiry_at.is_some_and(|due| due <= now) {
+            let expired = self.queries.iter().filter(|(_, query)| query.retained_until <= now);
+            for query_id in expired.map(|(&query_id, _)| query_id).collect::<Vec<_>>() {
+                self.release_query(context, query_id);
+            }
+            self.next_expiry_at = self.queries.values().map(|query| query.retained_until).min();
+        }
+        if self.next_timeout.is_none_or(|due| due > now) {
+            return;
+        }
+        self.has_changed = true;
         self.offers.retain(|_, offer| {
             offer.pending_claim.is_none_or(|claim| now < claim.sent_at + CLAIM_TIMEOUT)
         });
-
-        let expired = self.queries.iter().filter(|(_, query)| query.retained_until <= now);
-        for query_id in expired.map(|(&query_id, _)| query_id).collect::<Vec<_>>() {
-            self.release_query(context, query_id);
-        }
 
         // Renewals that are nearly due go out early, so that they share a message.
         let mut renewals = BTreeMap::<_, Vec<_>>::new();
@@ -431,10 +496,15 @@ impl Worker {
     }
 }
 
-/// Returns how many batches to claim for an offer, and how many of them may be help.
+/// Returns the estimated compute time of the batches that run before a new one of `rank`.
+fn sum_remaining_times(occupancy: &[Occupancy], rank: Rank) -> Duration {
+    occupancy.iter().filter(|entry| entry.rank <= rank).map(|entry| entry.remaining_time).sum()
+}
+
+/// Returns how many batches to claim for an offer, and how many of them have an idle thread.
 ///
-/// Home tasks wait only for work of a lesser rank, because the executor preempts the rest, and
-/// a few are claimed ahead so that no thread waits for a round trip. Help needs a thread that no
+/// Preferred tasks wait only for work of a lesser rank, because the executor preempts the rest, and
+/// a few are claimed ahead so that no thread waits for a round trip. An idle thread is one that no
 /// work of the same or a higher class will want, even after loading.
 fn compute_room(
     thread_count: u32,
@@ -457,9 +527,9 @@ fn compute_room(
     let memory_room = (thread_count * MAX_ATTEMPTS_PER_THREAD).saturating_sub(in_class);
     let idle_thread_count = thread_count.saturating_sub(competing).min(memory_room);
     let batch_count = match kind {
-        OfferKind::Help => idle_thread_count,
+        OfferKind::IfIdle => idle_thread_count,
         // The first query of each class always gets a batch, whatever the others hold.
-        OfferKind::Home => (thread_count + thread_count.div_ceil(4))
+        OfferKind::Preferred => (thread_count + thread_count.div_ceil(4))
             .saturating_sub(ahead)
             .min(memory_room)
             .max(u32::from(ahead_in_class == 0)),

@@ -1,12 +1,12 @@
 use shoal_core::{Fingerprint, OutputSummary};
 
 use super::*;
+use crate::Message;
 use crate::message::{Body, Subject};
-use crate::peers::Peers;
-use crate::testing::{create_peer, get_start_time};
-use crate::{Message, SchedulerOptions};
+use crate::testing::{create_context, create_label};
 
 const DRIVER: NodeId = NodeId(2);
+const OFFER: Offer = Offer { kind: OfferKind::Preferred, compute_time: Duration::ZERO };
 
 /// A worker of one thread, and a driver whose queries never run out of tasks.
 struct Fixture {
@@ -19,20 +19,14 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        let peers = Peers::new(create_peer(1));
-        let context = Context::new(peers, SchedulerOptions::default(), get_start_time());
+        let context = create_context(1, 1);
         let (running, deferred, attempt_count) = Default::default();
-        Self { worker: Worker::new(1), context, running, deferred, attempt_count }
+        Self { worker: Worker::new(&context), context, running, deferred, attempt_count }
     }
 
     /// The query's ID is also its accept time in milliseconds.
     fn offer_query(&mut self, id: u64, class: WorkloadClass, user: UserKey) {
-        let label = QueryLabel {
-            priority: Priority { class, accepted_at_micros: 1000 * id },
-            user,
-            is_foreign: false,
-        };
-        let offer = ToWorker::Offer(label, OfferKind::Home);
+        let offer = ToWorker::Offer(create_label(class, 1000 * id, user), OFFER);
         self.worker.handle_message(&mut self.context, DRIVER, QueryId(id.into()), offer);
         self.grant_claims();
     }
@@ -64,10 +58,12 @@ impl Fixture {
             descriptors: Vec::new(),
             inputs: Vec::new(),
             inline_limit_bytes: None,
+            compute_time: Duration::ZERO,
         };
         let fragments = vec![(0, Bytes::new())];
-        let grant = Grant { leases: vec![lease], fragments, next_offer: Some(OfferKind::Home) };
-        self.worker.handle_message(&mut self.context, DRIVER, query_id, ToWorker::Grant(grant));
+        let grant = Grant { leases: vec![lease], fragments, next_offer: Some(OFFER) };
+        let message = ToWorker::Grant(self.worker.queries[&query_id].label, grant);
+        self.worker.handle_message(&mut self.context, DRIVER, query_id, message);
         self.running.push((query_id, attempt_id));
     }
 
@@ -124,7 +120,7 @@ fn endless_batches_keep_no_query_from_starting() {
             fixture.offer_query(id, class, id % 2);
             assert_eq!(fixture.running.last().unwrap().0, QueryId(id.into()));
             for &(_, attempt_id) in &fixture.running {
-                fixture.worker.handle_attempt_loaded(fixture.context.now, attempt_id);
+                fixture.worker.handle_attempt_loaded(attempt_id);
             }
             fixture.context.now += LONG_BATCH_AGE;
         }

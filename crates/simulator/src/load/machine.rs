@@ -31,6 +31,7 @@ pub(super) struct Machine {
     pub(super) planner: Server,
     pub(super) egress: Server,
     pub(super) ingress: Server,
+    pub(super) transferred_bytes: u64,
     pub(super) cache: Cache,
     slowdown: f64,
 }
@@ -62,6 +63,7 @@ impl Machine {
             planner: Server::default(),
             egress: Server::default(),
             ingress: Server::default(),
+            transferred_bytes: 0,
             cache: Cache { capacity_bytes, ..Cache::default() },
             slowdown: options.slowdown,
         }

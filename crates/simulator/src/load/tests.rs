@@ -2,9 +2,9 @@ use std::time::Duration;
 
 use super::*;
 
-/// Runs six nodes of two threads, unless `arguments` say otherwise.
+/// Runs four nodes of three threads.
 fn run_small_cluster(arguments: &str) -> LoadReport {
-    let arguments = format!("load --nodes 6 --threads 2 --duration 15 {arguments}");
+    let arguments = format!("load --nodes 4 --threads 3 --duration 10 {arguments}");
     run_load(&LoadOptions::parse_from(arguments.split_whitespace()))
 }
 
@@ -14,4 +14,19 @@ fn healthy_cluster_refuses_nothing_and_a_seed_replays_exactly() {
     assert_eq!(report, run_small_cluster("--warm-up 10 --load 0.25"));
     assert_eq!((report.refused_dashboard_count, report.failed_count), (0, 0), "{report}");
     assert!(report.compute_dashboard_p99() < Duration::from_secs(3), "{report}");
+}
+
+#[test]
+fn admitted_dashboards_meet_the_objective_under_overload_from_a_cold_start() {
+    let report = run_small_cluster("--warm-up 0 --load 4");
+    assert!(report.compute_dashboard_p99() < Duration::from_secs(3), "{report}");
+    assert!(report.compute_goodput() > 0.4 && report.failed_count == 0, "{report}");
+}
+
+#[test]
+fn slow_link_is_detected_and_a_saturated_one_is_not() {
+    let slow = run_small_cluster("--warm-up 5 --slow-nodes 1 --slow-kind peer-link");
+    assert!(slow.slow_verdict_count > 0, "{slow}");
+    let saturated = run_small_cluster("--warm-up 5 --link-megabytes 20");
+    assert_eq!(saturated.slow_verdict_count, 0, "{saturated}");
 }

@@ -176,8 +176,17 @@ impl GraphBuilder {
         self.compute_time += Duration::from_nanos((input_bytes * model.nanos_per_byte) as u64);
         (self.output_bytes, self.bucket_count) =
             (input_bytes * model.selectivity, model.bucket_count);
-        let fragment = postcard::to_stdvec(&(model, self.template, self.stages.len()));
-        let fragment = fragment.expect("a model has a fixed size").into();
-        self.stages.push(Stage { fragment, tasks, inputs, is_deterministic: true });
+        let fragment = postcard::to_stdvec(&model).expect("a model has a fixed size").into();
+        let shape = xxh3_64_with_seed(&self.stages.len().to_le_bytes(), self.template);
+        // Half of the large shuffles come from aggregates, which the planner expects to reduce.
+        let is_reducing = model.selectivity == 0.0 || self.template.is_multiple_of(2);
+        self.stages.push(Stage {
+            fragment,
+            shape,
+            is_reducing,
+            tasks,
+            inputs,
+            is_deterministic: true,
+        });
     }
 }

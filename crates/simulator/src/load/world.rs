@@ -10,8 +10,7 @@ use rand::{RngExt, SeedableRng};
 use shoal_core::{NodeId, Priority, QueryId, WorkloadClass};
 use shoal_ledger::{Manifest, Outcome, QueryHeader, SavedResult};
 use shoal_scheduler::{
-    Action, AdmissionRequest, Event, Message, Peer, Progress, ReservationId, SchedulerOptions,
-    Submission,
+    Action, AdmissionRequest, Event, Message, Peer, Progress, SchedulerOptions, Submission,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -52,8 +51,10 @@ pub(super) enum NodeStep {
     Fetch(shoal_core::AttemptId),
     EndSlice(shoal_core::AttemptId),
     /// The catalog has answered.
-    Plan(QueryId, ReservationId),
-    Submit(QueryId, ReservationId),
+    Plan(QueryId),
+    Submit(QueryId),
+    /// This many bytes have passed through the link.
+    CountTraffic(u64),
 }
 
 struct Client {
@@ -74,7 +75,6 @@ pub(super) struct LoadWorld {
     timeline: Timeline<Occurrence>,
     objects: Objects,
     clients: BTreeMap<QueryId, Client>,
-    confirmations: BTreeMap<ReservationId, bool>,
 }
 
 impl LoadWorld {
@@ -88,7 +88,6 @@ impl LoadWorld {
             timeline: Timeline::new(),
             objects: Objects::default(),
             clients: BTreeMap::new(),
-            confirmations: BTreeMap::new(),
             options,
         }
     }
@@ -243,22 +242,17 @@ impl LoadWorld {
         let request =
             AdmissionRequest { class: client.query.class, user: client.query.user.clone() };
         let (node_id, local_now) = (client.node_id, machine.node.read_clock(now));
-        match machine.node.scheduler.reserve_slot(local_now, &request) {
-            Ok(reservation) => {
+        match machine.node.scheduler.start_planning(local_now, &request) {
+            Ok(()) => {
                 self.clients.insert(query_id, client);
-                self.schedule_step(node_id, pinned_at, NodeStep::Plan(query_id, reservation));
-                self.perform_actions(node_id);
+                self.schedule_step(node_id, pinned_at, NodeStep::Plan(query_id));
             }
             Err(_) => self.record_refusal(&client),
         }
     }
 
-    fn submit_query(&mut self, node_id: NodeId, query_id: QueryId, reservation: ReservationId) {
+    fn submit_query(&mut self, node_id: NodeId, query_id: QueryId) {
         let now = self.get_now();
-        let Some(is_confirmed) = self.confirmations.remove(&reservation) else {
-            let step = NodeStep::Submit(query_id, reservation);
-            return self.schedule_step(node_id, now + Duration::from_millis(2), step);
-        };
         let client = self.clients.remove(&query_id).expect("the client waits");
         let node = &mut self.get_machine(node_id).node;
         let PlannedQuery { class, user, graph, .. } = &client.query;
@@ -271,16 +265,14 @@ impl LoadWorld {
             graph: Arc::new(graph.clone()),
             is_keyed: false,
         };
-        let request = AdmissionRequest { class: *class, user: user.clone() };
-        if is_confirmed
-            && node.scheduler.check_planned_query(node.read_clock(now), &request).is_ok()
-        {
+        let class = *class;
+        if node.scheduler.check_planned_query(node.read_clock(now), &submission).is_ok() {
             self.clients.insert(query_id, client);
             self.handle_event(node_id, Event::Submitted(submission));
         } else {
             self.record_refusal(&client);
         }
-        self.handle_event(node_id, Event::PlanningEnded(reservation));
+        self.handle_event(node_id, Event::PlanningEnded(class));
     }
 
     fn record_refusal(&mut self, client: &Client) {
@@ -332,16 +324,18 @@ impl LoadWorld {
             }
             NodeStep::Fetch(attempt_id) => self.fetch_inputs(node_id, attempt_id),
             NodeStep::EndSlice(attempt_id) => self.end_slice(node_id, attempt_id),
-            NodeStep::Plan(query_id, reservation) => {
+            NodeStep::Plan(query_id) => {
                 let duration = machine.charge_overhead(PLANNING_CPU_TIME);
                 let planner_count = 1 + self.options.threads / 4;
                 let planned_at = machine.planner.enqueue_work(now, duration / planner_count);
                 self.report.cpu_time += PLANNING_CPU_TIME;
-                self.schedule_step(node_id, planned_at, NodeStep::Submit(query_id, reservation));
+                self.schedule_step(node_id, planned_at, NodeStep::Submit(query_id));
             }
-            NodeStep::Submit(query_id, reservation) => {
-                self.submit_query(node_id, query_id, reservation)
+            NodeStep::CountTraffic(size_bytes) => {
+                machine.transferred_bytes += size_bytes;
+                machine.node.scheduler.record_traffic(machine.transferred_bytes);
             }
+            NodeStep::Submit(query_id) => self.submit_query(node_id, query_id),
         }
     }
 
@@ -370,9 +364,6 @@ impl LoadWorld {
         let machine = self.get_machine(node_id);
         match action {
             Action::Send { to, message } => self.send_message(node_id, to, message),
-            Action::ResolveReservation(id, result) => {
-                self.confirmations.insert(id, result.is_ok());
-            }
             Action::StartAttempt { assignment, inline_limit_bytes } => {
                 self.start_attempt(node_id, assignment, inline_limit_bytes);
             }
@@ -434,6 +425,10 @@ impl LoadWorld {
         let now = self.get_now();
         let sent_at = self.get_machine(from).egress.enqueue_work(now, duration);
         let received_at = self.get_machine(to).ingress.enqueue_work(now, duration);
+        if duration > NETWORK_LATENCY {
+            self.schedule_step(from, sent_at, NodeStep::CountTraffic(size_bytes));
+            self.schedule_step(to, received_at, NodeStep::CountTraffic(size_bytes));
+        }
         sent_at.max(received_at) + NETWORK_LATENCY
     }
 

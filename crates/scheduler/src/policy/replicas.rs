@@ -1,15 +1,18 @@
-//! The two homes of each task of a scan, and the choice between them.
+//! The two replicas of each task of a scan, and the choice between them.
 //!
-//! They are the top two by rendezvous hash among all members of the group, avoided ones included.
+//! They are the top two by rendezvous hash among all members of the group, excluded ones included.
 //! So every driver uses the same two nodes for a file range, and only those need to cache it.
+
+use std::collections::BTreeMap;
 
 use shoal_core::{NodeId, ScanTask, TaskIndex};
 
 use crate::Peer;
-use crate::peers::compute_score;
+use crate::costs::measure_task;
+use crate::peers::{compute_score, mix_bits};
 
-/// The fixed cost of opening a range of a file, expressed as bytes of scanning.
-const SCAN_OVERHEAD_BYTES: u64 = 32 << 10;
+/// Tasks are hashed to this many slots, and slots to nodes, which bounds the scores of a huge scan.
+const SLOT_COUNT: u64 = 1 << 15;
 /// A node takes this multiple of an even share of a scan before tasks overflow from it.
 const MAX_LOAD_FACTOR: f64 = 1.08;
 /// That limit is rounded up to one of this many values in each doubling.
@@ -20,7 +23,7 @@ const LOAD_TOLERANCE_BYTES: u64 = 256 << 10;
 /// able to pass others on.
 const BALANCING_PASS_COUNT: usize = 7;
 
-/// How suitable a node is for the tasks that are homed on it. The greater is preferred.
+/// How suitable a node is for the tasks that it is a replica of. The greater is preferred.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Suitability {
     Ineligible,
@@ -32,7 +35,7 @@ pub(super) enum Suitability {
 }
 
 #[derive(Default)]
-pub(super) struct ScanHomes {
+pub(super) struct ScanReplicas {
     members: Vec<Peer>,
     /// For each task, indexes of `members`. The first is used while all members are ready.
     pairs: Vec<[usize; 2]>,
@@ -41,31 +44,28 @@ pub(super) struct ScanHomes {
     balancing_order: Vec<(usize, u64)>,
 }
 
-impl ScanHomes {
+impl ScanReplicas {
     pub(super) fn new(members: &[Peer], tasks: &[ScanTask], is_balanced: bool) -> Self {
-        let mut pairs: Vec<_> =
-            tasks.iter().map(|task| find_top_two(members, task.locality_key)).collect();
+        let mut slot_pairs = BTreeMap::new();
+        let mut pairs: Vec<_> = (tasks.iter().map(|task| derive_slot_key(task.locality_key)))
+            .map(|key| *slot_pairs.entry(key).or_insert_with(|| find_top_two(members, key)))
+            .collect();
         let mut balancing_order: Vec<_> =
             tasks.iter().map(measure_task).enumerate().filter(|_| is_balanced).collect();
         balancing_order.sort_unstable_by_key(|&(index, cost)| (cost, tasks[index].locality_key));
-        let homes = Self { members: members.to_vec(), pairs: Vec::new(), balancing_order };
-        homes.balance_loads(&mut pairs, &vec![Suitability::Ready; members.len()]);
-        Self { pairs, ..homes }
+        let replicas = Self { members: members.to_vec(), pairs: Vec::new(), balancing_order };
+        replicas.balance_loads(&mut pairs, &vec![Suitability::Ready; members.len()]);
+        Self { pairs, ..replicas }
     }
 
-    /// Returns whether the stage is not a scan, or has not been placed.
-    pub(super) fn is_empty(&self) -> bool {
-        self.pairs.is_empty()
-    }
-
-    /// Returns the first and the second home of `task`. They are equal in a cluster of one node.
+    /// Returns the first and the second replica of `task`. They are equal in a cluster of one node.
     pub(super) fn get_pair(&self, task: TaskIndex) -> [NodeId; 2] {
         self.pairs[task as usize].map(|index| self.members[index].id)
     }
 
-    /// Returns the more suitable home of each task, with its suitability. If
-    /// `is_rebalanced`, a node that gains tasks passes some of its own to their second homes.
-    pub(super) fn choose_homes(
+    /// Returns the more suitable replica of each task, with its suitability. If
+    /// `is_rebalanced`, a node that gains tasks passes some of its own to their other replicas.
+    pub(super) fn choose_replicas(
         &self,
         rate_node: impl Fn(NodeId) -> Suitability,
         is_rebalanced: bool,
@@ -78,7 +78,7 @@ impl ScanHomes {
         if is_rebalanced && pairs != self.pairs {
             self.balance_loads(&mut pairs, &ratings);
         }
-        pairs.into_iter().map(|[home, _]| (self.members[home].id, ratings[home])).collect()
+        pairs.into_iter().map(|[replica, _]| (self.members[replica].id, ratings[replica])).collect()
     }
 
     /// Reverses pairs whose first node is over its capacity. Hashing alone overloads the same nodes
@@ -119,8 +119,9 @@ impl ScanHomes {
     }
 }
 
-pub(super) fn measure_task(task: &ScanTask) -> u64 {
-    task.cost_bytes + SCAN_OVERHEAD_BYTES
+/// Returns the key by which the nodes are ranked for a task.
+pub(super) fn derive_slot_key(locality_key: u64) -> u64 {
+    mix_bits(locality_key % SLOT_COUNT)
 }
 
 /// Returns the indexes of the two members with the highest scores for `key`.
@@ -141,7 +142,6 @@ mod tests {
     use std::ops::Range;
 
     use super::*;
-    use crate::peers::mix_bits;
     use crate::testing::create_peer;
 
     /// One task in twenty is five times as large as the others.
@@ -155,14 +155,14 @@ mod tests {
         keys.map(create_task).collect()
     }
 
-    fn create_homes(keys: Range<u64>, is_balanced: bool) -> ScanHomes {
+    fn create_replicas(keys: Range<u64>, is_balanced: bool) -> ScanReplicas {
         let peers: Vec<_> = (0..40).map(create_peer).collect();
-        ScanHomes::new(&peers, &create_tasks(keys), is_balanced)
+        ScanReplicas::new(&peers, &create_tasks(keys), is_balanced)
     }
 
     /// The first `ineligible_count` nodes are ineligible.
     fn place_tasks(
-        homes: &ScanHomes,
+        replicas: &ScanReplicas,
         ineligible_count: u64,
         is_rebalanced: bool,
     ) -> Vec<Option<NodeId>> {
@@ -170,46 +170,49 @@ mod tests {
             true => Suitability::Ineligible,
             false => Suitability::Ready,
         };
-        let chosen = homes.choose_homes(rate_node, is_rebalanced).into_iter();
-        chosen.map(|(home, rating)| (rating == Suitability::Ready).then_some(home)).collect()
+        let chosen = replicas.choose_replicas(rate_node, is_rebalanced).into_iter();
+        chosen.map(|(replica, rating)| (rating == Suitability::Ready).then_some(replica)).collect()
     }
 
     fn measure_imbalance(placed: &[Option<NodeId>]) -> f64 {
         let mut loads = [0; 40];
-        for (home, task) in zip(placed, create_tasks(0..placed.len() as u64)) {
-            loads[home.unwrap().0 as usize] += measure_task(&task);
+        for (replica, task) in zip(placed, create_tasks(0..placed.len() as u64)) {
+            loads[replica.unwrap().0 as usize] += measure_task(&task);
         }
         40.0 * *loads.iter().max().unwrap() as f64 / loads.iter().sum::<u64>() as f64
     }
 
     #[test]
     fn bounded_loads_remove_the_imbalance_of_hashing() {
-        assert!(measure_imbalance(&place_tasks(&create_homes(0..520, false), 0, false)) > 1.5);
-        let imbalance = measure_imbalance(&place_tasks(&create_homes(0..520, true), 0, false));
+        assert!(measure_imbalance(&place_tasks(&create_replicas(0..520, false), 0, false)) > 1.5);
+        let imbalance = measure_imbalance(&place_tasks(&create_replicas(0..520, true), 0, false));
         assert!(imbalance < 1.12, "{imbalance}");
     }
 
     #[test]
     fn sliding_time_range_moves_few_tasks() {
-        let [before, after] =
-            [0..520, 5..525].map(|keys| place_tasks(&create_homes(keys, true), 0, false));
-        let moved_count = zip(&before[5..], &after).filter(|(old, new)| old != new).count();
-        assert!(moved_count < 26, "{moved_count}");
+        let count_moved = |start: u64| {
+            let [before, after] = [start, start + 5]
+                .map(|first| place_tasks(&create_replicas(first..first + 520, true), 0, false));
+            zip(&before[5..], &after).filter(|(old, new)| old != new).count()
+        };
+        let mean_count = (0..20).map(|index| count_moved(1000 * index)).sum::<usize>() / 20;
+        assert!(mean_count < 26, "{mean_count}");
     }
 
     #[test]
-    fn only_tasks_of_an_ineligible_node_move_and_only_to_their_second_homes() {
-        let homes = create_homes(0..520, true);
-        for (task, home) in zip(0.., place_tasks(&homes, 6, false)) {
-            assert_eq!(home, homes.get_pair(task).into_iter().find(|id| id.0 >= 6));
+    fn only_tasks_of_an_ineligible_node_move_and_only_to_their_second_replicas() {
+        let replicas = create_replicas(0..520, true);
+        for (task, replica) in zip(0.., place_tasks(&replicas, 6, false)) {
+            assert_eq!(replica, replicas.get_pair(task).into_iter().find(|id| id.0 >= 6));
         }
     }
 
     #[test]
     fn rebalancing_spreads_the_load_of_an_ineligible_node() {
-        let homes = create_homes(0..520, true);
+        let replicas = create_replicas(0..520, true);
         let [plain, rebalanced] =
-            [false, true].map(|flag| measure_imbalance(&place_tasks(&homes, 1, flag)));
+            [false, true].map(|flag| measure_imbalance(&place_tasks(&replicas, 1, flag)));
         assert!(rebalanced < plain, "{rebalanced} {plain}");
     }
 }

@@ -10,7 +10,8 @@
 use shoal_core::{Error, ErrorKind, NodeId, Result};
 use shoal_ledger::RunningQuery;
 
-use super::LeaseTable;
+use super::Dispatcher;
+use crate::lease_table::Lease;
 use crate::peers::Peers;
 
 /// A query is quarantined once this many of its drivers have died.
@@ -34,30 +35,21 @@ pub(crate) fn check_attributed_crashes(peers: &Peers, query: &RunningQuery) -> R
     Err(Error::new(ErrorKind::OutOfMemory, message))
 }
 
-impl LeaseTable {
-    pub(crate) fn has_lease(&self, worker: NodeId) -> bool {
-        !self.find_leases(|lease| lease.worker == worker).is_empty()
-    }
-
+impl Dispatcher {
     /// Keeps the query's tasks and outputs off `driver`, unless no other node can run them.
     pub(crate) fn quarantine_query(&mut self, driver: NodeId) {
-        self.exhausted_workers.insert(driver);
+        self.policy.exhausted_workers.insert(driver);
         self.inline_budget_bytes = 0;
-        self.quarantine_crash_count = Some(0);
+        self.failure_counts.quarantine_crash_count = Some(0);
     }
 
-    /// Counts the death of `worker` against the tasks that it was running, and against a
+    /// Counts the death of a worker against the tasks of its `leases`, and against a
     /// quarantined query, which fails if it loses most of its workers in that way.
-    pub(super) fn record_crash(&mut self, worker: NodeId) {
-        let mut keys = self.find_leases(|lease| lease.worker == worker);
-        keys.dedup_by_key(|&mut (key, _)| key);
-        let mut cause = None;
-        for &(key, _) in &keys {
-            if self.count_failure(key, |counts| &mut counts.crash_count) >= MAX_TASK_CRASHES {
-                cause = Some((MAX_TASK_CRASHES, format!("one task of stage {}", key.0)));
-            }
-        }
-        if let Some(count) = self.quarantine_crash_count.as_mut().filter(|_| !keys.is_empty()) {
+    pub(super) fn record_crash(&mut self, leases: &[Lease]) {
+        let (count, stage) = self.failure_counts.crashes.increment_counts(leases);
+        let mut cause =
+            (count >= MAX_TASK_CRASHES).then(|| (count, format!("one task of stage {stage}")));
+        if let Some(count) = &mut self.failure_counts.quarantine_crash_count {
             *count += 1;
             if *count >= MAX_TASK_CRASHES && *count as usize > self.workers.len() / 2 {
                 cause = Some((*count, "the query's tasks".to_owned()));

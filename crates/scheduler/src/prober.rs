@@ -8,11 +8,10 @@ use std::time::{Duration, Instant};
 
 use shoal_core::NodeId;
 
-use crate::admission::QueryQueue;
 use crate::context::Context;
 use crate::durable::Request;
-use crate::health::{Health, Resource};
-use crate::message::ToMonitor;
+use crate::health::{Health, Resource, Traffic};
+use crate::message::ToProber;
 use crate::peers::mix_bits;
 use crate::{Action, Mechanism};
 
@@ -24,11 +23,12 @@ const STORE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_STORE_PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A slow node gets no work that would show its recovery, so it occupies a thread this often.
 const CPU_PROBE_INTERVAL: Duration = Duration::from_millis(200);
-/// An unavailable node repeats its notice well within the period for which it is avoided.
+/// An unavailable node repeats its notice well within the period for which it is excluded.
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 
-pub(crate) struct Monitor {
+pub(crate) struct HealthProber {
     health: Health,
+    traffic: Traffic,
     started_at: Instant,
     active_until: Instant,
     next_peer_probe_at: Instant,
@@ -42,10 +42,11 @@ pub(crate) struct Monitor {
     probe_count: u64,
 }
 
-impl Monitor {
+impl HealthProber {
     pub(crate) fn new(now: Instant) -> Self {
         Self {
             health: Health::default(),
+            traffic: Traffic::new(now),
             started_at: now,
             active_until: now,
             next_peer_probe_at: now,
@@ -63,6 +64,10 @@ impl Monitor {
 
     pub(crate) fn is_peer_link_slow(&self) -> bool {
         self.health.is_peer_link_slow()
+    }
+
+    pub(crate) fn record_traffic(&mut self, transferred_bytes: u64) {
+        self.traffic.transferred_bytes = transferred_bytes;
     }
 
     /// Starts or prolongs probing, because the node has a query.
@@ -109,12 +114,17 @@ impl Monitor {
     /// process was not running. The interval is random so that it matches no CPU quota's period.
     fn probe_peer(&mut self, context: &mut Context) {
         self.probe_count += 1;
+        self.traffic.update_peak(context.now);
         self.health.is_needed = !context.peers.can_spare_node();
         let neighbours = context.peers.list_neighbours();
+        self.health.peer_count = neighbours.len();
         let index = (context.node_id.0 >> 1) + self.probe_count;
         if let Some(index) = index.checked_rem(neighbours.len() as u64) {
             let due_after = self.next_peer_probe_at - self.started_at;
-            context.send_to_monitor(neighbours[index as usize], ToMonitor::Probe { due_after });
+            context.send_to_prober(
+                neighbours[index as usize],
+                ToProber::Probe { due_after, transferred_bytes: self.traffic.transferred_bytes },
+            );
         }
         let jitter = 0.5 + mix_bits(index) as f64 / u64::MAX as f64;
         self.next_peer_probe_at = context.now + MEAN_PEER_PROBE_INTERVAL.mul_f64(jitter);
@@ -139,35 +149,35 @@ impl Monitor {
     pub(crate) fn handle_message(
         &mut self,
         context: &mut Context,
-        dashboards: &mut QueryQueue,
         from: NodeId,
-        message: ToMonitor,
+        message: ToProber,
     ) {
         let now = context.now;
         match message {
-            ToMonitor::Probe { due_after } => {
+            ToProber::Probe { due_after, transferred_bytes } => {
                 let measurements = self.health.get_measurements();
-                let dashboards = dashboards.create_report();
-                context
-                    .send_to_monitor(from, ToMonitor::Echo { due_after, measurements, dashboards });
+                let reply = ToProber::ProbeReply { due_after, transferred_bytes, measurements };
+                context.send_to_prober(from, reply);
             }
-            ToMonitor::Echo { due_after, measurements, dashboards: report } => {
-                if !context.peers.is_avoided(from) {
-                    dashboards.record_peer_report(report);
-                }
+            ToProber::ProbeReply { due_after, transferred_bytes, measurements } => {
                 let round_trip = (now - self.started_at).saturating_sub(due_after);
-                self.health.record_echo(now, from, round_trip, measurements);
-                if round_trip <= self.health.compute_latency_limit(Resource::PeerLink) {
+                let is_late = round_trip > self.health.compute_latency_limit(Resource::PeerLink);
+                let is_busy = is_late && self.traffic.was_saturated(transferred_bytes, round_trip);
+                if !is_busy {
+                    self.health.record_reply(now, from, round_trip, measurements);
+                }
+                if is_busy || !is_late {
                     self.refute_suspicions(context);
                 }
             }
-            ToMonitor::Unavailable => context.peers.avoid(from, now),
-            ToMonitor::Available => context.peers.stop_avoiding(from),
-            ToMonitor::Refutation => context.peers.refute_suspicion(from, now),
-            ToMonitor::Suspect(suspect) if suspect != context.node_id => {
+            ToProber::Unavailable => context.peers.exclude(from, now),
+            ToProber::Available => context.peers.end_exclusion(from),
+            ToProber::Warm => context.peers.set_warm(from, true),
+            ToProber::Refutation => context.peers.refute_suspicion(from, now),
+            ToProber::Suspect(suspect) if suspect != context.node_id => {
                 context.peers.suspect(suspect, now);
             }
-            ToMonitor::Suspect(_) => {
+            ToProber::Suspect(_) => {
                 self.mark_active(context);
                 if self.suspecting_nodes.is_empty() {
                     self.next_peer_probe_at = now;
@@ -182,7 +192,7 @@ impl Monitor {
         if !receivers.is_empty() && self.next_notice_at.is_none() {
             receivers.extend(context.peers.list_notice_receivers(context.now));
             for receiver in receivers {
-                context.send_to_monitor(receiver, ToMonitor::Refutation);
+                context.send_to_prober(receiver, ToProber::Refutation);
             }
         }
     }
@@ -191,11 +201,11 @@ impl Monitor {
     pub(crate) fn publish_availability(&mut self, context: &mut Context, is_available: bool) {
         if is_available {
             if self.next_notice_at.take().is_some() {
-                context.send_to_neighbours(ToMonitor::Available);
+                context.send_to_neighbours(ToProber::Available);
             }
         } else if self.next_notice_at.is_none_or(|due| due <= context.now) {
             self.next_notice_at = Some(context.now + NOTICE_INTERVAL);
-            context.send_to_neighbours(ToMonitor::Unavailable);
+            context.send_to_neighbours(ToProber::Unavailable);
         }
     }
 }

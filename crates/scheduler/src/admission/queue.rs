@@ -1,0 +1,231 @@
+//! Predicts the latency of the unfinished queries of one class, from their estimated cost.
+//!
+//! A quantity of work is expressed as the seconds for which it occupies all threads that share it.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use shoal_core::{Error, ErrorKind, NodeId, QueryId, Result, UserKey, WorkloadClass};
+
+use crate::context::Context;
+use crate::costs::compute_yield_seconds;
+use crate::message::QueryLabel;
+
+/// The rest of the objective is for the catalog, the ledger and the error of the estimate.
+const QUEUE_SHARE_OF_OBJECTIVE: f64 = 0.7;
+const MAX_ANALYST_LATENCY_SECONDS: f64 = 30.0;
+/// The panels of one dashboard are admitted however heavy they are, unless an overload is under way.
+const MIN_QUERY_LIMIT: usize = 16;
+/// Bounds the memory of waiting queries, however light they are.
+const MAX_QUERY_LIMIT: usize = 2048;
+const PLANNING_SECONDS: f64 = 0.004;
+/// The bounds of [`QueryQueue::correction`]. The lower one leaves room for the other class.
+const MIN_CORRECTION: f64 = 1.15;
+const MAX_CORRECTION: f64 = 8.0;
+/// The weight of one late query in the correction.
+const CORRECTION_GAIN: f64 = 0.3;
+/// For how many times the latency limit a refusal or a correction stays in effect.
+const MEMORY_FACTOR: f64 = 8.0;
+/// A live driver sends each worker a message more often.
+const MAX_DRIVER_SILENCE: Duration = Duration::from_secs(6);
+
+/// The unfinished queries of one class that this node knows of.
+pub(crate) struct QueryQueue {
+    class: WorkloadClass,
+    max_latency_seconds: f64,
+    entries: BTreeMap<QueryId, Entry>,
+    /// The number of queries that this node is planning.
+    pub(crate) planning_count: usize,
+    /// The factor by which queued work has taken longer than its CPU time, and when that was last
+    /// raised. It covers whatever else is scarce, such as the network, the store or one busy node.
+    correction: (f64, Instant),
+    refused_at: Option<Instant>,
+}
+
+struct Entry {
+    label: QueryLabel,
+    driver: NodeId,
+    arrived_at: Instant,
+    heard_at: Instant,
+    served_seconds: f64,
+    /// Without the correction.
+    predicted_seconds: f64,
+}
+
+impl Entry {
+    fn estimate_total_seconds(&self, context: &Context) -> f64 {
+        let cpu_seconds = context.costs.estimate_query_seconds(self.label.work);
+        self.served_seconds.max(cpu_seconds / f64::from(self.label.thread_count.max(1)))
+    }
+}
+
+/// The work that a new query would compete with, its own included.
+struct Backlog {
+    seconds: f64,
+    /// How long that work has waited on average.
+    age_seconds: f64,
+}
+
+impl Backlog {
+    /// A long wait of little work shows a stall, which refusals would not end.
+    fn predict_latency(&self, correction: f64) -> f64 {
+        let drain_seconds = correction * self.seconds;
+        drain_seconds + self.age_seconds.min(2.0 * drain_seconds)
+    }
+}
+
+impl QueryQueue {
+    pub(crate) fn new(context: &Context, class: WorkloadClass) -> Self {
+        let objective_seconds = context.options.dashboard_latency_objective.as_secs_f64();
+        Self {
+            class,
+            max_latency_seconds: match class {
+                WorkloadClass::Dashboard => QUEUE_SHARE_OF_OBJECTIVE * objective_seconds,
+                WorkloadClass::Analyst => MAX_ANALYST_LATENCY_SECONDS,
+            },
+            entries: BTreeMap::new(),
+            planning_count: 0,
+            correction: (MIN_CORRECTION, context.now),
+            refused_at: None,
+        }
+    }
+
+    /// Adds a query, or notes that its driver is alive.
+    pub(crate) fn add_query(
+        &mut self,
+        context: &Context,
+        id: QueryId,
+        label: QueryLabel,
+        driver: NodeId,
+    ) {
+        let now = context.now;
+        if let Some(entry) = self.entries.get_mut(&id) {
+            (entry.label, entry.driver, entry.heard_at) = (label, driver, now);
+            return;
+        }
+        let mut entry = Entry {
+            label,
+            driver,
+            arrived_at: now,
+            heard_at: now,
+            served_seconds: 0.0,
+            predicted_seconds: 0.0,
+        };
+        entry.predicted_seconds =
+            self.measure_backlog(context, entry.estimate_total_seconds(context)).seconds;
+        self.entries.insert(id, entry);
+    }
+
+    /// `service` is a compute time divided by this node's thread count.
+    pub(crate) fn record_service(&mut self, id: QueryId, service: Duration) {
+        if let Some(entry) = self.entries.get_mut(&id) {
+            entry.served_seconds += service.as_secs_f64();
+        }
+    }
+
+    pub(crate) fn remove_driver(&mut self, driver: NodeId) {
+        self.entries.retain(|_, entry| entry.driver != driver);
+    }
+
+    /// Removes a query. If it was late because of a backlog, that was underestimated.
+    pub(crate) fn finish_query(&mut self, context: &Context, id: QueryId) {
+        let Some(entry) = self.entries.remove(&id) else { return };
+        let (now, limit) = (context.now, self.max_latency_seconds);
+        let (latency_seconds, correction) =
+            ((now - entry.arrived_at).as_secs_f64(), self.get_correction(now));
+        let own_seconds = entry.estimate_total_seconds(context);
+        let has_queued = correction * (entry.predicted_seconds - own_seconds) > limit / 4.0;
+        if latency_seconds > limit && has_queued && now < entry.heard_at + MAX_DRIVER_SILENCE {
+            let sample = (latency_seconds / entry.predicted_seconds)
+                .clamp(correction, MAX_CORRECTION.max(correction));
+            self.correction = (correction + CORRECTION_GAIN * (sample - correction), now);
+        }
+    }
+
+    fn get_correction(&self, now: Instant) -> f64 {
+        let (correction, raised_at) = self.correction;
+        MIN_CORRECTION + (correction - MIN_CORRECTION) * (-self.measure_age(now, raised_at)).exp()
+    }
+
+    /// Returns the time since `time`, as a multiple of the period for which it has an effect.
+    fn measure_age(&self, now: Instant, time: Instant) -> f64 {
+        (now - time).as_secs_f64() / (MEMORY_FACTOR * self.max_latency_seconds)
+    }
+
+    /// Returns the busy error unless a query of `own_seconds` fits. That is `None` before planning.
+    pub(super) fn check_room(
+        &mut self,
+        context: &Context,
+        user: UserKey,
+        own_seconds: Option<f64>,
+    ) -> Result<()> {
+        let (now, limit) = (context.now, self.max_latency_seconds);
+        self.entries.retain(|_, entry| now < entry.heard_at + MAX_DRIVER_SILENCE);
+        let is_overloaded = self.refused_at.is_some_and(|time| self.measure_age(now, time) < 1.0);
+        let backlog = self.measure_backlog(context, own_seconds.unwrap_or(0.0));
+        let correction = self.get_correction(now).max(context.costs.estimate_drift());
+        let mut latency_seconds = backlog.predict_latency(correction);
+        let mut query_count = self.entries.len();
+        match own_seconds {
+            None => {
+                latency_seconds =
+                    latency_seconds.max(PLANNING_SECONDS * self.planning_count as f64);
+                query_count += self.planning_count;
+            }
+            // Lighter queries will keep arriving, and overtake this one.
+            Some(seconds) if is_overloaded => {
+                let queued_seconds = backlog.seconds - seconds.min(limit / 2.0);
+                latency_seconds += compute_yield_seconds(seconds).min(2.0 * queued_seconds);
+            }
+            Some(_) => {}
+        }
+        let has_room = query_count < if is_overloaded { 1 } else { MIN_QUERY_LIMIT }
+            || latency_seconds < limit
+            || (latency_seconds < 2.0 * limit && self.is_below_fair_share(context, user));
+        if has_room && query_count < MAX_QUERY_LIMIT {
+            return Ok(());
+        }
+        self.refused_at = Some(now);
+        let message = format!(
+            "the cluster is busy: {query_count} {} queries are waiting, with about {latency_seconds:.1} s of work",
+            self.class
+        );
+        Err(Error::new(ErrorKind::Busy, message))
+    }
+
+    /// A query that exceeds the limit by itself cannot be protected. Lighter ones overtake it, so it
+    /// delays each of them by no more than that one's own cost.
+    fn measure_backlog(&self, context: &Context, own_seconds: f64) -> Backlog {
+        let own_seconds = own_seconds.min(self.max_latency_seconds / 2.0);
+        let (mut seconds, mut weighted_age) = (own_seconds, 0.0);
+        for entry in self.entries.values() {
+            let total_seconds = entry.estimate_total_seconds(context);
+            let remaining_seconds =
+                (total_seconds - entry.served_seconds).max(total_seconds / 10.0);
+            if total_seconds > self.max_latency_seconds {
+                seconds += remaining_seconds.min(own_seconds);
+            } else {
+                seconds += remaining_seconds;
+                weighted_age += remaining_seconds * (context.now - entry.arrived_at).as_secs_f64();
+            }
+        }
+        Backlog { seconds, age_seconds: weighted_age / seconds.max(f64::MIN_POSITIVE) }
+    }
+
+    pub(super) fn count_user_queries(&self, user: UserKey) -> usize {
+        self.entries.values().filter(|entry| entry.label.user == user).count()
+    }
+
+    /// Analysts take turns, so one with little work does not wait for another's queue.
+    fn is_below_fair_share(&self, context: &Context, user: UserKey) -> bool {
+        if self.class != WorkloadClass::Analyst {
+            return false;
+        }
+        let mut user_seconds = BTreeMap::from([(user, 0.0)]);
+        for entry in self.entries.values() {
+            *user_seconds.entry(entry.label.user).or_default() +=
+                entry.estimate_total_seconds(context);
+        }
+        2.0 * user_seconds[&user] * (user_seconds.len() as f64) < user_seconds.values().sum()
+    }
+}

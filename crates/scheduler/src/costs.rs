@@ -1,0 +1,172 @@
+//! What stages and whole queries of each shape have cost recently.
+//!
+//! A driver sends its measurements to every node that took part in the query. So a node knows the
+//! cost of a dashboard's panels before it first drives one of them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shoal_core::{QueryGraph, ScanTask, Tasks};
+
+use crate::peers::mix_bits;
+use crate::window::{SlidingWindow, find_median};
+
+/// The fixed cost of opening a range of a file, expressed as bytes of scanning.
+const TASK_OVERHEAD_BYTES: u64 = 32 << 10;
+/// The same for planning a query and recording it in the ledger.
+const QUERY_OVERHEAD_BYTES: u64 = 2 << 20;
+/// Assumed until queries have finished: for an aggregate of cached columns, and for a shuffle of rows.
+const INITIAL_QUERY_NANOS_PER_BYTE: [f64; 2] = [1.0, 12.0];
+/// The first query of a shape also fills the caches, so the next is expected to cost this share.
+const FIRST_QUERY_SHARE: f64 = 0.3;
+/// The weight that the earlier samples of a shape keep when one is added.
+const SHAPE_DECAY: f64 = 0.75;
+/// The same for the mean of all queries.
+const MEAN_DECAY: f64 = 0.98;
+/// A shape is forgotten after between this many others and twice as many.
+const GENERATION_LENGTH: usize = 8192;
+
+const YIELD_FACTOR: f64 = 4.0;
+const MAX_YIELD_SECONDS: f64 = 1.0;
+
+/// A quantity of work of one shape.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Work {
+    pub(crate) shape: u64,
+    pub(crate) input_bytes: u64,
+    /// Whether most of those bytes are scanned by stages that pass all their rows on.
+    pub(crate) has_row_shuffle: bool,
+}
+
+impl From<&QueryGraph> for Work {
+    /// Only the scans have a known size. The cost of later stages is assumed to follow it.
+    fn from(graph: &QueryGraph) -> Self {
+        let mut scanned_bytes = [QUERY_OVERHEAD_BYTES, 0];
+        for stage in &graph.stages {
+            if let Tasks::Scan(tasks) = &stage.tasks {
+                let total = &mut scanned_bytes[usize::from(!stage.is_reducing)];
+                *total = tasks.iter().map(measure_task).fold(*total, u64::saturating_add);
+            }
+        }
+        Self {
+            shape: graph.stages.iter().fold(1, |hash, stage| mix_bits(hash ^ stage.shape)),
+            input_bytes: scanned_bytes[0].saturating_add(scanned_bytes[1]),
+            has_row_shuffle: scanned_bytes[1] > scanned_bytes[0],
+        }
+    }
+}
+
+/// What the driver of a successful query measured.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct CostReport {
+    /// With the CPU time of all threads on all nodes.
+    pub(crate) query: (Work, Duration),
+    /// With the compute time of the winning attempts.
+    pub(crate) stages: Vec<(Work, Duration)>,
+}
+
+/// A ratio of decaying sums, so that large inputs have the most weight.
+#[derive(Clone, Copy, Default)]
+struct Rate {
+    nanos: f64,
+    bytes: f64,
+    sample_count: u64,
+}
+
+impl Rate {
+    fn add_sample(self, decay: f64, (work, time): (Work, Duration)) -> Self {
+        Self {
+            nanos: decay * self.nanos + time.as_nanos().max(1) as f64,
+            bytes: decay * self.bytes + work.input_bytes.max(1) as f64,
+            sample_count: self.sample_count + 1,
+        }
+    }
+
+    fn get_nanos_per_byte(self) -> f64 {
+        self.nanos / self.bytes
+    }
+}
+
+pub(crate) struct CostModel {
+    /// By shape, with the newer generation first.
+    rates: [BTreeMap<u64, Rate>; 2],
+    /// Indexed by [`Work::has_row_shuffle`].
+    mean_query_rates: [Rate; 2],
+    /// The latest costs of queries of known shapes, each divided by its estimate.
+    errors: SlidingWindow<f64, 15>,
+}
+
+impl CostModel {
+    pub(crate) fn new() -> Self {
+        // A few trivial queries must not outweigh the initial rate.
+        let bytes = f64::from(1 << 30);
+        let mean_query_rates = INITIAL_QUERY_NANOS_PER_BYTE.map(|rate| Rate {
+            nanos: rate * bytes,
+            bytes,
+            sample_count: 0,
+        });
+        Self { rates: Default::default(), mean_query_rates, errors: SlidingWindow::default() }
+    }
+
+    pub(crate) fn record_report(&mut self, report: &CostReport) {
+        let (mut work, mut cpu_time) = report.query;
+        match self.find_rate(work.shape).map_or(0, |rate| rate.sample_count) {
+            // Its weight is reduced too, so that the second query of the shape prevails.
+            0 => {
+                work.input_bytes = (FIRST_QUERY_SHARE * work.input_bytes as f64) as u64;
+                cpu_time = cpu_time.mul_f64(FIRST_QUERY_SHARE.powi(2));
+            }
+            1 => {}
+            _ => self.errors.push(cpu_time.as_secs_f64() / self.estimate_query_seconds(work)),
+        }
+        let mean_rate = &mut self.mean_query_rates[usize::from(work.has_row_shuffle)];
+        *mean_rate = mean_rate.add_sample(MEAN_DECAY, (work, cpu_time));
+        for &sample @ (Work { shape, .. }, _) in report.stages.iter().chain([&(work, cpu_time)]) {
+            let rate = self.find_rate(shape).unwrap_or_default().add_sample(SHAPE_DECAY, sample);
+            if self.rates[0].len() == GENERATION_LENGTH {
+                self.rates[1] = std::mem::take(&mut self.rates[0]);
+            }
+            self.rates[0].insert(shape, rate);
+        }
+    }
+
+    pub(crate) fn find_nanos_per_byte(&self, shape: u64) -> Option<f64> {
+        self.find_rate(shape).map(Rate::get_nanos_per_byte)
+    }
+
+    /// Returns the CPU seconds of a whole query.
+    pub(crate) fn estimate_query_seconds(&self, work: Work) -> f64 {
+        let rate = self
+            .find_rate(work.shape)
+            .unwrap_or(self.mean_query_rates[usize::from(work.has_row_shuffle)]);
+        rate.get_nanos_per_byte() * work.input_bytes as f64 / 1e9
+    }
+
+    /// Returns the factor by which all shapes have just become costlier, as after a loss of caches.
+    pub(crate) fn estimate_drift(&self) -> f64 {
+        find_median(self.errors.iter()).unwrap_or(1.0)
+    }
+
+    fn find_rate(&self, shape: u64) -> Option<Rate> {
+        self.rates.iter().find_map(|generation| generation.get(&shape).copied())
+    }
+}
+
+/// Returns for how long after its arrival a query lets lighter ones overtake it, if it occupies its
+/// group for `group_seconds`. The limit bounds the harm of an estimate that is too high.
+pub(crate) fn compute_yield_seconds(group_seconds: f64) -> f64 {
+    (YIELD_FACTOR * group_seconds).min(MAX_YIELD_SECONDS)
+}
+
+/// Returns the cost of a task, in bytes.
+pub(crate) fn measure_task(task: &ScanTask) -> u64 {
+    task.cost_bytes + TASK_OVERHEAD_BYTES
+}
+
+pub(crate) fn list_scan_tasks(graph: &QueryGraph) -> impl Iterator<Item = &ScanTask> {
+    graph.stages.iter().flat_map(|stage| match &stage.tasks {
+        Tasks::Scan(tasks) => &tasks[..],
+        Tasks::Buckets(_) => &[],
+    })
+}

@@ -1,0 +1,100 @@
+use super::*;
+
+const TASK_COUNT: u64 = 240;
+const TASK_TIME: Duration = Duration::from_millis(50);
+const VICTIM: NodeId = NodeId(1);
+
+/// Starts a dashboard on the last node. The nodes from `first_warm_index` on are warm.
+fn start_dashboard(member_count: u64, task_count: u64, first_warm_index: u64) -> TestDriver {
+    let mut context = create_context(member_count, member_count);
+    (first_warm_index..=member_count).for_each(|index| context.peers.set_warm(NodeId(index), true));
+    let cost_bytes = TASK_TIME.as_nanos() as u64;
+    let create_task =
+        |locality_key| ScanTask { descriptor: Bytes::new(), locality_key, cost_bytes };
+    let stage =
+        Stage { tasks: Tasks::Scan((0..task_count).map(create_task).collect()), ..create_scan(0) };
+    let mut driver = TestDriver::with_class(context, WorkloadClass::Dashboard, vec![stage]);
+    driver.dispatcher.start(&mut driver.context);
+    driver
+}
+
+impl TestDriver {
+    /// All workers keep renewing their leases.
+    fn advance_clock(&mut self, duration: Duration) {
+        let Self { context, dispatcher } = self;
+        for _ in 0..4 {
+            context.now += duration / 4;
+            dispatcher.table.extend_leases(context.now);
+            dispatcher.handle_timeout(context);
+        }
+    }
+
+    /// Has all nodes but [`VICTIM`] run what they can claim. Returns whether the scan is complete.
+    fn run_without_victim(&mut self) -> bool {
+        for worker in (1..=MEMBER_COUNT).map(NodeId).filter(|&id| id != VICTIM) {
+            while let Some(attempt_id) = self.claim_batch(worker) {
+                let tasks = &self.dispatcher.table.get_lease(attempt_id).unwrap().batch.tasks;
+                assert!(
+                    tasks.iter().all(|&task| self.dispatcher.policy.is_replica(0, task, worker))
+                );
+                let compute_time = TASK_TIME * tasks.len() as u32;
+                let summary = OutputSummary { compute_time, ..Default::default() };
+                let finished = FinishedAttempt { summary, inline_output: None };
+                self.dispatcher.handle_report(&mut self.context, attempt_id, Ok(finished));
+            }
+        }
+        self.dispatcher.table.find_result_outputs().is_some()
+    }
+}
+
+#[test]
+fn busy_nodes_steal_from_a_stalled_queue_only_what_they_have_cached() {
+    for (first_warm_index, expected) in [(1, true), (MEMBER_COUNT + 1, false)] {
+        let mut driver = start_dashboard(MEMBER_COUNT, TASK_COUNT, first_warm_index);
+        driver.advance_clock(2 * TASK_TIME);
+        assert_eq!(driver.run_without_victim(), expected);
+    }
+}
+
+#[test]
+fn late_batch_is_copied_to_its_other_replicas() {
+    for (age, expected) in [(2 * TASK_TIME, false), (6 * TASK_TIME, true)] {
+        let mut driver = start_dashboard(MEMBER_COUNT, TASK_COUNT, 1);
+        driver.claim_batch(VICTIM);
+        assert!(!driver.run_without_victim());
+        driver.advance_clock(age);
+        assert_eq!(driver.run_without_victim(), expected);
+    }
+}
+
+#[test]
+fn long_batch_of_an_unknown_shape_is_not_copied() {
+    let mut driver = start_dashboard(MEMBER_COUNT, 1, 1);
+    driver.lease_batch();
+    driver.advance_clock(1000 * TASK_TIME);
+    assert_eq!(driver.lease_batch(), None);
+}
+
+#[test]
+fn task_without_an_eligible_replica_runs_first_in_the_sibling_group() {
+    let TestDriver { mut context, mut dispatcher } = start_dashboard(100, 1, 1);
+    for _ in 0..2 {
+        let replica = dispatcher.policy.list_preferred_nodes().next().unwrap();
+        assert!(dispatcher.policy.is_replica(0, 0, replica));
+        dispatcher.handle_decline(&mut context, replica);
+    }
+    let worker = dispatcher.policy.list_preferred_nodes().next().unwrap();
+    assert!(
+        context.peers.get_members(dispatcher.policy.group).iter().all(|peer| peer.id != worker)
+    );
+    assert!(dispatcher.create_label(worker).priority < dispatcher.label.priority);
+}
+
+#[test]
+fn cold_node_gets_an_offer_but_no_task_unless_many_are_cold() {
+    for (first_warm_index, has_tasks) in [(2, false), (6, true)] {
+        let dispatcher = start_dashboard(MEMBER_COUNT, TASK_COUNT, first_warm_index).dispatcher;
+        assert!(dispatcher.open_offers.contains_key(&VICTIM));
+        assert_eq!(dispatcher.policy.estimate_queued_time(VICTIM).is_some(), has_tasks);
+    }
+}

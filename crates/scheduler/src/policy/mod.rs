@@ -1,0 +1,268 @@
+//! Decides which node should run which task of one query. It only reads the [`LeaseTable`], so it
+//! can waste work but never change an answer.
+//!
+//! `placement` queues each task at a preferred node. `relocation` moves or copies work to a node
+//! that would finish it earlier, by the estimate
+//!
+//! ```text
+//! finish time = the node's backlog + the read of uncached bytes + bytes x the rate of the shape
+//! ```
+
+mod estimator;
+mod placement;
+mod queues;
+mod relocation;
+mod replicas;
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use shoal_core::{AttemptKind, NodeId, QueryGraph, TaskIndex, TestSwitch, WorkloadClass};
+
+use self::estimator::Estimator;
+use self::queues::TaskQueues;
+pub(crate) use self::relocation::{Relocations, RepeatBudget};
+use self::replicas::{ScanReplicas, Suitability};
+use crate::context::Context;
+use crate::costs::Work;
+use crate::lease_table::{Batch, Lease, LeaseTable};
+use crate::peers::Group;
+
+/// Below this, the fixed cost of a batch outweighs spreading tasks over more threads.
+const MIN_BATCH_TIME: Duration = Duration::from_millis(5);
+/// A batch is the unit that a loss or a copy repeats, so it is short where latency matters.
+const MAX_DASHBOARD_BATCH_TIME: Duration = Duration::from_millis(60);
+const MAX_ANALYST_BATCH_TIME: Duration = Duration::from_millis(100);
+/// Bounds a batch of tiny files, whose cost is mostly requests.
+const MAX_BATCH_TASKS: usize = 1024;
+/// Tasks are kept off at most one cold node in this many, or the others would be overloaded.
+const NODES_PER_COLD_NODE: usize = 6;
+
+pub(crate) struct Policy {
+    class: WorkloadClass,
+    /// The nodes among which tasks are placed.
+    pub(crate) group: Group,
+    stages: Vec<StagePolicy>,
+    /// The nodes that get no tasks of this query, because they lack a resource for them.
+    pub(crate) exhausted_workers: BTreeSet<NodeId>,
+    /// The nodes that have had a batch copied. Others are preferred to them.
+    late_workers: BTreeSet<NodeId>,
+    /// The nodes of the sibling group that were given tasks because neither replica could run them.
+    out_of_group_workers: BTreeSet<NodeId>,
+    /// Whether this is a dashboard, and nearly all nodes of its group have warm caches.
+    is_group_warm: bool,
+}
+
+struct StagePolicy {
+    queues: TaskQueues,
+    /// `None` for buckets, which are equally near to every node, and until a scan is runnable.
+    replicas: Option<ScanReplicas>,
+    estimator: Estimator,
+    /// The nodes at which any of its tasks have been queued.
+    workers: BTreeSet<NodeId>,
+    /// The stage's release count when its pending tasks were last all queued.
+    placed_release_count: Option<u64>,
+}
+
+/// A node that asks for a batch.
+#[derive(Clone, Copy)]
+pub(crate) struct Claimant {
+    pub(crate) id: NodeId,
+    /// The time until it could start the batch.
+    pub(crate) backlog: Duration,
+    /// Whether it has a thread that no work of this query's class or a higher one needs.
+    pub(crate) is_idle: bool,
+}
+
+impl Policy {
+    pub(crate) fn new(context: &Context, class: WorkloadClass, graph: &QueryGraph) -> Self {
+        let stages = graph.stages.iter().map(|stage| StagePolicy {
+            queues: TaskQueues::new(stage.tasks.get_count() as usize),
+            replicas: None,
+            workers: BTreeSet::new(),
+            estimator: Estimator::new(stage, &context.costs),
+            placed_release_count: None,
+        });
+        Self {
+            class,
+            group: placement::choose_group(context, graph, class),
+            stages: stages.collect(),
+            exhausted_workers: BTreeSet::new(),
+            late_workers: BTreeSet::new(),
+            out_of_group_workers: BTreeSet::new(),
+            is_group_warm: false,
+        }
+    }
+
+    pub(crate) fn is_out_of_group(&self, worker: NodeId) -> bool {
+        self.out_of_group_workers.contains(&worker)
+    }
+
+    pub(crate) fn are_all_workers_exhausted(&self, context: &Context) -> bool {
+        let eligible = context.peers.get_eligible(self.group);
+        eligible.iter().all(|peer| self.exhausted_workers.contains(&peer.id))
+    }
+
+    /// Returns each node that has queued tasks, once for each of their stages.
+    pub(crate) fn list_preferred_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.stages.iter().flat_map(|stage| stage.queues.list_queues()).map(|(node_id, _)| node_id)
+    }
+
+    /// Returns the compute time of the tasks that are queued at `worker`, if there are any.
+    pub(crate) fn estimate_queued_time(&self, worker: NodeId) -> Option<Duration> {
+        let times = self.stages.iter().filter_map(|stage| {
+            Some(stage.estimator.estimate_compute_time(stage.queues.get_queue(worker)?.cost))
+        });
+        times.reduce(|left, right| left + right)
+    }
+
+    /// Returns whether the queued tasks of `worker` are known to form one batch of the least size.
+    pub(crate) fn has_only_small_batch(&self, worker: NodeId) -> bool {
+        let mut stages = self.stages.iter().filter(|it| it.queues.get_queue(worker).is_some());
+        stages.next().is_some_and(|stage| stage.estimator.is_calibrated())
+            && stages.next().is_none()
+            && self.estimate_queued_time(worker) < Some(MIN_BATCH_TIME)
+    }
+
+    pub(crate) fn estimate_compute_time(&self, stage: usize, tasks: &[TaskIndex]) -> Duration {
+        let stage = &self.stages[stage];
+        stage.estimator.estimate_compute_time(stage.queues.sum_costs(tasks))
+    }
+
+    /// Returns whether `worker` is one of the two nodes that should cache a task's data.
+    pub(crate) fn is_replica(&self, stage: usize, task: TaskIndex, worker: NodeId) -> bool {
+        self.stages[stage].replicas.as_ref().is_some_and(|it| it.get_pair(task).contains(&worker))
+    }
+
+    pub(crate) fn list_stage_totals(&self) -> Vec<(Work, Duration)> {
+        self.stages.iter().filter_map(|stage| stage.estimator.get_totals()).collect()
+    }
+
+    pub(crate) fn get_max_batch_time(&self) -> Duration {
+        match self.class {
+            WorkloadClass::Dashboard => MAX_DASHBOARD_BATCH_TIME,
+            WorkloadClass::Analyst => MAX_ANALYST_BATCH_TIME,
+        }
+    }
+
+    /// Notes when `worker` expects to start its next batch of this query.
+    pub(crate) fn record_backlog(&mut self, worker: NodeId, start_expected_at: Instant) {
+        for queue in self.stages.iter_mut().filter_map(|stage| stage.queues.get_queue_mut(worker)) {
+            queue.start_expected_at = start_expected_at;
+        }
+    }
+
+    /// Call it just before `lease` wins.
+    pub(crate) fn record_win(
+        &mut self,
+        context: &mut Context,
+        lease: &Lease,
+        compute_time: Duration,
+    ) {
+        let Batch { stage, tasks, cost, .. } = &lease.batch;
+        let StagePolicy { queues, estimator, .. } = &mut self.stages[*stage];
+        estimator.record_batch(*cost, compute_time, context.now - lease.granted_at);
+        context.repeat_budget.add_credit(compute_time);
+        if tasks.iter().any(|&task| queues.is_queued(task)) {
+            queues.remove_tasks(|task| tasks.binary_search(&task).is_ok());
+        }
+    }
+
+    /// Takes the next batch of `claimant` from the queues: its own tasks, and once those run out,
+    /// stolen ones. The caller must lease it.
+    pub(crate) fn take_batch(
+        &mut self,
+        context: &mut Context,
+        table: &LeaseTable,
+        claimant: Claimant,
+    ) -> Option<Batch> {
+        let own_stage =
+            self.stages.iter().position(|it| it.queues.get_queue(claimant.id).is_some());
+        let (index, mut tasks, mut kind) = match own_stage {
+            Some(index) => {
+                (index, self.take_own_tasks(context, index, claimant), AttemptKind::Claimed)
+            }
+            None => (0..self.stages.len())
+                .map(|index| {
+                    (index, self.steal_tasks(context, index, claimant, 0), AttemptKind::Stolen)
+                })
+                .find(|(_, tasks, _)| !tasks.is_empty())?,
+        };
+        tasks.sort_unstable();
+        if !tasks.iter().all(|&task| table.get_stages()[index].is_pending(task)) {
+            kind = AttemptKind::Speculative;
+        }
+        let cost = self.stages[index].queues.sum_costs(&tasks);
+        let is_cold = !tasks.iter().all(|&task| self.is_cached(context, index, task, claimant.id));
+        Some(Batch { stage: index, tasks, cost, kind, is_cold })
+    }
+
+    fn take_own_tasks(
+        &mut self,
+        context: &mut Context,
+        index: usize,
+        claimant: Claimant,
+    ) -> Vec<TaskIndex> {
+        let max_time = self.get_max_batch_time();
+        let StagePolicy { queues, estimator, .. } = &self.stages[index];
+        let peak_cost = queues.get_queue(claimant.id).map_or(0, |queue| queue.peak_cost);
+        // Equal batches, as many for each thread, end together.
+        let thread_cost = peak_cost.div_ceil(context.peers.get_thread_count(claimant.id).into());
+        let round_count = thread_cost.div_ceil(estimator.estimate_cost(max_time)).max(1);
+        let cost_limit =
+            thread_cost.div_ceil(round_count).max(estimator.estimate_cost(MIN_BATCH_TIME));
+
+        let (mut tasks, mut cost, mut cold_cost) = (Vec::new(), 0, 0);
+        while let stage = &mut self.stages[index]
+            && let Some(queue) = stage.queues.get_queue(claimant.id)
+            // Empty buckets that remain need no batch of their own.
+            && (cost < cost_limit || queue.cost == 0)
+            && stage.estimator.estimate_cpu_time(cold_cost, true) < max_time
+            && tasks.len() < get_max_batch_length()
+            && let Some(task) = stage.queues.pop_task(claimant.id)
+        {
+            let task_cost = stage.queues.costs[task as usize];
+            cost += task_cost;
+            cold_cost +=
+                if self.is_cached(context, index, task, claimant.id) { 0 } else { task_cost };
+            tasks.push(task);
+        }
+        let is_last_batch = self.stages[index].queues.get_queue(claimant.id).is_none();
+        if is_last_batch && cold_cost == 0 && tasks.len() < get_max_batch_length() {
+            tasks.extend(self.steal_tasks(
+                context,
+                index,
+                Claimant { is_idle: false, ..claimant },
+                cost,
+            ));
+        }
+        tasks
+    }
+
+    /// Returns whether `node_id` would run `task` without reading more than its preferred node would.
+    fn is_cached(&self, context: &Context, index: usize, task: TaskIndex, node_id: NodeId) -> bool {
+        let Some(replicas) = &self.stages[index].replicas else { return true };
+        let is_warm = self.class == WorkloadClass::Dashboard && context.peers.is_warm(node_id);
+        match replicas.get_pair(task) {
+            [primary, _] if primary == node_id => is_warm || !self.is_group_warm,
+            [_, secondary] if secondary == node_id => is_warm,
+            _ => self.is_out_of_group(node_id),
+        }
+    }
+
+    fn rate_node(&self, context: &Context, node_id: NodeId) -> Suitability {
+        if !context.peers.is_eligible(node_id) || self.exhausted_workers.contains(&node_id) {
+            Suitability::Ineligible
+        } else if self.is_group_warm && !context.peers.is_warm(node_id) {
+            Suitability::Cold
+        } else if self.late_workers.contains(&node_id) {
+            Suitability::Late
+        } else {
+            Suitability::Ready
+        }
+    }
+}
+
+fn get_max_batch_length() -> usize {
+    if TestSwitch::TinyTasks.is_enabled() { 1 } else { MAX_BATCH_TASKS }
+}

@@ -1,0 +1,318 @@
+//! Queues each task at a preferred node. That is only a preference: nothing runs until a node claims.
+
+use std::collections::BTreeSet;
+use std::iter::zip;
+use std::time::{Duration, Instant};
+
+use shoal_core::{InputMode, NodeId, QueryGraph, TaskIndex, Tasks, WorkloadClass};
+
+use super::replicas::{ScanReplicas, Suitability, derive_slot_key};
+use super::{NODES_PER_COLD_NODE, Policy};
+use crate::context::Context;
+use crate::costs::{list_scan_tasks, measure_task};
+use crate::lease_table::{Lease, LeaseTable};
+use crate::peers::{Group, count_threads, find_highest};
+use crate::{Mechanism, Peer};
+
+/// A stage of buckets gets one more node for each this much of compute time.
+const MIN_WORK_PER_NODE: Duration = Duration::from_millis(15);
+/// Each of those nodes fetches from every holder, so it also needs this much work for each.
+const MIN_WORK_PER_HOLDER: Duration = Duration::from_micros(350);
+/// A query gets a larger group while each thread would scan more than this. Below it, the fixed
+/// costs on more nodes, their messages and the merge of their outputs outweigh the gain.
+const MAX_BYTES_PER_THREAD: u64 = 256 << 20;
+/// A dashboard must also exceed this. Panels read different columns of the same files, and in groups
+/// of different widths they would cache those files more often and wait in each other's queues.
+const MAX_DASHBOARD_TASKS_PER_THREAD: u64 = 32;
+/// A node that drives many queries has more than its share of the clients, so it sends each further
+/// this many to another group.
+const QUERIES_PER_GROUP: usize = 8;
+
+/// A task's node, and whether that is in the sibling group.
+type Target = (NodeId, bool);
+
+impl Policy {
+    /// Takes the queued tasks away from the nodes that may no longer run them.
+    pub(crate) fn update_eligibility(&mut self, context: &Context) {
+        // Trying an exhausted worker again is better than waiting for the others to return.
+        if self.are_all_workers_exhausted(context) {
+            self.exhausted_workers.clear();
+        }
+        let eligible = context.peers.get_eligible(self.group);
+        let cold_count = eligible.iter().filter(|peer| !context.peers.is_warm(peer.id)).count();
+        self.is_group_warm = self.class == WorkloadClass::Dashboard
+            && cold_count < eligible.len()
+            && cold_count <= eligible.len().div_ceil(NODES_PER_COLD_NODE);
+        for stage in &mut self.stages {
+            let is_ineligible =
+                |id| !context.peers.is_eligible(id) || self.exhausted_workers.contains(&id);
+            if stage.queues.remove_queues(is_ineligible) {
+                stage.placed_release_count = None;
+            }
+        }
+    }
+
+    /// Queues the pending tasks of the runnable stages, and returns the nodes that need an offer.
+    /// Call it after every change of `table` but a grant.
+    pub(crate) fn place_tasks(
+        &mut self,
+        context: &Context,
+        table: &LeaseTable,
+    ) -> BTreeSet<NodeId> {
+        let mut receivers = BTreeSet::new();
+        for (index, state) in table.get_stages().iter().enumerate() {
+            let stage = &mut self.stages[index];
+            let release_count = state.is_runnable().then_some(state.get_release_count());
+            let is_placed =
+                std::mem::replace(&mut stage.placed_release_count, release_count) == release_count;
+            if !state.is_runnable() {
+                stage.queues.remove_queues(|_| true);
+            } else if !is_placed {
+                let tasks =
+                    state.list_pending_tasks().filter(|&task| !stage.queues.is_queued(task));
+                let tasks: Vec<_> = tasks.collect();
+                receivers.extend(self.place_stage(context, table, index, &tasks));
+            }
+        }
+        receivers
+    }
+
+    fn place_stage(
+        &mut self,
+        context: &Context,
+        table: &LeaseTable,
+        index: usize,
+        tasks: &[TaskIndex],
+    ) -> BTreeSet<NodeId> {
+        let mut receivers = BTreeSet::new();
+        let targets = match &table.get_graph().stages[index].tasks {
+            _ if tasks.is_empty() => Vec::new(),
+            Tasks::Scan(scan_tasks) => {
+                let replicas = self.stages[index].replicas.take().unwrap_or_else(|| {
+                    let is_balanced = context.options.is_enabled(Mechanism::Balancing);
+                    let replicas = ScanReplicas::new(
+                        context.peers.get_members(self.group),
+                        scan_tasks,
+                        is_balanced,
+                    );
+                    self.stages[index].queues.costs = scan_tasks.iter().map(measure_task).collect();
+                    receivers.extend(tasks.iter().map(|&task| replicas.get_pair(task)[0]));
+                    replicas
+                });
+                let rate_node = |node_id| self.rate_node(context, node_id);
+                // A cold replica may get no task, but needs offers to ask for its warm-ups.
+                receivers.retain(|&node_id| rate_node(node_id) == Suitability::Cold);
+                let chosen = replicas.choose_replicas(rate_node, self.is_group_warm);
+                let targets = tasks.iter().map(|&task| {
+                    let key = scan_tasks[task as usize].locality_key;
+                    let target = self.choose_scan_node(context, key, chosen[task as usize], None);
+                    target.unwrap_or((context.node_id, false))
+                });
+                let targets = targets.collect();
+                self.stages[index].replicas = Some(replicas);
+                targets
+            }
+            Tasks::Buckets(_) => {
+                self.measure_buckets(table, index, tasks);
+                let targets = self.spread_buckets(context, table, index, tasks, None);
+                targets.unwrap_or_else(|| vec![(context.node_id, false); tasks.len()])
+            }
+        };
+        self.enqueue_tasks(context.now, index, tasks, &targets);
+        receivers.extend(targets.into_iter().map(|(node_id, _)| node_id));
+        receivers
+    }
+
+    pub(super) fn enqueue_tasks(
+        &mut self,
+        now: Instant,
+        index: usize,
+        tasks: &[TaskIndex],
+        targets: &[Target],
+    ) {
+        let stage = &mut self.stages[index];
+        for (&task, &(node_id, is_out_of_group)) in zip(tasks, targets) {
+            stage.queues.push_task(now, node_id, task);
+            self.out_of_group_workers.extend(is_out_of_group.then_some(node_id));
+        }
+        stage.workers.extend(stage.queues.list_queues().map(|(node_id, _)| node_id));
+    }
+
+    /// Returns the best node for each task of `lease` other than its worker, if there are any.
+    pub(super) fn choose_other_nodes(
+        &self,
+        context: &Context,
+        table: &LeaseTable,
+        lease: &Lease,
+    ) -> Option<Vec<Target>> {
+        let (index, tasks, excluded) = (lease.batch.stage, &lease.batch.tasks, Some(lease.worker));
+        let Tasks::Scan(scan_tasks) = &table.get_graph().stages[index].tasks else {
+            return self.spread_buckets(context, table, index, tasks, excluded);
+        };
+        let replicas = self.stages[index].replicas.as_ref()?;
+        let choose_node = |&task: &TaskIndex| {
+            let rated = replicas.get_pair(task).map(|node_id| match node_id == lease.worker {
+                true => (node_id, Suitability::Ineligible),
+                false => (node_id, self.rate_node(context, node_id)),
+            });
+            let replica = rated.into_iter().rev().max_by_key(|&(_, suitability)| suitability)?;
+            self.choose_scan_node(
+                context,
+                scan_tasks[task as usize].locality_key,
+                replica,
+                excluded,
+            )
+        };
+        tasks.iter().map(choose_node).collect()
+    }
+
+    /// Returns the node for a task, given the better of its replicas. If that is not ready, the
+    /// task's replica in the sibling group probably is, because all groups serve the same dashboards.
+    fn choose_scan_node(
+        &self,
+        context: &Context,
+        locality_key: u64,
+        (replica, suitability): (NodeId, Suitability),
+        excluded: Option<NodeId>,
+    ) -> Option<Target> {
+        let key = derive_slot_key(locality_key);
+        let is_usable =
+            |peer: &&Peer| !self.exhausted_workers.contains(&peer.id) && Some(peer.id) != excluded;
+        if suitability != Suitability::Ready
+            && self.is_group_warm
+            && let siblings =
+                context.peers.get_eligible_siblings(self.group).iter().filter(is_usable)
+            && let Some(sibling) =
+                find_highest(siblings.filter(|it| !self.late_workers.contains(&it.id)), key)
+        {
+            Some((sibling, true))
+        } else if suitability == Suitability::Ineligible {
+            let eligible = context.peers.get_eligible(self.group).iter();
+            Some((find_highest(eligible.filter(is_usable), key)?, false))
+        } else {
+            Some((replica, false))
+        }
+    }
+
+    /// Sets the cost of each bucket to the bytes that the producers wrote for it.
+    fn measure_buckets(&mut self, table: &LeaseTable, index: usize, buckets: &[TaskIndex]) {
+        let costs = &mut self.stages[index].queues.costs;
+        let share_count = costs.len() as u64;
+        for &bucket in buckets {
+            costs[bucket as usize] = 0;
+        }
+        for input in &table.get_graph().stages[index].inputs {
+            for output in table.get_stages()[input.stage as usize].get_outputs().values() {
+                let broadcast_bytes = match input.mode {
+                    InputMode::Broadcast => {
+                        Some(output.bucket_bytes.iter().sum::<u64>() / share_count)
+                    }
+                    InputMode::Partitioned => None,
+                };
+                for bucket in buckets.iter().map(|&bucket| bucket as usize) {
+                    costs[bucket] += broadcast_bytes.unwrap_or_else(|| output.bucket_bytes[bucket]);
+                }
+            }
+        }
+    }
+
+    /// Divides buckets into runs of equal cost over as few nodes as their bytes justify. Little
+    /// work stays on the driver, which usually has its inputs already.
+    fn spread_buckets(
+        &self,
+        context: &Context,
+        table: &LeaseTable,
+        index: usize,
+        buckets: &[TaskIndex],
+        excluded: Option<NodeId>,
+    ) -> Option<Vec<Target>> {
+        let (stage, driver) = (&self.stages[index], context.node_id);
+        let total_cost = stage.queues.sum_costs(buckets);
+        let holders: BTreeSet<_> = table.list_inputs(index).map(|(_, it)| it.holder).collect();
+        let node_work = MIN_WORK_PER_NODE.max(MIN_WORK_PER_HOLDER * holders.len() as u32);
+        let width = (total_cost / stage.estimator.estimate_cost(node_work)) as usize;
+        let is_usable = |id: &NodeId| !self.exhausted_workers.contains(id) && Some(*id) != excluded;
+        if (width <= 1 || stage.queues.costs.len() == 1)
+            && context.peers.is_eligible(driver)
+            && is_usable(&driver)
+        {
+            return Some(vec![(driver, false); buckets.len()]);
+        }
+        let width = width.clamp(1, buckets.len());
+        let mut nodes = context.peers.rank_nodes(
+            self.group,
+            table.get_stages()[index].get_fingerprint()?.0 ^ u64::from(buckets[0]),
+            width + self.exhausted_workers.len() + self.late_workers.len() + excluded.iter().len(),
+        );
+        nodes.retain(is_usable);
+        nodes.sort_by_key(|node_id| self.late_workers.contains(node_id));
+        nodes.truncate(width);
+        let mut preceding_cost = 0;
+        let choose_node = |&bucket: &TaskIndex| {
+            let cost = stage.queues.costs[bucket as usize];
+            let midpoint = u128::from(preceding_cost + cost / 2);
+            preceding_cost += cost;
+            let rank = midpoint * nodes.len() as u128 / u128::from(total_cost + 1);
+            Some((*nodes.get(rank as usize)?, false))
+        };
+        buckets.iter().map(choose_node).collect()
+    }
+}
+
+/// Returns the nodes that will scan for a query.
+pub(super) fn choose_group(context: &Context, graph: &QueryGraph, class: WorkloadClass) -> Group {
+    if !context.options.is_enabled(Mechanism::Grouping) {
+        return Group::CLUSTER;
+    }
+    let total_bytes: u64 = list_scan_tasks(graph).map(measure_task).sum();
+    let mut required_thread_count = total_bytes.div_ceil(MAX_BYTES_PER_THREAD);
+    if class == WorkloadClass::Dashboard {
+        let for_tasks =
+            (list_scan_tasks(graph).count() as u64).div_ceil(MAX_DASHBOARD_TASKS_PER_THREAD);
+        required_thread_count = required_thread_count.min(for_tasks);
+    }
+    let distance = context.driver_count / QUERIES_PER_GROUP;
+    let smallest = context.peers.get_local_group().advance(distance as u64);
+    // A change of width moves tasks to cold nodes, so it depends on neither chance nor avoidance.
+    let thread_count = count_threads(context.peers.get_members(Group::CLUSTER));
+    let is_sufficient = |group: &Group| required_thread_count <= group.compute_share(thread_count);
+    let mut groups = std::iter::successors(Some(smallest), |group| group.widen());
+    groups.find(is_sufficient).unwrap_or(Group::CLUSTER)
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use shoal_core::{ScanTask, Stage};
+
+    use super::*;
+    use crate::peers::Peers;
+    use crate::testing::{create_peer, get_start_time};
+
+    /// Returns the mean size of the group that scans 2,000 tasks, on 400 nodes of one thread.
+    fn choose_group_size(cost_bytes: u64, class: WorkloadClass) -> u64 {
+        let mut peers = Peers::new(create_peer(1));
+        peers.set_members((1..=400).map(create_peer).collect());
+        let context = Context::new(peers, Default::default(), get_start_time());
+        let task = ScanTask { descriptor: Bytes::new(), locality_key: 0, cost_bytes };
+        let tasks = Tasks::Scan(vec![task; 2000]);
+        let stage = Stage {
+            shape: 0,
+            is_reducing: true,
+            fragment: Bytes::new(),
+            tasks,
+            inputs: Vec::new(),
+            is_deterministic: true,
+        };
+        let graph = QueryGraph { stages: vec![stage], result_schema: Bytes::new() };
+        choose_group(&context, &graph, class).compute_share(400)
+    }
+
+    #[test]
+    fn large_panels_get_the_same_group_whatever_their_columns() {
+        let choose_sizes =
+            |class| [1 << 20, 20 << 20, 50 << 20].map(|bytes| choose_group_size(bytes, class));
+        assert_eq!(choose_sizes(WorkloadClass::Dashboard), [50, 100, 100]);
+        assert_eq!(choose_sizes(WorkloadClass::Analyst), [50, 200, 400]);
+    }
+}

@@ -1,0 +1,351 @@
+//! Moves work to a node that would finish it earlier: a queued task is stolen, and a running batch
+//! is copied. Both need a gain of a few deviations, and one budget pays for all repeated work.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::zip;
+use std::time::{Duration, Instant};
+
+use shoal_core::{AttemptKind, NodeId, TaskIndex, TestSwitch};
+
+use super::queues::TaskQueue;
+use super::{Claimant, MIN_BATCH_TIME, Policy, StagePolicy, get_max_batch_length};
+use crate::Mechanism;
+use crate::context::Context;
+use crate::lease_table::{Batch, Lease, LeaseTable};
+use crate::message::OFFER_INTERVAL;
+use crate::window::find_percentile;
+use crate::worker::RENEWAL_INTERVAL;
+
+/// A move must gain this much plus a multiple of the deviation, because both times are estimates.
+const MIN_GAIN: Duration = Duration::from_millis(30);
+const DEVIATION_FACTOR: u32 = 2;
+/// A stage is expected to end once this share of its workers has finished. Work that ends sooner
+/// delays nothing, and until then no other node is known to be free.
+const STAGE_END_PERCENTILE: usize = 75;
+/// A worker is presumed to have stopped after this many intervals without the expected message.
+const SILENT_INTERVAL_COUNT: u32 = 3;
+/// The finish time of work on such a node.
+const NEVER: Duration = Duration::from_secs(u32::MAX as u64);
+/// The speed of a healthy node, relative to an excluded one.
+const EXCLUDED_SLOWDOWN: u32 = 10;
+
+/// Limits copies and cold steals to a share of the useful compute time, so that a slow store or a
+/// busy cluster, which makes everything late, cannot start a storm. One node's queries share it.
+pub(crate) struct RepeatBudget {
+    /// Negative after a repetition that cost more than was left.
+    credit_seconds: f64,
+}
+
+impl RepeatBudget {
+    const SHARE: f64 = 0.05;
+    const MAX_CREDIT_SECONDS: f64 = 4.0;
+
+    pub(crate) fn new() -> Self {
+        Self { credit_seconds: Self::MAX_CREDIT_SECONDS / 4.0 }
+    }
+
+    pub(super) fn add_credit(&mut self, compute_time: Duration) {
+        let credit_seconds = self.credit_seconds + Self::SHARE * compute_time.as_secs_f64();
+        self.credit_seconds = credit_seconds.min(Self::MAX_CREDIT_SECONDS);
+    }
+
+    fn has_credit(&self) -> bool {
+        self.credit_seconds > 0.0
+    }
+
+    fn charge_time(&mut self, duration: Duration) {
+        self.credit_seconds -= duration.as_secs_f64().min(Self::MAX_CREDIT_SECONDS);
+    }
+}
+
+/// The offers that would make a query finish earlier.
+#[derive(Default)]
+pub(crate) struct Relocations {
+    /// The nodes that have new tasks, or the data of a lagging queue.
+    pub(crate) preferred_nodes: BTreeSet<NodeId>,
+    /// The number of queues that any idle node should steal from.
+    pub(crate) stealable_queue_count: usize,
+}
+
+impl StagePolicy {
+    fn compute_min_gain(&self) -> Duration {
+        MIN_GAIN + DEVIATION_FACTOR * self.estimator.get_deviation()
+    }
+
+    /// Returns the time until `owner` has finished its queue.
+    fn estimate_queue_finish(
+        &self,
+        context: &Context,
+        owner: NodeId,
+        queue: &TaskQueue,
+    ) -> Duration {
+        if context.now > queue.start_expected_at + SILENT_INTERVAL_COUNT * OFFER_INTERVAL {
+            return NEVER;
+        }
+        let thread_cost = queue.cost / u64::from(context.peers.get_thread_count(owner));
+        let last_cost =
+            queue.list_stealable_tasks().next().map(|it| self.queues.costs[it as usize]);
+        estimate_remaining_time(context.now, queue.start_expected_at)
+            + self.estimator.estimate_latency(thread_cost.max(last_cost.unwrap_or(0)), false)
+    }
+
+    /// Returns the time until the attempt of `lease` reports.
+    fn estimate_lease_finish(&self, context: &Context, lease: &Lease) -> Duration {
+        if context.now >= lease.renewed_at + SILENT_INTERVAL_COUNT * RENEWAL_INTERVAL {
+            return NEVER;
+        }
+        let latency = if context.peers.is_excluded(lease.worker) {
+            EXCLUDED_SLOWDOWN
+                * (MIN_GAIN
+                    + self.estimator.estimate_latency(lease.batch.cost, lease.batch.is_cold))
+        } else {
+            self.estimator.estimate_latency(lease.batch.cost, lease.batch.is_cold)
+        };
+        estimate_remaining_time(context.now, lease.granted_at + latency)
+    }
+}
+
+/// Returns the time until something that is expected at `due`. What is overdue is expected to be
+/// late by as much again.
+fn estimate_remaining_time(now: Instant, due: Instant) -> Duration {
+    (due - now).max(now - due)
+}
+
+/// Work on a silent node moves whatever the budget, or its query would make no progress.
+fn can_read_cold(context: &Context, finish_time: Duration) -> bool {
+    finish_time == NEVER || context.repeat_budget.has_credit()
+}
+
+impl Policy {
+    /// Queues copies of late batches, and finds the nodes that should steal.
+    pub(crate) fn relocate_late_work(
+        &mut self,
+        context: &mut Context,
+        table: &LeaseTable,
+    ) -> Relocations {
+        let mut relocations = Relocations::default();
+        for index in (0..self.stages.len()).filter(|&it| table.get_stages()[it].is_runnable()) {
+            let leases = table.list_leases().filter(|lease| lease.batch.stage == index);
+            let backlog = self.estimate_stage_end(context, index, leases.clone());
+            if context.options.is_enabled(Mechanism::Stealing) {
+                self.advertise_lagging_queues(context, index, backlog, &mut relocations);
+            }
+            if context.options.is_enabled(Mechanism::Speculation) {
+                for lease in leases {
+                    let nodes = self.copy_if_late(context, table, lease, backlog);
+                    relocations.preferred_nodes.extend(nodes.into_iter().flatten());
+                }
+            }
+        }
+        relocations
+    }
+
+    fn estimate_stage_end<'a>(
+        &self,
+        context: &Context,
+        index: usize,
+        leases: impl Iterator<Item = &'a Lease>,
+    ) -> Duration {
+        let stage = &self.stages[index];
+        let queued = (stage.queues.list_queues())
+            .map(|(owner, queue)| (owner, stage.estimate_queue_finish(context, owner, queue)));
+        let running =
+            leases.map(|lease| (lease.worker, stage.estimate_lease_finish(context, lease)));
+        let mut finish_times: BTreeMap<_, _> =
+            stage.workers.iter().map(|&id| (id, Duration::ZERO)).collect();
+        for (worker, time) in queued.chain(running).filter(|&(_, time)| time < NEVER) {
+            finish_times.entry(worker).and_modify(|latest| *latest = time.max(*latest));
+        }
+        // A stage on few nodes has others to move to.
+        let finish_times = finish_times.into_values().chain([Duration::ZERO]);
+        find_percentile(finish_times, STAGE_END_PERCENTILE).unwrap_or_default()
+    }
+
+    /// `backlog` is that of the nodes that might steal.
+    fn advertise_lagging_queues(
+        &mut self,
+        context: &Context,
+        index: usize,
+        backlog: Duration,
+        relocations: &mut Relocations,
+    ) {
+        let stage = &self.stages[index];
+        let mut advertised_owners = Vec::new();
+        for (owner, queue) in stage.queues.list_queues() {
+            let finish_time = stage.estimate_queue_finish(context, owner, queue);
+            let has_gain = |is_cold| {
+                queue.list_stealable_tasks().take(1).any(|task| {
+                    let latency = stage
+                        .estimator
+                        .estimate_latency(stage.queues.costs[task as usize], is_cold);
+                    finish_time > backlog + latency + stage.compute_min_gain()
+                })
+            };
+            if has_gain(true) && (stage.replicas.is_none() || can_read_cold(context, finish_time)) {
+                relocations.stealable_queue_count += 1;
+            }
+            if let Some(replicas) =
+                stage.replicas.as_ref().filter(|_| !queue.is_advertised && has_gain(false))
+            {
+                advertised_owners.push(owner);
+                relocations.preferred_nodes.extend(queue.list_stealable_tasks().flat_map(|task| {
+                    let others =
+                        replicas.get_pair(task).into_iter().filter(|&node_id| node_id != owner);
+                    others
+                        .filter(|&node_id| self.is_cached(context, index, task, node_id))
+                        .collect::<Vec<_>>()
+                }));
+            }
+        }
+        relocations.preferred_nodes.retain(|&node_id| context.peers.is_eligible(node_id));
+        for owner in advertised_owners {
+            if let Some(queue) = self.stages[index].queues.get_queue_mut(owner) {
+                queue.is_advertised = true;
+            }
+        }
+    }
+
+    /// Returns whether `claimant` would get a batch although it has no queued tasks.
+    pub(crate) fn can_steal(&self, context: &Context, claimant: Claimant) -> bool {
+        (0..self.stages.len())
+            .any(|index| !self.choose_stolen_tasks(context, index, claimant, 0).is_empty())
+    }
+
+    /// Takes tasks from other queues, for a batch that already costs `own_cost`.
+    pub(super) fn steal_tasks(
+        &mut self,
+        context: &mut Context,
+        index: usize,
+        thief: Claimant,
+        own_cost: u64,
+    ) -> Vec<TaskIndex> {
+        let chosen = self.choose_stolen_tasks(context, index, thief, own_cost).into_iter();
+        let queues = &mut self.stages[index].queues;
+        let tasks: Vec<_> =
+            chosen.filter_map(|(owner, task)| queues.remove_task(owner, task)).collect();
+        if tasks.iter().all(|&task| self.is_cached(context, index, task, thief.id)) {
+            metrics::counter!("shoal_tasks_rebalanced_total").increment(tasks.len() as u64);
+        } else {
+            let StagePolicy { queues, estimator, .. } = &self.stages[index];
+            context
+                .repeat_budget
+                .charge_time(estimator.estimate_cpu_time(queues.sum_costs(&tasks), true));
+        }
+        tasks
+    }
+
+    /// Returns the tasks that `thief` would finish earlier than their owners, each with its owner.
+    /// An idle thief that has none of them cached takes others.
+    fn choose_stolen_tasks(
+        &self,
+        context: &Context,
+        index: usize,
+        thief: Claimant,
+        own_cost: u64,
+    ) -> Vec<(NodeId, TaskIndex)> {
+        if !context.options.is_enabled(Mechanism::Stealing) || self.is_out_of_group(thief.id) {
+            return Vec::new();
+        }
+        let stage @ StagePolicy { queues, estimator, .. } = &self.stages[index];
+        // Tasks that join an existing batch cost no messages and no output of their own.
+        let min_gain = if own_cost > 0 { MIN_BATCH_TIME } else { stage.compute_min_gain() };
+        let mut victims: Vec<_> = (queues.list_queues())
+            .map(|(owner, queue)| {
+                (stage.estimate_queue_finish(context, owner, queue), owner, queue)
+            })
+            .filter(|&(finish_time, ..)| finish_time > thief.backlog + min_gain)
+            .collect();
+        victims.sort_unstable_by_key(|&(finish_time, owner, _)| (Reverse(finish_time), owner));
+
+        let choose_tasks = |is_cold: bool| {
+            let (mut chosen, mut cost) = (Vec::new(), own_cost);
+            for &(mut finish_time, owner, queue) in &victims {
+                let may_read = is_cold && can_read_cold(context, finish_time);
+                for task in queue.list_stealable_tasks() {
+                    let task_cost = queues.costs[task as usize];
+                    let latency = estimator.estimate_latency(cost + task_cost, is_cold);
+                    let is_full = estimator.estimate_cpu_time(cost, is_cold)
+                        >= self.get_max_batch_time()
+                        || chosen.len() == get_max_batch_length();
+                    if is_full || finish_time <= thief.backlog + latency + min_gain {
+                        break;
+                    }
+                    if may_read || self.is_cached(context, index, task, thief.id) {
+                        let saved_time = estimator.estimate_compute_time(task_cost)
+                            / context.peers.get_thread_count(owner);
+                        finish_time = finish_time.saturating_sub(saved_time);
+                        cost += task_cost;
+                        chosen.push((owner, task));
+                    }
+                }
+            }
+            chosen
+        };
+        let cached_tasks = choose_tasks(false);
+        if cached_tasks.is_empty() && thief.is_idle { choose_tasks(true) } else { cached_tasks }
+    }
+
+    /// Queues the tasks of `lease` at other nodes too, if those would finish them earlier behind
+    /// `backlog`, and returns the nodes. The attempt continues until one of the copies wins.
+    fn copy_if_late(
+        &mut self,
+        context: &mut Context,
+        table: &LeaseTable,
+        lease: &Lease,
+        backlog: Duration,
+    ) -> Option<Vec<NodeId>> {
+        let Batch { stage: index, ref tasks, cost, kind, .. } = lease.batch;
+        let stage = &self.stages[index];
+        let is_forced = TestSwitch::DuplicateTasks.is_enabled()
+            && kind != AttemptKind::Speculative
+            && !self.late_workers.contains(&lease.worker);
+        let finish_time =
+            if is_forced { NEVER } else { stage.estimate_lease_finish(context, lease) };
+        // Without a measured rate, a batch that takes long may only be heavy.
+        let may_copy = finish_time == NEVER
+            || context.peers.is_excluded(lease.worker)
+            || (stage.estimator.is_calibrated() && context.repeat_budget.has_credit());
+        let time_limit = finish_time.checked_sub(backlog + stage.compute_min_gain())?;
+        if !may_copy
+            || stage.estimator.estimate_latency(cost, false) >= time_limit
+            || (table.get_stages()[index].has_copy(tasks) && !is_forced)
+            || tasks.iter().any(|&task| stage.queues.is_queued(task))
+        {
+            return None;
+        }
+
+        let nodes = self.choose_other_nodes(context, table, lease)?;
+        let mut parts = BTreeMap::<_, (u64, bool)>::new();
+        for (&task, &(node_id, is_out_of_group)) in zip(tasks, &nodes) {
+            let (cost, is_cold) = parts.entry(node_id).or_default();
+            *cost += stage.queues.costs[task as usize];
+            *is_cold |= lease.batch.is_cold && self.is_cached(context, index, task, lease.worker);
+            *is_cold |= !is_out_of_group && !self.is_cached(context, index, task, node_id);
+        }
+        let latencies =
+            parts.values().map(|&(cost, is_cold)| stage.estimator.estimate_latency(cost, is_cold));
+        if latencies.max()? >= time_limit {
+            return None;
+        }
+        let is_excluded = context.peers.is_excluded(lease.worker);
+        if !is_excluded && finish_time < NEVER {
+            let cpu_times = parts
+                .values()
+                .map(|&(cost, is_cold)| stage.estimator.estimate_cpu_time(cost, is_cold));
+            // If the batch is heavy rather than slow, its copies take as long as it has.
+            context
+                .repeat_budget
+                .charge_time(cpu_times.sum::<Duration>().max(lease.renewed_at - lease.granted_at));
+        }
+        let metric = if is_excluded {
+            "shoal_leases_evacuated_total"
+        } else {
+            "shoal_leases_redistributed_total"
+        };
+        metrics::counter!(metric).increment(1);
+        self.late_workers.insert(lease.worker);
+        self.enqueue_tasks(context.now, index, tasks, &nodes);
+        Some(parts.into_keys().collect())
+    }
+}
