@@ -83,6 +83,10 @@ fn reformat_query_key(key: &str) -> Option<String> {
         [PROGRESS, id, epoch, "checkpoint"] => {
             format_checkpoint(id.parse().ok()?, epoch.parse().ok()?)
         }
+        [PROGRESS, id, "released", epoch] => format_release(id.parse().ok()?, epoch.parse().ok()?),
+        [PROGRESS, id, "endangered", node] => {
+            format_crash_marker(id.parse().ok()?, parse_node_id(node)?)
+        }
         [RESULTS, _, id, "manifest"] => format_manifest(id.parse().ok()?),
         [RESULTS, _, id, writer, sequence, "arrows"] => {
             format_result_file(id.parse().ok()?, parse_node_id(writer)?, sequence.parse().ok()?)
@@ -131,6 +135,8 @@ mod tests {
             format_accept(id),
             format_epoch(id, 1),
             format_checkpoint(id, 12),
+            format_release(id, 2),
+            format_crash_marker(id, NodeId(7)),
             format_manifest(id),
             format_result_file(id, NodeId(7), 3),
         ] {
