@@ -16,7 +16,7 @@ from shoal_check.cluster import Cluster
 from shoal_faults.tasks import wait_until
 
 TIMEOUT_SECONDS = 120
-ENDLESS_QUERY = """SELECT sum(a * b % 7)
+ENDLESS_QUERY = """SELECT sum(a::bigint * b % 7)
     FROM generate_series(1, 3000000) AS x(a), generate_series(1, 3000000) AS y(b)"""
 
 
