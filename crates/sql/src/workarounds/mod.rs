@@ -4,6 +4,7 @@ pub(crate) mod dependencies;
 mod filter_pushdown;
 mod projection_pushdown;
 pub(crate) mod sorts;
+pub(crate) mod string_agg;
 
 use std::sync::Arc;
 

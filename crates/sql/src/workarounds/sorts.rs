@@ -12,6 +12,7 @@ use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::config::ConfigOptions;
 use datafusion::physical_expr::equivalence::ProjectionMapping;
+use datafusion::physical_expr::expressions::Literal;
 use datafusion::physical_expr::{
     EquivalenceProperties, LexRequirement, OrderingRequirements, PhysicalSortExpr,
     PhysicalSortRequirement,
@@ -84,8 +85,10 @@ fn list_required_orderings(operator: &PlanRef) -> Result<Vec<Option<OrderingRequ
 fn has_required_ordering(plan: &PlanRef, required: &LexRequirement) -> Result<bool> {
     let sort = plan.downcast_ref::<SortExec>();
     let keys = sort.map_or_else(|| derive_trusted_ordering(plan), |sort| sort.expr().to_vec());
-    let is_trusted = keys.len() >= required.len()
-        && zip(keys, required).all(|(key, it)| PhysicalSortRequirement::from(key).compatible(it));
+    let keys = keys.into_iter().filter(|key| !key.expr.is::<Literal>());
+    let mut keys = keys.map(PhysicalSortRequirement::from);
+    let is_trusted = (required.iter())
+        .all(|it| it.expr.is::<Literal>() || keys.next().is_some_and(|key| key.compatible(it)));
     // DataFusion rejects the plan unless it derives the order too.
     Ok(is_trusted
         && plan.equivalence_properties().ordering_satisfy_requirement(required.clone())?)

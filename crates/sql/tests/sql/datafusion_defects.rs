@@ -111,6 +111,15 @@ mod dependencies {
     );
 }
 
+mod string_agg {
+    reproduce!(
+        two_orders_conflict,
+        "SELECT string_agg(s, ',' ORDER BY s), string_agg(s, ',' ORDER BY k)
+         FROM (VALUES ('a', 2), ('b', 1)) t (s, k)",
+        "Conflicting ordering requirements"
+    );
+}
+
 mod filter_pushdown {
     reproduce!(
         condition_moves_below_a_total,
