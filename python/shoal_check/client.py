@@ -5,6 +5,7 @@ from typing import Any
 
 import duckdb
 import psycopg
+from psycopg.pq.abc import PGresult
 
 from shoal_check.compare import ExpectedResult, TextRow, find_difference
 
@@ -49,12 +50,15 @@ def check_query(
     except psycopg.Error as error:
         return Failure(error.sqlstate or CONNECTION_FAILURE, str(error))
     assert result is not None
-    rows: list[TextRow] = [
+    difference = find_difference(expected, result.nfields, read_rows(result), is_ordered=is_ordered)
+    return Failure(WRONG_ANSWER, difference) if difference else None
+
+
+def read_rows(result: PGresult) -> list[TextRow]:
+    return [
         [_decode_value(result.get_value(row, column)) for column in range(result.nfields)]
         for row in range(result.ntuples)
     ]
-    difference = find_difference(expected, result.nfields, rows, is_ordered=is_ordered)
-    return Failure(WRONG_ANSWER, difference) if difference else None
 
 
 def _decode_value(value: bytes | None) -> str | None:

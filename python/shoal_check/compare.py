@@ -55,7 +55,7 @@ def find_difference(
     if len(text_rows) != len(expected.rows):
         return f"{len(text_rows)} rows, expected {len(expected.rows)}"
     try:
-        actual_rows = [_parse_row(row, expected.types) for row in text_rows]
+        actual_rows = [parse_row(row, expected.types) for row in text_rows]
     except ValueError as error:
         return str(error)
     expected_rows = expected.rows
@@ -69,7 +69,7 @@ def find_difference(
     return None
 
 
-def _parse_row(row: TextRow, types: Sequence[str]) -> Row:
+def parse_row(row: TextRow, types: Sequence[str]) -> Row:
     if len(row) != len(types):
         raise ValueError(f"row {row} has {len(row)} values, expected {len(types)}")
     return tuple(map(_parse_value, row, types))

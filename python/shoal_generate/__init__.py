@@ -1,7 +1,15 @@
 """Seeded random tables, and queries on them that have exactly one right answer."""
 
+from shoal_generate.dashboards import INEXACT_PREFIX
 from shoal_generate.decisions import list_simplifications
 from shoal_generate.queries import Query, generate_query
 from shoal_generate.tables import TABLES, generate_rows
 
-__all__ = ["TABLES", "Query", "generate_query", "generate_rows", "list_simplifications"]
+__all__ = [
+    "INEXACT_PREFIX",
+    "TABLES",
+    "Query",
+    "generate_query",
+    "generate_rows",
+    "list_simplifications",
+]

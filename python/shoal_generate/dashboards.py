@@ -1,7 +1,7 @@
 """Queries as dashboards send them: one fact table, filters, dimension joins and aggregates.
 
 Constants come from the columns' own values, so that filters select some rows and hit their bounds.
-Aggregates may be inexact, because no operator consumes them.
+Averages may be inexact, because no operator consumes them.
 """
 
 from collections.abc import Mapping
@@ -12,6 +12,9 @@ from typing import Any
 from shoal_generate.decisions import Chooser
 from shoal_generate.expressions import DIRECTIONS
 from shoal_generate.tables import COMMON_COLUMNS, FACT_COLUMNS, FACT_TABLES, Column, Type
+
+# Starts the name of a result column whose last digits are not defined.
+INEXACT_PREFIX = "inexact"
 
 _NUMBER_TYPES = (Type.INTEGER, Type.DECIMAL, Type.FLOAT)
 # Each template is a dimension table and the condition on it, whose alias is `{0}`.
@@ -32,7 +35,7 @@ _MEASURES = (
     *("f.pieces::float8", "f.edge_int::float8"),
 )
 _COMPUTED_KEYS = (
-    *(f"date_trunc('{unit}', f.created_at)::timestamp" for unit in ("day", "hour", "month")),
+    *(f"date_trunc('{unit}', f.created_at)" for unit in ("day", "hour", "month")),
     *(f"date_trunc('{unit}', f.t)" for unit in ("day", "week", "second")),
     *("f.t::date", "f.created_at::date", "extract(hour FROM f.t)::integer"),
     *("f.pieces / 50", "f.k % 3", "coalesce(f.s, 'none')"),
@@ -63,7 +66,7 @@ class DashboardGenerator:
     def generate_query(self) -> tuple[str, bool]:
         """Return the query, and whether its rows are ordered."""
         chooser = self._chooser
-        table = chooser.choose(FACT_TABLES, (6, 1))
+        table = chooser.choose(FACT_TABLES, (4, 2, 1))
         joins = chooser.repeat(0, chooser.choose_weighted({0: 5, 1: 3, 3: 2}), self._generate_join)
         clauses = [f"FROM {table.name} f", *joins]
         if conditions := chooser.repeat(0, 3, self._generate_condition):
@@ -76,13 +79,17 @@ class DashboardGenerator:
         if chooser.choose_bool(0.1):
             clauses.append(f"HAVING count(*) > {chooser.choose((1, 20))}")
         items = [*keys, *aggregates]
+        names = [
+            f"{INEXACT_PREFIX if item.startswith('avg') else 'c'}{index}"
+            for index, item in enumerate(items)
+        ]
         is_ordered = bool(keys) and chooser.choose_bool(0.5)
         if is_ordered:
             is_top_n = "avg" not in aggregates[0] and chooser.choose_bool(0.5)
             indexes = [len(keys)] * is_top_n + list(range(len(keys)))
             sort_keys = [f"c{index}{chooser.choose(DIRECTIONS)}" for index in indexes]
             clauses += ["ORDER BY " + ", ".join(sort_keys), chooser.choose(("", "LIMIT 15"))]
-        select_list = ", ".join(f"{item} AS c{index}" for index, item in enumerate(items))
+        select_list = ", ".join(map("{} AS {}".format, items, names))
         return f"SELECT {select_list} {' '.join(clauses)}".strip(), is_ordered
 
     def _generate_join(self) -> str:
@@ -138,7 +145,7 @@ class DashboardGenerator:
             return self._chooser.choose(_COMPUTED_KEYS)
         if kind == "case":
             return f"CASE WHEN {self._generate_test()} THEN 'yes' ELSE 'no' END"
-        return _remove_time_zone(self._choose_column())
+        return self._choose_column()
 
     def _generate_aggregate(self) -> str:
         chooser = self._chooser
@@ -153,9 +160,7 @@ class DashboardGenerator:
             return f"{'sum' if 'wide_decimal' in measure else function}({measure}){condition}"
         if function in ("min", "max"):
             types = [type_ for type_ in Type if type_ != Type.BOOLEAN]
-            name = self._choose_column(*types)
-            call = f"{function}({name}){condition}"
-            return f"({call})::timestamp" if name == "f.created_at" else call
+            return f"{function}({self._choose_column(*types)}){condition}"
         return f"count({'DISTINCT ' * (function == 'distinct')}{self._choose_column()}){condition}"
 
     def _generate_measure(self) -> str:
@@ -172,8 +177,3 @@ class DashboardGenerator:
 
 def _qualify_columns(alias: str, columns: Mapping[str, Column]) -> dict[str, Column]:
     return {f"{alias}.{name}": column for name, column in columns.items()}
-
-
-def _remove_time_zone(name: str) -> str:
-    """The comparison of results supports only timestamps without a time zone."""
-    return f"{name}::timestamp" if name == "f.created_at" else name

@@ -1,4 +1,4 @@
-"""Scalar, aggregate and window expressions that mean the same in PostgreSQL and DuckDB.
+"""Scalar and aggregate expressions.
 
 Every value is exact, so it can be compared, grouped or joined on further up in the query.
 """
@@ -16,6 +16,10 @@ class Expression:
     sql: str
     type: Type
 
+    @property
+    def is_column(self) -> bool:
+        return "(" not in self.sql
+
 
 Scope = Sequence[Expression]
 Templates = Mapping[Type, Sequence[str]]
@@ -23,8 +27,7 @@ SubqueryGenerator = Callable[[Type], str]
 
 COMPARISONS = ("=", "<", ">", "<=", ">=", "<>", "IS DISTINCT FROM", "IS NOT DISTINCT FROM")
 
-_TYPE_WEIGHTS = dict(zip(Type, (8, 3, 2, 1, 1, 1, 1), strict=True))
-# All decimals have one scale, because DuckDB rounds when it unifies two with 38 digits.
+_TYPE_WEIGHTS = dict(zip(Type, (8, 3, 2, 1, 1, 1, 1, 1), strict=True))
 _LITERALS: Templates = {
     Type.INTEGER: ("1", "0", "2", "3", "5", "(-1)", "20"),
     Type.TEXT: [f"'{text}'" for text in TEXTS],
@@ -33,6 +36,10 @@ _LITERALS: Templates = {
     Type.DATE: ("DATE '2023-12-25'", "DATE '2024-01-01'", "DATE '2024-02-29'"),
     Type.BOOLEAN: ("true", "false"),
     Type.TIMESTAMP: ("TIMESTAMP '2024-01-01'", "TIMESTAMP '2023-12-31 05:59:59.999999'"),
+    Type.TIMESTAMPTZ: (
+        *("TIMESTAMPTZ '2024-03-10 02:30'", "TIMESTAMPTZ '2024-09-08'"),
+        *("TIMESTAMPTZ '2024-11-03 01:30'", "TIMESTAMPTZ '2024-03-10 05:00+00'"),
+    ),
 }
 
 # In a template, `$INTEGER` is an operand of that type, `$SAME` is one of the result's type, `$ANY`
@@ -51,6 +58,7 @@ _FUNCTIONS: Templates = {
         *("(- $SAME)", "abs($SAME)", "least($SAME, $SAME)", "length($TEXT)", "($DATE - $DATE)"),
         *("($DECIMAL)::bigint", "extract(month FROM $DATE)::integer"),
         *("extract(hour FROM $TIMESTAMP)::integer", "extract(isodow FROM $TIMESTAMP)::integer"),
+        *("extract(hour FROM $TIMESTAMPTZ)::integer", "extract(day FROM $TIMESTAMPTZ)::integer"),
     ),
     Type.TEXT: ("($SAME || $SAME)", "upper($SAME)", "substr($SAME, 1, 2)", "($INTEGER)::text"),
     Type.DECIMAL: (
@@ -62,11 +70,18 @@ _FUNCTIONS: Templates = {
     Type.FLOAT: ("($SAME + $SAME)", "($SAME * 2)", "abs($SAME)", "($INTEGER)::float8"),
     Type.DATE: (
         *("($SAME + 7)", "greatest($SAME, $SAME)", "date_trunc('month', $SAME)::date"),
-        "($TIMESTAMP)::date",
+        *("($TIMESTAMP)::date", "($TIMESTAMPTZ)::date"),
     ),
     Type.TIMESTAMP: (
         *("($SAME + INTERVAL '1 month')", "($SAME - INTERVAL '90 minutes')", "($DATE)::timestamp"),
         *("date_trunc('day', $SAME)", "date_trunc('week', $SAME)", "least($SAME, $SAME)"),
+        *("($TIMESTAMPTZ)::timestamp", "($TIMESTAMPTZ AT TIME ZONE 'America/New_York')"),
+    ),
+    Type.TIMESTAMPTZ: (
+        *("($SAME + INTERVAL '1 day')", "($SAME - INTERVAL '24 hours')", "($DATE)::timestamptz"),
+        *("date_trunc('day', $SAME)", "date_trunc('hour', $SAME)", "($TIMESTAMP)::timestamptz"),
+        *("($TIMESTAMP AT TIME ZONE 'America/Santiago')", "coalesce($SAME, $DATE)"),
+        "greatest($SAME, $TIMESTAMP)",
     ),
     Type.BOOLEAN: (
         *["($ANY $COMPARE $LITERAL)", "($ANY $COMPARE $ANY)"] * 4,
@@ -75,7 +90,8 @@ _FUNCTIONS: Templates = {
         *("($ANY IN ($LITERAL, $ANY))", "($ANY NOT IN ($LITERAL, $LITERAL))"),
         "($ANY IN ($LITERAL, $LITERAL, $LITERAL, $LITERAL))",
         *("($ANY BETWEEN $LITERAL AND $ANY)", "($INTEGER $COMPARE $DECIMAL)"),
-        "($DATE $COMPARE $TIMESTAMP)",
+        *("($DATE $COMPARE $TIMESTAMP)", "($DATE $COMPARE $TIMESTAMPTZ)"),
+        "($TIMESTAMP $COMPARE $TIMESTAMPTZ)",
         *("($TEXT LIKE 'a%')", "($TEXT NOT LIKE '%b')"),
     ),
 }
@@ -85,30 +101,17 @@ _AGGREGATES: Templates = {
         *("count(*)$FILTER", "count($ANY)$FILTER", "(sum($SAME)$FILTER)::bigint"),
         *("min($SAME)$FILTER", "max($SAME)$FILTER", "floor(avg($SAME)$FILTER)::bigint"),
         *("count(DISTINCT $ANY)$FILTER", "(sum(DISTINCT $SAME)$FILTER)::bigint"),
+        "bit_or($SAME)$FILTER",
     ),
     Type.TEXT: ("min($SAME)$FILTER", "max($SAME)$FILTER"),
     Type.DECIMAL: ("sum($SAME)$FILTER", "min($SAME)$FILTER", "sum(DISTINCT $SAME)$FILTER"),
     Type.FLOAT: ("sum($SAME)$FILTER", "max($SAME)$FILTER", "floor(avg($SAME)$FILTER)"),
     Type.DATE: ("min($SAME)$FILTER", "max($SAME)$FILTER"),
     Type.TIMESTAMP: ("min($SAME)$FILTER", "max($SAME)$FILTER"),
+    Type.TIMESTAMPTZ: ("min($SAME)$FILTER", "max($SAME)$FILTER"),
     Type.BOOLEAN: ("bool_and($SAME)$FILTER", "bool_or($SAME)$FILTER"),
 }
-_PEER_FRAMES = (
-    "",
-    " RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING",
-    " RANGE BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING",
-    " GROUPS BETWEEN 1 PRECEDING AND CURRENT ROW",
-)
-_OFFSET_FRAMES = (
-    " RANGE BETWEEN 2 PRECEDING AND 1 FOLLOWING",
-    " RANGE BETWEEN 1 FOLLOWING AND 3 FOLLOWING",
-)
-_ROW_FRAMES = (
-    " ROWS UNBOUNDED PRECEDING",
-    " ROWS BETWEEN 2 PRECEDING AND 1 FOLLOWING",
-    " ROWS BETWEEN 3 PRECEDING AND 1 PRECEDING",
-    " ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING",
-)
+# Each direction and its opposite have indexes that differ only in the lowest bit.
 DIRECTIONS = ("", " DESC", " NULLS FIRST", " DESC NULLS LAST")
 
 
@@ -174,46 +177,24 @@ class ExpressionGenerator:
     def generate_aggregate(self, type_: Type, window: str = "") -> str:
         templates = [text for text in _AGGREGATES[type_] if not (window and "DISTINCT" in text)]
         template = self._chooser.choose(templates)
-        condition = " FILTER (WHERE $BOOLEAN)" if self._chooser.choose_bool(0.12) else ""
+        # PostgreSQL allows no aggregate in the filter of a window function.
+        has_filter = self._chooser.choose_bool(0.12) and all(it.is_column for it in self._scope)
+        condition = " FILTER (WHERE $BOOLEAN)" if has_filter else ""
         return self._fill_template(template.replace("$FILTER", condition + window), type_, 1)
 
-    def generate_peer_window(self) -> Expression:
-        """Return a window function that gives rows that tie the same value."""
-        partitioning = self._generate_partitioning()
-        keys = self._chooser.repeat(0, 2, self.generate_key)
-        ordering = self.generate_ordering([key.sql for key in keys]) if keys else ""
-        if self._chooser.choose_bool(0.3):
-            function = self._chooser.choose(("rank", "dense_rank"))
-            return Expression(f"{function}() OVER ({partitioning}{ordering})", Type.INTEGER)
-        has_offsets = [key.type for key in keys] == [Type.INTEGER]
-        frames = _PEER_FRAMES + _OFFSET_FRAMES if has_offsets else _PEER_FRAMES
-        window = f" OVER ({partitioning}{ordering}{self._chooser.choose(frames) if keys else ''})"
-        type_ = self.choose_type()
-        return Expression(self.generate_aggregate(type_, window), type_)
-
-    def generate_row_window(self) -> Expression:
-        """Return a window function of row positions. It sorts by all columns of the scope."""
-        columns = self._chooser.choose_permutation([column.sql for column in self._scope])
-        window = self._generate_partitioning() + self.generate_ordering(columns)
-        frame = self._chooser.choose(_ROW_FRAMES)
-        type_ = self.choose_type()
-        if self._chooser.choose_bool(0.3):
-            return Expression(self.generate_aggregate(type_, f" OVER ({window}{frame})"), type_)
-        argument = self.generate_column(type_)
-        functions = (
-            Expression(f"row_number() OVER ({window})", Type.INTEGER),
-            Expression(f"ntile(3) OVER ({window})", Type.INTEGER),
-            Expression(f"lag({argument}) OVER ({window})", type_),
-            Expression(f"lead({argument}, 2) OVER ({window})", type_),
-            Expression(f"first_value({argument}) OVER ({window}{frame})", type_),
-            Expression(f"last_value({argument}) OVER ({window}{frame})", type_),
-            Expression(f"nth_value({argument}, 2) OVER ({window}{frame})", type_),
+    def generate_concatenation(self, value: str, ordering: str = "", window: str = "") -> str:
+        """Return the digest of an aggregate of `value` that depends on the order of its rows."""
+        calls = (
+            f"string_agg(({value})::text, ','{ordering}){window}",
+            f"array_to_string(array_agg(({value})::text{ordering}){window}, ',', '?')",
         )
-        return self._chooser.choose(functions, (3, 1, 1, 1, 1, 1, 1))
+        return f"md5({self._chooser.choose(calls)})"
 
-    def _generate_partitioning(self) -> str:
-        keys = self._chooser.repeat(0, 2, self.generate_key)
-        return f"PARTITION BY {join_sql(keys)} " if keys else ""
+    def generate_ordered_aggregate(self) -> Expression:
+        value = self.generate_column(self._chooser.choose((Type.INTEGER, Type.TEXT)))
+        keys = [key.sql for key in self._chooser.repeat(0, 2, self.generate_key)]
+        ordering = self.generate_ordering([*keys, f"({value})::text"])
+        return Expression(self.generate_concatenation(value, f" {ordering}"), Type.TEXT)
 
     def _fill_template(self, template: str, result_type: Type, depth: int) -> str:
         types = {"SAME": result_type, "ANY": self.choose_type(), **Type.__members__}

@@ -4,7 +4,9 @@ A `LIMIT` sorts by every output column, so rows that tie are indistinguishable. 
 a `Budget`, which bounds the nesting and, by a rough estimate, the size of intermediate results.
 """
 
-from collections.abc import Sequence
+import re
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import count
@@ -12,16 +14,47 @@ from random import Random
 
 from shoal_generate.dashboards import DashboardGenerator
 from shoal_generate.decisions import Chooser, Decisions
-from shoal_generate.expressions import COMPARISONS, Expression, ExpressionGenerator, Scope, join_sql
-from shoal_generate.tables import COMMON_TABLES, Type
+from shoal_generate.expressions import (
+    COMPARISONS,
+    DIRECTIONS,
+    Expression,
+    ExpressionGenerator,
+    Scope,
+    join_sql,
+)
+from shoal_generate.tables import COMMON_TABLES, TIME_ZONES, Type
+from shoal_generate.windows import WindowGenerator
 
 DASHBOARD_SHARE = 0.4
+# The other subqueries are a filtered source, with one aggregate if they are scalar.
+GENERAL_SUBQUERY_SHARE = 0.4
 MIN_ROW_BUDGET = 40
 # The assumed ratio of the size of a cross join to that of an equi-join.
 EQUI_JOIN_REDUCTION = 8
 
+# Encloses a condition that is always true, and that only PostgreSQL gets.
+_REFERENCE_ONLY = re.compile(r"\{(.*?)\}")
+_CONSTANT_QUERIES = (
+    "SELECT 1 AS c0, 2 AS c1",
+    "SELECT * FROM (VALUES (1, 2), (1, 2), (NULL, 0), (3, NULL)) v (c0, c1)",
+    "SELECT n AS c0, n % 3 AS c1 FROM generate_series(0, 9) v (n)",
+    "WITH RECURSIVE r (c0, c1) AS (SELECT id, k FROM tiny WHERE id < 2"
+    " UNION ALL SELECT c0 + 3, c1 FROM r WHERE c0 < 9) SELECT * FROM r",
+    "WITH RECURSIVE r (c0, c1) AS (SELECT id, g FROM tiny WHERE id < 2"
+    " UNION SELECT id, g FROM r JOIN tiny ON id = c1) SELECT * FROM r",
+)
+_SERIES_ARGUMENTS = {
+    **dict.fromkeys(("0, 5", "5, -2, -1", "1, 20::bigint, 3", "1, 1", "1, 0"), Type.INTEGER),
+    "TIMESTAMP '2024-03-12', TIMESTAMP '2024-03-08', INTERVAL '-12 hours'": Type.TIMESTAMP,
+    "DATE '2024-03-08', DATE '2024-03-12', INTERVAL '1 day'": Type.TIMESTAMPTZ,
+    "TIMESTAMPTZ '2024-09-06', TIMESTAMPTZ '2024-09-10', INTERVAL '1 day'": Type.TIMESTAMPTZ,
+}
 _EQUALITY_OPERATORS = (*["="] * 12, "IS NOT DISTINCT FROM")
 _JOIN_WEIGHTS = {"JOIN": 4, "LEFT JOIN": 4, "RIGHT JOIN": 2, "FULL JOIN": 3, "CROSS JOIN": 1}
+_SUBQUERY_TEST_WEIGHTS = {
+    **dict.fromkeys(("EXISTS", "NOT EXISTS", "IN", "NOT IN"), 3),
+    **dict.fromkeys(("> ALL", "<= ANY", "= ALL", "<> ANY"), 0.5),
+}
 _SET_OPERATOR_WEIGHTS = {
     **{"UNION ALL": 6, "UNION": 3, "INTERSECT": 2, "EXCEPT": 2},
     **{"INTERSECT ALL": 1, "EXCEPT ALL": 1},
@@ -30,8 +63,12 @@ _SET_OPERATOR_WEIGHTS = {
 
 @dataclass(frozen=True)
 class Query:
+    """`reference_sql` has the same answer as `sql`, in a form that PostgreSQL can plan."""
+
     sql: str
+    reference_sql: str
     is_ordered: bool
+    time_zone: str
     decisions: Decisions
 
 
@@ -57,12 +94,16 @@ class Relation:
 
 def generate_query(source: Random | Decisions) -> Query:
     chooser = Chooser(source)
+    time_zone = chooser.choose(TIME_ZONES)
     if chooser.choose_bool(DASHBOARD_SHARE):
-        return Query(*DashboardGenerator(chooser).generate_query(), chooser.recorded)
-    depth = chooser.choose_weighted({3: 2, 2: 4, 1: 3})
-    row_count = chooser.choose_weighted({2_000: 12, 20_000: 1})
-    relation = _QueryGenerator(chooser).generate_query(Budget(depth, row_count))
-    return Query(relation.sql, relation.is_ordered, chooser.recorded)
+        sql, is_ordered = DashboardGenerator(chooser).generate_query()
+    else:
+        depth = chooser.choose_weighted({3: 2, 2: 4, 1: 3})
+        row_count = chooser.choose_weighted({2_000: 12, 20_000: 1})
+        relation = _QueryGenerator(chooser).generate_query(Budget(depth, row_count))
+        sql, is_ordered = relation.sql, relation.is_ordered
+    sql, reference_sql = _REFERENCE_ONLY.sub("", sql), _REFERENCE_ONLY.sub(r"\1", sql)
+    return Query(sql, reference_sql, is_ordered, time_zone, chooser.recorded)
 
 
 def _name_columns(types: Sequence[Type]) -> list[Expression]:
@@ -80,6 +121,15 @@ class _QueryGenerator:
         self._chooser = chooser
         self._name_numbers = count(1)
         self._visible_ctes: list[Relation] = []
+        #: The columns of all enclosing queries and lateral joins.
+        self._outer_columns: Scope = ()
+
+    @contextmanager
+    def _expose_columns(self, columns: Scope) -> Iterator[None]:
+        """Let the queries that are generated in the block refer to `columns`."""
+        previous, self._outer_columns = self._outer_columns, [*columns, *self._outer_columns]
+        yield
+        self._outer_columns = previous
 
     def generate_query(self, budget: Budget, types: Sequence[Type] | None = None) -> Relation:
         """Return a query, with columns of `types` if they are given."""
@@ -93,13 +143,17 @@ class _QueryGenerator:
         return self._chooser.nest("query", generate)
 
     def _generate_with(self, budget: Budget, types: Sequence[Type] | None) -> Relation:
-        name = f"w{next(self._name_numbers)}"
-        body = self.generate_query(budget.descend(10))
-        modifier = self._chooser.choose(("", "", "MATERIALIZED ", "NOT MATERIALIZED "))
-        self._visible_ctes.append(replace(body, sql=name))
+        def define_cte() -> str:
+            name = f"w{next(self._name_numbers)}"
+            body = self.generate_query(budget.descend(10))
+            modifier = self._chooser.choose(("", "", "MATERIALIZED ", "NOT MATERIALIZED "))
+            self._visible_ctes.append(replace(body, sql=name))
+            return f"{name} AS {modifier}({body.sql})"
+
+        definitions = self._chooser.repeat(1, 2, define_cte)
         query = self._generate_select(budget, types)
-        self._visible_ctes.pop()
-        return replace(query, sql=f"WITH {name} AS {modifier}({body.sql}) {query.sql}")
+        del self._visible_ctes[-len(definitions) :]
+        return replace(query, sql=f"WITH {', '.join(definitions)} {query.sql}")
 
     def _generate_set_operation(self, budget: Budget, types: Sequence[Type] | None) -> Relation:
         operator = self._chooser.choose_weighted(_SET_OPERATOR_WEIGHTS)
@@ -116,15 +170,14 @@ class _QueryGenerator:
         inner_budget = budget.descend(source.row_estimate / 100)
         clauses = f"FROM {source.sql}"
         scope = source.columns
-        expressions = self._create_generator(scope, inner_budget, outer=scope)
-        if self._chooser.choose_bool(0.4):
-            clauses += f" WHERE {expressions.generate_scalar(Type.BOOLEAN)}"
+        expressions = self._create_generator(scope, inner_budget)
+        clauses += self._generate_where(scope, expressions)
         if kind == "grouped":
             grouping, scope = self._generate_grouping(scope, inner_budget)
             clauses += grouping
-            expressions = self._create_generator(scope, inner_budget, outer=())
+            expressions = self._create_generator(scope, inner_budget)
         if kind == "window" or (kind == "grouped" and self._chooser.choose_bool(0.15)):
-            scope = self._generate_windows(scope)
+            scope = WindowGenerator(self._chooser, scope, source.row_estimate).generate_scope()
             expressions = ExpressionGenerator(self._chooser, scope)
 
         def generate_item(type_: Type | None = None) -> Expression:
@@ -148,6 +201,14 @@ class _QueryGenerator:
             query, source.columns if kind == "plain" and not is_distinct else ()
         )
 
+    def _generate_where(self, scope: Scope, expressions: ExpressionGenerator) -> str:
+        """Return a clause that may be empty. In a subquery, it is often correlated."""
+        conditions = self._chooser.repeat(0, 1, lambda: expressions.generate_scalar(Type.BOOLEAN))
+        for probability, operators in ((0.5, _EQUALITY_OPERATORS), (0.2, COMPARISONS)):
+            if self._outer_columns and self._chooser.choose_bool(probability):
+                conditions.append(self._generate_comparison(self._outer_columns, scope, operators))
+        return f" WHERE {' AND '.join(conditions)}" if conditions else ""
+
     def _add_ordering(self, query: Relation, input_columns: Scope = ()) -> Relation:
         """Possibly sort `query` by one of `input_columns`, then by all its output columns."""
         if not self._chooser.choose_bool(0.3):
@@ -166,6 +227,8 @@ class _QueryGenerator:
         inputs = ExpressionGenerator(self._chooser, scope)
 
         def generate_aggregate() -> Expression:
+            if self._chooser.choose_bool(0.08):
+                return inputs.generate_ordered_aggregate()
             type_ = inputs.choose_type()
             return Expression(inputs.generate_aggregate(type_), type_)
 
@@ -181,30 +244,19 @@ class _QueryGenerator:
             clauses = f" GROUP BY {grouping}"
             if grouping != key_list and self._chooser.choose_bool(0.5):
                 outputs.append(Expression(f"grouping({key_list})", Type.INTEGER))
-        if self._chooser.choose_bool(0.25):
-            generator = self._create_generator(outputs, budget, outer=())
+        if self._chooser.choose_bool(0.35):
+            unselected = self._chooser.repeat(0, 2, generate_aggregate)
+            generator = self._create_generator(outputs + unselected, budget)
             clauses += f" {'HAVING' if keys else 'AND'} {generator.generate_scalar(Type.BOOLEAN)}"
         return clauses, outputs
 
-    def _generate_windows(self, scope: Scope) -> Scope:
-        """Return some columns of `scope`, and window functions of only those.
-
-        At most one function depends on row positions, because two could number equal rows
-        differently.
-        """
-        columns = list(
-            dict.fromkeys(self._chooser.repeat(1, 4, lambda: self._chooser.choose(scope)))
-        )
-        generator = ExpressionGenerator(self._chooser, columns)
-        functions = self._chooser.repeat(0, 1, generator.generate_row_window)
-        functions += self._chooser.repeat(1 - len(functions), 2, generator.generate_peer_window)
-        return functions + columns
-
     def _generate_from_item(self, budget: Budget) -> Relation:
         def generate() -> Relation:
-            weights = {self._generate_table: 6.0, self._generate_constant_rows: 0.4}
+            weights = {self._generate_table: 6.0, self._generate_constant_rows: 0.5}
+            weights |= {self._generate_sorted_table: 1, self._generate_series: 0.7}
             if budget.depth > 0:
                 weights |= {self._generate_derived_table: 6, self._generate_join: 7}
+                weights |= {self._generate_lateral_join: 1.5, self._generate_order_reader: 0.3}
             return self._chooser.choose_weighted(weights)(budget)
 
         return self._chooser.nest("from", generate)
@@ -223,16 +275,38 @@ class _QueryGenerator:
         columns = [Expression(name, column.type) for name, column in table.columns.items()]
         return self._add_alias(table.name, columns, table.row_count)
 
+    def _generate_sorted_table(self, budget: Budget) -> Relation:
+        """Return a few columns in order. Operators above are likely to use those as their keys."""
+        table = self._generate_table(budget)
+        items = self._chooser.repeat(1, 3, lambda: self._chooser.choose(table.columns[:4]))
+        query = _create_select("SELECT", items, f"FROM {table.sql}", table.row_estimate)
+        keys = [column.sql for column in query.columns]
+        ordering = ExpressionGenerator(self._chooser, items).generate_ordering(keys)
+        sql = f"({query.sql} {ordering}{self._chooser.choose(('', ' LIMIT 30'))})"
+        return self._add_alias(sql, query.columns, query.row_estimate)
+
+    def _generate_order_reader(self, budget: Budget) -> Relation:
+        """Return an aggregate or a window that observes the order of a subquery."""
+        query = self.generate_query(budget.descend(), [Type.INTEGER])
+        expressions = ExpressionGenerator(self._chooser, query.columns)
+        clauses = f"FROM (SELECT c0 FROM ({query.sql}) u {expressions.generate_ordering(['c0'])}) o"
+        items = [*query.columns, Expression("row_number() OVER ()", Type.INTEGER)]
+        if self._chooser.choose_bool(0.5):
+            items = [Expression(expressions.generate_concatenation("c0"), Type.TEXT)]
+        query = _create_select("SELECT", items, clauses, query.row_estimate)
+        return self._add_alias(f"({query.sql})", query.columns, query.row_estimate)
+
     def _generate_constant_rows(self, _budget: Budget) -> Relation:
-        queries = (
-            "SELECT 1 AS c0, 2 AS c1",
-            "SELECT * FROM (VALUES (1, 2), (1, 2), (NULL, 0), (3, NULL)) v (c0, c1)",
-            "SELECT n AS c0, n % 3 AS c1 FROM generate_series(0, 9) v (n)",
-            "WITH RECURSIVE r (c0, c1) AS (SELECT id, k FROM tiny WHERE id < 2"
-            " UNION ALL SELECT c0 + 3, c1 FROM r WHERE c0 < 9) SELECT * FROM r",
-        )
         columns = _name_columns([Type.INTEGER] * 2)
-        return self._add_alias(f"({self._chooser.choose(queries)})", columns, 10)
+        return self._add_alias(f"({self._chooser.choose(_CONSTANT_QUERIES)})", columns, 10)
+
+    def _generate_series(self, _budget: Budget) -> Relation:
+        arguments, type_ = self._chooser.choose(list(_SERIES_ARGUMENTS.items()))
+        if self._outer_columns and self._chooser.choose_bool(0.3):
+            outer = ExpressionGenerator(self._chooser, self._outer_columns)
+            arguments, type_ = f"1, {outer.generate_column(Type.INTEGER)} % 5", Type.INTEGER
+        series = self._add_alias(f"generate_series({arguments})", _name_columns([type_]), 8)
+        return replace(series, sql=f"{series.sql} (c0)")
 
     def _generate_derived_table(self, budget: Budget) -> Relation:
         query = self.generate_query(budget.descend())
@@ -249,13 +323,38 @@ class _QueryGenerator:
         if operator != "CROSS JOIN":
             operators = _EQUALITY_OPERATORS if is_equi_join else COMPARISONS
             compare = partial(self._generate_comparison, left.columns, right.columns, operators)
-            generator = ExpressionGenerator(self._chooser, columns)
             conditions = self._chooser.repeat(1, 1 + self._chooser.choose_bool(0.3), compare)
             if self._chooser.choose_bool(0.3):
+                generator = ExpressionGenerator(self._chooser, columns)
+                if self._chooser.choose_bool(0.3):
+                    # Shoal refuses a subquery that reads both sides of a full join.
+                    scope = right.columns if operator == "FULL JOIN" else columns
+                    generator = self._create_generator(scope, Budget(0, MIN_ROW_BUDGET))
                 conditions.append(generator.generate_scalar(Type.BOOLEAN))
             sql += " ON " + " AND ".join(conditions)
+        if operator == "FULL JOIN":
+            # PostgreSQL requires an equality between the two sides.
+            zeros = (f"num_nulls({side.columns[0].sql}) * 0" for side in (left, right))
+            sql += f"{{ AND {' = '.join(zeros)}}}"
         sizes = (left.row_estimate, right.row_estimate)
         return Relation(f"({sql})", columns, max(*sizes, sizes[0] * sizes[1] // reduction))
+
+    def _generate_lateral_join(self, budget: Budget) -> Relation:
+        operator = self._chooser.choose(("CROSS JOIN", "LEFT JOIN", "JOIN"), (2, 3, 1))
+        left = self._generate_from_item(budget.descend(EQUI_JOIN_REDUCTION))
+        generate = self._chooser.choose_weighted(
+            {self._generate_derived_table: 6, self._generate_series: 1}
+        )
+        with self._expose_columns(left.columns):
+            right = generate(budget.descend(left.row_estimate))
+        columns = [*left.columns, *right.columns]
+        sql = f"{left.sql} {operator} LATERAL {right.sql}"
+        if operator != "CROSS JOIN":
+            generator = ExpressionGenerator(self._chooser, columns)
+            has_condition = self._chooser.choose_bool(0.4)
+            sql += f" ON {generator.generate_scalar(Type.BOOLEAN) if has_condition else 'true'}"
+        row_estimate = left.row_estimate * max(right.row_estimate // 2, 1)
+        return Relation(f"({sql})", columns, row_estimate)
 
     def _generate_comparison(self, left: Scope, right: Scope, operators: Sequence[str]) -> str:
         right_types = {column.type for column in right}
@@ -264,32 +363,46 @@ class _QueryGenerator:
         operand = ExpressionGenerator(self._chooser, right).generate_column(key.type)
         return f"({key.sql} {self._chooser.choose(operators)} {operand})"
 
-    def _create_generator(self, scope: Scope, budget: Budget, outer: Scope) -> ExpressionGenerator:
-        """Return a generator whose subqueries may refer to the columns of `outer`."""
-        generate_subquery = partial(self._generate_subquery, scope, budget, outer)
+    def _create_generator(self, scope: Scope, budget: Budget) -> ExpressionGenerator:
+        """Return a generator over `scope` and a few outer columns, with subqueries."""
+        generate_subquery = partial(self._generate_subquery, scope, budget)
+        if self._outer_columns and self._chooser.choose_bool(0.4):
+            choose_column = partial(self._chooser.choose, self._outer_columns)
+            scope = [*scope, *self._chooser.repeat(1, 3, choose_column)]
         return ExpressionGenerator(
             self._chooser, scope, generate_subquery if budget.depth >= 0 else None
         )
 
-    def _generate_subquery(self, scope: Scope, budget: Budget, outer: Scope, type_: Type) -> str:
+    def _generate_subquery(self, scope: Scope, budget: Budget, type_: Type) -> str:
         """Return a scalar subquery of `type_`, or for a boolean, a test of a subquery's rows."""
-        source = self._generate_from_item(budget)
-        inner = ExpressionGenerator(self._chooser, source.columns)
-        conditions = self._chooser.repeat(0, 1, lambda: inner.generate_scalar(Type.BOOLEAN, 1))
-        inner_types = {column.type for column in source.columns}
-        if any(it.type in inner_types for it in outer) and self._chooser.choose_bool(0.6):
-            # Shoal refuses an aggregate that is correlated by anything but `=` of two columns.
-            conditions.append(self._generate_comparison(outer, source.columns, ("=",)))
-            if type_ == Type.BOOLEAN and self._chooser.choose_bool(0.25):
-                conditions.append(self._generate_comparison(outer, source.columns, COMPARISONS))
-        clauses = f"FROM {source.sql}" + (" WHERE " if conditions else "")
-        clauses += " AND ".join(conditions)
-        if type_ != Type.BOOLEAN:
-            return f"(SELECT {inner.generate_aggregate(type_)} {clauses})"
-        test = self._chooser.choose_weighted(
-            {"EXISTS": 3, "NOT EXISTS": 3, "IN": 3, "NOT IN": 3, "> ALL": 0.5, "<= ANY": 0.5}
+        # In a grouped query, the scope also has aggregates and computed keys.
+        with self._expose_columns([column for column in scope if column.is_column]):
+            if type_ != Type.BOOLEAN:
+                return f"({self._generate_scalar_query(budget, type_)})"
+            test = self._chooser.choose_weighted(_SUBQUERY_TEST_WEIGHTS)
+            operand = ExpressionGenerator(self._chooser, scope).generate_key()
+            if self._chooser.choose_bool(GENERAL_SUBQUERY_SHARE):
+                rows = self.generate_query(budget, [operand.type]).sql
+            else:
+                clauses, inner = self._generate_filtered_source(budget)
+                rows = f"SELECT {inner.generate_scalar(operand.type, 1)} {clauses}"
+        return f"({test} ({rows}))" if "EXISTS" in test else f"({operand.sql} {test} ({rows}))"
+
+    def _generate_scalar_query(self, budget: Budget, type_: Type) -> str:
+        """Return a query of at most one row."""
+        if self._chooser.choose_bool(GENERAL_SUBQUERY_SHARE):
+            query = self.generate_query(budget, [type_])
+            sql = f"SELECT c0 FROM ({query.sql}) u" if query.is_ordered else query.sql
+            return f"{sql} ORDER BY c0{self._chooser.choose(DIRECTIONS)} LIMIT 1"
+        clauses, inner = self._generate_filtered_source(budget)
+        having = self._chooser.choose(
+            ("", " HAVING count(*) > 1", " HAVING count(*) < 2"), (6, 1, 1)
         )
-        if test.endswith("EXISTS"):
-            return f"({test} (SELECT 1 {clauses}))"
-        operand = ExpressionGenerator(self._chooser, scope).generate_key()
-        return f"({operand.sql} {test} (SELECT {inner.generate_scalar(operand.type, 1)} {clauses}))"
+        return f"SELECT {inner.generate_aggregate(type_)} {clauses}{having}"
+
+    def _generate_filtered_source(self, budget: Budget) -> tuple[str, ExpressionGenerator]:
+        """Return `FROM` and `WHERE` clauses, and a generator over only their own columns."""
+        source = self._generate_from_item(budget)
+        conditions = self._create_generator(source.columns, budget.descend(source.row_estimate))
+        clauses = f"FROM {source.sql}{self._generate_where(source.columns, conditions)}"
+        return clauses, ExpressionGenerator(self._chooser, source.columns)

@@ -22,6 +22,7 @@ class Type(Enum):
     DATE = "date"
     BOOLEAN = "boolean"
     TIMESTAMP = "timestamp"
+    TIMESTAMPTZ = "timestamptz"
 
 
 @dataclass(frozen=True)
@@ -40,13 +41,17 @@ class Column:
 
 @dataclass(frozen=True)
 class Table:
+    """In each partition of a partitioned table, some nullable columns hold only NULL."""
+
     name: str
     row_count: int
-    file_count: int
+    append_count: int
     columns: Mapping[str, Column]
     max_row_group_size: int = 1_000_000
+    partition_column: str | None = None
 
 
+ALL_NULL_PROBABILITY = 0.3
 # Arrow stores up to 12 bytes inline, and Iceberg truncates bounds to 16 characters.
 TEXTS = ("a", "", "ab", "B", "b", "a longer prefix in common 1", "a longer prefix in common 2", "é")
 # Multiples of a power of two, whose sums are exact in any order.
@@ -55,6 +60,15 @@ DATES = [date(2023, 12, 25) + timedelta(days) for days in range(70)]
 TIMESTAMPS = [
     datetime(2023, 12, 31) + timedelta(hours=6 * step, microseconds=-(step % 3))
     for step in range(250)
+]
+# Santiago changes its clocks at midnight, and Lord Howe by 30 minutes.
+TIME_ZONES = ("UTC", "America/New_York", "America/Santiago", "Australia/Lord_Howe", "Asia/Kolkata")
+# The days on which one of those zones changes its clocks.
+TRANSITION_DAYS = [datetime(2024, *day) for day in ((3, 10), (9, 8), (11, 3), (4, 7), (10, 6))]
+TRANSITION_TIMES = [
+    day + timedelta(hours=hours)
+    for day in TRANSITION_DAYS
+    for hours in (0, 2.5, 1.5, 4, 5, 6.5, -0.5, -9, -17, -24, 28)
 ]
 
 
@@ -76,15 +90,20 @@ COMMON_COLUMNS = {
     "s": Column(Type.TEXT, pa.string(), TEXTS),
     "d": Column(Type.DECIMAL, pa.decimal128(12, 2), _list_decimals(range(-200, 1300, 25))),
     "f": Column(Type.FLOAT, pa.float64(), FLOATS),
-    "e": Column(Type.DATE, pa.date32(), DATES),
+    "e": Column(Type.DATE, pa.date32(), [*DATES, *(it.date() for it in TRANSITION_TIMES)]),
     "b": Column(Type.BOOLEAN, pa.bool_(), (False, True)),
-    "t": Column(Type.TIMESTAMP, pa.timestamp("us"), TIMESTAMPS),
+    "t": Column(Type.TIMESTAMP, pa.timestamp("us"), TRANSITION_TIMES + TIMESTAMPS),
+    "z": Column(
+        Type.TIMESTAMPTZ,
+        pa.timestamp("us", "UTC"),
+        [value.replace(tzinfo=UTC) for value in TRANSITION_TIMES],
+    ),
 }
 
 FACT_COLUMNS = COMMON_COLUMNS | {
     "ship_date": Column(Type.DATE, pa.date32(), DATES[:14], 0, is_ascending=True),
     "created_at": Column(
-        Type.TIMESTAMP,
+        Type.TIMESTAMPTZ,
         pa.timestamp("us", "UTC"),
         [value.replace(tzinfo=UTC) for value in TIMESTAMPS[:40]],
         0,
@@ -120,12 +139,14 @@ COMMON_TABLES = (
     Table("tiny", 8, 3, COMMON_COLUMNS),
     Table("nothing", 0, 0, COMMON_COLUMNS),
     Table("small", 40, 5, COMMON_COLUMNS, max_row_group_size=3),
+    Table("sparse", 36, 2, COMMON_COLUMNS, partition_column="g"),
     Table("medium", 150, 36, COMMON_COLUMNS),
     Table("large", 10_000, 8, COMMON_COLUMNS, max_row_group_size=700),
 )
 # A row group of `bulk_facts` is longer than a record batch.
 FACT_TABLES = (
     Table("facts", 3_000, 24, FACT_COLUMNS, max_row_group_size=70),
+    Table("daily_facts", 2_000, 2, FACT_COLUMNS, partition_column="ship_date"),
     Table("bulk_facts", 20_000, 2, FACT_COLUMNS),
 )
 TABLES = COMMON_TABLES + FACT_TABLES
@@ -145,7 +166,14 @@ def generate_rows(table: Table, seed: int) -> pa.Table:
         ]
         return sorted(values) if column.is_ascending else values
 
+    values = {name: generate_values(column) for name, column in table.columns.items()}
+    for name, column in table.columns.items():
+        if table.partition_column and table.partition_column != name and column.null_probability:
+            keys = values[table.partition_column]
+            is_null = {key: random.random() < ALL_NULL_PROBABILITY for key in dict.fromkeys(keys)}
+            rows = zip(keys, values[name], strict=True)
+            values[name] = [None if is_null[key] else value for key, value in rows]
     schema = pa.schema(
         pa.field(name, column.arrow_type, name != "id") for name, column in table.columns.items()
     )
-    return pa.table([generate_values(column) for column in table.columns.values()], schema=schema)
+    return pa.table(values, schema=schema)

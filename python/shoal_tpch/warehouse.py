@@ -51,10 +51,14 @@ def write_rows(
     rows: pa.Table,
     append_count: int,
     properties: dict[str, str] | None = None,
+    partition_column: str | None = None,
 ) -> Table:
     """Create a table of `rows`, in up to `append_count` snapshots of one or more files each."""
     catalog.create_namespace_if_not_exists(identifier[0])
     table = catalog.create_table(identifier, rows.schema, properties=properties or {})
+    if partition_column:
+        with table.update_spec() as update:
+            update.add_identity(partition_column)
     offsets = {rows.num_rows * index // append_count for index in range(append_count)}
     for start, end in pairwise(sorted({*offsets, rows.num_rows})):
         table.append(rows[start:end])

@@ -15,6 +15,7 @@ from tempfile import TemporaryDirectory
 from shoal_verify import generated, logic, tpc
 from shoal_verify.cases import Case
 from shoal_verify.modes import MODES, Target, start_target
+from shoal_verify.postgres import run_postgres
 
 SUITES = ("logic", "generated", "tpch", "tpcds")
 # The number of generated queries whose expected results are in memory at a time.
@@ -70,7 +71,7 @@ def run_generated(
     label: str, target: Target, arguments: argparse.Namespace, indexes: range
 ) -> Counter[str]:
     counts = Counter[str]()
-    with closing(generated.Generator(arguments.seed)) as generator:
+    with run_postgres() as dsn, closing(generated.Generator(arguments.seed, dsn)) as generator:
         for start in range(0, len(indexes), CHUNK_SIZE):
             chunk = indexes[start : start + CHUNK_SIZE]
             cases = generator.list_cases(chunk)
@@ -78,11 +79,11 @@ def run_generated(
             for case, failure in zip(cases, target.check_cases(cases), strict=True):
                 counts["failed" if failure else "agreed"] += 1
                 if failure:
-                    sql = case.sql
+                    query = generator.generate_query(int(case.name))
                     if arguments.minimise:
-                        query = generator.generate_query(int(case.name))
-                        sql, failure = generator.minimise_query(target, query, failure)
-                    print(f"-- {label}, query {case.name}: {failure}\n{sql};", flush=True)
+                        query, failure = generator.minimise_query(target, query, failure)
+                    script = f"SET TimeZone = '{query.time_zone}'; {query.sql};"
+                    print(f"-- {label}, query {case.name}: {failure}\n{script}", flush=True)
     return counts
 
 

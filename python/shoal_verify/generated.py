@@ -1,22 +1,35 @@
-"""Generated queries as cases whose answers come from DuckDB, and the minimising of failures."""
+"""Generated queries as cases whose answers come from PostgreSQL, and the minimising of failures."""
 
 from pathlib import Path
 from random import Random
-from threading import Timer
 
-import duckdb
+import psycopg
+import pyarrow as pa
 
-from shoal_check.client import Failure, check_query, connect_reference
-from shoal_check.compare import fetch_expected_result
-from shoal_generate import TABLES, Query, generate_query, generate_rows, list_simplifications
+from shoal_check.client import Failure, check_query, read_rows
+from shoal_check.compare import ExpectedResult, parse_row
+from shoal_generate import (
+    INEXACT_PREFIX,
+    TABLES,
+    Query,
+    generate_query,
+    generate_rows,
+    list_simplifications,
+)
 from shoal_tpch.warehouse import create_catalog, publish_table, write_rows
-from shoal_verify.cases import Case, Connection
+from shoal_verify.cases import Case, Connection, connect
 from shoal_verify.modes import Target
 
 NAMESPACE = "generated"
 MAX_MINIMISATION_STEPS = 600
 MAX_ROW_COUNT = 200_000
-REFERENCE_TIMEOUT_SECONDS = 120
+REFERENCE_SETTINGS = (
+    "SET statement_timeout = '5s'",
+    "SET jit = off",
+    "SET max_parallel_workers_per_gather = 0",
+)
+# How `shoal_check.compare` reads `double precision` and `numeric`, by OID. Other values are text.
+COMPARED_TYPES = {701: "double", 1700: "decimal"}
 
 
 def write_warehouse(directory: Path, seed: int) -> None:
@@ -25,20 +38,35 @@ def write_warehouse(directory: Path, seed: int) -> None:
     for table in TABLES:
         identifier, rows = (NAMESPACE, table.name), generate_rows(table, seed)
         properties = {"write.parquet.row-group-limit": str(table.max_row_group_size)}
-        publish_table(write_rows(catalog, identifier, rows, table.file_count, properties))
+        publish_table(
+            write_rows(
+                catalog, identifier, rows, table.append_count, properties, table.partition_column
+            )
+        )
+
+
+def _create_temporary_tables(connection: Connection, seed: int) -> None:
+    for table in TABLES:
+        columns = []
+        for name, column in table.columns.items():
+            type_name = "integer" if column.arrow_type == pa.int32() else column.type.value
+            if pa.types.is_decimal(column.arrow_type):
+                type_name = "numeric"
+            columns.append(f"{name} {type_name}")
+        connection.execute(f"CREATE TEMPORARY TABLE {table.name} ({', '.join(columns)})")
+        with connection.cursor().copy(f"COPY {table.name} FROM STDIN") as copy:
+            for row in generate_rows(table, seed).to_pylist():
+                copy.write_row(list(row.values()))
+        connection.execute(f"ANALYZE {table.name}")
 
 
 class Generator:
-    """Creates the cases of `seed`."""
+    """Creates the cases of `seed`, with the answers of the server at `postgres_dsn`."""
 
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, postgres_dsn: str) -> None:
         self._seed = seed
-        self._reference = connect_reference()
-        self._reference.execute("SET threads = 1; SET memory_limit = '2GiB'; SET TimeZone = 'UTC'")
-        # With this optimiser, DuckDB 2.0.1 finds no row in some outer joins under EXISTS.
-        self._reference.execute("SET disabled_optimizers = 'statistics_propagation'")
-        for table in TABLES:
-            self._reference.from_arrow(generate_rows(table, seed)).create(table.name)
+        self._reference = connect(postgres_dsn, REFERENCE_SETTINGS)
+        _create_temporary_tables(self._reference, seed)
 
     def close(self) -> None:
         self._reference.close()
@@ -47,29 +75,41 @@ class Generator:
         return generate_query(Random(f"{self._seed} {index}"))
 
     def create_case(self, name: str, query: Query) -> Case | None:
-        """Return None if DuckDB refuses `query` or times out, or the result is too large."""
-        timer = Timer(REFERENCE_TIMEOUT_SECONDS, self._reference.interrupt)
-        timer.start()
+        """Return None if PostgreSQL refuses `query` or times out, or the result is too large."""
+        time_zone = f"SET TimeZone = '{query.time_zone}'"
+        self._reference.execute(time_zone)
         try:
-            if self._reference.sql(query.sql).limit(1, offset=MAX_ROW_COUNT).fetchall():
-                return None
-            expected = fetch_expected_result(self._reference, query.sql)
-        except duckdb.Error:
+            cursor = self._reference.execute(
+                f"SELECT * FROM ({query.reference_sql}) LIMIT {MAX_ROW_COUNT + 1}"
+            )
+        except (psycopg.DataError, psycopg.NotSupportedError, psycopg.errors.QueryCanceled):
             return None
-        finally:
-            timer.cancel()
+        if cursor.rowcount > MAX_ROW_COUNT:
+            return None
+        assert cursor.description is not None
+        assert cursor.pgresult is not None
+        types = [
+            "double"
+            if column.name.startswith(INEXACT_PREFIX)
+            else COMPARED_TYPES.get(column.type_code, "varchar")
+            for column in cursor.description
+        ]
+        rows = [parse_row(row, types) for row in read_rows(cursor.pgresult)]
+        expected = ExpectedResult(types, rows)
 
         def check(connection: Connection, sql: str) -> Failure | None:
             return check_query(connection, sql, expected, is_ordered=query.is_ordered)
 
-        return Case(name, query.sql, (f"SET search_path = {NAMESPACE}",), check)
+        return Case(name, query.sql, (f"SET search_path = {NAMESPACE}", time_zone), check)
 
     def list_cases(self, indexes: range) -> list[Case]:
-        """Return a case for each index that DuckDB answers, with that index as its name."""
+        """Return a case for each index that PostgreSQL answers, with that index as its name."""
         cases = (self.create_case(str(index), self.generate_query(index)) for index in indexes)
         return [case for case in cases if case]
 
-    def minimise_query(self, target: Target, query: Query, failure: Failure) -> tuple[str, Failure]:
+    def minimise_query(
+        self, target: Target, query: Query, failure: Failure
+    ) -> tuple[Query, Failure]:
         """Return the shortest query found that fails in the same way, and its failure."""
         tried_queries = {query.sql}
         is_improved = True
@@ -86,4 +126,4 @@ class Generator:
                 if outcome and outcome.code == failure.code:
                     query, failure, is_improved = candidate, outcome, True
                     break
-        return query.sql, failure
+        return query, failure

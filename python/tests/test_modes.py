@@ -12,6 +12,7 @@ import pytest
 from shoal_check.client import WRONG_ANSWER
 from shoal_generate import generate_query
 from shoal_verify import MODES, Case, Target, generated, logic, start_target
+from shoal_verify.postgres import run_postgres
 
 SEED = 0
 QUERIES_PER_MODE = 30
@@ -23,6 +24,18 @@ def warehouse_url(tmp_path_factory: pytest.TempPathFactory) -> str:
     logic.write_warehouse(directory)
     generated.write_warehouse(directory, SEED)
     return directory.as_uri()
+
+
+@pytest.fixture(scope="module")
+def postgres_dsn() -> Iterator[str]:
+    with run_postgres() as dsn:
+        yield dsn
+
+
+@pytest.fixture(scope="module")
+def generator(postgres_dsn: str) -> Iterator[generated.Generator]:
+    with closing(generated.Generator(SEED, postgres_dsn)) as generator:
+        yield generator
 
 
 @pytest.fixture(scope="module", params=MODES)
@@ -51,10 +64,9 @@ def test_records_give_their_expected_results(target: Target, mode_name: str):
     assert list_failures(target, cases) == []
 
 
-def test_generated_queries_match_duckdb(target: Target, mode_name: str):
+def test_generated_queries_match_postgres(target: Target, mode_name: str, generator):
     first_index = list(MODES).index(mode_name) * QUERIES_PER_MODE
-    with closing(generated.Generator(SEED)) as generator:
-        cases = generator.list_cases(range(first_index, first_index + QUERIES_PER_MODE))
+    cases = generator.list_cases(range(first_index, first_index + QUERIES_PER_MODE))
     assert len(cases) > 0.9 * QUERIES_PER_MODE
     assert list_failures(target, cases) == []
 
@@ -65,16 +77,16 @@ def test_recorded_decisions_replay_to_the_same_query():
         assert generate_query(query.decisions) == query
 
 
-def test_wrong_answer_is_detected_and_minimised(warehouse_url: str):
-    # DuckDB gets the tables of another seed.
+def test_wrong_answer_is_detected_and_minimised(warehouse_url: str, postgres_dsn: str):
+    # PostgreSQL gets the tables of another seed.
     with (
-        closing(generated.Generator(SEED + 1)) as generator,
+        closing(generated.Generator(SEED + 1, postgres_dsn)) as generator,
         start_target(MODES["one-node"], warehouse_url) as target,
     ):
         cases = [case for case in generator.list_cases(range(20)) if "JOIN" in case.sql]
         outcomes = zip(cases, target.check_cases(cases), strict=True)
         case, failure = next((case, failure) for case, failure in outcomes if failure)
         query = generator.generate_query(int(case.name))
-        sql, failure = generator.minimise_query(target, query, failure)
+        minimised, failure = generator.minimise_query(target, query, failure)
     assert failure.code == WRONG_ANSWER
-    assert len(sql) < len(query.sql) / 2
+    assert len(minimised.sql) < len(query.sql) / 2
