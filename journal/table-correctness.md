@@ -32,8 +32,26 @@ snapshot's summary. A snapshot without a summary, or with inline manifests, rema
 That rule refused valid tables. Java derives each summary from the parent's, and subtracts a file that
 was listed twice only once (`deleted-duplicate-files`), so both totals then stay too high for good. A
 shortfall now counts only if the parent's list has none. Dropping the check would have been simpler,
-and would have let a truncated list give a partial answer. If the parent has expired, only an empty
-list is refused.
+and would have let a truncated list give a partial answer. If the parent had expired, only an empty
+list was refused, and a truncated one then gave 200 of 300 rows. Such a shortfall is now refused: the
+shape of the last Avro block cannot settle it, because writers end blocks by different rules. In
+return, a list that equals its parent's plus the commit's `added-*` and `deleted-*` counts is accepted
+whatever the totals say, and the same comparison checks an append that has no totals.
+
+## Cache keys and completeness
+
+| Cache | Key | Published when |
+|---|---|---|
+| Footer, chunk | URL, size, entity tag, table UUID, adding commit | The response has the requested length |
+| Column | That, the row group, partition constants, field, name mapping, defaults | Its rows equal the row group's count |
+| Derived column | The columns' keys, the encoded expression, the segment | Computed on all rows of the segment |
+| Deletes, masks | Each delete file with its UUID and commit, the key columns | All files, or all segments, are done |
+| Manifest, manifest list | URL, table UUID, snapshot | Decoded and checked against the parent's counts |
+| Metadata of Glue and SQL catalogs | URL, and entity tag unless the name has a UUID | Parsed |
+
+Two were wrong. The column's limit was read anew for each segment, so a limit that fell and rose again
+cached the tail of a column as the whole. And URL and size were taken to identify an Iceberg file, which
+holds only until the table is dropped.
 
 ## Replaced tables
 
@@ -84,7 +102,7 @@ of promotion did not notice a literal that wraps to 32 bits, because its only va
 | Position deletes shift after skipped row groups | `catalog::deletes::positions_count_from_the_start_of_the_file_after_skipped_row_groups` |
 | Equality deletes remove NULL rows | `catalog::deletes::null_key_matches_only_null` |
 | Key-only delete files fail | `catalog::deletes::delete_file_needs_its_key_columns_and_no_others` |
-| Equality deletes cost rows × keys | `comparisons_grow_with_rows_plus_keys_and_not_their_product` in `crates/scan/src/deletes/equality.rs` |
+| Equality deletes cost rows × keys | `comparisons_grow_with_rows_plus_keys_and_not_their_product` in `crates/scan/src/deletes/key_table.rs` |
 | Equality deletes cost rows × files | `catalog::deletes::many_equality_delete_files_are_one_cached_hash_table_and_one_reference` |
 | Deletion vectors are unreadable | `catalog::deletes::deletion_vector_replaces_position_deletes_and_is_checksummed` |
 | Serialisation drops a task's deletes, or fails | `scan::serialisation`, `python::test_deletes_apply_on_every_node` |

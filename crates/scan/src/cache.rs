@@ -12,7 +12,7 @@ use shoal_core::Result;
 use shoal_vector::Vector;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed, xxh3_128_with_seed};
 
-use crate::deletes::DecodedDeletes;
+use crate::deletes::{DecodedDeletes, DeleteMask};
 use crate::footer::Footer;
 use crate::fragment_cache::CachedResult;
 use crate::{Constant, Split};
@@ -20,8 +20,8 @@ use crate::{Constant, Split};
 /// A shard holds several of the largest columns. Smaller shards overflow while others have room.
 const MIN_SHARD_BYTES: u64 = 512 << 20;
 const MAX_SHARD_COUNT: u64 = 16;
-/// Enough for a million distinct strings, the size of many writers' row groups.
-const MAX_COLUMN_BYTES: u64 = 96 << 20;
+/// Enough for all columns of a row group of the usual 128 MB.
+const MAX_RETAINED_BYTES: u64 = 256 << 20;
 /// Sizes the history of evicted keys.
 const TYPICAL_ENTRY_BYTES: u64 = 32 << 10;
 /// The memory that an entry takes in addition to its contents.
@@ -82,6 +82,7 @@ enum Key {
     Chunk(FileKey, Range<u64>),
     /// A hash of everything that the decoded deletes depend on.
     Deletes(u128),
+    Masks(RowGroupKey),
     /// A hash of everything that a partial result depends on.
     Result(u128),
 }
@@ -92,6 +93,7 @@ enum Entry {
     Footer(Arc<Footer>),
     Chunk(Bytes),
     Deletes(Arc<DecodedDeletes>),
+    Masks(Vec<Arc<DeleteMask>>),
     Result(CachedResult),
 }
 
@@ -113,14 +115,24 @@ pub(crate) struct ColumnCollector {
 }
 
 impl ColumnCollector {
-    pub(crate) fn add_vector(&mut self, vector: &Vector, limit_bytes: usize) {
+    /// Abandons the column if `total_bytes`, which all columns of a row group share, would exceed
+    /// `limit_bytes`.
+    pub(crate) fn add_vector(
+        &mut self,
+        vector: &Vector,
+        total_bytes: &mut usize,
+        limit_bytes: usize,
+    ) {
         if self.has_exceeded_limit {
             return;
         }
-        self.memory_bytes += vector.measure_unshared_bytes(self.vectors.last());
+        let vector_bytes = vector.measure_unshared_bytes(self.vectors.last());
+        self.memory_bytes += vector_bytes;
         self.row_count += vector.get_row_count();
         self.vectors.push(vector.clone());
-        if self.memory_bytes > limit_bytes {
+        *total_bytes += vector_bytes;
+        if *total_bytes > limit_bytes {
+            *total_bytes -= self.memory_bytes;
             *self = Self { has_exceeded_limit: true, ..Self::default() };
         }
     }
@@ -147,6 +159,7 @@ impl Weighter<Key, Entry> for EntryWeighter {
                 batches.iter().map(|batch| batch.get_array_memory_size()).sum()
             }
             Entry::Deletes(deletes) => deletes.get_memory_bytes(),
+            Entry::Masks(masks) => masks.iter().map(|mask| mask.get_memory_bytes()).sum(),
         };
         content_bytes as u64 + ENTRY_OVERHEAD_BYTES
     }
@@ -191,9 +204,9 @@ impl ScanCache {
         self.entries.get(&Key::Column(key)).map(Entry::into_vectors)
     }
 
-    /// A larger column is not retained while it is decoded, which bounds a scan's memory.
-    pub(crate) fn get_max_column_bytes(&self) -> usize {
-        MAX_COLUMN_BYTES.min(self.entries.capacity() / 8) as usize
+    /// Returns the most that a scan retains for the cache while it decodes a row group.
+    pub(crate) fn get_max_retained_bytes(&self) -> usize {
+        MAX_RETAINED_BYTES.min(self.entries.capacity() / 8) as usize
     }
 
     /// Returns whether the cache admitted the column.
@@ -235,11 +248,11 @@ impl ScanCache {
 
     /// Returns the footer of `file`. Of concurrent callers one runs `load`; if it fails or is
     /// dropped, the next one does.
-    pub(crate) async fn get_or_load_footer(
+    pub(crate) async fn get_or_load_footer<E>(
         &self,
         file: FileKey,
-        load: impl Future<Output = Result<Arc<Footer>>>,
-    ) -> Result<Arc<Footer>> {
+        load: impl Future<Output = Result<Arc<Footer>, E>>,
+    ) -> Result<Arc<Footer>, E> {
         let load_entry = async { load.await.map(Entry::Footer) };
         self.entries
             .get_or_insert_async(&Key::Footer(file), load_entry)
@@ -247,17 +260,28 @@ impl ScanCache {
             .map(Entry::into_footer)
     }
 
-    /// Returns the deletes whose inputs hash to `key`, sharing `load` with concurrent callers.
-    pub(crate) async fn get_or_load_deletes(
-        &self,
-        key: u128,
-        load: impl Future<Output = Result<DecodedDeletes>>,
-    ) -> Result<Arc<DecodedDeletes>> {
-        let load_entry = async { load.await.map(Arc::new).map(Entry::Deletes) };
-        match self.entries.get_or_insert_async(&Key::Deletes(key), load_entry).await? {
-            Entry::Deletes(deletes) => Ok(deletes),
+    pub(crate) fn get_deletes(&self, key: u128) -> Option<Arc<DecodedDeletes>> {
+        match self.entries.get(&Key::Deletes(key))? {
+            Entry::Deletes(deletes) => Some(deletes),
             _ => unreachable!("a deletes key holds another kind of entry"),
         }
+    }
+
+    pub(crate) fn insert_deletes(&self, key: u128, deletes: Arc<DecodedDeletes>) {
+        self.entries.insert(Key::Deletes(key), Entry::Deletes(deletes));
+    }
+
+    /// Returns the latest delete masks of a row group, newest first.
+    pub(crate) fn get_masks(&self, key: RowGroupKey) -> Vec<Arc<DeleteMask>> {
+        match self.entries.get(&Key::Masks(key)) {
+            None => Vec::new(),
+            Some(Entry::Masks(masks)) => masks,
+            Some(_) => unreachable!("a masks key holds another kind of entry"),
+        }
+    }
+
+    pub(crate) fn insert_masks(&self, key: RowGroupKey, masks: Vec<Arc<DeleteMask>>) {
+        self.entries.insert(Key::Masks(key), Entry::Masks(masks));
     }
 
     /// Returns a chunk if it is cached, or else says who is to load it.

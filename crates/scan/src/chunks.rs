@@ -44,15 +44,15 @@ pub(crate) async fn load_chunks(
 ) -> Result<Vec<LoadedRowGroup>> {
     let mut loaded: Vec<_> = row_groups
         .into_iter()
-        .map(|row_group| LoadedRowGroup { row_group, chunks: Vec::new() })
+        .map(|row_group| LoadedRowGroup { row_group, chunks: Vec::new(), page_queues: Vec::new() })
         .collect();
     let (mut claimed, mut awaited) = (Vec::new(), Vec::new());
     let (mut chunk_count, mut hit_count) = (0, 0);
-    for LoadedRowGroup { row_group, chunks } in &mut loaded {
+    for LoadedRowGroup { row_group, chunks, .. } in &mut loaded {
         let (split, file) = (&splits[row_group.split_index], row_group.file);
         let small_file = row_group.small_file.as_deref();
-        chunks.extend(row_group.list_required_chunks().map(|(index, _)| (index, Bytes::new())));
-        for ((_, contents), (_, range)) in chunks.iter_mut().zip(row_group.list_required_chunks()) {
+        chunks.extend(row_group.list_loaded_chunks().map(|(index, _)| (index, Bytes::new())));
+        for ((_, contents), (_, range)) in chunks.iter_mut().zip(row_group.list_loaded_chunks()) {
             chunk_count += 1;
             // A lookup right after the insertion would count as reuse and defeat scan resistance.
             if let Some(chunk) = small_file.and_then(|file| file.get_range(&range)) {

@@ -15,6 +15,7 @@ use shoal_storage::Storage;
 
 use crate::Split;
 use crate::cache::{ColumnKey, FileKey, ScanCache};
+use crate::deletes::SharedDeletes;
 use crate::disk_cache::{DiskCache, FilePart};
 use crate::file_schema::FileSchemaInterner;
 use crate::footer::open_file;
@@ -35,6 +36,7 @@ pub struct ScanContext {
     max_loaded_bytes: AtomicU64,
     small_files: WeakMap<FileKey, SmallFile>,
     pub(crate) shared_columns: WeakMap<ColumnKey, SharedColumn>,
+    pub(crate) shared_deletes: WeakMap<u128, SharedDeletes>,
     pub(crate) signatures: SignatureHistory,
     pub(crate) schemas: FileSchemaInterner,
     pub(crate) counters: Counters,
@@ -54,6 +56,7 @@ impl ScanContext {
             max_loaded_bytes: MAX_LOADED_BYTES.into(),
             small_files: WeakMap::new(cache_bytes > 0),
             shared_columns: WeakMap::new(cache_bytes > 0),
+            shared_deletes: WeakMap::new(true),
             signatures: SignatureHistory::default(),
             schemas: FileSchemaInterner::default(),
             counters: Counters::new(),
@@ -144,7 +147,7 @@ impl ScanContext {
 
     /// Reads the footer of the file that `split` is a part of.
     pub async fn read_file_summary(&self, split: &Split) -> Result<FileSummary> {
-        let footer = open_file(self, split).await?.footer;
+        let footer = open_file(self, split, |_| true).await?.expect("no size is rejected").footer;
         let created_by = footer.get_writer_name().into();
         Ok(FileSummary {
             fields: footer.schema.fields.clone(),

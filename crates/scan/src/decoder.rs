@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
+use futures::future::try_join_all;
 use parquet::arrow::FieldLevels;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use parquet::errors::{ParquetError, Result};
@@ -13,24 +14,36 @@ use shoal_vector::{Selection, Vector};
 
 use crate::cache::{CachedVectors, ColumnCollector};
 use crate::conversion::Converter;
+use crate::deletes::LiveRows;
 use crate::direct::{DirectReader, open_direct_reader};
+use crate::error::run_decoder;
+use crate::memory::Reservation;
+use crate::page_stream::PageStream;
 use crate::projection::ProjectedColumn;
-use crate::row_group::LoadedRowGroup;
+use crate::row_group::{LoadedRowGroup, SelectedRowGroup, measure_chunks};
 use crate::{ScanContext, ScanSpec, Segment, Split};
 
 /// A segment's vectors fit the L2 cache, and decoding them takes a few milliseconds.
 const MAX_SEGMENT_ROW_COUNT: u64 = 32 << 10;
 /// A row group of wide rows has smaller segments, of about this size before compression.
 const MAX_SEGMENT_BYTES: u64 = 16 << 20;
+/// Most writers end a page at this size. A decoder holds one decompressed page.
+const TYPICAL_PAGE_BYTES: i64 = 1 << 20;
 
 /// Reads one row group.
 pub(crate) struct RowGroupDecoder {
     pub(crate) loaded: LoadedRowGroup,
     readers: Vec<ColumnReader>,
+    streams: Vec<PageStream>,
     segment_row_count: usize,
     segment_index: usize,
     /// The positions in the file of the rows that remain.
     positions: Range<u64>,
+    /// The size of the vectors in all collectors.
+    retained_bytes: usize,
+    /// The results of the row filter so far.
+    live_rows: Vec<LiveRows>,
+    _reservation: Reservation,
 }
 
 enum ColumnReader {
@@ -48,16 +61,41 @@ struct ColumnDecoder {
 }
 
 impl RowGroupDecoder {
-    pub(crate) fn new(context: &ScanContext, mut loaded: LoadedRowGroup) -> Self {
-        let cached_columns = mem::take(&mut loaded.row_group.cached_columns);
+    pub(crate) fn new(
+        context: &Arc<ScanContext>,
+        split: &Split,
+        mut loaded: LoadedRowGroup,
+    ) -> shoal_core::Result<Self> {
+        let row_group = &mut loaded.row_group;
+        // Another query may have decoded a column since the load phase.
+        for (index, column) in row_group.projection.columns.iter().enumerate() {
+            if row_group.cached_columns[index].is_none() {
+                let shared = row_group.get_shared_column(index).and_then(|it| it.get_vectors());
+                row_group.cached_columns[index] =
+                    shared.or_else(|| context.cache.get_column(row_group.get_column_key(column)));
+            }
+        }
+        let reservation = Reservation::new("decoding a row group", estimate_page_bytes(row_group))?;
+        let chunk_bytes = measure_chunks(row_group.list_required_chunks());
+        let mut streams = Vec::new();
+        for (index, range) in
+            row_group.list_required_chunks().filter(|it| row_group.is_streamed(&it.1))
+        {
+            let window_bytes = context.get_load_limit() / (chunk_bytes / (range.end - range.start));
+            let stream = PageStream::new(
+                context,
+                split,
+                row_group.get_metadata().column(index),
+                window_bytes,
+            );
+            loaded.page_queues.push((index, stream.queue.clone()));
+            streams.push(stream);
+        }
+
+        let cached_columns = mem::take(&mut row_group.cached_columns);
         let row_group = &loaded.row_group;
         let segment_row_count = choose_segment_row_count(row_group.get_metadata());
-        let open_reader = |(index, cached): (usize, Option<CachedVectors>)| {
-            let column = &row_group.projection.columns[index];
-            // Another query may have decoded the column since the load phase.
-            let cached = cached
-                .or_else(|| row_group.get_shared_column(index)?.get_vectors())
-                .or_else(|| context.cache.get_column(row_group.get_column_key(column)));
+        let open_reader = |(cached, column): (Option<CachedVectors>, &ProjectedColumn)| {
             if let Some(cached) = cached {
                 context.counters.column_hits.increment(1);
                 return ColumnReader::Cached(cached);
@@ -66,18 +104,43 @@ impl RowGroupDecoder {
             let direct_reader = open_direct_reader(&loaded, column, segment_row_count);
             ColumnReader::Decoding(ColumnDecoder { direct_reader, ..Default::default() })
         };
-        let readers = cached_columns.into_iter().enumerate().map(open_reader).collect();
+        let readers =
+            cached_columns.into_iter().zip(&row_group.projection.columns).map(open_reader);
+        let readers = run_decoder(&split.url, || Ok(readers.collect()))?;
         let start = row_group.footer.row_group_positions[row_group.key.row_group_index];
-        let positions = start..start + row_group.get_metadata().num_rows() as u64;
-        Self { loaded, readers, segment_row_count, segment_index: 0, positions }
+        Ok(Self {
+            positions: start..start.saturating_add(row_group.get_metadata().num_rows() as u64),
+            loaded,
+            readers,
+            streams,
+            segment_row_count,
+            segment_index: 0,
+            retained_bytes: 0,
+            live_rows: Vec::new(),
+            _reservation: reservation,
+        })
     }
 
     pub(crate) fn is_finished(&self) -> bool {
         self.positions.is_empty()
     }
 
-    /// Reads the next segment of a decoder that is not finished.
-    pub(crate) fn read_segment(
+    /// Reads the next segment of a decoder that is not finished. It waits only for streamed chunks.
+    pub(crate) async fn read_segment(
+        &mut self,
+        context: &ScanContext,
+        spec: &ScanSpec,
+        split: &Split,
+    ) -> shoal_core::Result<Segment> {
+        if !self.streams.is_empty() {
+            let row_count = ((self.segment_index + 1) * self.segment_row_count) as u64;
+            try_join_all(self.streams.iter_mut().map(|stream| stream.queue_rows(row_count)))
+                .await?;
+        }
+        run_decoder(&split.url, || self.decode_segment(context, spec, split))
+    }
+
+    fn decode_segment(
         &mut self,
         context: &ScanContext,
         spec: &ScanSpec,
@@ -102,13 +165,21 @@ impl RowGroupDecoder {
         self.segment_index += 1;
 
         if let Some(row_filter) = &self.loaded.row_group.row_filter {
-            let is_live = segment.get_or_derive_vector(context, row_filter.definition, || {
-                let keys = keys.iter().map(Vector::to_array).collect::<Result<Vec<_>, _>>()?;
-                let is_live =
-                    row_filter.select_live_rows(positions, spec.key_columns.fields(), &keys);
-                is_live.map(|is_live| Vector::from_array(&(Arc::new(is_live) as ArrayRef)))
-            })?;
-            segment.selection.retain_true(&is_live)?;
+            let live_rows = row_filter.select_live_rows(
+                segment.index,
+                positions,
+                spec.key_columns.fields(),
+                &keys,
+            )?;
+            if let Some(is_live) = &live_rows {
+                segment
+                    .selection
+                    .retain_true(&Vector::from_array(&(Arc::new(is_live.clone()) as ArrayRef)))?;
+            }
+            self.live_rows.push(live_rows);
+            if self.is_finished() {
+                row_filter.publish_mask(context, segment.row_group, mem::take(&mut self.live_rows));
+            }
             let deleted_count = row_count - segment.selection.get_selected_count();
             context.counters.deleted_rows.increment(deleted_count as u64);
         }
@@ -157,8 +228,13 @@ impl RowGroupDecoder {
             }
         };
 
-        collector.add_vector(&vector, context.cache.get_max_column_bytes());
+        collector.add_vector(
+            &vector,
+            &mut self.retained_bytes,
+            context.cache.get_max_retained_bytes(),
+        );
         if let Some(cached) = collector.take_column(row_group.get_metadata().num_rows() as usize) {
+            self.retained_bytes -= cached.memory_bytes;
             row_group.publish_column(column_index, &cached);
             if context.cache.insert_column(row_group.get_column_key(column), cached) {
                 for (_, range) in row_group.list_chunks(column) {
@@ -168,6 +244,11 @@ impl RowGroupDecoder {
         }
         Ok(vector)
     }
+}
+
+fn estimate_page_bytes(row_group: &SelectedRowGroup) -> u64 {
+    let columns = row_group.list_required_chunks().map(|it| row_group.get_metadata().column(it.0));
+    columns.map(|column| column.uncompressed_size().clamp(0, TYPICAL_PAGE_BYTES) as u64).sum()
 }
 
 /// The result depends on the row group alone, so that all its cached columns are aligned.

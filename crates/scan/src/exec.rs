@@ -115,11 +115,9 @@ impl TableScanExec {
     ///
     /// Execution loads whatever exceeds the limit. If everything is cached, the future is ready on
     /// its first poll.
-    pub async fn prefetch(&self, context: &ScanContext) -> Result<Self> {
+    pub async fn prefetch(&self, context: &Arc<ScanContext>) -> Result<Self> {
         let mut scan = self.clone();
-        while scan.loader.can_load(context) {
-            scan.loader.load_row_groups(context).await?;
-        }
+        scan.loader.read_ahead(context).await?;
         Ok(scan)
     }
 

@@ -2,8 +2,10 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use parquet::errors::ParquetError;
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{
@@ -17,6 +19,7 @@ use crate::disk_cache::FilePart;
 use crate::error::{create_corrupt_error, run_decoder};
 use crate::file_schema::FileSchema;
 use crate::footer_repair::remove_extension_fields;
+use crate::memory::{Reservation, can_read_ahead};
 use crate::sharing::SmallFile;
 use crate::{ScanContext, Split};
 
@@ -24,6 +27,8 @@ use crate::{ScanContext, Split};
 const FOOTER_READ_BYTES: u64 = 128 << 10;
 /// A longer footer is refused.
 const MAX_FOOTER_BYTES: usize = 256 << 20;
+/// The encoded and the decoded footer together are about this many times the size of the former.
+const FOOTER_EXPANSION: u64 = 6;
 
 /// A decoded footer.
 pub(crate) struct Footer {
@@ -56,34 +61,73 @@ pub(crate) struct OpenFile {
     pub(crate) footer: Arc<Footer>,
     /// `None` if the file is large or its footer was cached.
     pub(crate) small_file: Option<Arc<SmallFile>>,
+    /// Covers the footer, if it was decoded for this scan.
+    _reservation: Reservation,
+}
+
+/// Opens the files of a prefix of `splits` concurrently: the first, and as many more as the memory
+/// for their footers allows. Only those whose footer is not cached need a future.
+pub(crate) async fn open_files(context: &ScanContext, splits: &[Split]) -> Result<Vec<OpenFile>> {
+    let total_bytes = &AtomicU64::new(0);
+    let (mut cached, mut loads) = (Vec::with_capacity(splits.len()), Vec::new());
+    for (index, split) in splits.iter().enumerate() {
+        let has_room = move |size_bytes| {
+            let previous_bytes = total_bytes.fetch_add(size_bytes, Relaxed);
+            index == 0 || (previous_bytes < context.get_load_limit() && can_read_ahead(size_bytes))
+        };
+        let file = open_cached_file(context, split);
+        if file.is_none() {
+            loads.push(open_file(context, split, has_room));
+        }
+        cached.push(file);
+    }
+    let mut loaded = try_join_all(loads).await?.into_iter();
+    Ok(cached.into_iter().map_while(|file| file.or_else(|| loaded.next()?)).collect())
 }
 
 /// Returns the file of `split` if its footer is cached.
-pub(crate) fn open_cached_file(context: &ScanContext, split: &Split) -> Option<OpenFile> {
+fn open_cached_file(context: &ScanContext, split: &Split) -> Option<OpenFile> {
     let key = FileKey::new(split);
     let footer = context.cache.get_footer(key)?;
     context.counters.footer_hits.increment(1);
-    Some(OpenFile { key, footer, small_file: None })
+    Some(OpenFile { key, footer, small_file: None, _reservation: Reservation::default() })
 }
 
-/// Opens the file of `split`, sharing the request with concurrent callers.
+/// Opens the file of `split`, sharing the request with concurrent callers. Returns `None` if
+/// `has_room` rejects the estimated size of the decoded footer.
 ///
 /// All reads are relative to the real end of the file, so `file_size` may be wrong.
-pub(crate) async fn open_file(context: &ScanContext, split: &Split) -> Result<OpenFile> {
+pub(crate) async fn open_file(
+    context: &ScanContext,
+    split: &Split,
+    has_room: impl Fn(u64) -> bool,
+) -> Result<Option<OpenFile>> {
     let (key, url) = (FileKey::new(split), &*split.url);
     let small_file = context.share_small_file(key, split);
     let mut counter = &context.counters.footer_hits;
+    let mut reservation = Reservation::default();
+    let mut reserve_memory = |encoded_bytes: usize| {
+        let size_bytes = encoded_bytes as u64 * FOOTER_EXPANSION;
+        if has_room(size_bytes) {
+            reservation.grow_to("a Parquet footer", size_bytes).map_err(Some)
+        } else {
+            Err(None)
+        }
+    };
     let load_footer = async {
         counter = &context.counters.footer_misses;
         if let Some(encoded) = context.read_from_disk(key, &FilePart::Footer).await {
-            return decode_or_repair_footer(context, url, &encoded).map(Arc::new);
+            reserve_memory(encoded.len())?;
+            return Ok(Arc::new(decode_or_repair_footer(context, url, &encoded)?));
         }
         let is_first_read = small_file.as_ref().is_none_or(|file| !file.is_loaded());
         let suffix = match &small_file {
             Some(file) => file.load_suffix(context, split).await?.clone(),
             None => context.read_suffix(split, FOOTER_READ_BYTES).await?,
         };
-        let encoded = read_encoded_footer(context, split, &suffix).await?;
+        let length = parse_footer_length(url, &suffix)?;
+        reserve_memory(length.min(split.file_size as usize))?;
+        let encoded = read_encoded_footer(context, split, &suffix, length).await?;
         let footer = decode_or_repair_footer(context, url, &encoded)?;
         if is_first_read {
             context.save_part(key, &FilePart::Footer, &encoded);
@@ -93,9 +137,12 @@ pub(crate) async fn open_file(context: &ScanContext, split: &Split) -> Result<Op
         }
         Ok(Arc::new(footer))
     };
-    let footer = context.cache.get_or_load_footer(key, load_footer).await?;
+    let footer = match context.cache.get_or_load_footer::<Option<Error>>(key, load_footer).await {
+        Ok(footer) => footer,
+        Err(error) => return error.map_or(Ok(None), Err),
+    };
     counter.increment(1);
-    Ok(OpenFile { key, footer, small_file })
+    Ok(Some(OpenFile { key, footer, small_file, _reservation: reservation }))
 }
 
 /// Returns the byte range of a column chunk of a [`Footer`].
@@ -109,9 +156,9 @@ async fn read_encoded_footer(
     context: &ScanContext,
     split: &Split,
     suffix: &Bytes,
+    length: usize,
 ) -> Result<Bytes> {
     let url = &*split.url;
-    let length = parse_footer_length(url, suffix)?;
     let suffix = if length <= suffix.len() {
         suffix.clone()
     } else {

@@ -38,6 +38,8 @@ mod footer_repair;
 mod fragment_cache;
 mod intervals;
 mod loader;
+mod memory;
+mod page_stream;
 mod pages;
 mod projection;
 mod pruning;

@@ -9,16 +9,16 @@ use datafusion::physical_expr::{
     PhysicalExpr, PhysicalExprRef, conjunction_opt, split_conjunction,
 };
 use datafusion::physical_optimizer::pruning::{PruningPredicate, PruningPredicateBuilder};
-use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
 use shoal_core::Result;
 
 use crate::cache::{CachedVectors, RowGroupKey};
 use crate::chunks::{MAX_CONCURRENT_REQUESTS, load_chunks};
-use crate::deletes::{GroupKeys, load_row_filters};
+use crate::deletes::{GroupKeys, add_row_filters};
 use crate::error::run_decoder;
 use crate::file_schema::FileSchema;
-use crate::footer::{OpenFile, open_cached_file, open_file};
+use crate::footer::open_files;
+use crate::memory::{Reservation, can_read_ahead};
 use crate::projection::{ProjectedColumn, Projection};
 use crate::pruning::prune_row_groups;
 use crate::ranges::ColumnRange;
@@ -130,6 +130,8 @@ pub(crate) struct Loader {
     pub(crate) scan: Arc<SharedScan>,
     pub(crate) splits: Arc<[Split]>,
     opened_split_count: usize,
+    /// How many splits to open at once. It is lower if their footers are large.
+    round_split_count: usize,
     selected: VecDeque<SelectedRowGroup>,
     loaded: VecDeque<LoadedRowGroup>,
     loaded_bytes: u64,
@@ -138,25 +140,52 @@ pub(crate) struct Loader {
 impl Loader {
     pub(crate) fn new(scan: Arc<SharedScan>, splits: Vec<Split>) -> Self {
         let (splits, selected, loaded) = (splits.into(), VecDeque::new(), VecDeque::new());
-        Self { scan, splits, opened_split_count: 0, selected, loaded, loaded_bytes: 0 }
+        Self {
+            scan,
+            splits,
+            opened_split_count: 0,
+            round_split_count: MAX_CONCURRENT_REQUESTS,
+            selected,
+            loaded,
+            loaded_bytes: 0,
+        }
     }
 
-    /// Returns whether row groups remain to be loaded and there is memory for them.
-    pub(crate) fn can_load(&self, context: &ScanContext) -> bool {
-        let has_input = !self.selected.is_empty() || self.opened_split_count < self.splits.len();
-        has_input && self.loaded_bytes < context.get_load_limit()
+    /// Returns whether row groups may remain to be loaded.
+    pub(crate) fn has_input(&self) -> bool {
+        !self.selected.is_empty() || self.opened_split_count < self.splits.len()
+    }
+
+    /// Loads row groups for as long as there is spare memory.
+    pub(crate) async fn read_ahead(&mut self, context: &Arc<ScanContext>) -> Result<()> {
+        while self.selected.is_empty() && self.has_input() && self.has_room(context, 0) {
+            self.selected = self.select_row_groups(context).await?.into();
+            self.load_selected(context, 0).await?;
+        }
+        Ok(())
     }
 
     /// Loads further row groups concurrently, with at most one round of footer reads. It may load
     /// none, if all were pruned. The loader is unusable if the future fails or is dropped.
-    pub(crate) async fn load_row_groups(&mut self, context: &ScanContext) -> Result<()> {
+    pub(crate) async fn load_row_groups(&mut self, context: &Arc<ScanContext>) -> Result<()> {
         if self.selected.is_empty() {
             self.selected = self.select_row_groups(context).await?.into();
         }
+        self.load_selected(context, 1).await
+    }
+
+    fn has_room(&self, context: &ScanContext, size_bytes: u64) -> bool {
+        self.loaded_bytes < context.get_load_limit() && can_read_ahead(size_bytes)
+    }
+
+    /// Loads `required_count` of the selected row groups, and those after them that have room.
+    async fn load_selected(&mut self, context: &ScanContext, required_count: usize) -> Result<()> {
         let mut row_groups = Vec::with_capacity(self.selected.len());
-        while self.loaded_bytes < context.get_load_limit()
-            && let Some(row_group) = self.selected.pop_front()
+        while let Some(size_bytes) = self.selected.front().map(SelectedRowGroup::get_uncached_bytes)
+            && (row_groups.len() < required_count || self.has_room(context, size_bytes))
+            && let Some(mut row_group) = self.selected.pop_front()
         {
+            row_group.reservation = Reservation::new("a row group", size_bytes)?;
             self.loaded_bytes = self.loaded_bytes.saturating_add(row_group.get_loaded_bytes());
             row_groups.push(row_group);
         }
@@ -172,37 +201,38 @@ impl Loader {
     }
 
     /// Opens the next splits, and returns the row groups that they own and that may match.
-    async fn select_row_groups(&mut self, context: &ScanContext) -> Result<Vec<SelectedRowGroup>> {
+    async fn select_row_groups(
+        &mut self,
+        context: &Arc<ScanContext>,
+    ) -> Result<Vec<SelectedRowGroup>> {
         let first_index = self.opened_split_count;
-        self.opened_split_count = self.splits.len().min(first_index + MAX_CONCURRENT_REQUESTS);
-        let splits = &self.splits[first_index..self.opened_split_count];
+        let splits =
+            &self.splits[first_index..self.splits.len().min(first_index + self.round_split_count)];
         if let Some(split) = splits.first() {
             context.storage.authorize_table(&self.scan.spec.table_name, &split.url).await?;
         }
-        let (files, row_filters) =
-            try_join(open_files(context, splits), load_row_filters(context, &self.scan, splits))
-                .await?;
-        let mut row_filters = row_filters.into_iter();
+        let files = open_files(context, splits).await?;
+        self.opened_split_count += files.len();
+        self.round_split_count = MAX_CONCURRENT_REQUESTS.min(files.len() + files.len() / 4 + 1);
 
-        let mut row_groups = Vec::with_capacity(splits.len());
-        for ((split, file), split_index) in splits.iter().zip(files).zip(first_index..) {
-            let row_filter = if split.deletes.is_empty() { None } else { row_filters.next() };
-            let reads_keys = row_filter.as_ref().is_some_and(|filter| filter.reads_keys());
-            let projection = self.scan.get_projection(split, &file.footer.schema, reads_keys)?;
-
+        let mut row_groups = Vec::with_capacity(files.len());
+        for ((split, file), split_index) in splits.iter().zip(&files).zip(first_index..) {
+            let projection = self.scan.get_projection(split, &file.footer.schema, false)?;
             let rows = file.key.with_constants(&split.constants);
             row_groups.extend(file.footer.list_row_groups(split).map(|row_group_index| {
                 let mut row_group = SelectedRowGroup {
                     split_index,
                     file: file.key,
                     small_file: file.small_file.clone(),
-                    small_file_bytes: 0,
+                    file_bytes: 0,
+                    max_chunk_bytes: u64::MAX,
+                    reservation: Reservation::default(),
                     footer: file.footer.clone(),
                     key: RowGroupKey { file: rows, row_group_index },
                     cached_columns: Vec::new(),
                     shared_columns: Vec::new(),
                     projection: projection.clone(),
-                    row_filter: row_filter.clone(),
+                    row_filter: None,
                 };
                 row_group.cached_columns = self.scan.find_columns(context, &row_group);
                 row_group
@@ -215,6 +245,15 @@ impl Loader {
             let owned_count = row_groups.len();
             prune_row_groups(predicate, &mut row_groups);
             context.counters.pruned_row_groups.increment((owned_count - row_groups.len()) as u64);
+        }
+        add_row_filters(context, &self.scan, &self.splits, &mut row_groups).await?;
+        for row_group in &mut row_groups {
+            if row_group.row_filter.as_ref().is_some_and(|filter| filter.reads_keys()) {
+                let split = &self.splits[row_group.split_index];
+                row_group.projection =
+                    self.scan.get_projection(split, &row_group.footer.schema, true)?;
+                row_group.cached_columns = self.scan.find_columns(context, row_group);
+            }
         }
         for row_groups in
             row_groups.chunk_by_mut(|left, right| left.split_index == right.split_index)
@@ -232,30 +271,18 @@ fn join_concurrent_scans(
     row_groups: &mut [SelectedRowGroup],
 ) {
     let mut small_file = row_groups[0].small_file.clone();
-    let mut uncharged_bytes = split.file_size;
+    let (mut small_file_bytes, mut footer_bytes) =
+        (split.file_size, row_groups[0].footer.memory_bytes as u64);
     for row_group in row_groups.iter_mut().rev() {
         row_group.share_columns(context);
         row_group.small_file = None;
+        row_group.file_bytes = mem::take(&mut footer_bytes);
         if row_group.list_required_chunks().next().is_some() {
             small_file = small_file.or_else(|| context.share_small_file(row_group.file, split));
             row_group.small_file = small_file.clone();
-            row_group.small_file_bytes =
-                small_file.as_ref().map_or(0, |_| mem::take(&mut uncharged_bytes));
+            row_group.file_bytes +=
+                small_file.as_ref().map_or(0, |_| mem::take(&mut small_file_bytes));
+            row_group.choose_streamed_chunks(context.get_load_limit());
         }
     }
-}
-
-/// Opens the file of each split. Only those whose footer is not cached need a future.
-async fn open_files(context: &ScanContext, splits: &[Split]) -> Result<Vec<OpenFile>> {
-    let mut cached = Vec::with_capacity(splits.len());
-    let mut loads = Vec::new();
-    for split in splits {
-        let file = open_cached_file(context, split);
-        if file.is_none() {
-            loads.push(open_file(context, split));
-        }
-        cached.push(file);
-    }
-    let mut loaded = try_join_all(loads).await?.into_iter();
-    Ok(cached.into_iter().filter_map(|file| file.or_else(|| loaded.next())).collect())
 }

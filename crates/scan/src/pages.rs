@@ -2,13 +2,14 @@
 
 use std::iter;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::{Buf, Bytes};
 use parquet::arrow::arrow_reader::RowGroups;
 use parquet::basic::Compression;
 use parquet::column::page::{PageIterator, PageReader};
 use parquet::errors::{ParquetError, Result};
-use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
+use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, RowGroupMetaData};
 use parquet::file::reader::{ChunkReader, Length};
 use parquet::file::serialized_reader::SerializedPageReader;
 
@@ -19,22 +20,32 @@ use crate::zstd_pages::ZstdPages;
 impl LoadedRowGroup {
     /// Returns the decompressed pages of one Parquet column.
     pub(crate) fn open_pages(&self, column_index: usize) -> Result<Box<dyn PageReader>> {
+        if let Some((_, queue)) = self.page_queues.iter().find(|(index, _)| *index == column_index)
+        {
+            return Ok(Box::new(queue.clone()));
+        }
         let chunk = self.chunks.iter().find(|(index, _)| *index == column_index);
         let (_, contents) = chunk.ok_or_else(|| {
             ParquetError::General(format!("column {column_index} was not loaded"))
         })?;
         let column = self.row_group.get_metadata().column(column_index);
-        let offset = get_chunk_range(column).start;
-        let chunk = Arc::new(Chunk { offset, contents: contents.clone() });
-        let open_pages =
-            |column: &_| SerializedPageReader::new(chunk, column, self.num_rows(), None);
-        Ok(if matches!(column.compression(), Compression::ZSTD(_)) {
-            let column = column.clone().into_builder().set_compression(Compression::UNCOMPRESSED);
-            Box::new(ZstdPages(open_pages(&column.build()?)?))
-        } else {
-            Box::new(open_pages(column)?)
-        })
+        open_chunk(Chunk::new(get_chunk_range(column).start, contents.clone()), column)
     }
+}
+
+/// Returns the decompressed pages of `column`, whose bytes are in `chunk`.
+pub(crate) fn open_chunk(
+    chunk: Arc<Chunk>,
+    column: &ColumnChunkMetaData,
+) -> Result<Box<dyn PageReader>> {
+    // The row count is used only with an offset index.
+    let open_pages = |column: &_| SerializedPageReader::new(chunk, column, 0, None);
+    Ok(if matches!(column.compression(), Compression::ZSTD(_)) {
+        let column = column.clone().into_builder().set_compression(Compression::UNCOMPRESSED);
+        Box::new(ZstdPages(open_pages(&column.build()?)?))
+    } else {
+        Box::new(open_pages(column)?)
+    })
 }
 
 impl RowGroups for LoadedRowGroup {
@@ -67,10 +78,22 @@ impl Iterator for SingleChunkPages {
 
 impl PageIterator for SingleChunkPages {}
 
-/// A column chunk that is addressed by offsets in its file.
-struct Chunk {
+/// A part of a column chunk that is addressed by offsets in its file.
+pub(crate) struct Chunk {
     offset: u64,
     contents: Bytes,
+    page_end: AtomicU64,
+}
+
+impl Chunk {
+    pub(crate) fn new(offset: u64, contents: Bytes) -> Arc<Self> {
+        Arc::new(Self { offset, contents, page_end: offset.into() })
+    }
+
+    /// Returns the end of the last page that a reader has asked for, even if that failed.
+    pub(crate) fn get_page_end(&self) -> u64 {
+        self.page_end.load(Relaxed)
+    }
 }
 
 impl Length for Chunk {
@@ -83,10 +106,14 @@ impl ChunkReader for Chunk {
     type T = bytes::buf::Reader<Bytes>;
 
     fn get_read(&self, start: u64) -> Result<Self::T> {
-        Ok(self.get_bytes(start, self.len().saturating_sub(start) as usize)?.reader())
+        Ok(self
+            .contents
+            .get_bytes(start - self.offset, self.len().saturating_sub(start) as usize)?
+            .reader())
     }
 
     fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes> {
+        self.page_end.store(start + length as u64, Relaxed);
         self.contents.get_bytes(start - self.offset, length)
     }
 }

@@ -10,12 +10,16 @@ use crate::ScanContext;
 use crate::cache::{CachedVectors, ColumnKey, FileKey, RowGroupKey};
 use crate::deletes::RowFilter;
 use crate::footer::{Footer, get_chunk_range};
+use crate::memory::Reservation;
+use crate::page_stream::PageQueue;
 use crate::projection::{ProjectedColumn, Projection};
 use crate::sharing::{SharedColumn, SmallFile};
 
 /// A waiting scan has counted only the chunks of a column against its memory limit. So it is not
 /// given vectors that exceed their size by more than this factor.
 const MAX_SHARED_EXPANSION: u64 = 4;
+/// A smaller chunk has too few pages to be worth streaming.
+const MIN_STREAMED_BYTES: u64 = 256 << 10;
 
 /// A row group that a scan will decode.
 #[derive(Clone)]
@@ -24,8 +28,12 @@ pub(crate) struct SelectedRowGroup {
     pub(crate) file: FileKey,
     /// `None` if the file is large or no column needs it.
     pub(crate) small_file: Option<Arc<SmallFile>>,
-    /// The size of `small_file` in the last row group of a split that holds it, and otherwise 0.
-    pub(crate) small_file_bytes: u64,
+    /// The sizes of `footer` and `small_file`, each in the last row group of a split that holds it.
+    pub(crate) file_bytes: u64,
+    /// A larger chunk is not loaded, but streamed while it is decoded.
+    pub(crate) max_chunk_bytes: u64,
+    /// Covers [`Self::get_uncached_bytes`] once the row group is being loaded.
+    pub(crate) reservation: Reservation,
     pub(crate) footer: Arc<Footer>,
     pub(crate) key: RowGroupKey,
     pub(crate) projection: Arc<Projection>,
@@ -63,6 +71,24 @@ impl SelectedRowGroup {
             .flat_map(|(column, _)| self.list_chunks(column))
     }
 
+    /// Returns those of [`Self::list_required_chunks`] that the load phase reads.
+    pub(crate) fn list_loaded_chunks(&self) -> impl Iterator<Item = (usize, Range<u64>)> {
+        self.list_required_chunks().filter(|(_, range)| !self.is_streamed(range))
+    }
+
+    pub(crate) fn is_streamed(&self, chunk: &Range<u64>) -> bool {
+        chunk.end - chunk.start > self.max_chunk_bytes
+    }
+
+    /// Streams the large chunks if the row group is far larger than a scan's `load_limit_bytes`.
+    pub(crate) fn choose_streamed_chunks(&mut self, load_limit_bytes: u64) {
+        if self.small_file.is_none()
+            && measure_chunks(self.list_required_chunks()) > 2 * load_limit_bytes
+        {
+            self.max_chunk_bytes = MIN_STREAMED_BYTES;
+        }
+    }
+
     pub(crate) fn is_cached(&self) -> bool {
         self.cached_columns.iter().all(Option::is_some)
     }
@@ -87,8 +113,7 @@ impl SelectedRowGroup {
     /// Passes a decoded column to the other scans that wait for it.
     pub(crate) fn publish_column(&self, column_index: usize, vectors: &CachedVectors) {
         let chunks = self.list_chunks(&self.projection.columns[column_index]);
-        let chunk_bytes: u64 = chunks.map(|(_, range)| range.end - range.start).sum();
-        if vectors.memory_bytes as u64 <= MAX_SHARED_EXPANSION * chunk_bytes
+        if vectors.memory_bytes as u64 <= MAX_SHARED_EXPANSION * measure_chunks(chunks)
             && let Some(shared) = self.get_shared_column(column_index)
         {
             shared.publish_vectors(vectors);
@@ -97,21 +122,34 @@ impl SelectedRowGroup {
 
     /// Returns the memory that the row group holds once it is loaded.
     pub(crate) fn get_loaded_bytes(&self) -> u64 {
-        self.get_input_bytes().saturating_add(self.small_file_bytes)
+        self.get_uncached_bytes().saturating_add(self.measure_vectors())
+    }
+
+    /// Returns the part of [`Self::get_loaded_bytes`] for which the cache may have no room.
+    pub(crate) fn get_uncached_bytes(&self) -> u64 {
+        measure_chunks(self.list_loaded_chunks()).saturating_add(self.file_bytes)
     }
 
     /// Returns the size of the vectors and chunks that the row group's columns come from.
     pub(crate) fn get_input_bytes(&self) -> u64 {
-        let vectors = self.cached_columns.iter().flatten().map(|column| column.memory_bytes as u64);
-        let chunks = self.list_required_chunks().map(|(_, range)| range.end - range.start);
-        vectors.chain(chunks).fold(0, u64::saturating_add)
+        measure_chunks(self.list_required_chunks()).saturating_add(self.measure_vectors())
+    }
+
+    fn measure_vectors(&self) -> u64 {
+        self.cached_columns.iter().flatten().map(|column| column.memory_bytes as u64).sum()
     }
 }
 
-/// A row group that can be decoded without I/O.
+pub(crate) fn measure_chunks(chunks: impl Iterator<Item = (usize, Range<u64>)>) -> u64 {
+    chunks.map(|(_, range)| range.end - range.start).fold(0, u64::saturating_add)
+}
+
+/// A row group that can be decoded without I/O, apart from its streamed chunks.
 #[derive(Clone)]
 pub(crate) struct LoadedRowGroup {
     pub(crate) row_group: SelectedRowGroup,
     /// The compressed chunks of the columns that were not cached, by Parquet column index.
     pub(crate) chunks: Vec<(usize, Bytes)>,
+    /// The same for the streamed chunks. The decoder adds them.
+    pub(crate) page_queues: Vec<(usize, PageQueue)>,
 }

@@ -10,7 +10,6 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use shoal_core::{Error, Result};
 
 use crate::decoder::RowGroupDecoder;
-use crate::error::run_decoder;
 use crate::loader::Loader;
 use crate::{ScanContext, Segment};
 
@@ -61,9 +60,9 @@ impl Scanner {
     async fn read_segment(&mut self) -> Result<Option<Segment>> {
         loop {
             if let Some(decoder) = self.take_decoder()? {
-                return self.decode_segment(decoder).map(Some);
+                return self.decode_segment(decoder).await.map(Some);
             }
-            if !self.loader.can_load(&self.context) {
+            if !self.loader.has_input() {
                 return Ok(None);
             }
             // The future is large and a prefetched scan never needs it.
@@ -79,14 +78,14 @@ impl Scanner {
         }
         let Some(loaded) = self.loader.take_row_group() else { return Ok(None) };
         self.context.counters.bytes.increment(loaded.row_group.get_input_bytes());
-        let url = &self.loader.splits[loaded.row_group.split_index].url;
-        run_decoder(url, || Ok(RowGroupDecoder::new(&self.context, loaded))).map(Some)
+        let split = &self.loader.splits[loaded.row_group.split_index];
+        RowGroupDecoder::new(&self.context, split, loaded).map(Some)
     }
 
-    fn decode_segment(&mut self, mut decoder: RowGroupDecoder) -> Result<Segment> {
+    async fn decode_segment(&mut self, mut decoder: RowGroupDecoder) -> Result<Segment> {
         let split = &self.loader.splits[decoder.loaded.row_group.split_index];
         let spec = &self.loader.scan.spec;
-        let segment = run_decoder(&split.url, || decoder.read_segment(&self.context, spec, split))?;
+        let segment = decoder.read_segment(&self.context, spec, split).await?;
         self.context.counters.rows.increment(segment.selection.get_selected_count() as u64);
         self.decoder = (!decoder.is_finished()).then_some(decoder);
         Ok(segment)

@@ -274,3 +274,23 @@ async fn delete_files_in_other_formats_are_refused_by_name() {
         "ORC delete files",
     );
 }
+
+#[tokio::test]
+async fn commit_extends_cached_masks_and_earlier_snapshots_keep_theirs() {
+    let (warehouse, mut writer) = create_table().await;
+    writer.append_files(vec![write_ids(&writer, "a", 0..4)]);
+    let (session, mut tables) = (warehouse.pin_table("t").await.unwrap(), Vec::new());
+    let find_minimum = async |table| {
+        session.deregister_table("t").unwrap();
+        session.register_table("t", table).unwrap();
+        run_query(&session, "SELECT min(id) FROM t").await.unwrap()
+    };
+    for id in 0..3 {
+        let keys = write_keys(&writer, &format!("e{id}"), vec![create_ids(id..id + 1)]);
+        writer.append_files(vec![keys]);
+        tables.push(warehouse.load_table("t").await.unwrap());
+        for (index, table) in tables.iter().enumerate().rev() {
+            assert_eq!(find_minimum(table.clone()).await, [(index + 1).to_string()]);
+        }
+    }
+}

@@ -1,53 +1,46 @@
 //! Equality delete files.
 
-use std::hash::Hash;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanBufferBuilder, RecordBatch};
-use arrow::compute::{is_null, nullif};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanBufferBuilder, Int64Array, RecordBatch};
+use arrow::compute::{cast, is_null, nullif};
 use arrow::datatypes::{DataType, Field, Fields, Schema};
 use arrow::error::ArrowError;
 use arrow::row::{RowConverter, Rows, SortField};
-use rustc_hash::FxHashMap;
 use shoal_core::Result;
 
-use super::DeleteGroup;
+use super::DeleteFile;
+use super::key_table::{KeyTable, encode_bytes, encode_integer};
 use super::reader::read_delete_files;
+use crate::stream::yield_once;
 use crate::{MappedField, ScanContext, ScanSpec, contains_field_id, get_field_id};
 
-/// The memory that a key takes in addition to its bytes.
-const KEY_OVERHEAD_BYTES: usize = 64;
+/// Indexing this many keys takes long enough to yield afterwards.
+const MIN_YIELD_KEY_COUNT: usize = 256;
 
-/// The keys of a group of equality delete files.
+/// The keys of equality delete files, each with the index of the last file that has it.
 pub(crate) struct EqualityDeletes {
     key_ids: Vec<i32>,
-    /// In Arrow's row format, in which NULL equals only NULL.
-    keys: KeyTable<u8>,
-    pub(super) memory_bytes: usize,
+    integers: KeyTable<2>,
+    /// The entry of the integer NULL.
+    null_file_index: Option<usize>,
+    rows: KeyTable<4>,
 }
 
-/// Maps each key to the index of the last file that has it.
-#[derive(Default)]
-struct KeyTable<T>(FxHashMap<Box<[T]>, usize>);
-
-impl<T: Clone + Eq + Hash> KeyTable<T> {
-    /// Returns whether `key` is new.
-    fn insert_key(&mut self, key: &[T], file_index: usize) -> bool {
-        self.0.insert(key.into(), file_index).is_none()
-    }
-
-    fn contains_key(&self, key: &[T], first_file_index: usize) -> bool {
-        self.0.get(key).is_some_and(|&last_file_index| last_file_index >= first_file_index)
-    }
+enum Keys {
+    Integers(Int64Array),
+    /// In Arrow's row format, in which NULL equals only NULL.
+    Rows(Rows),
 }
 
 impl EqualityDeletes {
     pub(super) async fn load(
-        context: &ScanContext,
+        context: &Arc<ScanContext>,
         table: &ScanSpec,
-        group: &DeleteGroup,
+        key_ids: &[i32],
+        files: &[DeleteFile],
     ) -> Result<Self> {
-        let fields = select_key_fields(table.key_columns.fields(), &group.key_ids);
+        let fields = select_key_fields(table.key_columns.fields(), key_ids);
         // Numbering the fields of a file without IDs would be wrong if it has only the keys.
         let name_mapping = match table.name_mapping.is_empty() {
             true => map_names(&fields),
@@ -58,13 +51,25 @@ impl EqualityDeletes {
             name_mapping_conflict: table.name_mapping_conflict.clone(),
             ..ScanSpec::new(&table.table_name, Arc::new(Schema::new(fields)))
         };
-        let key_ids = group.key_ids.clone();
-        let mut deletes = Self { key_ids, keys: KeyTable::default(), memory_bytes: 0 };
-        read_delete_files(context, spec, &group.files, |index, batch| {
-            deletes.add_batch(index, batch)
-        })
-        .await?;
+        let mut deletes = Self {
+            key_ids: key_ids.to_vec(),
+            integers: KeyTable::new(),
+            null_file_index: None,
+            rows: KeyTable::new(),
+        };
+        let _reservation =
+            read_delete_files(context, spec, files, |index, batch| deletes.add_batch(index, batch))
+                .await?;
+        for key_count in deletes.integers.index_keys().chain(deletes.rows.index_keys()) {
+            if key_count >= MIN_YIELD_KEY_COUNT {
+                yield_once().await;
+            }
+        }
         Ok(deletes)
+    }
+
+    pub(super) fn get_memory_bytes(&self) -> usize {
+        self.integers.get_memory_bytes() + self.rows.get_memory_bytes()
     }
 
     /// Clears the bit of each row of `columns` that a file from `first_file_index` on deletes.
@@ -75,30 +80,51 @@ impl EqualityDeletes {
         columns: &[ArrayRef],
         is_live: &mut BooleanBufferBuilder,
     ) -> Result<(), ArrowError> {
-        for (row, key) in self.encode_keys(fields, columns)?.iter().enumerate() {
-            if self.keys.contains_key(key.data(), first_file_index) {
+        let clear_row = |(row, last_file_index): (usize, Option<usize>)| {
+            if last_file_index >= Some(first_file_index) {
                 is_live.set_bit(row, false);
+            }
+        };
+        match self.encode_keys(fields, columns)? {
+            Keys::Integers(keys) => {
+                let find_integer = |key| self.integers.find_key(encode_integer(key));
+                let indices = keys.iter().map(|key| key.map_or(self.null_file_index, find_integer));
+                indices.enumerate().for_each(clear_row);
+            }
+            Keys::Rows(keys) => {
+                let indices = keys.iter().map(|key| self.rows.find_key(encode_bytes(key.data())));
+                indices.enumerate().for_each(clear_row);
             }
         }
         Ok(())
     }
 
     fn add_batch(&mut self, file_index: usize, batch: &RecordBatch) -> Result<usize, ArrowError> {
-        for key in &self.encode_keys(batch.schema_ref().fields(), batch.columns())? {
-            if self.keys.insert_key(key.data(), file_index) {
-                self.memory_bytes += key.data().len() + KEY_OVERHEAD_BYTES;
+        match self.encode_keys(batch.schema_ref().fields(), batch.columns())? {
+            Keys::Integers(keys) => keys.iter().for_each(|key| match key {
+                Some(key) => self.integers.insert_key(encode_integer(key), file_index),
+                None => self.null_file_index = Some(file_index),
+            }),
+            Keys::Rows(keys) => {
+                keys.iter()
+                    .for_each(|key| self.rows.insert_key(encode_bytes(key.data()), file_index));
             }
         }
-        Ok(self.memory_bytes)
+        Ok(self.get_memory_bytes())
     }
 
     /// Data files and delete files are both converted to the table's types first, so equal keys
     /// have equal encodings whatever promotions happened between the two.
-    fn encode_keys(&self, fields: &Fields, columns: &[ArrayRef]) -> Result<Rows, ArrowError> {
+    fn encode_keys(&self, fields: &Fields, columns: &[ArrayRef]) -> Result<Keys, ArrowError> {
         let keys = self.key_ids.iter().map(|&id| extract_key(fields, columns, id));
         let keys = keys.collect::<Result<Vec<_>, _>>()?;
+        if let [key] = &keys[..]
+            && key.data_type().is_signed_integer()
+        {
+            return Ok(Keys::Integers(cast(key, &DataType::Int64)?.as_primitive().clone()));
+        }
         let types = keys.iter().map(|key| SortField::new(key.data_type().clone()));
-        RowConverter::new(types.collect())?.convert_columns(&keys)
+        RowConverter::new(types.collect())?.convert_columns(&keys).map(Keys::Rows)
     }
 }
 
@@ -136,46 +162,4 @@ fn map_names(fields: &Fields) -> Vec<MappedField> {
         },
     };
     fields.iter().map(|field| map_field(field)).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use std::cell::Cell;
-    use std::hash::Hasher;
-
-    use super::*;
-
-    thread_local! {
-        static COMPARISON_COUNT: Cell<usize> = const { Cell::new(0) };
-    }
-
-    #[derive(Clone, Default, Eq)]
-    struct CountedValue(usize);
-
-    impl PartialEq for CountedValue {
-        fn eq(&self, other: &Self) -> bool {
-            COMPARISON_COUNT.set(COMPARISON_COUNT.get() + 1);
-            self.0 == other.0
-        }
-    }
-
-    impl Hash for CountedValue {
-        fn hash<H: Hasher>(&self, hasher: &mut H) {
-            self.0.hash(hasher);
-        }
-    }
-
-    #[test]
-    fn comparisons_grow_with_rows_plus_keys_and_not_their_product() {
-        let (row_count, key_count) = (4000, 2000);
-        let mut table = KeyTable::default();
-        for key in 0..key_count {
-            assert!(table.insert_key(&[CountedValue(key)], key / 10));
-        }
-        let deleted_rows =
-            (0..row_count).filter(|&row| table.contains_key(&[CountedValue(row)], 0));
-        assert_eq!(deleted_rows.count(), key_count);
-        let comparison_count = COMPARISON_COUNT.get();
-        assert!(comparison_count <= row_count + key_count, "{comparison_count} comparisons");
-    }
 }

@@ -2,10 +2,13 @@
 //!
 //! Deletes that apply to many data files are listed once, as a [`DeleteGroup`] of the scan's spec.
 //! A node decodes a whole group into one hash table and caches it, so neither the size of a split
-//! nor the cost of a row grows with the number of delete files.
+//! nor the cost of a row grows with the number of delete files. It also caches which rows of a row
+//! group are live, and after a commit applies only the new delete files to that mask.
 
+mod decoded;
 mod equality;
 mod filter;
+mod key_table;
 mod position;
 mod reader;
 
@@ -14,7 +17,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::filter::{DecodedDeletes, GroupKeys, RowFilter, load_row_filters};
+pub(crate) use self::decoded::{DecodedDeletes, SharedDeletes};
+pub(crate) use self::filter::{DeleteMask, GroupKeys, LiveRows, RowFilter, add_row_filters};
 
 /// A Parquet file of position deletes or equality deletes, or a Puffin file of deletion vectors.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

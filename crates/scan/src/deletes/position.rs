@@ -30,7 +30,7 @@ pub(crate) struct PositionDeletes {
 
 impl PositionDeletes {
     pub(super) async fn load(
-        context: &ScanContext,
+        context: &Arc<ScanContext>,
         table_name: &str,
         files: &[DeleteFile],
     ) -> Result<Self> {

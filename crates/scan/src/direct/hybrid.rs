@@ -5,7 +5,7 @@ const GROUP_LENGTH: usize = 8;
 
 /// Returns the element of `table` at each of the first `count` indices in `input`, or `None` if
 /// `input` is truncated, an index is out of range or `bit_width` exceeds 20.
-pub(super) fn decode_runs<T: Copy>(
+pub(crate) fn decode_runs<T: Copy>(
     mut input: &[u8],
     bit_width: usize,
     count: usize,

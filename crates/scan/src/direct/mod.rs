@@ -13,8 +13,10 @@ use shoal_core::TestSwitch;
 use shoal_vector::Vector;
 
 use self::formats::{DoubleFormat, FixedDecimalFormat, Int32Format, Int64Format, StringFormat};
+pub(crate) use self::hybrid::decode_runs;
 use self::reader::open_reader;
 use crate::conversion::Source;
+use crate::footer::get_chunk_range;
 use crate::projection::ProjectedColumn;
 use crate::row_group::LoadedRowGroup;
 
@@ -45,8 +47,9 @@ pub(crate) fn open_direct_reader(
         return None;
     }
     let chunk = loaded.row_group.get_metadata().columns().get(column_index)?;
-    // Declining later would decompress a page twice.
-    if !chunk.encodings().all(is_supported) {
+    // Declining later would decompress a page twice, and a streamed page cannot be read again.
+    if !chunk.encodings().all(is_supported) || loaded.row_group.is_streamed(&get_chunk_range(chunk))
+    {
         return None;
     }
     let descriptor = chunk.column_descr();

@@ -155,7 +155,7 @@ fn leaves_the_row_groups_beyond_a_lowered_limit_to_execution() {
     let context = ScanContext::new(Storage::new(runtime.handle().clone()), 0).with_load_limit(0);
 
     let prefetched =
-        runtime.block_on(create_scan(&spec, None, &splits).prefetch(&context)).unwrap();
+        runtime.block_on(create_scan(&spec, None, &splits).prefetch(&Arc::new(context))).unwrap();
 
     assert_eq!(fixture.execute_scan(&prefetched).unwrap(), batch);
     assert_eq!(fixture.get_counter("requests_total"), 1);

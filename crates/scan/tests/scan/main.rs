@@ -5,6 +5,7 @@ mod encodings;
 mod failures;
 mod fixture;
 mod loading;
+mod memory;
 mod pruning;
 mod schema_evolution;
 mod serialisation;

@@ -1,0 +1,43 @@
+//! Charges what a scan is about to allocate to the query for which the thread is working.
+
+use std::sync::Arc;
+
+use shoal_core::{MemoryCharge, QueryAccount, Resource, Result};
+
+/// Working memory that stays charged until all clones are dropped.
+#[derive(Clone, Default)]
+pub(crate) struct Reservation {
+    charges: Vec<Arc<MemoryCharge>>,
+    size_bytes: u64,
+}
+
+impl Reservation {
+    pub(crate) fn new(consumer: &str, size_bytes: u64) -> Result<Self> {
+        let mut reservation = Self::default();
+        reservation.grow_to(consumer, size_bytes).map(|()| reservation)
+    }
+
+    /// Fails with an error that names `consumer` if `size_bytes` exceed a limit.
+    pub(crate) fn grow_to(&mut self, consumer: &str, size_bytes: u64) -> Result<()> {
+        if size_bytes > self.size_bytes
+            && let Some(account) = QueryAccount::get_current()
+        {
+            self.charges
+                .push(account.reserve_memory(consumer, size_bytes - self.size_bytes)?.into());
+            self.size_bytes = size_bytes;
+        }
+        Ok(())
+    }
+}
+
+/// Returns whether the query, after reading `size_bytes` ahead, holds at most a third of its limit
+/// and of what the node has free. The rest is for allocations that cannot wait.
+pub(crate) fn can_read_ahead(size_bytes: u64) -> bool {
+    const MEMORY: Resource = Resource::WorkingMemory;
+    QueryAccount::get_current().is_none_or(|query| {
+        let node = query.get_node();
+        let free_bytes = node.get_limit(MEMORY).saturating_sub(node.get_used(MEMORY));
+        query.get_used(MEMORY).saturating_add(size_bytes)
+            <= query.get_limit(MEMORY).min(free_bytes) / 3
+    })
+}
