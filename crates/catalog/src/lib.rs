@@ -11,6 +11,7 @@
 mod backend;
 mod catalog;
 mod directory;
+mod file_groups;
 mod hadoop;
 mod iceberg;
 mod memory;

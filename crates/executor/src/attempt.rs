@@ -18,13 +18,14 @@ use shoal_core::{
 use shoal_planner::{
     BucketRule, Exchange, Fragment, PlanRef, RowSource, TaskDescriptor, is_deterministic,
 };
-use shoal_scan::{ReusePlan, Split, TableScanExec, declare_ranges};
+use shoal_scan::{ReuseOptions, Split, TableScanExec, declare_ranges};
 use tokio::sync::OnceCell;
 
 use crate::memory::create_reservation;
 use crate::output::{ALL_BUCKETS, BucketRange};
 use crate::pipeline::{Pipeline, Source, run_pipelines};
 use crate::resources::AttemptResources;
+use crate::reuse::{can_merge_outputs, prefetch_scans};
 use crate::stage::{LeafScope, PreparedStage, Template, list_leaves};
 use crate::store::{QueryEntry, StoredOutput};
 use crate::task_time::record_task_cpu_time;
@@ -73,7 +74,10 @@ impl Attempt<'_> {
         let shared = query.open_stage(stage_key);
         let PreparedStage { fragment, template } =
             shared.get_or_try_init(|| self.decode_stage()).await?;
-        let leaves = self.assign_splits(list_leaves(&fragment.plan, LeafScope::Attempt))?;
+        let tasks: Vec<_> =
+            assignment.descriptors.iter().map(|it| TaskDescriptor::decode(it)).try_collect()?;
+        let task_lengths = tasks.iter().map(|task| task.splits.len()).collect_vec();
+        let leaves = assign_splits(list_leaves(&fragment.plan, LeafScope::Attempt), tasks);
         let memory = &executor.store.memory;
         let _permit = memory
             .acquire_permit(assignment.priority.class, self.estimate_memory(fragment, &leaves))
@@ -81,11 +85,13 @@ impl Attempt<'_> {
         // The attempt's own reads do not wait for those that the stage shares.
         let (template, inputs) = futures::try_join!(
             template.get_or_try_init(|| self.load_template(fragment)),
-            self.load_inputs(fragment, &leaves),
+            self.load_inputs(fragment, &leaves, &task_lengths),
         )?;
         let pipelines = (inputs.into_iter())
             .map(|input| {
-                input.complete(|leaves| template.create_pipeline(leaves, can_share_builds))
+                input.complete(&fragment.plan, |leaves| {
+                    template.create_pipeline(leaves, can_share_builds)
+                })
             })
             .collect::<Result<_>>()?;
         on_loaded();
@@ -131,22 +137,6 @@ impl Attempt<'_> {
         Ok(PreparedStage { fragment, template: OnceCell::new() })
     }
 
-    /// Gives each scan among `leaves` the splits of this attempt's tasks.
-    fn assign_splits(&self, mut leaves: Vec<PlanRef>) -> Result<Vec<PlanRef>> {
-        let scans = leaves.iter_mut().filter(|leaf| leaf.is::<TableScanExec>()).collect_vec();
-        let mut splits: Vec<Vec<Split>> = vec![Vec::new(); scans.len()];
-        for descriptor in &self.assignment.descriptors {
-            let task = TaskDescriptor::decode(descriptor)?;
-            splits[task.scan_index].push(task.split);
-        }
-        for (leaf, splits) in std::iter::zip(scans, splits) {
-            if let Some(scan) = leaf.downcast_ref::<TableScanExec>() {
-                *leaf = Arc::new(scan.with_splits(splits));
-            }
-        }
-        Ok(leaves)
-    }
-
     /// A scan holds compressed columns and a few decoded batches, and unless it aggregates them,
     /// a chunk of output. Shuffled rows are held as they arrive, in an operator, and as output.
     fn estimate_memory(&self, fragment: &Fragment, leaves: &[PlanRef]) -> u64 {
@@ -179,13 +169,11 @@ impl Attempt<'_> {
         &self,
         fragment: &Fragment,
         leaves: &[PlanRef],
-    ) -> Result<Vec<Pipeline<Vec<PlanRef>>>> {
-        let load_input = async |leaves: &[PlanRef], buckets: &[BucketRange], partitioner, slot| {
-            let leaves = self.load_leaves(leaves, buckets, None).await?;
-            Ok::<_, DataFusionError>(Pipeline {
-                source: Source::Computed(leaves, slot),
-                partitioner,
-            })
+        task_lengths: &[usize],
+    ) -> Result<Vec<Pipeline<Source>>> {
+        let load_input = async |buckets: &[BucketRange], partitioner| {
+            let source = Source::Leaves(self.load_leaves(leaves, buckets, None).await?);
+            Ok::<_, DataFusionError>(Pipeline { source, partitioner })
         };
         let runs = merge_consecutive_buckets(&self.assignment.tasks);
         let partitioner = match fragment.bucket_rule {
@@ -193,24 +181,23 @@ impl Attempt<'_> {
             BucketRule::Hash => Partitioner::Hash { keys: fragment.keys.clone(), seed: 0 },
             BucketRule::LastColumn => Partitioner::LastColumn,
             BucketRule::Task => {
-                let load_run = async |run: BucketRange| {
-                    load_input(leaves, &[run], Partitioner::Fixed(run.0), None).await
-                };
+                let load_run =
+                    async |run: BucketRange| load_input(&[run], Partitioner::Fixed(run.0)).await;
                 return try_join_all(runs.into_iter().map(load_run)).await;
             }
         };
         let scan = leaves.first().and_then(|leaf| leaf.downcast_ref::<TableScanExec>());
-        let Some((scan, key)) = scan.zip(fragment.cache_key) else {
-            return Ok(vec![load_input(leaves, &runs, partitioner, None).await?]);
+        let Some((scan, fragment_key)) = scan.zip(fragment.cache_key) else {
+            return Ok(vec![load_input(&runs, partitioner).await?]);
         };
-        let ReusePlan { cached_rows, scans } =
-            scan.plan_reuse(&self.executor.scan, key, self.assignment.query_id);
-        let load_scan = async |(scan, slot): (TableScanExec, _)| {
-            load_input(&[Arc::new(scan)], &[], partitioner.clone(), slot).await
-        };
-        let mut pipelines = try_join_all(scans.into_iter().map(load_scan)).await?;
-        pipelines.push(Pipeline { source: Source::Cached(cached_rows), partitioner });
-        Ok(pipelines)
+        let (context, query_id) = (&self.executor.scan, self.assignment.query_id);
+        let options =
+            ReuseOptions { fragment_key, query_id, can_merge: can_merge_outputs(&fragment.plan) };
+        let mut results = scan.plan_reuse(context, options, task_lengths);
+        prefetch_scans(context, &mut results)
+            .await
+            .map_err(|error| DataFusionError::External(error.into()))?;
+        Ok(vec![Pipeline { source: Source::Results(results), partitioner }])
     }
 
     /// Loads `leaves` concurrently. Those that the stage shares have a `shared_reservation`. The
@@ -260,6 +247,21 @@ impl Attempt<'_> {
             fetcher.stream_rows(outputs.clone(), buckets.to_vec())
         })
     }
+}
+
+/// Gives each scan among `leaves` the splits of `tasks`.
+fn assign_splits(mut leaves: Vec<PlanRef>, tasks: Vec<TaskDescriptor>) -> Vec<PlanRef> {
+    let scans = leaves.iter_mut().filter(|leaf| leaf.is::<TableScanExec>()).collect_vec();
+    let mut splits: Vec<Vec<Split>> = vec![Vec::new(); scans.len()];
+    for task in tasks {
+        splits[task.scan_index].extend(task.splits);
+    }
+    for (leaf, splits) in std::iter::zip(scans, splits) {
+        if let Some(scan) = leaf.downcast_ref::<TableScanExec>() {
+            *leaf = Arc::new(scan.with_splits(splits));
+        }
+    }
+    leaves
 }
 
 fn merge_consecutive_buckets(buckets: &[TaskIndex]) -> Vec<BucketRange> {

@@ -47,7 +47,15 @@ impl FusedStage {
         context: &Arc<TaskContext>,
     ) -> Option<Vec<RecordBatch>> {
         let prepare = async || {
-            self.check(FusedPipeline::prepare(&self.plan, self.builds.clone(), context).await)
+            self.check(
+                FusedPipeline::prepare(
+                    &self.plan,
+                    self.builds.clone(),
+                    scan.get_fragment_key(),
+                    context,
+                )
+                .await,
+            )
         };
         let fused = self.fused.get_or_init(prepare).await.as_ref()?;
         if self.has_declined.load(Ordering::Relaxed) {

@@ -20,6 +20,7 @@ mod pipeline;
 mod pool;
 mod resources;
 mod result;
+mod reuse;
 mod serve;
 mod slowdown;
 mod spill;

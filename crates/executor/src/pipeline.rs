@@ -2,39 +2,43 @@
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt};
 use shoal_planner::{PlanRef, cast_batch};
-use shoal_scan::{ResultSlot, ScanContext};
+use shoal_scan::PartialResult;
 
-use crate::batches::compact_batch;
+use crate::reuse::combine_results;
 use crate::upload::Uploader;
 use crate::writer::{OutputWriter, Partitioner, WrittenOutput};
 use crate::yielding::yield_between_batches;
 
-/// Where some of an attempt's rows come from, and where they go. `P` is the loaded leaves of a
-/// plan, and later the plan over them.
-pub(crate) struct Pipeline<P> {
-    pub(crate) source: Source<P>,
+/// Where some of an attempt's rows come from, and where they go. `S` is a [`Source`], and later
+/// the plan over it.
+pub(crate) struct Pipeline<S> {
+    pub(crate) source: S,
     pub(crate) partitioner: Partitioner,
 }
 
-pub(crate) enum Source<P> {
-    /// With a slot, the rows are also cached.
-    Computed(P, Option<ResultSlot>),
-    Cached(Vec<RecordBatch>),
+pub(crate) enum Source {
+    /// The loaded leaves of the fragment.
+    Leaves(Vec<PlanRef>),
+    /// Results of a fragment that is cached.
+    Results(Vec<PartialResult>),
 }
 
-impl Pipeline<Vec<PlanRef>> {
+impl Pipeline<Source> {
+    /// `create_plan` returns `fragment` over some leaves.
     pub(crate) fn complete(
         self,
+        fragment: &PlanRef,
         create_plan: impl Fn(Vec<PlanRef>) -> Result<PlanRef>,
     ) -> Result<Pipeline<PlanRef>> {
         let source = match self.source {
-            Source::Computed(leaves, slot) => Source::Computed(create_plan(leaves)?, slot),
-            Source::Cached(batches) => Source::Cached(batches),
+            Source::Leaves(leaves) => create_plan(leaves)?,
+            Source::Results(results) => {
+                combine_results(fragment, results, &|scan| create_plan(vec![scan]))?
+            }
         };
         Ok(Pipeline { source, partitioner: self.partitioner })
     }
@@ -46,24 +50,13 @@ pub(crate) async fn run_pipelines(
     mut writer: OutputWriter,
     mut uploader: Option<Uploader>,
 ) -> Result<WrittenOutput> {
-    let scan_context = ScanContext::find(&context)?;
     for Pipeline { source, partitioner } in pipelines {
         // The stream holds what it needs. The plan would keep inputs that it has already consumed.
-        let (batches, mut slot) = match source {
-            Source::Computed(plan, slot) => {
-                let (schema, batches) = (plan.schema(), plan.execute(0, Arc::clone(&context))?);
-                (batches.map(move |batch| cast_batch(batch?, &schema)).boxed(), slot)
-            }
-            Source::Cached(batches) => (stream::iter(batches).map(Ok).boxed(), None),
-        };
-        let mut batches = yield_between_batches(batches);
-        let (mut recorded, mut row_count) = (Vec::new(), 0);
+        let (schema, batches) = (source.schema(), source.execute(0, Arc::clone(&context))?);
+        drop(source);
+        let mut batches =
+            yield_between_batches(batches.map(move |batch| cast_batch(batch?, &schema)).boxed());
         while let Some(batch) = batches.try_next().await? {
-            row_count += batch.num_rows();
-            slot = slot.filter(|slot| slot.check_row_count(&scan_context, row_count));
-            if slot.is_some() {
-                recorded.push(compact_batch(&batch)?);
-            }
             match &mut uploader {
                 Some(uploader) => uploader.write_batch(batch, &partitioner, &mut writer).await?,
                 None => writer.write_batch(batch, &partitioner)?,
@@ -71,9 +64,6 @@ pub(crate) async fn run_pipelines(
         }
         drop(batches);
         writer.flush_chunk(&partitioner)?;
-        if let Some(slot) = slot {
-            slot.insert_rows(&scan_context, recorded);
-        }
     }
     match uploader {
         Some(uploader) => uploader.finish_output(writer).await,

@@ -44,7 +44,7 @@ use crate::top_rows::TopRows;
 /// A compiled stage and its join tables, which all attempts of the stage share on a node.
 pub struct FusedPipeline {
     program: Program,
-    tables: Vec<JoinTable>,
+    tables: Arc<Vec<JoinTable>>,
     _table_reservation: MemoryReservation,
 }
 
@@ -52,19 +52,29 @@ impl FusedPipeline {
     /// Compiles `plan` and builds its join tables.
     ///
     /// `builds` are executable forms of the build sides of the joins between the root of `plan`
-    /// and its scan, lowest first.
+    /// and its scan, lowest first. With a `cache_key`, which must determine the joins and their
+    /// build sides, later queries reuse the tables.
     pub async fn prepare(
         plan: &Arc<dyn ExecutionPlan>,
         builds: Vec<Arc<dyn ExecutionPlan>>,
+        cache_key: Option<u128>,
         context: &Arc<TaskContext>,
     ) -> Result<Self> {
         let program = Program::compile(plan)?;
         let reservation = MemoryConsumer::new("fused join tables").register(context.memory_pool());
+        let scan = ScanContext::find(context)?;
+        if let Some(tables) = cache_key.and_then(|key| scan.get_join_tables(key)) {
+            return Ok(Self { program, tables, _table_reservation: reservation });
+        }
         let mut tables = Vec::new();
         for (join, build) in program.joins.iter().zip(builds) {
             tables.push(
                 JoinTable::build(join, build.execute(0, context.clone())?, &reservation).await?,
             );
+        }
+        let tables = Arc::new(tables);
+        if let Some(key) = cache_key.filter(|_| !tables.is_empty()) {
+            scan.insert_join_tables(key, tables.clone(), reservation.size());
         }
         Ok(Self { program, tables, _table_reservation: reservation })
     }

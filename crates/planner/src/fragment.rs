@@ -102,14 +102,14 @@ impl Fragment {
 pub struct TaskDescriptor {
     /// The index among the fragment's scans without splits, in pre-order. A union has several.
     pub scan_index: usize,
-    /// The range of a file.
-    pub split: Split,
+    /// The range of a file, or a group of small files.
+    pub splits: Vec<Split>,
 }
 
 impl TaskDescriptor {
-    /// Encodes a descriptor without copying `split`.
-    pub(crate) fn encode(scan_index: usize, split: &Split) -> Result<Bytes> {
-        encode_value(&(scan_index, split))
+    /// Encodes a descriptor without copying `splits`.
+    pub(crate) fn encode(scan_index: usize, splits: &[&Split]) -> Result<Bytes> {
+        encode_value(&(scan_index, splits))
     }
 
     /// Decodes a [`shoal_core::ScanTask::descriptor`].

@@ -8,6 +8,7 @@ use datafusion::common::Result;
 use datafusion::physical_plan::displayable;
 use itertools::Itertools;
 use shoal_core::{QueryGraph, ScanTask, Stage, Tasks};
+use shoal_scan::TaskSplits;
 use shoal_sql::convert_error;
 
 use crate::PlanRef;
@@ -30,7 +31,7 @@ pub(crate) struct PlannedStage {
 
 #[derive(Debug)]
 pub(crate) enum PlannedTasks {
-    /// One task for each split of these table scans.
+    /// One task for each split or file group of these table scans.
     Scan(Vec<PlanRef>),
     Buckets(u32),
 }
@@ -78,11 +79,11 @@ impl PlannedStage {
 fn create_scan_tasks(scans: &[PlanRef]) -> Result<Vec<ScanTask>> {
     let mut tasks = Vec::new();
     for (scan_index, scan) in scans.iter().flat_map(list_scans).enumerate() {
-        for split in scan.get_splits() {
+        for TaskSplits { locality_key, splits } in scan.list_tasks() {
             tasks.push(ScanTask {
-                descriptor: TaskDescriptor::encode(scan_index, split)?,
-                locality_key: split.get_locality_key(),
-                cost_bytes: scan.estimate_cost_bytes(split),
+                descriptor: TaskDescriptor::encode(scan_index, &splits)?,
+                locality_key,
+                cost_bytes: splits.iter().map(|split| scan.estimate_cost_bytes(split)).sum(),
             });
         }
     }

@@ -1,5 +1,6 @@
 //! The node's memory cache of footers, deletes, column chunks, vectors and partial results.
 
+use std::any::Any;
 use std::hash::Hash;
 use std::ops::Range;
 use std::sync::Arc;
@@ -85,6 +86,8 @@ enum Key {
     Masks(RowGroupKey),
     /// A hash of everything that a partial result depends on.
     Result(u128),
+    /// The key of the fragment that has the joins.
+    JoinTables(u128),
 }
 
 #[derive(Clone)]
@@ -95,6 +98,7 @@ enum Entry {
     Deletes(Arc<DecodedDeletes>),
     Masks(Vec<Arc<DeleteMask>>),
     Result(CachedResult),
+    JoinTables { tables: Arc<dyn Any + Send + Sync>, memory_bytes: usize },
 }
 
 /// One vector for each segment.
@@ -155,6 +159,7 @@ impl Weighter<Key, Entry> for EntryWeighter {
             Entry::Vectors(vectors) => vectors.memory_bytes,
             Entry::Footer(footer) => footer.memory_bytes,
             Entry::Chunk(chunk) => chunk.len(),
+            Entry::JoinTables { memory_bytes, .. } => *memory_bytes,
             Entry::Result(batches) => {
                 batches.iter().map(|batch| batch.get_array_memory_size()).sum()
             }
@@ -240,6 +245,22 @@ impl ScanCache {
 
     pub(crate) fn insert_result(&self, key: u128, batches: CachedResult) {
         self.entries.insert(Key::Result(key), Entry::Result(batches));
+    }
+
+    pub(crate) fn get_join_tables(&self, key: u128) -> Option<Arc<dyn Any + Send + Sync>> {
+        match self.entries.get(&Key::JoinTables(key))? {
+            Entry::JoinTables { tables, .. } => Some(tables),
+            _ => unreachable!("a join key holds another kind of entry"),
+        }
+    }
+
+    pub(crate) fn insert_join_tables(
+        &self,
+        key: u128,
+        tables: Arc<dyn Any + Send + Sync>,
+        memory_bytes: usize,
+    ) {
+        self.entries.insert(Key::JoinTables(key), Entry::JoinTables { tables, memory_bytes });
     }
 
     pub(crate) fn get_footer(&self, file: FileKey) -> Option<Arc<Footer>> {

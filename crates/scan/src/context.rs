@@ -1,5 +1,6 @@
 //! What all scans on a node share.
 
+use std::any::Any;
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use crate::deletes::SharedDeletes;
 use crate::disk_cache::{DiskCache, FilePart};
 use crate::file_schema::FileSchemaInterner;
 use crate::footer::open_file;
-use crate::fragment_cache::SignatureHistory;
+use crate::fragment_cache::ReuseHistory;
 use crate::sharing::{SMALL_FILE_BYTES, SharedColumn, SmallFile, WeakMap};
 
 const MAX_LOADED_BYTES: u64 = 64 << 20;
@@ -37,7 +38,7 @@ pub struct ScanContext {
     small_files: WeakMap<FileKey, SmallFile>,
     pub(crate) shared_columns: WeakMap<ColumnKey, SharedColumn>,
     pub(crate) shared_deletes: WeakMap<u128, SharedDeletes>,
-    pub(crate) signatures: SignatureHistory,
+    pub(crate) history: ReuseHistory,
     pub(crate) schemas: FileSchemaInterner,
     pub(crate) counters: Counters,
 }
@@ -57,7 +58,7 @@ impl ScanContext {
             small_files: WeakMap::new(cache_bytes > 0),
             shared_columns: WeakMap::new(cache_bytes > 0),
             shared_deletes: WeakMap::new(true),
-            signatures: SignatureHistory::default(),
+            history: ReuseHistory::default(),
             schemas: FileSchemaInterner::default(),
             counters: Counters::new(),
         }
@@ -137,6 +138,21 @@ impl ScanContext {
     /// Returns the number of bytes that the cache holds.
     pub fn get_cached_bytes(&self) -> u64 {
         self.cache.get_used_bytes()
+    }
+
+    /// Returns the join tables that [`Self::insert_join_tables`] cached for a fragment.
+    pub fn get_join_tables<T: Any + Send + Sync>(&self, fragment_key: u128) -> Option<Arc<T>> {
+        self.cache.get_join_tables(fragment_key)?.downcast().ok()
+    }
+
+    /// Caches the complete join tables of the fragment that has `fragment_key`.
+    pub fn insert_join_tables(
+        &self,
+        fragment_key: u128,
+        tables: Arc<dyn Any + Send + Sync>,
+        memory_bytes: usize,
+    ) {
+        self.cache.insert_join_tables(fragment_key, tables, memory_bytes);
     }
 
     /// Counts an attempt that reduces a scan, by whether it read segments or record batches.

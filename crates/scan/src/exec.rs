@@ -39,6 +39,7 @@ pub struct TableScanExec {
     /// `None` once the splits were replaced.
     statistics: Option<Arc<Statistics>>,
     row_width_bytes: u64,
+    fragment_key: Option<u128>,
 }
 
 impl TableScanExec {
@@ -66,6 +67,7 @@ impl TableScanExec {
             loader: Loader::new(Arc::new(SharedScan::new(spec, predicate)), splits),
             properties: Arc::new(properties),
             statistics: Some(Arc::new(statistics)),
+            fragment_key: None,
         }
     }
 
@@ -99,7 +101,17 @@ impl TableScanExec {
             properties: self.properties.clone(),
             statistics: self.statistics.clone().filter(|_| TestSwitch::CheckClaims.is_enabled()),
             row_width_bytes: self.row_width_bytes,
+            fragment_key: self.fragment_key,
         }
+    }
+
+    /// Returns the key of the scan's fragment, if [`Self::plan_reuse`] found that it recurs.
+    pub fn get_fragment_key(&self) -> Option<u128> {
+        self.fragment_key
+    }
+
+    pub(crate) fn with_fragment_key(&self, fragment_key: Option<u128>) -> Self {
+        Self { fragment_key, ..self.clone() }
     }
 
     pub(crate) fn get_shared_scan(&self) -> &SharedScan {

@@ -8,6 +8,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use arrow::datatypes::Schema;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::physical_expr::expressions::Column;
@@ -29,7 +30,7 @@ use crate::loader::SharedScan;
 use crate::projection::Projection;
 use crate::pruning::has_valid_integer_bounds;
 use crate::row_group::SelectedRowGroup;
-use crate::{ScanSpec, TableScanExec};
+use crate::{Constant, ScanSpec, Split, TableScanExec};
 
 type PlanRef = Arc<dyn ExecutionPlan>;
 
@@ -52,8 +53,23 @@ pub fn declare_ranges(fragment: PlanRef) -> Result<PlanRef> {
     })
 }
 
-/// Returns `fragment` without the conditions that [`declare_ranges`] describes.
-pub fn remove_ranges(fragment: PlanRef) -> Result<PlanRef> {
+/// Returns `fragment` without what the keys of partial results name for each split: the conditions
+/// that [`declare_ranges`] describes, and the delete files. The result is fit only for hashing.
+pub fn remove_split_details(fragment: PlanRef) -> Result<PlanRef> {
+    let remove_deletes = |operator: PlanRef| {
+        let scan = operator.downcast_ref::<TableScanExec>();
+        let Some(scan) = scan.filter(|scan| scan.get_splits().is_empty()) else {
+            return Ok(Transformed::no(operator));
+        };
+        let mut spec = ScanSpec::clone(scan.get_spec());
+        (spec.delete_groups, spec.key_columns) = (Vec::new(), Arc::new(Schema::empty()));
+        let shared = SharedScan::new(Arc::new(spec), scan.get_predicate().cloned());
+        Ok(Transformed::yes(Arc::new(scan.with_shared_scan(shared)) as PlanRef))
+    };
+    remove_ranges(fragment)?.transform_up(remove_deletes).data()
+}
+
+fn remove_ranges(fragment: PlanRef) -> Result<PlanRef> {
     rewrite_filtered_scans(fragment, |_, filter, scan| {
         let retain_others = |predicate: &PhysicalExprRef| {
             let conjuncts = split_conjunction(predicate).into_iter();
@@ -118,8 +134,24 @@ fn find_ranges(filter: &FilterExec, scan: &TableScanExec) -> Vec<ColumnRange> {
 }
 
 impl ColumnRange {
+    /// Returns whether all rows of `split` are provably in range.
+    pub(crate) fn is_proven(
+        &self,
+        split: &Split,
+        footer: &Footer,
+        projection: &Projection,
+    ) -> bool {
+        if let Source::Absent { field_id } = projection.columns[self.column_index].source {
+            let constant = split.constants.iter().find(|(id, _)| Some(*id) == field_id);
+            return matches!(constant, Some(&(_, Constant::Integer(value))) if self.bounds.contains(&value.into()));
+        }
+        footer
+            .list_row_groups(split)
+            .all(|index| self.find_proven_minimum(footer, index, projection).is_some())
+    }
+
     /// Returns the column's least value in a row group, if all its values are provably in range.
-    pub(crate) fn find_proven_minimum(
+    fn find_proven_minimum(
         &self,
         footer: &Footer,
         row_group_index: usize,

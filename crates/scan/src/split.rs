@@ -1,5 +1,6 @@
 //! The unit of scan work.
 
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -30,6 +31,8 @@ pub struct Split {
     pub constants: Vec<(i32, Constant)>,
     /// The version of a file that may be overwritten. Reading another version is an error.
     pub e_tag: Option<Arc<str>>,
+    /// The small files of a partition that have the same ID are read by one task.
+    pub group_id: Option<NonZeroU64>,
     /// The deletes that apply to the file.
     pub deletes: Vec<Deletes>,
 }
@@ -45,12 +48,13 @@ impl Split {
             row_count,
             constants: Vec::new(),
             e_tag: None,
+            group_id: None,
             deletes: Vec::new(),
         }
     }
 
     /// Returns a hash of the file and the range that is equal in all queries and on all nodes.
-    pub fn get_locality_key(&self) -> u64 {
+    pub(crate) fn get_locality_key(&self) -> u64 {
         xxh3_64_with_seed(self.url.as_bytes(), self.range.start)
     }
 

@@ -10,6 +10,7 @@ mod partitions;
 mod schema;
 mod table_formats;
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
@@ -19,17 +20,21 @@ use rustc_hash::FxHashMap;
 use shoal_core::Result;
 use shoal_scan::{Constant, FileSummary, Split, get_field_id};
 use shoal_storage::get_e_tag;
+use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::loader::DirectoryLoader;
 use self::partitions::{PartitionColumn, parse_partitions};
 use self::schema::merge_schemas;
 pub(crate) use self::table_formats::detect_enclosing_format;
+use crate::file_groups::{assign_groups, weigh_file};
 use crate::iceberg::{PartitionField, Transform};
 use crate::memory::MemorySize;
 use crate::pruning::{BoundsIndex, BoundsIndexBuilder, Dimension, compile_filters};
 use crate::scan_plan::ScanPlan;
 use crate::splits::compute_split_offsets;
 use crate::statistics::StatisticsBuilder;
+
+const MEAN_RUN_LENGTH: u64 = 64;
 
 /// One version of a Parquet file.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -66,6 +71,7 @@ struct DataFile {
     listed: ListedFile,
     summary: FileSummary,
     split_offsets: Box<[u64]>,
+    group_id: Option<NonZeroU64>,
 }
 
 /// The table that one listing of a directory makes.
@@ -86,8 +92,10 @@ impl Directory {
             split_offsets: compute_split_offsets(listed.size, &[]),
             listed,
             summary,
+            group_id: None,
         };
-        let files: Vec<_> = files.into_iter().map(create_file).collect();
+        let mut files: Vec<_> = files.into_iter().map(create_file).collect();
+        files.chunk_by_mut(is_same_run).for_each(group_files);
         let partitions = parse_partitions(url, &files)?;
         let is_stored = |field: &Field| partitions.iter().all(|it| it.field.name() != field.name());
         let mut fields = merge_schemas(&files, is_stored)?;
@@ -130,10 +138,28 @@ impl Directory {
             let columns = self.partitions.iter().filter(|column| ids.contains(&column.id));
             let constants =
                 columns.map(|column| (column.id, column.values[index].clone())).collect();
-            let split = Split { constants, ..file.listed.create_split(file.summary.row_count) };
+            let split = Split {
+                constants,
+                group_id: file.group_id,
+                ..file.listed.create_split(file.summary.row_count)
+            };
             (split, &file.split_offsets)
         });
     }
+}
+
+/// A directory has no commits. Runs that end where a URL's hash says take their role, so that a new
+/// file regroups only its neighbours.
+fn is_same_run(previous: &DataFile, next: &DataFile) -> bool {
+    previous.listed.split_url().0 == next.listed.split_url().0
+        && !xxh3_64(next.listed.url.as_bytes()).is_multiple_of(MEAN_RUN_LENGTH)
+}
+
+fn group_files(run: &mut [DataFile]) {
+    let weights =
+        Vec::from_iter(run.iter().map(|it| weigh_file(it.listed.size, it.summary.row_count)));
+    let group_ids = assign_groups(&run[0].listed.url, 0, &run[0].listed.url, &weights);
+    run.iter_mut().zip(group_ids).for_each(|(file, group_id)| file.group_id = group_id);
 }
 
 impl MemorySize for Directory {

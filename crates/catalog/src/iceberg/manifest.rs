@@ -1,6 +1,7 @@
 //! A manifest's live files. Data files are indexed by partition values and column statistics.
 
 use std::hash::{Hash, Hasher};
+use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use arrow::array::{Array, AsArray};
@@ -18,6 +19,7 @@ use super::delete_entry::{DeleteEntry, read_delete_entries};
 use super::partition::{PartitionField, Transform};
 use super::schema::ColumnTypes;
 use super::{ManifestFile, TableMetadata};
+use crate::file_groups::{assign_groups, weigh_file};
 use crate::memory::MemorySize;
 use crate::pruning::{BoundsIndex, BoundsIndexBuilder};
 use crate::splits::compute_split_offsets;
@@ -34,7 +36,7 @@ pub(crate) struct Manifest {
 }
 
 /// A hash of a partition spec's ID and of a value for each of its fields.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct PartitionKey([u8; 16]);
 
 /// The commit and the partition of a file. They decide which delete files apply to a data file.
@@ -53,6 +55,7 @@ pub(super) struct DataFile {
     size: u64,
     pub row_count: u64,
     pub scope: Scope,
+    group_id: Option<NonZeroU64>,
     /// The offsets, other than 0, at which the file's splits start.
     pub split_offsets: Box<[u64]>,
     /// The values of identity partition fields, which the file itself may omit.
@@ -66,6 +69,7 @@ impl DataFile {
         Split {
             constants,
             generation: self.scope.generation,
+            group_id: self.group_id,
             ..Split::new(self.url.clone(), self.size, self.row_count)
         }
     }
@@ -135,6 +139,7 @@ impl Manifest {
         }
 
         let mut files = read_files(&records, &rows, &scopes)?;
+        group_files(&mut files, manifest.table_id);
         let mut index = BoundsIndexBuilder::new(rows.len());
         index_partitions(&mut index, &mut files, &partitions, fields, column_types);
         index_metrics(&mut index, &records, &rows, column_types)?;
@@ -196,9 +201,29 @@ fn read_files(records: &Records, rows: &[usize], scopes: &[Scope]) -> DecodeResu
             scope,
             split_offsets: compute_split_offsets(size, get_row_group_offsets(row).unwrap_or(&[])),
             constants: Vec::new(),
+            group_id: None,
         })
     };
     rows.iter().zip(scopes).map(read_file).collect()
+}
+
+fn group_files(files: &mut [DataFile], table_id: u64) {
+    let get_commit =
+        |file: &DataFile| (file.scope.partition, file.scope.sequence_number, file.scope.generation);
+    let mut files = Vec::from_iter(files);
+    files.sort_unstable_by(|left, right| {
+        (get_commit(left), &left.url).cmp(&(get_commit(right), &right.url))
+    });
+    for files in files.chunk_by_mut(|left, right| get_commit(left) == get_commit(right)) {
+        let Scope { partition, sequence_number, generation } = files[0].scope;
+        // In format 1 all sequence numbers are 0.
+        let commit_number = if sequence_number > 0 { sequence_number as u64 } else { generation };
+        let weights =
+            Vec::from_iter(files.iter().map(|file| weigh_file(file.size, file.row_count)));
+        let group_ids =
+            assign_groups((table_id, partition), commit_number, &files[0].url, &weights);
+        files.iter_mut().zip(group_ids).for_each(|(file, group_id)| file.group_id = group_id);
+    }
 }
 
 /// Returns the index of each of `fields` in the partition record of the manifest `bytes`.

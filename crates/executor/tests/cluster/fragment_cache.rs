@@ -68,7 +68,7 @@ async fn reuses_the_files_inside_a_sliding_range() {
     assert_eq!(sum_times(50, 950, true).await, 0);
     assert_eq!(sum_times(60, 960, true).await, 8);
     assert_eq!(sum_times(70, 970, false).await, 0);
-    assert_eq!(sum_times(101, 999, true).await, 0);
+    assert_eq!(sum_times(101, 999, true).await, 7);
 }
 
 #[tokio::test]

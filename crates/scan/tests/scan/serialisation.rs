@@ -29,6 +29,6 @@ fn encodes_a_split_in_little_more_than_its_url() {
     split.constants.push((4, Constant::Integer(20_000)));
     split.deletes.push(Deletes::Group { group_index: 3, first_file_index: 900 });
     let encoded = postcard::to_stdvec(&split).unwrap();
-    assert!(encoded.len() <= split.url.len() + 30, "{}", encoded.len());
+    assert!(encoded.len() <= split.url.len() + 31, "{}", encoded.len());
     assert_eq!(postcard::from_bytes::<Split>(&encoded).unwrap(), split);
 }
