@@ -112,7 +112,7 @@ impl Node {
         let control_thread = ControlThread::start()?;
         let (cluster, cluster_events) =
             bind_cluster(id, &options, &ledger, control_thread.get_handle()).await?;
-        let scan = create_scan_context(&options, storage.clone()).await;
+        let scan = create_scan_context(&options, storage.clone());
         start_memory_guard(&options, &scan).map_err(report_failure)?;
         start_memory_fluctuation(&scan, options.get_scan_cache_bytes()).map_err(report_failure)?;
         let executor = create_executor(id, &options, scan, &cluster, Arc::clone(&ledger))?;
@@ -289,10 +289,10 @@ async fn bind_cluster(
 }
 
 /// A node needs no disk cache, so one that cannot be opened is only reported.
-async fn create_scan_context(options: &NodeOptions, storage: Storage) -> Arc<ScanContext> {
+fn create_scan_context(options: &NodeOptions, storage: Storage) -> Arc<ScanContext> {
     let mut disk_cache = None;
     if let Some(directory) = options.get_disk_cache_directory() {
-        disk_cache = (DiskCache::open(&directory, options.disk_cache_bytes).await)
+        disk_cache = DiskCache::open(&directory, options.disk_cache_bytes)
             .inspect_err(|error| tracing::warn!(?directory, %error, "the disk cache is off"))
             .ok();
     }

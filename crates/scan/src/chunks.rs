@@ -1,14 +1,13 @@
-//! Loads column chunks: from memory, from disk, or by coalesced reads that scans share.
+//! Loads column chunks: from memory or by coalesced reads that scans share.
 
 use std::ops::Range;
 
 use bytes::Bytes;
-use futures::future::{join_all, try_join, try_join_all};
+use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use shoal_core::Result;
 
 use crate::cache::{ChunkClaim, ChunkLookup, FileKey};
-use crate::disk_cache::FilePart;
 use crate::row_group::{LoadedRowGroup, SelectedRowGroup};
 use crate::sharing::SmallFile;
 use crate::{ScanContext, Split};
@@ -86,30 +85,14 @@ async fn wait_for_chunk(context: &ScanContext, chunk: MissingChunk<'_>) -> Resul
 
 async fn load_claimed_chunks<'a>(
     context: &ScanContext,
-    mut chunks: Vec<(MissingChunk<'a>, ChunkClaim<'a>)>,
+    chunks: Vec<(MissingChunk<'a>, ChunkClaim<'a>)>,
 ) -> Result<()> {
-    if context.disk_cache.is_some() {
-        let loads = chunks.into_iter().map(|(chunk, claim)| load_from_disk(context, chunk, claim));
-        chunks = join_all(loads).await.into_iter().flatten().collect();
+    if let Some(disk_cache) = context.disk_cache.as_ref().filter(|_| !chunks.is_empty()) {
+        disk_cache.wait_for_writer(context).await;
     }
     let requests: Vec<_> =
         coalesce_chunks(chunks).into_iter().map(|request| send_request(context, request)).collect();
     stream::iter(requests).buffer_unordered(MAX_CONCURRENT_REQUESTS).try_collect().await
-}
-
-/// Returns its arguments if the disk cache lacks the chunk.
-async fn load_from_disk<'a>(
-    context: &ScanContext,
-    chunk: MissingChunk<'a>,
-    claim: ChunkClaim<'a>,
-) -> Option<(MissingChunk<'a>, ChunkClaim<'a>)> {
-    let part = FilePart::Chunk(chunk.range.clone());
-    let Some(contents) = context.read_from_disk(chunk.file, &part).await else {
-        return Some((chunk, claim));
-    };
-    claim.insert_chunk(contents.clone());
-    *chunk.contents = contents;
-    None
 }
 
 fn coalesce_chunks<'a>(mut chunks: Vec<(MissingChunk<'a>, ChunkClaim<'a>)>) -> Vec<Request<'a>> {
@@ -137,8 +120,13 @@ async fn send_request(context: &ScanContext, Request { range, chunks }: Request<
     for (chunk, claim) in chunks {
         let offsets =
             (chunk.range.start - range.start) as usize..(chunk.range.end - range.start) as usize;
+        // A slice would keep the whole response allocated.
         *chunk.contents =
-            context.save_part(chunk.file, &FilePart::Chunk(chunk.range), &response[offsets]);
+            if offsets.len() == response.len() && response.len() as u64 > MAX_GAP_BYTES {
+                response.clone()
+            } else {
+                Bytes::copy_from_slice(&response[offsets])
+            };
         claim.insert_chunk(chunk.contents.clone());
     }
     Ok(())

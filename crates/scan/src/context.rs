@@ -17,7 +17,7 @@ use shoal_storage::Storage;
 use crate::Split;
 use crate::cache::{ColumnKey, FileKey, ScanCache};
 use crate::deletes::SharedDeletes;
-use crate::disk_cache::{DiskCache, FilePart};
+use crate::disk_cache::DiskCache;
 use crate::file_schema::FileSchemaInterner;
 use crate::footer::open_file;
 use crate::fragment_cache::ReuseHistory;
@@ -80,6 +80,12 @@ impl ScanContext {
         self.max_loaded_bytes.store(limit_bytes.clamp(1, MAX_LOADED_BYTES), Relaxed);
     }
 
+    /// Returns the most that a scan retains for either tier while it decodes a row group.
+    pub(crate) fn get_max_retained_bytes(&self) -> usize {
+        let for_disk = self.disk_cache.as_ref().map_or(0, |_| 2 * self.get_load_limit());
+        self.cache.get_max_retained_bytes().max(for_disk as usize)
+    }
+
     pub(crate) fn get_load_limit(&self) -> u64 {
         self.max_loaded_bytes.load(Relaxed)
     }
@@ -104,23 +110,6 @@ impl ScanContext {
     pub(crate) async fn read_range(&self, split: &Split, range: Range<u64>) -> Result<Bytes> {
         let read = self.storage.read_range_if_match(&split.url, range, split.e_tag.as_deref());
         read.await.inspect(|response| self.counters.record_response(response))
-    }
-
-    pub(crate) async fn read_from_disk(&self, file: FileKey, part: &FilePart) -> Option<Bytes> {
-        let contents = self.disk_cache.as_ref()?.read_part(file, part).await;
-        if contents.is_some() { &self.counters.disk_hits } else { &self.counters.disk_misses }
-            .increment(1);
-        contents
-    }
-
-    /// Returns a copy of `contents`, which the store returned, and writes it to the disk cache. A
-    /// slice would keep the whole response allocated.
-    pub(crate) fn save_part(&self, file: FileKey, part: &FilePart, contents: &[u8]) -> Bytes {
-        let contents = Bytes::copy_from_slice(contents);
-        if let Some(disk_cache) = &self.disk_cache {
-            disk_cache.insert_part(file, part, contents.clone());
-        }
-        contents
     }
 
     /// Returns the context among the extensions of the task's configuration.
@@ -241,6 +230,10 @@ impl Counters {
             fused_reductions: counter!("shoal_scan_reductions_total", "path" => "fused"),
             general_reductions: counter!("shoal_scan_reductions_total", "path" => "general"),
         }
+    }
+
+    pub(crate) fn record_disk_lookup(&self, is_hit: bool) {
+        if is_hit { &self.disk_hits } else { &self.disk_misses }.increment(1);
     }
 
     pub(crate) fn record_response(&self, response: &[u8]) {

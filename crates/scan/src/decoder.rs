@@ -228,15 +228,17 @@ impl RowGroupDecoder {
             }
         };
 
-        collector.add_vector(
-            &vector,
-            &mut self.retained_bytes,
-            context.cache.get_max_retained_bytes(),
-        );
+        collector.add_vector(&vector, &mut self.retained_bytes, context.get_max_retained_bytes());
         if let Some(cached) = collector.take_column(row_group.get_metadata().num_rows() as usize) {
             self.retained_bytes -= cached.memory_bytes;
             row_group.publish_column(column_index, &cached);
-            if context.cache.insert_column(row_group.get_column_key(column), cached) {
+            let key = row_group.get_column_key(column);
+            if let Some(disk_cache) =
+                context.disk_cache.as_ref().filter(|_| !column.column_indices.is_empty())
+            {
+                disk_cache.insert_column(context, key, &cached);
+            }
+            if context.cache.insert_column(key, cached) {
                 for (_, range) in row_group.list_chunks(column) {
                     context.cache.remove_chunk(row_group.file, range);
                 }

@@ -15,7 +15,6 @@ use parquet::file::metadata::{
 use shoal_core::{Error, ErrorKind, Result};
 
 use crate::cache::FileKey;
-use crate::disk_cache::FilePart;
 use crate::error::{create_corrupt_error, run_decoder};
 use crate::file_schema::FileSchema;
 use crate::footer_repair::remove_extension_fields;
@@ -116,7 +115,9 @@ pub(crate) async fn open_file(
     };
     let load_footer = async {
         counter = &context.counters.footer_misses;
-        if let Some(encoded) = context.read_from_disk(key, &FilePart::Footer).await {
+        if let Some(disk_cache) = &context.disk_cache
+            && let Some(encoded) = disk_cache.read_footer(context, key).await
+        {
             reserve_memory(encoded.len())?;
             return Ok(Arc::new(decode_or_repair_footer(context, url, &encoded)?));
         }
@@ -130,7 +131,9 @@ pub(crate) async fn open_file(
         let encoded = read_encoded_footer(context, split, &suffix, length).await?;
         let footer = decode_or_repair_footer(context, url, &encoded)?;
         if is_first_read {
-            context.save_part(key, &FilePart::Footer, &encoded);
+            if let Some(disk_cache) = &context.disk_cache {
+                disk_cache.insert_footer(context, key, &encoded);
+            }
             if let Some(file) = &small_file {
                 cache_all_chunks(context, key, &footer, file);
             }
@@ -249,17 +252,13 @@ fn check_row_group(row_group: &mut RowGroupMetaData) -> Result<u64, ParquetError
 /// Caches each chunk separately, so that the columns that no query reads are evicted first. Those
 /// are most of them, so they take only free memory.
 fn cache_all_chunks(context: &ScanContext, key: FileKey, footer: &Footer, file: &SmallFile) {
-    let has_free_memory = context.cache.has_free_memory();
-    if !has_free_memory && context.disk_cache.is_none() {
+    if !context.cache.has_free_memory() {
         return;
     }
     let columns = footer.metadata.row_groups().iter().flat_map(RowGroupMetaData::columns);
     for range in columns.map(get_chunk_range) {
         if let Some(chunk) = file.get_range(&range) {
-            let chunk = context.save_part(key, &FilePart::Chunk(range.clone()), &chunk);
-            if has_free_memory {
-                context.cache.insert_chunk(key, range, chunk);
-            }
+            context.cache.insert_chunk(key, range, Bytes::copy_from_slice(&chunk));
         }
     }
 }

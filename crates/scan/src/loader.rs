@@ -189,7 +189,12 @@ impl Loader {
             self.loaded_bytes = self.loaded_bytes.saturating_add(row_group.get_loaded_bytes());
             row_groups.push(row_group);
         }
+        if let Some(disk_cache) = &context.disk_cache {
+            disk_cache.load_columns(context, &mut row_groups).await;
+        }
         self.loaded.extend(load_chunks(context, &self.splits, row_groups).await?);
+        // Vectors from the disk have replaced chunks of another size.
+        self.loaded_bytes = self.loaded.iter().map(|it| it.row_group.get_loaded_bytes()).sum();
         Ok(())
     }
 
@@ -225,6 +230,7 @@ impl Loader {
                     file: file.key,
                     small_file: file.small_file.clone(),
                     file_bytes: 0,
+                    disk_bytes: 0,
                     max_chunk_bytes: u64::MAX,
                     reservation: Reservation::default(),
                     footer: file.footer.clone(),
@@ -283,6 +289,11 @@ fn join_concurrent_scans(
             row_group.file_bytes +=
                 small_file.as_ref().map_or(0, |_| mem::take(&mut small_file_bytes));
             row_group.choose_streamed_chunks(context.get_load_limit());
+            let keys = row_group
+                .list_missing_columns()
+                .map(|(_, column)| row_group.get_column_key(column));
+            row_group.disk_bytes =
+                keys.filter_map(|key| context.disk_cache.as_ref()?.get_column_bytes(key)).sum();
         }
     }
 }

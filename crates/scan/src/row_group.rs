@@ -30,6 +30,8 @@ pub(crate) struct SelectedRowGroup {
     pub(crate) small_file: Option<Arc<SmallFile>>,
     /// The sizes of `footer` and `small_file`, each in the last row group of a split that holds it.
     pub(crate) file_bytes: u64,
+    /// The size of the missing columns that the disk cache has.
+    pub(crate) disk_bytes: u64,
     /// A larger chunk is not loaded, but streamed while it is decoded.
     pub(crate) max_chunk_bytes: u64,
     /// Covers [`Self::get_uncached_bytes`] once the row group is being loaded.
@@ -63,12 +65,17 @@ impl SelectedRowGroup {
         indices.map(|&index| (index, get_chunk_range(self.get_metadata().column(index))))
     }
 
+    /// Returns the columns that the file stores and that were not cached, with their indices.
+    pub(crate) fn list_missing_columns(&self) -> impl Iterator<Item = (usize, &ProjectedColumn)> {
+        let columns = self.projection.columns.iter().enumerate();
+        columns.filter(|(index, column)| {
+            self.cached_columns[*index].is_none() && !column.column_indices.is_empty()
+        })
+    }
+
     /// Returns the chunks of the columns that were not cached.
     pub(crate) fn list_required_chunks(&self) -> impl Iterator<Item = (usize, Range<u64>)> {
-        let columns = self.projection.columns.iter().zip(&self.cached_columns);
-        columns
-            .filter(|(_, cached)| cached.is_none())
-            .flat_map(|(column, _)| self.list_chunks(column))
+        self.list_missing_columns().flat_map(|(_, column)| self.list_chunks(column))
     }
 
     /// Returns those of [`Self::list_required_chunks`] that the load phase reads.
@@ -127,7 +134,9 @@ impl SelectedRowGroup {
 
     /// Returns the part of [`Self::get_loaded_bytes`] for which the cache may have no room.
     pub(crate) fn get_uncached_bytes(&self) -> u64 {
-        measure_chunks(self.list_loaded_chunks()).saturating_add(self.file_bytes)
+        measure_chunks(self.list_loaded_chunks())
+            .max(self.disk_bytes)
+            .saturating_add(self.file_bytes)
     }
 
     /// Returns the size of the vectors and chunks that the row group's columns come from.

@@ -10,6 +10,7 @@ mod decode;
 mod encode;
 pub mod loops;
 mod selection;
+mod serialization;
 #[cfg(test)]
 mod tests;
 
@@ -24,6 +25,7 @@ use arrow::error::Result;
 pub use crate::codes::{Code, Codes};
 pub use crate::decode::create_integer_array;
 pub use crate::selection::Selection;
+pub use crate::serialization::{FORMAT_VERSION, read_vectors, write_vectors};
 
 /// A column of some rows. A clone shares its buffers.
 #[derive(Clone, Debug)]

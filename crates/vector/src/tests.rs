@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
-use crate::{CodedVector, Codes, Selection, Vector};
+use crate::{CodedVector, Codes, Selection, Vector, read_vectors, write_vectors};
 
 /// Returns pools of values whose ranges lie on both sides of each code width.
 fn create_integer_pools() -> Vec<Vec<Option<i64>>> {
@@ -45,6 +45,10 @@ fn decodes_slices_and_rows_of_every_type_unchanged() {
         Arc::new(StringArray::from_iter(strings)),
         Arc::new(StringViewArray::from_iter_values((0..900).map(|index| format!("{index:20}")))),
     ];
+    let lists = [Some(vec![Some(1), None]), None, Some(vec![])];
+    let lists: ArrayRef = Arc::new(ListArray::from_iter_primitive::<Int64Type, _, _>(lists));
+    let fields = vec![("a", lists.clone()), ("b", pools[0].clone()), ("c", pools[6].slice(2, 3))];
+    pools.extend([lists, Arc::new(StructArray::try_from(fields).unwrap())]);
     let zoned = DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()));
     for pool in create_integer_pools() {
         for data_type in [
@@ -66,6 +70,16 @@ fn decodes_slices_and_rows_of_every_type_unchanged() {
             for vector in [Vector::from_array(&array), Vector::from_array(&array).encode_strings()]
             {
                 assert_eq!(&vector.to_array().unwrap(), &array);
+                let mut bytes = Vec::new();
+                write_vectors(&[vector.clone(), vector.clone()], &mut bytes);
+                let copies = read_vectors(&bytes, array.data_type()).unwrap();
+                assert!(
+                    copies
+                        .iter()
+                        .map(|copy| copy.to_array().unwrap())
+                        .eq([array.clone(), array.clone()])
+                );
+                assert!(read_vectors(&bytes[..bytes.len() - 1], array.data_type()).is_none());
                 let rows = vector.take_rows(&indices.clone().into()).unwrap();
                 assert_eq!(&rows.to_array().unwrap(), &expected);
                 let Some(coded) = vector.as_coded() else { continue };

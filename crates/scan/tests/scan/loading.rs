@@ -268,3 +268,18 @@ fn caches_no_part_of_a_column_when_the_cache_shrinks_and_grows_during_a_scan() {
     assert!(segments.next().is_none());
     assert_eq!(fixture.read_splits(&spec, &splits).unwrap(), batch);
 }
+
+#[test]
+fn stores_a_column_on_disk_that_is_larger_than_the_memory_cache() {
+    let directory = TempDir::new().unwrap();
+    let fixture = Fixture::with_caches(1 << 20, Some(directory.path()));
+    let values = BinaryViewArray::from_iter_values((0..20).map(|byte| vec![byte; 1 << 20]));
+    let batch = create_batch(vec![Arc::new(values)]);
+    let (spec, splits) =
+        (ScanSpec::new("test", batch.schema()), [fixture.write_row_groups(&batch, 20)]);
+    for _ in 0..2 {
+        assert!(fixture.read_splits(&spec, &splits).unwrap() == batch);
+        block_on(fixture.context.flush_disk_cache());
+    }
+    assert!(fixture.get_counter("fetched_bytes_total") < 21 << 20);
+}

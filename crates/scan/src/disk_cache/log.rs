@@ -1,0 +1,270 @@
+//! Checksummed entries in a sequence of files, of which the oldest is deleted to make room.
+//!
+//! `N.data` holds the values and `N.index` a [`Record`] for each. Nothing is synchronised: after a
+//! crash a record may describe bytes that were never written, which its checksum reveals.
+
+use std::collections::VecDeque;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use bytes::{Buf, BufMut};
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// The capacity is divided into this many files, of which at most one is not full.
+const FILE_COUNT: u64 = 64;
+const MAX_FILE_BYTES: u64 = 256 << 20;
+/// Each entry counts as at least this size, which bounds the index to under 1% of the capacity.
+const MIN_ENTRY_BYTES: u64 = 8 << 10;
+const RECORD_BYTES: usize = 32;
+const MIN_CAPACITY_BYTES: u64 = 1 << 20;
+/// The files of an earlier format would take the cache's space for good.
+const OBSOLETE_FILE_PREFIX: &str = "foyer-storage-";
+
+/// Where the value of a key is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Record {
+    file_number: u32,
+    offset: u32,
+    length: u32,
+    checksum: u64,
+}
+
+impl Record {
+    fn get_charged_bytes(self) -> u64 {
+        MIN_ENTRY_BYTES.max(u64::from(self.length) + RECORD_BYTES as u64)
+    }
+}
+
+fn compute_checksum(key: u128, value: &[u8]) -> u64 {
+    xxh3_64_with_seed(value, key as u64 ^ (key >> 64) as u64)
+}
+
+/// The part of a log that readers share.
+pub(super) struct LogIndex {
+    directory: PathBuf,
+    records: RwLock<FxHashMap<u128, Record>>,
+}
+
+impl LogIndex {
+    pub(super) fn new(directory: &Path) -> Self {
+        Self { directory: directory.into(), records: RwLock::default() }
+    }
+
+    pub(super) fn get_length(&self, key: u128) -> Option<u64> {
+        self.records.read().get(&key).map(|record| record.length.into())
+    }
+
+    /// Replaces `value` by that of `key`, and returns the number of its file. An entry that cannot
+    /// be read is removed.
+    pub(super) fn read_entry(&self, key: u128, value: &mut Vec<u8>) -> Option<u32> {
+        let record = *self.records.read().get(&key)?;
+        value.resize(record.length as usize, 0);
+        let file = File::open(self.format_path(record.file_number, "data"));
+        if file.and_then(|file| file.read_exact_at(value, record.offset.into())).is_ok()
+            && compute_checksum(key, value) == record.checksum
+        {
+            return Some(record.file_number);
+        }
+        self.remove_record(key, record);
+        None
+    }
+
+    fn remove_record(&self, key: u128, record: Record) {
+        let mut records = self.records.write();
+        if records.get(&key) == Some(&record) {
+            records.remove(&key);
+        }
+    }
+
+    /// Returns the records of one file that lie within it.
+    fn read_records(&self, file_number: u32) -> Vec<(u128, Record)> {
+        let data_bytes =
+            fs::metadata(self.format_path(file_number, "data")).map_or(0, |it| it.len());
+        let contents = fs::read(self.format_path(file_number, "index")).unwrap_or_default();
+        let decode_record = |mut bytes: &[u8]| {
+            let (key, offset, length) =
+                (bytes.get_u128_le(), bytes.get_u32_le(), bytes.get_u32_le());
+            let record = Record { file_number, offset, length, checksum: bytes.get_u64_le() };
+            (u64::from(offset) + u64::from(length) <= data_bytes).then_some((key, record))
+        };
+        contents.chunks_exact(RECORD_BYTES).filter_map(decode_record).collect()
+    }
+
+    fn format_path(&self, file_number: u32, extension: &str) -> PathBuf {
+        self.directory.join(format!("{file_number}.{extension}"))
+    }
+}
+
+/// The only writer of a directory.
+pub(super) struct LogWriter {
+    locked_directory: File,
+    capacity_bytes: u64,
+    used_bytes: u64,
+    /// The number and the charged size of each file, oldest first.
+    files: VecDeque<(u32, u64)>,
+    next_file_number: u32,
+    /// The last of `files`, unless it is full or a write to it has failed.
+    output: Option<Output>,
+}
+
+struct Output {
+    data: File,
+    index: File,
+    offset: u32,
+}
+
+impl LogWriter {
+    /// Fills `index` from its directory. The log leaves half of the disk's free space to others.
+    pub(super) fn open(index: &LogIndex, limit_bytes: u64) -> io::Result<Self> {
+        fs::create_dir_all(&index.directory)?;
+        let locked_directory = File::open(&index.directory)?;
+        locked_directory.try_lock()?;
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&index.directory)? {
+            let entry = entry?;
+            let name = entry.file_name().to_string_lossy().into_owned();
+            if let Some(number) = name.strip_suffix(".data").and_then(|it| it.parse::<u32>().ok()) {
+                files.push((number, entry.metadata()?.len()));
+            } else if name.starts_with(OBSOLETE_FILE_PREFIX) {
+                fs::remove_file(entry.path())?;
+            }
+        }
+        files.sort_unstable();
+        let used_bytes: u64 = files.iter().map(|file| file.1).sum();
+        let capacity_bytes =
+            limit_bytes.min((measure_free_bytes(&locked_directory)? + used_bytes) / 2);
+        if capacity_bytes < MIN_CAPACITY_BYTES {
+            let message = format!(
+                "only {capacity_bytes} bytes may be used; the minimum is {MIN_CAPACITY_BYTES}"
+            );
+            return Err(io::Error::other(message));
+        }
+        for (number, size_bytes) in &mut files {
+            let records = index.read_records(*number);
+            *size_bytes =
+                records.iter().map(|it| it.1.get_charged_bytes()).sum::<u64>().max(*size_bytes);
+            index.records.write().extend(records);
+        }
+        let mut writer = Self {
+            locked_directory,
+            capacity_bytes,
+            used_bytes: files.iter().map(|file| file.1).sum(),
+            next_file_number: files.last().map_or(0, |file| file.0.wrapping_add(1)),
+            files: files.into(),
+            output: None,
+        };
+        writer.make_room(index, 0)?;
+        // Opening the files of an earlier process writes nothing, so it would not notice a full quota.
+        let probe_path = index.directory.join("probe");
+        fs::write(&probe_path, [0]).and(fs::remove_file(&probe_path))?;
+        Ok(writer)
+    }
+
+    /// Returns the number of the first file that is not among the next quarter to be evicted.
+    pub(super) fn find_eviction_horizon(&self) -> u32 {
+        let is_nearly_full = self.used_bytes > self.capacity_bytes / 8 * 7;
+        self.files.get(self.files.len() / 4).filter(|_| is_nearly_full).map_or(0, |file| file.0)
+    }
+
+    pub(super) fn append_entry(
+        &mut self,
+        index: &LogIndex,
+        key: u128,
+        value: &[u8],
+    ) -> io::Result<()> {
+        let value_bytes = value.len() as u64;
+        if value_bytes > (self.capacity_bytes / 4).min(MAX_FILE_BYTES) {
+            return Err(io::ErrorKind::FileTooLarge.into());
+        }
+        self.make_room(index, value_bytes + MIN_ENTRY_BYTES)?;
+        let mut output = match self.output.take() {
+            Some(output) => output,
+            None => self.create_files(index)?,
+        };
+        let max_file_bytes = self.get_max_file_bytes();
+        let (file_number, file_bytes) = self.files.back_mut().expect("the output is the last file");
+        let (offset, length, checksum) =
+            (output.offset, value_bytes as u32, compute_checksum(key, value));
+        let record = Record { file_number: *file_number, offset, length, checksum };
+        *file_bytes += record.get_charged_bytes();
+        self.used_bytes += record.get_charged_bytes();
+
+        let mut encoded = Vec::with_capacity(RECORD_BYTES);
+        encoded.put_u128_le(key);
+        encoded.put_u32_le(offset);
+        encoded.put_u32_le(length);
+        encoded.put_u64_le(checksum);
+        output.data.write_all(value)?;
+        output.index.write_all(&encoded)?;
+        output.offset += length;
+        index.records.write().insert(key, record);
+        self.output = (*file_bytes < max_file_bytes).then_some(output);
+        Ok(())
+    }
+
+    fn get_max_file_bytes(&self) -> u64 {
+        MAX_FILE_BYTES.min(self.capacity_bytes / FILE_COUNT)
+    }
+
+    fn create_files(&mut self, index: &LogIndex) -> io::Result<Output> {
+        // Spills need the last free space more.
+        if measure_free_bytes(&self.locked_directory)? < 4 * self.get_max_file_bytes() {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let number = self.next_file_number;
+        let create_file = |extension| File::create(index.format_path(number, extension));
+        let output = Output { data: create_file("data")?, index: create_file("index")?, offset: 0 };
+        self.next_file_number = number.wrapping_add(1);
+        self.files.push_back((number, 0));
+        Ok(output)
+    }
+
+    fn make_room(&mut self, index: &LogIndex, size_bytes: u64) -> io::Result<()> {
+        while self.used_bytes + size_bytes > self.capacity_bytes
+            && let Some((number, file_bytes)) = self.files.pop_front()
+        {
+            self.used_bytes -= file_bytes;
+            index
+                .read_records(number)
+                .into_iter()
+                .for_each(|(key, record)| index.remove_record(key, record));
+            for extension in ["index", "data"] {
+                match fs::remove_file(index.format_path(number, extension)) {
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                    outcome => outcome?,
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn measure_free_bytes(directory: &File) -> io::Result<u64> {
+    let statistics = nix::sys::statvfs::fstatvfs(directory)?;
+    Ok(statistics.blocks_available() as u64 * statistics.fragment_size() as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn evicts_the_oldest_entries_also_when_reopened_with_a_lower_limit() {
+        let (directory, mut value) = (tempfile::tempdir().unwrap(), Vec::new());
+        for (limit_bytes, keys) in [(4 << 20, 0..100), (1 << 20, 0..0)] {
+            let index = LogIndex::new(directory.path());
+            let mut writer = LogWriter::open(&index, limit_bytes).unwrap();
+            assert!(LogWriter::open(&index, limit_bytes).is_err());
+            keys.for_each(|key| writer.append_entry(&index, key, &[key as u8; 100_000]).unwrap());
+            let files = fs::read_dir(&directory).unwrap();
+            let used_bytes: u64 = files.map(|file| file.unwrap().metadata().unwrap().len()).sum();
+            assert!((limit_bytes / 4 * 3..=limit_bytes).contains(&used_bytes), "{used_bytes}");
+            assert!(index.read_entry(0, &mut value).is_none());
+            assert!(index.read_entry(95, &mut value).is_some() && value == [95; 100_000]);
+        }
+    }
+}
