@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::hash::Hash;
 
 use datafusion::common::Result;
+use datafusion::physical_plan::sorts::sort::SortExec;
 use itertools::Itertools;
 use shoal_core::{InputMode, StageInput};
 use shoal_scan::remove_split_details;
@@ -12,7 +13,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 use crate::analysis::{
     has_volatile_expression, is_deterministic, is_reducing, list_operators, list_scans,
 };
-use crate::codec::encode_plan;
+use crate::codec::{encode_expression, encode_plan};
 use crate::nesting::run_with_stack;
 use crate::operators::Exchange;
 use crate::stages::{PlannedStage, PlannedTasks};
@@ -37,9 +38,16 @@ fn compute_cache_key(plan: &PlanRef, stages: &[PlannedStage]) -> Result<Option<u
         return Ok(None);
     }
     let mut hasher = Xxh3Default::new();
-    let is_complete =
-        hash_plan(&mut hasher, &run_with_stack(|| remove_split_details(plan.clone()))?, stages)?;
-    Ok(is_complete.then(|| hasher.digest128()))
+    let mut plan = run_with_stack(|| remove_split_details(plan.clone()))?;
+    // The encoding of a top-N sort has the ID of its dynamic filter, which no two queries share.
+    if let Some(sort) = plan.downcast_ref::<SortExec>() {
+        sort.fetch().hash(&mut hasher);
+        for key in sort.expr() {
+            (encode_expression(&key.expr)?, key.options).hash(&mut hasher);
+        }
+        plan = sort.input().clone();
+    }
+    Ok(hash_plan(&mut hasher, &plan, stages)?.then(|| hasher.digest128()))
 }
 
 /// Hashes `plan` and all that its inputs are computed from. Returns whether that determines its rows.
