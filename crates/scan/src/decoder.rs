@@ -6,8 +6,7 @@ use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use futures::future::try_join_all;
-use parquet::arrow::FieldLevels;
-use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
+use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowSelector};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::RowGroupMetaData;
 use shoal_vector::{Selection, Vector};
@@ -67,14 +66,7 @@ impl RowGroupDecoder {
         mut loaded: LoadedRowGroup,
     ) -> shoal_core::Result<Self> {
         let row_group = &mut loaded.row_group;
-        // Another query may have decoded a column since the load phase.
-        for (index, column) in row_group.projection.columns.iter().enumerate() {
-            if row_group.cached_columns[index].is_none() {
-                let shared = row_group.get_shared_column(index).and_then(|it| it.get_vectors());
-                row_group.cached_columns[index] =
-                    shared.or_else(|| context.cache.get_column(row_group.get_column_key(column)));
-            }
-        }
+        row_group.find_decoded_columns(context);
         let reservation = Reservation::new("decoding a row group", estimate_page_bytes(row_group))?;
         let chunk_bytes = measure_chunks(row_group.list_required_chunks());
         let mut streams = Vec::new();
@@ -107,14 +99,20 @@ impl RowGroupDecoder {
         let readers =
             cached_columns.into_iter().zip(&row_group.projection.columns).map(open_reader);
         let readers = run_decoder(&split.url, || Ok(readers.collect()))?;
-        let start = row_group.footer.row_group_positions[row_group.key.row_group_index];
+        let segments = row_group.pages.as_ref().map_or(0..usize::MAX, |it| it.segments.clone());
+        let get_position = |segment_index: usize| {
+            let row_index = (segment_index.saturating_mul(segment_row_count) as u64)
+                .min(row_group.get_metadata().num_rows() as u64);
+            row_group.footer.row_group_positions[row_group.key.row_group_index]
+                .saturating_add(row_index)
+        };
         Ok(Self {
-            positions: start..start.saturating_add(row_group.get_metadata().num_rows() as u64),
+            positions: get_position(segments.start)..get_position(segments.end),
             loaded,
             readers,
             streams,
             segment_row_count,
-            segment_index: 0,
+            segment_index: segments.start,
             retained_bytes: 0,
             live_rows: Vec::new(),
             _reservation: reservation,
@@ -177,7 +175,7 @@ impl RowGroupDecoder {
                     .retain_true(&Vector::from_array(&(Arc::new(is_live.clone()) as ArrayRef)))?;
             }
             self.live_rows.push(live_rows);
-            if self.is_finished() {
+            if self.is_finished() && self.loaded.row_group.pages.is_none() {
                 row_filter.publish_mask(context, segment.row_group, mem::take(&mut self.live_rows));
             }
             let deleted_count = row_count - segment.selection.get_selected_count();
@@ -207,10 +205,9 @@ impl RowGroupDecoder {
             None => {
                 *direct_reader = None;
                 if array_reader.is_none() && !column.column_indices.is_empty() {
-                    let levels = row_group.projection.get_levels(column_index)?;
                     let reader = open_array_reader(
                         &self.loaded,
-                        levels,
+                        column_index,
                         self.segment_row_count,
                         self.segment_index,
                     )?;
@@ -254,7 +251,7 @@ fn estimate_page_bytes(row_group: &SelectedRowGroup) -> u64 {
 }
 
 /// The result depends on the row group alone, so that all its cached columns are aligned.
-fn choose_segment_row_count(row_group: &RowGroupMetaData) -> usize {
+pub(crate) fn choose_segment_row_count(row_group: &RowGroupMetaData) -> usize {
     let row_count = row_group.num_rows() as u64;
     let for_bytes = (row_group.total_byte_size().max(0) as u64).div_ceil(MAX_SEGMENT_BYTES);
     let segment_count = row_count.div_ceil(MAX_SEGMENT_ROW_COUNT).max(for_bytes);
@@ -270,10 +267,25 @@ pub(crate) fn list_segment_row_counts(row_group: &RowGroupMetaData) -> impl Iter
 /// Returns a reader whose next batch is the segment at `segment_index`.
 fn open_array_reader(
     loaded: &LoadedRowGroup,
-    levels: &FieldLevels,
+    column_index: usize,
     segment_row_count: usize,
     segment_index: usize,
 ) -> Result<ParquetRecordBatchReader> {
+    let SelectedRowGroup { projection, pages, .. } = &loaded.row_group;
+    let levels = projection.get_levels(column_index)?;
+    if let Some(pages) = pages {
+        let skipped_row_count =
+            pages.columns[&projection.columns[column_index].column_indices[0]].skipped_row_count;
+        let row_counts = list_segment_row_counts(loaded.row_group.get_metadata());
+        let row_count = row_counts.take(pages.segments.end).skip(segment_index).sum();
+        let rows = vec![RowSelector::skip(skipped_row_count), RowSelector::select(row_count)];
+        return ParquetRecordBatchReader::try_new_with_row_groups(
+            levels,
+            loaded,
+            segment_row_count,
+            Some(rows.into()),
+        );
+    }
     let mut reader =
         ParquetRecordBatchReader::try_new_with_row_groups(levels, loaded, segment_row_count, None)?;
     for _ in 0..segment_index {

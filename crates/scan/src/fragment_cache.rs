@@ -60,7 +60,7 @@ impl ReuseHistory {
     }
 
     /// Returns whether `key` was recorded before.
-    fn record_unit(&self, key: u128) -> bool {
+    pub(crate) fn record_unit(&self, key: u128) -> bool {
         let tag = (key >> 96) as u32;
         self.units[(key >> 64) as usize % UNIT_SLOT_COUNT].swap(tag, Relaxed) == tag
     }

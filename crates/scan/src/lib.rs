@@ -5,7 +5,7 @@
 //!
 //! 1. **Load** (`loader`): read the footers (`footer`), match each file's fields to the table's
 //!    (`projection`), drop the row groups that another split owns or that statistics exclude
-//!    (`pruning`), and read the chunks of the columns that are not cached (`chunks`), all through
+//!    (`pruning`) or that indexes do (`skipping`), and read the chunks of the columns that are not cached (`chunks`), all through
 //!    the node's `cache` and `disk_cache`. Decode the splits' delete files (`deletes`).
 //! 2. **Compute** (`decoder`): decode one [`Segment`] of a row group at a time to compact vectors,
 //!    and cache them. Common columns go there straight from their pages (`direct`), and the others
@@ -47,6 +47,7 @@ mod ranges;
 mod row_group;
 mod segment;
 mod sharing;
+mod skipping;
 mod spec;
 mod split;
 mod stream;

@@ -23,6 +23,7 @@ use crate::projection::{ProjectedColumn, Projection};
 use crate::pruning::prune_row_groups;
 use crate::ranges::ColumnRange;
 use crate::row_group::{LoadedRowGroup, SelectedRowGroup};
+use crate::skipping::{ProbeHistory, apply_indexes, probe_row_groups, should_probe};
 use crate::{ScanContext, ScanSpec, SegmentFilter, Split};
 
 /// A longer `IN` list prunes no row groups.
@@ -35,6 +36,7 @@ pub(crate) struct SharedScan {
     pub(crate) predicate: Option<Arc<dyn PhysicalExpr>>,
     pub(crate) group_keys: GroupKeys,
     pub(crate) ranges: Vec<ColumnRange>,
+    pub(crate) probes: ProbeHistory,
     pruning_predicate: OnceLock<Option<Arc<PruningPredicate>>>,
     filter: OnceLock<SegmentFilter>,
     projections: Mutex<Vec<Arc<Projection>>>,
@@ -48,6 +50,7 @@ impl SharedScan {
             predicate,
             group_keys,
             ranges: Vec::new(),
+            probes: ProbeHistory::default(),
             pruning_predicate: OnceLock::new(),
             filter: OnceLock::new(),
             projections: Mutex::default(),
@@ -75,7 +78,7 @@ impl SharedScan {
         row_group.projection.columns.iter().enumerate().map(find_column).collect()
     }
 
-    fn get_pruning_predicate(&self) -> Option<&PruningPredicate> {
+    pub(crate) fn get_pruning_predicate(&self) -> Option<&PruningPredicate> {
         // The builder would spend long on a list that it then ignores.
         let is_long_list = |conjunct: &PhysicalExprRef| {
             conjunct
@@ -171,6 +174,12 @@ impl Loader {
         if self.selected.is_empty() {
             self.selected = self.select_row_groups(context).await?.into();
         }
+        // A probe decodes, so it is not part of the read-ahead, which has no compute thread.
+        if self.selected.front().is_some_and(|row_group| should_probe(&self.scan, row_group)) {
+            let selected = mem::take(&mut self.selected);
+            self.selected =
+                probe_row_groups(context, &self.scan, &self.splits, selected).await?.into();
+        }
         self.load_selected(context, 1).await
     }
 
@@ -183,7 +192,8 @@ impl Loader {
         let mut row_groups = Vec::with_capacity(self.selected.len());
         while let Some(size_bytes) = self.selected.front().map(SelectedRowGroup::get_uncached_bytes)
             && (row_groups.len() < required_count || self.has_room(context, size_bytes))
-            && let Some(mut row_group) = self.selected.pop_front()
+            && let Some(mut row_group) =
+                self.selected.pop_front_if(|it| !should_probe(&self.scan, it))
         {
             row_group.reservation = Reservation::new("a row group", size_bytes)?;
             self.loaded_bytes = self.loaded_bytes.saturating_add(row_group.get_loaded_bytes());
@@ -230,6 +240,8 @@ impl Loader {
                     file: file.key,
                     small_file: file.small_file.clone(),
                     file_bytes: 0,
+                    pages: None,
+                    is_probed: false,
                     disk_bytes: 0,
                     max_chunk_bytes: u64::MAX,
                     reservation: Reservation::default(),
@@ -261,6 +273,7 @@ impl Loader {
                 row_group.cached_columns = self.scan.find_columns(context, row_group);
             }
         }
+        apply_indexes(context, &self.scan, &self.splits, &mut row_groups).await;
         for row_groups in
             row_groups.chunk_by_mut(|left, right| left.split_index == right.split_index)
         {

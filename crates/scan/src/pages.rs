@@ -8,7 +8,7 @@ use bytes::{Buf, Bytes};
 use parquet::arrow::arrow_reader::RowGroups;
 use parquet::basic::Compression;
 use parquet::column::page::{PageIterator, PageReader};
-use parquet::errors::{ParquetError, Result};
+use parquet::errors::Result;
 use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, RowGroupMetaData};
 use parquet::file::reader::{ChunkReader, Length};
 use parquet::file::serialized_reader::SerializedPageReader;
@@ -24,12 +24,18 @@ impl LoadedRowGroup {
         {
             return Ok(Box::new(queue.clone()));
         }
-        let chunk = self.chunks.iter().find(|(index, _)| *index == column_index);
-        let (_, contents) = chunk.ok_or_else(|| {
-            ParquetError::General(format!("column {column_index} was not loaded"))
-        })?;
         let column = self.row_group.get_metadata().column(column_index);
-        open_chunk(Chunk::new(get_chunk_range(column).start, contents.clone()), column)
+        let create_chunk = |contents| Chunk::new(get_chunk_range(column).start, contents);
+        let mut parts =
+            self.chunks.iter().filter(|(index, _)| *index == column_index).map(|it| &it.1);
+        if self.row_group.pages.is_none() {
+            return open_chunk(create_chunk(parts.next().cloned().unwrap_or_default()), column);
+        }
+        // The dictionary and the selected pages make a valid chunk of fewer rows.
+        let contents = Vec::from_iter(parts.cloned()).concat();
+        let shortened =
+            column.clone().into_builder().set_total_compressed_size(contents.len() as i64);
+        open_chunk(create_chunk(contents.into()), &shortened.build()?)
     }
 }
 

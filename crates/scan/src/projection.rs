@@ -32,6 +32,18 @@ pub(crate) struct ProjectedColumn {
     pub(crate) definition: u128,
 }
 
+impl ProjectedColumn {
+    /// Returns the index of the Parquet column, if the file stores this one in the table's own type.
+    pub(crate) fn find_unconverted_index(&self) -> Option<usize> {
+        let Source::File { column_index, file_field, conversion: Conversion::Primitive, .. } =
+            &self.source
+        else {
+            return None;
+        };
+        (file_field.data_type() == self.field.data_type()).then_some(*column_index)
+    }
+}
+
 impl Projection {
     /// Fails if a field of the file has a type that cannot be converted to its column's type.
     pub(crate) fn new(

@@ -125,13 +125,19 @@ impl PruningStatistics for RowGroupStatistics<'_> {
     }
 }
 
-/// Returns whether the bounds of an `INT32` or `INT64` column hold for every value.
-pub(crate) fn has_valid_integer_bounds(
+/// Returns the bounds of the Parquet column `index`, if it is `INT32` or `INT64` and they are valid.
+pub(crate) fn find_integer_bounds(
     footer: &Footer,
     row_group_index: usize,
     index: usize,
-) -> bool {
-    is_bound_valid(footer, row_group_index, index, false, Bound::Min)
+) -> Option<(i64, i64)> {
+    let (min, max) = match footer.metadata.row_group(row_group_index).column(index).statistics()? {
+        Statistics::Int32(bounds) => (i64::from(*bounds.min_opt()?), i64::from(*bounds.max_opt()?)),
+        Statistics::Int64(bounds) => (*bounds.min_opt()?, *bounds.max_opt()?),
+        _ => return None,
+    };
+    (min <= max && is_bound_valid(footer, row_group_index, index, false, Bound::Min))
+        .then_some((min, max))
 }
 
 /// Returns whether `bound` of Parquet column `index` holds for every value, in the order in which

@@ -5,6 +5,7 @@
 //! only the filter reads the time column, one value in the range stands in for it, so that it is
 //! neither fetched, decoded nor cached.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -17,7 +18,6 @@ use datafusion::physical_expr::{PhysicalExprRef, conjunction, split_conjunction}
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::execution_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
 use datafusion::physical_plan::filter::{FilterExec, FilterExecBuilder};
-use parquet::file::statistics::Statistics;
 use shoal_core::TestSwitch;
 use shoal_vector::{CodedVector, Vector};
 
@@ -28,7 +28,7 @@ use crate::filter::{intersect_ranges, parse_range};
 use crate::footer::Footer;
 use crate::loader::SharedScan;
 use crate::projection::Projection;
-use crate::pruning::has_valid_integer_bounds;
+use crate::pruning::find_integer_bounds;
 use crate::row_group::SelectedRowGroup;
 use crate::{Constant, ScanSpec, Split, TableScanExec};
 
@@ -109,28 +109,42 @@ fn parse_column_range(
     Some((operand.downcast_ref::<Column>()?.index(), bounds))
 }
 
+/// Returns the index of each column that the predicate of `scan` compares with literals, and the
+/// intersection of those comparisons.
+pub(crate) fn list_column_ranges(scan: &SharedScan) -> BTreeMap<usize, RangeInclusive<i128>> {
+    intersect_conjuncts(scan.predicate.iter().flat_map(split_conjunction), &scan.spec)
+}
+
+fn intersect_conjuncts<'a>(
+    conjuncts: impl Iterator<Item = &'a PhysicalExprRef>,
+    spec: &ScanSpec,
+) -> BTreeMap<usize, RangeInclusive<i128>> {
+    let mut ranges = BTreeMap::new();
+    for (index, bounds) in conjuncts.filter_map(|conjunct| parse_column_range(conjunct, spec)) {
+        ranges
+            .entry(index)
+            .and_modify(|known| *known = intersect_ranges(known, &bounds))
+            .or_insert(bounds);
+    }
+    ranges
+}
+
 fn find_ranges(filter: &FilterExec, scan: &TableScanExec) -> Vec<ColumnRange> {
     let all_indices = || (0..scan.schema().fields().len()).collect();
     let mut read_indices = filter.projection().as_deref().map_or_else(all_indices, <[_]>::to_vec);
-    let mut ranges: Vec<ColumnRange> = Vec::new();
     // The scan evaluates its own predicate on the same vectors.
-    let predicates = scan.get_predicate().into_iter().chain([filter.predicate()]);
-    for conjunct in predicates.flat_map(split_conjunction) {
-        let Some((column_index, bounds)) = parse_column_range(conjunct, scan.get_spec()) else {
-            read_indices.extend(collect_columns(conjunct).iter().map(Column::index));
-            continue;
-        };
-        match ranges.iter_mut().find(|range| range.column_index == column_index) {
-            Some(ColumnRange { bounds: known, .. }) => {
-                *known = intersect_ranges(known, &bounds);
-            }
-            None => ranges.push(ColumnRange { column_index, bounds, is_only_use: false }),
-        }
+    let conjuncts =
+        scan.get_predicate().into_iter().chain([filter.predicate()]).flat_map(split_conjunction);
+    for conjunct in conjuncts.clone().filter(|it| parse_column_range(it, scan.get_spec()).is_none())
+    {
+        read_indices.extend(collect_columns(conjunct).iter().map(Column::index));
     }
-    for range in &mut ranges {
-        range.is_only_use = !read_indices.contains(&range.column_index);
-    }
-    ranges
+    let create_range = |(column_index, bounds)| ColumnRange {
+        column_index,
+        bounds,
+        is_only_use: !read_indices.contains(&column_index),
+    };
+    intersect_conjuncts(conjuncts, scan.get_spec()).into_iter().map(create_range).collect()
 }
 
 impl ColumnRange {
@@ -157,23 +171,12 @@ impl ColumnRange {
         row_group_index: usize,
         projection: &Projection,
     ) -> Option<i64> {
-        let column = &projection.columns[self.column_index];
-        let Source::File { column_index, file_field, .. } = &column.source else { return None };
-        let statistics =
-            footer.metadata.row_group(row_group_index).column(*column_index).statistics()?;
-        let (min, max) = match statistics {
-            Statistics::Int32(bounds) => {
-                (i64::from(*bounds.min_opt()?), i64::from(*bounds.max_opt()?))
-            }
-            Statistics::Int64(bounds) => (*bounds.min_opt()?, *bounds.max_opt()?),
-            _ => return None,
-        };
-        let is_proven = min <= max
-            && self.bounds.contains(&min.into())
+        let index = projection.columns[self.column_index].find_unconverted_index()?;
+        let (min, max) = find_integer_bounds(footer, row_group_index, index)?;
+        let statistics = footer.metadata.row_group(row_group_index).column(index).statistics()?;
+        let is_proven = self.bounds.contains(&min.into())
             && self.bounds.contains(&max.into())
             && statistics.null_count_opt() == Some(0)
-            && file_field.data_type() == column.field.data_type()
-            && has_valid_integer_bounds(footer, row_group_index, *column_index)
             && !TestSwitch::NoPruning.is_enabled();
         is_proven.then_some(min)
     }

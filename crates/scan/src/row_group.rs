@@ -14,6 +14,7 @@ use crate::memory::Reservation;
 use crate::page_stream::PageQueue;
 use crate::projection::{ProjectedColumn, Projection};
 use crate::sharing::{SharedColumn, SmallFile};
+use crate::skipping::PageSelection;
 
 /// A waiting scan has counted only the chunks of a column against its memory limit. So it is not
 /// given vectors that exceed their size by more than this factor.
@@ -30,6 +31,10 @@ pub(crate) struct SelectedRowGroup {
     pub(crate) small_file: Option<Arc<SmallFile>>,
     /// The sizes of `footer` and `small_file`, each in the last row group of a split that holds it.
     pub(crate) file_bytes: u64,
+    /// `None` if all rows are read.
+    pub(crate) pages: Option<Arc<PageSelection>>,
+    /// Whether decoding the filter's columns has shown that a row may pass it.
+    pub(crate) is_probed: bool,
     /// The size of the missing columns that the disk cache has.
     pub(crate) disk_bytes: u64,
     /// A larger chunk is not loaded, but streamed while it is decoded.
@@ -73,9 +78,16 @@ impl SelectedRowGroup {
         })
     }
 
-    /// Returns the chunks of the columns that were not cached.
+    /// Returns the chunks, or the selected pages, of the columns that were not cached.
     pub(crate) fn list_required_chunks(&self) -> impl Iterator<Item = (usize, Range<u64>)> {
-        self.list_missing_columns().flat_map(|(_, column)| self.list_chunks(column))
+        let select_pages = |(index, chunk)| {
+            let ranges =
+                self.pages.as_ref().map_or([0..0, chunk], |it| it.columns[&index].ranges.clone());
+            ranges.into_iter().filter(|range| !range.is_empty()).map(move |range| (index, range))
+        };
+        self.list_missing_columns()
+            .flat_map(|(_, column)| self.list_chunks(column))
+            .flat_map(select_pages)
     }
 
     /// Returns those of [`Self::list_required_chunks`] that the load phase reads.
@@ -84,7 +96,7 @@ impl SelectedRowGroup {
     }
 
     pub(crate) fn is_streamed(&self, chunk: &Range<u64>) -> bool {
-        chunk.end - chunk.start > self.max_chunk_bytes
+        self.pages.is_none() && chunk.end - chunk.start > self.max_chunk_bytes
     }
 
     /// Streams the large chunks if the row group is far larger than a scan's `load_limit_bytes`.
@@ -100,6 +112,17 @@ impl SelectedRowGroup {
         self.cached_columns.iter().all(Option::is_some)
     }
 
+    /// Takes the columns that have been decoded since the row group was selected.
+    pub(crate) fn find_decoded_columns(&mut self, context: &ScanContext) {
+        for (index, column) in self.projection.columns.iter().enumerate() {
+            if self.cached_columns[index].is_none() {
+                let shared = self.get_shared_column(index).and_then(SharedColumn::get_vectors);
+                self.cached_columns[index] =
+                    shared.or_else(|| context.cache.get_column(self.get_column_key(column)));
+            }
+        }
+    }
+
     /// Takes the columns that concurrent scans have decoded, and joins them in waiting for the rest.
     pub(crate) fn share_columns(&mut self, context: &ScanContext) {
         for (index, column) in self.projection.columns.iter().enumerate() {
@@ -112,7 +135,7 @@ impl SelectedRowGroup {
         }
     }
 
-    pub(crate) fn get_shared_column(&self, column_index: usize) -> Option<&SharedColumn> {
+    fn get_shared_column(&self, column_index: usize) -> Option<&SharedColumn> {
         let entry = self.shared_columns.iter().find(|(index, _)| *index == column_index);
         entry.map(|(_, shared)| &**shared)
     }

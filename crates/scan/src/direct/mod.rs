@@ -15,7 +15,6 @@ use shoal_vector::Vector;
 use self::formats::{DoubleFormat, FixedDecimalFormat, Int32Format, Int64Format, StringFormat};
 pub(crate) use self::hybrid::decode_runs;
 use self::reader::open_reader;
-use crate::conversion::Source;
 use crate::footer::get_chunk_range;
 use crate::projection::ProjectedColumn;
 use crate::row_group::LoadedRowGroup;
@@ -41,9 +40,9 @@ pub(crate) fn open_direct_reader(
     segment_row_count: usize,
 ) -> Option<Box<dyn DirectReader>> {
     use DataType::*;
-    let &Source::File { column_index, ref file_field, .. } = &column.source else { return None };
+    let column_index = column.find_unconverted_index()?;
     let data_type = column.field.data_type().clone();
-    if *file_field.data_type() != data_type || TestSwitch::NoDirectDecoding.is_enabled() {
+    if loaded.row_group.pages.is_some() || TestSwitch::NoDirectDecoding.is_enabled() {
         return None;
     }
     let chunk = loaded.row_group.get_metadata().columns().get(column_index)?;

@@ -9,3 +9,4 @@ mod memory;
 mod pruning;
 mod schema_evolution;
 mod serialisation;
+mod skipping;
