@@ -380,13 +380,17 @@ class _QueryGenerator:
             if type_ != Type.BOOLEAN:
                 return f"({self._generate_scalar_query(budget, type_)})"
             test = self._chooser.choose_weighted(_SUBQUERY_TEST_WEIGHTS)
-            operand = ExpressionGenerator(self._chooser, scope).generate_key()
+            width = 1 + (test.endswith("IN") and self._chooser.choose_bool(0.2))
+            generate_key = ExpressionGenerator(self._chooser, scope).generate_key
+            operands = self._chooser.repeat(width, width, generate_key)
+            types = [operand.type for operand in operands]
             if self._chooser.choose_bool(GENERAL_SUBQUERY_SHARE):
-                rows = self.generate_query(budget, [operand.type]).sql
+                rows = self.generate_query(budget, types).sql
             else:
                 clauses, inner = self._generate_filtered_source(budget)
-                rows = f"SELECT {inner.generate_scalar(operand.type, 1)} {clauses}"
-        return f"({test} ({rows}))" if "EXISTS" in test else f"({operand.sql} {test} ({rows}))"
+                rows = f"SELECT {', '.join(inner.generate_scalar(it, 1) for it in types)} {clauses}"
+        operand = "" if "EXISTS" in test else f"({join_sql(operands)}) "
+        return f"({operand}{test} ({rows}))"
 
     def _generate_scalar_query(self, budget: Budget, type_: Type) -> str:
         """Return a query of at most one row."""

@@ -27,6 +27,7 @@ _OFFSET_FRAMES = {
     ),
     **dict.fromkeys((Type.DATE, Type.TIMESTAMP, Type.TIMESTAMPTZ), _INTERVAL_FRAMES),
 }
+_EXCLUSION_WEIGHTS = {"": 12, " EXCLUDE CURRENT ROW": 1, " EXCLUDE GROUP": 1, " EXCLUDE TIES": 1}
 _ROW_FRAMES = (
     " ROWS UNBOUNDED PRECEDING",
     " ROWS BETWEEN 2 PRECEDING AND 1 FOLLOWING",
@@ -86,14 +87,17 @@ class WindowGenerator:
         frames = list(_PEER_FRAMES)
         if len(window.sort_keys) == 1:
             frames += _OFFSET_FRAMES.get(window.sort_keys[0].type, ())
-        clause, type_ = window.format_clause(chooser.choose(frames)), expressions.choose_type()
+        clause, type_ = window.format_clause(self._choose_frame(frames)), expressions.choose_type()
         return Expression(expressions.generate_aggregate(type_, clause), type_)
 
     def _generate_row_function(self) -> Expression:
         """Return a function of row positions. It sorts by all columns."""
         chooser, expressions = self._chooser, self._expressions
         window = self._generate_window(chooser.choose_permutation(self._columns))
-        clause, framed = window.format_clause(), window.format_clause(chooser.choose(_ROW_FRAMES))
+        clause, framed = (
+            window.format_clause(),
+            window.format_clause(self._choose_frame(_ROW_FRAMES)),
+        )
         if self._can_concatenate and chooser.choose_bool(0.2):
             value = expressions.generate_column(Type.INTEGER)
             return Expression(expressions.generate_concatenation(value, window=framed), Type.TEXT)
@@ -101,6 +105,7 @@ class WindowGenerator:
         if chooser.choose_bool(0.3):
             return Expression(expressions.generate_aggregate(type_, framed), type_)
         argument = expressions.generate_column(type_)
+        offset = expressions.generate_column(Type.INTEGER)
         functions = (
             Expression(f"row_number(){clause}", Type.INTEGER),
             Expression(f"ntile(3){clause}", Type.INTEGER),
@@ -109,8 +114,17 @@ class WindowGenerator:
             Expression(f"first_value({argument}){framed}", type_),
             Expression(f"last_value({argument}){framed}", type_),
             Expression(f"nth_value({argument}, 2){framed}", type_),
+            Expression(f"lag({argument}, ({offset} % 3)::integer, {argument}){clause}", type_),
         )
-        return chooser.choose(functions, (3, 1, 1, 1, 1, 1, 1))
+        return chooser.choose(functions, (3, 1, 1, 1, 1, 1, 1, 1))
+
+    def _choose_frame(self, frames: Sequence[str]) -> str:
+        frame = self._chooser.choose(frames)
+        exclusion = self._chooser.choose_weighted(_EXCLUSION_WEIGHTS)
+        # PostgreSQL's `first_value` can then return the current row, which these frames lack.
+        if not frame or ("TIES" in exclusion and frame in _ROW_FRAMES[2:]):
+            return frame
+        return frame + exclusion
 
     def _generate_window(self, sort_keys: Scope) -> _Window:
         partition_keys = self._chooser.repeat(0, 2, self._expressions.generate_key)

@@ -49,6 +49,9 @@ impl Dialect for ShoalDialect {
     }
 
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
+        if is_at_quantified_subquery(parser) {
+            return Some(parser.parse_query().map(Expr::Subquery));
+        }
         // A sign binds more tightly than `^`, `AT TIME ZONE` and everything below those.
         let sign_precedence = BASE.prec_value(Precedence::AtTz);
         Some(match parser.peek_tokens_ref::<3>().map(|it| &it.token) {
@@ -140,6 +143,21 @@ fn parse_subquery(parser: &mut Parser) -> Result<Expr, ParserError> {
     let query = parser.parse_query()?;
     parser.expect_token(&Token::RParen)?;
     Ok(Expr::Subquery(query))
+}
+
+/// Returns whether `parser` has just read `ANY (` or `ALL (`, and taken a subquery for an array.
+fn is_at_quantified_subquery(parser: &mut Parser) -> bool {
+    if parser.index() == 0 || parser.get_current_token().token != Token::LParen {
+        return false;
+    }
+    let indexes = (0..parser.get_current_index()).rev();
+    let mut tokens = indexes.map(|index| &parser.token_at(index).token);
+    let keyword = tokens.find(|it| !matches!(it, Token::Whitespace(_))).map(get_keyword);
+    parser.prev_token();
+    let is_subquery = matches!(keyword, Some(Keyword::ALL | Keyword::ANY | Keyword::SOME))
+        && starts_unusual_subquery(parser);
+    parser.advance_token();
+    is_subquery
 }
 
 /// Returns whether the next parenthesis starts `(VALUES (…))` or `((…) UNION …)`.

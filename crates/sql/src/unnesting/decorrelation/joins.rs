@@ -2,6 +2,7 @@
 
 use std::mem;
 
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{NullEquality, Result};
 use datafusion::functions::expr_fn::coalesce;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
@@ -10,13 +11,14 @@ use itertools::Itertools;
 
 use super::{Decorrelator, Relation};
 use crate::unnesting::lateral::is_lateral;
-use crate::unnesting::plans::{create_join, create_projection, list_columns};
+use crate::unnesting::plans::{create_join, create_projection, get_subquery, list_columns};
+use crate::unnesting::references::reads_schema;
 
 impl Decorrelator<'_> {
     pub(super) fn rewrite_join(&self, join: &Join) -> Result<Relation> {
         let left = self.add_default_rows(self.decorrelate(&join.left)?)?;
         let filter = join.filter.clone().map(|filter| filter.unalias_nested().data);
-        let (correlated, local): (Vec<_>, Vec<_>) = (filter.into_iter())
+        let (mut correlated, local): (Vec<_>, Vec<_>) = (filter.into_iter())
             .flat_map(split_conjunction_owned)
             .partition(|condition| self.parameters.occur_in(condition));
         let mut inputs = if is_lateral(join)? {
@@ -41,6 +43,16 @@ impl Decorrelator<'_> {
             JoinType::Full => {
                 let [left, right] = inputs;
                 inputs = [self.join_domain(left)?, self.join_domain(right)?];
+                // A subquery must read only one input, so it takes the parameters from that one.
+                let bind_subquery = |expr: Expr| match get_subquery(&expr) {
+                    Some(_) if reads_schema(&expr, join.right.schema())? => {
+                        self.bind_expression(expr, &inputs[1]).map(Transformed::yes)
+                    }
+                    _ => Ok(Transformed::no(expr)),
+                };
+                for condition in &mut correlated {
+                    *condition = mem::take(condition).transform_down(bind_subquery)?.data;
+                }
                 0
             }
             JoinType::Left | JoinType::LeftSemi | JoinType::LeftAnti | JoinType::LeftMark => 0,
