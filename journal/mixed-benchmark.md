@@ -1,0 +1,53 @@
+# The mixed benchmark
+
+## Problem
+
+Shoal used 0.12 times DuckDB's CPU on the first benchmark, whose eight panels all take the fused path
+over one table. Panels as BI tools write them missed 3 s on a half-idle cluster. Tuning needed a
+benchmark that shows this, fixed before any tuning began.
+
+## Choices
+
+**Templates are data.** A second set of panels has to be written independently, so they are TOML, and
+one generator in Rust fills them in for both the load driver and the CPU comparison. Every scan of a
+fact table has a uniform parameter. Otherwise the unfiltered side of a join would be a hit in the result
+cache, and the never-repeating workload would partly repeat.
+
+**Times are literals.** Metabase and Looker write `now()`, but the checker cannot know the instant
+that the engine used. Their panels get the literals that it would have produced.
+
+**The tables keep their generators.** The mixed lake differs in cardinalities, a permutation of the IDs,
+outliers and its file layout. The first benchmark's data files, whose names are hashes of their content,
+and 500 of its queries were compared with those of `5fd0dc3`: they are identical. Events stay partitioned
+by their shipment's day, so a filter on `event_at` has only column bounds to prune by.
+
+**32 days.** The longest range is 30 days, and a day of 60 million shipments must still fill a file of
+64 MB. History files have 63 to 141 MB, so they cover only the low end of the intended 64 MB to 1 GB.
+Invoices needed two columns of random references to get there. With 18 million shipments, the files are
+three tenths of that.
+
+**The checker reads Parquet in place.** The first checker loads every version of every file, which would
+be 490 million rows on each machine. Here a snapshot is a view, and deletes are anti-joins with the files
+that the commit log names, so the reference still reads no Iceberg metadata. DuckDB averages 2.2
+CPU-seconds a panel on the reference lake, so the nodes' machines share the check.
+
+**The generated lake has no deletes.** They arrive with the live changes. In the comparison of CPU time
+they would charge DuckDB for anti-joins that an Iceberg reader does not need.
+
+## What failed
+
+**DuckDB without pruning.** The first comparison gave DuckDB all 174 files of a table, on the assumption
+that cached footers made that free. On a busy machine, a query over an empty range took 60 to 100 ms of
+CPU, with or without the file cache and its validation. With three seeds on one virtual machine, the
+geometric mean for `5fd0dc3` was 0.39, 0.45 and 0.43. Without the partitions after each range, it was 0.58,
+0.53 and 0.51. Earlier partitions stay, because a template may need them: they are 30 files at most, unless
+the range lies in the last two days. Between the two series, Shoal's own mean fell from about 590 ms to
+270 ms. The cause was not found, so the series differ in more than pruning, and only ratios from one run
+are worth comparing.
+
+**A capacity for `5fd0dc3`.** Its p99 was over 3 s at 126 queries a minute, with under a sixth of the
+cores busy. `grafana_latest_event` is 3% of the queries, and its median alone was 2.9 s. So the driver got
+a closed loop, whose throughput stands in for the capacity. With 40 clients, 15% of the dashboards'
+queries were still refused, and 665 a minute were answered. With 24, none was refused and 765 were answered.
+Fewer clients were not tried. During the run at low rates, the driver's machine also measured DuckDB on
+four threads; the dispatch lag stayed under 4 ms.
