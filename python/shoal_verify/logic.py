@@ -5,7 +5,7 @@ A record is `query`, `statement error` with an `(SQLSTATE)` or a pattern, or `st
 """
 
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from decimal import ROUND_HALF_UP, Context, Decimal
 from functools import partial
@@ -50,7 +50,7 @@ def write_warehouse(directory: Path) -> None:
 
 
 def list_files(*, includes_extensions: bool = True) -> list[Path]:
-    """Return the files. PostgreSQL answers all but those under `extensions` in the same way."""
+    """Return the files. PostgreSQL answers all but those in subdirectories in the same way."""
     return sorted(DIRECTORY.glob("**/*.slt" if includes_extensions else "*.slt"))
 
 
@@ -68,6 +68,21 @@ def read_records(path: Path) -> Iterator[Record]:
             raise ValueError(f"{name}: unknown record type {header!r}")
 
 
+def record_results(path: Path, fetch_result: Callable[[Record], tuple[int, list[str]]]) -> None:
+    """Rewrite each `query` record of `path` with the column count and lines of `fetch_result`."""
+    text = path.read_text()
+    position = 0
+    for record in read_records(path):
+        if record.header.startswith("query "):
+            column_count, lines = fetch_result(record)
+            start = text.index(f"{record.header}\n{record.sql}\n", position)
+            end = (text + "\n").index("\n\n", start)
+            header = " ".join(["query", "T" * column_count, *record.header.split()[2:]])
+            block = "\n".join([header, record.sql + RESULT_SEPARATOR, *lines])
+            text, position = text[:start] + block + text[end:], start + len(block)
+    path.write_text(text)
+
+
 def list_cases(paths: list[Path]) -> list[Case]:
     records = [record for path in paths for record in read_records(path)]
     return [Case(it.name, it.sql, it.settings, partial(_check_record, it)) for it in records]
@@ -76,14 +91,14 @@ def list_cases(paths: list[Path]) -> list[Case]:
 def format_rows(record: Record, result: PGresult) -> list[str]:
     def format_row(row: int) -> str:
         columns = range(result.nfields)
-        values = (_format_value(result.get_value(row, it), result.ftype(it)) for it in columns)
+        values = (format_value(result.get_value(row, it), result.ftype(it)) for it in columns)
         return " ".join(" ".join(values).split())
 
     lines = list(map(format_row, range(result.ntuples)))
     return sorted(lines) if record.header.endswith(" rowsort") else lines
 
 
-def _format_value(value: bytes | None, type_oid: int) -> str:
+def format_value(value: bytes | None, type_oid: int) -> str:
     if value is None:
         return "NULL"
     text = value.decode()

@@ -12,6 +12,7 @@ import sys
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -60,28 +61,19 @@ def _create_tables(dsn: str) -> None:
         connection.execute(f"CREATE SCHEMA {logic.NAMESPACE}; {logic.TABLES_SCRIPT.read_text()}")
 
 
-def record_results(dsn: str, path: Path) -> None:
-    text = path.read_text()
-    position = 0
-    for record in logic.read_records(path):
-        if record.header.startswith("query "):
-            with connect(dsn, record.settings) as connection:
-                result = connection.execute(record.sql).pgresult
-            assert result is not None
-            start = text.index(f"{record.header}\n{record.sql}\n", position)
-            end = (text + "\n").index("\n\n", start)
-            header = " ".join(["query", "T" * result.nfields, *record.header.split()[2:]])
-            lines = [header, record.sql + logic.RESULT_SEPARATOR]
-            block = "\n".join([*lines, *logic.format_rows(record, result)])
-            text, position = text[:start] + block + text[end:], start + len(block)
-    path.write_text(text)
+def fetch_result(dsn: str, record: logic.Record) -> tuple[int, list[str]]:
+    """Return the number of columns and the lines of the result of `record`."""
+    with connect(dsn, record.settings) as connection:
+        result = connection.execute(record.sql).pgresult
+    assert result is not None
+    return result.nfields, logic.format_rows(record, result)
 
 
 def main() -> int:
     paths = [Path(name) for name in sys.argv[1:]] or logic.list_files(includes_extensions=False)
     with run_postgres() as dsn:
         for path in paths:
-            record_results(dsn, path)
+            logic.record_results(path, partial(fetch_result, dsn))
         outcomes = [(case, check_case(dsn, case)) for case in logic.list_cases(paths)]
     failures = [f"{case.name}: {failure}" for case, failure in outcomes if failure]
     print(*failures, f"{len(outcomes) - len(failures)} of {len(outcomes)} records agree", sep="\n")

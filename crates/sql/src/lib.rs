@@ -31,7 +31,7 @@ pub use result_size::set_memory_probe;
 pub use scalar::{LiteralParser, ScalarExpression};
 pub use session::{SERVER_VERSION, Session, Setting, TimeZone};
 pub use statement::{CursorCommand, Query, Reattach, Statement};
-pub use syntax::{MAX_NESTING_DEPTH, MAX_SQL_BYTES, parse};
+pub use syntax::{MAX_NESTING_DEPTH, MAX_SQL_BYTES, Reference, parse};
 pub use tables::{TableName, TableResolver};
 pub use value_set::ValueSet;
 pub use workarounds::sorts::{add_required_sorts, derive_trusted_ordering};

@@ -160,6 +160,7 @@ impl SqlPlanner {
         let context = QueryContext::new(self.state, tables, binder);
         let statement = ast::Statement::Query(query.0.tree.clone());
         let plan = binder.bind_keys(SqlToRel::new(&context).sql_statement_to_plan(statement)?)?;
+        let plan = binder.decode_json_columns(plan)?;
         check_dimensions(&plan)?;
         adapt_inexact_results(plan)
     }

@@ -17,7 +17,7 @@ use crate::binder::Binder;
 use crate::context::get_shared_state;
 use crate::kernels::text;
 use crate::provider::QueryContext;
-use crate::syntax::normalize_tree;
+use crate::syntax::{check_calls, normalize_tree};
 use crate::tables::TableSources;
 use crate::{Session, convert_error};
 
@@ -37,6 +37,7 @@ impl ScalarExpression {
         columns: Vec<Field>,
         parameters: &[ScalarValue],
     ) -> Result<Self> {
+        check_calls(&expr)?;
         normalize_tree(&mut expr)?;
         let compile = || -> DataFusionResult<Self> {
             let (state, no_tables) = (get_shared_state(), TableSources::new());

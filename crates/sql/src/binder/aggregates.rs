@@ -98,7 +98,11 @@ impl Binder {
                 _ => Ok(sum),
             };
         }
-        let sum = Operand::new(sum, schema)?;
+        let mut sum = Operand::new(sum, schema)?;
+        if sum.data_type.is_floating() {
+            // Unlike the sum of negative zeros, their average has no sign.
+            sum.expr = floats::ADD.call([sum.expr, lit(0.0)], &DataType::Float64)?;
+        }
         let count =
             Operand::new(replace_function(&call, count_udaf(), argument.expr.clone()), schema)?;
         if !matches!(sum.get_category(), Category::Integer | Category::Decimal) {

@@ -16,6 +16,7 @@ use super::types::{
     BIGINT_SCALE, Category, INTERVAL, Operand, TEXT, TIMESTAMP, find_common_type, prefers_real,
 };
 use super::{Binder, create_signature_error, evaluate_constant, is_constant};
+use crate::kernels::json::binary::{self, JSONB};
 use crate::kernels::numeric::get_scale;
 use crate::kernels::{datetime, lists, text};
 use crate::session::TimeZone;
@@ -101,7 +102,14 @@ impl Binder {
         }
         operands.iter().try_for_each(|operand| refuse_nested_intervals(&operand.data_type))?;
         let is_interval = find_common_type(&operands) == Some(INTERVAL);
+        let is_jsonb = find_common_type(&operands) == Some(JSONB);
         let exprs = self.unify_operands(operands)?;
+        if is_jsonb {
+            return exprs
+                .into_iter()
+                .map(|it| binary::GET_KEY.call([it], &DataType::Binary))
+                .collect();
+        }
         if !is_interval {
             return Ok(exprs);
         }

@@ -19,6 +19,7 @@ use super::types::{
 use super::{Binder, call_builtin, create_signature_error, evaluate_constant, is_constant};
 use crate::error::wrap_error;
 use crate::kernels::interval_input::parse_interval;
+use crate::kernels::json::binary::{self, JSONB};
 use crate::kernels::{bytes, datetime, decimal, floats, json, lists, numeric, strings, text};
 
 impl Binder {
@@ -56,6 +57,12 @@ impl Binder {
         };
         if operand.data_type == *target {
             return Ok(operand.expr);
+        }
+        if *target == JSONB
+            || operand.data_type == JSONB
+            || target.is_string() && is_json_column(&operand.data_type)
+        {
+            return self.convert_jsonb(operand, target);
         }
         if let Expr::Placeholder(placeholder) = &operand.expr {
             self.record_parameter_type(placeholder, target)?;
@@ -265,6 +272,10 @@ impl Binder {
                 Ordering::Greater => "array_append",
             };
             Ok(call_builtin(name, self.unify_elements(vec![left, right])?))
+        } else if operands.iter().any(|it| it.data_type == JSONB)
+            && !operands.into_iter().any(is_text)
+        {
+            self.bind_json_operator(binary::CONCATENATE, [left, right], &JSONB)
         } else if operands.into_iter().any(is_bytea) && !operands.into_iter().any(is_text) {
             let bytea = DataType::Binary;
             strings::CONCATENATE
@@ -331,6 +342,15 @@ impl Binder {
             self.unify(Operand::from_list(results, schema)?)?.into_iter().map(Box::new);
         let branches = conditions.into_iter().map(Box::new).zip(&mut results).collect();
         Ok(Expr::Case(Case::new(subject, branches, results.next())))
+    }
+}
+
+/// Returns whether clients see a table's column of `data_type` as `json`. Its fields have field IDs.
+fn is_json_column(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::Struct(fields) => fields.iter().all(|field| !field.metadata().is_empty()),
+        DataType::List(element) => is_json_column(element.data_type()),
+        _ => matches!(data_type, DataType::Map(..)),
     }
 }
 

@@ -13,6 +13,7 @@ use super::arrays::{bind_array_subquery, normalize_searched_floats};
 use super::builtins::ADAPTED_FUNCTIONS;
 use super::clauses::CLAUSE_MARKERS;
 use super::conversions::name_cast;
+use super::json::JSON_FUNCTIONS;
 use super::signatures::find_signature;
 use super::strings::truncate_text;
 use super::types::{
@@ -21,7 +22,8 @@ use super::types::{
 use super::{Binder, call_builtin, create_signature_error, markers};
 use crate::SERVER_VERSION;
 use crate::error::wrap_error;
-use crate::kernels::{Kernel, floats, json, lists, numeric, patterns, regex, strings};
+use crate::kernels::json::binary::{self, JSONB};
+use crate::kernels::{Kernel, floats, lists, numeric, patterns, regex, strings};
 
 /// The names that [`Binder::bind_own_function`] handles. They hide DataFusion's functions.
 const OWN_FUNCTIONS: &[&str] = &[
@@ -40,8 +42,6 @@ const OWN_FUNCTIONS: &[&str] = &[
     "$contains",
     "$date_parse",
     "$intersects",
-    "$json",
-    "$json_child",
     "$overlaps",
     "$parse_datetime",
     "$truncate",
@@ -95,7 +95,11 @@ const OWN_FUNCTIONS: &[&str] = &[
 
 /// Returns a stand-in that makes DataFusion hand a call of `name` to the binder, which replaces it.
 pub(crate) fn find_function(name: &str) -> Option<Arc<ScalarUDF>> {
-    let own_name = OWN_FUNCTIONS.iter().chain(CLAUSE_MARKERS).find(|candidate| **candidate == name);
+    let own_name = OWN_FUNCTIONS
+        .iter()
+        .chain(JSON_FUNCTIONS)
+        .chain(CLAUSE_MARKERS)
+        .find(|candidate| **candidate == name);
     let name = own_name.or_else(|| find_signature(name).map(|(name, ..)| name))?;
     Some(Kernel::new(name, |_| internal_err!("a function was not bound")).create_function())
 }
@@ -131,6 +135,11 @@ impl Binder {
         if OWN_FUNCTIONS.contains(&name) {
             return self
                 .bind_own_function(name, Operand::from_list(args, schema)?)
+                .map(PlannerResult::Planned);
+        }
+        if JSON_FUNCTIONS.contains(&name) {
+            return self
+                .bind_json_function(name, Operand::from_list(args, schema)?)
                 .map(PlannerResult::Planned);
         }
         if let Some(signature) = find_signature(name) {
@@ -216,7 +225,6 @@ impl Binder {
             markers::NUMERIC => {
                 self.convert_to_decimal(value).map(|it| name_cast(it.expr, &it.data_type))
             }
-            "$json" => self.call_on_text(json::VALIDATE, value),
             "age" => self.bind_now(&DataType::Date32).and_then(|expr| {
                 self.bind_age(Operand { expr, data_type: DataType::Date32 }, value)
             }),
@@ -238,7 +246,9 @@ impl Binder {
     fn bind_binary(&self, name: &str, first: Operand, second: Operand) -> Option<Result<Expr>> {
         Some(match name {
             markers::SERIES => self.bind_series_array(first, second, None),
-            "$json_child" => self.bind_json_child(first, second),
+            "$contains" if first.data_type == JSONB || second.data_type == JSONB => {
+                self.bind_json_operator(binary::CONTAINS, [first, second], &DataType::Boolean)
+            }
             "$contains" => self.bind_array_test("array_has_all", first, second),
             "$intersects" => self.bind_array_test("array_has_any", first, second),
             "$date_parse" => self.bind_strict_parse(first, second, &TIMESTAMP),
@@ -323,12 +333,6 @@ impl Binder {
 
     fn call_on_text(&self, kernel: Kernel, operand: Operand) -> Result<Expr> {
         kernel.call([self.convert_to_text(operand)?], &TEXT)
-    }
-
-    /// Binds `json -> key`, where an integer selects an element and text selects a member.
-    fn bind_json_child(&self, value: Operand, key: Operand) -> Result<Expr> {
-        let kernel = if key.data_type.is_integer() { json::GET_ELEMENT } else { json::GET_MEMBER };
-        kernel.call([self.expect_text("operator ->", value)?, self.convert_to_text(key)?], &TEXT)
     }
 
     fn bind_number_to_char(&self, value: Operand, pattern: Operand) -> Result<Expr> {

@@ -16,6 +16,7 @@ mod datetime;
 mod decimals;
 mod functions;
 mod joins;
+mod json;
 mod keys;
 mod names;
 mod parameters;

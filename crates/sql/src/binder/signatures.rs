@@ -24,9 +24,13 @@ type Signature = (&'static str, &'static [Type], Type, Kernel);
 
 #[rustfmt::skip]
 const SIGNATURES: &[Signature] = &[
+    ("$json_elements", &[Text], TextArray, json::LIST_ELEMENTS),
     ("$json_extract", &[Text, Text], TrinoJson, json::EXTRACT),
+    ("$json_keys", &[Text], TextArray, json::LIST_KEYS),
     ("$json_size", &[Text], Text, json::COUNT_CHILDREN),
+    ("$json_type", &[Text], Text, json::GET_TYPE),
     ("$json_unquote", &[Text], Text, json::UNQUOTE),
+    ("$json_values", &[Text], TextArray, json::LIST_VALUES),
     ("$make_timestamptz", &[Integer, Integer, Integer, Integer, Integer, Float, Text], TimestampTz,
         constructors::TIMESTAMP_IN_ZONE),
     ("$regexp_count", &[Text, Text, Text, Integer], Integer, regex::COUNT),

@@ -244,6 +244,7 @@ pub(super) fn format_type(data_type: &DataType) -> String {
         (Category::Time, _) => "time",
         (Category::Interval, _) => "interval",
         (_, DataType::Binary | DataType::BinaryView) => "bytea",
+        (_, DataType::LargeBinary) => "jsonb",
         (_, DataType::Map(..)) => "map",
         (_, DataType::Struct(_)) => "record",
         (_, DataType::List(element)) => return format!("{}[]", format_type(element.data_type())),

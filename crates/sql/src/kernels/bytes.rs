@@ -16,17 +16,8 @@ pub(crate) const UUID: DataType = DataType::FixedSizeBinary(16);
 /// `(text) -> bytea or uuid`.
 pub(crate) const PARSE: Kernel = Kernel::new("pg.parse_bytes", parse_values);
 /// `(bytea or uuid) -> text`.
-pub(crate) const FORMAT: Kernel = Kernel::new("pg.format_bytes", |arguments| {
-    let values = arguments.get_array(0)?;
-    let is_uuid = *values.data_type() == UUID;
-    format_each(cast(&values, &DataType::Binary)?.as_binary::<i32>(), |output, bytes| {
-        match Uuid::from_slice(bytes).ok().filter(|_| is_uuid) {
-            Some(uuid) => output.push_str(&uuid.to_string()),
-            None => output.extend(["\\x", &hex::encode(bytes)]),
-        }
-        Ok(())
-    })
-});
+pub(crate) const FORMAT: Kernel =
+    Kernel::new("pg.format_bytes", |it| format_values(&it.get_array(0)?));
 /// `(bytea) -> bytea`.
 pub(crate) const REVERSE: Kernel = Kernel::new("pg.reverse_bytes", |arguments| {
     Ok(Arc::new(arguments.map_rows::<BinaryArray, Vec<u8>>(|row| {
@@ -37,6 +28,17 @@ pub(crate) const REVERSE: Kernel = Kernel::new("pg.reverse_bytes", |arguments| {
 pub(crate) const LENGTH: Kernel = Kernel::new("pg.count_bytes", |arguments| {
     arguments.finish(arguments.map_rows::<Int32Array, _>(|row| Ok(row.get_bytes(0).len() as i32))?)
 });
+
+pub(super) fn format_values(values: &ArrayRef) -> Result<ArrayRef> {
+    let is_uuid = *values.data_type() == UUID;
+    format_each(cast(values, &DataType::Binary)?.as_binary::<i32>(), |output, bytes| {
+        match Uuid::from_slice(bytes).ok().filter(|_| is_uuid) {
+            Some(uuid) => output.push_str(&uuid.to_string()),
+            None => output.extend(["\\x", &hex::encode(bytes)]),
+        }
+        Ok(())
+    })
+}
 
 fn parse_values(arguments: &Arguments) -> Result<ArrayRef> {
     let (texts, target) = (arguments.get_texts(0)?, arguments.return_type);

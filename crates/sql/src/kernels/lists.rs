@@ -105,7 +105,8 @@ fn map_elements(arguments: &Arguments) -> Result<ArrayRef> {
     let lists = arguments.get_lists(index)?;
     let lists = take(&lists, &UInt64Array::from_iter_values(0..lists.len() as u64), None)?;
     let (_, offsets, elements, nulls) = lists.as_list::<i32>().clone().into_parts();
-    let (row_count, mut values) = (elements.len(), arguments.values[..name_index].to_vec());
+    // The name takes the place of the last, unused argument.
+    let (row_count, mut values) = (elements.len(), arguments.values[..=name_index].to_vec());
     values[index] = ColumnarValue::Array(elements);
     let elements = (kernel.evaluate)(&Arguments {
         values: &values,

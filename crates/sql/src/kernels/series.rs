@@ -77,7 +77,7 @@ fn generate_lists(
                 lists.values().append_value(value);
             }
         }
-        lists.append(true);
+        lists.append(bounds.0.and(bounds.1).is_some() && steps.is_valid(row));
     }
     let lists: ArrayRef = Arc::new(lists.finish());
     Ok(cast(&lists, arguments.return_type)?)

@@ -43,7 +43,9 @@ pub(crate) const PARSE_ISO_8601: Kernel = Kernel::new("pg.parse_iso8601", |argum
     })
 });
 /// `(boolean, float, date, time, timestamp[tz] or interval, literal zone) -> text`.
-pub(crate) const FORMAT: Kernel = Kernel::new("pg.to_text", format_values);
+pub(crate) const FORMAT: Kernel = Kernel::new("pg.to_text", |arguments| {
+    format_values(&arguments.get_array(0)?, &parse_zone(arguments.get_literal(1))?)
+});
 
 pub(super) fn create_input_error(type_name: &str, text: &str) -> DataFusionError {
     wrap_error(
@@ -194,8 +196,7 @@ pub(crate) fn parse_array(text: &str) -> Result<Vec<Option<String>>> {
     if is_in_quotes || protected_length.is_some() { Err(create_error()) } else { Ok(elements) }
 }
 
-fn format_values(arguments: &Arguments) -> Result<ArrayRef> {
-    let (values, zone) = (arguments.get_array(0)?, parse_zone(arguments.get_literal(1))?);
+pub(super) fn format_values(values: &ArrayRef, zone: &TimeZone) -> Result<ArrayRef> {
     match values.data_type() {
         DataType::Float32 => format_each(values.as_primitive::<Float32Type>(), |output, value| {
             write_float(output, value, f32::DIGITS)
@@ -215,7 +216,7 @@ fn format_values(arguments: &Arguments) -> Result<ArrayRef> {
         }
         DataType::Timestamp(_, has_zone) => {
             format_each(values.as_primitive::<TimestampMicrosecondType>(), |output, value| {
-                write_timestamp(output, value, has_zone.as_ref().map(|_| &zone))
+                write_timestamp(output, value, has_zone.as_ref().map(|_| zone))
             })
         }
         DataType::Interval(_) => {

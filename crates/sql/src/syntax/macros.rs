@@ -8,9 +8,10 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{Expr, Function, visit_expressions_mut};
 use datafusion::sql::sqlparser::parser::Parser;
+use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result};
 
-use super::normalize::{create_string, list_plain_arguments, normalize_definition};
+use super::normalize::{create_call, create_string, list_plain_arguments, normalize_definition};
 use super::{DIALECT, fold_object_name};
 
 /// The names that share a definition, its argument count, and its body.
@@ -74,7 +75,23 @@ const POSTGRESQL: &[Definition] = &[
     ("regexp_split_to_array", 3, r#""$regexp_split"(x1, x2, x3)"#),
 
     ("->", 2, r#""$json_child"(x1, x2)"#),
-    ("->>", 2, r#""$json_unquote"("$json_child"(x1, x2))"#),
+    ("->>", 2, r#""$json_unquote"("$json_child"("$json_text"(x1), x2))"#),
+    ("#>", 2, r#""$typed_json"("$json_path"(x1, x2))"#),
+    ("#>>", 2, r#""$json_unquote"("$json_path"(x1, x2))"#),
+    ("?", 2,
+        r#""$contains"(x1, to_json(x2::text)) OR "$json_child"("$json_text"(x1), x2) IS NOT NULL"#),
+    ("json_extract_path jsonb_extract_path", 2, r#""$typed_json"("$json_path"(x1, ARRAY[x2]))"#),
+    ("json_extract_path jsonb_extract_path", 3,
+        r#""$typed_json"("$json_path"(x1, ARRAY[x2, x3]))"#),
+    ("json_extract_path_text jsonb_extract_path_text", 2,
+        r#""$json_unquote"("$json_path"(x1, ARRAY[x2]))"#),
+    ("json_extract_path_text jsonb_extract_path_text", 3,
+        r#""$json_unquote"("$json_path"(x1, ARRAY[x2, x3]))"#),
+    ("json_typeof jsonb_typeof", 1, r#""$json_type"("$json_text"(x1))"#),
+    ("jsonb_array_length", 1, r#"array_length("$json_elements"("$json_text"(x1)))::int"#),
+    ("array_to_json row_to_json", 1, "to_json(x1)"),
+    ("to_jsonb", 1, "to_json(x1)::jsonb"),
+
     ("~~", 2, "x1 LIKE x2"),
     ("~~*", 2, "x1 ILIKE x2"),
     ("!~~", 2, "x1 NOT LIKE x2"),
@@ -107,7 +124,6 @@ const TRINO: &[Definition] = &[
     ("from_unixtime", 1, "to_timestamp(floor(x1::float8 * 1000 + 0.5) / 1000)"),
     ("to_unixtime", 1, "extract(epoch FROM x1::timestamptz)::float8"),
     ("from_iso8601_date", 1, "x1::date"),
-    ("from_iso8601_timestamp", 1, "x1::timestamptz"),
     ("date_format", 2, r#"to_char(x1, "$translate_mysql_pattern"(x2))"#),
     ("date_parse", 2, r#""$date_parse"(x1, "$translate_mysql_pattern"(x2))"#),
     ("format_datetime", 2, r#"to_char(x1, "$translate_joda_pattern"(x2))"#),
@@ -120,7 +136,8 @@ const TRINO: &[Definition] = &[
            THEN "$json_unquote"("$json_extract"(x1, x2)) END"#),
     ("json_size", 2, r#""$json_size"("$json_extract"(x1, x2))::bigint"#),
     ("json_array_length", 1,
-        r#"CASE WHEN "$json_extract"(x1, '$') LIKE '[%' THEN "$json_size"(x1)::int END"#),
+        r#"CASE WHEN "$json_extract"("$json_text"(x1), '$') LIKE '[%'
+           THEN "$json_size"("$json_text"(x1))::int END"#),
 
     ("regexp_extract", 2, r#""$regexp_extract"(x1, x2, 0)"#),
     ("regexp_extract", 3, r#""$regexp_extract"(x1, x2, x3)"#),
@@ -143,6 +160,42 @@ const TRINO: &[Definition] = &[
     ("if", 3, "CASE WHEN x1 THEN x2 ELSE x3 END"),
 ];
 
+/// The functions that return rows. `function.column` defines the array of one column's values.
+#[rustfmt::skip]
+const SET_RETURNING: &[Definition] = &[
+    ("json_array_elements.value jsonb_array_elements.value", 1,
+        r#""$json_encode_all"("$json_elements"("$json_text"(x1)))"#),
+    ("json_array_elements_text.value jsonb_array_elements_text.value", 1,
+        r#""$json_unquote_all"("$json_elements"("$json_text"(x1)))"#),
+    ("json_each.key jsonb_each.key json_each_text.key jsonb_each_text.key \
+      json_object_keys. jsonb_object_keys.", 1, r#""$json_keys"("$json_text"(x1))"#),
+    ("json_each.value jsonb_each.value", 1,
+        r#""$json_encode_all"("$json_values"("$json_text"(x1)))"#),
+    ("json_each_text.value jsonb_each_text.value", 1,
+        r#""$json_unquote_all"("$json_values"("$json_text"(x1)))"#),
+    ("regexp_matches.", 2, r#""$regexp_matches"(x1, x2, '')"#),
+    ("regexp_matches.", 3, r#""$regexp_matches"(x1, x2, x3)"#),
+    ("regexp_split_to_table.", 2, r#""$regexp_split"(x1, x2, '')"#),
+    ("string_to_table.", 2, "string_to_array(x1, x2)"),
+];
+
+/// DataFusion's synonyms of functions that depend on the session's zone.
+const SYNONYMS: &[Definition] = &[
+    ("datepart", 2, "date_part(x1, x2)"),
+    ("datetrunc", 2, "date_trunc(x1, x2)"),
+    ("today", 0, "current_date"),
+];
+
+/// Returns the name of the definition of each column that `function` returns, and the name of that
+/// column, which is empty if it is named after the function's alias.
+pub(super) fn list_result_columns(function: &str) -> Vec<(&'static str, &'static str)> {
+    let names = SET_RETURNING.iter().flat_map(|(names, ..)| names.split(' '));
+    names
+        .filter_map(|name| Some((name, name.strip_prefix(function)?.strip_prefix('.')?)))
+        .dedup()
+        .collect()
+}
+
 /// Returns the expansion of `expr`, whose operands are normalised, if it has a definition.
 pub(super) fn expand_macro(expr: &Expr) -> Result<Option<Expr>> {
     let default_escape = create_string('\\');
@@ -156,6 +209,10 @@ pub(super) fn expand_macro(expr: &Expr) -> Result<Option<Expr>> {
         }
         _ => return Ok(None),
     };
+    if let ([(column, _)], Some(arguments)) = (&list_result_columns(&name)[..], &arguments) {
+        let array = expand_macro(&create_call(column, arguments.iter().copied().cloned()))?;
+        return Ok(Some(create_call("unnest", array)));
+    }
     let mut definitions = find_definitions(&name).peekable();
     if definitions.peek().is_none() {
         return Ok(None);
@@ -165,6 +222,8 @@ pub(super) fn expand_macro(expr: &Expr) -> Result<Option<Expr>> {
         let message = format!("function {name} is not supported with these arguments");
         return Err(Error::new(ErrorKind::UndefinedFunction, message));
     };
+    // The definition for `json` serves for `jsonb`, once the argument has that type.
+    let body = if name.starts_with("jsonb_") { &body.replace("x1", "x1::jsonb") } else { *body };
     substitute_arguments(body, &arguments.unwrap_or_default()).map(Some)
 }
 
@@ -181,10 +240,10 @@ pub(super) fn is_copying_macro(expr: &Expr) -> bool {
 
 fn find_definitions(name: &str) -> impl Iterator<Item = &Definition> {
     let has_name = move |(names, ..): &&Definition| names.split(' ').any(|other| other == name);
-    POSTGRESQL.iter().chain(TRINO).filter(has_name)
+    [POSTGRESQL, TRINO, SET_RETURNING, SYNONYMS].into_iter().flatten().filter(has_name)
 }
 
-fn get_function_name(function: &Function) -> String {
+pub(super) fn get_function_name(function: &Function) -> String {
     let name = fold_object_name(&function.name).join(".");
     name.strip_prefix("pg_catalog.").unwrap_or(&name).to_owned()
 }

@@ -2,6 +2,7 @@
 //! decided here, once per prepared statement.
 
 mod aggregates;
+mod allow_list;
 mod catalog_queries;
 mod column_names;
 mod commands;
@@ -36,6 +37,8 @@ use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 use shoal_core::{Error, ErrorKind, Result};
 
+pub use self::allow_list::Reference;
+pub(crate) use self::allow_list::check_calls;
 pub use self::column_names::get_item_name;
 pub use self::commands::quote_identifier;
 pub(crate) use self::ctes::is_cte_name;
@@ -106,6 +109,7 @@ fn normalize_query(
     let is_catalog_query = catalog_queries::is_catalog_query(&tree);
     let (mut tables, mut column_names) = (Vec::new(), HashMap::new());
     if !is_catalog_query {
+        check_calls(&tree)?;
         scope::rewrite_selects(&mut tree, |select, order_by| {
             windows::inline_named_windows(select, order_by)?;
             grouping::flatten_grouping(select)
@@ -113,6 +117,7 @@ fn normalize_query(
         fixed_text::check_padding(&tree)?;
         tables = relations::collect_tables(&mut tree)?;
         column_names = column_names::name_columns(&mut tree);
+        scalars::mark_json_values(&mut tree);
         normalize::normalize_tree(&mut tree)?;
     }
     for clause in tables.iter_mut().filter_map(|table| table.version.as_mut()) {

@@ -245,7 +245,6 @@ fn normalize_expr(expr: Expr) -> Result<Expr> {
             }
         }
         Expr::Between { .. }
-        | Expr::Cast { kind: CastKind::TryCast, .. }
         | Expr::Case { .. }
         | Expr::InList { .. }
         | Expr::InSubquery { .. }
@@ -351,6 +350,12 @@ fn normalize_function(mut function: Function) -> Result<Expr> {
         }
         "approx_distinct" => {
             Ok(create_call(markers::BIND, [aggregates::normalize_approximate_distinct(function)]))
+        }
+        name @ ("json_agg" | "jsonb_agg") => {
+            let values =
+                normalize_function(Function { name: Ident::new("array_agg").into(), ..function })?;
+            let array = create_call("$json_agg", [values]);
+            Ok(if name == "json_agg" { array } else { create_call("$jsonb", [array]) })
         }
         "make_interval" => scalars::order_interval_fields(function),
         "count_if" => aggregates::normalize_count_if(function),

@@ -1,5 +1,6 @@
 //! Finds the tables that a query reads, and refuses every clause that would write or lock.
 
+use std::collections::HashSet;
 use std::mem;
 use std::ops::ControlFlow;
 
@@ -12,8 +13,11 @@ use shoal_core::{Error, ErrorKind, Result};
 
 use super::commands::create_read_only_error;
 use super::ctes::CteScopes;
+use super::macros::list_result_columns;
 use super::normalize::{create_call, create_number};
-use super::{break_on_error, create_unsupported_error, fold_object_name, time_travel};
+use super::{
+    break_on_error, create_unsupported_error, fold_identifier, fold_object_name, time_travel,
+};
 use crate::binder::markers;
 use crate::tables::TableMention;
 
@@ -23,18 +27,26 @@ const TABLE_FUNCTIONS: [&str; 3] = ["generate_series", "range", "unnest"];
 /// Returns the distinct tables in `tree`, and gives each time-travelling one a name of its own.
 pub(super) fn collect_tables(tree: &mut ast::Query) -> Result<Vec<TableMention>> {
     let mut collector = TableCollector::default();
+    let _: ControlFlow<()> = visit_expressions(tree, |expr| {
+        if let Expr::Identifier(name) = expr {
+            collector.bare_names.insert(fold_identifier(name));
+        }
+        ControlFlow::Continue(())
+    });
     tree.visit(&mut collector).break_value().map_or(Ok(collector.tables), Err)
 }
 
 #[derive(Default)]
 struct TableCollector {
+    /// The unqualified names in the expressions of the statement.
+    bare_names: HashSet<String>,
     ctes: CteScopes,
     tables: Vec<TableMention>,
 }
 
 impl TableCollector {
     fn visit_factor(&mut self, factor: &mut TableFactor) -> Result<()> {
-        convert_to_unnest(factor);
+        convert_to_unnest(factor, &self.bare_names);
         match factor {
             TableFactor::Table { sample: Some(_), .. }
             | TableFactor::Derived { sample: Some(_), .. } => {
@@ -110,9 +122,9 @@ impl VisitorMut for TableCollector {
     }
 }
 
-/// Rewrites a call of `unnest`, or of `generate_series` over columns or with `ORDINALITY`, to the
+/// Rewrites a call that returns rows, unless it is a plain `generate_series` of constants, to the
 /// form that DataFusion evaluates for each row.
-fn convert_to_unnest(factor: &mut TableFactor) {
+fn convert_to_unnest(factor: &mut TableFactor, bare_names: &HashSet<String>) {
     let (TableFactor::Table {
         name,
         args: Some(TableFunctionArgs { args, .. }),
@@ -143,7 +155,22 @@ fn convert_to_unnest(factor: &mut TableFactor) {
         {
             array_exprs = vec![create_call(markers::SERIES, array_exprs)];
         }
-        _ => return,
+        _ => {
+            let columns = list_result_columns(&function);
+            if columns.is_empty() {
+                return;
+            }
+            array_exprs =
+                columns.iter().map(|(name, _)| create_call(name, array_exprs.clone())).collect();
+            let alias = alias.get_or_insert_with(|| create_alias(&function));
+            // The alias of a function with one column also stands for that column.
+            if columns.len() > 1 || !bare_names.contains(&fold_identifier(&alias.name)) {
+                let names = columns.iter().skip(alias.columns.len()).map(|(_, name)| *name);
+                alias.columns.extend(
+                    names.filter(|name| !name.is_empty()).map(ast::TableAliasColumnDef::from_name),
+                );
+            }
+        }
     }
     *factor = TableFactor::UNNEST {
         alias: alias.take().or_else(|| Some(create_alias(&function))),

@@ -1,15 +1,19 @@
 //! Rewrites casts, and the operators and functions that have a syntax of their own, into calls.
 
+use std::ops::ControlFlow;
+
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, ArrayElemTypeDef, BinaryOperator, CastKind, CeilFloorKind, CharacterLength,
     DataType, DateTimeField, ExactNumberInfo, Expr, Function, FunctionArg, FunctionArgExpr,
-    FunctionArguments, Subscript, TrimWhereField,
+    FunctionArguments, Query, Subscript, TrimWhereField, TypedString, visit_expressions,
+    visit_expressions_mut,
 };
 use shoal_core::{Error, ErrorKind, Result};
 
 use super::fixed_text::get_fixed_length;
+use super::macros::get_function_name;
 use super::normalize::{
-    create_call, create_number, create_string, get_marked_subquery, list_plain_arguments,
+    create_call, create_number, create_string, get_marked_subquery, list_plain_arguments, take_expr,
 };
 use super::rows::list_fields;
 use super::{create_unsupported_error, fold_identifier, fold_object_name};
@@ -34,6 +38,9 @@ pub(super) fn normalize_scalar(expr: Expr) -> Result<Expr> {
                 *pattern,
                 escape_char,
             )?
+        }
+        Expr::Cast { kind: kind @ CastKind::TryCast, expr, data_type, format: None } => {
+            create_cast(kind, *expr, data_type)
         }
         Expr::IsNull(_) | Expr::IsNotNull(_) => create_call(markers::BIND, [expr]),
         Expr::CompoundFieldAccess { root, mut access_chain } => {
@@ -142,18 +149,21 @@ fn normalize_accesses(accesses: &mut [AccessExpr], mut is_after_column: bool) {
     }
 }
 
-pub(super) fn normalize_cast(operand: Expr, mut data_type: DataType) -> Expr {
+pub(super) fn normalize_cast(operand: Expr, data_type: DataType) -> Expr {
     match data_type {
         DataType::Numeric(ExactNumberInfo::None) | DataType::Decimal(ExactNumberInfo::None) => {
-            return create_call(markers::NUMERIC, [operand]);
+            create_call(markers::NUMERIC, [operand])
         }
-        DataType::JSON => return create_call("$json", [operand]),
-        _ => {}
+        DataType::JSONB => create_call("$jsonb", [operand]),
+        DataType::JSON => create_call("$json", [operand]),
+        _ => create_cast(CastKind::Cast, operand, data_type),
     }
+}
+
+fn create_cast(kind: CastKind, operand: Expr, mut data_type: DataType) -> Expr {
     let is_padded = get_fixed_length(&data_type).is_some();
     let max_length = take_max_length(&mut data_type);
-    let cast =
-        Expr::Cast { kind: CastKind::Cast, expr: Box::new(operand), data_type, format: None };
+    let cast = Expr::Cast { kind, expr: Box::new(operand), data_type, format: None };
     let cast = create_call(markers::BIND, [cast]);
     let Some(max_length) = max_length else { return cast };
     let text = create_call("$truncate", [cast, create_string(max_length)]);
@@ -202,4 +212,30 @@ pub(super) fn order_interval_fields(function: Function) -> Result<Expr> {
         *slot = Some(value);
     }
     Ok(create_call("make_interval", values.map(|value| value.unwrap_or_else(|| create_number(0)))))
+}
+
+/// `json` is plain text, which a function that builds JSON would quote. If `query` calls such a
+/// function, this gives each of its `json` values a type that tells it from text.
+pub(super) fn mark_json_values(query: &mut Query) {
+    let find_builder = |expr: &Expr| match expr {
+        Expr::Function(call) if is_json_builder(&get_function_name(call)) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
+    if visit_expressions(query, find_builder).is_continue() {
+        return;
+    }
+    let _: ControlFlow<()> = visit_expressions_mut(query, |expr| {
+        if let Expr::Cast { data_type: DataType::JSON, .. }
+        | Expr::TypedString(TypedString { data_type: DataType::JSON, .. })
+        | Expr::BinaryOp { op: BinaryOperator::Arrow, .. } = expr
+        {
+            *expr = create_call("$typed_json", [take_expr(expr)]);
+        }
+        ControlFlow::Continue(())
+    });
+}
+
+fn is_json_builder(name: &str) -> bool {
+    name.contains("to_json")
+        || name.starts_with("json") && (name.contains("_build_") || name.ends_with("_agg"))
 }

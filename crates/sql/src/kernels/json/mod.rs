@@ -1,13 +1,19 @@
 //! Kernels on JSON text. A selected value keeps the digits and the key order that it was given.
 
-use std::collections::HashMap;
+pub(crate) mod binary;
+pub(crate) mod builders;
 
+use std::fmt;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, ListBuilder, StringViewArray, StringViewBuilder};
 use datafusion::common::Result;
+use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 use shoal_core::ErrorKind;
 
-use super::Kernel;
 use super::text::create_input_error;
+use super::{Arguments, Kernel};
 use crate::error::wrap_error;
 
 /// `(text) -> text`: the argument, or an error if it is not JSON.
@@ -34,7 +40,12 @@ pub(crate) const EXTRACT: Kernel = Kernel::new("pg.json_extract", |arguments| {
     arguments.map_texts(|[text, path]| {
         let mut value = parse_json(text).ok();
         for step in parse_path(path)? {
-            value = value.and_then(|it| get_member(it, step).or_else(|| get_element(it, step)));
+            value = value.and_then(|parent| {
+                // Of two members with one key, Trino takes the first and PostgreSQL the last.
+                let member =
+                    list_members(parent).and_then(|it| it.into_iter().find(|it| it.0 == step));
+                member.map(|(_, value)| value).or_else(|| get_element(parent, step))
+            });
         }
         Ok(value.map(|value| remove_white_space(value.get())))
     })
@@ -48,13 +59,99 @@ pub(crate) const COUNT_CHILDREN: Kernel = Kernel::new("pg.json_size", |arguments
         Ok(Some(count.unwrap_or(0).to_string()))
     })
 });
+/// `(json, text[] of keys and indices) -> json`.
+pub(crate) const FOLLOW_PATH: Kernel = Kernel::new("pg.json_path", |arguments| {
+    let (texts, paths) = (arguments.get_texts(0)?, arguments.get_lists(1)?);
+    let results = texts.iter().zip(paths.iter()).map(|row| {
+        let (Some(text), Some(path)) = row else { return Ok(None) };
+        let value = path.as_string_view().iter().try_fold(parse_json(text)?, |parent, step| {
+            get_member(parent, step?).or_else(|| get_element(parent, step?))
+        });
+        Ok(value.map(RawValue::get))
+    });
+    Ok(Arc::new(results.collect::<Result<StringViewArray>>()?))
+});
+/// `(json) -> text`: `json_typeof`.
+pub(crate) const GET_TYPE: Kernel = Kernel::new("pg.json_typeof", |arguments| {
+    arguments.map_texts(|[text]| Ok(Some(get_type_name(parse_json(text)?).to_owned())))
+});
+/// `(json array) -> json[]`.
+pub(crate) const LIST_ELEMENTS: Kernel = Kernel::new("pg.json_elements", |arguments| {
+    list_children(arguments, "array", |it| {
+        Some(list_elements(it)?.into_iter().map(RawValue::to_string).collect())
+    })
+});
+/// `(json object) -> text[]`.
+pub(crate) const LIST_KEYS: Kernel = Kernel::new("pg.json_keys", |arguments| {
+    list_children(arguments, "object", |it| {
+        Some(list_members(it)?.into_iter().map(|(key, _)| key).collect())
+    })
+});
+/// `(json object) -> json[]`.
+pub(crate) const LIST_VALUES: Kernel = Kernel::new("pg.json_values", |arguments| {
+    list_children(arguments, "object", |it| {
+        Some(list_members(it)?.iter().map(|(_, value)| value.to_string()).collect())
+    })
+});
+
+/// `list` returns `None` for a value whose type is not `expected_type`.
+fn list_children(
+    arguments: &Arguments,
+    expected_type: &str,
+    list: fn(&RawValue) -> Option<Vec<String>>,
+) -> Result<ArrayRef> {
+    let mut results = ListBuilder::new(StringViewBuilder::new());
+    for text in &arguments.get_texts(0)? {
+        let children = text.map(parse_json).transpose()?.map(|value| {
+            list(value).ok_or_else(|| {
+                let message = format!(
+                    "expected a JSON {expected_type}, but got a value of type {}",
+                    get_type_name(value)
+                );
+                wrap_error(ErrorKind::InvalidParameter, message)
+            })
+        });
+        results.append_option(children.transpose()?.map(|it| it.into_iter().map(Some)));
+    }
+    Ok(Arc::new(results.finish()))
+}
+
+fn get_type_name(value: &RawValue) -> &'static str {
+    match value.get().as_bytes()[0] {
+        b'{' => "object",
+        b'[' => "array",
+        b'"' => "string",
+        b't' | b'f' => "boolean",
+        b'n' => "null",
+        _ => "number",
+    }
+}
+
+fn quote_string(text: &str) -> String {
+    serde_json::Value::from(text).to_string()
+}
 
 fn parse_json(text: &str) -> Result<&RawValue> {
     serde_json::from_str(text).map_err(|_| create_input_error("json", text))
 }
 
-fn list_members(value: &RawValue) -> Option<HashMap<String, &RawValue>> {
-    serde_json::from_str(value.get()).ok()
+/// Returns the members in their order, including those with the same key.
+fn list_members(value: &RawValue) -> Option<Vec<(String, &RawValue)>> {
+    struct MemberVisitor;
+
+    impl<'a> Visitor<'a> for MemberVisitor {
+        type Value = Vec<(String, &'a RawValue)>;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+            formatter.write_str("an object")
+        }
+
+        fn visit_map<A: MapAccess<'a>>(self, mut members: A) -> Result<Self::Value, A::Error> {
+            std::iter::from_fn(|| members.next_entry().transpose()).collect()
+        }
+    }
+
+    serde_json::Deserializer::from_str(value.get()).deserialize_map(MemberVisitor).ok()
 }
 
 fn list_elements(value: &RawValue) -> Option<Vec<&RawValue>> {
@@ -62,7 +159,7 @@ fn list_elements(value: &RawValue) -> Option<Vec<&RawValue>> {
 }
 
 fn get_member<'a>(value: &'a RawValue, key: &str) -> Option<&'a RawValue> {
-    list_members(value)?.remove(key)
+    list_members(value)?.into_iter().rfind(|(other, _)| other == key).map(|(_, value)| value)
 }
 
 fn get_element<'a>(value: &'a RawValue, index: &str) -> Option<&'a RawValue> {

@@ -1,0 +1,150 @@
+//! JSON's operators and functions. Their kernels read text, to which `jsonb`, structs and maps convert.
+
+use arrow::datatypes::DataType;
+use datafusion::common::Result;
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, ident, lit};
+use itertools::Itertools;
+use shoal_core::ErrorKind;
+
+use super::conversions::lift_conversion;
+use super::types::{Category, Operand, TEXT};
+use super::{Binder, call_builtin, create_signature_error};
+use crate::error::wrap_error;
+use crate::kernels::Kernel;
+use crate::kernels::json::binary::{self, JSONB};
+use crate::kernels::json::{self, builders};
+
+/// The names that [`Binder::bind_json_function`] handles.
+pub(super) const JSON_FUNCTIONS: &[&str] = &[
+    "$json",
+    "$json_agg",
+    "$json_child",
+    "$json_encode_all",
+    "$json_path",
+    "$json_text",
+    "$json_unquote_all",
+    "$jsonb",
+    "$typed_json",
+    "json_build_array",
+    "json_build_object",
+    "jsonb_build_array",
+    "jsonb_build_object",
+    "to_json",
+];
+
+impl Binder {
+    pub(super) fn bind_json_function(&self, name: &str, operands: Vec<Operand>) -> Result<Expr> {
+        let get_text = |value: &Operand| self.convert_to_json_text(value.clone());
+        let encode = |text| {
+            if name.contains("jsonb") { binary::NORMALIZE } else { binary::ENCODE }
+                .call([text], &JSONB)
+        };
+        let map_elements = |kernel: Kernel, array: &Operand, element_type| {
+            lift_conversion(kernel.call([ident("element")], element_type)?, array.expr.clone())
+        };
+        match (name, &operands[..]) {
+            ("$json", [value]) if is_json(&value.data_type) => get_text(value),
+            ("$json", [value]) => {
+                json::VALIDATE.call([self.convert_to_text(value.clone())?], &TEXT)
+            }
+            ("$json_text", [value]) => get_text(value),
+            ("$jsonb" | "$typed_json", [value]) => encode(get_text(value)?),
+            ("$json_child", [value, key]) => {
+                let kernel =
+                    if key.data_type.is_integer() { json::GET_ELEMENT } else { json::GET_MEMBER };
+                let child =
+                    kernel.call([get_text(value)?, self.convert_to_text(key.clone())?], &TEXT)?;
+                if value.data_type == JSONB { encode(child) } else { Ok(child) }
+            }
+            ("$json_path", [value, path]) => {
+                let path = self.convert(path.clone(), &DataType::new_list(TEXT, true))?;
+                json::FOLLOW_PATH.call([get_text(value)?, path], &TEXT)
+            }
+            ("$json_encode_all", [array]) => map_elements(binary::ENCODE, array, &JSONB),
+            ("$json_unquote_all", [array]) => map_elements(json::UNQUOTE, array, &TEXT),
+            ("$json_agg", [_]) => encode(self.build_json(builders::AGGREGATE, operands)?),
+            ("to_json", [_]) => encode(self.build_json(builders::CONVERT, operands)?),
+            ("json_build_array" | "jsonb_build_array", _) => {
+                encode(self.build_json(builders::BUILD_ARRAY, operands)?)
+            }
+            ("json_build_object" | "jsonb_build_object", _) => {
+                encode(self.build_json(builders::BUILD_OBJECT, operands)?)
+            }
+            _ => Err(create_signature_error(&format!("function {name}"), &operands)),
+        }
+    }
+
+    /// Applies `kernel` to two JSON values.
+    pub(super) fn bind_json_operator(
+        &self,
+        kernel: Kernel,
+        operands: [Operand; 2],
+        return_type: &DataType,
+    ) -> Result<Expr> {
+        let [left, right] = operands.map(|operand| self.convert_to_json_text(operand));
+        kernel.call([left?, right?], return_type)
+    }
+
+    /// Converts text to `jsonb`, or `jsonb` to `target`.
+    pub(super) fn convert_jsonb(&self, operand: Operand, target: &DataType) -> Result<Expr> {
+        let expr = self.convert_to_json_text(operand)?;
+        if *target == JSONB {
+            return binary::NORMALIZE.call([expr], &JSONB);
+        } else if Category::from_type(target) == Category::Text {
+            return self.convert(Operand { expr, data_type: TEXT }, target);
+        }
+        let scalar =
+            Operand { expr: call_builtin("nullif", vec![expr, lit("null")]), data_type: TEXT };
+        self.convert(
+            if target.is_integer() { self.convert_to_decimal(scalar)? } else { scalar },
+            target,
+        )
+    }
+
+    /// Converts the `jsonb` columns of a query's result to text.
+    pub(crate) fn decode_json_columns(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        if !plan.schema().fields().iter().any(|field| contains_jsonb(field.data_type())) {
+            return Ok(plan);
+        }
+        let columns = plan.schema().iter().map(|(qualifier, field)| {
+            let column = Operand { expr: Expr::Column((qualifier, field).into()), data_type: field.data_type().clone() };
+            let target = match field.data_type() {
+                &JSONB => TEXT,
+                DataType::List(element) if *element.data_type() == JSONB => DataType::new_list(TEXT, true),
+                other if contains_jsonb(other) => {
+                    let message = "a result with jsonb inside a row is not supported; apply to_jsonb to the row";
+                    return Err(wrap_error(ErrorKind::Unsupported, message));
+                }
+                _ => return Ok(column.expr),
+            };
+            Ok(self.convert(column, &target)?.alias_qualified(qualifier.cloned(), field.name()))
+        });
+        let columns: Vec<_> = columns.try_collect()?;
+        LogicalPlanBuilder::from(plan).project(columns)?.build()
+    }
+
+    fn convert_to_json_text(&self, value: Operand) -> Result<Expr> {
+        match &value.data_type {
+            &JSONB => binary::DECODE.call([value.expr], &TEXT),
+            other if is_json(other) => self.build_json(builders::CONVERT, vec![value]),
+            _ => self.expect_text("a JSON operator or function", value),
+        }
+    }
+
+    fn build_json(&self, kernel: Kernel, operands: Vec<Operand>) -> Result<Expr> {
+        let values = operands.into_iter().map(|operand| operand.expr);
+        kernel.call(std::iter::once(self.get_zone_literal()).chain(values), &TEXT)
+    }
+}
+
+fn is_json(data_type: &DataType) -> bool {
+    *data_type == JSONB || data_type.is_nested()
+}
+
+fn contains_jsonb(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::List(field) | DataType::Map(field, _) => contains_jsonb(field.data_type()),
+        DataType::Struct(fields) => fields.iter().any(|field| contains_jsonb(field.data_type())),
+        _ => *data_type == JSONB,
+    }
+}
