@@ -65,6 +65,12 @@ def find_free_address() -> str:
         return f"127.0.0.1:{listener.getsockname()[1]}"
 
 
+def is_listening(address: str) -> bool:
+    host, port = address.split(":")
+    with socket.socket() as connection:
+        return connection.connect_ex((host, int(port))) == 0
+
+
 def is_healthy(url: str) -> bool:
     try:
         with urlopen(url, timeout=5):

@@ -5,7 +5,6 @@ Binaries come from SHOAL_BIN_DIR (default: target/debug) and `minio` from PATH.
 """
 
 import os
-import socket
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass
@@ -20,6 +19,7 @@ from shoal_check.cluster import (
     find_free_address,
     get_binary_directory,
     is_healthy,
+    is_listening,
     run_cluster,
     run_server,
 )
@@ -77,12 +77,6 @@ class S3Server:
 
     def create_bucket(self, name: str) -> None:
         self.create_filesystem().create_dir(name)
-
-
-def is_listening(address: str) -> bool:
-    host, port = address.split(":")
-    with socket.socket() as connection:
-        return connection.connect_ex((host, int(port))) == 0
 
 
 @pytest.fixture(scope="session")

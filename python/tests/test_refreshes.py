@@ -98,7 +98,9 @@ class Lake:
 
     def append_late_rows(self) -> None:
         hour = self.random.randrange(FILE_COUNT)
-        self.facts.add_files([self.write_facts(next(self.file_indexes), hour)], check_duplicate_files=False)
+        self.facts.add_files(
+            [self.write_facts(next(self.file_indexes), hour)], check_duplicate_files=False
+        )
 
     def choose_file_url(self) -> str:
         return f"{self.facts.location()}/data/{self.random.randrange(20, 120):04}.parquet"
@@ -108,13 +110,18 @@ class Lake:
         commit_deletes(self.facts, pa.table({"id": ids}), [1])
 
     def delete_positions(self) -> None:
-        commit_deletes(self.facts, pa.table({"file_path": [self.choose_file_url()] * 2, "pos": [1, 4]}))
+        commit_deletes(
+            self.facts, pa.table({"file_path": [self.choose_file_url()] * 2, "pos": [1, 4]})
+        )
 
     def rewrite_file(self) -> None:
         url, io = self.choose_file_url(), self.facts.io
         manifests = self.facts.current_snapshot().manifests(io)
         files = [entry.data_file for it in manifests for entry in it.fetch_manifest_entry(io)]
-        with self.facts.transaction() as transaction, transaction.update_snapshot().overwrite() as update:
+        with (
+            self.facts.transaction() as transaction,
+            transaction.update_snapshot().overwrite() as update,
+        ):
             for file in files:
                 if file.file_path == url:
                     update.delete_data_file(file)
@@ -193,7 +200,13 @@ def test_cached_answers_equal_uncached_ones_through_every_change(dashboard):
     changes = [lake.append_late_rows, lake.delete_keys, lake.delete_keys, lake.delete_positions]
     changes += [lake.rewrite_file, lake.change_dimensions, dashboard.replace_node]
     dashboard.random.shuffle(changes)
-    changes += [lake.delete_keys, lake.roll_back, lake.swap_column_names, lake.create_facts, lake.replace_column]
+    changes += [
+        lake.delete_keys,
+        lake.roll_back,
+        lake.swap_column_names,
+        lake.create_facts,
+        lake.replace_column,
+    ]
     for change in changes:
         change()
         lake.publish_table(lake.facts)

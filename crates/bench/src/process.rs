@@ -111,7 +111,11 @@ pub fn measure_cpu_seconds(pid: u32) -> f64 {
 pub fn get_memory_bytes() -> Result<u64> {
     let mut system = System::new()?;
     system.refresh_memory();
-    Ok(system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory))
+    let pid = sysinfo::Pid::from_u32(std::process::id());
+    system.refresh_processes(sysinfo::ProcessesToUpdate::Some(&[pid]), false);
+    // A container is the root cgroup that it sees, and a service is one below the root.
+    let cgroups = [system.cgroup_limits(), system.process(pid).and_then(|it| it.cgroup_limits())];
+    Ok(cgroups.iter().flatten().map(|it| it.total_memory).fold(system.total_memory(), u64::min))
 }
 
 /// Returns the number of cores that this process may use.

@@ -1,13 +1,13 @@
 //! What one query uses of one node. Scheduling, limits and `system.queries` all read this account.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, ErrorKind, HeapOwner, QueryLimits, Result};
+use crate::{Error, ErrorKind, HeapOwner, QueryLimits, Result, WorkloadClass};
 
 /// Something of which a query holds or consumes a quantity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,7 +29,8 @@ pub enum Resource {
 const RESOURCE_COUNT: usize = Resource::ComputeNanos as usize + 1;
 
 impl Resource {
-    fn get_name(self) -> &'static str {
+    /// Returns the name that error messages use.
+    pub fn get_name(self) -> &'static str {
         match self {
             Self::WorkingMemory => "operator memory",
             Self::OutputMemory => "output memory",
@@ -55,9 +56,9 @@ impl Default for Meter {
 }
 
 impl Meter {
-    /// Returns the limit if `amount` would exceed it.
-    fn try_add(&self, amount: u64) -> Result<(), u64> {
-        let limit = self.limit.load(Relaxed);
+    /// Returns the limit, raised by `reserve`, if `amount` would exceed it.
+    fn try_add(&self, amount: u64, reserve: u64) -> Result<(), u64> {
+        let limit = self.limit.load(Relaxed).saturating_add(reserve);
         // A consumer must be able to confirm what it holds, also when others exceed the limit.
         let add = |used: u64| used.checked_add(amount).filter(|&sum| sum <= limit || amount == 0);
         self.used.try_update(Relaxed, Relaxed, add).map(drop).map_err(|_| limit)
@@ -90,6 +91,7 @@ impl NodeAccount {
 pub struct QueryAccount {
     node: Arc<NodeAccount>,
     meters: [Meter; RESOURCE_COUNT],
+    is_dashboard: AtomicBool,
     heap_owner: HeapOwner,
     stop_cause: OnceLock<Error>,
 }
@@ -105,8 +107,9 @@ impl QueryAccount {
         self.meters[resource as usize].limit.fetch_min(limit, Relaxed);
     }
 
-    /// Applies those of `limits` that hold for each node.
-    pub fn apply_limits(&self, limits: &QueryLimits) {
+    /// Applies the reserve of `class`, and those of `limits` that hold for each node.
+    pub fn apply_limits(&self, class: WorkloadClass, limits: &QueryLimits) {
+        self.is_dashboard.store(class == WorkloadClass::Dashboard, Relaxed);
         for (resource, limit) in [
             (Resource::WorkingMemory, limits.memory_bytes),
             (Resource::SpillSpace, limits.spill_bytes),
@@ -156,11 +159,26 @@ impl QueryAccount {
             Error::new(kind, format!("{consumer} needs {size} more, {excess}"))
         };
         let meter = &self.meters[resource as usize];
-        meter.try_add(size_bytes).map_err(|limit| report_excess("one query on a node", limit))?;
-        self.node.0[resource as usize].try_add(size_bytes).map_err(|limit| {
-            meter.used.fetch_sub(size_bytes, Relaxed);
-            report_excess("a node", limit)
-        })
+        meter
+            .try_add(size_bytes, 0)
+            .map_err(|limit| report_excess("one query on a node", limit))?;
+        self.node.0[resource as usize].try_add(size_bytes, self.get_reserve(resource)).map_err(
+            |limit| {
+                meter.used.fetch_sub(size_bytes, Relaxed);
+                report_excess("a node", limit)
+            },
+        )
+    }
+
+    /// Returns by how much the query may exceed the node's limit, so that queries which have filled
+    /// it fail no dashboard and no small query. The table cache gives way for that memory.
+    fn get_reserve(&self, resource: Resource) -> u64 {
+        let limit = self.node.get_limit(resource);
+        match resource {
+            Resource::WorkingMemory if self.is_dashboard.load(Relaxed) => limit / 4,
+            Resource::WorkingMemory if self.get_used(resource) <= limit / 64 => limit / 8,
+            _ => 0,
+        }
     }
 
     /// Reverses a charge.
@@ -252,7 +270,10 @@ mod tests {
         let node = Arc::new(NodeAccount::default());
         node.set_limit(Resource::WorkingMemory, 100);
         let [first, second] = [(); 2].map(|()| Arc::new(QueryAccount::new(Arc::clone(&node))));
-        first.apply_limits(&QueryLimits { memory_bytes: Some(80), ..QueryLimits::default() });
+        first.apply_limits(
+            WorkloadClass::Analyst,
+            &QueryLimits { memory_bytes: Some(80), ..QueryLimits::default() },
+        );
 
         let error = first.reserve_memory("a footer", 81).unwrap_err();
         assert!(error.message.ends_with("of one query on a node (80 B)"), "{error}");
@@ -261,6 +282,11 @@ mod tests {
         assert!(error.message.ends_with("of a node (100 B)"), "{error}");
 
         assert_eq!(second.get_usage(), QueryUsage::default());
+        first.charge(Resource::WorkingMemory, 20);
+        drop(second.reserve_memory("a small query", 1).unwrap());
+        second.apply_limits(WorkloadClass::Dashboard, &QueryLimits::default());
+        drop(second.reserve_memory("a dashboard", 25).unwrap());
+        first.release(Resource::WorkingMemory, 20);
         drop(charge);
         assert_eq!(node.get_used(Resource::WorkingMemory), 0);
     }

@@ -20,7 +20,7 @@ pub use grants::{Grants, TablePattern};
 pub use graph::{InputMode, QueryGraph, ScanTask, Stage, StageIndex, StageInput, TaskIndex, Tasks};
 pub use heap::{HeapOwner, HeapTag};
 pub use ids::{AttemptId, Fingerprint, NodeId, QueryId};
-pub use limits::QueryLimits;
+pub use limits::{LimitPolicy, QueryLimits};
 pub use profile::{AttemptKind, AttemptOutcome, AttemptProfile, QueryProfile, StageProfile};
 pub use query::{
     Priority, QueryState, QueryStatus, Snapshots, TableVersion, UserKey, WorkloadClass,

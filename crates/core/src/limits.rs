@@ -1,6 +1,13 @@
 //! The limits that an operator sets on single queries.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
+
+use crate::{UserKey, WorkloadClass};
+
+/// These end a forgotten query, whose session has no `statement_timeout`.
+const DEFAULT_DASHBOARD_RUN_TIME: Duration = Duration::from_mins(5);
+const DEFAULT_ANALYST_RUN_TIME: Duration = Duration::from_hours(1);
 
 /// The limits of one query. `None` leaves a limit to the next less specific level: from the user to
 /// the workload class, and from there to the node.
@@ -18,12 +25,45 @@ pub struct QueryLimits {
 
 impl QueryLimits {
     /// Returns these limits, with `defaults` for those that are not set.
-    pub fn with_defaults(self, defaults: Self) -> Self {
+    fn with_defaults(self, defaults: Self) -> Self {
         Self {
             run_time: self.run_time.or(defaults.run_time),
             memory_bytes: self.memory_bytes.or(defaults.memory_bytes),
             spill_bytes: self.spill_bytes.or(defaults.spill_bytes),
             result_bytes: self.result_bytes.or(defaults.result_bytes),
         }
+    }
+}
+
+/// The configured limits of each workload class and user.
+#[derive(Clone, Debug, Default)]
+pub struct LimitPolicy {
+    /// The limits of the classes that have any.
+    pub classes: BTreeMap<WorkloadClass, QueryLimits>,
+    /// The limits of the users that have any. Each replaces that of the class.
+    pub users: BTreeMap<UserKey, QueryLimits>,
+}
+
+impl LimitPolicy {
+    /// Returns the limits of a query that `user` runs in `class`.
+    pub fn get_limits(&self, class: WorkloadClass, user: UserKey) -> QueryLimits {
+        let [own, defaults] = [self.users.get(&user), self.classes.get(&class)]
+            .map(|limits| limits.copied().unwrap_or_default());
+        own.with_defaults(defaults)
+    }
+
+    /// Returns how long such a query may run. `statement_timeout` replaces the default of the class,
+    /// but cannot exceed a configured limit.
+    pub fn get_run_time(
+        &self,
+        class: WorkloadClass,
+        user: UserKey,
+        statement_timeout: Option<Duration>,
+    ) -> Duration {
+        let limits = [self.get_limits(class, user).run_time, statement_timeout];
+        limits.into_iter().flatten().min().unwrap_or(match class {
+            WorkloadClass::Dashboard => DEFAULT_DASHBOARD_RUN_TIME,
+            WorkloadClass::Analyst => DEFAULT_ANALYST_RUN_TIME,
+        })
     }
 }

@@ -4,6 +4,7 @@ use std::any::Any;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use datafusion::common::{DataFusionError, Result, internal_datafusion_err};
 use datafusion::execution::memory_pool::MemoryReservation;
@@ -12,8 +13,8 @@ use futures::FutureExt;
 use futures::future::try_join_all;
 use itertools::Itertools;
 use shoal_core::{
-    Assignment, AttemptError, ErrorKind, InputMode, InputOutputs, OutputSummary, StageIndex,
-    TaskIndex,
+    Assignment, AttemptError, ErrorKind, InputMode, InputOutputs, OutputSummary, QueryAccount,
+    StageIndex, TaskIndex,
 };
 use shoal_planner::{
     BucketRule, Exchange, Fragment, PlanRef, RowSource, TaskDescriptor, is_deterministic,
@@ -23,15 +24,20 @@ use tokio::sync::OnceCell;
 
 use crate::memory::create_reservation;
 use crate::output::{ALL_BUCKETS, BucketRange};
+use crate::pacing::BatchSizeLowered;
 use crate::pipeline::{Pipeline, Source, run_pipelines};
 use crate::resources::AttemptResources;
 use crate::reuse::{can_merge_outputs, prefetch_scans};
+use crate::run_queue::QueryShare;
 use crate::stage::{LeafScope, PreparedStage, Template, list_leaves};
 use crate::store::{QueryEntry, StoredOutput};
 use crate::task_time::record_task_cpu_time;
 use crate::upload::Uploader;
 use crate::writer::{OutputMemory, OutputWriter, Partitioner};
-use crate::{Executor, convert_failure};
+use crate::{Executor, convert_failure, find_cause, wrap_error};
+
+/// How soon an attempt that reaches no preemption point reports that its query was stopped.
+const STOP_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) async fn run_attempt(
     executor: &Executor,
@@ -39,37 +45,73 @@ pub(crate) async fn run_attempt(
     assignment: &Assignment,
     on_loaded: impl FnOnce() + Send,
 ) -> Result<OutputSummary, AttemptError> {
-    let attempt = Attempt { executor, query, assignment };
-    let can_share = !query.has_exhausted_memory.load(Relaxed);
-    match attempt.run_guarded(can_share, on_loaded).await {
-        // A shared hash table cannot spill, so the query continues without any.
-        Err(AttemptError::Failed(error)) if error.kind == ErrorKind::OutOfMemory && can_share => {
-            query.has_exhausted_memory.store(true, Relaxed);
-            attempt.run_guarded(false, || ()).await
+    let (account, &Assignment { priority, user, .. }) = (&query.memory.account, assignment);
+    let share = query.share.get_or_init(|| {
+        let mut limits = executor.limits.get_limits(priority.class, user);
+        limits.result_bytes.get_or_insert(executor.result_limit_bytes);
+        account.apply_limits(priority.class, &limits);
+        executor.pool.create_share(Arc::clone(account), priority, user)
+    });
+    let attempt = Attempt { executor, query, share, assignment };
+    tokio::select! {
+        biased;
+        cause = wait_for_stop(account) => Err(cause.into()),
+        outcome = Arc::clone(account).poll_in_scope(attempt.run_with_restarts(on_loaded)) => outcome,
+    }
+}
+
+async fn wait_for_stop(account: &QueryAccount) -> shoal_core::Error {
+    loop {
+        if let Some(cause) = account.get_stop_cause() {
+            return cause.clone();
         }
-        outcome => outcome,
+        tokio::time::sleep(STOP_CHECK_INTERVAL).await;
     }
 }
 
 struct Attempt<'a> {
     executor: &'a Executor,
     query: &'a QueryEntry,
+    share: &'a Arc<QueryShare>,
     assignment: &'a Assignment,
 }
 
 impl Attempt<'_> {
-    async fn run_guarded(
+    async fn run_with_restarts(
         &self,
-        can_share_builds: bool,
         on_loaded: impl FnOnce(),
     ) -> Result<OutputSummary, AttemptError> {
-        (AssertUnwindSafe(self.run(can_share_builds, on_loaded)).catch_unwind().await)
-            .unwrap_or_else(|panic| Err(describe_panic(&*panic)))
-            .map_err(convert_failure)
+        let mut on_loaded = Some(on_loaded);
+        loop {
+            let can_share = !self.query.has_exhausted_memory.load(Relaxed);
+            let run = self.run(can_share, || on_loaded.take().map_or((), |notify| notify()));
+            let error = match AssertUnwindSafe(run).catch_unwind().await {
+                Ok(Ok(summary)) => return Ok(summary),
+                Ok(Err(error)) => error,
+                Err(panic) => describe_panic(&*panic),
+            };
+            if let Some(cause) = self.query.memory.account.get_stop_cause() {
+                return Err(cause.clone().into());
+            }
+            if find_cause::<BatchSizeLowered>(&error).is_some() {
+                continue;
+            }
+            match convert_failure(error) {
+                // Another attempt was cancelled while it ran a build that this one shares.
+                AttemptError::Failed(error) if error.kind == ErrorKind::Cancelled => {}
+                // A shared hash table cannot spill, so the query continues without any.
+                AttemptError::Failed(error)
+                    if error.kind == ErrorKind::OutOfMemory && can_share =>
+                {
+                    self.query.has_exhausted_memory.store(true, Relaxed);
+                }
+                failure => return Err(failure),
+            }
+        }
     }
 
     async fn run(&self, can_share_builds: bool, on_loaded: impl FnOnce()) -> Result<OutputSummary> {
-        let Self { executor, query, assignment } = self;
+        let Self { executor, query, share, assignment } = self;
         let stage_key = (assignment.stage, assignment.fingerprint);
         let shared = query.open_stage(stage_key);
         let PreparedStage { fragment, template } =
@@ -80,7 +122,11 @@ impl Attempt<'_> {
         let leaves = assign_splits(list_leaves(&fragment.plan, LeafScope::Attempt), tasks);
         let memory = &executor.store.memory;
         let _permit = memory
-            .acquire_permit(assignment.priority.class, self.estimate_memory(fragment, &leaves))
+            .acquire_permit(
+                assignment.query_id,
+                assignment.priority.class,
+                self.estimate_memory(fragment, &leaves),
+            )
             .await;
         // The attempt's own reads do not wait for those that the stage shares.
         let (template, inputs) = futures::try_join!(
@@ -104,7 +150,7 @@ impl Attempt<'_> {
             Arc::clone(&query.spill_file),
         )
         .with_digest(fragment.result_schema.is_none() && !is_deterministic(&fragment.plan));
-        let context = resources.create_context(&executor.context, &query.memory);
+        let context = resources.create_context(&executor.context, &query.memory)?;
         let uploader = (fragment.result_schema.clone())
             .map(|schema| Uploader::new(executor, assignment.query_id, query, schema));
         let compute =
@@ -112,7 +158,7 @@ impl Attempt<'_> {
         #[cfg(feature = "stragglers")]
         let compute = crate::stragglers::inject_straggler(assignment.attempt_id, compute);
         let compute = record_task_cpu_time(assignment, compute);
-        let (outcome, compute_time) = executor.pool.spawn(assignment.priority, compute).await;
+        let (outcome, compute_time) = executor.pool.run_job(Arc::clone(share), compute).await;
         let written = outcome
             .unwrap_or_else(|panic| Err(describe_panic(&*panic)))
             // The template would repeat the error of a shared build or a lost input to every retry.
@@ -162,7 +208,8 @@ impl Attempt<'_> {
         let reservation = create_reservation("a broadcast input", &self.query.memory.operators);
         let leaves = list_leaves(&fragment.plan, LeafScope::Stage);
         let leaves = self.load_leaves(&leaves, &[ALL_BUCKETS], Some(&reservation)).await?;
-        Template::new(&fragment.plan, leaves, reservation)
+        let batch_sizes = self.query.open_batch_sizes(self.assignment.stage);
+        Template::new(&fragment.plan, leaves, reservation, &batch_sizes)
     }
 
     async fn load_inputs(
@@ -273,5 +320,5 @@ fn describe_panic(panic: &(dyn Any + Send)) -> DataFusionError {
     let message = (panic.downcast_ref::<&str>().copied())
         .or_else(|| panic.downcast_ref::<String>().map(String::as_str));
     let message = format!("a task panicked: {}", message.unwrap_or("no message"));
-    DataFusionError::External(shoal_core::Error::internal(message).into())
+    wrap_error(shoal_core::Error::internal(message))
 }

@@ -9,6 +9,7 @@ use arrow::buffer::Buffer;
 use arrow::compute::concat_batches;
 use arrow::datatypes::{ByteViewType, DataType};
 use datafusion::common::Result;
+pub(crate) use shoal_planner::measure_batch;
 
 /// More rows would take too long to process between two preemption points.
 const MAX_GROUP_ROW_COUNT: usize = 64 << 10;
@@ -56,18 +57,14 @@ pub(crate) fn concatenate_batches(batches: &[RecordBatch]) -> Result<Option<Reco
     Ok(batches.first().map(|first| concat_batches(first.schema_ref(), batches)).transpose()?)
 }
 
-/// Returns the size of the values in `batch`, without the unused parts of shared buffers.
-pub(crate) fn measure_batch(batch: &RecordBatch) -> usize {
-    let measure_column = |column: &ArrayRef| match column.data_type() {
-        DataType::Utf8View => {
-            column.len() * size_of::<u128>() + column.as_string_view().total_buffer_bytes_used()
-        }
-        DataType::BinaryView => {
-            column.len() * size_of::<u128>() + column.as_binary_view().total_buffer_bytes_used()
-        }
-        _ => column.to_data().get_slice_memory_size().unwrap_or(column.get_buffer_memory_size()),
-    };
-    batch.columns().iter().map(measure_column).sum()
+/// Returns `batch` in slices of equally many rows, whose mean size is at most about `size_bytes`.
+pub(crate) fn divide_batch(
+    batch: RecordBatch,
+    size_bytes: usize,
+) -> impl Iterator<Item = RecordBatch> {
+    let (row_count, slice_count) = (batch.num_rows(), measure_batch(&batch).div_ceil(size_bytes));
+    let step = row_count.div_ceil(slice_count.max(1)).max(1);
+    (0..row_count).step_by(step).map(move |start| batch.slice(start, step.min(row_count - start)))
 }
 
 /// Returns `batch` with string buffers near the size that [`measure_batch`] counts, for those who

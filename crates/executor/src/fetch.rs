@@ -9,7 +9,7 @@ use arrow::array::RecordBatch;
 use datafusion::common::{DataFusionError, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use shoal_core::{AttemptId, NodeId, OutputLocation, QueryId};
+use shoal_core::{AttemptId, NodeId, OutputLocation, QueryId, Resource};
 use shoal_planner::{BatchStream, RowSource};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -177,6 +177,9 @@ impl Fetcher {
         let response = (self.peers.fetch(holder, request.into()).await)
             .map_err(|error| DataFusionError::External(error.into()))?;
         metrics::counter!("shoal_executor_fetched_bytes_total").increment(response.len() as u64);
+        if let Some(query) = self.store.get_query(self.query_id) {
+            query.memory.account.charge(Resource::NetworkBytes, response.len() as u64);
+        }
         decode_page(response)
     }
 }

@@ -3,27 +3,22 @@
 use std::collections::VecDeque;
 use std::fmt;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
-use datafusion::physical_expr::PhysicalExprRef;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::joins::{HashJoinExec, PartitionMode};
 use datafusion::physical_plan::limit::LocalLimitExec;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
-use parking_lot::Mutex;
-use shoal_planner::{BatchStream, OperatorExec, PlanRef, RowSource, StreamOperator, has_order};
+use shoal_planner::{BatchStream, OperatorExec, PlanRef, StreamOperator, has_order};
 
 use crate::batches::{measure_batch, trim_batch};
-use crate::output::Output;
-use crate::resources::AttemptResources;
+use crate::spilled_rows::{SingleUse, read_partition, spill_rows};
 use crate::stage::replace_children;
 use crate::writer::Partitioner;
-use crate::yielding::{Yield, yield_between_batches};
 
 const PARTITION_COUNT: u32 = 32;
 /// A partition that is still too large after this many passes consists of a few keys.
@@ -104,8 +99,10 @@ impl SpillingJoin {
         context: Arc<TaskContext>,
     ) -> Result<BatchStream> {
         let (build_keys, probe_keys) = self.join.on().iter().cloned().unzip();
-        let build = partition_rows(build, build_keys, pass + 1, &context).await?;
-        let probe = partition_rows(probe, probe_keys, pass + 1, &context).await?;
+        let [build_keys, probe_keys] =
+            [build_keys, probe_keys].map(|keys| Partitioner::Hash { keys, seed: pass + 1 });
+        let build = spill_rows(build, &build_keys, PARTITION_COUNT, &context).await?;
+        let probe = spill_rows(probe, &probe_keys, PARTITION_COUNT, &context).await?;
         let sizes = [&build, &probe].map(|output| output.estimate_bucket_bytes(PARTITION_COUNT));
         let join_partition = move |partition: u32| {
             let read = |output, input| read_partition(output, partition, input, &context);
@@ -167,67 +164,7 @@ impl fmt::Display for SpillingJoin {
     }
 }
 
-/// Writes `batches` to a spill file of their own, which lasts as long as the result.
-async fn partition_rows(
-    batches: BatchStream,
-    keys: Vec<PhysicalExprRef>,
-    seed: u64,
-    context: &TaskContext,
-) -> Result<Arc<Output>> {
-    let resources = AttemptResources::find(context)?;
-    let partitioner = Partitioner::Hash { keys, seed };
-    let mut writer = resources.create_disk_writer(PARTITION_COUNT);
-    let mut batches = yield_between_batches(batches);
-    while let Some(batch) = batches.try_next().await? {
-        writer.write_batch(batch, &partitioner)?;
-    }
-    writer.flush_chunk(&partitioner)?;
-    let written = writer.finish();
-    resources.spilled_bytes.fetch_add(written.spilled_bytes, Relaxed);
-    Ok(Arc::new(written.output))
-}
-
-fn read_partition(
-    output: &Arc<Output>,
-    partition: u32,
-    input: &PlanRef,
-    context: &Arc<TaskContext>,
-) -> Result<BatchStream> {
-    let output = Arc::clone(output);
-    let source = RowSource::Streamed(Arc::new(move || {
-        let output = Arc::clone(&output);
-        stream::iter(0..output.chunks.len())
-            .map(move |index| output.chunks[index].read_bucket(partition))
-            .map_ok(|batches| stream::iter(batches).map(Ok))
-            .try_flatten()
-            .boxed()
-    }));
-    Ok(yield_between_batches(source.execute(&[], input.schema(), Arc::clone(context))?))
-}
-
 /// Releases `reservation` as soon as `batches` is read, because the reader then reserves the rows.
 fn release_when_read(batches: BatchStream, reservation: MemoryReservation) -> BatchStream {
     batches.inspect(move |_| _ = reservation.free()).boxed()
-}
-
-/// A leaf that returns a stream that is already open.
-struct SingleUse(Mutex<Option<BatchStream>>);
-
-impl SingleUse {
-    fn create_leaf(batches: BatchStream, original: &PlanRef) -> PlanRef {
-        let leaf = OperatorExec::create_plan(Self(Some(batches).into()), vec![], original.schema());
-        Yield::replace_operator(original, leaf)
-    }
-}
-
-impl StreamOperator for SingleUse {
-    fn execute(&self, _: &[PlanRef], _: SchemaRef, _: Arc<TaskContext>) -> Result<BatchStream> {
-        Ok(self.0.lock().take().expect("a hash join executes each input once"))
-    }
-}
-
-impl fmt::Display for SingleUse {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str("SingleUse")
-    }
 }

@@ -12,28 +12,40 @@ mod batches;
 mod fetch;
 mod fused;
 mod join;
+mod large_window;
 mod memory;
 mod message;
+mod operator_spill;
 mod output;
+mod pacing;
 mod packing;
+mod permits;
 mod pipeline;
 mod pool;
+mod preemptible;
 mod resources;
 mod result;
 mod reuse;
+mod row_width;
+mod run_queue;
 mod serve;
 mod slowdown;
 mod spill;
+mod spilled_rows;
 mod stage;
+mod stepped_functions;
+mod steps;
 mod store;
 #[cfg(feature = "stragglers")]
 mod stragglers;
 mod task_time;
+mod thread_priority;
 mod upload;
 mod window;
 mod writer;
 mod yielding;
 
+use std::error::Error as StdError;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -42,12 +54,11 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use datafusion::error::DataFusionError;
 use datafusion::execution::TaskContext;
-use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use shoal_core::{
-    Assignment, AttemptError, AttemptId, Error, ErrorKind, NodeId, OutputLocation, OutputSummary,
-    QueryId, Result,
+    Assignment, AttemptError, AttemptId, Error, ErrorKind, LimitPolicy, NodeId, OutputLocation,
+    OutputSummary, QueryAccount, QueryId, Result,
 };
 use shoal_ledger::{Ledger, ResultChunk, ResultFile, ResultPart};
 use shoal_scan::ScanContext;
@@ -55,13 +66,12 @@ use shoal_sql::{convert_error, create_session_config, create_task_context};
 
 use crate::fetch::{Fetcher, LostInputs};
 use crate::pool::ComputePool;
+use crate::stepped_functions::wrap_scalar_functions;
 use crate::store::{QueryStore, StoredOutput};
 
 /// The memory that each sort sets aside for merging. DataFusion's 10 MiB would let a few hundred
 /// small sorts exhaust a node.
 const SORT_RESERVATION_BYTES: usize = 1 << 20;
-/// The most spilled runs that a sort or an aggregate merges at once. Each costs a few batches.
-const MAX_MERGE_RUN_COUNT: usize = 8;
 /// A partial aggregate passes its rows through once it has more groups for each row than this. With
 /// DataFusion's 0.8, a key with a fifth of the rows would send all of them to one task.
 const MAX_GROUP_RATIO: f64 = 0.99;
@@ -96,11 +106,12 @@ pub struct ExecutorOptions {
     pub memory_limit_bytes: u64,
     /// Where outputs, joins, sorts and aggregates write what exceeds that limit.
     pub spill_directory: PathBuf,
-    /// The limit for the files of outputs and joins, and again for those of sorts and aggregates.
-    /// In any case, the former may take only half of the space that is free.
+    /// The limit for all spill files. In any case, one query may take only half of the free space.
     pub spill_limit_bytes: Option<u64>,
-    /// The most that the attempts of one query write to the [`ResultStore`].
+    /// The most that the attempts of one query write to the [`ResultStore`], unless `limits` say.
     pub result_limit_bytes: u64,
+    /// The limits of single queries.
+    pub limits: LimitPolicy,
 }
 
 /// One node's compute threads and stored outputs.
@@ -113,6 +124,7 @@ pub struct Executor {
     peers: Arc<dyn PeerFetcher>,
     results: Arc<dyn ResultStore>,
     result_limit_bytes: u64,
+    limits: LimitPolicy,
 }
 
 impl Executor {
@@ -125,12 +137,6 @@ impl Executor {
         results: Arc<dyn ResultStore>,
     ) -> Result<Self> {
         let spill_limit_bytes = options.spill_limit_bytes.unwrap_or(u64::MAX);
-        let runtime = RuntimeEnvBuilder::new()
-            .with_temp_file_path(&options.spill_directory)
-            .with_max_temp_directory_size(spill_limit_bytes)
-            .with_max_spill_merge_fan_in(MAX_MERGE_RUN_COUNT)
-            .build_arc()
-            .map_err(convert_error)?;
         let mut config = create_session_config()
             .with_sort_spill_reservation_bytes(SORT_RESERVATION_BYTES)
             .with_extension(Arc::clone(&scan));
@@ -139,12 +145,13 @@ impl Executor {
         Ok(Self {
             node_id,
             pool: ComputePool::start(options.thread_count)?,
-            context: Arc::new(create_task_context(config, runtime)),
+            context: Arc::new(wrap_scalar_functions(&create_task_context(config, Arc::default()))),
             scan,
             store: Arc::new(QueryStore::new(&options, spill_limit_bytes)),
             peers,
             results,
             result_limit_bytes: options.result_limit_bytes,
+            limits: options.limits,
         })
     }
 
@@ -153,7 +160,7 @@ impl Executor {
     ///
     /// The attempt belongs to its query from this call on, so a later [`Self::release_query`]
     /// frees its output even if the future has not been polled. Dropping the future stops the work
-    /// at the next record batch. A panic fails only this attempt.
+    /// at the next preemption point. A panic fails only this attempt.
     pub fn run_attempt<F: FnOnce() + Send>(
         self: &Arc<Self>,
         assignment: Assignment,
@@ -203,7 +210,7 @@ impl Executor {
     /// Returns the time that the compute threads held work, divided by the CPU time that they got,
     /// once they have worked long enough since the last sample.
     pub fn sample_slowdown(&self) -> Option<f32> {
-        self.pool.get_meter().take_sample()
+        self.pool.sample_slowdown()
     }
 
     /// Measures the slowdown of a node that has no work. It blocks for 60 ms.
@@ -221,14 +228,26 @@ impl Executor {
         self.store.remove_query(query_id);
     }
 
-    /// Returns how much of [`ExecutorOptions::memory_limit_bytes`] is in use.
-    pub fn get_reserved_bytes(&self) -> u64 {
-        self.store.memory.get_reserved_bytes() as u64
+    /// Returns the account of each query that has not been released.
+    pub fn list_accounts(&self) -> Vec<(QueryId, Arc<QueryAccount>)> {
+        self.store.list_accounts()
     }
 
-    /// Returns the size of the spill files of outputs and joins.
+    /// Returns the query that holds the most memory by the allocator's count, and that count.
+    pub fn find_largest_query(&self) -> Option<(QueryId, u64)> {
+        let accounts = self.list_accounts().into_iter();
+        let sizes = accounts.map(|(id, account)| (id, account.get_heap_owner().get_live_bytes()));
+        sizes.max_by_key(|&(_, size_bytes)| size_bytes)
+    }
+
+    /// Returns how much of [`ExecutorOptions::memory_limit_bytes`] is in use.
+    pub fn get_reserved_bytes(&self) -> u64 {
+        self.store.memory.get_reserved_bytes()
+    }
+
+    /// Returns the size of the spill files.
     pub fn get_spilled_bytes(&self) -> u64 {
-        self.store.memory.get_spilled_bytes() as u64
+        self.store.memory.get_spilled_bytes()
     }
 
     fn create_fetcher(&self, query_id: QueryId) -> Fetcher {
@@ -239,14 +258,33 @@ impl Executor {
 
 /// Classifies an error of DataFusion as the failure of an attempt.
 fn convert_failure(error: DataFusionError) -> AttemptError {
-    let root: &dyn std::error::Error = &error;
-    let causes = std::iter::successors(Some(root), |cause| cause.source());
-    if let Some(LostInputs(outputs)) = causes.clone().find_map(|cause| cause.downcast_ref()) {
-        return AttemptError::InputsLost(outputs.clone());
+    if let Some(LostInputs(outputs)) = find_cause(&error) {
+        AttemptError::InputsLost(outputs.clone())
+    } else if let Some(cause) = find_cause::<Error>(&error) {
+        cause.clone().into()
+    } else if let Some(DataFusionError::ResourcesExhausted(message)) = find_cause(&error) {
+        Error::new(ErrorKind::OutOfMemory, message).into()
+    } else if let Some(cause) = find_cause::<io::Error>(&error) {
+        // Only spills use local files. The error is transient, because another node's disk may work.
+        Error::new(ErrorKind::Unavailable, format!("cannot spill to disk: {cause}")).into()
+    } else {
+        convert_error(error).into()
     }
-    // Only spills use local files. The error is transient, because another node's disk may work.
-    if let Some(cause) = causes.into_iter().find_map(|cause| cause.downcast_ref::<io::Error>()) {
-        return Error::new(ErrorKind::Unavailable, format!("cannot spill to disk: {cause}")).into();
-    }
-    AttemptError::Failed(convert_error(error))
+}
+
+/// Returns the innermost cause of `error` that is a `T`.
+fn find_cause<T: StdError + 'static>(error: &DataFusionError) -> Option<&T> {
+    let causes = std::iter::successors(Some(error as &dyn StdError), |&cause| {
+        // The source of an I/O error skips the error that it wraps.
+        match cause.downcast_ref::<io::Error>() {
+            Some(wrapper) => Some(wrapper.get_ref()?),
+            None => cause.source(),
+        }
+    });
+    causes.filter_map(|cause| cause.downcast_ref()).last()
+}
+
+/// Wraps `error` so that it passes through DataFusion's operators.
+fn wrap_error(error: impl StdError + Send + Sync + 'static) -> DataFusionError {
+    DataFusionError::External(error.into())
 }

@@ -9,21 +9,19 @@
 
 use std::fmt;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 
 use bytesize::ByteSize;
 use datafusion::common::{Result, resources_err};
 use datafusion::execution::memory_pool::{
     MemoryConsumer, MemoryLimit, MemoryPool, MemoryReservation,
 };
-use shoal_core::WorkloadClass;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use shoal_core::{NodeAccount, QueryAccount, QueryId, Resource, TestSwitch, WorkloadClass};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::permits::{Permit, Permits};
 
 /// A node with less than this for each attempt runs fewer attempts than it has threads.
 const MIN_ATTEMPT_BYTES: usize = 64 << 20;
-/// An attempt that needs less than one permit never waits.
-const PERMIT_BYTES: usize = 1 << 20;
 /// Large enough that one of 256 buckets is worth a slice, and small enough to sort in a few
 /// milliseconds.
 const MAX_CHUNK_BYTES: usize = 8 << 20;
@@ -46,16 +44,15 @@ pub(crate) struct SizeLimits {
 
 pub(crate) struct NodeMemory {
     pub(crate) limits: SizeLimits,
-    operators: Arc<Budget>,
-    outputs: Arc<Budget>,
-    spill_files: Arc<Budget>,
+    account: Arc<NodeAccount>,
     /// One for each workload class, so that dashboards never wait for analysts.
-    permits: [Semaphore; 2],
+    permits: [Permits; 2],
 }
 
-/// One query's part of each of a node's budgets.
+/// A query's account, and three of its resources in the form that DataFusion reserves from.
 #[derive(Clone)]
 pub(crate) struct QueryMemory {
+    pub(crate) account: Arc<QueryAccount>,
     pub(crate) operators: Arc<dyn MemoryPool>,
     pub(crate) outputs: Arc<dyn MemoryPool>,
     pub(crate) spill_files: Arc<dyn MemoryPool>,
@@ -78,46 +75,58 @@ impl NodeMemory {
             chunk_bytes: (attempt_bytes / 16).min(MAX_CHUNK_BYTES),
             result_thread_count: thread_count.clamp(1, MAX_RESULT_THREAD_COUNT),
         };
-        let create_budget = |name, limit_bytes| {
-            let (used_bytes, spill_threshold_bytes) = (0.into(), attempt_bytes / 4);
-            Arc::new(Budget { name, limit_bytes, used_bytes, spill_threshold_bytes, node: None })
-        };
-        Self {
-            limits,
-            operators: create_budget("operator memory", operator_bytes),
-            outputs: create_budget("output memory", output_bytes),
-            spill_files: create_budget("spill space", spill_limit_bytes as usize),
-            permits: [(); 2].map(|()| Semaphore::new(operator_bytes / PERMIT_BYTES)),
-        }
+        let account = Arc::new(NodeAccount::default());
+        account.set_limit(Resource::WorkingMemory, operator_bytes as u64);
+        account.set_limit(Resource::OutputMemory, output_bytes as u64);
+        account.set_limit(Resource::SpillSpace, spill_limit_bytes);
+        Self { limits, permits: [(); 2].map(|()| Permits::new(Arc::clone(&account))), account }
     }
 
     /// One query leaves an eighth of the operator memory and the spill space, and half of the
     /// output memory, to the others.
     pub(crate) fn create_query_memory(&self) -> QueryMemory {
+        let account = Arc::new(QueryAccount::new(Arc::clone(&self.account)));
+        let create_budget = |resource, eighth_count: u64| -> Arc<dyn MemoryPool> {
+            account
+                .restrict_resource(resource, self.account.get_limit(resource) / 8 * eighth_count);
+            let spill_threshold_bytes = self.limits.attempt_bytes / 4;
+            Arc::new(Budget { account: Arc::clone(&account), resource, spill_threshold_bytes })
+        };
         QueryMemory {
-            operators: self.operators.create_query_budget(7),
-            outputs: self.outputs.create_query_budget(4),
-            spill_files: self.spill_files.create_query_budget(7),
+            operators: create_budget(Resource::WorkingMemory, 7),
+            outputs: create_budget(Resource::OutputMemory, 4),
+            spill_files: create_budget(Resource::SpillSpace, 7),
+            account,
         }
     }
 
-    /// Waits until there is room for an attempt of `class` that needs about `estimated_bytes`.
+    /// Waits until there is room for an attempt that needs about `estimated_bytes`.
     pub(crate) async fn acquire_permit(
         &self,
+        query_id: QueryId,
         class: WorkloadClass,
         estimated_bytes: u64,
-    ) -> SemaphorePermit<'_> {
-        let count = self.limits.attempt_bytes.min(estimated_bytes as usize) / PERMIT_BYTES;
-        let permit = self.permits[class as usize].acquire_many(count as u32).await;
-        permit.expect("the semaphore is never closed")
+    ) -> Option<Permit<'_>> {
+        let size_bytes = estimated_bytes.min(self.limits.attempt_bytes as u64);
+        self.permits[class as usize].acquire(query_id, size_bytes).await
     }
 
-    pub(crate) fn get_reserved_bytes(&self) -> usize {
-        self.operators.reserved() + self.outputs.reserved()
+    pub(crate) fn get_reserved_bytes(&self) -> u64 {
+        self.account.get_used(Resource::WorkingMemory)
+            + self.account.get_used(Resource::OutputMemory)
     }
 
-    pub(crate) fn get_spilled_bytes(&self) -> usize {
-        self.spill_files.reserved()
+    pub(crate) fn get_spilled_bytes(&self) -> u64 {
+        self.account.get_used(Resource::SpillSpace)
+    }
+}
+
+/// Fails if `consumer` is about to allocate more than the current query could be charged. It is for
+/// a batch that is passed on at once.
+pub(crate) fn check_allocation(consumer: &str, size_bytes: usize) -> Result<()> {
+    match QueryAccount::get_current().map(|it| it.reserve_memory(consumer, size_bytes as u64)) {
+        Some(Err(error)) => resources_err!("{error}"),
+        _ => Ok(()),
     }
 }
 
@@ -126,84 +135,86 @@ pub(crate) fn create_reservation(name: &str, pool: &Arc<dyn MemoryPool>) -> Memo
     MemoryConsumer::new(name).register(pool)
 }
 
-/// A node's limit on one resource, or a query's part of it.
+/// One resource of a query's account.
 #[derive(Debug)]
 struct Budget {
-    name: &'static str,
-    limit_bytes: usize,
-    used_bytes: AtomicUsize,
+    account: Arc<QueryAccount>,
+    resource: Resource,
     /// A consumer that can spill grows beyond this only while the node has much to spare.
     spill_threshold_bytes: usize,
-    node: Option<Arc<Budget>>,
 }
 
 impl Budget {
-    fn create_query_budget(self: &Arc<Self>, eighth_count: usize) -> Arc<dyn MemoryPool> {
-        let (limit_bytes, node) = (self.limit_bytes / 8 * eighth_count, Some(Arc::clone(self)));
-        Arc::new(Self { limit_bytes, used_bytes: 0.into(), node, ..**self })
-    }
-
-    fn list_scopes(&self) -> impl Iterator<Item = &Self> {
-        std::iter::once(self).chain(self.node.as_deref())
-    }
-
-    fn try_add(&self, reservation: &MemoryReservation, additional: usize) -> Result<()> {
-        let should_spill = self.node.is_none()
-            && reservation.consumer().can_spill()
+    fn should_spill(&self, reservation: &MemoryReservation, additional: usize) -> bool {
+        let Self { account, resource, spill_threshold_bytes } = self;
+        let (node, size_bytes) = (account.get_node(), reservation.size() + additional);
+        let is_node_busy =
+            node.get_used(*resource) + additional as u64 > node.get_limit(*resource) / 3;
+        let is_query_busy =
+            account.get_used(*resource) + additional as u64 > account.get_limit(*resource) / 5 * 2;
+        let share_bytes = if is_query_busy {
+            (account.get_limit(*resource) as usize / 4).min(*spill_threshold_bytes)
+        } else if is_node_busy || is_refused_for_test(size_bytes) {
+            *spill_threshold_bytes
+        } else {
+            usize::MAX
+        };
+        reservation.consumer().can_spill()
             // A sort fails if it is refused one batch while it has nothing to spill.
             && reservation.size() > 0
-            && reservation.size() + additional > self.spill_threshold_bytes;
-        let limit_bytes = if should_spill { self.limit_bytes / 3 } else { self.limit_bytes };
-        let add = |used: usize| used.checked_add(additional).filter(|&sum| sum <= limit_bytes);
-        // An operator must be able to confirm what it holds, also when others exceed the limit.
-        if self.used_bytes.try_update(Relaxed, Relaxed, add).is_ok() || additional == 0 {
-            return Ok(());
-        }
-        let (consumer, size) = (reservation.consumer().name(), ByteSize(additional as u64));
-        resources_err!("{consumer} needs {size} more, which exceeds {self}")
+            && additional > 0
+            && size_bytes > share_bytes
     }
+}
+
+/// Under [`TestSwitch::FluctuateMemory`], it is true for a pseudo-random eighth of all sizes.
+fn is_refused_for_test(size_bytes: usize) -> bool {
+    TestSwitch::FluctuateMemory.is_enabled() && xxh3_64(&size_bytes.to_le_bytes()).is_multiple_of(8)
 }
 
 impl fmt::Display for Budget {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let scope = if self.node.is_some() { "one query on a node" } else { "a node" };
-        write!(formatter, "the {} of {scope} ({})", self.name, ByteSize(self.limit_bytes as u64))
+        write!(formatter, "{} ({})", self.name(), ByteSize(self.account.get_limit(self.resource)))
     }
 }
 
 impl MemoryPool for Budget {
     fn name(&self) -> &str {
-        self.name
+        self.resource.get_name()
     }
 
     fn grow(&self, _: &MemoryReservation, additional: usize) {
-        self.list_scopes().for_each(|budget| _ = budget.used_bytes.fetch_add(additional, Relaxed));
+        self.account.charge(self.resource, additional as u64);
     }
 
     fn shrink(&self, _: &MemoryReservation, size: usize) {
-        self.list_scopes().for_each(|budget| _ = budget.used_bytes.fetch_sub(size, Relaxed));
+        self.account.release(self.resource, size as u64);
     }
 
     fn try_grow(&self, reservation: &MemoryReservation, additional: usize) -> Result<()> {
-        self.try_add(reservation, additional)?;
-        let Some(node) = &self.node else { return Ok(()) };
-        node.try_add(reservation, additional)
-            .inspect_err(|_| _ = self.used_bytes.fetch_sub(additional, Relaxed))
+        let consumer = reservation.consumer().name();
+        let is_output = self.resource == Resource::OutputMemory;
+        if self.should_spill(reservation, additional)
+            || is_output && is_refused_for_test(additional)
+        {
+            let size = ByteSize(additional as u64);
+            return resources_err!("{consumer} needs {size} more than its share of the {self}");
+        }
+        (self.account.try_charge(self.resource, consumer, additional as u64))
+            .or_else(|error| resources_err!("{error}"))
     }
 
     fn reserved(&self) -> usize {
-        self.used_bytes.load(Relaxed)
+        self.account.get_used(self.resource) as usize
     }
 
     fn memory_limit(&self) -> MemoryLimit {
-        MemoryLimit::Finite(self.limit_bytes)
+        MemoryLimit::Finite(self.account.get_limit(self.resource) as usize)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
-
     use super::*;
 
     const MIB: usize = 1 << 20;
@@ -244,15 +255,5 @@ mod tests {
         let sort = MemoryConsumer::new("sort").with_can_spill(true).register(&pool);
         sort.try_grow(65 * MIB).unwrap();
         sort.try_grow(1).unwrap_err();
-    }
-
-    #[test]
-    fn large_attempts_delay_only_large_attempts_of_their_class() {
-        let node = create_node();
-        let acquire = |class, size| node.acquire_permit(class, size).now_or_never();
-        let _running = [(); 3].map(|()| acquire(WorkloadClass::Analyst, u64::MAX).unwrap());
-        assert!(acquire(WorkloadClass::Analyst, 1 << 20).is_none());
-        assert!(acquire(WorkloadClass::Analyst, 1000).is_some());
-        assert!(acquire(WorkloadClass::Dashboard, u64::MAX).is_some());
     }
 }

@@ -8,10 +8,12 @@ use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryPool;
 use datafusion::execution::runtime_env::RuntimeEnv;
+use datafusion::prelude::SessionConfig;
 use shoal_planner::HotKeyCounters;
 
 use crate::Executor;
 use crate::memory::QueryMemory;
+use crate::operator_spill::create_disk_manager;
 use crate::spill::SpillFile;
 use crate::writer::OutputWriter;
 
@@ -35,30 +37,25 @@ impl AttemptResources {
         })
     }
 
-    /// Returns `node_context` with these resources and the query's memory pool. It lacks the
-    /// function registries, which are large and which only decoding needs.
+    /// Returns `node_context` with these resources and the query's memory pool.
     pub(crate) fn create_context(
         self: &Arc<Self>,
         node_context: &TaskContext,
         memory: &QueryMemory,
-    ) -> Arc<TaskContext> {
+    ) -> Result<Arc<TaskContext>> {
         let config = (node_context.session_config().clone())
             .with_extension(Arc::clone(self))
             .with_extension(Arc::clone(&self.hot_keys));
         let memory_pool = Arc::clone(&memory.operators);
-        let runtime = RuntimeEnv { memory_pool, ..RuntimeEnv::clone(&node_context.runtime_env()) };
-        let (session_id, scalar, higher_order, aggregate, window) = Default::default();
-        let runtime = Arc::new(runtime);
-        Arc::new(TaskContext::new(
-            None,
-            session_id,
-            config,
-            scalar,
-            higher_order,
-            aggregate,
-            window,
-            runtime,
-        ))
+        let (directory, budget) =
+            (Arc::clone(&self.spill_directory), Arc::clone(&self.spill_budget));
+        let disk_manager = Arc::new(create_disk_manager(directory, budget)?);
+        let runtime = RuntimeEnv {
+            memory_pool,
+            disk_manager,
+            ..RuntimeEnv::clone(&node_context.runtime_env())
+        };
+        Ok(create_operator_context(config, Arc::new(runtime)))
     }
 
     pub(crate) fn find(context: &TaskContext) -> Result<Arc<Self>> {
@@ -71,4 +68,22 @@ impl AttemptResources {
         let file = SpillFile::new(Arc::clone(&self.spill_directory), &self.spill_budget);
         OutputWriter::new(bucket_count, self.chunk_bytes, None, file)
     }
+}
+
+/// Returns a context without the function registries, which are large and which only decoding needs.
+pub(crate) fn create_operator_context(
+    config: SessionConfig,
+    runtime: Arc<RuntimeEnv>,
+) -> Arc<TaskContext> {
+    let (session_id, scalar, higher_order, aggregate, window) = Default::default();
+    Arc::new(TaskContext::new(
+        None,
+        session_id,
+        config,
+        scalar,
+        higher_order,
+        aggregate,
+        window,
+        runtime,
+    ))
 }

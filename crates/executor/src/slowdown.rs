@@ -6,15 +6,16 @@
 use std::time::{Duration, Instant};
 
 use nix::time::{ClockId, clock_gettime};
-use parking_lot::Mutex;
 
 /// Spans a period of a typical CPU quota, so that a sample includes the throttled time.
 const MIN_SAMPLE_TIME: Duration = Duration::from_millis(60);
 
-#[derive(Default)]
-pub(crate) struct SlowdownMeter(Mutex<Sample>);
+pub(crate) struct SlowdownMeter {
+    sample: Sample,
+    busy_count: usize,
+    updated_at: Instant,
+}
 
-#[derive(Default)]
 struct Sample {
     /// The total over the compute threads.
     busy_time: Duration,
@@ -33,19 +34,20 @@ impl Sample {
 }
 
 impl SlowdownMeter {
-    /// Runs one time slice, and returns its length.
-    pub(crate) fn measure_slice(&self, work: impl FnOnce()) -> Duration {
-        let start = Instant::now();
-        work();
-        let elapsed = start.elapsed();
-        self.0.lock().busy_time += elapsed;
-        elapsed
+    pub(crate) fn new() -> Self {
+        Self { sample: Sample::start(), busy_count: 0, updated_at: Instant::now() }
     }
 
-    pub(crate) fn take_sample(&self) -> Option<f32> {
-        let mut sample = self.0.lock();
-        (sample.busy_time >= MIN_SAMPLE_TIME)
-            .then(|| std::mem::replace(&mut *sample, Sample::start()).compute_slowdown())
+    /// Records that `busy_count` compute threads hold work from `now` on.
+    pub(crate) fn set_busy_count(&mut self, now: Instant, busy_count: usize) {
+        self.sample.busy_time += (now - self.updated_at) * self.busy_count as u32;
+        (self.busy_count, self.updated_at) = (busy_count, now);
+    }
+
+    /// Returns the slowdown since the last sample, once the threads have worked long enough.
+    pub(crate) fn take_sample(&mut self) -> Option<f32> {
+        (self.sample.busy_time >= MIN_SAMPLE_TIME)
+            .then(|| std::mem::replace(&mut self.sample, Sample::start()).compute_slowdown())
     }
 }
 

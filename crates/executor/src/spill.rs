@@ -60,17 +60,33 @@ impl SpillFile {
             });
             buffer.extend(compressed);
         }
-        let (file, offset) = self.allocate_range(buffer.len())?;
-        file.write_all_at(&buffer, offset).map_err(|error| self.report_write_failure(error))?;
+        let offset = self.append_bytes(&buffer)?;
         blocks.iter_mut().for_each(|block| block.offset += offset);
-        metrics::counter!("shoal_executor_spilled_bytes_total").increment(buffer.len() as u64);
         Ok(blocks)
     }
 
+    /// Returns the offset at which it wrote `bytes`.
+    pub(crate) fn append_bytes(&self, bytes: &[u8]) -> Result<u64> {
+        let (file, offset) = self.allocate_range(bytes.len())?;
+        file.write_all_at(bytes, offset).map_err(|error| self.report_write_failure(error))?;
+        metrics::counter!("shoal_executor_spilled_bytes_total").increment(bytes.len() as u64);
+        Ok(offset)
+    }
+
+    pub(crate) fn get_size_bytes(&self) -> usize {
+        self.state.lock().reservation.size()
+    }
+
+    /// The range must have been written.
+    pub(crate) fn read_bytes(&self, offset: u64, size_bytes: usize) -> Result<Vec<u8>> {
+        let file = self.state.lock().file.clone().expect("a write created the file");
+        let mut bytes = vec![0; size_bytes];
+        file.read_exact_at(&mut bytes, offset)?;
+        Ok(bytes)
+    }
+
     pub(crate) fn read_block(&self, block: &Block) -> Result<RecordBatch> {
-        let file = self.state.lock().file.clone().expect("the write of `block` created the file");
-        let mut compressed = vec![0; block.size_bytes as usize];
-        file.read_exact_at(&mut compressed, block.offset)?;
+        let compressed = self.read_bytes(block.offset, block.size_bytes as usize)?;
         if xxh3_64(&compressed) as u32 != block.checksum {
             return Err(create_format_error("a spilled block does not match its checksum"));
         }

@@ -22,8 +22,8 @@ use tokio::sync::OnceCell;
 
 use crate::fused::FusedStage;
 use crate::join::SpillingJoin;
+use crate::pacing::BatchSizes;
 use crate::window::PartitionedWindow;
-use crate::yielding::Yield;
 
 /// Which attempts read the same rows from a leaf.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -71,12 +71,15 @@ impl Template {
         plan: &PlanRef,
         leaves: Vec<PlanRef>,
         reservation: MemoryReservation,
+        batch_sizes: &BatchSizes,
     ) -> Result<Self> {
         let plan =
             if TestSwitch::CheckClaims.is_enabled() { &add_claim_checks(plan)? } else { plan };
-        let loaded = copy_plan(plan, LeafScope::Stage, false, &mut leaves.into_iter())?;
+        let paced = batch_sizes.pace_plan(plan)?;
+        let loaded = copy_plan(&paced, LeafScope::Stage, false, &mut leaves.into_iter())?;
+        let builds = shoal_planner::is_reducing(plan).then(|| copy_fusible_builds(&loaded));
         let fused =
-            copy_fusible_builds(&loaded)?.map(|builds| FusedStage::new(Arc::clone(plan), builds));
+            builds.transpose()?.flatten().map(|builds| FusedStage::new(Arc::clone(plan), builds));
         Ok(Self { plan: loaded, fused, _broadcast_reservation: reservation })
     }
 
@@ -96,15 +99,12 @@ impl Template {
     }
 }
 
-/// If `plan` reduces the splits of its tasks through joins that share their build sides,
+/// If `plan` passes the splits of its tasks only through joins that share their build sides,
 /// returns a copy of each of those, lowest first.
 fn copy_fusible_builds(plan: &PlanRef) -> Result<Option<Vec<PlanRef>>> {
     let probe_path = iter::successors(Some(plan), |operator| operator.children().pop());
     let joins: Vec<_> = probe_path.filter(|operator| operator.children().len() > 1).collect();
-    if TestSwitch::NoFusion.is_enabled()
-        || !shoal_planner::is_reducing(plan)
-        || !joins.iter().all(|join| has_shared_build(join))
-    {
+    if TestSwitch::NoFusion.is_enabled() || !joins.iter().all(|join| has_shared_build(join)) {
         return Ok(None);
     }
     let copy_build = |join: &&PlanRef| {
@@ -125,24 +125,18 @@ fn copy_plan(
         if get_leaf_scope(plan) != scope {
             return Ok(Arc::clone(plan));
         }
-        let loaded = leaves.next().expect("list_leaves returned one entry for each leaf");
-        return Ok(Yield::replace_operator(plan, loaded));
+        return Ok(leaves.next().expect("list_leaves returned one entry for each leaf"));
     }
-    let copy = if can_share_builds && has_shared_build(plan) {
+    if can_share_builds && has_shared_build(plan) {
         let probe = copy_plan(children[1], scope, can_share_builds, leaves)?;
-        replace_children(plan, vec![Arc::clone(children[0]), probe])?
-    } else {
-        let copies = children.iter().map(|child| copy_plan(child, scope, can_share_builds, leaves));
-        let copy = copy_operator(plan, copies.collect::<Result<_>>()?)?;
-        if scope == LeafScope::Attempt {
-            PartitionedWindow::wrap_window(SpillingJoin::wrap_join(copy)?)?
-        } else {
-            copy
-        }
-    };
-    // A join can produce many batches without polling a leaf.
-    let is_join = scope == LeafScope::Stage && children.len() == 2;
-    Ok(if is_join { Yield::replace_operator(plan, copy) } else { copy })
+        return replace_children(plan, vec![Arc::clone(children[0]), probe]);
+    }
+    let copies = children.iter().map(|child| copy_plan(child, scope, can_share_builds, leaves));
+    let copy = copy_operator(plan, copies.collect::<Result<_>>()?)?;
+    match scope {
+        LeafScope::Attempt => PartitionedWindow::wrap_window(SpillingJoin::wrap_join(copy)?),
+        LeafScope::Stage => Ok(copy),
+    }
 }
 
 /// Returns `operator` over `children`, sharing no state with the original.
@@ -213,8 +207,13 @@ mod tests {
             let plan: PlanRef = Arc::new(join.unwrap());
             let context = Arc::new(TaskContext::default());
             let reservation = MemoryConsumer::new("test").register(context.memory_pool());
-            let template =
-                Template::new(&plan, list_leaves(&plan, LeafScope::Stage), reservation).unwrap();
+            let template = Template::new(
+                &plan,
+                list_leaves(&plan, LeafScope::Stage),
+                reservation,
+                &BatchSizes::default(),
+            )
+            .unwrap();
             for attempt in 0..2 {
                 let pipeline = template.create_pipeline(Vec::new(), true).unwrap();
                 let batches = collect(pipeline, Arc::clone(&context)).await.unwrap();

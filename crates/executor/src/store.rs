@@ -1,18 +1,20 @@
 //! What a node keeps for each query until the query is released.
 
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use shoal_core::{AttemptId, Fingerprint, QueryId, StageIndex};
+use shoal_core::{AttemptId, Fingerprint, QueryAccount, QueryId, StageIndex};
 use tokio::sync::OnceCell;
 
 use crate::ExecutorOptions;
 use crate::memory::{NodeMemory, QueryMemory};
 use crate::output::Output;
+use crate::pacing::BatchSizes;
+use crate::run_queue::QueryShare;
 use crate::spill::SpillFile;
 use crate::stage::PreparedStage;
 use crate::writer::{OutputMemory, WrittenOutput};
@@ -43,12 +45,13 @@ impl QueryStore {
         let create_entry = || {
             let memory = self.memory.create_query_memory();
             let spill_file = SpillFile::new(Arc::clone(&self.spill_directory), &memory.spill_files);
-            let (has_exhausted_memory, uploaded_bytes, outputs, stages) = Default::default();
+            let (has_exhausted_memory, share, batch_sizes, outputs, stages) = Default::default();
             Arc::new(QueryEntry {
                 memory,
                 spill_file,
                 has_exhausted_memory,
-                uploaded_bytes,
+                share,
+                batch_sizes,
                 outputs,
                 stages,
             })
@@ -74,7 +77,12 @@ impl QueryStore {
         }
     }
 
-    fn get_query(&self, query_id: QueryId) -> Option<Arc<QueryEntry>> {
+    pub(crate) fn list_accounts(&self) -> Vec<(QueryId, Arc<QueryAccount>)> {
+        let queries = self.queries.lock();
+        queries.iter().map(|(&id, query)| (id, Arc::clone(&query.memory.account))).collect()
+    }
+
+    pub(crate) fn get_query(&self, query_id: QueryId) -> Option<Arc<QueryEntry>> {
         self.queries.lock().get(&query_id).cloned()
     }
 }
@@ -88,8 +96,9 @@ pub(crate) struct QueryEntry {
     pub(crate) spill_file: Arc<SpillFile>,
     /// Whether an attempt of the query has been refused memory that it could not do without.
     pub(crate) has_exhausted_memory: AtomicBool,
-    /// The size of the result files that its attempts have written, winners or not.
-    pub(crate) uploaded_bytes: Arc<AtomicU64>,
+    /// Set by the first attempt.
+    pub(crate) share: OnceLock<Arc<QueryShare>>,
+    batch_sizes: Mutex<FxHashMap<StageIndex, Arc<BatchSizes>>>,
     outputs: Mutex<FxHashMap<AttemptId, Arc<StoredOutput>>>,
     stages: Mutex<FxHashMap<StageKey, Arc<OnceCell<PreparedStage>>>>,
 }
@@ -101,6 +110,10 @@ impl QueryEntry {
 
     pub(crate) fn open_stage(&self, key: StageKey) -> Arc<OnceCell<PreparedStage>> {
         Arc::clone(self.stages.lock().entry(key).or_default())
+    }
+
+    pub(crate) fn open_batch_sizes(&self, stage: StageIndex) -> Arc<BatchSizes> {
+        Arc::clone(self.batch_sizes.lock().entry(stage).or_default())
     }
 
     pub(crate) fn remove_stage(&self, key: StageKey) {

@@ -1,29 +1,26 @@
 //! Writes a large output of the last stage to the ledger while it is being computed.
 //!
 //! The output is then a list of files, and wins, loses or is lost like any other. The manifest names
-//! only the files of the winners. The others are garbage, which expires with the query.
+//! only the files of the winners. The others are garbage, which their writer deletes.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
-use bytesize::ByteSize;
-use datafusion::common::{DataFusionError, Result};
-use shoal_core::{Error, ErrorKind, QueryId};
+use datafusion::common::Result;
+use shoal_core::{Error, QueryAccount, QueryId, Resource};
 use shoal_ledger::{ResultChunk, ResultFile};
 use shoal_planner::decode_schema;
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::batches::measure_batch;
+use crate::batches::divide_batch;
 use crate::output::Output;
 use crate::result::{MIN_CHUNK_BYTES, encode_chunk};
 use crate::store::QueryEntry;
 use crate::writer::{OutputWriter, Partitioner, WrittenOutput};
-use crate::{Executor, ResultStore};
+use crate::{Executor, ResultStore, wrap_error};
 
 /// Uploads all rows of an attempt, or none if they fill no file.
 pub(crate) struct Uploader {
@@ -33,8 +30,7 @@ pub(crate) struct Uploader {
     store: Arc<dyn ResultStore>,
     /// Runs the requests, which a compute thread would poll too rarely.
     runtime: Handle,
-    query_bytes: Arc<AtomicU64>,
-    max_query_bytes: u64,
+    account: Arc<QueryAccount>,
     max_pending_bytes: usize,
     pending: VecDeque<Upload>,
     files: Vec<(u32, ResultFile)>,
@@ -59,8 +55,7 @@ impl Uploader {
             schema,
             store: Arc::clone(&executor.results),
             runtime: Handle::current(),
-            query_bytes: Arc::clone(&query.uploaded_bytes),
-            max_query_bytes: executor.result_limit_bytes,
+            account: Arc::clone(&query.memory.account),
             max_pending_bytes: 2 * executor.store.memory.limits.chunk_bytes,
             pending: VecDeque::new(),
             files: Vec::new(),
@@ -76,10 +71,8 @@ impl Uploader {
         writer: &mut OutputWriter,
     ) -> Result<()> {
         // A batch of long values would otherwise be one file, of which each reader holds several.
-        let (row_count, file_count) = (batch.num_rows(), measure_batch(&batch) / MIN_CHUNK_BYTES);
-        let step = row_count.div_ceil(file_count.max(1)).max(1);
-        for start in (0..row_count).step_by(step) {
-            writer.write_batch(batch.slice(start, step.min(row_count - start)), partitioner)?;
+        for rows in divide_batch(batch, MIN_CHUNK_BYTES / 4) {
+            writer.write_batch(rows, partitioner)?;
             if writer.get_size_bytes() >= MIN_CHUNK_BYTES {
                 self.upload_output(writer.take_output()).await?;
             }
@@ -111,12 +104,11 @@ impl Uploader {
 
     fn start_upload(&mut self, bucket: u32, chunk: ResultChunk) -> Result<()> {
         let size_bytes = chunk.ipc.len();
-        let earlier_bytes = self.query_bytes.fetch_add(size_bytes as u64, Relaxed);
-        if earlier_bytes + size_bytes as u64 > self.max_query_bytes {
-            let limit = ByteSize(self.max_query_bytes);
-            let message = format!("one node's part of the result exceeds --result-limit ({limit})");
-            return Err(wrap_error(Error::new(ErrorKind::LimitExceeded, message)));
-        }
+        let charge =
+            self.account.try_charge(Resource::LedgerBytes, "the result", size_bytes as u64);
+        charge.map_err(|Error { kind, message }| {
+            wrap_error(Error::new(kind, message + "; see --result-limit and limits.result_size"))
+        })?;
         let (store, query_id) = (Arc::clone(&self.store), self.query_id);
         let task = self.runtime.spawn(async move { store.write_file(query_id, chunk).await });
         self.pending.push_back(Upload { bucket, size_bytes, task: AbortOnDropHandle::new(task) });
@@ -132,8 +124,4 @@ impl Uploader {
         }
         Ok(())
     }
-}
-
-fn wrap_error(error: impl std::error::Error + Send + Sync + 'static) -> DataFusionError {
-    DataFusionError::External(error.into())
 }

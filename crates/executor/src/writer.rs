@@ -8,12 +8,14 @@ use arrow::datatypes::UInt32Type;
 use datafusion::common::Result;
 use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::physical_expr::PhysicalExprRef;
+use shoal_core::check_preemption;
 use shoal_planner::{assign_buckets, compute_digest};
 
-use crate::batches::{BatchGroup, compact_batch, map_columns};
+use crate::batches::{BatchGroup, compact_batch, divide_batch, map_columns};
 use crate::memory::{QueryMemory, create_reservation};
 use crate::output::{Chunk, Output};
 use crate::spill::SpillFile;
+use crate::wrap_error;
 
 /// Rows that all go to one bucket gain nothing from large chunks, and a chunk is the smallest page.
 const SINGLE_BUCKET_CHUNK_BYTES: usize = 1 << 20;
@@ -109,9 +111,13 @@ impl OutputWriter {
             Partitioner::Fixed(_) => self.chunk_bytes.min(SINGLE_BUCKET_CHUNK_BYTES),
             Partitioner::Hash { .. } | Partitioner::LastColumn => self.chunk_bytes,
         };
-        self.pending.push(batch);
-        if self.pending.get_size_bytes() >= chunk_bytes || self.pending.has_maximum_rows() {
-            self.flush_chunk(partitioner)?;
+        // A batch may repeat a long string by reference, which a chunk copies.
+        for rows in divide_batch(batch, chunk_bytes.max(SINGLE_BUCKET_CHUNK_BYTES)) {
+            self.pending.push(rows);
+            if self.pending.get_size_bytes() >= chunk_bytes || self.pending.has_maximum_rows() {
+                check_preemption().map_err(wrap_error)?;
+                self.flush_chunk(partitioner)?;
+            }
         }
         Ok(())
     }

@@ -1,46 +1,11 @@
 //! The preemption points of a pipeline.
 
-use std::fmt;
-use std::sync::Arc;
 use std::task::{Poll, ready};
 
-use arrow::datatypes::SchemaRef;
-use datafusion::common::Result;
-use datafusion::execution::TaskContext;
 use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
-use shoal_planner::{BatchStream, OperatorExec, PlanRef, StreamOperator};
 
 use crate::pool::is_time_slice_over;
-
-/// Gives up the compute thread between two batches of its input once the time slice is over.
-pub(crate) struct Yield;
-
-impl Yield {
-    /// Returns a replacement for `original` that runs `input`.
-    pub(crate) fn replace_operator(original: &PlanRef, input: PlanRef) -> PlanRef {
-        OperatorExec::create_replacement(Self, vec![input], original)
-    }
-}
-
-impl StreamOperator for Yield {
-    const MAINTAINS_ORDER: bool = true;
-
-    fn execute(
-        &self,
-        inputs: &[PlanRef],
-        _: SchemaRef,
-        context: Arc<TaskContext>,
-    ) -> Result<BatchStream> {
-        Ok(yield_between_batches(inputs[0].execute(0, context)?.boxed()))
-    }
-}
-
-impl fmt::Display for Yield {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str("Yield")
-    }
-}
 
 /// Returns `input` with a preemption point before each batch.
 pub(crate) fn yield_between_batches<T: 'static>(

@@ -19,6 +19,7 @@ mod requests;
 mod results;
 mod retention;
 mod store;
+mod unused_files;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -36,6 +37,7 @@ pub use retention::MIN_RETENTION;
 pub use store::{ListEntry, RecordStore};
 
 use crate::requests::HedgedStore;
+use crate::unused_files::WrittenFiles;
 
 /// One node's client of the ledger.
 pub struct Ledger {
@@ -44,6 +46,7 @@ pub struct Ledger {
     /// The store's time at which [`RecordStore::get_uptime`] was zero.
     clock_origin: Mutex<StoreTime>,
     result_file_count: AtomicU64,
+    written_files: Mutex<WrittenFiles>,
 }
 
 impl Ledger {
@@ -55,6 +58,7 @@ impl Ledger {
             store: HedgedStore::new(store),
             clock_origin: Mutex::default(),
             result_file_count: AtomicU64::new(0),
+            written_files: Mutex::default(),
         }
     }
 

@@ -42,6 +42,10 @@ impl HedgedStore {
         }
     }
 
+    pub(crate) async fn sleep(&self, duration: Duration) {
+        self.store.sleep(duration).await;
+    }
+
     pub(crate) fn get_uptime(&self) -> Duration {
         self.store.get_uptime()
     }

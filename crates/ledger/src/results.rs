@@ -65,7 +65,8 @@ impl Ledger {
         Ok(SavedResult { row_count, files, inline: Bytes::new() })
     }
 
-    /// Stores a chunk under a new key. It expires with the query, even if no manifest names it.
+    /// Stores a chunk under a new key. If the query's manifest does not name it,
+    /// [`Self::delete_unused_files`] deletes it.
     pub async fn write_result_file(
         &self,
         query_id: QueryId,
@@ -79,6 +80,7 @@ impl Ledger {
             byte_count: bytes.len() as u64,
             checksum: compute_checksum(&bytes),
         };
+        self.record_written_file(query_id, &file.key);
         self.store.put(&file.key, bytes).await?;
         Ok(file)
     }

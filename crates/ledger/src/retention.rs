@@ -21,7 +21,7 @@ const CLOCK_MARGIN: Duration = Duration::from_secs(10);
 /// A listing that races with collection must still see a watermark, so several are kept.
 const KEPT_WATERMARK_COUNT: usize = 4;
 /// The most keys that S3 deletes in one request.
-const DELETE_BATCH_SIZE: usize = 1000;
+pub(crate) const DELETE_BATCH_SIZE: usize = 1000;
 
 impl Ledger {
     /// Returns whether the query's retention period has ended. Call it after reading or writing

@@ -5,6 +5,7 @@
 //! user, and each member applies it before it replies.
 
 use std::cmp::Reverse;
+use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +16,7 @@ use futures::future::join_all;
 use itertools::Itertools;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shoal_core::{Error, ErrorKind, NodeId, QueryId, QueryProfile, Result};
+use shoal_core::{Error, ErrorKind, NodeId, QueryId, QueryProfile, QueryUsage, Result};
 
 use crate::latency::{LatencySeries, MinuteSummary};
 use crate::record::{RecordState, get_unix_micros, truncate_text};
@@ -42,6 +43,9 @@ pub trait MonitoredNode: Send + Sync {
 
     /// Returns this node's status and the queries that it drives.
     async fn inspect_node(&self) -> Result<(NodeStatus, Vec<DrivenQuery>)>;
+
+    /// Returns the account of each query that has work or outputs on this node.
+    fn list_usage(&self) -> Vec<(QueryId, QueryUsage)>;
 
     /// Returns the operators of an encoded fragment, one on each line.
     fn format_fragment(&self, fragment: &[u8]) -> String;
@@ -111,8 +115,16 @@ impl Monitor {
         let members = self.node.list_members();
         let limit = MAX_LISTED_QUERIES.div_ceil(members.len().max(1));
         let request = Request::ListQueries { owner: owner.map(Into::into), limit };
-        let lists = self.ask_members::<Vec<QueryRecord>>(&members, &request).await;
-        let mut records = remove_duplicates(lists.into_iter().flatten().flatten());
+        let replies = self.ask_members(&members, &request).await;
+        let (lists, accounts): (Vec<Vec<_>>, Vec<Vec<_>>) = replies.into_iter().flatten().unzip();
+        let mut totals = HashMap::<QueryId, QueryUsage>::new();
+        for (query_id, usage) in accounts.into_iter().flatten() {
+            *totals.entry(query_id).or_default() += usage;
+        }
+        let mut records = remove_duplicates(lists.into_iter().flatten());
+        for record in records.iter_mut().filter(|record| record.state == RecordState::Running) {
+            record.set_usage(totals.remove(&record.query_id).unwrap_or_default());
+        }
         records.sort_unstable_by_key(|record| Reverse(record.started_at_micros));
         records
     }
@@ -170,7 +182,7 @@ impl Monitor {
                 let recent = self.history.list_recent(owner.as_deref(), limit);
                 records.extend(recent.into_iter().map(Arc::unwrap_or_clone));
                 records.truncate(limit);
-                encode_message(&records)
+                encode_message(&(records, self.node.list_usage()))
             }
             Request::GetOverview { owner, limit } => {
                 encode_message(&self.create_member_overview(owner.as_deref(), limit).await?)

@@ -21,7 +21,8 @@ use shoal_core::{Error, NodeId, Result};
 use shoal_storage::classify_error;
 
 use crate::monitor::Request;
-use crate::{Monitor, QueryRecord, create_query_batch};
+use crate::tables::create_log_batch;
+use crate::{Monitor, QueryRecord};
 
 pub(crate) const WRITE_INTERVAL: Duration = Duration::from_secs(30);
 /// A member writes its own records once the oldest has waited for this many intervals.
@@ -157,7 +158,7 @@ fn is_log_file_name(name: &str) -> bool {
 }
 
 fn encode_records(records: &[QueryRecord]) -> Result<Vec<u8>, ParquetError> {
-    let batch = create_query_batch(records);
+    let batch = create_log_batch(records);
     let properties =
         WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default()));
     let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties.build()))?;

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use shoal_core::{
-    AttemptKind, AttemptOutcome, AttemptProfile, Error, NodeId, QueryId, QueryProfile,
+    AttemptKind, AttemptOutcome, AttemptProfile, Error, NodeId, QueryId, QueryProfile, QueryUsage,
     WorkloadClass,
 };
 use shoal_ledger::{Outcome, QueryHeader};
@@ -37,7 +37,7 @@ pub struct QueryRecord {
     pub(crate) planning: Option<PlanningTimes>,
     /// From the end of the last attempt to the durable manifest. `None` unless it succeeded.
     pub(crate) commit_micros: Option<u64>,
-    /// Like `input_bytes`, it counts only the attempts that won.
+    /// Like `input_bytes`, it counts only the attempts that won, unless there is a `usage`.
     pub(crate) compute_micros: u64,
     /// The estimated input of the stages that read tables.
     pub(crate) input_bytes: u64,
@@ -49,6 +49,8 @@ pub struct QueryRecord {
     pub(crate) node_count: u32,
     pub(crate) takeover_count: u32,
     pub(crate) error: Option<Error>,
+    /// The sum of a running query's accounts on all nodes. Only `system.queries` collects it.
+    pub(crate) usage: Option<QueryUsage>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,7 +115,13 @@ impl QueryRecord {
             node_count: attempts.iter().map(|attempt| attempt.node).unique().count() as u32,
             takeover_count: profile.takeover_count,
             error: None,
+            usage: None,
         }
+    }
+
+    pub(crate) fn set_usage(&mut self, usage: QueryUsage) {
+        self.compute_micros = self.compute_micros.max(usage.compute_micros);
+        self.usage = Some(usage);
     }
 
     pub(crate) fn set_outcome(&mut self, outcome: &Outcome, profile: &QueryProfile) {

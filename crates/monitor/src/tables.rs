@@ -13,7 +13,22 @@ use crate::{NodeRecord, NodeStatus, QueryRecord};
 /// Returns the rows of `system.queries`. The schema does not depend on `records`.
 pub fn create_query_batch(records: &[QueryRecord]) -> RecordBatch {
     let table = Columns(records);
-    create_batch([
+    create_batch(list_logged_columns(records).chain([
+        ("memory_bytes", table.collect_counts(|it| Some(it.usage?.memory_bytes))),
+        ("spill_bytes", table.collect_counts(|it| Some(it.usage?.spill_bytes))),
+        ("network_bytes", table.collect_counts(|it| Some(it.usage?.network_bytes))),
+        ("ledger_bytes", table.collect_counts(|it| Some(it.usage?.ledger_bytes))),
+    ]))
+}
+
+/// Returns the rows of a file of the query log.
+pub(crate) fn create_log_batch(records: &[QueryRecord]) -> RecordBatch {
+    create_batch(list_logged_columns(records))
+}
+
+fn list_logged_columns(records: &[QueryRecord]) -> impl Iterator<Item = NamedColumn> {
+    let table = Columns(records);
+    IntoIterator::into_iter([
         ("query_id", table.collect_text(|it| Some(it.query_id))),
         ("state", table.collect_text(|it| Some(it.state.get_name()))),
         ("user_name", table.collect_text(|it| Some(&it.user))),
@@ -42,7 +57,7 @@ pub fn create_query_batch(records: &[QueryRecord]) -> RecordBatch {
 
 /// Returns `system.query_log` while it has no file.
 pub fn create_empty_log_batch() -> RecordBatch {
-    let mut fields = create_query_batch(&[]).schema().fields().to_vec();
+    let mut fields = create_log_batch(&[]).schema().fields().to_vec();
     fields.push(Arc::new(Field::new(PARTITION_COLUMN, DataType::Date32, true)));
     RecordBatch::new_empty(Arc::new(Schema::new(fields)))
 }
@@ -68,8 +83,11 @@ pub fn create_node_batch(records: &[NodeRecord]) -> RecordBatch {
     ])
 }
 
-fn create_batch<const N: usize>(columns: [(&str, ArrayRef); N]) -> RecordBatch {
-    RecordBatch::try_from_iter_with_nullable(columns.map(|(name, array)| (name, array, true)))
+type NamedColumn = (&'static str, ArrayRef);
+
+fn create_batch(columns: impl IntoIterator<Item = NamedColumn>) -> RecordBatch {
+    let columns = columns.into_iter().map(|(name, array)| (name, array, true));
+    RecordBatch::try_from_iter_with_nullable(columns)
         .expect("each column has one value for each record")
 }
 

@@ -72,6 +72,10 @@ impl MonitoredNode for TestNode {
         Ok((status, Vec::new()))
     }
 
+    fn list_usage(&self) -> Vec<(QueryId, shoal_core::QueryUsage)> {
+        Vec::new()
+    }
+
     fn format_fragment(&self, fragment: &[u8]) -> String {
         String::from_utf8_lossy(fragment).into_owned()
     }

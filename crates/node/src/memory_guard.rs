@@ -2,18 +2,22 @@
 //!
 //! The budgets of queries and caches count bytes that are in use. They miss code, buffers in flight
 //! and what the allocator retains, so this measures the whole. When it nears the limit, free memory
-//! goes back to the operating system and the table cache gives way.
+//! goes back to the operating system and the table cache gives way. If that is not enough, the query
+//! that holds the most is stopped.
 
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
+use bytesize::ByteSize;
+use shoal_core::{Error, ErrorKind, QueryAccount};
+use shoal_executor::Executor;
 use shoal_scan::ScanContext;
 
 use crate::NodeOptions;
 use crate::allocator::{
-    COMPACT_BLOCK_BYTES, MINIMAL_BLOCK_BYTES, disable_huge_pages, enter_compact_mode,
-    release_free_memory,
+    COMPACT_BLOCK_BYTES, MINIMAL_BLOCK_BYTES, disable_huge_pages, enable_overflow,
+    enter_compact_mode, get_overflow_bytes, release_free_memory,
 };
 use crate::process::read_resident_bytes;
 
@@ -22,57 +26,145 @@ const MIN_SPACIOUS_BYTES: u64 = 1 << 30;
 const SPACIOUS_BYTES_PER_THREAD: u64 = 256 << 20;
 /// The share of the limit above which memory is reclaimed.
 const HIGH_PERCENT: u64 = 75;
+/// The share of the limit above which, after reclaiming, a query is stopped.
+const CRITICAL_PERCENT: u64 = 86;
+/// The share of the limit above which the allocator gives queries no more large blocks in memory.
+const OVERFLOW_PERCENT: u64 = 92;
+/// A query that holds this share of the limit is stopped before the cache gives way. It is well above
+/// what the query can have been charged.
+const MAX_QUERY_PERCENT: u64 = 50;
+/// A query that holds a lesser share is not the cause.
+const MIN_QUERY_PERCENT: u64 = 2;
 /// A small node reclaims earlier, because one attempt can allocate half of this meanwhile.
 const MIN_HEADROOM_BYTES: u64 = 192 << 20;
 /// The share of that threshold that reclaiming aims for.
 const TARGET_PERCENT: u64 = 90;
 /// The cache keeps at least this share of its capacity, for footers.
 const MIN_CACHE_PERCENT: u64 = 10;
-/// Decides how soon the next measurement is due: page faults allow no faster growth.
+/// Decides how soon the next measurement is due: page faults allow a thread no faster growth.
 const MAX_GROWTH_BYTES_PER_MILLISECOND: u64 = 4 << 20;
 const MIN_INTERVAL: Duration = Duration::from_millis(4);
 /// Also the interval at which a cache that has given way may grow again.
 const MAX_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Starts a thread that runs until `scan` is dropped. It does nothing without `/proc`.
-pub(crate) fn start_memory_guard(options: &NodeOptions, scan: &Arc<ScanContext>) -> io::Result<()> {
+/// Starts a thread that runs until `executor` is dropped. It does nothing without `/proc`.
+pub(crate) fn start_memory_guard(
+    options: &NodeOptions,
+    scan: &Arc<ScanContext>,
+    executor: &Arc<Executor>,
+) -> io::Result<()> {
     disable_huge_pages();
-    let limit_bytes = options.memory_limit_bytes;
+    let (limit_bytes, thread_count) = (options.memory_limit_bytes, options.thread_count as u64);
     if limit_bytes < MIN_SPACIOUS_BYTES {
         enter_compact_mode(MINIMAL_BLOCK_BYTES);
-    } else if limit_bytes
-        < MIN_SPACIOUS_BYTES + SPACIOUS_BYTES_PER_THREAD * options.thread_count as u64
-    {
+    } else if limit_bytes < MIN_SPACIOUS_BYTES + SPACIOUS_BYTES_PER_THREAD * thread_count {
         enter_compact_mode(COMPACT_BLOCK_BYTES);
     }
     shoal_sql::set_memory_probe(move || Some(limit_bytes.saturating_sub(read_resident_bytes()?)));
-    let (scan, max_cache_bytes) = (Arc::downgrade(scan), options.get_scan_cache_bytes());
-    let guard = move || run_guard(&scan, limit_bytes, max_cache_bytes);
-    thread::Builder::new().name("memory-guard".into()).spawn(guard).map(drop)
+    let guard = MemoryGuard {
+        scan: Arc::downgrade(scan),
+        executor: Arc::downgrade(executor),
+        limit_bytes,
+        thread_count,
+        max_cache_bytes: options.get_scan_cache_bytes(),
+    };
+    let guard = thread::Builder::new().name("memory-guard".into()).spawn(move || guard.run())?;
+    let overflow_bytes = limit_bytes / 100 * OVERFLOW_PERCENT;
+    enable_overflow(overflow_bytes, options.get_spill_directory(), guard.thread().clone())
 }
 
-fn run_guard(scan: &Weak<ScanContext>, limit_bytes: u64, max_cache_bytes: u64) -> Option<()> {
-    let high_bytes = (limit_bytes.saturating_sub(MIN_HEADROOM_BYTES))
-        .clamp(limit_bytes / 100 * 50, limit_bytes / 100 * HIGH_PERCENT);
-    let target_bytes = high_bytes / 100 * TARGET_PERCENT;
-    let (mut cache_bytes, mut reclaimed_at) = (max_cache_bytes, Instant::now());
-    loop {
-        let (scan, mut resident_bytes) = (scan.upgrade()?, read_resident_bytes()?);
-        let may_grow = cache_bytes < max_cache_bytes && reclaimed_at.elapsed() >= MAX_INTERVAL;
-        if resident_bytes > high_bytes || may_grow {
-            enter_compact_mode(COMPACT_BLOCK_BYTES);
-            release_free_memory();
-            resident_bytes = read_resident_bytes()?;
-            cache_bytes = (scan.get_cached_bytes() + target_bytes)
-                .saturating_sub(resident_bytes)
-                .clamp(max_cache_bytes / 100 * MIN_CACHE_PERCENT, max_cache_bytes);
-            scan.set_cache_capacity(cache_bytes);
-            metrics::counter!("shoal_memory_reclaims_total").increment(1);
-            reclaimed_at = Instant::now();
+struct MemoryGuard {
+    scan: Weak<ScanContext>,
+    executor: Weak<Executor>,
+    limit_bytes: u64,
+    thread_count: u64,
+    max_cache_bytes: u64,
+}
+
+impl MemoryGuard {
+    fn run(&self) -> Option<()> {
+        let &Self { limit_bytes, max_cache_bytes, .. } = self;
+        let high_bytes = (limit_bytes.saturating_sub(MIN_HEADROOM_BYTES))
+            .clamp(self.get_share(50), self.get_share(HIGH_PERCENT));
+        let target_bytes = high_bytes / 100 * TARGET_PERCENT;
+        let min_cache_bytes = max_cache_bytes / 100 * MIN_CACHE_PERCENT;
+        let (mut cache_bytes, mut reclaimed_at) = (max_cache_bytes, Instant::now());
+        loop {
+            let (scan, executor) = (self.scan.upgrade()?, self.executor.upgrade()?);
+            // What a query has put in the cache is still counted as its own.
+            let measure_exactly = |it: &QueryAccount| it.get_heap_owner().get_large_bytes();
+            self.stop_largest_query(&executor, measure_exactly, |_| {
+                self.get_share(MAX_QUERY_PERCENT) + scan.get_cached_bytes()
+            });
+            let mut demand_bytes = measure_demand()?;
+            let may_grow = cache_bytes < max_cache_bytes && reclaimed_at.elapsed() >= MAX_INTERVAL;
+            if demand_bytes > high_bytes || may_grow {
+                enter_compact_mode(COMPACT_BLOCK_BYTES);
+                release_free_memory();
+                let (resident_bytes, cached_bytes) =
+                    (read_resident_bytes()?, scan.get_cached_bytes());
+                cache_bytes = (cached_bytes + target_bytes)
+                    .saturating_sub(resident_bytes)
+                    .clamp(min_cache_bytes, max_cache_bytes);
+                scan.set_cache_capacity(cache_bytes);
+                demand_bytes = resident_bytes + get_overflow_bytes();
+                let remaining_bytes =
+                    demand_bytes.saturating_sub(cached_bytes.saturating_sub(cache_bytes));
+                self.stop_largest_query(&executor, estimate_query_bytes, |stopped_bytes| {
+                    let is_critical =
+                        remaining_bytes > self.get_share(CRITICAL_PERCENT) + stopped_bytes;
+                    if is_critical { self.get_share(MIN_QUERY_PERCENT) } else { u64::MAX }
+                });
+                metrics::counter!("shoal_memory_reclaims_total").increment(1);
+                reclaimed_at = Instant::now();
+            }
+            drop((scan, executor));
+            let milliseconds = high_bytes.saturating_sub(demand_bytes)
+                / (MAX_GROWTH_BYTES_PER_MILLISECOND * self.thread_count);
+            thread::park_timeout(
+                Duration::from_millis(milliseconds).clamp(MIN_INTERVAL, MAX_INTERVAL),
+            );
         }
-        drop(scan);
-        let milliseconds =
-            high_bytes.saturating_sub(resident_bytes) / MAX_GROWTH_BYTES_PER_MILLISECOND;
-        thread::sleep(Duration::from_millis(milliseconds).clamp(MIN_INTERVAL, MAX_INTERVAL));
     }
+
+    /// Stops the running query that holds the most memory, if that exceeds the result of
+    /// `get_threshold` for the memory that stopped queries are about to free.
+    fn stop_largest_query(
+        &self,
+        executor: &Executor,
+        measure_query: fn(&QueryAccount) -> u64,
+        get_threshold: impl FnOnce(u64) -> u64,
+    ) {
+        let (stopped, running): (Vec<_>, Vec<_>) = (executor.list_accounts().into_iter())
+            .map(|(query_id, account)| (measure_query(&account), query_id, account))
+            .partition(|(.., account)| account.get_stop_cause().is_some());
+        let threshold_bytes =
+            get_threshold(stopped.iter().map(|(size_bytes, ..)| size_bytes).sum());
+        let largest = running.into_iter().max_by_key(|&(size_bytes, ..)| size_bytes);
+        if let Some((size_bytes, query_id, account)) = largest
+            && size_bytes > threshold_bytes
+        {
+            let (size, limit) = (ByteSize(size_bytes), ByteSize(self.limit_bytes));
+            let message = format!(
+                "the query needs at least {size} on a node, which has no room for that within its \
+                 --memory-limit ({limit})"
+            );
+            account.stop_query(Error::new(ErrorKind::OutOfMemory, message));
+            tracing::warn!(%query_id, %size, "stopped the query that holds the most memory");
+            metrics::counter!("shoal_memory_stopped_queries_total").increment(1);
+        }
+    }
+
+    fn get_share(&self, percent: u64) -> u64 {
+        self.limit_bytes / 100 * percent
+    }
+}
+
+fn measure_demand() -> Option<u64> {
+    Some(read_resident_bytes()? + get_overflow_bytes())
+}
+
+/// The allocator misses fetched rows, and the charges miss what operators do not report.
+fn estimate_query_bytes(account: &QueryAccount) -> u64 {
+    account.get_heap_owner().get_live_bytes().max(account.get_usage().memory_bytes)
 }

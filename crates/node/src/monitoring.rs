@@ -1,13 +1,15 @@
 //! Gives the monitor its view of this node.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use datafusion::physical_plan::displayable;
 use shoal_cluster::Cluster;
-use shoal_core::{NodeId, Result};
+use shoal_core::{NodeId, QueryId, QueryUsage, Result};
+use shoal_executor::Executor;
 use shoal_monitor::{DrivenQuery, MonitoredNode, NodeCondition, NodeStatus};
 use shoal_planner::Fragment;
 use shoal_scheduler::Scheduler;
@@ -21,16 +23,23 @@ use crate::{ENGINE_VERSION, NodeOptions};
 pub(crate) struct NodeInspector {
     cluster: Cluster,
     control: ControlHandle,
+    executor: Arc<Executor>,
     started_at_micros: u64,
     thread_count: u32,
     memory_limit_bytes: u64,
 }
 
 impl NodeInspector {
-    pub(crate) fn new(cluster: Cluster, control: ControlHandle, options: &NodeOptions) -> Self {
+    pub(crate) fn new(
+        cluster: Cluster,
+        control: ControlHandle,
+        executor: Arc<Executor>,
+        options: &NodeOptions,
+    ) -> Self {
         Self {
             cluster,
             control,
+            executor,
             started_at_micros: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros()
                 as u64,
             thread_count: options.thread_count as u32,
@@ -66,6 +75,11 @@ impl MonitoredNode for NodeInspector {
             memory_limit_bytes: self.memory_limit_bytes,
         };
         Ok((status, queries))
+    }
+
+    fn list_usage(&self) -> Vec<(QueryId, QueryUsage)> {
+        let accounts = self.executor.list_accounts().into_iter();
+        accounts.map(|(query_id, account)| (query_id, account.get_usage())).collect()
     }
 
     fn format_fragment(&self, fragment: &[u8]) -> String {

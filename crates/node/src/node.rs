@@ -113,9 +113,9 @@ impl Node {
         let (cluster, cluster_events) =
             bind_cluster(id, &options, &ledger, control_thread.get_handle()).await?;
         let scan = create_scan_context(&options, storage.clone());
-        start_memory_guard(&options, &scan).map_err(report_failure)?;
+        let executor = create_executor(id, &options, scan.clone(), &cluster, Arc::clone(&ledger))?;
+        start_memory_guard(&options, &scan, &executor).map_err(report_failure)?;
         start_memory_fluctuation(&scan, options.get_scan_cache_bytes()).map_err(report_failure)?;
-        let executor = create_executor(id, &options, scan, &cluster, Arc::clone(&ledger))?;
         let seeds = join_cluster(&ledger, &cluster).await?;
         let history = Arc::new(History::new(id, options.get_history_bytes()));
         let control_loop = ControlLoop::new(
@@ -126,7 +126,8 @@ impl Node {
             options.scheduler.clone(),
         );
         let control = control_loop.get_handle();
-        let inspector = NodeInspector::new(cluster.clone(), control.clone(), &options);
+        let inspector =
+            NodeInspector::new(cluster.clone(), control.clone(), executor.clone(), &options);
         let monitor = Arc::new(Monitor::new(history, Box::new(inspector)));
         let query_log =
             Arc::new(QueryLog::new(monitor.clone(), query_log_directory, options.query_log_days));
@@ -141,6 +142,7 @@ impl Node {
             ),
             backends,
             split_options: options.create_split_options(),
+            limits: options.limits.clone(),
             ledger: Arc::clone(&ledger),
             results: ResultReader::new(options.get_read_ahead_bytes()),
             owners: QueryOwners::new(options.server.users.clone()),
@@ -164,6 +166,7 @@ impl Node {
 
         let mut tasks = JoinSet::new();
         tasks.spawn_on(control_loop.run(cluster_events).map(Ok), control_thread.get_handle());
+        tasks.spawn(Arc::clone(&ledger).delete_unused_files().map(Ok));
         tasks.spawn(update_metrics(metrics).map(Ok));
         tasks.spawn(Arc::clone(&query_log).run_writer().map(Ok));
         tasks.spawn(maintain_registration(Arc::clone(&ledger), cluster.clone(), seeds).map(Ok));
@@ -310,9 +313,10 @@ fn create_executor(
     let executor_options = ExecutorOptions {
         thread_count: options.thread_count,
         memory_limit_bytes: options.get_query_memory_bytes(),
-        spill_directory: options.cache_directory.clone().unwrap_or_else(std::env::temp_dir),
+        spill_directory: options.get_spill_directory(),
         spill_limit_bytes: None,
         result_limit_bytes: options.result_limit_bytes,
+        limits: options.limits.clone(),
     };
     let executor = Arc::new(Executor::new(
         id,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use shoal_catalog::CatalogOptions;
 use shoal_cluster::PeerSecret;
-use shoal_core::TestSwitch;
+use shoal_core::{LimitPolicy, TestSwitch};
 use shoal_planner::{SkewHandling, SplitOptions};
 use shoal_scheduler::{Mechanism, SchedulerOptions};
 use shoal_server::ServerOptions;
@@ -50,6 +50,8 @@ pub struct NodeOptions {
     pub result_retention: Duration,
     /// The most that this node's attempts write to the ledger for one query's result.
     pub result_limit_bytes: u64,
+    /// The limits of single queries, by workload class and user.
+    pub limits: LimitPolicy,
     /// How many days after its end a day of the query log is deleted. With 0, there is no log.
     pub query_log_days: u32,
     /// The limits of users, and the mechanisms that are switched off.
@@ -70,6 +72,10 @@ impl NodeOptions {
             .as_ref()
             .filter(|_| is_enabled)
             .map(|directory| directory.join("tables"))
+    }
+
+    pub(crate) fn get_spill_directory(&self) -> PathBuf {
+        self.cache_directory.clone().unwrap_or_else(std::env::temp_dir)
     }
 
     /// A scan briefly holds twice what it loads, and no budget counts it.

@@ -8,7 +8,10 @@ use async_trait::async_trait;
 use futures::StreamExt;
 use metrics_exporter_prometheus::PrometheusHandle;
 use sha2::{Digest, Sha256};
-use shoal_core::{Error, ErrorKind, NodeId, Priority, QueryId, QueryState, QueryStatus, Result};
+use shoal_core::{
+    Error, ErrorKind, LimitPolicy, NodeId, Priority, QueryId, QueryState, QueryStatus, Result,
+    derive_user_key,
+};
 use shoal_ledger::{Ledger, Lookup, Manifest, Outcome, QueryHeader, report_unknown_query};
 use shoal_monitor::{Monitor, Overview, PlanningTimes, QueryRecord, QueryReport};
 use shoal_pgcatalog::{Backends, SystemCatalog};
@@ -30,6 +33,7 @@ pub(crate) struct NodeService {
     pub(crate) planner: QueryPlanner,
     /// All but the cluster's size, which changes.
     pub(crate) split_options: SplitOptions,
+    pub(crate) limits: LimitPolicy,
     pub(crate) ledger: Arc<Ledger>,
     pub(crate) results: ResultReader,
     pub(crate) owners: QueryOwners,
@@ -202,7 +206,11 @@ impl NodeService {
             accepted_by: self.node_id,
             accepted_at,
             engine_version: ENGINE_VERSION.to_owned(),
-            statement_timeout: session.get_statement_timeout(),
+            statement_timeout: Some(self.limits.get_run_time(
+                session.get_workload_class(),
+                derive_user_key(session.get_user()),
+                session.get_statement_timeout(),
+            )),
             takeover_timeout: session.get_takeover_timeout(),
         };
         let times = PlanningTimes::new(catalog_time, started_at.elapsed());

@@ -35,9 +35,13 @@ pub use claims::add_claim_checks;
 pub use digest::compute_digest;
 pub use fragment::{BucketRule, Fragment, TaskDescriptor, decode_schema};
 pub use hash::assign_buckets;
-pub use operators::{BatchStream, Exchange, OperatorExec, RowSource, StreamOperator, cast_batch};
+pub use operators::{
+    BatchStream, Exchange, OperatorExec, RowSource, StreamOperator, cast_batch, measure_batch,
+    measure_column,
+};
 pub use ordering::{has_order, hide_untrusted_claims};
 pub use skew::HotKeyCounters;
+pub use split::get_builtin;
 pub use stages::StagedPlan;
 
 /// A shared plan node.

@@ -12,6 +12,7 @@ use anyhow::Context;
 use bytesize::ByteSize;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use serde::Serialize;
+use shoal_bench::process::get_memory_bytes;
 use shoal_core::TestSwitch;
 use shoal_node::{Mechanism, Node, NodeAddresses, NodeOptions, SchedulerOptions};
 use shoal_storage::Storage;
@@ -26,6 +27,9 @@ const COMPUTE_THREADS_PER_RUNTIME_THREAD: usize = 4;
 
 /// Plans are built and dropped on these threads, recursively. Only touched pages use memory.
 const RUNTIME_STACK_BYTES: usize = 16 << 20;
+
+/// The rest is for the kernel, its cache of spill files and other processes.
+const DEFAULT_MEMORY_PERCENT: u64 = 80;
 
 #[derive(clap::Args)]
 pub(crate) struct NodeArguments {
@@ -56,9 +60,9 @@ pub(crate) struct NodeArguments {
     /// Compute threads [default: the available cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
-    /// Memory for caches and queries, such as 512MiB or 2GiB
-    #[arg(long, value_name = "SIZE", default_value = "4GiB")]
-    memory_limit: ByteSize,
+    /// Memory for caches and queries, such as 512MiB or 2GiB [default: 80% of the container's or the machine's memory]
+    #[arg(long, value_name = "SIZE")]
+    memory_limit: Option<ByteSize>,
     /// The most table data in memory; it never takes over 35% of --memory-limit [default: that share]
     #[arg(long, value_name = "SIZE")]
     memory_cache_limit: Option<ByteSize>,
@@ -111,6 +115,10 @@ pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
         switch.enable();
     }
     let config = arguments.config.as_deref().map(read_config).transpose()?.unwrap_or_default();
+    let memory_limit = match arguments.memory_limit {
+        Some(limit) => limit,
+        None => ByteSize(get_memory_bytes()? / 100 * DEFAULT_MEMORY_PERCENT),
+    };
     let options = NodeOptions {
         catalog_url: arguments.catalog,
         catalog: config.catalog,
@@ -123,15 +131,13 @@ pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
         server: config.server,
         peer_secret: config.peer_secret,
         thread_count: arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?.get(),
-        memory_limit_bytes: arguments.memory_limit.as_u64(),
+        memory_limit_bytes: memory_limit.as_u64(),
         memory_cache_bytes: arguments.memory_cache_limit.map(|size| size.as_u64()),
         cache_directory: arguments.cache_dir,
-        disk_cache_bytes: arguments
-            .disk_cache_limit
-            .unwrap_or(arguments.memory_limit * 10_u64)
-            .as_u64(),
+        disk_cache_bytes: arguments.disk_cache_limit.unwrap_or(memory_limit * 10_u64).as_u64(),
         result_retention: arguments.result_retention,
         result_limit_bytes: arguments.result_limit.as_u64(),
+        limits: config.limits,
         query_log_days: arguments.query_log_days,
         scheduler: SchedulerOptions {
             disabled_mechanisms: arguments.disable.into_iter().collect(),

@@ -224,6 +224,7 @@ async fn percentiles_and_distinct_aggregates() {
         "percentile_disc(0.5) within group (order by s), percentile_cont(0.1) within group (order by id)",
         "percentile_disc(0.5) within group (order by k), cardinality(array_agg(k))",
         "count(distinct k), count(*), avg(d), max(s)",
+        "bit_xor(k), count(distinct s), bool_or(f > 1), sum(distinct k)",
         "count(distinct k), sum(distinct d) filter (where f > 1), count(distinct s), count(f), sum(k)",
     ];
     let inputs = [

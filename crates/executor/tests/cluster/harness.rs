@@ -105,6 +105,7 @@ impl Cluster {
             spill_directory,
             spill_limit_bytes: Some(8 * memory_limit_bytes),
             result_limit_bytes: 8 * memory_limit_bytes,
+            limits: Default::default(),
         };
         let result_files = Arc::new(ResultFiles::default());
         let executors = (0..EXECUTOR_COUNT as u64)

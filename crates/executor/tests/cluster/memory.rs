@@ -68,6 +68,27 @@ async fn window_holds_only_a_few_partitions() {
 }
 
 #[tokio::test]
+async fn window_partition_that_exceeds_memory_is_read_twice() {
+    let (tables, mut cluster) = start_cluster();
+    let sql = "select sum(t * value), sum((p * 1e6)::bigint), sum((c * 1e6)::bigint), sum(s), sum(l) \
+        from (select value, ntile(7) over w t, percent_rank() over w p, cume_dist() over w c, \
+        lag(value) over w l, sum(value) filter (where value % 2 = 0) over (partition by k) s \
+        from (select n / 3 value, least(n / 8192, 2) k from generate_series(0, 250000) t (n)) \
+        window w as (partition by k order by value))";
+    cluster.check_strategies(&tables, sql, false, &[SplitOptions::default()]).await;
+    assert!(cluster.list_summaries().any(|summary| summary.spilled_bytes > 0));
+}
+
+/// A full batch of these rows would overflow the offsets of a list.
+#[tokio::test]
+async fn join_repeats_a_large_value_in_small_batches() {
+    let (tables, mut cluster) = (Tables::create_scaled_sample(1), Cluster::start());
+    let sql = "select a[n] from generate_series(1, 10000) t (n), \
+        (select array_agg(m) a from generate_series(1, 300000) u (m)) limit 2";
+    assert_eq!(cluster.run_graph(&create_graph(&tables, sql).await).await.unwrap(), ["1", "2"]);
+}
+
+#[tokio::test]
 async fn aggregate_spills() {
     let (tables, mut cluster) = start_cluster();
     let sql = "select count(*) from (select distinct value * 7 % 600000 from generate_series(1, 700000) t (value))";
@@ -95,7 +116,10 @@ async fn exceeding_a_limit_fails_only_that_query() {
     let (tables, mut cluster) = start_cluster();
     for sql in [
         "select cardinality(array_agg(value)) from generate_series(1, 100000000) t (value)",
-        "select max(n) from (select sum(value) over () n from generate_series(1, 100000000) t (value))",
+        "select max(n) from (select median(value) over () n from generate_series(1, 100000000) t (value))",
+        "select max(a[1]) from (select array_agg(value) over () a from generate_series(1, 20000) t (value))",
+        "select max(n + a[1]) from (select unnest(a) n, a from \
+            (select array_agg(value) a from generate_series(1, 20000) t (value)))",
         "with t as materialized (select random() a, random() b, random() c \
             from generate_series(1, 100000000)) select sum(a + b + c) from t",
     ] {

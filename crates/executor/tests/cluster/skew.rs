@@ -108,6 +108,7 @@ async fn windows_and_aggregates_are_balanced() {
         ("select sum(n) from (select max(v) over (partition by three) n from facts)", 3),
         ("select sum(id) from (select id, row_number() over (partition by one order by v, id) n from facts) where n <= 2", 0),
         ("select percentile_cont(0.3) within group (order by v) from facts group by one / 100", 1),
+        ("select bit_xor(id), count(distinct v), max(id), sum(distinct id) from facts group by missing", 0),
         ("select count(distinct v), count(distinct id), count(*) from facts group by one / 100", 0),
     ])
     .await;

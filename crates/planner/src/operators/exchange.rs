@@ -20,6 +20,9 @@ pub struct Exchange {
     rows: Option<RowSource>,
 }
 
+/// Slices are combined until they have this size, or a full batch of rows.
+const MAX_BATCH_BYTES: usize = 8 << 20;
+
 /// Rows that can be read any number of times, as a recursive query does.
 #[derive(Clone)]
 pub enum RowSource {
@@ -44,12 +47,17 @@ impl RowSource {
         };
         let state = (BatchCoalescer::new(schema, batch_size.max(1)), slices.fuse());
         let batches = stream::try_unfold(state, |(mut coalescer, mut slices)| async move {
+            let mut size_bytes = 0;
             while !coalescer.has_completed_batch() {
                 let Some(slice) = slices.try_next().await? else {
                     coalescer.finish_buffered_batch()?;
                     break;
                 };
+                size_bytes += super::measure_batch(&slice);
                 coalescer.push_batch(cast_batch(slice, &coalescer.schema())?)?;
+                if size_bytes >= MAX_BATCH_BYTES {
+                    coalescer.finish_buffered_batch()?;
+                }
             }
             let batch = coalescer.next_completed_batch().map(shrink_batch).transpose()?;
             Ok(batch.map(|batch| (batch, (coalescer, slices))))

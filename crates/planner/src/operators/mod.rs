@@ -3,6 +3,7 @@
 mod adapter;
 mod concat;
 mod exchange;
+mod sizes;
 
 use std::sync::Arc;
 
@@ -14,6 +15,7 @@ use datafusion::common::Result;
 pub use adapter::{BatchStream, OperatorExec, StreamOperator};
 pub(crate) use concat::Concat;
 pub use exchange::{Exchange, RowSource};
+pub use sizes::{measure_batch, measure_column};
 
 /// Returns `batch` with the names and types of `schema`. Columns of equal type are not copied.
 pub fn cast_batch(batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {

@@ -5,12 +5,13 @@
 
 use std::sync::Arc;
 
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::{JoinType, NullEquality, Result, ScalarValue};
 use datafusion::functions_aggregate::sum::sum_udaf;
 use datafusion::physical_expr::PhysicalExprRef;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::{case, is_not_null, lit};
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
+use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExecBuilder, PartitionMode};
 use itertools::Itertools;
 
 use super::columns::{
@@ -18,11 +19,13 @@ use super::columns::{
     project_expressions,
 };
 use crate::PlanRef;
-use crate::analysis::has_volatile_expression;
+use crate::analysis::{has_volatile_expression, is_deterministic};
 use crate::operators::{Concat, OperatorExec};
 
 /// Each distinct argument costs another pass over the rows.
-const MAX_ARGUMENT_COUNT: usize = 8;
+const MAX_ARGUMENT_COUNT: usize = 32;
+/// DataFusion identifies a grouping set by one bit for each column.
+const MAX_GROUPING_COLUMN_COUNT: usize = 64;
 
 /// Returns two aggregates that equal `plan`: one by keys and value, and one of its results by keys.
 pub(super) fn expand_distinct(
@@ -30,11 +33,11 @@ pub(super) fn expand_distinct(
     aggregate: &AggregateExec,
 ) -> Result<Option<PlanRef>> {
     let calls = std::iter::zip(aggregate.aggr_expr(), aggregate.filter_expr());
-    if aggregate.group_expr().has_grouping_set()
-        || has_volatile_expression(plan)
-        || !calls.clone().all(|(function, _)| is_supported(function))
-    {
+    if aggregate.group_expr().has_grouping_set() || has_volatile_expression(plan) {
         return Ok(None);
+    }
+    if !calls.clone().all(|(function, _)| is_supported(function)) {
+        return separate_unsupported(plan, aggregate);
     }
     let mut values = Vec::new();
     let (mut plain_functions, mut plain_filters) = (Vec::new(), Vec::new());
@@ -53,7 +56,9 @@ pub(super) fn expand_distinct(
             plain_filters.push(filter.clone());
         }
     }
-    if !(1..=MAX_ARGUMENT_COUNT).contains(&values.len()) {
+    if !(1..=MAX_ARGUMENT_COUNT).contains(&values.len())
+        || aggregate.group_expr().expr().len() + values.len() >= MAX_GROUPING_COLUMN_COUNT
+    {
         return Ok(None);
     }
 
@@ -104,6 +109,43 @@ pub(super) fn expand_distinct(
         vec![project_expressions(outer, columns)?],
         plan.schema(),
     )))
+}
+
+/// Returns a join of two aggregates that equals `plan`: one of the functions that can be expanded, and
+/// one of the others. Each reads the input.
+fn separate_unsupported(plan: &PlanRef, aggregate: &AggregateExec) -> Result<Option<PlanRef>> {
+    let functions = aggregate.aggr_expr();
+    let (expanded, others): (Vec<_>, Vec<_>) = (0..functions.len())
+        .partition(|&index| functions[index].is_distinct() && is_supported(&functions[index]));
+    if expanded.is_empty() || !is_deterministic(aggregate.input()) {
+        return Ok(None);
+    }
+    let create_part = |indexes: &[usize]| {
+        let (functions, filters) = (indexes.iter())
+            .map(|&index| (Arc::clone(&functions[index]), aggregate.filter_expr()[index].clone()))
+            .unzip();
+        let input = Arc::clone(aggregate.input());
+        create_single_phase(aggregate.group_expr().clone(), functions, filters, input)
+    };
+    let (left, right) = (create_part(&expanded)?, create_part(&others)?);
+    let key_count = aggregate.group_expr().expr().len();
+    let keys = list_columns(&left.schema()).into_iter().take(key_count);
+    let joined: PlanRef = if key_count == 0 {
+        Arc::new(CrossJoinExec::new(left, right))
+    } else {
+        let keys = keys.map(|key| (Arc::clone(&key), key)).collect();
+        HashJoinExecBuilder::new(left, right, keys, JoinType::Inner)
+            .with_partition_mode(PartitionMode::CollectLeft)
+            .with_null_equality(NullEquality::NullEqualsNull)
+            .build_exec()?
+    };
+    let mut columns = list_columns(&joined.schema());
+    let mut results = columns.split_off(key_count);
+    results.drain(expanded.len()..expanded.len() + key_count);
+    let results = expanded.iter().chain(&others).zip(results).sorted_by_key(|(index, _)| **index);
+    columns.extend(results.map(|(_, column)| column));
+    let projected = project_expressions(joined, columns)?;
+    Ok(Some(OperatorExec::create_plan(Concat, vec![projected], plan.schema())))
 }
 
 fn is_count(function: &AggregateFunctionExpr) -> bool {

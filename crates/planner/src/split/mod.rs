@@ -42,6 +42,7 @@ use self::distribution::{Distribution, trace_column};
 use self::grouping::get_window_keys;
 use self::join::Join;
 use self::top_per_key::RankLimit;
+pub use self::window::get_builtin;
 use crate::analysis::{has_limit, list_operators};
 use crate::estimates::estimate_scanned_bytes;
 use crate::nesting::run_with_stack;

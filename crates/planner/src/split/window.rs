@@ -48,7 +48,7 @@ pub(super) fn list_window_functions(plan: &PlanRef) -> Option<&[WindowFunction]>
 }
 
 /// Returns `function` if it is not an aggregate.
-pub(super) fn get_builtin(function: &WindowFunction) -> Option<&WindowUDFExpr> {
+pub fn get_builtin(function: &Arc<dyn WindowExpr>) -> Option<&WindowUDFExpr> {
     let standard = function.as_any().downcast_ref::<StandardWindowExpr>()?;
     standard.get_standard_func_expr().as_any().downcast_ref()
 }

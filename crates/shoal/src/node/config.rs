@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
+use bytesize::ByteSize;
 use shoal_catalog::CatalogOptions;
 use shoal_cluster::PeerSecret;
-use shoal_core::{Grants, TablePattern, WorkloadClass};
+use shoal_core::{Grants, LimitPolicy, QueryLimits, TablePattern, WorkloadClass, derive_user_key};
 use shoal_server::{ServerOptions, Tls, UserOptions, Users};
 
 use super::document::{Entry, parse_document};
@@ -16,6 +17,7 @@ pub(super) struct Config {
     pub(super) server: ServerOptions,
     pub(super) peer_secret: Option<PeerSecret>,
     pub(super) catalog: CatalogOptions,
+    pub(super) limits: LimitPolicy,
     pub(super) user_query_limits: BTreeMap<String, usize>,
 }
 
@@ -28,10 +30,11 @@ pub(super) fn read_config(path: &Path) -> Result<Config> {
 /// File names in `text` are relative to `directory`.
 fn parse_config(text: &str, directory: &Path) -> Result<Config> {
     let document = parse_document(text)?;
-    let [peer_secret, max_connections, tls, catalog, users] = Entry::new(&document)
-        .get_fields(["peer_secret", "max_connections", "tls", "catalog", "users"])?;
+    let [peer_secret, max_connections, tls, catalog, users, classes] = Entry::new(&document)
+        .get_fields(["peer_secret", "max_connections", "tls", "catalog", "users", "classes"])?;
     let defaults = ServerOptions::default();
-    let (users, user_query_limits) = parse_users(&users)?;
+    let mut limits = parse_classes(&classes)?;
+    let (users, user_query_limits) = parse_users(&users, &mut limits)?;
     let server = ServerOptions {
         max_connections: max_connections.get_count()?.unwrap_or(defaults.max_connections),
         users,
@@ -39,7 +42,7 @@ fn parse_config(text: &str, directory: &Path) -> Result<Config> {
         ..defaults
     };
     let peer_secret = peer_secret.parse_string(PeerSecret::new)?;
-    Ok(Config { server, peer_secret, catalog: parse_catalog(&catalog)?, user_query_limits })
+    Ok(Config { server, peer_secret, catalog: parse_catalog(&catalog)?, limits, user_query_limits })
 }
 
 fn parse_tls(tls: &Entry, directory: &Path) -> Result<Tls> {
@@ -63,19 +66,54 @@ fn parse_catalog(catalog: &Entry) -> Result<CatalogOptions> {
     Ok(options)
 }
 
-/// Returns the users, and the `max_queries` of those that have one.
-fn parse_users(table: &Entry) -> Result<(Users, BTreeMap<String, usize>)> {
+fn parse_classes(table: &Entry) -> Result<LimitPolicy> {
+    let classes = [WorkloadClass::Dashboard, WorkloadClass::Analyst];
+    let entries = table.get_fields(classes.map(WorkloadClass::get_name))?;
+    let mut policy = LimitPolicy::default();
+    for (class, entry) in std::iter::zip(classes, entries) {
+        let [limits] = entry.get_fields(["limits"])?;
+        policy.classes.insert(class, parse_limits(&limits)?);
+    }
+    Ok(policy)
+}
+
+fn parse_limits(table: &Entry) -> Result<QueryLimits> {
+    let [run_time, memory, spill, result_size] =
+        table.get_fields(["run_time", "memory", "spill", "result_size"])?;
+    let parse_size = |text: &str| {
+        text.parse().map(|ByteSize(size_bytes)| size_bytes).or(Err("expected a size such as 2GiB"))
+    };
+    let parse_duration = |text| {
+        let duration = humantime::parse_duration(text).ok().filter(|duration| !duration.is_zero());
+        duration.ok_or("expected a positive duration such as 30min")
+    };
+    Ok(QueryLimits {
+        run_time: run_time.parse_string(parse_duration)?,
+        memory_bytes: memory.parse_string(parse_size)?,
+        spill_bytes: spill.parse_string(parse_size)?,
+        result_bytes: result_size.parse_string(parse_size)?,
+    })
+}
+
+/// Returns the users, and the `max_queries` of those that have one. Adds their `limits` to `policy`.
+fn parse_users(
+    table: &Entry,
+    policy: &mut LimitPolicy,
+) -> Result<(Users, BTreeMap<String, usize>)> {
     let (mut users, mut query_limits) = (Users::default(), BTreeMap::new());
     let (mut has_grants, mut unrestricted) = (false, None);
     for (name, user) in table.list_entries()? {
-        let [password, tokens, admin, tables, workload_class, max_queries] = user.get_fields([
-            "password",
-            "tokens",
-            "admin",
-            "tables",
-            "workload_class",
-            "max_queries",
-        ])?;
+        let [password, tokens, admin, tables, workload_class, max_queries, limits] = user
+            .get_fields([
+                "password",
+                "tokens",
+                "admin",
+                "tables",
+                "workload_class",
+                "max_queries",
+                "limits",
+            ])?;
+        policy.users.insert(derive_user_key(name), parse_limits(&limits)?);
         query_limits.extend(max_queries.get_count()?.map(|limit| (name.to_owned(), limit)));
         let parse_class = |name: &str| name.parse().map_err(|_| "expected dashboard or analyst");
         let workload_class = workload_class.parse_string(parse_class)?;
@@ -148,6 +186,9 @@ mod tests {
                 "tls: certificate has no valid PEM",
             ),
             ("catalog.token = 31415", "catalog.token: expected a string"),
+            ("classes.analysts.limits = {}", "classes.analysts: unknown key"),
+            ("classes.analyst.limits.spill = 'p31415'", "classes.analyst.limits.spill: expected a"),
+            ("users.maria.limits.run_time = '0s'", "users.maria.limits.run_time: expected a posi"),
             ("users = 'p31415'", "users: expected a table"),
             ("users.maria = 'p31415'", "users.maria: expected a table"),
             ("users.maria.pasword = 'p31415'", "users.maria.pasword: unknown key"),

@@ -288,13 +288,14 @@ fn normalize_expr(expr: Expr) -> Result<Expr> {
 }
 
 /// The subquery of `ANY` or `ALL` is visited first, and so has been marked as a scalar subquery.
+/// `ARRAY(subquery)` means the same there, and the subquery becomes a join instead of one large value.
 pub(super) fn get_marked_subquery(expr: &Expr) -> Option<Box<Expr>> {
     let Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) = expr else {
         return None;
     };
     match &list.args[..] {
         [FunctionArg::Unnamed(FunctionArgExpr::Expr(subquery @ Expr::Subquery(_)))]
-            if fold_object_name(name) == [markers::BIND] =>
+            if [markers::BIND, markers::ARRAY].contains(&&*fold_object_name(name).concat()) =>
         {
             Some(Box::new(subquery.clone()))
         }

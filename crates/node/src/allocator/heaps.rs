@@ -1,11 +1,9 @@
-//! The process's memory allocator, and the means to keep its resident size near what is in use.
+//! The two heaps of the process, and the means to keep its resident size near what is in use.
 //!
 //! mimalloc is fastest, but keeps blocks of 84 to 512 KiB in 4 MiB pages for each size and thread.
 //! Shuffles allocate such blocks on one thread and free them on another, which made the resident
 //! size four times the live size (journal/memory.md). In compact mode, large blocks come from the C
 //! library instead, which merges free neighbours.
-
-#![expect(unsafe_code, reason = "an allocator, and calls that tune the two below it")]
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::atomic::AtomicUsize;
@@ -24,19 +22,15 @@ pub(crate) const MINIMAL_BLOCK_BYTES: usize = 8 << 10;
 /// sees no higher value than that one did.
 static MAX_MIMALLOC_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 
-/// The global allocator of a process that runs a node.
-pub struct Allocator;
+/// Chooses the heap of each block by its size.
+pub(super) struct Heaps;
 
-impl Allocator {
-    /// Gives the C library one heap for all threads, so that each can reuse what another has freed.
-    /// Call it before starting any: a thread keeps the first heap that it uses.
-    pub fn share_system_heap() {
-        #[cfg(all(target_os = "linux", target_env = "gnu"))]
-        // SAFETY: it takes the heap's lock, and changes only how later blocks are placed.
-        unsafe {
-            nix::libc::mallopt(nix::libc::M_ARENA_MAX, 1)
-        };
-    }
+pub(super) fn share_system_heap() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: it takes the heap's lock, and changes only how later blocks are placed.
+    unsafe {
+        nix::libc::mallopt(nix::libc::M_ARENA_MAX, 1)
+    };
 }
 
 fn prefers_system(size: usize) -> bool {
@@ -44,7 +38,7 @@ fn prefers_system(size: usize) -> bool {
 }
 
 // SAFETY: each block is returned to the allocator that it came from, with its layout.
-unsafe impl GlobalAlloc for Allocator {
+unsafe impl GlobalAlloc for Heaps {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         unsafe {
             if prefers_system(layout.size()) {
@@ -139,18 +133,18 @@ mod tests {
         let create_layout = |size| Layout::from_size_align(size, 64).unwrap();
         let mut size = 2 * COMPACT_BLOCK_BYTES;
         unsafe {
-            let mut block = Allocator.alloc_zeroed(create_layout(size));
+            let mut block = Heaps.alloc_zeroed(create_layout(size));
             block.write(7);
             enter_compact_mode(COMPACT_BLOCK_BYTES);
             for new_size in
                 [3 * COMPACT_BLOCK_BYTES, 9 * COMPACT_BLOCK_BYTES, 8, COMPACT_BLOCK_BYTES + 1]
             {
-                block = Allocator.realloc(block, create_layout(size), new_size);
+                block = Heaps.realloc(block, create_layout(size), new_size);
                 size = new_size;
                 assert_eq!(mi_is_in_heap_region(block.cast()), size <= COMPACT_BLOCK_BYTES);
                 assert_eq!((block.read(), block.add(7).read(), block.addr() % 64), (7, 0, 0));
             }
-            Allocator.dealloc(block, create_layout(size));
+            Heaps.dealloc(block, create_layout(size));
         }
     }
 }

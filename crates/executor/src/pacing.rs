@@ -1,0 +1,260 @@
+//! Bounds record batches in time and in bytes, where DataFusion bounds them only in rows.
+//!
+//! A [`Pace`] sits between an operator and its consumer, and is a preemption point. It passes on as
+//! many rows at a time as the consumer processes in a few milliseconds. It also measures the rows
+//! before a consumer repeats or collects them. A running operator cannot change its batch size, so if
+//! they are too wide for that, the size is lowered and the attempt starts again.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use datafusion::common::{DataFusionError, Result};
+use datafusion::execution::TaskContext;
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::unnest::UnnestExec;
+use datafusion::physical_plan::windows::BoundedWindowAggExec;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use shoal_planner::{BatchStream, OperatorExec, PlanRef, StreamOperator};
+
+use crate::batches::measure_batch;
+use crate::memory::check_allocation;
+use crate::pool::get_compute_time;
+use crate::preemptible::make_preemptible;
+use crate::resources::create_operator_context;
+use crate::row_width::{measure_largest_unnested_row, measure_widest_row};
+use crate::stage::replace_children;
+use crate::steps::StepSize;
+use crate::window::list_repeated_values;
+use crate::yielding::yield_between_batches;
+
+/// The most that an operator may put in one batch, unless that is one row.
+const MAX_BATCH_BYTES: usize = 32 << 20;
+/// A lowered batch size leaves room for rows this many times as wide, so that restarts are few.
+const WIDTH_MARGIN: usize = 8;
+
+/// The error with which an attempt ends in order to start again.
+#[derive(Debug, thiserror::Error)]
+#[error("the rows are too wide for the batch size")]
+pub(crate) struct BatchSizeLowered;
+
+/// The batch size of each operator of a stage, in pre-order. It outlives the stage's plan.
+#[derive(Default)]
+pub(crate) struct BatchSizes(Mutex<Vec<Arc<AtomicUsize>>>);
+
+impl BatchSizes {
+    /// Returns `plan` with a [`Pace`] above each operator that needs one.
+    pub(crate) fn pace_plan(&self, plan: &PlanRef) -> Result<PlanRef> {
+        self.pace_operator(plan, Consumer::Streaming, &mut 0)
+    }
+
+    fn pace_operator(
+        &self,
+        plan: &PlanRef,
+        consumer: Consumer,
+        operator_count: &mut usize,
+    ) -> Result<PlanRef> {
+        let batch_size = self.get_batch_size(*operator_count);
+        *operator_count += 1;
+        let children = (plan.children().into_iter().enumerate())
+            .map(|(index, child)| {
+                let consumer = Consumer::classify(plan, index, Arc::clone(&batch_size));
+                self.pace_operator(child, consumer, operator_count)
+            })
+            .collect::<Result<Vec<_>>>()?;
+        let operator = match children.is_empty() {
+            true => Arc::clone(plan),
+            false => make_preemptible(replace_children(plan, children)?)?,
+        };
+        if plan.is::<ProjectionExec>() && matches!(consumer, Consumer::Streaming) {
+            return Ok(operator);
+        }
+        let pace = Pace { batch_size, consumer, step_size: Arc::default() };
+        Ok(OperatorExec::create_replacement(pace, vec![operator], plan))
+    }
+
+    fn get_batch_size(&self, index: usize) -> Arc<AtomicUsize> {
+        let mut sizes = self.0.lock();
+        if index == sizes.len() {
+            sizes.push(Arc::new(usize::MAX.into()));
+        }
+        Arc::clone(&sizes[index])
+    }
+}
+
+/// What an operator does with the rows of one input. `batch_size` is that of the operator.
+#[derive(Clone)]
+enum Consumer {
+    Streaming,
+    /// It keeps the batches, and would count the whole buffers of each slice.
+    Sort,
+    /// It collects rows until it has a full batch.
+    Filter {
+        batch_size: Arc<AtomicUsize>,
+    },
+    /// It may fill a batch with copies of one row. A join keeps the batches of its build side.
+    Repeater {
+        batch_size: Arc<AtomicUsize>,
+        is_build_side: bool,
+    },
+    /// It copies a row for each element of the lists in `list_columns`, however many those are.
+    Unnest {
+        batch_size: Arc<AtomicUsize>,
+        list_columns: Arc<[usize]>,
+    },
+}
+
+impl Consumer {
+    fn classify(plan: &PlanRef, input_index: usize, batch_size: Arc<AtomicUsize>) -> Self {
+        if plan.is::<HashJoinExec>()
+            || plan.is::<NestedLoopJoinExec>()
+            || plan.is::<CrossJoinExec>()
+        {
+            Self::Repeater { batch_size, is_build_side: input_index == 0 }
+        } else if let Some(window) = plan.downcast_ref::<BoundedWindowAggExec>()
+            && !list_repeated_values(window.window_expr()).is_empty()
+        {
+            Self::Repeater { batch_size, is_build_side: false }
+        } else if let Some(unnest) = plan.downcast_ref::<UnnestExec>() {
+            let lists = unnest.list_column_indices().iter();
+            let list_columns = lists.map(|list| list.index_in_input_schema).collect();
+            Self::Unnest { batch_size, list_columns }
+        } else if plan.is::<FilterExec>() {
+            Self::Filter { batch_size }
+        } else if plan.is::<SortExec>() && plan.fetch().is_none() {
+            Self::Sort
+        } else {
+            Self::Streaming
+        }
+    }
+
+    fn accepts_slices(&self) -> bool {
+        !matches!(self, Self::Sort | Self::Repeater { is_build_side: true, .. })
+    }
+
+    /// Fails if the consumer, whose batches have `row_count` rows, cannot hold such rows as `batch`.
+    fn check_width(&self, batch: &RecordBatch, row_count: usize) -> Result<()> {
+        let (batch_size, row_bytes) = match self {
+            Self::Streaming | Self::Sort => return Ok(()),
+            Self::Filter { batch_size } => (batch_size, measure_batch(batch) / batch.num_rows()),
+            Self::Repeater { batch_size, .. } => (batch_size, measure_widest_row(batch.columns())),
+            Self::Unnest { batch_size, list_columns } => {
+                let size_bytes = measure_largest_unnested_row(batch, list_columns, MAX_BATCH_BYTES);
+                check_allocation("unnest, which repeats a row for each element,", size_bytes)?;
+                let others = (0..batch.num_columns()).filter(|index| !list_columns.contains(index));
+                (batch_size, measure_widest_row(others.map(|index| batch.column(index))))
+            }
+        };
+        if row_count == 1 || row_bytes * row_count <= MAX_BATCH_BYTES {
+            return Ok(());
+        }
+        batch_size.fetch_min((MAX_BATCH_BYTES / WIDTH_MARGIN / row_bytes).max(1), Relaxed);
+        Err(DataFusionError::External(Box::new(BatchSizeLowered)))
+    }
+}
+
+#[derive(Clone)]
+struct Pace {
+    /// The most rows in a batch of the operator below, if that is less than the default.
+    batch_size: Arc<AtomicUsize>,
+    consumer: Consumer,
+    step_size: Arc<StepSize>,
+}
+
+/// The batch size of the session, in a context that has a lower one.
+struct DefaultBatchSize(usize);
+
+impl Pace {
+    fn execute_input(&self, input: &PlanRef, mut context: Arc<TaskContext>) -> Result<BatchStream> {
+        let config = context.session_config();
+        let default_size =
+            config.get_extension::<DefaultBatchSize>().map_or(config.batch_size(), |size| size.0);
+        let batch_size = self.batch_size.load(Relaxed).min(default_size);
+        if batch_size != config.batch_size() {
+            let config = (config.clone().with_batch_size(batch_size))
+                .with_extension(Arc::new(DefaultBatchSize(default_size)));
+            context = create_operator_context(config, context.runtime_env());
+        }
+        let batches = match input.downcast_ref::<FilterExec>() {
+            Some(filter) if batch_size < default_size => {
+                filter.with_batch_size(batch_size)?.execute(0, context)
+            }
+            _ => input.execute(0, context),
+        };
+        Ok(batches?.boxed())
+    }
+}
+
+impl StreamOperator for Pace {
+    const MAINTAINS_ORDER: bool = true;
+
+    fn execute(
+        &self,
+        inputs: &[PlanRef],
+        _: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<BatchStream> {
+        let reader = PacedReader {
+            pace: self.clone(),
+            consumer_batch_size: context.session_config().batch_size(),
+            input: self.execute_input(&inputs[0], context)?,
+            remainder: None,
+            last_step: None,
+        };
+        let steps = stream::try_unfold(reader, |mut reader| async move {
+            Ok(reader.read_step().await?.map(|rows| (rows, reader)))
+        });
+        Ok(yield_between_batches(steps.fuse().boxed()))
+    }
+}
+
+impl fmt::Display for Pace {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("Pace")
+    }
+}
+
+struct PacedReader {
+    pace: Pace,
+    consumer_batch_size: usize,
+    input: BatchStream,
+    remainder: Option<RecordBatch>,
+    /// The row count of the last result, and the attempt's compute time when it was returned.
+    last_step: Option<(usize, Duration)>,
+}
+
+impl PacedReader {
+    async fn read_step(&mut self) -> Result<Option<RecordBatch>> {
+        let Pace { consumer, step_size, .. } = &self.pace;
+        if let Some((row_count, start_time)) = self.last_step.take() {
+            // Another attempt, with another compute time, may continue a shared build.
+            step_size.record_step(row_count, get_compute_time().saturating_sub(start_time));
+        }
+        let mut batch = match self.remainder.take() {
+            Some(batch) => batch,
+            None => match self.input.try_next().await? {
+                Some(batch) if batch.num_rows() > 0 => {
+                    consumer.check_width(&batch, self.consumer_batch_size)?;
+                    batch
+                }
+                empty => return Ok(empty),
+            },
+        };
+        let row_count = step_size.get_row_count().min(self.consumer_batch_size);
+        if batch.num_rows() > row_count && consumer.accepts_slices() {
+            self.remainder = Some(batch.slice(row_count, batch.num_rows() - row_count));
+            batch = batch.slice(0, row_count);
+        }
+        self.last_step = Some((batch.num_rows(), get_compute_time()));
+        Ok(Some(batch))
+    }
+}

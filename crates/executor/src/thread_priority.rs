@@ -1,0 +1,56 @@
+//! The priority of compute threads in the kernel.
+//!
+//! Only on Linux does niceness belong to a thread rather than to the process. Elsewhere it is left
+//! unchanged.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// Lets the kernel prefer the threads that handle leases, membership and clients.
+const COMPUTE_NICENESS: i32 = 5;
+/// Nine more levels leave a thread about an eighth of a core that it shares with another.
+const DEMOTION_NICENESS: i32 = 9;
+
+/// The priority of one running thread.
+pub(crate) struct ThreadPriority {
+    #[cfg(target_os = "linux")]
+    thread_id: Option<rustix::process::Pid>,
+    is_demoted: AtomicBool,
+}
+
+impl ThreadPriority {
+    /// Gives the calling thread the priority of a compute thread.
+    pub(crate) fn lower_current() -> Self {
+        let priority = Self {
+            #[cfg(target_os = "linux")]
+            thread_id: rustix::process::Pid::from_raw(nix::unistd::gettid().as_raw()),
+            is_demoted: false.into(),
+        };
+        priority.add_niceness(COMPUTE_NICENESS);
+        priority
+    }
+
+    /// Puts the thread below the other compute threads, for the rest of its life.
+    pub(crate) fn demote(&self) {
+        if !self.is_demoted.swap(true, Relaxed) {
+            self.add_niceness(DEMOTION_NICENESS);
+        }
+    }
+
+    pub(crate) fn is_demoted(&self) -> bool {
+        self.is_demoted.load(Relaxed)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn add_niceness(&self, increment: i32) {
+        use rustix::process::{getpriority_process, setpriority_process};
+        let outcome = getpriority_process(self.thread_id)
+            .and_then(|niceness| setpriority_process(self.thread_id, niceness + increment));
+        if let Err(error) = outcome {
+            tracing::debug!(%error, "cannot lower the priority of a compute thread");
+        }
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn add_niceness(&self, _: i32) {}
+}

@@ -1,0 +1,114 @@
+//! The process's memory allocator: the backstop for memory that no query was charged for.
+//!
+//! It counts the blocks of each query (`owners`), so that the memory guard knows which one to stop.
+//! An allocation cannot fail in Rust, and a stopped query runs on to its next preemption point. So a
+//! query's large block that would exceed the node's limit is placed on disk (`overflow`). All other
+//! blocks come from the `heaps`.
+
+#![expect(unsafe_code, reason = "an allocator, and calls that tune the two below it")]
+
+mod heaps;
+mod overflow;
+mod owners;
+
+use std::alloc::{GlobalAlloc, Layout};
+
+use self::heaps::Heaps;
+pub(crate) use self::heaps::{
+    COMPACT_BLOCK_BYTES, MINIMAL_BLOCK_BYTES, disable_huge_pages, enter_compact_mode,
+    release_free_memory,
+};
+pub(crate) use self::overflow::{enable_overflow, get_overflow_bytes};
+use self::owners::{record_allocation, record_deallocation};
+
+/// The global allocator of a process that runs a node.
+pub struct Allocator;
+
+impl Allocator {
+    /// Gives the C library one heap for all threads, so that each can reuse what another has freed.
+    /// Call it before starting any: a thread keeps the first heap that it uses.
+    pub fn share_system_heap() {
+        heaps::share_system_heap();
+    }
+}
+
+// SAFETY: each block is returned to where it came from, with its layout. An overflow block is
+// zeroed and aligned.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        let block =
+            overflow::divert_block(layout).unwrap_or_else(|| unsafe { Heaps.alloc(layout) });
+        record_allocation(block, layout.size());
+        block
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        let block =
+            overflow::divert_block(layout).unwrap_or_else(|| unsafe { Heaps.alloc_zeroed(layout) });
+        record_allocation(block, layout.size());
+        block
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        record_deallocation(block, layout.size());
+        unsafe { free_block(block, layout) };
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        // Another thread may get the address as soon as the block has moved.
+        record_deallocation(block, layout.size());
+        let moved = unsafe {
+            let new_layout = Layout::from_size_align_unchecked(size, layout.align());
+            let diverted = (size > layout.size()).then(|| overflow::divert_block(new_layout));
+            match diverted.flatten() {
+                None if !overflow::has_block(block, layout) => Heaps.realloc(block, layout, size),
+                diverted => {
+                    let moved = diverted.unwrap_or_else(|| Heaps.alloc(new_layout));
+                    if !moved.is_null() {
+                        moved.copy_from_nonoverlapping(block, layout.size().min(size));
+                        free_block(block, layout);
+                    }
+                    moved
+                }
+            }
+        };
+        record_allocation(moved, size);
+        moved
+    }
+}
+
+/// # Safety
+///
+/// As for [`GlobalAlloc::dealloc`].
+#[inline]
+unsafe fn free_block(block: *mut u8, layout: Layout) {
+    unsafe {
+        if overflow::has_block(block, layout) {
+            overflow::free_block(block, layout);
+        } else {
+            Heaps.dealloc(block, layout);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use shoal_core::QueryAccount;
+
+    use super::*;
+
+    #[test]
+    fn block_is_counted_for_its_query_until_anyone_frees_it() {
+        let account = Arc::new(QueryAccount::default());
+        let layout = Layout::from_size_align(100 << 10, 8).unwrap();
+        let block = account.run_in_scope(|| unsafe { Allocator.alloc(layout) });
+        assert_eq!(account.get_heap_owner().get_live_bytes(), 100 << 10);
+        unsafe { Allocator.dealloc(block, layout) };
+        assert_eq!(account.get_heap_owner().get_live_bytes(), 0);
+    }
+}

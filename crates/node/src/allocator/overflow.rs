@@ -1,0 +1,217 @@
+//! Maps a temporary file for a query's block that does not fit in the node's memory.
+//!
+//! A thread keeps unmapping the pages of such blocks, which leaves them to the kernel's file cache.
+//! This is slow, and lasts only until the memory guard has made room or the query has stopped.
+//!
+//! This code allocates, but only blocks that are too small to come back here.
+
+use std::alloc::Layout;
+use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI64, AtomicU64};
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
+use std::{io, ptr};
+
+use nix::libc::{
+    MADV_DONTNEED, MAP_FAILED, MAP_SHARED, PROT_READ, PROT_WRITE, madvise, mmap, munmap,
+};
+use shoal_core::HeapTag;
+
+use crate::process::read_resident_bytes;
+
+const MIN_BLOCK_BYTES: usize = 256 << 10;
+const MIN_PAGE_BYTES: usize = 4 << 10;
+/// It keeps the list of blocks below [`MIN_BLOCK_BYTES`].
+const MAX_BLOCK_COUNT: usize = 4096;
+/// All blocks together are at most this multiple of the memory limit.
+const MAX_SIZE_FACTOR: u64 = 2;
+/// A new block is not resident until it is written, which is assumed to be at least this fast.
+const MIN_WRITTEN_BYTES_PER_MICROSECOND: u64 = 512;
+/// A smaller block than the limit divided by this is assumed to be resident at once.
+const HUGE_BLOCK_DIVISOR: u64 = 32;
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+static OVERFLOW: OnceLock<Overflow> = OnceLock::new();
+/// The size of the blocks that are in files, or for which a thread waits.
+static OVERFLOW_BYTES: AtomicU64 = AtomicU64::new(0);
+
+struct Overflow {
+    limit_bytes: u64,
+    directory: PathBuf,
+    guard: Thread,
+    evictor: Thread,
+    /// What queries may allocate until the resident size must be measured again.
+    credit_bytes: AtomicI64,
+    /// When the huge blocks so far will have been written.
+    written_at: Mutex<Instant>,
+    /// The address and size of each block.
+    blocks: Mutex<Vec<(usize, usize)>>,
+}
+
+/// From now on, a query's block that would raise the resident size above `limit_bytes` is a file in
+/// `directory`, and wakes the thread `guard`. Only the first call in a process has an effect.
+pub(crate) fn enable_overflow(
+    limit_bytes: u64,
+    directory: PathBuf,
+    guard: Thread,
+) -> io::Result<()> {
+    let evictor = thread::Builder::new().name("memory-evictor".into());
+    let evictor = evictor.spawn(|| OVERFLOW.wait().evict_pages())?.thread().clone();
+    let (credit_bytes, blocks) = Default::default();
+    let written_at = Instant::now().into();
+    OVERFLOW.get_or_init(|| Overflow {
+        limit_bytes,
+        directory,
+        guard,
+        evictor,
+        credit_bytes,
+        written_at,
+        blocks,
+    });
+    Ok(())
+}
+
+/// Returns by how much the demand for memory exceeds the resident size.
+pub(crate) fn get_overflow_bytes() -> u64 {
+    OVERFLOW_BYTES.load(Relaxed)
+}
+
+/// Returns a zeroed block for `layout`, unless that may come from the heap.
+#[inline]
+pub(super) fn divert_block(layout: Layout) -> Option<*mut u8> {
+    if layout.size() < MIN_BLOCK_BYTES || layout.align() > MIN_PAGE_BYTES {
+        return None;
+    }
+    OVERFLOW.get()?.divert_block(HeapTag::get_current()?, layout.size() as u64)
+}
+
+/// Returns whether `block` is from [`divert_block`].
+#[inline]
+pub(super) fn has_block(block: *mut u8, layout: Layout) -> bool {
+    let entry = (block.addr(), layout.size());
+    layout.size() >= MIN_BLOCK_BYTES
+        && get_overflow_bytes() > 0
+        && lock(&OVERFLOW.wait().blocks).contains(&entry)
+}
+
+/// # Safety
+///
+/// `block` is from [`divert_block`] with `layout`, and is not used again.
+pub(super) unsafe fn free_block(block: *mut u8, layout: Layout) {
+    lock(&OVERFLOW.wait().blocks).retain(|&(address, _)| address != block.addr());
+    // SAFETY: it is a whole mapping, which the evictor no longer knows.
+    _ = unsafe { munmap(block.cast(), layout.size()) };
+    OVERFLOW_BYTES.fetch_sub(layout.size() as u64, Relaxed);
+}
+
+impl Overflow {
+    /// Without room on disk either, it waits for memory. If there can never be enough, the thread
+    /// and what it holds are lost, but its query fails and the node lives.
+    fn divert_block(&self, tag: HeapTag, size_bytes: u64) -> Option<*mut u8> {
+        if self.claim_memory(size_bytes) {
+            return None;
+        }
+        // The guard must see who is asking.
+        tag.add_bytes(size_bytes as i64);
+        OVERFLOW_BYTES.fetch_add(size_bytes, Relaxed);
+        self.guard.unpark();
+        let block = self.map_file(size_bytes).ok();
+        if block.is_none() {
+            while size_bytes < self.limit_bytes && !self.claim_memory(size_bytes) {
+                thread::sleep(POLL_INTERVAL);
+            }
+            OVERFLOW_BYTES.fetch_sub(size_bytes, Relaxed);
+            if size_bytes >= self.limit_bytes {
+                loop {
+                    thread::park();
+                }
+            }
+        }
+        tag.add_bytes(-(size_bytes as i64));
+        block
+    }
+
+    /// Returns whether `size_bytes` more fit in the limit.
+    fn claim_memory(&self, size_bytes: u64) -> bool {
+        let is_huge = size_bytes >= self.limit_bytes / HUGE_BLOCK_DIVISOR;
+        if !is_huge && self.credit_bytes.fetch_sub(size_bytes as i64, Relaxed) >= size_bytes as i64
+        {
+            return true;
+        }
+        let Some(resident_bytes) = read_resident_bytes() else { return true };
+        let (mut written_at, now) = (lock(&self.written_at), Instant::now());
+        let unwritten_bytes =
+            (*written_at - now).as_micros() as u64 * MIN_WRITTEN_BYTES_PER_MICROSECOND;
+        // Blocks that were written and freed faster than assumed must not add up.
+        let unwritten_bytes = unwritten_bytes.min(self.limit_bytes / 4);
+        let expected_bytes =
+            resident_bytes + size_bytes + if is_huge { unwritten_bytes } else { 0 };
+        let Some(free_bytes) = self.limit_bytes.checked_sub(expected_bytes) else { return false };
+        // Others than queries allocate too.
+        self.credit_bytes.store(free_bytes as i64 / 4, Relaxed);
+        if is_huge {
+            let micros = (unwritten_bytes + size_bytes) / MIN_WRITTEN_BYTES_PER_MICROSECOND;
+            *written_at = now + Duration::from_micros(micros);
+        }
+        true
+    }
+
+    fn map_file(&self, size_bytes: u64) -> io::Result<*mut u8> {
+        if get_overflow_bytes() > MAX_SIZE_FACTOR * self.limit_bytes
+            || lock(&self.blocks).len() >= MAX_BLOCK_COUNT
+        {
+            return Err(io::ErrorKind::QuotaExceeded.into());
+        }
+        let file = tempfile::tempfile_in(&self.directory)?;
+        reserve_disk_space(&file, size_bytes)?;
+        let (size_bytes, access) = (size_bytes as usize, PROT_READ | PROT_WRITE);
+        // SAFETY: it is a new mapping of a file that nothing else can open.
+        let block =
+            unsafe { mmap(ptr::null_mut(), size_bytes, access, MAP_SHARED, file.as_raw_fd(), 0) };
+        if block == MAP_FAILED {
+            return Err(io::Error::last_os_error());
+        }
+        lock(&self.blocks).push((block.addr(), size_bytes));
+        self.evictor.unpark();
+        Ok(block.cast())
+    }
+
+    fn evict_pages(&self) {
+        loop {
+            let blocks = lock(&self.blocks);
+            for &(address, size_bytes) in &*blocks {
+                // SAFETY: the lock keeps the block mapped, and a shared mapping keeps its contents.
+                _ = unsafe {
+                    madvise(ptr::without_provenance_mut(address), size_bytes, MADV_DONTNEED)
+                };
+            }
+            let timeout = if blocks.is_empty() { Duration::MAX } else { POLL_INTERVAL };
+            drop(blocks);
+            thread::park_timeout(timeout);
+        }
+    }
+}
+
+/// Writing to a mapped file on a full disk would kill the process, and a `tmpfs` is memory.
+#[cfg(target_os = "linux")]
+fn reserve_disk_space(file: &File, size_bytes: u64) -> io::Result<()> {
+    use nix::sys::statfs::{TMPFS_MAGIC, fstatfs};
+    if fstatfs(file)?.filesystem_type() == TMPFS_MAGIC {
+        return Err(io::ErrorKind::Unsupported.into());
+    }
+    Ok(nix::fcntl::posix_fallocate(file, 0, size_bytes as i64)?)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn reserve_disk_space(_: &File, _: u64) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
+/// The locks of `parking_lot` allocate when they are contended.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

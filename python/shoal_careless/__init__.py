@@ -1,0 +1,1 @@
+"""Checks that a careless query hurts no node and no other user."""
