@@ -63,12 +63,17 @@ pub(super) fn get_column_name(expr: &Expr) -> Option<&Ident> {
     }
 }
 
-/// Replaces each position in `DISTINCT ON` with that select item's alias or expression.
+/// Replaces each position or output name in `DISTINCT ON` with that item's alias or expression.
 pub(super) fn resolve_distinct_positions(select: &mut Select) {
-    let Some(Distinct::On(keys)) = &mut select.distinct else { return };
-    for key in keys {
-        let Expr::Value(position) = key else { continue };
-        let index = position.to_string().parse::<usize>().ok().and_then(|it| it.checked_sub(1));
+    let Some(Distinct::On(mut keys)) = select.distinct.clone() else { return };
+    for key in &mut keys {
+        let index = match key {
+            Expr::Value(it) => {
+                it.to_string().parse::<usize>().ok().and_then(|it| it.checked_sub(1))
+            }
+            Expr::Identifier(name) => find_output_column(select, name),
+            _ => None,
+        };
         let mut items = select.projection.iter().map_while(|item| match item {
             SelectItem::UnnamedExpr(expr) => Some(expr.clone()),
             SelectItem::ExprWithAlias { alias, .. } => Some(Expr::Identifier(alias.clone())),
@@ -78,12 +83,18 @@ pub(super) fn resolve_distinct_positions(select: &mut Select) {
             *key = expr;
         }
     }
+    select.distinct = Some(Distinct::On(keys));
 }
 
-/// Renames the aliases that could hide an input column from a sort expression.
+/// Renames the aliases that could hide an input column from a sort expression, and those that
+/// `DISTINCT ON` names, which DataFusion could take for a column of an outer query.
 pub(super) fn rename_hiding_aliases(query: &mut ast::Query) {
     let Some((select, keys)) = get_sorted_select(query) else { return };
     let mut sort_names = HashSet::new();
+    if let Some(Distinct::On(keys)) = &select.distinct {
+        let names = keys.iter().filter(|key| matches!(key, Expr::Identifier(_)));
+        sort_names.extend(names.filter_map(get_column_name).map(fold_identifier));
+    }
     for key in keys.iter_mut().filter(|key| !matches!(key.expr, Expr::Identifier(_))) {
         visit_names(&mut key.expr, |name, _| sort_names.extend([name]));
     }
@@ -123,8 +134,9 @@ pub(super) fn rename_hiding_aliases(query: &mut ast::Query) {
 }
 
 fn get_sorted_select(query: &mut ast::Query) -> Option<(&mut Select, &mut [OrderByExpr])> {
-    match (&mut *query.body, &mut query.order_by.as_mut()?.kind) {
-        (SetExpr::Select(select), OrderByKind::Expressions(keys)) => Some((select, keys)),
+    match (&mut *query.body, query.order_by.as_mut().map(|it| &mut it.kind)) {
+        (SetExpr::Select(select), Some(OrderByKind::Expressions(keys))) => Some((select, keys)),
+        (SetExpr::Select(select), None) => Some((select, &mut [])),
         _ => None,
     }
 }
