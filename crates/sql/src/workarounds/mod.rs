@@ -2,6 +2,7 @@
 
 pub(crate) mod dependencies;
 mod filter_pushdown;
+mod join_keys;
 mod projection_pushdown;
 pub(crate) mod sorts;
 pub(crate) mod string_agg;
@@ -14,6 +15,7 @@ use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 
 use self::dependencies::RemoveFalseDependencies;
 use self::filter_pushdown::GuardedPushDownFilter;
+use self::join_keys::RenameJoinKeys;
 use self::projection_pushdown::GuardedProjectionPushdown;
 use self::sorts::PlaceSorts;
 
@@ -36,6 +38,7 @@ pub(crate) fn create_logical_rules() -> Vec<LogicalRule> {
     for name in dependencies::RULE_NAMES {
         replace_rule(&mut rules, name, |rule| vec![Arc::new(RemoveFalseDependencies), rule]);
     }
+    rules.push(Arc::new(RenameJoinKeys));
     rules
 }
 

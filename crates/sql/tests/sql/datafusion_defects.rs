@@ -120,6 +120,15 @@ mod string_agg {
     );
 }
 
+mod join_keys {
+    reproduce!(
+        key_has_the_name_of_a_group_key,
+        "SELECT k, k % 4 FROM (VALUES (1)) t (k) GROUP BY k, k % 4
+         HAVING EXISTS (SELECT 1 FROM (VALUES (1)) u (j) WHERE j = t.k % 4)",
+        "Projections require unique expression names"
+    );
+}
+
 mod filter_pushdown {
     reproduce!(
         condition_moves_below_a_total,
