@@ -9,7 +9,7 @@ use arrow::datatypes::DataType;
 use datafusion::common::Result;
 use datafusion::functions_aggregate::expr_fn::bool_and;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
-use datafusion::logical_expr::{Aggregate, Distinct, Expr, LogicalPlan, Projection, ident};
+use datafusion::logical_expr::{Aggregate, Distinct, Expr, LogicalPlan, Projection, ident, lit};
 
 use super::relations::list_columns;
 use crate::kernels::floats;
@@ -44,8 +44,11 @@ pub(super) fn restore_signed_zeros(plan: LogicalPlan) -> Result<LogicalPlan> {
     }
     // The analyser removes this column from an aggregate that calls `grouping`.
     let is_grouping = |call: &Expr| matches!(call.clone().unalias(), Expr::AggregateFunction(it) if it.func.name() == "grouping");
-    if aggregates.iter().any(is_grouping) {
-        columns.retain(|column| *column != ident(Aggregate::INTERNAL_GROUPING_ID));
+    let id_name = Aggregate::INTERNAL_GROUPING_ID;
+    if aggregates.iter().any(is_grouping)
+        && let Some(column) = columns.iter_mut().find(|column| **column == ident(id_name))
+    {
+        *column = lit(0_u8).alias(id_name);
     }
     let grouped = LogicalPlan::Aggregate(Aggregate::try_new(Arc::clone(input), keys, aggregates)?);
     Projection::try_new(columns, Arc::new(grouped)).map(LogicalPlan::Projection)
