@@ -52,7 +52,8 @@ pub(crate) async fn run_attempt(
         account.apply_limits(priority.class, &limits);
         executor.pool.create_share(Arc::clone(account), priority, user)
     });
-    let attempt = Attempt { executor, query, share, assignment };
+    let input_reservation = create_reservation("a shuffled input", &query.memory.operators);
+    let attempt = Attempt { executor, query, share, assignment, input_reservation };
     tokio::select! {
         biased;
         cause = wait_for_stop(account) => Err(cause.into()),
@@ -74,6 +75,8 @@ struct Attempt<'a> {
     query: &'a QueryEntry,
     share: &'a Arc<QueryShare>,
     assignment: &'a Assignment,
+    /// Covers the partitioned inputs, unless they are streamed.
+    input_reservation: MemoryReservation,
 }
 
 impl Attempt<'_> {
@@ -111,7 +114,7 @@ impl Attempt<'_> {
     }
 
     async fn run(&self, can_share_builds: bool, on_loaded: impl FnOnce()) -> Result<OutputSummary> {
-        let Self { executor, query, share, assignment } = self;
+        let Self { executor, query, share, assignment, input_reservation } = self;
         let stage_key = (assignment.stage, assignment.fingerprint);
         let shared = query.open_stage(stage_key);
         let PreparedStage { fragment, template } =
@@ -128,6 +131,10 @@ impl Attempt<'_> {
                 self.estimate_memory(fragment, &leaves),
             )
             .await;
+        let input_bytes = self.measure_inputs(InputMode::Partitioned) as usize;
+        if input_bytes <= memory.limits.input_bytes {
+            _ = input_reservation.try_resize(input_bytes);
+        }
         // The attempt's own reads do not wait for those that the stage shares.
         let (template, inputs) = futures::try_join!(
             template.get_or_try_init(|| self.load_template(fragment)),
@@ -247,8 +254,7 @@ impl Attempt<'_> {
         Ok(vec![Pipeline { source: Source::Results(results), partitioner }])
     }
 
-    /// Loads `leaves` concurrently. Those that the stage shares have a `shared_reservation`. The
-    /// others are covered by the attempt's permit.
+    /// Loads `leaves` concurrently. Those that the stage shares have a `shared_reservation`.
     async fn load_leaves(
         &self,
         leaves: &[PlanRef],
@@ -285,7 +291,9 @@ impl Attempt<'_> {
             Some(reservation) => {
                 size_bytes <= limits.broadcast_bytes && reservation.try_grow(size_bytes).is_ok()
             }
-            None => self.measure_inputs(InputMode::Partitioned) <= limits.input_bytes as u64,
+            None => {
+                self.measure_inputs(InputMode::Partitioned) == self.input_reservation.size() as u64
+            }
         };
         let fetcher = self.executor.create_fetcher(self.assignment.query_id);
         Ok(if has_memory {

@@ -149,9 +149,9 @@ impl Budget {
         let Self { account, resource, spill_threshold_bytes } = self;
         let (node, size_bytes) = (account.get_node(), reservation.size() + additional);
         let is_node_busy =
-            node.get_used(*resource) + additional as u64 > node.get_limit(*resource) / 3;
+            node.get_used(*resource) + additional as u64 > node.get_limit(*resource) / 2;
         let is_query_busy =
-            account.get_used(*resource) + additional as u64 > account.get_limit(*resource) / 5 * 2;
+            account.get_used(*resource) + additional as u64 > account.get_limit(*resource) / 7 * 4;
         let share_bytes = if is_query_busy {
             (account.get_limit(*resource) as usize / 4).min(*spill_threshold_bytes)
         } else if is_node_busy || is_refused_for_test(size_bytes) {
@@ -243,7 +243,7 @@ mod tests {
         let pool = create_node().create_query_memory().operators;
         let [first, second] =
             [(); 2].map(|()| MemoryConsumer::new("sort").with_can_spill(true).register(&pool));
-        first.try_grow(64 * MIB).unwrap();
+        first.try_grow(96 * MIB).unwrap();
         first.try_grow(1).unwrap_err();
         second.try_grow(16 * MIB).unwrap();
         second.try_grow(1).unwrap_err();
@@ -253,7 +253,7 @@ mod tests {
     fn operator_with_nothing_to_spill_may_exceed_its_share() {
         let pool = create_node().create_query_memory().operators;
         let sort = MemoryConsumer::new("sort").with_can_spill(true).register(&pool);
-        sort.try_grow(65 * MIB).unwrap();
+        sort.try_grow(97 * MIB).unwrap();
         sort.try_grow(1).unwrap_err();
     }
 }

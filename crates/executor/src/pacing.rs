@@ -167,6 +167,7 @@ struct Pace {
     /// The most rows in a batch of the operator below, if that is less than the default.
     batch_size: Arc<AtomicUsize>,
     consumer: Consumer,
+    /// What the next execution starts with.
     step_size: Arc<StepSize>,
 }
 
@@ -208,8 +209,10 @@ impl StreamOperator for Pace {
             consumer_batch_size: context.session_config().batch_size(),
             input: self.execute_input(&inputs[0], context)?,
             remainder: None,
+            step_size: StepSize::default(),
             last_step: None,
         };
+        reader.step_size.copy_from(&self.step_size);
         let steps = stream::try_unfold(reader, |mut reader| async move {
             Ok(reader.read_step().await?.map(|rows| (rows, reader)))
         });
@@ -228,16 +231,19 @@ struct PacedReader {
     consumer_batch_size: usize,
     input: BatchStream,
     remainder: Option<RecordBatch>,
+    /// It is not shared, because another attempt may have much cheaper rows.
+    step_size: StepSize,
     /// The row count of the last result, and the attempt's compute time when it was returned.
     last_step: Option<(usize, Duration)>,
 }
 
 impl PacedReader {
     async fn read_step(&mut self) -> Result<Option<RecordBatch>> {
-        let Pace { consumer, step_size, .. } = &self.pace;
+        let (consumer, step_size) = (&self.pace.consumer, &self.step_size);
         if let Some((row_count, start_time)) = self.last_step.take() {
             // Another attempt, with another compute time, may continue a shared build.
             step_size.record_step(row_count, get_compute_time().saturating_sub(start_time));
+            self.pace.step_size.copy_from(step_size);
         }
         let mut batch = match self.remainder.take() {
             Some(batch) => batch,

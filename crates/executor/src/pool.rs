@@ -53,9 +53,9 @@ pub(crate) fn get_compute_time() -> Duration {
         .unwrap_or_default()
 }
 
-/// Returns the query whose future this compute thread is polling.
-pub(crate) fn get_current_query() -> Option<Arc<QueryShare>> {
-    inspect_slice(|job, _| Arc::clone(&job.query))
+/// Returns the job that this compute thread is running.
+pub(crate) fn get_current_job() -> Option<Arc<Job>> {
+    WORKER.with_borrow(|worker| Some(Arc::clone(&worker.as_ref()?.slice.as_ref()?.0)))
 }
 
 fn inspect_slice<T>(inspect: impl FnOnce(&Job, Duration) -> T) -> Option<T> {

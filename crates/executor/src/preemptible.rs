@@ -25,7 +25,7 @@ use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use shoal_core::check_preemption;
 use shoal_planner::PlanRef;
 
-use crate::steps::StepSize;
+use crate::steps::evaluate_in_steps;
 use crate::window::check_repeated_result;
 use crate::wrap_error;
 
@@ -58,8 +58,7 @@ pub(crate) fn make_preemptible(plan: PlanRef) -> Result<PlanRef> {
 }
 
 fn wrap_filter(filter: &JoinFilter) -> JoinFilter {
-    let condition =
-        SteppedCondition { inner: Arc::clone(filter.expression()), step_size: StepSize::default() };
+    let condition = SteppedCondition { inner: Arc::clone(filter.expression()) };
     let (columns, schema) = (filter.column_indices().to_vec(), Arc::clone(filter.schema()));
     JoinFilter::new(Arc::new(condition), columns, schema)
 }
@@ -68,12 +67,11 @@ fn wrap_filter(filter: &JoinFilter) -> JoinFilter {
 #[derive(Debug)]
 struct SteppedCondition {
     inner: PhysicalExprRef,
-    step_size: StepSize,
 }
 
 impl PhysicalExpr for SteppedCondition {
     fn evaluate(&self, batch: &RecordBatch) -> Result<ColumnarValue> {
-        self.step_size.evaluate_in_steps(batch.num_rows(), |offset, row_count| {
+        evaluate_in_steps(self, batch.num_rows(), |offset, row_count| {
             self.inner.evaluate(&batch.slice(offset, row_count))
         })
     }
@@ -90,7 +88,7 @@ impl PhysicalExpr for SteppedCondition {
         self: Arc<Self>,
         mut children: Vec<PhysicalExprRef>,
     ) -> Result<PhysicalExprRef> {
-        Ok(Arc::new(Self { inner: children.remove(0), step_size: StepSize::default() }))
+        Ok(Arc::new(Self { inner: children.remove(0) }))
     }
 
     fn fmt_sql(&self, formatter: &mut fmt::Formatter) -> fmt::Result {

@@ -14,8 +14,6 @@ use crate::steps::StepSizes;
 const DASHBOARD_WEIGHT: i64 = 7;
 /// One long slice, such as the end of a sort, affects the shares for at most this long.
 const MAX_CREDIT_NANOS: i64 = 100_000_000;
-/// Dashboards run in the order of their arrival, each delayed by this multiple of its service.
-const DASHBOARD_DELAY_FACTOR: u32 = 4;
 /// For each thread, the most compute time for which a user who was idle overtakes the others.
 const USER_HEAD_START_NANOS: i64 = 100_000_000;
 /// The same for a query among those of its user. It bounds how long an old query is passed over.
@@ -25,7 +23,6 @@ const QUERY_HEAD_START_NANOS: i64 = 1_000_000_000;
 pub(crate) struct QueryShare {
     pub(crate) account: Arc<QueryAccount>,
     pub(crate) priority: Priority,
-    pub(crate) step_sizes: StepSizes,
     user: Arc<UserShare>,
     /// Its compute time, counted from a head start before the query that its user ran last.
     virtual_nanos: AtomicI64,
@@ -50,6 +47,7 @@ pub(crate) struct Job {
     sequence: u64,
     pub(crate) compute_nanos: AtomicU64,
     pub(crate) is_cancelled: AtomicBool,
+    pub(crate) step_sizes: StepSizes,
 }
 
 pub(crate) struct RunQueue<T> {
@@ -85,19 +83,13 @@ impl<T> RunQueue<T> {
             self.users.insert(user_key, Arc::downgrade(&user));
             user
         });
-        Arc::new(QueryShare {
-            account,
-            priority,
-            step_sizes: StepSizes::default(),
-            user,
-            virtual_nanos: i64::MIN.into(),
-        })
+        Arc::new(QueryShare { account, priority, user, virtual_nanos: i64::MIN.into() })
     }
 
     pub(crate) fn create_job(&mut self, query: Arc<QueryShare>) -> Arc<Job> {
         self.job_count += 1;
-        let (compute_nanos, is_cancelled) = Default::default();
-        Arc::new(Job { query, sequence: self.job_count, compute_nanos, is_cancelled })
+        let (compute_nanos, is_cancelled, step_sizes) = Default::default();
+        Arc::new(Job { query, sequence: self.job_count, compute_nanos, is_cancelled, step_sizes })
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -135,8 +127,7 @@ impl<T> RunQueue<T> {
         let service = if is_analyst {
             (query.user.virtual_nanos.load(Relaxed), query.virtual_nanos.load(Relaxed))
         } else {
-            let delay = query.get_compute_time() * DASHBOARD_DELAY_FACTOR / self.thread_count;
-            (0, query.priority.accepted_at_micros as i64 + delay.as_micros() as i64)
+            (0, query.priority.compute_rank(query.get_compute_time() / self.thread_count) as i64)
         };
         let is_other_class_due = is_analyst != (self.analyst_credit_nanos > 0);
         (is_other_class_due, !job.is_cancelled.load(Relaxed), service, job.sequence)
@@ -196,7 +187,7 @@ mod tests {
         add_query(&mut queue, "old", Dashboard, 0);
         add_query(&mut queue, "new", Dashboard, 0);
         assert_eq!(run_slices(&mut queue, 10), ["old"; 10]);
-        assert!(run_slices(&mut queue, 100).contains(&"new"));
+        assert!(run_slices(&mut queue, 1000).contains(&"new"));
     }
 
     #[test]

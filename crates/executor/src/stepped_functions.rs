@@ -13,7 +13,7 @@ use datafusion::logical_expr::{
     ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
 };
 
-use crate::pool::get_current_query;
+use crate::steps::evaluate_in_steps;
 
 /// Returns `context` with scalar functions that run in steps on a compute thread.
 pub(crate) fn wrap_scalar_functions(context: &TaskContext) -> TaskContext {
@@ -41,12 +41,11 @@ impl ScalarUDFImpl for SteppedFunction {
         let has_fixed_cost = call.return_type().is_primitive()
             && call.arg_fields.iter().all(|field| field.data_type().is_primitive());
         let is_constant = call.args.iter().all(|it| matches!(it, ColumnarValue::Scalar(_)));
-        let Some(query) = get_current_query().filter(|_| !has_fixed_cost && !is_constant) else {
+        if has_fixed_cost || is_constant {
             return self.0.invoke_with_args(call);
-        };
+        }
         // Each call in a plan has a field of its own.
-        let step_size = query.step_sizes.open_step_size(Arc::as_ptr(&call.return_field).addr());
-        step_size.evaluate_in_steps(call.number_rows, |offset, number_rows| {
+        evaluate_in_steps(&*call.return_field, call.number_rows, |offset, number_rows| {
             let slice_argument = |argument: &ColumnarValue| match argument {
                 ColumnarValue::Array(values) if number_rows < call.number_rows => {
                     ColumnarValue::Array(values.slice(offset, number_rows))

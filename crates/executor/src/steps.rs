@@ -15,7 +15,7 @@ use shoal_core::check_preemption;
 use shoal_planner::measure_column;
 
 use crate::memory::check_allocation;
-use crate::pool::get_compute_time;
+use crate::pool::{get_compute_time, get_current_job};
 use crate::wrap_error;
 
 /// The time that one step should take. Ordinary operators need less for a full batch.
@@ -36,6 +36,10 @@ impl Default for StepSize {
 }
 
 impl StepSize {
+    pub(crate) fn copy_from(&self, other: &Self) {
+        self.0.store(other.get_row_count(), Relaxed);
+    }
+
     pub(crate) fn get_row_count(&self) -> usize {
         self.0.load(Relaxed)
     }
@@ -49,9 +53,7 @@ impl StepSize {
         }
     }
 
-    /// Returns the values for `row_count` rows, which `evaluate` computes from the offset and the
-    /// row count of each step. There is a preemption point before each.
-    pub(crate) fn evaluate_in_steps(
+    fn run_steps(
         &self,
         row_count: usize,
         evaluate: impl Fn(usize, usize) -> Result<ColumnarValue>,
@@ -77,12 +79,20 @@ impl StepSize {
     }
 }
 
-/// The step sizes of a query's function calls.
+/// The step sizes of one attempt's expressions. Another attempt may have much cheaper rows.
 #[derive(Default)]
 pub(crate) struct StepSizes(Mutex<FxHashMap<usize, Arc<StepSize>>>);
 
-impl StepSizes {
-    pub(crate) fn open_step_size(&self, call_id: usize) -> Arc<StepSize> {
-        Arc::clone(self.0.lock().entry(call_id).or_default())
-    }
+/// Returns the values for `row_count` rows, which `evaluate` computes from the offset and the row
+/// count of each step. There is a preemption point before each. The address of `expression`
+/// distinguishes it from the others in its plan.
+pub(crate) fn evaluate_in_steps<T>(
+    expression: &T,
+    row_count: usize,
+    evaluate: impl Fn(usize, usize) -> Result<ColumnarValue>,
+) -> Result<ColumnarValue> {
+    let Some(job) = get_current_job() else { return evaluate(0, row_count) };
+    let key = std::ptr::from_ref(expression).addr();
+    let step_size = Arc::clone(job.step_sizes.0.lock().entry(key).or_default());
+    step_size.run_steps(row_count, evaluate)
 }
