@@ -58,8 +58,6 @@ reading plans, then found these:
 
 ## Not done
 
-- An aggregate of only outer columns belongs to the outer query. DataFusion's SQL planner has placed it
-  before unnesting starts, so it is refused.
 - A work table can be read only once in an iteration, so a recursive term cannot have a domain.
 - The SQL planner finds the name of an outer `USING` column ambiguous. Qualifying it in the syntax tree
   was tried, still failed to resolve, and was removed.

@@ -80,6 +80,8 @@ def record_cases(path: Path, warehouse: Path, first_line: int = 0) -> Iterator[C
             connection.execute(sql)
         for line_number, sql in _replay_script(connection, path):
             connection.execute("RESET extra_float_digits; RESET bytea_output")
+            # Parallel workers would give a view other rows in its export than in the query.
+            connection.execute("SET max_parallel_workers_per_gather = 0")
             patterns = "|".join(it for (it,) in connection.execute(USER_OBJECT_PATTERNS))
             if NEEDS_WRITABLE_ENGINE.search(sql) or re.search(patterns, sql, re.IGNORECASE):
                 with suppress(psycopg.DatabaseError):
@@ -141,7 +143,7 @@ def _replay_script(connection: Connection, path: Path) -> Iterator[tuple[int, st
 def _list_results(connection: Connection, sql: str, tables: list[str]) -> list[list[Row]]:
     """Return the result of `sql`, and its results on copies of `tables` in each of ROW_ORDERS."""
     with connection.transaction(force_rollback=True):
-        connection.execute("SET LOCAL statement_timeout = '3s'")
+        connection.execute("SET LOCAL statement_timeout = '20s'")
         cursor = connection.execute(sql)
         if cursor.rowcount > MAX_ROW_COUNT:
             raise psycopg.errors.QueryCanceled

@@ -20,7 +20,19 @@ const KINDS_BY_FRAGMENT: &[(&str, ErrorKind)] = &[
 ];
 
 /// Advice that DataFusion appends to a message, which doesn't apply to Shoal's users.
-const BOILERPLATE: &[&str] = &["\nThis issue was likely caused", "\n\tCandidate functions"];
+const BOILERPLATE: &[&str] =
+    &["\nThis issue was likely caused", "\n\tCandidate functions", ", currently only \""];
+
+/// DataFusion follows each of these with the internal form of an expression or an operator.
+const PLAN_DUMP_PREFIXES: &[&str] =
+    &["Physical plan does not support logical expression ", "Unsupported logical plan: "];
+
+/// DataFusion follows each of these with the bound forms of both calls.
+const NESTING_ERRORS: &[&str] = &[
+    "Aggregate function calls cannot be nested",
+    "Aggregate function calls cannot contain window function calls",
+    "Window function calls cannot be nested",
+];
 
 /// Classifies `error` by its root cause. An [`Error`] wrapped in it is returned unchanged.
 pub fn convert_error(error: DataFusionError) -> Error {
@@ -64,7 +76,7 @@ fn convert_datafusion_error(error: &DataFusionError) -> Error {
             other => Error::new(ErrorKind::InvalidQuery, other.to_string()),
         },
         Source::SQL(cause, _) => Error::new(ErrorKind::Syntax, cause.to_string()),
-        Source::NotImplemented(message) => Error::new(ErrorKind::Unsupported, message),
+        Source::NotImplemented(message) => Error::new(ErrorKind::Unsupported, omit_plan(message)),
         Source::Plan(message) => classify_message(message, ErrorKind::InvalidQuery),
         Source::Execution(message) => classify_message(message, ErrorKind::InvalidData),
         Source::Internal(message) => classify_message(message, ErrorKind::Internal),
@@ -93,9 +105,25 @@ fn convert_arrow_error(error: &ArrowError) -> Error {
     }
 }
 
+/// Keeps only the kind of the expression or operator whose internal form `message` ends with.
+fn omit_plan(message: &str) -> String {
+    match PLAN_DUMP_PREFIXES.iter().find_map(|prefix| message.strip_prefix(prefix)) {
+        Some(dump) => {
+            let kind = dump.split(|it: char| !it.is_alphanumeric()).next().unwrap_or_default();
+            format!("{kind} is not supported in this position")
+        }
+        None => message.to_owned(),
+    }
+}
+
 fn classify_message(message: &str, default_kind: ErrorKind) -> Error {
     let end = BOILERPLATE.iter().filter_map(|suffix| message.find(suffix)).min();
     let message = &message[..end.unwrap_or(message.len())];
+    let nesting_error = NESTING_ERRORS.iter().copied().find(|prefix| message.starts_with(prefix));
+    let message = nesting_error.unwrap_or(message);
     let entry = KINDS_BY_FRAGMENT.iter().find(|(fragment, _)| message.contains(fragment));
-    Error::new(entry.map_or(default_kind, |(_, kind)| *kind), message.replace('\n', " "))
+    Error::new(
+        entry.map_or(default_kind, |(_, kind)| *kind),
+        message.replace('\n', " ").replace("While expanding wildcard, ", ""),
+    )
 }

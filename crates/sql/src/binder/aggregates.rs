@@ -45,6 +45,11 @@ impl Binder {
             _ => return Ok(call),
         };
         match (name, arguments) {
+            ("string_agg", [value, separator])
+                if value.get_type(schema).is_ok_and(|it| it.is_binary()) =>
+            {
+                return self.bind_bytes_concatenation(&call, [value, separator], schema);
+            }
             ("regr_r2", _) => return bind_determination(call),
             ("corr", _) => return bind_correlation(&call),
             ("stddev" | "stddev_pop" | "var" | "var_pop", [argument]) => {
@@ -113,6 +118,33 @@ impl Binder {
         decimal::DIVIDE
             .kernel
             .call([lit(decimal::REFUSE_UNDERFLOW), sum.expr, count.expr], &result_type)
+    }
+
+    /// DataFusion's `string_agg` takes only text, so it gets the hexadecimal digits of `bytea`.
+    fn bind_bytes_concatenation(
+        &self,
+        call: &Expr,
+        arguments: [&Expr; 2],
+        schema: &DFSchema,
+    ) -> Result<Expr> {
+        let [values, separator] = arguments.map(|argument| {
+            let bytes = self.convert(Operand::new(argument.clone(), schema)?, &DataType::Binary)?;
+            Result::<_>::Ok(call_builtin("encode", vec![bytes, lit("hex")]))
+        });
+        let (mut call, values, separator) = (call.clone(), values?, separator?);
+        match &mut call {
+            Expr::AggregateFunction(aggregate) => {
+                // With `DISTINCT`, the sort key must remain the argument.
+                let keys =
+                    aggregate.params.order_by.iter_mut().filter(|key| key.expr == *arguments[0]);
+                keys.for_each(|key| key.expr = values.clone());
+                aggregate.params.args = vec![values, separator];
+            }
+            Expr::WindowFunction(window) => window.params.args = vec![values, separator],
+            _ => {}
+        }
+        let digits = cast(use_moving_variant(call), DataType::Utf8);
+        Ok(call_builtin("decode", vec![digits, lit("hex")]))
     }
 
     fn bind_variance(&self, call: &Expr, name: &str, argument: Operand) -> Result<Expr> {

@@ -26,11 +26,13 @@ const SOURCE_SEPARATOR: char = ':';
 
 impl Binder {
     /// Projects the merged columns of the join `plan` under `qualifier`, before its other columns.
+    /// `key_alias` qualifies a copy of each.
     pub(super) fn merge_join_keys(
         &self,
         plan: LogicalPlan,
         qualifier: &str,
         is_natural: bool,
+        key_alias: Option<String>,
     ) -> Result<LogicalPlan> {
         let mut join = match plan {
             LogicalPlan::Join(join) if join.filter.is_none() && !join.on.is_empty() => join,
@@ -57,11 +59,16 @@ impl Binder {
             };
             let source = value.try_as_col().and_then(get_source_name).unwrap_or_default();
             let qualifier = &*format!("{qualifier}{SOURCE_SEPARATOR}{source}");
+            let copy =
+                key_alias.as_deref().map(|it| Column::new(Some(TableReference::bare(it)), &name));
+            exprs
+                .extend(copy.clone().map(|it| value.clone().alias_qualified(it.relation, it.name)));
             exprs.push(value.alias_qualified(Some(TableReference::bare(qualifier)), &name));
             // A pair of equal columns only names a column. `bind_join_keys` removes it.
             let same_name_columns = columns.iter().filter(|column| column.name == name).cloned();
             let same_name_columns = same_name_columns
                 .chain([Column::new(Some(TableReference::bare(qualifier)), &name)])
+                .chain(copy)
                 .map(Expr::Column);
             join.on.extend(same_name_columns.map(|column| (column.clone(), column)));
             columns.retain(|column| !(column.name == name && is_merged(column)));

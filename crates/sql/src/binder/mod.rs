@@ -19,6 +19,7 @@ mod joins;
 mod json;
 mod keys;
 mod names;
+mod outer_aggregates;
 mod parameters;
 mod relations;
 mod signatures;
@@ -130,6 +131,8 @@ pub(crate) struct Binder {
     is_describing: bool,
     /// The operands of the aggregates and window functions so far.
     exprs_by_name: Mutex<HashMap<String, Vec<Expr>>>,
+    /// The aggregates of outer columns whose subqueries are still being planned.
+    outer_aggregates: Mutex<Vec<Expr>>,
 }
 
 impl Binder {
@@ -161,6 +164,7 @@ impl Binder {
             parameters,
             is_describing,
             exprs_by_name: Mutex::default(),
+            outer_aggregates: Mutex::default(),
         }))
     }
 
@@ -288,7 +292,12 @@ impl ExprPlanner for Binder {
         if clauses::CLAUSE_MARKERS.contains(&raw.func.name()) {
             return self.bind_clause(raw.func.name(), raw.args, schema).map(PlannerResult::Planned);
         }
-        self.bind_function(raw, schema)
+        Ok(match self.bind_function(raw, schema)? {
+            PlannerResult::Planned(expr) => {
+                PlannerResult::Planned(self.attach_outer_aggregates(expr, schema)?)
+            }
+            original => original,
+        })
     }
 
     fn plan_aggregate(&self, mut raw: RawAggregateExpr) -> Result<PlannerResult<RawAggregateExpr>> {
@@ -299,7 +308,9 @@ impl ExprPlanner for Binder {
         }
         let keys = raw.order_by.iter_mut().map(|key| &mut key.expr);
         self.distinguish_names(raw.args.iter_mut().chain(keys).chain(raw.filter.as_deref_mut()));
-        Ok(PlannerResult::Original(raw))
+        Ok(self
+            .bind_outer_aggregate(&raw)?
+            .map_or(PlannerResult::Original(raw), PlannerResult::Planned))
     }
 
     fn plan_window(&self, mut raw: RawWindowExpr) -> Result<PlannerResult<RawWindowExpr>> {

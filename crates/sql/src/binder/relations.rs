@@ -31,7 +31,7 @@ use super::types::{
 use super::{Binder, create_signature_error, evaluate_constant, markers};
 use crate::error::wrap_error;
 use crate::kernels::IDENTITY;
-use crate::syntax::{get_alias, is_natural_join};
+use crate::syntax::{get_alias, is_natural_join, take_using_alias};
 use crate::tables::VersionClause;
 use crate::timeout::check_deadline;
 use crate::unnesting::has_subquery;
@@ -74,13 +74,14 @@ impl RelationPlanner for Binder {
                     _ => restore_aliases(plan)?,
                 }
             }
-            TableFactor::NestedJoin { table_with_joins, alias: Some(alias) }
+            TableFactor::NestedJoin { mut table_with_joins, alias: Some(alias) }
                 if alias.name.value.starts_with(markers::USING) =>
             {
+                let key_alias = table_with_joins.joins.last_mut().and_then(take_using_alias);
                 let is_natural = table_with_joins.joins.last().is_some_and(is_natural_join);
                 let join =
                     context.plan(TableFactor::NestedJoin { table_with_joins, alias: None })?;
-                self.merge_join_keys(join, &alias.name.value, is_natural)?
+                self.merge_join_keys(join, &alias.name.value, is_natural, key_alias)?
             }
             TableFactor::NestedJoin { table_with_joins, alias: Some(alias) } => {
                 let join =

@@ -4,13 +4,14 @@
 //! `LIMIT` or of a sum of floats may differ. PostgreSQL materialises whatever is referenced twice.
 
 use std::collections::{HashMap, VecDeque};
+use std::convert::Infallible;
 use std::mem;
 use std::ops::ControlFlow;
 
 use datafusion::logical_expr::Volatility;
 use datafusion::sql::sqlparser::ast::{
     self, Cte, CteAsMaterialized, Distinct, Expr, Ident, Select, SetExpr, SetOperator, Visit,
-    Visitor, With, visit_expressions, visit_relations,
+    Visitor, VisitorMut, With, visit_expressions, visit_relations,
 };
 use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result};
@@ -143,6 +144,31 @@ pub(super) fn materialize_shared_ctes(query: &mut ast::Query) {
         }
     }
     query.with = Some(with);
+}
+
+/// Keeps inline each `WITH` query inside the recursive `cte` that reads it, because the rows of
+/// such a query change with each iteration.
+pub(super) fn inline_recursive_readers(cte: &mut Cte) {
+    let mut inliner = ReaderInliner { changing_names: vec![cte.alias.name.value.clone()] };
+    let ControlFlow::Continue(()) = ast::VisitMut::visit(&mut cte.query, &mut inliner);
+}
+
+struct ReaderInliner {
+    changing_names: Vec<String>,
+}
+
+impl VisitorMut for ReaderInliner {
+    type Break = Infallible;
+
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Infallible> {
+        for cte in query.with.iter_mut().flat_map(|with| &mut with.cte_tables) {
+            if list_relations(&cte.query).iter().any(|name| self.changing_names.contains(name)) {
+                cte.materialized = None;
+                self.changing_names.push(cte.alias.name.value.clone());
+            }
+        }
+        ControlFlow::Continue(())
+    }
 }
 
 /// A function call whose result may vary between evaluations.

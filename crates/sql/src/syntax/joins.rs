@@ -6,11 +6,15 @@ use datafusion::sql::sqlparser::ast::{
     Expr, GroupByExpr, Join, JoinConstraint, JoinOperator, Select, TableFactor, TableWithJoins,
 };
 
+use super::fold_object_name;
 use super::normalize::{create_call, take_expr};
 use super::relations::create_alias;
 use super::sort_keys::visit_names;
 use super::subqueries::parenthesize_lateral_tables;
 use crate::binder::markers;
+
+/// The parser has no `USING (k) AS x`, which is therefore parsed as `USING (k, <marker>.x)`.
+pub(super) const USING_ALIAS_MARKER: &str = "$alias";
 
 /// Rewrites `a JOIN b USING (k) JOIN c` to `(a JOIN b USING (k)) AS <marker> JOIN c`. The markers
 /// are numbered by `marker_count`, because they qualify the merged columns.
@@ -80,4 +84,24 @@ fn get_constraint(join: &Join) -> Option<&JoinConstraint> {
         | FullOuter(constraint) => Some(constraint),
         _ => None,
     }
+}
+
+/// Removes the alias of the merged columns from the `USING` list of `join`.
+pub(crate) fn take_using_alias(join: &mut Join) -> Option<String> {
+    use JoinOperator::{FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
+    let (Join(constraint)
+    | Inner(constraint)
+    | Left(constraint)
+    | LeftOuter(constraint)
+    | Right(constraint)
+    | RightOuter(constraint)
+    | FullOuter(constraint)) = &mut join.join_operator
+    else {
+        return None;
+    };
+    let JoinConstraint::Using(names) = constraint else { return None };
+    let alias = names.pop_if(
+        |name| matches!(&fold_object_name(name)[..], [it, _] if it == USING_ALIAS_MARKER),
+    )?;
+    fold_object_name(&alias).pop()
 }

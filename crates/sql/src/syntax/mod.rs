@@ -42,7 +42,7 @@ pub(crate) use self::allow_list::check_calls;
 pub use self::column_names::get_item_name;
 pub use self::commands::quote_identifier;
 pub(crate) use self::ctes::is_cte_name;
-pub(crate) use self::joins::is_natural_join;
+pub(crate) use self::joins::{is_natural_join, take_using_alias};
 pub use self::limits::{MAX_NESTING_DEPTH, MAX_SQL_BYTES};
 pub(crate) use self::normalize::normalize_tree;
 pub(crate) use self::relations::get_alias;
@@ -144,6 +144,13 @@ fn create_parser(tokens: Vec<TokenWithSpan>) -> Parser<'static> {
 fn convert_parser_error(error: ParserError) -> Error {
     match error {
         ParserError::TokenizerError(message) | ParserError::ParserError(message) => {
+            let message = match message.rsplit_once(" at Line") {
+                // The rest of this message is the parser's internal form of the token.
+                Some((_, location)) if message.starts_with("No infix") => {
+                    format!("unexpected operator at Line{location}")
+                }
+                _ => message,
+            };
             Error::new(ErrorKind::Syntax, format!("syntax error: {message}"))
         }
         ParserError::RecursionLimitExceeded => limits::create_nesting_error(),

@@ -30,7 +30,7 @@ use super::{
 use crate::binder::markers;
 
 /// The collations that order text by code point, as Shoal does.
-const COLLATIONS: [&str; 4] = ["default", "C", "POSIX", "ucs_basic"];
+pub(super) const COLLATIONS: [&str; 4] = ["default", "C", "POSIX", "ucs_basic"];
 
 /// The names that DataFusion has for functions of PostgreSQL and Trino.
 const SYNONYMS: [(&str, &str); 6] = [
@@ -77,6 +77,7 @@ impl VisitorMut for Normalizer {
             .flat_map(|with| &mut with.cte_tables)
             .filter(|cte| ctes::is_recursive(cte))
         {
+            ctes::inline_recursive_readers(cte);
             if let Some(body) = get_marked_body(&mut cte.query.body) {
                 *cte.query.body = body.clone();
             }
@@ -377,7 +378,7 @@ fn normalize_function(mut function: Function) -> Result<Expr> {
         }
         _ if function.over.is_some()
             || aggregates::is_copying_aggregate(&name)
-            || matches!(name.as_str(), "max" | "min" | "sum") =>
+            || matches!(name.as_str(), "max" | "min" | "string_agg" | "sum") =>
         {
             Ok(create_call(markers::BIND, [Expr::Function(function)]))
         }

@@ -6,10 +6,12 @@ use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result};
 
 use super::grouping::DISTINCT_MARKER;
+use super::joins::USING_ALIAS_MARKER;
+use super::normalize::COLLATIONS;
 use super::{DIALECT, convert_parser_error, create_unsupported_error};
 
-/// Spells out `ISNULL` and the options of `EXPLAIN`, separates a sign from the operator before it,
-/// and refuses what would be read as an alias or as bytes.
+/// Respells PostgreSQL's syntax that the parser lacks, and refuses what it would read as an alias
+/// or as bytes.
 pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSpan>> {
     let mut rewritten = Vec::with_capacity(tokens.len());
     for (index, current) in tokens.iter().enumerate() {
@@ -89,10 +91,51 @@ pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSp
             {
                 rewritten.extend([Token::LParen, current.token.clone(), Token::RParen].map(locate));
             }
+            // The parser accepts an empty select list only before `FROM`.
+            (Token::Word(word), Some(Token::Word(next)))
+                if word.keyword == Keyword::SELECT
+                    && get_previous_keyword(1) != Keyword::AS
+                    && matches!(next.keyword, Keyword::WHERE | Keyword::UNION) =>
+            {
+                let [from, select] = ["FROM", "SELECT"].map(Token::make_keyword);
+                let one = Token::Number("1".to_owned(), false);
+                rewritten.extend(
+                    [select.clone(), from, Token::LParen, select, one, Token::RParen].map(locate),
+                );
+            }
+            // No table inherits from another.
+            (Token::Word(word), Some(Token::Word(next)))
+                if word.keyword == Keyword::ONLY
+                    && matches!(get_previous_keyword(1), Keyword::FROM | Keyword::JOIN)
+                    && !RESERVED_FOR_TABLE_ALIAS.contains(&next.keyword) => {}
+            // The parser refuses `COLLATE` after a cast. These collations change nothing.
+            (Token::Word(word), _)
+                if get_previous_keyword(1) == Keyword::COLLATE
+                    && COLLATIONS.contains(&word.value.as_str()) =>
+            {
+                rewritten.pop();
+            }
+            (Token::Word(_), _) if ends_with_using_and_as(&rewritten) => {
+                rewritten.truncate(rewritten.len() - 2);
+                let marker = Token::make_word(USING_ALIAS_MARKER, Some('"'));
+                rewritten.extend(
+                    [Token::Comma, marker, Token::Period, current.token.clone(), Token::RParen]
+                        .map(locate),
+                );
+            }
             _ => rewritten.push(current.clone()),
         }
     }
     Ok(rewritten)
+}
+
+/// Returns whether `tokens` end with `USING (<names>) AS`.
+fn ends_with_using_and_as(tokens: &[TokenWithSpan]) -> bool {
+    let mut tokens = tokens.iter().rev().map(|it| &it.token);
+    tokens.next().map(get_keyword) == Some(Keyword::AS)
+        && tokens.next() == Some(&Token::RParen)
+        && tokens.find(|it| !matches!(it, Token::Word(_) | Token::Comma)) == Some(&Token::LParen)
+        && tokens.next().map(get_keyword) == Some(Keyword::USING)
 }
 
 fn starts_query(tokens: &[TokenWithSpan]) -> bool {

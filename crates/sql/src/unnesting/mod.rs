@@ -19,7 +19,7 @@ mod domain;
 mod expressions;
 mod lateral;
 mod outer_rows;
-mod plans;
+pub(crate) mod plans;
 mod references;
 
 use std::cell::Cell;

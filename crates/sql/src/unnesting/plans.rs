@@ -25,7 +25,7 @@ pub(super) fn grow_stack<T>(run: impl FnOnce() -> T) -> T {
     stacker::maybe_grow(STACK_RESERVE_BYTES, 8 * STACK_RESERVE_BYTES, run)
 }
 
-pub(super) fn get_subquery(expr: &Expr) -> Option<&Subquery> {
+pub(crate) fn get_subquery(expr: &Expr) -> Option<&Subquery> {
     match expr {
         Expr::ScalarSubquery(subquery) => Some(subquery),
         Expr::Exists(test) => Some(&test.subquery),
@@ -45,7 +45,7 @@ pub(super) fn get_subquery_mut(expr: &mut Expr) -> Option<&mut Subquery> {
     }
 }
 
-pub(super) fn contains_subquery(expr: &Expr) -> bool {
+pub(crate) fn contains_subquery(expr: &Expr) -> bool {
     any_node(expr, |node| get_subquery(node).is_some())
 }
 
@@ -55,12 +55,12 @@ pub(crate) fn has_subquery(operator: &LogicalPlan) -> bool {
 }
 
 /// Tests the nodes of `expr`, but not those of its subqueries.
-pub(super) fn any_node(expr: &Expr, mut predicate: impl FnMut(&Expr) -> bool) -> bool {
+pub(crate) fn any_node(expr: &Expr, mut predicate: impl FnMut(&Expr) -> bool) -> bool {
     matches!(expr.exists(|node| Ok(predicate(node))), Ok(true))
 }
 
 /// Tests the expressions of `operator`, but not those of its inputs.
-pub(super) fn any_expression(
+pub(crate) fn any_expression(
     operator: &LogicalPlan,
     mut predicate: impl FnMut(&Expr) -> bool,
 ) -> bool {
@@ -69,7 +69,7 @@ pub(super) fn any_expression(
 }
 
 /// Tests the operators of `plan` and of its subqueries.
-pub(super) fn any_operator(
+pub(crate) fn any_operator(
     plan: &LogicalPlan,
     mut predicate: impl FnMut(&LogicalPlan) -> bool,
 ) -> bool {
