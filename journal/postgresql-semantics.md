@@ -98,3 +98,45 @@ A long literal in the query's text is still repeated for each row of a batch wit
 
 The planning timeout is cooperative. With a timeout of 1 s, a join of 300 tables stopped after 1.0 s,
 but a chain of 4,000 `OR`s after 5.2 s.
+
+## PostgreSQL's regression queries
+
+`shoal_conformance` runs seven of PostgreSQL's regression files, with 18.6 as the oracle, on one node.
+
+| After | Agree | Refused | Answered although PostgreSQL refuses | Different | Internal error or plan in the message |
+|---|---|---|---|---|---|
+| `5fd0dc3` | 935 | 231 | 12 | 15 | 105 |
+| Frames, grouping sets, `WITH` scopes, whole rows and explicit sorts | 1,046 | 120 | 12 | 16 | 112 |
+| [Unnesting](subqueries.md) | 1,145 | 112 | 17 | 20 | 3 |
+| Outer aggregates, row subqueries, `USING … AS` and the scalar functions | 1,176 | 83 | 21 | 16 | 0 |
+
+The middle rows come from an earlier recording, which had four more queries.
+
+**The oracle can be wrong.** The files are newer than the server, and 11 join queries test fixes that it
+lacks. Three more queries end its connection. DuckDB as a second opinion confirmed Shoal on nine of the
+11 and differed on two; the suite's own expected output settled those in Shoal's favour. So the harness
+has no automatic arbiter, and the 16 differences stay in its count.
+
+### Frames
+
+| Option | Outcome |
+|---|---|
+| One kernel of our own for every frame | Not chosen: it holds a whole partition, where DataFusion's operator streams. |
+| Rewrite `EXCLUDE` as a difference of two frames | Not built: `min` and `first_value` have no inverse, and that of a float sum is inexact. |
+| Widen the key until no bound overflows, and use the kernel only for what remains (chosen) | Exclusions, days in a zone, infinite offsets and column arguments take the kernel. |
+
+A frame with an exclusion is three ranges whose limits only advance, so the kernel reuses the two-stack
+queue three times. An integer `RANGE` key is now compared as a decimal. Neither has been timed.
+
+### Names
+
+- **Colliding aggregates.** DataFusion names a call after its arguments, and omits subqueries and some
+  parentheses. Only an argument whose name another expression already has gets an alias.
+- **`t.*` above an outer join** must be NULL for a padded row and not for a row of NULLs, so the table
+  gets a hidden constant column. A bare `t` may be an ordinary column, which the syntax does not show,
+  so it gets no such column and is refused there.
+- **Aggregates of outer columns.** We had believed that they needed a planner of our own. It is enough
+  to replace the call with an outer reference, and to put the call beside the subquery as an unused operand.
+- **Two wrong steps.** Giving every selected column an alias, to name outer columns, made four queries
+  ambiguous and was removed. A materialised `WITH` query that reads the enclosing recursive one became a
+  stage with an empty work table; such a query now stays inline.
