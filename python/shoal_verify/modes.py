@@ -38,6 +38,7 @@ MODES = {
     "checked-claims": Mode(node_count=2, switches=("check-claims",)),
     "duplicate-tasks": Mode(switches=("duplicate-tasks",)),
     "forced-skew": Mode(switches=("force-skew", "shuffle-joins")),
+    "rewritten-joins": Mode(switches=("force-join-rewrites", "shuffle-joins")),
     "killed-driver": Mode(kills_driver=True),
     "fluctuating-memory": Mode(node_count=1, switches=("fluctuate-memory",), run_count=3),
 }

@@ -178,8 +178,14 @@ def test_latency_is_a_prometheus_histogram(cluster):
 
 @contextmanager
 def run_node(program: Path, directory: Path, *arguments: str, **options) -> Iterator[str]:
-    """Yield the HTTP URL of a node whose warehouse and ledger are `directory`."""
-    command = [program, "node", "--catalog", directory.as_uri(), "--ledger", directory.as_uri()]
+    """Yield the HTTP URL of a node whose warehouse is `directory`, with the ledger under it."""
+    command = [
+        program,
+        "node",
+        "--catalog",
+        directory.as_uri(),
+        f"--ledger={directory.as_uri()}/ledger",
+    ]
     command += ["--pg-listen=127.0.0.1:0", "--http-listen=127.0.0.1:0", "--threads=1", *arguments]
     with subprocess.Popen(command, stdout=subprocess.PIPE, **options) as process:
         try:

@@ -20,6 +20,8 @@ pub enum TestSwitch {
     CheckClaims,
     /// Every join that can be shuffled is, and no node scans a build side for itself.
     ShuffleJoins,
+    /// Joins are reordered, filtered by keys and pre-aggregated wherever that is valid.
+    ForceJoinRewrites,
     /// Scans skip no manifest, file or row group.
     NoPruning,
     /// No table data and no result is cached.
@@ -43,6 +45,7 @@ const NAMES: &[(&str, TestSwitch)] = &[
     ("tiny-tasks", TestSwitch::TinyTasks),
     ("check-claims", TestSwitch::CheckClaims),
     ("shuffle-joins", TestSwitch::ShuffleJoins),
+    ("force-join-rewrites", TestSwitch::ForceJoinRewrites),
     ("no-pruning", TestSwitch::NoPruning),
     ("no-caches", TestSwitch::NoCaches),
     ("no-fusion", TestSwitch::NoFusion),

@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use arrow::array::{
-    ArrayRef, AsArray, GenericByteViewArray, RecordBatch, RecordBatchOptions, make_array,
-};
+use arrow::array::{ArrayRef, AsArray, GenericByteViewArray, RecordBatch};
 use arrow::buffer::Buffer;
 use arrow::compute::concat_batches;
-use arrow::datatypes::{ByteViewType, DataType};
+use arrow::datatypes::ByteViewType;
 use datafusion::common::Result;
+use shoal_planner::map_columns;
 pub(crate) use shoal_planner::measure_batch;
 
 /// More rows would take too long to process between two preemption points.
@@ -85,39 +84,10 @@ fn trim_views<T: ByteViewType>(column: &GenericByteViewArray<T>) -> Option<Array
     is_sparse.then(|| Arc::new(column.gc()) as _)
 }
 
-/// Copies the strings that `batch` refers to. A view array otherwise keeps whole Parquet pages in
-/// memory, and IPC would send them.
-pub(crate) fn compact_batch(batch: &RecordBatch) -> Result<RecordBatch> {
-    map_columns(batch, compact_column)
-}
-
-fn compact_column(column: &ArrayRef) -> Result<ArrayRef> {
-    Ok(match column.data_type() {
-        DataType::Utf8View => Arc::new(column.as_string_view().gc()),
-        DataType::BinaryView => Arc::new(column.as_binary_view().gc()),
-        data_type if data_type.is_nested() => {
-            let data = column.to_data();
-            let children = (data.child_data().iter())
-                .map(|child| Ok(compact_column(&make_array(child.clone()))?.to_data()))
-                .collect::<Result<_>>()?;
-            make_array(data.into_builder().child_data(children).build()?)
-        }
-        _ => Arc::clone(column),
-    })
-}
-
-pub(crate) fn map_columns(
-    batch: &RecordBatch,
-    map_column: impl Fn(&ArrayRef) -> Result<ArrayRef>,
-) -> Result<RecordBatch> {
-    let columns = batch.columns().iter().map(map_column).collect::<Result<_>>()?;
-    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-    Ok(RecordBatch::try_new_with_options(batch.schema(), columns, &options)?)
-}
-
 #[cfg(test)]
 mod tests {
     use arrow::array::{StringViewArray, StringViewBuilder, StructArray};
+    use shoal_planner::compact_batch;
 
     use super::*;
 

@@ -19,7 +19,6 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::projection::ProjectionExec;
-use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::windows::BoundedWindowAggExec;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -130,7 +129,7 @@ impl Consumer {
             Self::Unnest { batch_size, list_columns }
         } else if plan.is::<FilterExec>() {
             Self::Filter { batch_size }
-        } else if plan.is::<SortExec>() && plan.fetch().is_none() {
+        } else if shoal_planner::is_full_sort(plan) {
             Self::Sort
         } else {
             Self::Streaming

@@ -16,9 +16,9 @@ use datafusion::common::Result;
 use itertools::Itertools;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use shoal_planner::compact_batch;
 use shoal_vector::{Code, CodedVector, Values, Vector, create_integer_array, with_codes};
 
-use crate::batches::compact_batch;
 use crate::message::{create_format_error, decode_message, encode_message};
 
 /// Fewer rows are hardly larger than their schema.

@@ -12,10 +12,12 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::sorts::sort::SortExec;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use shoal_planner::{BatchStream, OperatorExec, PlanRef, RowSource, StreamOperator, cast_batch};
+use shoal_planner::{
+    BatchStream, OperatorExec, PlanRef, RowSource, StreamOperator, cast_batch, compact_batch,
+    map_columns,
+};
 use shoal_scan::{PartialResult, ResultSlot, ScanContext, TableScanExec};
 
-use crate::batches::{compact_batch, map_columns};
 use crate::yielding::yield_between_batches;
 
 /// Runs the load phase of all scans in `results`.

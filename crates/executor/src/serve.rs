@@ -10,8 +10,9 @@ use futures::future::try_join_all;
 use itertools::{Either, Itertools};
 use serde::{Deserialize, Serialize};
 use shoal_core::{AttemptId, QueryId};
+use shoal_planner::compact_batch;
 
-use crate::batches::{compact_batch, concatenate_batches};
+use crate::batches::concatenate_batches;
 use crate::message::create_format_error;
 use crate::output::{BucketRange, Output, OutputPart, Slice};
 use crate::packing::encode_page;

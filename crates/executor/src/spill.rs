@@ -11,9 +11,9 @@ use bytesize::ByteSize;
 use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::memory_pool::{MemoryPool, MemoryReservation};
 use parking_lot::Mutex;
+use shoal_planner::compact_batch;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::batches::compact_batch;
 use crate::memory::create_reservation;
 use crate::message::{create_format_error, decode_message, encode_message};
 

@@ -9,9 +9,9 @@ use datafusion::common::Result;
 use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::physical_expr::PhysicalExprRef;
 use shoal_core::check_preemption;
-use shoal_planner::{assign_buckets, compute_digest};
+use shoal_planner::{assign_buckets, compact_batch, compute_digest, map_columns};
 
-use crate::batches::{BatchGroup, compact_batch, divide_batch, map_columns};
+use crate::batches::{BatchGroup, divide_batch};
 use crate::memory::{QueryMemory, create_reservation};
 use crate::output::{Chunk, Output};
 use crate::spill::SpillFile;

@@ -19,6 +19,7 @@ use datafusion::physical_plan::unnest::UnnestExec;
 use shoal_scan::TableScanExec;
 
 use crate::PlanRef;
+use crate::operators::key_filter::KeyFilter;
 use crate::operators::{Concat, Exchange, OperatorExec};
 use crate::skew::SkewOperator;
 
@@ -84,6 +85,8 @@ fn is_deterministic_operator(operator: &PlanRef) -> bool {
         || operator.is::<LazyMemoryExec>()
         || operator.is::<PlaceholderRowExec>()
         || operator.is::<EmptyExec>()
+        // Whether a filter is built depends on batching and on free memory.
+        || matches!(OperatorExec::find_operator(operator), Some(KeyFilter::Apply { .. }))
         || OperatorExec::find_operator(operator).is_some_and(SkewOperator::is_deterministic)
 }
 

@@ -26,6 +26,7 @@ use crate::PlanRef;
 use crate::claims::{decode_scan_ranges, encode_scan_ranges};
 use crate::fragment::{decode_schema, encode_schema};
 use crate::nesting::{NestingConverter, run_with_stack};
+use crate::operators::key_filter::KeyFilter;
 use crate::operators::{Concat, Exchange, OperatorExec};
 use crate::ordering::hide_untrusted_claims;
 use crate::skew::SkewOperator;
@@ -39,6 +40,7 @@ enum Operator {
     RecursiveQuery { name: String, is_distinct: bool },
     WorkTable { name: String },
     Skew(SkewOperator),
+    KeyFilter(KeyFilter),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -113,6 +115,8 @@ fn describe_operator(plan: &PlanRef) -> Result<Operator> {
         Operator::WorkTable { name: table.name().into() }
     } else if let Some(operator) = OperatorExec::<SkewOperator>::find_operator(plan) {
         Operator::Skew(operator.clone())
+    } else if let Some(operator) = OperatorExec::<KeyFilter>::find_operator(plan) {
+        Operator::KeyFilter(operator.clone())
     } else {
         return not_impl_err!("operator {} cannot be sent to a worker", plan.name());
     })
@@ -145,6 +149,7 @@ fn create_operator(
             Arc::new(RecursiveQueryExec::try_new(name, schema, start, step, is_distinct)?)
         }
         Operator::WorkTable { name } => Arc::new(WorkTableExec::new(name, schema, None)?),
+        Operator::KeyFilter(operator) => operator.create_plan(inputs.to_vec()),
         Operator::Skew(operator) => OperatorExec::create_plan(operator, inputs.to_vec(), schema),
     })
 }

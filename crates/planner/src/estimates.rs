@@ -1,20 +1,49 @@
 //! The sizes of subplans, before they run.
+//!
+//! Row counts of files are facts. The bounds of a measure are not a distribution: one outlier makes
+//! any range of it look nearly empty. So only the bounds of times and of keys are used, a filter is
+//! assumed to keep rather many rows, and the errors lead to a shuffle and not to a huge broadcast.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Schema};
-use datafusion::physical_expr::expressions::Column;
+use datafusion::common::{ColumnStatistics, JoinSide, JoinType, ScalarValue};
+use datafusion::logical_expr::Operator;
+use datafusion::physical_expr::expressions::{
+    BinaryExpr, CastExpr, Column, InListExpr, LikeExpr, Literal,
+};
+use datafusion::physical_expr::utils::collect_columns;
+use datafusion::physical_expr::{PhysicalExprRef, split_conjunction};
+use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::filter::FilterExec;
-use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::statistics::{StatisticsArgs, StatisticsContext};
+use datafusion::physical_plan::unnest::UnnestExec;
+use itertools::Itertools;
+use rustc_hash::FxHashMap;
 
 use crate::PlanRef;
-use crate::analysis::{list_scans, read_integer};
+use crate::analysis::{list_operators, list_scans, read_integer};
 use crate::nesting::run_with_stack;
+use crate::operators::OperatorExec;
+use crate::operators::key_filter::KeyFilter;
+use crate::split::{Join, SIDES, list_output_expressions};
 
 /// The assumed size of a value of variable length.
 const VARIABLE_WIDTH_BYTES: usize = 32;
 /// The assumed number of values of a grouping key that has no bounds.
-const TYPICAL_KEY_COUNT: usize = 100;
+const TYPICAL_KEY_COUNT: f64 = 100.0;
+/// The assumed rows of a leaf without statistics, and of a list.
+const UNKNOWN_ROW_COUNT: f64 = 1000.0;
+const TYPICAL_LIST_LENGTH: f64 = 10.0;
+/// The assumed share of rows that equal a constant or match a pattern.
+const EQUALITY_SHARE: f64 = 0.1;
+/// The assumed share of groups that pass a condition on an aggregate.
+const HAVING_SHARE: f64 = 0.25;
+/// The assumed share of rows that pass any other condition.
+const DEFAULT_SHARE: f64 = 0.75;
 
 /// Returns the decoded size of all that `plan` reads from tables.
 pub(crate) fn estimate_scanned_bytes(plan: &PlanRef) -> u64 {
@@ -23,75 +52,278 @@ pub(crate) fn estimate_scanned_bytes(plan: &PlanRef) -> u64 {
         .sum()
 }
 
-/// Returns the decoded size of the rows that `plan` produces. An aggregate is assumed to have as
-/// many groups as it can, which is the safe error for a broadcast.
-pub(crate) fn estimate_output_bytes(plan: &PlanRef, statistics: &StatisticsContext) -> u64 {
-    let estimate = statistics.compute_arc(plan, &StatisticsArgs::new()).ok();
-    let row_count = estimate.and_then(|estimate| estimate.num_rows.get_value().copied());
-    // DataFusion expects no rows from an anti join whose keys have the same range.
-    let row_count = row_count.filter(|&row_count| row_count > 0);
-    match row_count.into_iter().chain(bound_group_count(plan, statistics)).min() {
-        Some(row_count) => estimate_bytes(row_count, &plan.schema()),
-        None if plan.children().is_empty() => estimate_scanned_bytes(plan),
-        None => (plan.children().into_iter())
-            .map(|child| estimate_output_bytes(child, statistics))
-            .fold(0, u64::saturating_add),
+/// Estimates each operator of a query once.
+#[derive(Default)]
+pub(crate) struct Estimator {
+    /// Holding the operator keeps its address from being reused.
+    estimates: RefCell<FxHashMap<*const (), (PlanRef, Estimate)>>,
+}
+
+#[derive(Clone)]
+struct Estimate {
+    /// An aggregate is assumed to have as many groups as it can.
+    row_count: f64,
+    columns: Rc<[Domain]>,
+}
+
+/// The values of a column in the files that it is read from, whatever filters have followed.
+#[derive(Clone, Copy)]
+struct Domain {
+    max_value_count: f64,
+    /// How many of them the filters and joins so far can have left.
+    remaining_value_count: f64,
+    /// Of an integer or a time.
+    bounds: Option<(f64, f64)>,
+}
+
+impl Estimator {
+    pub(crate) fn estimate_rows(&self, plan: &PlanRef) -> f64 {
+        self.estimate(plan).row_count
+    }
+
+    /// Returns the decoded size of the rows that `plan` produces.
+    pub(crate) fn estimate_bytes(&self, plan: &PlanRef) -> u64 {
+        (self.estimate_rows(plan) * estimate_row_bytes(&plan.schema())) as u64
+    }
+
+    /// Like [`Self::estimate_bytes`], but an aggregate is assumed to have few groups, as those of
+    /// dashboards do. That is the safe error for a decision to add stages.
+    pub(crate) fn estimate_typical_bytes(&self, plan: &PlanRef) -> u64 {
+        (self.guess_group_count(plan).min(self.estimate_rows(plan))
+            * estimate_row_bytes(&plan.schema())) as u64
+    }
+
+    /// Returns the most groups that `keys` can form of the rows of `input`.
+    pub(crate) fn bound_group_count(&self, input: &PlanRef, keys: &[PhysicalExprRef]) -> f64 {
+        let input = self.estimate(input);
+        input.bound_value_count(keys).min(input.row_count)
+    }
+
+    /// Returns the share of the rows on `side` of `join` that have a match.
+    pub(crate) fn estimate_matched_share(&self, join: &Join, side: JoinSide) -> f64 {
+        let source = self.estimate(join.get_input(side.negate()));
+        let keys = join.get_keys(side.negate());
+        let key_count: f64 =
+            keys.iter().map(|key| source.find_domain(key).remaining_value_count).product();
+        (key_count.min(source.row_count) / self.count_join_keys(join)).min(1.0)
+    }
+
+    /// Returns the number of keys that the rows of `join` are drawn from. Those of one side are assumed
+    /// to refer to those of the other, which has fewer in the same range.
+    fn count_join_keys(&self, join: &Join) -> f64 {
+        let [(left, left_bounds), (right, right_bounds)] = SIDES.map(|side| {
+            let (plan, keys) = (join.get_input(side), join.get_keys(side));
+            let scans = list_operators(plan).filter(|operator| operator.children().is_empty());
+            let max_row_count =
+                scans.chain([plan]).map(|it| self.estimate_rows(it)).fold(1.0, f64::max);
+            let input = self.estimate(plan);
+            let bounds = keys.first().and_then(|key| input.find_domain(key).bounds);
+            (input.bound_value_count(&keys).min(max_row_count), bounds)
+        });
+        let Some((left_bounds, right_bounds)) = left_bounds.zip(right_bounds) else {
+            return left.min(right);
+        };
+        let measure = |(lower, upper)| upper - lower + 1.0;
+        let density = f64::min(left / measure(left_bounds), right / measure(right_bounds));
+        // One outlier among the keys would otherwise make the join look empty.
+        let count = density * f64::max(measure(left_bounds), measure(right_bounds));
+        count.clamp(left.min(right), left.max(right))
+    }
+
+    /// Returns infinity if some rows of `plan` have passed through no aggregate.
+    fn guess_group_count(&self, plan: &PlanRef) -> f64 {
+        if let Some(aggregate) = plan.downcast_ref::<AggregateExec>() {
+            let input = self.estimate(aggregate.input());
+            let guess_key = |(key, _): &(PhysicalExprRef, _)| match input.find_domain(key) {
+                Domain { max_value_count, bounds: Some(_), .. } => max_value_count,
+                Domain { bounds: None, .. } => TYPICAL_KEY_COUNT,
+            };
+            return aggregate.group_expr().expr().iter().map(guess_key).product();
+        }
+        let guess_child = |child| run_with_stack(|| self.guess_group_count(child));
+        plan.children().into_iter().map(guess_child).reduce(f64::max).unwrap_or(f64::INFINITY)
+    }
+
+    fn estimate(&self, plan: &PlanRef) -> Estimate {
+        let address = Arc::as_ptr(plan).cast();
+        if let Some((_, estimate)) = self.estimates.borrow().get(&address) {
+            return estimate.clone();
+        }
+        let (row_count, mut columns) = run_with_stack(|| self.estimate_operator(plan));
+        let row_count = row_count.min(plan.fetch().unwrap_or(usize::MAX) as f64).max(1.0);
+        columns.resize(plan.schema().fields().len(), Domain::create_unknown(row_count));
+        for column in &mut columns {
+            column.remaining_value_count = column.remaining_value_count.min(row_count);
+        }
+        let estimate = Estimate { row_count, columns: columns.into() };
+        self.estimates.borrow_mut().insert(address, (Arc::clone(plan), estimate.clone()));
+        estimate
+    }
+
+    /// Returns the rows of `plan` before its limit, and the domains of its first columns.
+    fn estimate_operator(&self, plan: &PlanRef) -> (f64, Vec<Domain>) {
+        let inputs = plan.children().into_iter().map(|child| self.estimate(child)).collect_vec();
+        let Some(input) = inputs.first() else { return estimate_leaf(plan) };
+        if let Some(join) = Join::from_plan(plan) {
+            let columns = join.select_columns(
+                [&inputs[0].columns, &inputs[1].columns],
+                Domain::create_unknown(2.0),
+            );
+            (self.estimate_join_rows(&join), columns)
+        } else if let Some(outputs) = list_output_expressions(plan) {
+            let share = match plan.downcast_ref::<FilterExec>() {
+                Some(filter) if filter.input().is::<AggregateExec>() => HAVING_SHARE,
+                Some(filter) => input.estimate_share(filter.predicate()),
+                None => 1.0,
+            };
+            (share * input.row_count, outputs.iter().map(|it| input.find_domain(it)).collect())
+        } else if let Some(aggregate) = plan.downcast_ref::<AggregateExec>() {
+            let keys = aggregate.group_expr().input_exprs();
+            let set_count = aggregate.group_expr().groups().len().max(1) as f64;
+            (
+                set_count * self.bound_group_count(aggregate.input(), &keys),
+                keys.iter().map(|it| input.find_domain(it)).collect(),
+            )
+        } else if plan.is::<UnnestExec>() {
+            (TYPICAL_LIST_LENGTH * input.row_count, Vec::new())
+        } else if inputs.len() == 1 || plan.is::<OperatorExec<KeyFilter>>() {
+            (input.row_count, input.columns.to_vec())
+        } else {
+            (inputs.iter().map(|input| input.row_count).sum(), Vec::new())
+        }
+    }
+
+    fn estimate_join_rows(&self, join: &Join) -> f64 {
+        use JoinType::*;
+        let [left, right] = SIDES.map(|side| self.estimate_rows(join.get_input(side)));
+        let pair_count = left * right / self.count_join_keys(join);
+        match join.join_type {
+            Inner => pair_count,
+            Left => pair_count.max(left),
+            Right => pair_count.max(right),
+            Full => pair_count.max(left).max(right),
+            LeftSemi => pair_count.min(left),
+            RightSemi => pair_count.min(right),
+            LeftAnti | LeftMark => left,
+            RightAnti | RightMark => right,
+        }
     }
 }
 
-/// Like [`estimate_output_bytes`], but an aggregate is assumed to have few groups, as those of
-/// dashboards do. That is the safe error for a decision to add stages.
-pub(crate) fn estimate_typical_bytes(plan: &PlanRef, statistics: &StatisticsContext) -> u64 {
-    let bytes = estimate_bytes(guess_group_count(plan, statistics), &plan.schema());
-    bytes.min(estimate_output_bytes(plan, statistics))
-}
-
-/// Returns `usize::MAX` if some rows of `plan` have passed through no aggregate.
-fn guess_group_count(plan: &PlanRef, statistics: &StatisticsContext) -> usize {
-    if let Some(aggregate) = plan.downcast_ref::<AggregateExec>() {
-        let counts = bound_key_counts(aggregate, statistics).into_iter();
-        return counts
-            .map(|count| count.unwrap_or(TYPICAL_KEY_COUNT))
-            .fold(1, usize::saturating_mul);
+impl Estimate {
+    fn find_domain(&self, expression: &PhysicalExprRef) -> Domain {
+        if let Some(column) = expression.downcast_ref::<Column>() {
+            self.columns[column.index()]
+        } else if let Some(cast) =
+            expression.downcast_ref::<CastExpr>().filter(|it| it.cast_type().is_integer())
+        {
+            self.find_domain(cast.expr())
+        } else {
+            let counts = collect_columns(expression)
+                .into_iter()
+                .map(|it| self.columns[it.index()].max_value_count);
+            Domain::create_unknown(if is_volatile(expression) {
+                self.row_count
+            } else {
+                counts.product()
+            })
+        }
     }
-    let guess_child = |child| run_with_stack(|| guess_group_count(child, statistics));
-    plan.children().into_iter().map(guess_child).max().unwrap_or(usize::MAX)
-}
 
-/// If `plan` returns groups by integer columns, returns how many their bounds allow. DataFusion
-/// assumes a group for each input row, and would shuffle a fact table to join it with them.
-fn bound_group_count(mut plan: &PlanRef, statistics: &StatisticsContext) -> Option<usize> {
-    while plan.is::<ProjectionExec>() || plan.is::<FilterExec>() {
-        plan = plan.children()[0];
+    fn bound_value_count(&self, keys: &[PhysicalExprRef]) -> f64 {
+        keys.iter().map(|key| self.find_domain(key).max_value_count).product()
     }
-    let aggregate =
-        plan.downcast_ref::<AggregateExec>().filter(|it| !it.group_expr().has_grouping_set())?;
-    bound_key_counts(aggregate, statistics)
-        .into_iter()
-        .try_fold(1_usize, |product, count| product.checked_mul(count?))
+
+    /// Returns the share of rows that pass `predicate`. Conditions are often correlated, so each
+    /// counts half as much as the next more selective one.
+    fn estimate_share(&self, predicate: &PhysicalExprRef) -> f64 {
+        let (mut shares, mut time_shares) = (Vec::new(), FxHashMap::default());
+        for condition in split_conjunction(predicate) {
+            match self.estimate_time_cut(condition) {
+                Some((column, dropped_share)) => {
+                    *time_shares.entry(column).or_insert(1.0) -= dropped_share
+                }
+                None => shares.push(self.estimate_condition(condition)),
+            }
+        }
+        // The bounds of a time may be a placeholder, such as the year 9999.
+        shares.extend(time_shares.into_values().map(|share: f64| share.max(EQUALITY_SHARE)));
+        shares
+            .into_iter()
+            .sorted_by(f64::total_cmp)
+            .rfold(1.0, |rest: f64, share| share * rest.sqrt())
+    }
+
+    fn estimate_condition(&self, condition: &PhysicalExprRef) -> f64 {
+        let binary = condition.downcast_ref::<BinaryExpr>();
+        let share = match binary.map(|it| (it.left(), it.op(), it.right())) {
+            Some((_, Operator::Eq, _)) => EQUALITY_SHARE,
+            Some((left, Operator::Or, right)) => {
+                run_with_stack(|| self.estimate_share(left) + self.estimate_share(right))
+            }
+            _ if condition.downcast_ref::<LikeExpr>().is_some_and(|it| !it.negated()) => {
+                EQUALITY_SHARE
+            }
+            _ => (condition.downcast_ref::<InListExpr>().filter(|it| !it.negated()))
+                .map_or(DEFAULT_SHARE, |list| EQUALITY_SHARE * (list.list().len() as f64).sqrt()),
+        };
+        share.min(DEFAULT_SHARE)
+    }
+
+    /// If `condition` limits a time column, returns the column and the share of its range that fails.
+    fn estimate_time_cut(&self, condition: &PhysicalExprRef) -> Option<(usize, f64)> {
+        let binary = condition.downcast_ref::<BinaryExpr>()?;
+        let column = binary.left().downcast_ref::<Column>()?.index();
+        let limit = binary.right().downcast_ref::<Literal>()?.value();
+        let (lower, upper) =
+            self.columns[column].bounds.filter(|_| limit.data_type().is_temporal())?;
+        let limit = read_number(limit)?;
+        let dropped_count = match binary.op() {
+            Operator::GtEq => limit - lower,
+            Operator::Gt => limit - lower + 1.0,
+            Operator::LtEq => upper - limit,
+            Operator::Lt => upper - limit + 1.0,
+            _ => return None,
+        };
+        Some((column, dropped_count.max(0.0) / (upper - lower + 1.0)))
+    }
 }
 
-/// Returns, for each key that is an integer column with bounds, its most values. NULL is one.
-fn bound_key_counts(
-    aggregate: &AggregateExec,
-    statistics: &StatisticsContext,
-) -> Vec<Option<usize>> {
-    let input = statistics.compute_arc(aggregate.input(), &StatisticsArgs::new()).ok();
-    let bound_column = |column: &Column| {
-        let column = &input.as_ref()?.column_statistics[column.index()];
-        let [lower, upper] =
-            [&column.min_value, &column.max_value].map(|bound| read_integer(bound.get_value()?));
-        usize::try_from(upper?.abs_diff(lower?)).ok()?.checked_add(2)
+impl Domain {
+    fn create_unknown(max_value_count: f64) -> Self {
+        Self { max_value_count, remaining_value_count: max_value_count, bounds: None }
+    }
+}
+
+fn estimate_leaf(plan: &PlanRef) -> (f64, Vec<Domain>) {
+    let Ok(statistics) = StatisticsContext::new().compute_arc(plan, &StatisticsArgs::new()) else {
+        return (UNKNOWN_ROW_COUNT, Vec::new());
     };
-    aggregate.group_expr().expr().iter().map(|(key, _)| bound_column(key.downcast_ref()?)).collect()
+    let row_count =
+        statistics.num_rows.get_value().map_or(UNKNOWN_ROW_COUNT, |&count| count as f64);
+    let describe_column = |column: &ColumnStatistics| {
+        let [lower, upper] =
+            [&column.min_value, &column.max_value].map(|bound| read_number(bound.get_value()?));
+        let bounds = lower.zip(upper).filter(|(lower, upper)| lower <= upper);
+        let value_count = bounds.map_or(row_count, |(lower, upper)| upper - lower + 1.0);
+        Domain { bounds, ..Domain::create_unknown(value_count.min(row_count).max(1.0)) }
+    };
+    (row_count, statistics.column_statistics.iter().map(describe_column).collect())
 }
 
-fn estimate_bytes(row_count: usize, schema: &Schema) -> u64 {
+fn read_number(value: &ScalarValue) -> Option<f64> {
+    match *value {
+        ScalarValue::Date32(days) => days.map(f64::from),
+        ScalarValue::TimestampMicrosecond(micros, _) => micros.map(|micros| micros as f64),
+        _ => read_integer(value).map(|integer| integer as f64),
+    }
+}
+
+fn estimate_row_bytes(schema: &Schema) -> f64 {
     let estimate_width = |data_type: &DataType| match data_type {
         DataType::Boolean => 1,
         other => other.primitive_width().unwrap_or(VARIABLE_WIDTH_BYTES),
     };
-    let row_bytes: usize =
-        schema.fields().iter().map(|field| estimate_width(field.data_type())).sum();
-    row_count.saturating_mul(row_bytes.max(1)) as u64
+    schema.fields().iter().map(|field| estimate_width(field.data_type())).sum::<usize>().max(1)
+        as f64
 }

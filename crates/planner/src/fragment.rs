@@ -15,6 +15,7 @@ use crate::codec::{
     create_format_error, decode_expression, decode_plan, decode_value, encode_expression,
     encode_plan, encode_value,
 };
+use crate::operators::specialize_operators;
 
 /// What every task of a stage runs.
 ///
@@ -89,7 +90,7 @@ impl Fragment {
         // The first version of the format ends after the head.
         let (bucket_rule, row_limit, cache_key, result_schema) =
             if tail.is_empty() { Default::default() } else { decode_value(tail)? };
-        let plan = decode_plan(plan, context)?;
+        let plan = specialize_operators(decode_plan(plan, context)?)?;
         let keys = (keys.iter())
             .map(|key| decode_expression(key, &plan.schema(), context))
             .collect::<Result<_>>()?;

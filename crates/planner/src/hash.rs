@@ -31,7 +31,7 @@ pub(crate) fn select_bucket(hash: u64, bucket_count: u32) -> u32 {
     (((mix(hash, 0) >> 32) * u64::from(bucket_count)) >> 32) as u32
 }
 
-fn mix(hash: u64, value: u64) -> u64 {
+pub(crate) fn mix(hash: u64, value: u64) -> u64 {
     let product = u128::from(hash.rotate_left(23) ^ value ^ NULL_HASH) * u128::from(MULTIPLIER);
     (product >> 64) as u64 ^ product as u64
 }

@@ -36,8 +36,8 @@ pub use digest::compute_digest;
 pub use fragment::{BucketRule, Fragment, TaskDescriptor, decode_schema};
 pub use hash::assign_buckets;
 pub use operators::{
-    BatchStream, Exchange, OperatorExec, RowSource, StreamOperator, cast_batch, measure_batch,
-    measure_column,
+    BatchStream, Exchange, OperatorExec, RowSource, StreamOperator, cast_batch, compact_batch,
+    is_full_sort, map_columns, measure_batch, measure_column, specialize_operators,
 };
 pub use ordering::{has_order, hide_untrusted_claims};
 pub use skew::HotKeyCounters;
@@ -63,6 +63,8 @@ pub struct SplitOptions {
     pub min_sampled_bytes: u64,
     /// Which shuffles divide their hot keys.
     pub skew_handling: SkewHandling,
+    /// Whether joins are reordered, filtered and pre-aggregated wherever that is valid, for tests.
+    pub forces_join_rewrites: bool,
     /// Whether workers may cache and reuse partial results.
     pub is_fragment_cache_enabled: bool,
 }
@@ -83,6 +85,7 @@ impl Default for SplitOptions {
         let limit_bytes = |bytes| if TestSwitch::ShuffleJoins.is_enabled() { 0 } else { bytes };
         Self {
             is_fragment_cache_enabled: true,
+            forces_join_rewrites: TestSwitch::ForceJoinRewrites.is_enabled(),
             node_count: 1,
             thread_count: 1,
             broadcast_limit_bytes: limit_bytes(64 << 20),

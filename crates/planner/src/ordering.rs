@@ -18,14 +18,14 @@ use shoal_sql::{add_required_sorts, derive_trusted_ordering};
 
 use crate::PlanRef;
 use crate::analysis::{has_limit, is_order_independent};
-use crate::operators::{Concat, OperatorExec};
+use crate::operators::{Concat, OperatorExec, is_full_sort};
 
 /// Returns whether `plan` produces its rows in a defined order, even by columns that it drops.
 pub fn has_order(plan: &PlanRef) -> bool {
     let children = std::iter::zip(plan.children(), plan.maintains_input_order());
     match children.into_iter().find(|(_, is_maintained)| *is_maintained) {
         Some((child, _)) => has_order(child),
-        None => plan.is::<SortExec>() || plan.output_ordering().is_some(),
+        None => plan.is::<SortExec>() || is_full_sort(plan) || plan.output_ordering().is_some(),
     }
 }
 

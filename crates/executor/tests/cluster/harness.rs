@@ -23,7 +23,9 @@ use shoal_core::{
 };
 use shoal_executor::{Executor, ExecutorOptions, PeerFetcher, ResultStore};
 use shoal_ledger::{ResultChunk, ResultFile, ResultPart};
-use shoal_planner::{Fragment, SkewHandling, SplitOptions, hide_untrusted_claims, plan_stages};
+use shoal_planner::{
+    Fragment, SkewHandling, SplitOptions, hide_untrusted_claims, plan_stages, specialize_operators,
+};
 use shoal_scan::ScanContext;
 use shoal_storage::Storage;
 use tempfile::TempDir;
@@ -170,6 +172,7 @@ impl Cluster {
             for (fragment, stage) in stages.list_fragments().zip(&graph.stages) {
                 let decoded = Fragment::decode(&stage.fragment, &self.context).unwrap();
                 let plan = hide_untrusted_claims(Arc::clone(&fragment.plan)).unwrap();
+                let plan = specialize_operators(plan).unwrap();
                 let fragment = Fragment { plan, ..fragment.clone() };
                 assert_eq!(describe_fragment(&decoded), describe_fragment(&fragment), "{sql}");
             }
@@ -317,12 +320,13 @@ pub(crate) fn create_assignment(
 
 /// Returns options that embed, broadcast and shuffle the small input of a join, and then options
 /// that also treat every sampled key as hot.
-pub(crate) fn list_strategies() -> [SplitOptions; 4] {
+pub(crate) fn list_strategies() -> [SplitOptions; 5] {
     let embed = SplitOptions::default();
     let broadcast = SplitOptions { embedded_scan_limit_bytes: 0, ..embed };
     let shuffle = SplitOptions { broadcast_limit_bytes: 0, ..broadcast };
     let skewed = SplitOptions { skew_handling: SkewHandling::Forced, ..shuffle };
-    [embed, broadcast, shuffle, skewed]
+    let rewritten = SplitOptions { forces_join_rewrites: true, ..skewed };
+    [embed, broadcast, shuffle, skewed, rewritten]
 }
 
 fn describe_fragment(fragment: &Fragment) -> String {

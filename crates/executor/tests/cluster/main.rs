@@ -8,6 +8,7 @@ mod fuzz;
 mod harness;
 mod memory;
 mod random_queries;
+mod rewrites;
 mod skew;
 mod stages;
 mod tables;

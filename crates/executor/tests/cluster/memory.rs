@@ -23,7 +23,7 @@ fn pad_table(table: &str, key: &str) -> String {
 async fn joins_of_every_type_spill() {
     let (tables, mut cluster) = start_cluster();
     let (left, right) = (pad_table("orders", "nullif(id, 7)"), pad_table("items", "id * 2"));
-    let [embed, broadcast, shuffle, _] = list_strategies();
+    let [embed, broadcast, shuffle, ..] = list_strategies();
     for (strategy, join) in [embed, shuffle, broadcast].into_iter().zip([
         "a join $r b on a.x = b.x and a.p >= b.p",
         "a full join $r b on a.x = b.x and a.p > b.p",

@@ -41,6 +41,8 @@ const OPERATORS: &[&str] = &[
     "select * from $l except select $x, $y, $z from $r",
     "select l.$x, r.$x, r.$y from $l $kind join $r on l.$x = r.$x",
     "select r.$y, l.$z, l.$x from $l $kind join $r on l.$x = r.$y and l.$z = r.$z",
+    "select r.$z, count(*), max(l.$y) from $l $kind join $r on l.$x = r.$y group by 1",
+    "select l.$y, r.$y, m.id from $l join $r on l.$x = r.$x join customers m on m.id = l.$z",
     "select l.$x, r.$y, l.$z from $l $kind join $r on l.$x > r.$y + 60",
     "select * from $l where exists (select 1 from $r where l.$x = r.$y)",
     "select * from $l where not exists (select 1 from $r where l.$x = r.$x and l.$y < r.$y)",

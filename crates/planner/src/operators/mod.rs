@@ -1,9 +1,15 @@
 //! The operators that the planner adds to DataFusion's.
 
 mod adapter;
+mod compaction;
 mod concat;
 mod exchange;
+pub(crate) mod key_filter;
+mod packed_sort;
+mod positional_window;
 mod sizes;
+mod specialization;
+pub(crate) mod transform;
 
 use std::sync::Arc;
 
@@ -13,9 +19,12 @@ use arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 
 pub use adapter::{BatchStream, OperatorExec, StreamOperator};
+pub use compaction::{compact_batch, map_columns};
 pub(crate) use concat::Concat;
 pub use exchange::{Exchange, RowSource};
+pub use packed_sort::is_full_sort;
 pub use sizes::{measure_batch, measure_column};
+pub use specialization::specialize_operators;
 
 /// Returns `batch` with the names and types of `schema`. Columns of equal type are not copied.
 pub fn cast_batch(batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {

@@ -15,11 +15,11 @@ use futures::{StreamExt, stream};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::transform::{Columns, read_all_rows};
 use super::{KeyEncoder, SortColumn};
 use crate::PlanRef;
 use crate::hash::assign_buckets;
 use crate::operators::BatchStream;
+use crate::operators::transform::{Columns, read_all_rows};
 
 /// A key that is sampled less often may be rare, whatever its weight.
 const MIN_SAMPLE_COUNT: usize = 8;

@@ -15,8 +15,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::router::{HotRow, Peers, Router, Routes};
-use super::transform::{Columns, Transform};
 use crate::hash::select_bucket;
+use crate::operators::transform::{Columns, Transform};
 
 /// The bits of a tag that hold the index of the cell in its key. The others hold the key's index + 1.
 const CELL_BIT_COUNT: u32 = 16;

@@ -19,7 +19,6 @@ mod percentile;
 mod router;
 mod sample;
 mod top_per_key;
-mod transform;
 mod window;
 
 use std::fmt;
@@ -38,12 +37,13 @@ pub(crate) use self::carry::{Carry, Merge};
 pub(crate) use self::cells::{ChooseCells, SampledInput, create_cell_schema};
 pub(crate) use self::join::RouteJoin;
 pub(crate) use self::percentile::{Percentile, SelectPercentiles};
+use self::router::Router;
 pub(crate) use self::sample::MAX_SAMPLE_ROW_COUNT;
 use self::sample::Sampler;
 pub(crate) use self::top_per_key::TopPerKey;
-use self::transform::{run_routed, run_transform};
 pub(crate) use self::window::{FinishWindow, RouteWindow};
 use crate::PlanRef;
+use crate::operators::transform::{Transform, run_transform, run_with_broadcast};
 use crate::operators::{BatchStream, StreamOperator};
 
 /// What an attempt's operators did about skew. They find it as an extension of the `SessionConfig`.
@@ -206,10 +206,24 @@ impl StreamOperator for SkewOperator {
                 run_transform(input, schema, context, select.start())
             }
             Self::TopPerKey(layout, top) => {
-                run_transform(input, schema, context, top.start(layout, &input.schema())?)
+                run_transform(input, schema, context, top.start(layout))
             }
         }
     }
+}
+
+/// Reads the cells from the second of `inputs`, and then transforms the first.
+fn run_routed<T: Transform>(
+    inputs: &[PlanRef],
+    schema: SchemaRef,
+    context: Arc<TaskContext>,
+    layout: Layout,
+    create_transform: impl FnOnce(Router) -> Result<T> + Send + 'static,
+) -> Result<BatchStream> {
+    let counters = context.session_config().get_extension().unwrap_or_default();
+    run_with_broadcast(inputs, schema, context, |cells| {
+        create_transform(Router::new(layout, &cells, counters)?)
+    })
 }
 
 impl fmt::Display for SkewOperator {

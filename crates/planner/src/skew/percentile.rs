@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::carry::create_array;
 use super::router::{Peers, Router, Routes};
-use super::transform::{Columns, Transform};
+use crate::operators::transform::{Columns, Transform};
 
 /// Appends the two counts, which are NULL except in the rows that it adds to carry them, and the
 /// bucket. The only order column has the values.

@@ -13,9 +13,9 @@ use arrow::row::Rows;
 use datafusion::common::Result;
 use itertools::{Itertools, izip};
 
-use super::transform::{Columns, Transform};
 use super::{HotKeyCounters, KeyEncoder, Layout, SortColumn, select_columns};
 use crate::hash::{hash_rows, select_bucket};
+use crate::operators::transform::{Columns, Transform};
 
 const PREFIX_BYTES: usize = size_of::<u128>() - size_of::<u16>();
 

@@ -4,8 +4,8 @@ use arrow::array::{RecordBatch, UInt64Array};
 use arrow::compute::concat_batches;
 use datafusion::common::Result;
 
-use super::transform::{Columns, Transform};
 use crate::hash::select_bucket;
+use crate::operators::transform::{Columns, Transform};
 
 /// The most rows that one attempt samples.
 pub(crate) const MAX_SAMPLE_ROW_COUNT: usize = 4096;

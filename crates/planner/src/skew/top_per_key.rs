@@ -1,18 +1,26 @@
-//! Drops, before a shuffle, rows that cannot be among the first of their window partition.
+//! Drops rows that cannot be among the first of their window partition, so that fewer are shuffled
+//! and sorted.
 
-use arrow::array::RecordBatch;
-use arrow::datatypes::Schema;
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use arrow::array::{BooleanArray, RecordBatch};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::{
+    LexicographicalComparator, SortColumn, SortOptions, concat_batches, filter_record_batch,
+};
 use datafusion::common::Result;
-use rustc_hash::FxHashMap;
+use datafusion::physical_plan::aggregates::group_values::new_group_values;
+use datafusion::physical_plan::aggregates::order::GroupClustering;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::transform::{Columns, Transform};
-use super::{KeyEncoder, Layout, SortColumn};
+use super::{Layout, select_columns};
+use crate::operators::transform::{Columns, Transform};
 
-/// When its state reaches this size, the filter starts again without any.
-const MAX_STATE_BYTES: usize = 8 << 20;
-/// What an allocation costs besides its contents.
-const ENTRY_BYTES: usize = 32;
+/// Rows are reduced when they reach either of these limits.
+const MAX_PENDING_ROW_COUNT: usize = 64 << 10;
+const MAX_PENDING_BYTES: usize = 8 << 20;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct TopPerKey {
@@ -25,80 +33,101 @@ pub(crate) struct TopPerKey {
 pub(super) struct TopFilter {
     top: TopPerKey,
     layout: Layout,
-    key_encoder: KeyEncoder,
-    order_encoder: KeyEncoder,
-    key_indexes: FxHashMap<Box<[u8]>, usize>,
-    /// For each key, its first `rank_limit` values in order.
-    first_values: Vec<Vec<Vec<u8>>>,
-    state_bytes: usize,
+    /// The rows that the last reduction left, and then the batches that have arrived since.
+    pending: Vec<RecordBatch>,
+    pending_row_count: usize,
+    pending_bytes: usize,
 }
 
 impl TopPerKey {
-    pub(super) fn start(self, layout: Layout, schema: &Schema) -> Result<TopFilter> {
-        Ok(TopFilter {
-            top: self,
-            key_encoder: KeyEncoder::new(schema, &SortColumn::list_ascending(layout.keys.clone()))?,
-            order_encoder: KeyEncoder::new(schema, &layout.order)?,
-            layout,
-            key_indexes: FxHashMap::default(),
-            first_values: Vec::new(),
-            state_bytes: 0,
-        })
+    pub(super) fn start(self, layout: Layout) -> TopFilter {
+        TopFilter { top: self, layout, pending: Vec::new(), pending_row_count: 0, pending_bytes: 0 }
+    }
+
+    /// Returns for each group the last row that it keeps. `groups` has the group of each row.
+    fn find_thresholds(
+        self,
+        groups: &[usize],
+        compare: impl Fn(usize, usize) -> Ordering,
+    ) -> Vec<usize> {
+        const NONE: usize = usize::MAX;
+        // A linked list of the rows of each group.
+        let mut heads = vec![NONE; groups.iter().max().map_or(0, |last| last + 1)];
+        let link_row = |(row, &group): (usize, &usize)| std::mem::replace(&mut heads[group], row);
+        let next_rows = groups.iter().enumerate().map(link_row).collect_vec();
+        let mut rows = Vec::new();
+        for head in &mut heads {
+            rows.clear();
+            rows.extend(std::iter::successors(Some(*head), |&row| {
+                Some(next_rows[row]).filter(|&next| next != NONE)
+            }));
+            if self.is_dense && self.rank_limit > 1 {
+                rows.sort_unstable_by(|&left, &right| compare(left, right));
+                rows.dedup_by(|left, right| compare(*left, *right).is_eq());
+            }
+            let rank = self.rank_limit.min(rows.len()) - 1;
+            *head = *rows.select_nth_unstable_by(rank, |&left, &right| compare(left, right)).1;
+        }
+        heads
     }
 }
 
 impl TopFilter {
-    fn find_key(&mut self, key: &[u8]) -> usize {
-        if let Some(&index) = self.key_indexes.get(key) {
-            return index;
-        }
-        self.state_bytes += key.len() + 2 * ENTRY_BYTES;
-        self.key_indexes.insert(key.into(), self.first_values.len());
-        self.first_values.push(Vec::new());
-        self.first_values.len() - 1
+    fn add_pending(&mut self, batch: RecordBatch) {
+        self.pending_row_count += batch.num_rows();
+        self.pending_bytes += batch.get_array_memory_size();
+        self.pending.push(batch);
     }
 
-    fn is_candidate(&self, key_index: usize, value: &[u8]) -> bool {
-        self.first_values[key_index]
-            .get(self.top.rank_limit - 1)
-            .is_none_or(|last| *value <= **last)
-    }
-
-    fn record_value(&mut self, key_index: usize, value: &[u8]) {
-        let values = &mut self.first_values[key_index];
-        let position = values.partition_point(|other| other.as_slice() <= value);
-        let is_repeated = self.top.is_dense && position > 0 && values[position - 1] == value;
-        if is_repeated || position == self.top.rank_limit {
-            return;
+    /// Removes the pending rows, of which there are some, and returns those that rank high enough.
+    fn reduce_pending(&mut self) -> Result<RecordBatch> {
+        let rows = concat_batches(self.pending[0].schema_ref(), &self.pending)?;
+        (self.pending, self.pending_row_count, self.pending_bytes) = Default::default();
+        let mut groups = vec![0; rows.num_rows()];
+        if let keys @ [_, ..] = &self.layout.keys[..] {
+            let schema = Arc::new(rows.schema_ref().project(keys)?);
+            new_group_values(schema, &GroupClustering::None)?
+                .intern(&select_columns(&rows, keys), &mut groups)?;
         }
-        let evicted = if values.len() == self.top.rank_limit { values.pop() } else { None };
-        let mut buffer = evicted.unwrap_or_else(|| {
-            self.state_bytes += value.len() + ENTRY_BYTES;
-            Vec::new()
+        let order = self.layout.order.iter().map(|key| SortColumn {
+            values: Arc::clone(rows.column(key.column)),
+            options: Some(SortOptions::new(key.descending, key.nulls_first)),
         });
-        value.clone_into(&mut buffer);
-        values.insert(position, buffer);
+        let order = LexicographicalComparator::try_new(&order.collect_vec())?;
+        let thresholds =
+            self.top.find_thresholds(&groups, |left, right| order.compare(left, right));
+        let is_kept = BooleanBuffer::collect_bool(groups.len(), |row| {
+            order.compare(row, thresholds[groups[row]]).is_le()
+        });
+        Ok(filter_record_batch(&rows, &BooleanArray::from(is_kept))?)
+    }
+
+    fn select_kept_columns(&self, rows: &RecordBatch) -> Columns {
+        Columns::new(self.layout.get_kept_columns(rows), rows.num_rows())
     }
 }
 
 impl Transform for TopFilter {
     fn push_batch(&mut self, batch: RecordBatch) -> Result<Option<Columns>> {
-        if self.state_bytes > MAX_STATE_BYTES {
-            (self.key_indexes, self.first_values, self.state_bytes) = Default::default();
+        self.add_pending(batch);
+        if self.pending_row_count < MAX_PENDING_ROW_COUNT && self.pending_bytes < MAX_PENDING_BYTES
+        {
+            return Ok(None);
         }
-        let keys = self.key_encoder.encode_batch(&batch)?;
-        let values = self.order_encoder.encode_batch(&batch)?;
-        let mut candidates = Vec::new();
-        for (row, (key, value)) in std::iter::zip(&keys, &values).enumerate() {
-            let key_index = self.find_key(key.data());
-            if self.is_candidate(key_index, value.data()) {
-                self.record_value(key_index, value.data());
-                candidates.push((row, key_index));
-            }
+        let input_row_count = self.pending_row_count;
+        let rows = self.reduce_pending()?;
+        // If many rows are left, their keys are unlikely to come again.
+        if 8 * rows.num_rows() > input_row_count
+            || 2 * rows.get_array_memory_size() > MAX_PENDING_BYTES
+        {
+            return Ok(Some(self.select_kept_columns(&rows)));
         }
-        // Later rows of the batch may have displaced earlier ones.
-        candidates.retain(|&(row, key_index)| self.is_candidate(key_index, values.row(row).data()));
-        let rows = candidates.into_iter().map(|(row, _)| row as u32).collect();
-        Columns::take_rows(&self.layout.get_kept_columns(&batch), rows).map(Some)
+        self.add_pending(rows);
+        Ok(None)
+    }
+
+    fn finish(&mut self) -> Result<Option<Columns>> {
+        let rows = (!self.pending.is_empty()).then(|| self.reduce_pending()).transpose()?;
+        Ok(rows.map(|rows| self.select_kept_columns(&rows)))
     }
 }

@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use super::carry::Carry;
 use super::router::{Peers, Router, Routes};
-use super::transform::{Columns, Transform};
 use super::{KeyEncoder, SortColumn};
+use crate::operators::transform::{Columns, Transform};
 
 /// The hot rows that are buffered before all but the nearest are merged into partial aggregates.
 const MAX_BUFFERED_ROW_COUNT: usize = 32 << 10;

@@ -1,5 +1,6 @@
 //! Builds the projections and expressions that the splitter adds to a plan.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Schema};
@@ -8,6 +9,7 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::logical_expr::AggregateUDF;
 use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
 use datafusion::physical_expr::expressions::{CastExpr, Column, case};
+use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr::{PhysicalExprRef, PhysicalSortExpr};
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::projection::ProjectionExec;
@@ -87,7 +89,7 @@ pub(super) fn name_expressions(
 }
 
 /// If `plan` is a filter or a projection, returns its output columns in terms of its input.
-pub(super) fn list_output_expressions(plan: &PlanRef) -> Option<Vec<PhysicalExprRef>> {
+pub(crate) fn list_output_expressions(plan: &PlanRef) -> Option<Vec<PhysicalExprRef>> {
     if let Some(projection) = plan.downcast_ref::<ProjectionExec>() {
         return Some(projection.expr().iter().map(|item| Arc::clone(&item.expr)).collect());
     }
@@ -111,6 +113,38 @@ pub(super) fn substitute_columns(
         })
     };
     expression.transform_up(substitute).data()
+}
+
+/// Returns `expression` with column `map_index(i)` in place of column `i`.
+pub(super) fn reindex_columns(
+    expression: &PhysicalExprRef,
+    map_index: impl Fn(usize) -> usize,
+) -> Result<PhysicalExprRef> {
+    let replace = |node: PhysicalExprRef| {
+        Ok(match node.downcast_ref::<Column>() {
+            Some(column) => Transformed::yes(Arc::new(Column::new(
+                column.name(),
+                map_index(column.index()),
+            )) as _),
+            None => Transformed::no(node),
+        })
+    };
+    Arc::clone(expression).transform_up(replace).data()
+}
+
+/// Gives each column of `expressions` the name that it has in `input`, which DataFusion checks.
+pub(super) fn rename_columns(
+    expressions: Vec<PhysicalExprRef>,
+    input: &PlanRef,
+) -> Result<Vec<PhysicalExprRef>> {
+    let columns = list_columns(&input.schema());
+    expressions.into_iter().map(|expression| substitute_columns(expression, &columns)).collect()
+}
+
+pub(super) fn list_read_columns<'a>(
+    expressions: impl IntoIterator<Item = &'a PhysicalExprRef>,
+) -> BTreeSet<usize> {
+    expressions.into_iter().flat_map(collect_columns).map(|column| column.index()).collect()
 }
 
 /// Returns `value`, or NULL where an aggregate's `filter` is not true.

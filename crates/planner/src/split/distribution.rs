@@ -12,6 +12,7 @@ use crate::PlanRef;
 pub(super) type KeyColumns = Vec<usize>;
 
 /// The tasks that will run a subplan.
+#[derive(Clone)]
 pub(super) enum Distribution {
     /// One task produces all rows.
     Single,

@@ -50,8 +50,12 @@ impl Splitter<'_> {
         {
             return self.split(&expanded, false);
         }
+        if let Some(pushed) = self.push_aggregate_below_joins(aggregate)? {
+            return self.split(&pushed, false);
+        }
         let input = self.split(aggregate.input(), false)?;
-        if aggregate.mode().output_mode() == AggregateOutputMode::Partial
+        // Directly above a partial aggregate, there is nothing to merge without a shuffle.
+        if (is_partial_aggregate(plan) && !is_partial_aggregate(aggregate.input()))
             || has_whole_groups(&input, &keys)
         {
             input.append(plan)
@@ -126,9 +130,15 @@ impl Splitter<'_> {
         if (top.is_none() && divisible.is_none()) || !self.should_handle_skew(plan.children()[0]) {
             return self.split_ordered_groups(plan, keys, is_ordered);
         }
-        let (mut input, mut needs_sort) = self.split_unsorted_input(plan, is_ordered)?;
+        let (mut input, needs_sort) = self.split_unsorted_input(plan, is_ordered)?;
         if let Some(top) = top.filter(|_| !input.is_single()) {
-            (input, needs_sort) = (self.append_top_per_key(plan, top, input)?, true);
+            if !has_whole_groups(&input, &keys) {
+                let reduced = self.append_top_per_key(plan, top, input)?;
+                input = self.collect_groups(reduced, keys.clone());
+            }
+            input = self.append_top_per_key(plan, top, input)?;
+            input.plan = rebuild_plan(plan, vec![restore_order(input.plan, plan.children()[0])])?;
+            return Ok(input);
         } else if let Some(window) = divisible.filter(|_| !has_whole_groups(&input, &keys)) {
             return self.split_divisible_window(&window, input);
         }
@@ -183,6 +193,11 @@ impl Splitter<'_> {
 /// Returns whether rows of `input` that agree on `keys` are already in the same task.
 pub(super) fn has_whole_groups(input: &Subplan, keys: &[PhysicalExprRef]) -> bool {
     input.is_single() || input.distribution.find_hashed_subset(keys).is_some()
+}
+
+pub(super) fn is_partial_aggregate(plan: &PlanRef) -> bool {
+    plan.downcast_ref::<AggregateExec>()
+        .is_some_and(|it| it.mode().output_mode() == AggregateOutputMode::Partial)
 }
 
 fn can_ignore_input_order(plan: &PlanRef, aggregate: &AggregateExec, is_ordered: bool) -> bool {

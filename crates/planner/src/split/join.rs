@@ -2,17 +2,19 @@
 
 use std::sync::Arc;
 
-use datafusion::common::{JoinSide, JoinType, Result, internal_err};
+use datafusion::common::{JoinSide, JoinType, NullEquality, Result, internal_err};
 use datafusion::physical_expr::PhysicalExprRef;
 use datafusion::physical_plan::joins::{
-    CrossJoinExec, HashJoinExec, NestedLoopJoinExec, PartitionMode,
+    CrossJoinExec, HashJoinExec, HashJoinExecBuilder, NestedLoopJoinExec, PartitionMode,
 };
 
+use super::columns::{list_columns, rename_columns};
 use super::distribution::{Distribution, get_key_columns, project_column};
+use super::key_ranges::restrict_key_ranges;
 use super::{Splitter, Subplan};
 use crate::PlanRef;
-use crate::analysis::{has_volatile_expression, is_deterministic, list_scans};
-use crate::estimates::{estimate_output_bytes, estimate_scanned_bytes};
+use crate::analysis::{has_volatile_expression, is_deterministic, list_operators, list_scans};
+use crate::estimates::estimate_scanned_bytes;
 use crate::ordering::{rebuild_plan, requires_child_order};
 
 /// An input of up to this size is broadcast even if a shuffle would move fewer bytes, because the
@@ -21,12 +23,12 @@ const CHEAP_BROADCAST_BYTES: u64 = 8 << 20;
 /// Every node of a stage opens all embedded splits, and receives them in the fragment.
 const MAX_EMBEDDED_SPLIT_COUNT: usize = 32;
 
-pub(super) const SIDES: [JoinSide; 2] = [JoinSide::Left, JoinSide::Right];
+pub(crate) const SIDES: [JoinSide; 2] = [JoinSide::Left, JoinSide::Right];
 
 /// What hash, nested-loop and cross joins have in common. The left input is the build side.
-pub(super) struct Join<'a> {
+pub(crate) struct Join<'a> {
     pub(super) plan: &'a PlanRef,
-    join_type: JoinType,
+    pub(crate) join_type: JoinType,
     keys: &'a [(PhysicalExprRef, PhysicalExprRef)],
     projection: Option<&'a [usize]>,
     /// `NOT IN`: a NULL anywhere in the subquery affects every row.
@@ -34,7 +36,7 @@ pub(super) struct Join<'a> {
 }
 
 impl<'a> Join<'a> {
-    pub(super) fn from_plan(plan: &'a PlanRef) -> Option<Self> {
+    pub(crate) fn from_plan(plan: &'a PlanRef) -> Option<Self> {
         let join_type = JoinType::Inner;
         let cross = Self { plan, join_type, keys: &[], projection: None, is_null_aware: false };
         if let Some(join) = plan.downcast_ref::<HashJoinExec>() {
@@ -53,11 +55,11 @@ impl<'a> Join<'a> {
         }
     }
 
-    pub(super) fn get_input(&self, side: JoinSide) -> &'a PlanRef {
+    pub(crate) fn get_input(&self, side: JoinSide) -> &'a PlanRef {
         self.plan.children()[usize::from(side == JoinSide::Right)]
     }
 
-    pub(super) fn get_keys(&self, side: JoinSide) -> Vec<PhysicalExprRef> {
+    pub(crate) fn get_keys(&self, side: JoinSide) -> Vec<PhysicalExprRef> {
         let keys = self.keys.iter();
         keys.map(|(left, right)| if side == JoinSide::Left { left } else { right })
             .cloned()
@@ -73,8 +75,38 @@ impl<'a> Join<'a> {
         matches!(join_type, Inner | Left | LeftSemi | LeftAnti | LeftMark)
     }
 
+    /// Returns whether a row of `side` that matches no other has no effect.
+    pub(super) fn drops_unmatched_rows(&self, side: JoinSide) -> bool {
+        use JoinType::{Full, Left, LeftAnti, LeftMark};
+        let join_type = if side == JoinSide::Left { self.join_type } else { self.join_type.swap() };
+        !matches!(join_type, Full | Left | LeftAnti | LeftMark) && !self.is_null_aware
+    }
+
+    /// Returns whether a NULL key matches another.
+    pub(super) fn matches_nulls(&self) -> bool {
+        self.plan
+            .downcast_ref::<HashJoinExec>()
+            .is_some_and(|join| join.null_equality == NullEquality::NullEqualsNull)
+    }
+
+    /// Given a value for each column of each input, returns one for each column of the output.
+    pub(crate) fn select_columns<T: Copy>(&self, [left, right]: [&[T]; 2], mark: T) -> Vec<T> {
+        use JoinType::*;
+        let columns = match self.join_type {
+            Inner | Left | Right | Full => [left, right].concat(),
+            LeftSemi | LeftAnti => left.to_vec(),
+            RightSemi | RightAnti => right.to_vec(),
+            LeftMark => [left, &[mark]].concat(),
+            RightMark => [right, &[mark]].concat(),
+        };
+        match self.projection {
+            Some(projection) => projection.iter().map(|&index| columns[index]).collect(),
+            None => columns,
+        }
+    }
+
     /// Returns whether rows that match have the same hash.
-    fn can_shuffle(&self) -> bool {
+    pub(super) fn can_shuffle(&self) -> bool {
         let schemas = SIDES.map(|side| self.get_input(side).schema());
         let has_equal_types = self.keys.iter().all(|(left, right)| {
             left.data_type(&schemas[0]).ok() == right.data_type(&schemas[1]).ok()
@@ -126,10 +158,38 @@ impl<'a> Join<'a> {
     }
 }
 
+/// Joins two plans, each given with its keys.
+pub(super) fn create_hash_join(
+    [(left, left_keys), (right, right_keys)]: [(PlanRef, Vec<PhysicalExprRef>); 2],
+    join_type: JoinType,
+    null_equality: NullEquality,
+    projection: Option<Vec<usize>>,
+) -> Result<PlanRef> {
+    let keys =
+        std::iter::zip(rename_columns(left_keys, &left)?, rename_columns(right_keys, &right)?)
+            .collect();
+    HashJoinExecBuilder::new(left, right, keys, join_type)
+        .with_partition_mode(PartitionMode::CollectLeft)
+        .with_null_equality(null_equality)
+        .with_projection(projection)
+        .build_exec()
+}
+
+/// Returns the output of an inner or outer join in terms of its left and then its right columns.
+pub(super) fn list_joined_columns(join: &HashJoinExec) -> Vec<PhysicalExprRef> {
+    let columns = list_columns(join.join_schema());
+    match join.projection.as_deref() {
+        Some(projection) => projection.iter().map(|&index| Arc::clone(&columns[index])).collect(),
+        None => columns,
+    }
+}
+
 impl Splitter<'_> {
     pub(super) fn split_join(&mut self, join: &Join, is_ordered: bool) -> Result<Subplan> {
         if (0..2).any(|index| requires_child_order(join.plan, index, is_ordered)) {
             self.split_into_single_task(join.plan, is_ordered)
+        } else if let Some(reordered) = self.reorder_joins(join.plan)? {
+            self.split(&reordered, false)
         } else if let Some(build_side) = self.choose_broadcast_side(join) {
             self.split_broadcast_join(join, build_side)
         } else if join.can_shuffle() {
@@ -139,8 +199,8 @@ impl Splitter<'_> {
         }
     }
 
-    fn choose_broadcast_side(&self, join: &Join) -> Option<JoinSide> {
-        let estimate_bytes = |side| estimate_output_bytes(join.get_input(side), &self.statistics);
+    pub(super) fn choose_broadcast_side(&self, join: &Join) -> Option<JoinSide> {
+        let estimate_bytes = |side| self.estimator.estimate_bytes(join.get_input(side));
         let is_allowed = |&side: &JoinSide| {
             // DataFusion does not support every null-aware join with its sides swapped.
             join.is_driven_by(side.negate()) && (side == JoinSide::Left || !join.is_null_aware)
@@ -156,13 +216,30 @@ impl Splitter<'_> {
     }
 
     fn split_broadcast_join(&mut self, join: &Join, build_side: JoinSide) -> Result<Subplan> {
-        let probe = self.split(join.get_input(build_side.negate()), false)?;
+        // Only the probe side: the build side's cache key should not depend on the other's files.
+        let mut probe = Arc::clone(&restrict_key_ranges(join)?[build_side.negate() as usize]);
         let original = join.get_input(build_side);
-        let build = if self.can_embed(original) {
-            Arc::clone(original)
-        } else {
-            let build = self.split(original, false)?;
-            if probe.is_single() { self.gather_rows(build) } else { self.broadcast_rows(build) }
+        let mut build = self.can_embed(original).then(|| Arc::clone(original));
+        if self.should_filter_by_keys(join, build_side.negate())
+            && self.can_push_key_filter(join, build_side.negate())?
+        {
+            let rows = match build {
+                Some(embedded) => embedded,
+                None => self.split(original, false).map(|rows| self.broadcast_rows(rows))?,
+            };
+            probe = self.add_key_filter(
+                join,
+                build_side.negate(),
+                &probe,
+                Subplan::in_single_task(Arc::clone(&rows)),
+            )?;
+            build = Some(rows);
+        }
+        let probe = self.split(&probe, false)?;
+        let build = match build {
+            Some(build) => build,
+            None if probe.is_single() => self.split_and_gather(original, false)?,
+            None => self.split(original, false).map(|rows| self.broadcast_rows(rows))?,
         };
         Ok(Subplan {
             plan: join.replace_inputs(build_side, build, probe.plan)?,
@@ -179,8 +256,15 @@ impl Splitter<'_> {
     }
 
     fn split_shuffle_join(&mut self, join: &Join) -> Result<Subplan> {
-        let left = self.split(join.get_input(JoinSide::Left), false)?;
-        let right = self.split(join.get_input(JoinSide::Right), false)?;
+        let [build, probe] = SIDES.map(|side| Arc::clone(join.get_input(side)));
+        if self.estimator.estimate_rows(&build) > self.estimator.estimate_rows(&probe) {
+            let swapped = join.replace_inputs(JoinSide::Right, probe, build)?;
+            // A projection above the swapped join may restore the order of the columns.
+            self.ordered_joins
+                .extend(list_operators(&swapped).find(|it| it.is::<HashJoinExec>()).cloned());
+            return self.split(&swapped, false);
+        }
+        let [left, right] = self.split_filtered_inputs(join, restrict_key_ranges(join)?)?;
         if left.is_single() && right.is_single() {
             let plan = rebuild_plan(join.plan, vec![left.plan, right.plan])?;
             return Ok(Subplan::in_single_task(plan));

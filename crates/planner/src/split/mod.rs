@@ -10,9 +10,13 @@
 mod columns;
 mod distinct;
 mod distribution;
+mod eager_aggregation;
 mod exchange;
 mod grouping;
 mod join;
+mod join_order;
+mod key_filter;
+mod key_ranges;
 mod percentile;
 mod rows;
 mod sampling;
@@ -32,20 +36,22 @@ use datafusion::physical_plan::limit::{GlobalLimitExec, LocalLimitExec};
 use datafusion::physical_plan::materialized_cte::{MaterializedCteExec, MaterializedCteScanExec};
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
-use datafusion::physical_plan::statistics::StatisticsContext;
 use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::work_table::WorkTableExec;
 use shoal_core::InputMode;
 use shoal_scan::TableScanExec;
 
+pub(crate) use self::columns::list_output_expressions;
 use self::distribution::{Distribution, trace_column};
 use self::grouping::get_window_keys;
-use self::join::Join;
+pub(crate) use self::join::{Join, SIDES};
 use self::top_per_key::RankLimit;
 pub use self::window::get_builtin;
+pub(crate) use self::window::{WindowFunction, list_uniform_functions};
 use crate::analysis::{has_limit, list_operators};
-use crate::estimates::estimate_scanned_bytes;
+use crate::estimates::{Estimator, estimate_scanned_bytes};
 use crate::nesting::run_with_stack;
+use crate::operators::key_filter::KeyFilter;
 use crate::operators::{Concat, OperatorExec};
 use crate::ordering::{
     has_order, is_explicitly_sorted, rebuild_plan, requires_child_order, sort_plan,
@@ -66,7 +72,8 @@ pub(crate) fn split_into_stages(plan: &PlanRef, options: &SplitOptions) -> Resul
     let mut splitter = Splitter {
         options,
         bucket_count: choose_bucket_count(estimate_scanned_bytes(plan), options.thread_count),
-        statistics: StatisticsContext::new(),
+        estimator: Estimator::default(),
+        ordered_joins: Vec::new(),
         materialized_ctes: HashMap::new(),
         rank_limits: Vec::new(),
         stages: Vec::new(),
@@ -89,6 +96,7 @@ fn choose_bucket_count(scanned_bytes: u64, thread_count: usize) -> u32 {
 }
 
 /// The part of a stage that has been planned so far.
+#[derive(Clone)]
 struct Subplan {
     plan: PlanRef,
     distribution: Distribution,
@@ -121,7 +129,9 @@ enum MaterializedCte {
 struct Splitter<'a> {
     options: &'a SplitOptions,
     bucket_count: u32,
-    statistics: StatisticsContext,
+    estimator: Estimator,
+    /// The joins whose order is settled.
+    ordered_joins: Vec<PlanRef>,
     materialized_ctes: HashMap<u64, MaterializedCte>,
     rank_limits: Vec<RankLimit>,
     stages: Vec<PlannedStage>,
@@ -155,6 +165,8 @@ impl Splitter<'_> {
         {
             let output = self.split_row_operator(plan, is_ordered, None)?;
             Ok(self.apply_global_limit(output, plan.fetch()))
+        } else if plan.is::<OperatorExec<KeyFilter>>() {
+            self.split_key_filter(plan)
         } else if let Some(join) = Join::from_plan(plan) {
             let output = self.split_join(&join, is_ordered)?;
             Ok(self.apply_global_limit(output, plan.fetch()))

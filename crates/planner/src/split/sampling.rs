@@ -15,7 +15,6 @@ use super::columns::{ComputedColumns, list_columns, list_output_expressions, sel
 use super::distribution::Distribution;
 use super::{Splitter, Subplan};
 use crate::analysis::{list_operators, list_scans};
-use crate::estimates::estimate_typical_bytes;
 use crate::operators::{Exchange, OperatorExec};
 use crate::skew::{
     ChooseCells, Layout, MAX_SAMPLE_ROW_COUNT, SampledInput, SkewOperator, SortColumn,
@@ -58,7 +57,7 @@ impl Splitter<'_> {
 
     pub(super) fn is_worth_sampling(&self, plan: &PlanRef) -> bool {
         self.options.skew_handling == SkewHandling::Forced
-            || estimate_typical_bytes(plan, &self.statistics) >= self.options.min_sampled_bytes
+            || self.estimator.estimate_typical_bytes(plan) >= self.options.min_sampled_bytes
     }
 
     /// Adds `keys` and `order` to `columns`, which the routed rows will not keep.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field};
-use datafusion::common::{JoinSide, JoinType, NullEquality, Result};
+use datafusion::common::{JoinSide, JoinType, Result};
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::expressions::{BinaryExpr, is_not_null, lit};
 use datafusion::physical_expr::{PhysicalExprRef, conjunction};
@@ -12,12 +12,12 @@ use datafusion::physical_plan::joins::{HashJoinExec, PartitionMode};
 
 use super::columns::{ComputedColumns, create_column, select_columns};
 use super::distribution::{Distribution, get_key_columns};
+use super::grouping::is_partial_aggregate;
 use super::join::{Join, SIDES};
 use super::sampling::{Density, RoutedInput, append_route, can_route};
 use super::{Splitter, Subplan};
 use crate::PlanRef;
 use crate::analysis::is_deterministic;
-use crate::estimates::estimate_output_bytes;
 use crate::operators::OperatorExec;
 use crate::ordering::rebuild_plan;
 use crate::skew::{RouteJoin, SampledInput, SkewOperator};
@@ -28,7 +28,9 @@ impl Splitter<'_> {
         let larger = self.find_larger_side(join);
         let (input, keys) = (&inputs[larger as usize], join.get_keys(larger));
         // An input that is already partitioned was grouped by the keys, or is too small to matter.
+        // A partial aggregate has absorbed its hot keys, and was the larger input before.
         !input.is_single()
+            && !join.plan.children().into_iter().any(is_partial_aggregate)
             && input.distribution.find_hashed_subset(&keys).is_none()
             && can_route(&input.plan.schema(), &keys, &[])
             && self.should_handle_skew(join.get_input(larger))
@@ -44,7 +46,7 @@ impl Splitter<'_> {
             && get_key_columns(&join.get_keys(larger))
                 .is_some_and(|columns| keys.contains(&columns))
             && join.is_driven_by(larger)
-            && spreads_nulls(join)
+            && !join.matches_nulls()
         {
             let cells = Arc::clone(cells);
             return self.join_in_place(join, inputs, larger, cells);
@@ -59,7 +61,7 @@ impl Splitter<'_> {
         let sampled_sides: Vec<_> = (0..2).filter(|&side| !inputs[side].rows.is_single()).collect();
         let sampled: Vec<_> =
             sampled_sides.iter().map(|&side| (&inputs[side], roles[side])).collect();
-        let cells = self.add_cell_stages(&sampled, spreads_nulls(join), Density::Sparse)?;
+        let cells = self.add_cell_stages(&sampled, !join.matches_nulls(), Density::Sparse)?;
 
         let mut tagged = Vec::new();
         for (side, input) in std::iter::zip(SIDES, inputs) {
@@ -101,8 +103,7 @@ impl Splitter<'_> {
     }
 
     fn find_larger_side(&self, join: &Join) -> JoinSide {
-        let [left, right] =
-            SIDES.map(|side| estimate_output_bytes(join.get_input(side), &self.statistics));
+        let [left, right] = SIDES.map(|side| self.estimator.estimate_bytes(join.get_input(side)));
         if left > right { JoinSide::Left } else { JoinSide::Right }
     }
 
@@ -124,7 +125,7 @@ impl Splitter<'_> {
         let route = RouteJoin {
             side: sample_index.map(|index| index as u32),
             is_deduplicated: is_deduplicated(join, side),
-            spreads_nulls: spreads_nulls(join),
+            spreads_nulls: !join.matches_nulls(),
         };
         let route = SkewOperator::RouteJoin(input.layout.clone(), route);
         let tag = Field::new("replica", DataType::UInt32, false);
@@ -140,10 +141,6 @@ impl Splitter<'_> {
 
 fn get_hash_join<'a>(join: &Join<'a>) -> &'a HashJoinExec {
     join.plan.downcast_ref().expect("only a hash join has keys")
-}
-
-fn spreads_nulls(join: &Join) -> bool {
-    get_hash_join(join).null_equality == NullEquality::NullEqualsNothing
 }
 
 fn is_outer(join: &Join) -> bool {

@@ -29,10 +29,10 @@ use crate::skew::{Carry, FinishWindow, Merge, RouteWindow, SkewOperator};
 /// Every producer sends every cell up to this many boundary rows from each direction.
 const MAX_BOUNDARY_ROW_COUNT: usize = 256;
 
-pub(super) type WindowFunction = Arc<dyn WindowExpr>;
+pub(crate) type WindowFunction = Arc<dyn WindowExpr>;
 
 /// If `plan` is a window whose functions share their partitioning and order, returns them.
-pub(super) fn list_uniform_functions(plan: &PlanRef) -> Option<&[WindowFunction]> {
+pub(crate) fn list_uniform_functions(plan: &PlanRef) -> Option<&[WindowFunction]> {
     let functions = list_window_functions(plan)?;
     let first = functions.first()?;
     let is_uniform = functions.iter().all(|function| {

@@ -10,39 +10,37 @@ use datafusion::execution::TaskContext;
 use datafusion::physical_plan::common::collect;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
-use super::Layout;
-use super::router::Router;
 use crate::PlanRef;
 use crate::operators::BatchStream;
 
 /// Output rows before they have a schema. There may be no columns.
-pub(super) struct Columns {
-    pub(super) arrays: Vec<ArrayRef>,
-    pub(super) row_count: usize,
+pub(crate) struct Columns {
+    pub(crate) arrays: Vec<ArrayRef>,
+    pub(crate) row_count: usize,
 }
 
 impl Columns {
-    pub(super) fn new(arrays: Vec<ArrayRef>, row_count: usize) -> Self {
+    pub(crate) fn new(arrays: Vec<ArrayRef>, row_count: usize) -> Self {
         Self { arrays, row_count }
     }
 
-    pub(super) fn take_rows(arrays: &[ArrayRef], rows: Vec<u32>) -> Result<Self> {
+    pub(crate) fn take_rows(arrays: &[ArrayRef], rows: Vec<u32>) -> Result<Self> {
         let rows = UInt32Array::from(rows);
         Ok(Self::new(take_arrays(arrays, &rows, None)?, rows.len()))
     }
 
-    pub(super) fn append(mut self, array: impl arrow::array::Array + 'static) -> Self {
+    pub(crate) fn append(mut self, array: impl arrow::array::Array + 'static) -> Self {
         self.arrays.push(Arc::new(array));
         self
     }
 
-    pub(super) fn into_batch(self, schema: &SchemaRef) -> Result<RecordBatch> {
+    pub(crate) fn into_batch(self, schema: &SchemaRef) -> Result<RecordBatch> {
         let options = RecordBatchOptions::new().with_row_count(Some(self.row_count));
         Ok(RecordBatch::try_new_with_options(Arc::clone(schema), self.arrays, &options)?)
     }
 }
 
-pub(super) trait Transform: Send + 'static {
+pub(crate) trait Transform: Send + 'static {
     /// `batch` is never empty.
     fn push_batch(&mut self, batch: RecordBatch) -> Result<Option<Columns>>;
 
@@ -62,7 +60,7 @@ pub(super) trait Transform: Send + 'static {
     }
 }
 
-pub(super) fn run_transform(
+pub(crate) fn run_transform(
     input: &PlanRef,
     schema: SchemaRef,
     context: Arc<TaskContext>,
@@ -89,25 +87,22 @@ pub(super) fn run_transform(
     Ok(batches.fuse().boxed())
 }
 
-/// Reads the cells from the second of `inputs`, and then transforms the first.
-pub(super) fn run_routed<T: Transform>(
+/// Reads all of the second of `inputs`, and then transforms the first.
+pub(crate) fn run_with_broadcast<T: Transform>(
     inputs: &[PlanRef],
     schema: SchemaRef,
     context: Arc<TaskContext>,
-    layout: Layout,
-    create_transform: impl FnOnce(Router) -> Result<T> + Send + 'static,
+    create_transform: impl FnOnce(RecordBatch) -> Result<T> + Send + 'static,
 ) -> Result<BatchStream> {
-    let (input, cells) = (Arc::clone(&inputs[0]), Arc::clone(&inputs[1]));
+    let (input, broadcast) = (Arc::clone(&inputs[0]), Arc::clone(&inputs[1]));
     let open_stream = async move {
-        let cells = read_all_rows(&cells, &context).await?;
-        let counters = context.session_config().get_extension().unwrap_or_default();
-        let router = Router::new(layout, &cells, counters)?;
-        run_transform(&input, schema, context, create_transform(router)?)
+        let transform = create_transform(read_all_rows(&broadcast, &context).await?)?;
+        run_transform(&input, schema, context, transform)
     };
     Ok(open_stream.try_flatten_stream().boxed())
 }
 
-pub(super) async fn read_all_rows(
+pub(crate) async fn read_all_rows(
     plan: &PlanRef,
     context: &Arc<TaskContext>,
 ) -> Result<RecordBatch> {

@@ -1,0 +1,120 @@
+//! Each rewrite is chosen where it pays, and keeps the rows of the unsplit plan.
+
+use shoal_planner::{SplitOptions, plan_stages};
+
+use crate::harness::{Cluster, list_strategies};
+use crate::tables::Tables;
+
+/// Checks the rows of `sql`, and returns its stages.
+async fn check_and_explain(sql: &str, options: SplitOptions) -> String {
+    let tables = Tables::create_sample();
+    Cluster::start().check_strategies(&tables, sql, false, std::slice::from_ref(&options)).await;
+    plan_stages(tables.plan_query(sql).await.plan, &options).unwrap().to_string()
+}
+
+#[tokio::test]
+async fn key_filter_drops_rows_only_from_a_side_that_is_not_preserved() {
+    let [_, _, shuffle, ..] = list_strategies();
+    let few = "(select * from items where g = 1)";
+    for (sql, expected) in [
+        (format!("select o.id from orders o join {few} i on o.k = i.id"), true),
+        (format!("select o.id from orders o right join {few} i on o.k = i.id"), true),
+        (format!("select o.id, i.s from orders o left join {few} i on o.k = i.id"), false),
+        (
+            format!("select id from orders o where exists (select from {few} i where o.k = i.id)"),
+            true,
+        ),
+        (
+            format!(
+                "select id from orders o where not exists (select from {few} i where o.k = i.id)"
+            ),
+            false,
+        ),
+        ("select o.id from orders o join items i on o.k = i.id".to_owned(), false),
+    ] {
+        let stages = check_and_explain(&sql, shuffle.clone()).await;
+        assert_eq!(stages.contains("KeyFilterExec"), expected, "{sql}\n{stages}");
+    }
+}
+
+#[tokio::test]
+async fn aggregate_starts_below_a_join_unless_that_changes_its_rows_or_errors() {
+    let [embed, ..] = list_strategies();
+    let forced = SplitOptions { forces_join_rewrites: true, ..embed };
+    for (functions, kind, expected) in [
+        ("count(*), sum(o.d) filter (where o.g > 1), avg(o.f), min(o.s)", "inner", true),
+        ("count(*), count(o.g), max(o.d)", "left", true),
+        ("count(*), sum(o.d)", "right", false),
+        ("sum(o.d), sum(c.d)", "inner", false),
+        // Only rows without a match divide by zero.
+        ("sum(100 / coalesce(o.k + 1, 0))", "inner", false),
+    ] {
+        for keys in ["()", "c.s", "o.g, c.k"] {
+            let sql = format!(
+                "select {functions} from orders o {kind} join customers c on o.k = c.k group by {keys}"
+            );
+            let stages = check_and_explain(&sql, forced.clone()).await;
+            assert_eq!(stages.contains("PartialReduce"), expected, "{sql}\n{stages}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn selective_join_runs_first() {
+    let sql = "select o.id, i.s from orders o join items i on o.id = i.id \
+               join customers c on c.id = o.k where c.g = 1";
+    let stages = check_and_explain(sql, SplitOptions::default()).await;
+    let lowest_join = stages.lines().rfind(|line| line.contains("HashJoinExec")).unwrap();
+    assert!(lowest_join.contains("on=[(id@0, k@1)]"), "{stages}");
+}
+
+/// The table fills several batches, so partitions, ties and offsets cross their boundaries.
+#[tokio::test]
+async fn positional_windows_and_top_rows_match_datafusion() {
+    let (tables, mut cluster) = (Tables::create_scaled_sample(30), Cluster::start());
+    let [plain, _, _, skewed, _] = list_strategies();
+    for partition in ["", "partition by g", "partition by s, k"] {
+        let ranked = format!(
+            "select id, rank() over w r, dense_rank() over w n from orders window w as ({partition} order by f desc, d)"
+        );
+        let shifted = format!(
+            "select id, row_number() over w, lag(s) over w, lead(k, 3, -1) over w, lag(d, -2) over w, lead(id, 0) over w \
+             from orders window w as ({partition} order by d, id)"
+        );
+        let top = ["r = 1", "r < 9", "n <= 3"]
+            .map(|limit| format!("select * from ({ranked}) where {limit}"));
+        for sql in top.iter().chain([&ranked, &shifted]) {
+            cluster.check_strategies(&tables, sql, false, &[plain.clone(), skewed.clone()]).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn key_filter_precedes_the_aggregate_of_a_correlated_subquery() {
+    let [embed, ..] = list_strategies();
+    let sql = "select id from customers c where d < (select avg(d) from orders o where o.k = c.k)";
+    let stages = check_and_explain(
+        sql,
+        SplitOptions { forces_join_rewrites: true, broadcast_limit_bytes: 0, ..embed },
+    )
+    .await;
+    let first_aggregate = stages.split("Stage ").find(|stage| stage.contains("mode=Partial"));
+    assert!(first_aggregate.unwrap().contains("KeyFilterExec"), "{stages}");
+}
+
+/// The wide keys need several passes.
+#[tokio::test]
+async fn packed_sort_matches_datafusion() {
+    let (tables, mut cluster) = (Tables::create_sample(), Cluster::start());
+    let wide = "(g - 3)::bigint * 3000000000000000000";
+    for keys in [
+        "s desc nulls last, g nulls first".to_owned(),
+        format!("{wide} desc, f - 2 nulls first, -f desc nulls last, d"),
+        "g > 2, (d - 300) * 1e25 desc, f::real".to_owned(),
+        "date '2024-01-01' + g desc, k - k, (k - 70)::smallint".to_owned(),
+    ] {
+        cluster
+            .check_query(&tables, &format!("select * from orders order by {keys}, id"), true)
+            .await;
+    }
+}

@@ -1,0 +1,208 @@
+//! Sorts rows that fit in memory by packing their keys into integers.
+//!
+//! DataFusion sorts each batch through a comparator for each key, and then merges the batches. A key
+//! needs only as many bits as its range, so several usually fit one `u128` with the row's position.
+
+use std::fmt;
+use std::sync::{Arc, Mutex};
+
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch, UInt32Array};
+use arrow::compute::{SortOptions, cast, concat_batches, rank, take_record_batch};
+use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type, SchemaRef};
+use datafusion::common::{DataFusionError, Result};
+use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::MemoryConsumer;
+use datafusion::physical_expr::LexOrdering;
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::sorts::sort::SortExec;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use itertools::Itertools;
+use shoal_core::check_preemption;
+
+use super::{BatchStream, OperatorExec, RowSource, StreamOperator};
+use crate::PlanRef;
+
+/// A larger input goes to DataFusion's sort, which can spill.
+const MAX_MEMORY_BYTES: usize = 256 << 20;
+/// What a row needs besides two copies of its values.
+const ROW_OVERHEAD_BYTES: usize = 40;
+/// The most keys that are sorted between two checks for preemption.
+const MAX_UNINTERRUPTED_COUNT: usize = 256 << 10;
+
+/// Returns whether `plan` is a sort without a limit, whichever its implementation.
+pub fn is_full_sort(plan: &PlanRef) -> bool {
+    plan.is::<OperatorExec<PackedSort>>() || plan.is::<SortExec>() && plan.fetch().is_none()
+}
+
+#[derive(Clone)]
+pub(super) struct PackedSort {
+    ordering: LexOrdering,
+}
+
+impl PackedSort {
+    pub(super) fn from_plan(plan: &PlanRef) -> Option<Self> {
+        let sort = plan
+            .downcast_ref::<SortExec>()
+            .filter(|sort| sort.fetch().is_none() && !plan.schema().fields().is_empty())?;
+        let is_supported =
+            |kind: DataType| kind.is_primitive() || kind.is_string() || kind == DataType::Boolean;
+        (sort.expr().iter().all(|key| key.expr.data_type(&plan.schema()).is_ok_and(is_supported)))
+            .then(|| Self { ordering: sort.expr().clone() })
+    }
+
+    async fn sort_input(self, input: PlanRef, context: Arc<TaskContext>) -> Result<BatchStream> {
+        let reservation =
+            MemoryConsumer::new("a sort").with_can_spill(true).register(context.memory_pool());
+        let (mut batches, mut buffered) = (input.execute(0, Arc::clone(&context))?, Vec::new());
+        while let Some(batch) = batches.try_next().await? {
+            let size_bytes =
+                2 * batch.get_array_memory_size() + ROW_OVERHEAD_BYTES * batch.num_rows();
+            buffered.push(batch);
+            if reservation.size() + size_bytes > MAX_MEMORY_BYTES
+                || reservation.try_grow(size_bytes).is_err()
+            {
+                let rows = Mutex::new(Some(stream::iter(buffered).map(Ok).chain(batches).boxed()));
+                let rows = RowSource::Streamed(Arc::new(move || {
+                    rows.lock()
+                        .ok()
+                        .and_then(|mut it| it.take())
+                        .expect("a sort reads its input once")
+                }));
+                let leaf = OperatorExec::create_plan(rows, Vec::new(), input.schema());
+                return Ok(SortExec::new(self.ordering, leaf).execute(0, context)?.boxed());
+            }
+        }
+        // Input batches are bounded in bytes, which these then are too.
+        let batch_size = buffered.iter().map(RecordBatch::num_rows).max().unwrap_or(0).max(1);
+        let rows = concat_batches(&input.schema(), &std::mem::take(&mut buffered))?;
+        let order = UInt32Array::from(self.order_rows(&rows)?);
+        let row_count = order.len();
+        reservation.shrink(reservation.size() / 2);
+        let take_batch = move |start: usize| {
+            let _held_until_the_stream_drops = &reservation;
+            Ok(take_record_batch(&rows, &order.slice(start, batch_size.min(order.len() - start)))?)
+        };
+        Ok(stream::iter((0..row_count).step_by(batch_size)).map(take_batch).boxed())
+    }
+
+    /// Returns the indexes of `rows` in order. Keys that do not fit together take several stable
+    /// passes, the last keys first.
+    fn order_rows(&self, rows: &RecordBatch) -> Result<Vec<u32>> {
+        let mut order = (0..rows.num_rows() as u32).collect_vec();
+        let (mut packed, mut bit_count) = ((0..order.len() as u128).collect_vec(), u32::BITS);
+        for key in self.ordering.iter().rev() {
+            let column =
+                KeyColumn::new(&key.expr.evaluate(rows)?.into_array(order.len())?, key.options)?;
+            if bit_count + column.bit_count > u128::BITS {
+                (order, bit_count) = (apply_pass(&mut packed, &order)?, u32::BITS);
+            }
+            if column.bit_count > 0 {
+                for (packed, &row) in std::iter::zip(&mut packed, &order) {
+                    *packed |= column.get_code(row as usize) << bit_count;
+                }
+            }
+            bit_count += column.bit_count;
+        }
+        apply_pass(&mut packed, &order)
+    }
+}
+
+/// Returns `order` sorted by `packed`, of which each entry ends with its position. Clears the keys.
+fn apply_pass(packed: &mut [u128], order: &[u32]) -> Result<Vec<u32>> {
+    sort_preemptibly(packed)?;
+    Ok(std::iter::zip(packed, 0..)
+        .map(|(entry, position)| order[std::mem::replace(entry, position) as u32 as usize])
+        .collect())
+}
+
+fn sort_preemptibly(keys: &mut [u128]) -> Result<()> {
+    check_preemption().map_err(|error| DataFusionError::External(error.into()))?;
+    if keys.len() <= MAX_UNINTERRUPTED_COUNT {
+        keys.sort_unstable();
+        return Ok(());
+    }
+    let (lesser, _, greater) = keys.select_nth_unstable(keys.len() / 2);
+    sort_preemptibly(lesser).and_then(|()| sort_preemptibly(greater))
+}
+
+/// A sort key as unsigned codes that ascend in the required order.
+struct KeyColumn {
+    values: Int64Array,
+    /// The value that comes first, and its code.
+    first: (i64, u128),
+    null_code: u128,
+    bit_count: u32,
+}
+
+impl KeyColumn {
+    fn new(
+        column: &ArrayRef,
+        SortOptions { descending, nulls_first }: SortOptions,
+    ) -> Result<Self> {
+        let values = convert_to_integers(column)?;
+        let [least, greatest] = [arrow::compute::min(&values), arrow::compute::max(&values)]
+            .map(Option::unwrap_or_default);
+        let has_nulls = values.null_count() > 0;
+        let max_code = u128::from(greatest.abs_diff(least)) + u128::from(has_nulls);
+        Ok(Self {
+            values,
+            first: (
+                if descending { greatest } else { least },
+                u128::from(has_nulls && nulls_first),
+            ),
+            null_code: if nulls_first { 0 } else { max_code },
+            bit_count: u128::BITS - max_code.leading_zeros(),
+        })
+    }
+
+    fn get_code(&self, row: usize) -> u128 {
+        let (first_value, first_code) = self.first;
+        if self.values.is_null(row) {
+            self.null_code
+        } else {
+            first_code + u128::from(self.values.value(row).abs_diff(first_value))
+        }
+    }
+}
+
+/// Returns integers that compare as the values of `column` do.
+fn convert_to_integers(column: &ArrayRef) -> Result<Int64Array> {
+    use DataType::{Boolean, Date32, Int16, Int32, Int64, Timestamp, UInt32};
+    if matches!(
+        column.data_type(),
+        Boolean | Int16 | Int32 | Int64 | UInt32 | Date32 | Timestamp(..)
+    ) {
+        Ok(cast(column, &Int64)?.as_primitive().clone())
+    } else if let Some(floats) = column.as_primitive_opt::<Float64Type>() {
+        // IEEE 754's total order, in which a negative number's bits descend.
+        Ok(floats.unary(|value| {
+            value.to_bits() as i64 ^ if value.is_sign_negative() { i64::MAX } else { 0 }
+        }))
+    } else if let Some(decimals) = column.as_primitive_opt::<Decimal128Type>()
+        && let Ok(integers) = decimals.try_unary::<_, Int64Type, _>(i64::try_from)
+    {
+        Ok(integers)
+    } else {
+        Ok(Int64Array::new(
+            rank(column, None)?.into_iter().map(i64::from).collect(),
+            column.nulls().cloned(),
+        ))
+    }
+}
+
+impl StreamOperator for PackedSort {
+    fn execute(
+        &self,
+        inputs: &[PlanRef],
+        _: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<BatchStream> {
+        Ok(self.clone().sort_input(Arc::clone(&inputs[0]), context).try_flatten_stream().boxed())
+    }
+}
+
+impl fmt::Display for PackedSort {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "PackedSortExec: expr=[{}]", self.ordering)
+    }
+}

@@ -1,0 +1,278 @@
+//! Aggregates one input of a join before the join (Yan and Larson, "Eager Aggregation and Lazy
+//! Aggregation", 1995).
+//!
+//! The input is grouped by the columns that the joins and the group keys read, and its partial states
+//! pass through the joins as ordinary columns. A join that repeats a row repeats its state, which is
+//! then merged as often as the original rows would have been added.
+
+use std::sync::Arc;
+
+use arrow::datatypes::Schema;
+use datafusion::common::tree_node::TreeNode;
+use datafusion::common::{JoinSide, JoinType, Result};
+use datafusion::logical_expr::Operator;
+use datafusion::physical_expr::PhysicalExprRef;
+use datafusion::physical_expr::expressions::{
+    BinaryExpr, CaseExpr, CastExpr, Column, InListExpr, IsNotNullExpr, IsNullExpr, Literal, NotExpr,
+};
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
+use datafusion::physical_plan::joins::HashJoinExec;
+use datafusion::physical_plan::projection::ProjectionExec;
+use itertools::Itertools;
+
+use super::Splitter;
+use super::columns::{
+    create_column, list_columns, list_output_expressions, list_read_columns, name_expressions,
+    project_expressions, reindex_columns, rename_columns, substitute_columns,
+};
+use super::join::{Join, SIDES, create_hash_join, list_joined_columns};
+use crate::PlanRef;
+use crate::analysis::{has_limit, has_volatile_expression, is_order_independent};
+
+/// The least expected number of rows in a group.
+const MIN_REDUCTION: f64 = 2.0;
+/// With more rows in a group, many tasks produce each group, and a merge before the join pays.
+const MIN_MERGED_REDUCTION: f64 = 8.0;
+/// A larger broadcast table misses the CPU's caches, and every node builds it.
+const MAX_CHEAP_BUILD_ROW_COUNT: u64 = 512 << 10;
+
+/// What the aggregate needs from a subplan, in terms of that subplan's columns.
+struct Demand {
+    keys: Vec<PhysicalExprRef>,
+    /// The arguments and then the `FILTER`, if any, of each function.
+    arguments: Vec<PhysicalExprRef>,
+}
+
+/// A replacement for a subplan. Its columns are the demanded keys, and then the states.
+struct States {
+    plan: PlanRef,
+    partial: Arc<AggregateExec>,
+}
+
+impl Splitter<'_> {
+    /// Returns an equivalent of `aggregate` that starts below its joins, if that should pay.
+    pub(super) fn push_aggregate_below_joins(
+        &self,
+        aggregate: &AggregateExec,
+    ) -> Result<Option<PlanRef>> {
+        let (group_by, functions) = (aggregate.group_expr(), aggregate.aggr_expr());
+        let has_small_states = functions.iter().all(|function| {
+            let is_mergeable =
+                is_order_independent(function) || matches!(function.fun().name(), "sum" | "avg");
+            is_mergeable && !function.is_distinct() && function.order_bys().is_empty()
+        });
+        if *aggregate.mode() != AggregateMode::Single
+            || group_by.has_grouping_set()
+            || !has_small_states
+        {
+            return Ok(None);
+        }
+        let arguments =
+            std::iter::zip(functions, aggregate.filter_expr()).flat_map(|(function, filter)| {
+                function.expressions().into_iter().chain(filter.clone())
+            });
+        let demand = Demand { keys: group_by.input_exprs(), arguments: arguments.collect() };
+        let Some(States { plan, partial }) =
+            self.push_down(aggregate, aggregate.input(), demand)?
+        else {
+            return Ok(None);
+        };
+        let names = group_by.expr().iter().map(|(_, name)| name.clone()).collect_vec();
+        let reduced = merge_states(AggregateMode::PartialReduce, plan, &names, &partial)?;
+        merge_states(AggregateMode::Final, reduced, &names, &partial).map(Some)
+    }
+
+    fn push_down(
+        &self,
+        aggregate: &AggregateExec,
+        plan: &PlanRef,
+        demand: Demand,
+    ) -> Result<Option<States>> {
+        if has_limit(plan) || has_volatile_expression(plan) {
+            Ok(None)
+        } else if let Some(columns) =
+            list_output_expressions(plan).filter(|_| plan.is::<ProjectionExec>())
+        {
+            self.push_down(aggregate, plan.children()[0], demand.substitute_columns(&columns)?)
+        } else if let Some(join) = plan.downcast_ref::<HashJoinExec>()
+            && matches!(join.join_type, JoinType::Inner | JoinType::Left | JoinType::Right)
+            && join.filter.is_none()
+        {
+            self.push_below_join(
+                aggregate,
+                plan,
+                join,
+                demand.substitute_columns(&list_joined_columns(join))?,
+            )
+        } else {
+            Ok(None)
+        }
+    }
+
+    /// `demand` refers to the columns of the left input followed by those of the right.
+    fn push_below_join(
+        &self,
+        aggregate: &AggregateExec,
+        plan: &PlanRef,
+        original: &HashJoinExec,
+        demand: Demand,
+    ) -> Result<Option<States>> {
+        let join = Join::from_plan(plan).expect("a hash join is a join");
+        let left_count = original.left.schema().fields().len();
+        let get_range =
+            |side| if side == JoinSide::Left { 0..left_count } else { left_count..usize::MAX };
+        let argument_columns = list_read_columns(&demand.arguments);
+        let can_aggregate = |&side: &JoinSide| {
+            join.is_driven_by(side)
+                && argument_columns.iter().all(|column| get_range(side).contains(column))
+        };
+        let count_rows =
+            |&side: &JoinSide| self.estimator.estimate_rows(join.get_input(side)) as u64;
+        let Some(side) = SIDES.into_iter().filter(can_aggregate).max_by_key(count_rows) else {
+            return Ok(None);
+        };
+
+        let (input, range) = (join.get_input(side), get_range(side));
+        let schema = input.schema();
+        let key_columns = list_read_columns(&demand.keys);
+        let mut kept = list_read_columns(&join.get_keys(side));
+        kept.extend(key_columns.range(range.clone()).map(|column| column - range.start));
+        let input_demand = || {
+            let keys = kept.iter().map(|&column| create_column(&schema, column)).collect();
+            let arguments = demand
+                .arguments
+                .iter()
+                .map(|it| reindex_columns(it, |column| column - range.start));
+            Result::<_>::Ok(Demand { keys, arguments: arguments.try_collect()? })
+        };
+        // Probing a broadcast table costs less than grouping, unless the groups are as many anyway.
+        let is_grouped_by_join_key = SIDES.into_iter().any(|side| {
+            list_read_columns(&join.get_keys(side))
+                .iter()
+                .all(|column| key_columns.contains(&(get_range(side).start + column)))
+        });
+        let is_join_costly = self
+            .choose_broadcast_side(&join)
+            .is_none_or(|build| count_rows(&build) > MAX_CHEAP_BUILD_ROW_COUNT)
+            || (is_grouped_by_join_key && key_columns.len() > 1);
+        let states = match self.push_down(aggregate, input, input_demand()?)? {
+            None if is_join_costly || self.options.forces_join_rewrites => {
+                self.aggregate_partially(aggregate, input, input_demand()?)?
+            }
+            states => states,
+        };
+        let Some(States { plan: states, partial }) = states else { return Ok(None) };
+
+        let find_kept = |column| kept.range(..column).count();
+        let mut inputs = SIDES.map(|side| (Arc::clone(join.get_input(side)), join.get_keys(side)));
+        let keys =
+            join.get_keys(side).iter().map(|key| reindex_columns(key, find_kept)).try_collect()?;
+        let state_columns = kept.len()..states.schema().fields().len();
+        inputs[side as usize] = (states, keys);
+        let starts = [0, inputs[0].0.schema().fields().len()];
+        let joined = create_hash_join(inputs, original.join_type, original.null_equality, None)?;
+
+        let find_column = |column| match range.contains(&column) {
+            true => starts[side as usize] + find_kept(column - range.start),
+            false => starts[side.negate() as usize] + column - get_range(side.negate()).start,
+        };
+        let keys = demand.keys.iter().map(|key| reindex_columns(key, find_column));
+        let states = state_columns
+            .map(|column| Ok(create_column(&joined.schema(), starts[side as usize] + column)));
+        let columns = rename_columns(keys.chain(states).try_collect()?, &joined)?;
+        Ok(Some(States { plan: project_expressions(joined, columns)?, partial }))
+    }
+
+    fn aggregate_partially(
+        &self,
+        aggregate: &AggregateExec,
+        input: &PlanRef,
+        demand: Demand,
+    ) -> Result<Option<States>> {
+        let reduction = self.estimator.estimate_rows(input)
+            / self.estimator.bound_group_count(input, &demand.keys);
+        let is_forced = self.options.forces_join_rewrites;
+        // The arguments are now also evaluated for the rows that a join drops.
+        if (reduction < MIN_REDUCTION && !is_forced)
+            || demand.arguments.iter().any(|it| can_fail(it, &input.schema()))
+        {
+            return Ok(None);
+        }
+        let mut arguments = demand.arguments.into_iter();
+        let (mut functions, mut filters) = (Vec::new(), Vec::new());
+        for (function, filter) in std::iter::zip(aggregate.aggr_expr(), aggregate.filter_expr()) {
+            let own_arguments = arguments.by_ref().take(function.expressions().len()).collect();
+            let Some(function) = function.with_new_expressions(own_arguments, Vec::new()) else {
+                return Ok(None);
+            };
+            functions.push(Arc::new(function));
+            filters.push(filter.as_ref().and_then(|_| arguments.next()));
+        }
+        let keys = name_expressions(demand.keys);
+        let names = keys.iter().map(|(_, name)| name.clone()).collect_vec();
+        let (mode, group_by) = (AggregateMode::Partial, PhysicalGroupBy::new_single(keys));
+        let partial = Arc::new(AggregateExec::try_new(
+            mode,
+            group_by,
+            functions,
+            filters,
+            Arc::clone(input),
+            input.schema(),
+        )?);
+        let mut plan: PlanRef = partial.clone();
+        if reduction >= MIN_MERGED_REDUCTION {
+            plan = merge_states(AggregateMode::PartialReduce, plan, &names, &partial)?;
+        }
+        Ok(Some(States { plan, partial }))
+    }
+}
+
+impl Demand {
+    fn substitute_columns(self, columns: &[PhysicalExprRef]) -> Result<Self> {
+        let substitute = |expressions: Vec<_>| {
+            expressions.into_iter().map(|it| substitute_columns(it, columns)).try_collect()
+        };
+        Ok(Self { keys: substitute(self.keys)?, arguments: substitute(self.arguments)? })
+    }
+}
+
+/// Merges the states of `partial`, which follow one key for each of `key_names` in `input`.
+fn merge_states(
+    mode: AggregateMode,
+    input: PlanRef,
+    key_names: &[String],
+    partial: &AggregateExec,
+) -> Result<PlanRef> {
+    let keys = std::iter::zip(list_columns(&input.schema()), key_names.to_vec()).collect();
+    let (group_by, functions) = (PhysicalGroupBy::new_single(keys), partial.aggr_expr().to_vec());
+    let filters = vec![None; functions.len()];
+    Ok(Arc::new(AggregateExec::try_new(
+        mode,
+        group_by,
+        functions,
+        filters,
+        input,
+        partial.input_schema(),
+    )?))
+}
+
+/// Returns false only for comparisons, conditionals and widening casts.
+fn can_fail(expression: &PhysicalExprRef, schema: &Schema) -> bool {
+    let is_total = |node: &PhysicalExprRef| {
+        if let Some(binary) = node.downcast_ref::<BinaryExpr>() {
+            use Operator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
+            matches!(binary.op(), And | Or | Eq | NotEq | Lt | LtEq | Gt | GtEq)
+        } else if let Some(cast) = node.downcast_ref::<CastExpr>() {
+            cast.expr().data_type(schema).is_ok_and(|source| cast.is_bigger_cast(&source))
+        } else {
+            node.is::<Column>()
+                || node.is::<Literal>()
+                || node.is::<CaseExpr>()
+                || node.is::<InListExpr>()
+                || node.is::<IsNullExpr>()
+                || node.is::<IsNotNullExpr>()
+                || node.is::<NotExpr>()
+        }
+    };
+    expression.exists(|node| Ok(!is_total(node))).unwrap_or(true)
+}

@@ -1,0 +1,184 @@
+//! Reorders inner joins, greedily by the size of their results (Fegaras, "A New Heuristic for
+//! Optimizing Large Queries", 1998).
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use datafusion::common::{JoinType, NullEquality, Result};
+use datafusion::physical_expr::PhysicalExprRef;
+use datafusion::physical_plan::joins::HashJoinExec;
+use datafusion::physical_plan::projection::ProjectionExec;
+use itertools::Itertools;
+
+use super::Splitter;
+use super::columns::{
+    list_output_expressions, list_read_columns, name_expressions, reindex_columns, select_columns,
+};
+use super::distribution::get_key_columns;
+use super::join::{create_hash_join, list_joined_columns};
+use crate::PlanRef;
+use crate::analysis::{has_limit, has_volatile_expression};
+use crate::nesting::run_with_stack;
+
+/// Estimates are rough, so the written order stays unless another is expected to cost this much less.
+const MIN_GAIN: f64 = 2.0;
+/// The search builds a number of joins that is quadratic in this.
+const MAX_INPUT_COUNT: usize = 16;
+
+type Equality = [PhysicalExprRef; 2];
+
+/// A tree of inner joins on equalities. Each column of each input has an ID, which the conditions
+/// use as its index.
+#[derive(Default)]
+struct JoinGraph {
+    inputs: Vec<Relation>,
+    equalities: Vec<Equality>,
+    joins: Vec<PlanRef>,
+}
+
+struct Relation {
+    plan: PlanRef,
+    column_ids: Vec<usize>,
+}
+
+impl Splitter<'_> {
+    /// If `plan` is the root of joins that have a much cheaper order, returns them in that order.
+    pub(super) fn reorder_joins(&mut self, plan: &PlanRef) -> Result<Option<PlanRef>> {
+        if self.ordered_joins.iter().any(|join| Arc::ptr_eq(join, plan)) {
+            return Ok(None);
+        }
+        let mut graph = JoinGraph::default();
+        let output_ids = graph.add_plan(plan)?;
+        let written = std::mem::take(&mut graph.joins);
+        self.ordered_joins.extend_from_slice(&written);
+        if !(3..=MAX_INPUT_COUNT).contains(&graph.inputs.len()) {
+            return Ok(None);
+        }
+        while graph.inputs.len() > 1 {
+            let pairs = (0..graph.inputs.len()).array_combinations();
+            let candidates: Vec<_> = pairs
+                .filter_map(|pair| {
+                    graph.join_pair(pair, &output_ids).transpose().map(|it| it.map(|it| (pair, it)))
+                })
+                .try_collect()?;
+            let best = candidates
+                .into_iter()
+                .min_by_key(|(_, (joined, _))| self.estimator.estimate_rows(&joined.plan) as u64);
+            let Some(([first, second], (joined, equalities))) = best else { return Ok(None) };
+            graph.joins.push(Arc::clone(&joined.plan));
+            (graph.inputs[first], graph.equalities) = (joined, equalities);
+            graph.inputs.remove(second);
+        }
+        // The last result is the same in any order.
+        let estimate_cost = |joins: &[PlanRef]| {
+            let results = joins.iter().rev().skip(1);
+            results.map(|join| self.estimator.estimate_rows(join)).sum::<f64>()
+        };
+        let is_cheaper = MIN_GAIN * estimate_cost(&graph.joins) < estimate_cost(&written);
+        if !graph.equalities.is_empty() || !(is_cheaper || self.options.forces_join_rewrites) {
+            return Ok(None);
+        }
+        self.ordered_joins.append(&mut graph.joins);
+        let root = &graph.inputs[0];
+        select_columns(Arc::clone(&root.plan), output_ids.iter().map(|&id| root.find_column(id)))
+            .map(Some)
+    }
+}
+
+impl JoinGraph {
+    /// Adds the joins and inputs of `plan`, and returns the IDs of its columns.
+    fn add_plan(&mut self, plan: &PlanRef) -> Result<Vec<usize>> {
+        let join = plan.downcast_ref::<HashJoinExec>().filter(|join| {
+            join.join_type == JoinType::Inner
+                && join.filter.is_none()
+                && join.null_equality == NullEquality::NullEqualsNothing
+                && !has_limit(plan)
+                && !has_volatile_expression(plan)
+        });
+        let outputs = match join {
+            Some(join) => Some(list_joined_columns(join)),
+            None => list_output_expressions(plan)
+                .filter(|_| plan.is::<ProjectionExec>() && plan.children()[0].is::<HashJoinExec>()),
+        };
+        // A projection that renames a column is an input, so that the result keeps its names.
+        let keeps_names = |outputs: &Vec<PhysicalExprRef>| {
+            name_expressions(outputs.clone()).iter().map(|(_, name)| name).eq(plan
+                .schema()
+                .fields()
+                .iter()
+                .map(|field| field.name()))
+        };
+        let Some(columns) =
+            outputs.filter(keeps_names).and_then(|outputs| get_key_columns(&outputs))
+        else {
+            let first_id = self.inputs.iter().map(|input| input.column_ids.len()).sum();
+            let column_ids = (first_id..).take(plan.schema().fields().len()).collect_vec();
+            self.inputs.push(Relation { plan: Arc::clone(plan), column_ids: column_ids.clone() });
+            return Ok(column_ids);
+        };
+        let children = plan.children().into_iter();
+        let ids: Vec<_> =
+            children.map(|child| run_with_stack(|| self.add_plan(child))).try_collect()?;
+        if let Some(join) = join {
+            for (left, right) in join.on() {
+                self.equalities.push([
+                    reindex_columns(left, |it| ids[0][it])?,
+                    reindex_columns(right, |it| ids[1][it])?,
+                ]);
+            }
+            self.joins.push(Arc::clone(plan));
+        }
+        let ids = ids.concat();
+        Ok(columns.into_iter().map(|column| ids[column]).collect())
+    }
+
+    /// If an equality connects the two inputs, returns their join and the remaining equalities.
+    fn join_pair(
+        &self,
+        pair: [usize; 2],
+        output_ids: &[usize],
+    ) -> Result<Option<(Relation, Vec<Equality>)>> {
+        let [left, right] = pair.map(|index| &self.inputs[index]);
+        let (mut inputs, mut remaining) =
+            ([left, right].map(|it| (Arc::clone(&it.plan), Vec::new())), Vec::new());
+        for [first, second] in &self.equalities {
+            let mut orientations = [(first, second), (second, first)].into_iter();
+            match orientations
+                .find(|(first, second)| left.can_evaluate(first) && right.can_evaluate(second))
+            {
+                Some((first, second)) => {
+                    inputs[0].1.push(reindex_columns(first, |id| left.find_column(id))?);
+                    inputs[1].1.push(reindex_columns(second, |id| right.find_column(id))?);
+                }
+                None => remaining.push([Arc::clone(first), Arc::clone(second)]),
+            }
+        }
+        if remaining.len() == self.equalities.len() {
+            return Ok(None);
+        }
+        let mut needed_ids: BTreeSet<_> = list_read_columns(remaining.iter().flatten());
+        needed_ids.extend(output_ids);
+        let columns = left.column_ids.iter().chain(&right.column_ids).copied().enumerate();
+        let (projection, column_ids) = columns.filter(|(_, id)| needed_ids.contains(id)).unzip();
+        let plan = create_hash_join(
+            inputs,
+            JoinType::Inner,
+            NullEquality::NullEqualsNothing,
+            Some(projection),
+        )?;
+        Ok(Some((Relation { plan, column_ids }, remaining)))
+    }
+}
+
+impl Relation {
+    fn can_evaluate(&self, expression: &PhysicalExprRef) -> bool {
+        list_read_columns([expression]).iter().all(|id| self.column_ids.contains(id))
+    }
+
+    fn find_column(&self, id: usize) -> usize {
+        self.column_ids
+            .iter()
+            .position(|&other| other == id)
+            .expect("a join keeps the columns that are needed")
+    }
+}
