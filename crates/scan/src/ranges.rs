@@ -19,9 +19,9 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::execution_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
 use datafusion::physical_plan::filter::{FilterExec, FilterExecBuilder};
 use shoal_core::TestSwitch;
-use shoal_vector::{CodedVector, Vector};
+use shoal_vector::{CodedVector, Values, Vector};
 
-use crate::cache::CachedVectors;
+use crate::cache::{CachedVectors, ColumnKey};
 use crate::conversion::Source;
 use crate::decoder::list_segment_row_counts;
 use crate::filter::{intersect_ranges, parse_range};
@@ -30,7 +30,7 @@ use crate::loader::SharedScan;
 use crate::projection::Projection;
 use crate::pruning::find_integer_bounds;
 use crate::row_group::SelectedRowGroup;
-use crate::{Constant, ScanSpec, Split, TableScanExec};
+use crate::{Constant, ScanContext, ScanSpec, Split, TableScanExec};
 
 type PlanRef = Arc<dyn ExecutionPlan>;
 
@@ -147,7 +147,56 @@ fn find_ranges(filter: &FilterExec, scan: &TableScanExec) -> Vec<ColumnRange> {
     intersect_conjuncts(conjuncts, scan.get_spec()).into_iter().map(create_range).collect()
 }
 
+/// The rows of a segment that are provably in a range.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Coverage {
+    EveryRow,
+    NoRow,
+    Unknown,
+}
+
 impl ColumnRange {
+    /// Returns the coverage of each segment of the column `key`, by its statistics or cached vectors.
+    pub(crate) fn list_coverages(
+        &self,
+        context: &ScanContext,
+        footer: &Footer,
+        projection: &Projection,
+        key: ColumnKey,
+    ) -> Vec<Coverage> {
+        let row_group_index = key.row_group.row_group_index;
+        let bounds = self.find_bounds(footer, row_group_index, projection);
+        let coverage = bounds.map_or(Coverage::Unknown, |bounds| self.compare_bounds(bounds));
+        if coverage == Coverage::Unknown
+            && let Some(column) = context.cache.peek_column(key)
+        {
+            let compare_vector = |vector: &Vector| match vector.as_coded() {
+                Some(&CodedVector {
+                    values: Values::Integers { base },
+                    max_code,
+                    has_nulls,
+                    ..
+                }) if max_code > 0 => self.compare_bounds((
+                    base + 1,
+                    base.saturating_add_unsigned(max_code),
+                    has_nulls,
+                )),
+                _ => Coverage::Unknown,
+            };
+            return column.vectors.iter().map(compare_vector).collect();
+        }
+        vec![coverage; list_segment_row_counts(footer.metadata.row_group(row_group_index)).count()]
+    }
+
+    fn compare_bounds(&self, (min, max, has_nulls): (i64, i64, bool)) -> Coverage {
+        let bounds = min.into()..=max.into();
+        match intersect_ranges(&self.bounds, &bounds) {
+            common if common.is_empty() => Coverage::NoRow,
+            common if common == bounds && !has_nulls => Coverage::EveryRow,
+            _ => Coverage::Unknown,
+        }
+    }
+
     /// Returns whether all rows of `split` are provably in range.
     pub(crate) fn is_proven(
         &self,
@@ -171,14 +220,25 @@ impl ColumnRange {
         row_group_index: usize,
         projection: &Projection,
     ) -> Option<i64> {
+        let bounds = self.find_bounds(footer, row_group_index, projection)?;
+        (self.compare_bounds(bounds) == Coverage::EveryRow).then_some(bounds.0)
+    }
+
+    /// Returns the column's least and greatest value in a row group, and whether it may have NULLs.
+    fn find_bounds(
+        &self,
+        footer: &Footer,
+        row_group_index: usize,
+        projection: &Projection,
+    ) -> Option<(i64, i64, bool)> {
         let index = projection.columns[self.column_index].find_unconverted_index()?;
         let (min, max) = find_integer_bounds(footer, row_group_index, index)?;
         let statistics = footer.metadata.row_group(row_group_index).column(index).statistics()?;
-        let is_proven = self.bounds.contains(&min.into())
-            && self.bounds.contains(&max.into())
-            && statistics.null_count_opt() == Some(0)
-            && !TestSwitch::NoPruning.is_enabled();
-        is_proven.then_some(min)
+        (!TestSwitch::NoPruning.is_enabled()).then_some((
+            min,
+            max,
+            statistics.null_count_opt() != Some(0),
+        ))
     }
 
     /// Returns vectors that the filter cannot tell from the column's, if the range is proven.

@@ -60,7 +60,11 @@ impl Scanner {
     async fn read_segment(&mut self) -> Result<Option<Segment>> {
         loop {
             if let Some(decoder) = self.take_decoder()? {
-                return self.decode_segment(decoder).await.map(Some);
+                match self.decode_segment(decoder).await? {
+                    Some(segment) => return Ok(Some(segment)),
+                    None => yield_once().await,
+                }
+                continue;
             }
             if !self.loader.has_input() {
                 return Ok(None);
@@ -82,13 +86,17 @@ impl Scanner {
         RowGroupDecoder::new(&self.context, split, loaded).map(Some)
     }
 
-    async fn decode_segment(&mut self, mut decoder: RowGroupDecoder) -> Result<Segment> {
+    /// Returns `None` for a segment that the split does not include.
+    async fn decode_segment(&mut self, mut decoder: RowGroupDecoder) -> Result<Option<Segment>> {
         let split = &self.loader.splits[decoder.loaded.row_group.split_index];
         let spec = &self.loader.scan.spec;
         let segment = decoder.read_segment(&self.context, spec, split).await?;
-        self.context.counters.rows.increment(segment.selection.get_selected_count() as u64);
         self.decoder = (!decoder.is_finished()).then_some(decoder);
-        Ok(segment)
+        if !split.includes_segment(&segment) {
+            return Ok(None);
+        }
+        self.context.counters.rows.increment(segment.selection.get_selected_count() as u64);
+        Ok(Some(segment))
     }
 }
 

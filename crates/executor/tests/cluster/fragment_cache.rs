@@ -97,3 +97,22 @@ async fn never_caches_a_volatile_fragment() {
     let first = run_repeatedly(&mut cluster, &tables, sql, &options).await;
     assert_ne!(run_repeatedly(&mut cluster, &tables, sql, &options).await.0, first.0);
 }
+
+#[tokio::test]
+async fn reads_only_the_segments_at_the_edges_of_a_sliding_range() {
+    let (mut tables, mut cluster) = (Tables::new(), Cluster::start());
+    let columns = [("time", (0..320_000).collect()), ("kind", vec![1; 320_000])];
+    tables.add_table("events", &create_rows(columns), 1);
+    let mut hit_counts = Vec::new();
+    // A segment has 32,000 rows.
+    for (first, end) in
+        [(10, 250_000), (20, 250_010), (30, 250_020), (32_000, 256_000), (31_999, 256_001)]
+    {
+        let sql = format!("select sum(time) from events where time >= {first} and time < {end}");
+        let (sum, hit_count) =
+            run_repeatedly(&mut cluster, &tables, &sql, &SplitOptions::default()).await;
+        assert_eq!(sum, (first..end).sum::<i64>().to_string());
+        hit_counts.push(hit_count);
+    }
+    assert_eq!(hit_counts, [0, 0, 1, 0, 1]);
+}

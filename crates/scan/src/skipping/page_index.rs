@@ -103,7 +103,7 @@ impl Indexes<'_> {
         let metadata = self.row_group.get_metadata();
         // A row group that is asked for again is worth caching.
         if segments.len() * MIN_SEGMENT_DIVISOR > list_segment_row_counts(metadata).count()
-            || self.context.history.record_unit(compute_hash(self.row_group.key))
+            || self.context.history.record_key(compute_hash(self.row_group.key))
         {
             return None;
         }
