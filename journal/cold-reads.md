@@ -67,7 +67,7 @@ which queries read 125 MB.
 
 A hit on a chunk saves a request, which a refresh shares anyway. A hit on a vector saves zstd too.
 Chunks win by 18% only where the cache barely holds the footers, which vectors then evict. So memory
-holds **vectors**, and the disk holds chunks.
+holds **vectors**.
 
 ## The other tiers
 
@@ -87,8 +87,40 @@ because each panel still needs a request for the columns that it alone reads.
 - A cache hit on a footer made things worse for a small file: the scan then sent its own ranged
   request, which nobody could share. Small files are now always read whole.
 
+## Vectors on disk
+
+The disk held chunks, so a hit cost as much CPU as a miss, and foyer dropped whatever exceeded its
+16 MiB buffer. The figures from here on are CPU times on a machine that others kept busy, from three
+alternating runs, and are good only as ratios. One node of 2 threads grouped 18 million rows by two
+columns, with a 12 MiB memory cache. The kernel's page cache served the disk's reads.
+
+| Tier | Fifth scan, CPU ms | MB from the store in scans 1 to 4 |
+|---|---|---|
+| Chunks in foyer | 380, 702, 491 | 74, 39, 5, 0 |
+| Vectors in our own log | 169, 164, 131 | 74, 0, 0, 0 |
+| All in memory | 63, 61, 60 | 74, 0, 0, 0 |
+
+foyer could have stored vectors with larger buffers, but it allocates them twice and for good, and takes
+a blocking thread for each entry. That variant was not built. The log is append-only files, an index in
+memory and a checksum, and one job reads up to 2 MiB of entries. Vectors are copied out of the read
+buffer: slices of it would each report the whole buffer's size to DataFusion's memory pool.
+
+## Selective scans
+
+`SELECT *` of one row, on a cold node. The first three tables have ten files of 600,000 rows.
+
+| Change | Filter and files | Without: CPU ms; MB | With |
+|---|---|---|---|
+| Page indexes | A sorted ID | 760, 649, 679; 95 | 143, 90, 114; 12 |
+| Filter columns first, then their pages | A random string; page indexes | 1,562, 1,753, 1,835; 233 | 504, 443, 483; 44 |
+| Bloom filters | The same; Bloom filters | 2,145, 1,598, 2,023; 233 | 223, 178, 247; 33 |
+| Filter columns first, alone | The same; 30 files without indexes | 5,854, 5,009, 4,982; 661 | 1,357, 1,126, 1,118; 115 |
+
+Part of a column cannot be cached, so a dashboard that always read pages would wait for the store at
+every refresh. Only the first request for a row group reads pages.
+
 ## What remains
 
 Claiming batches by file across the queries of a refresh would approach the last column of the
-roofline. Footers should outlive vectors in a very small cache. The disk cache should store a small
-file as one entry.
+roofline. Footers should outlive vectors in a very small cache. Page selection takes one span from the
+first match to the last, and uses no string bounds.
