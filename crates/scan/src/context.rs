@@ -32,8 +32,7 @@ pub struct ScanContext {
     pub(crate) storage: Storage,
     pub(crate) cache: ScanCache,
     pub(crate) disk_cache: Option<DiskCache>,
-    /// A scan stops loading when its unread chunks and vectors reach this size. It exceeds the limit
-    /// by less than one row group.
+    /// The most unread chunks and vectors that a scan holds, unless they are one row group.
     max_loaded_bytes: AtomicU64,
     small_files: WeakMap<FileKey, SmallFile>,
     pub(crate) shared_columns: WeakMap<ColumnKey, SharedColumn>,

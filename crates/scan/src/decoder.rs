@@ -16,7 +16,6 @@ use crate::conversion::Converter;
 use crate::deletes::LiveRows;
 use crate::direct::{DirectReader, open_direct_reader};
 use crate::error::run_decoder;
-use crate::memory::Reservation;
 use crate::page_stream::PageStream;
 use crate::projection::ProjectedColumn;
 use crate::row_group::{LoadedRowGroup, SelectedRowGroup, measure_chunks};
@@ -26,8 +25,6 @@ use crate::{ScanContext, ScanSpec, Segment, Split};
 const MAX_SEGMENT_ROW_COUNT: u64 = 32 << 10;
 /// A row group of wide rows has smaller segments, of about this size before compression.
 const MAX_SEGMENT_BYTES: u64 = 16 << 20;
-/// Most writers end a page at this size. A decoder holds one decompressed page.
-const TYPICAL_PAGE_BYTES: i64 = 1 << 20;
 
 /// Reads one row group.
 pub(crate) struct RowGroupDecoder {
@@ -42,7 +39,6 @@ pub(crate) struct RowGroupDecoder {
     retained_bytes: usize,
     /// The results of the row filter so far.
     live_rows: Vec<LiveRows>,
-    _reservation: Reservation,
 }
 
 enum ColumnReader {
@@ -67,7 +63,9 @@ impl RowGroupDecoder {
     ) -> shoal_core::Result<Self> {
         let row_group = &mut loaded.row_group;
         row_group.find_decoded_columns(context);
-        let reservation = Reservation::new("decoding a row group", estimate_page_bytes(row_group))?;
+        row_group
+            .reservation
+            .grow_to("decoding a row group", row_group.estimate_decoding_bytes())?;
         let chunk_bytes = measure_chunks(row_group.list_required_chunks());
         let mut streams = Vec::new();
         for (index, range) in
@@ -115,7 +113,6 @@ impl RowGroupDecoder {
             segment_index: segments.start,
             retained_bytes: 0,
             live_rows: Vec::new(),
-            _reservation: reservation,
         })
     }
 
@@ -243,11 +240,6 @@ impl RowGroupDecoder {
         }
         Ok(vector)
     }
-}
-
-fn estimate_page_bytes(row_group: &SelectedRowGroup) -> u64 {
-    let columns = row_group.list_required_chunks().map(|it| row_group.get_metadata().column(it.0));
-    columns.map(|column| column.uncompressed_size().clamp(0, TYPICAL_PAGE_BYTES) as u64).sum()
 }
 
 /// The result depends on the row group alone, so that all its cached columns are aligned.

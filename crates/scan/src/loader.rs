@@ -184,7 +184,8 @@ impl Loader {
     }
 
     fn has_room(&self, context: &ScanContext, size_bytes: u64) -> bool {
-        self.loaded_bytes < context.get_load_limit() && can_read_ahead(size_bytes)
+        self.loaded_bytes.saturating_add(size_bytes) < context.get_load_limit()
+            && can_read_ahead(size_bytes)
     }
 
     /// Loads `required_count` of the selected row groups, and those after them that have room.
@@ -195,7 +196,17 @@ impl Loader {
             && let Some(mut row_group) =
                 self.selected.pop_front_if(|it| !should_probe(&self.scan, it))
         {
-            row_group.reservation = Reservation::new("a row group", size_bytes)?;
+            row_group.reservation = match row_groups.len() < required_count {
+                true => {
+                    Reservation::acquire(
+                        context,
+                        "a row group",
+                        row_group.estimate_decoding_bytes(),
+                    )
+                    .await?
+                }
+                false => Reservation::new("a row group", size_bytes)?,
+            };
             self.loaded_bytes = self.loaded_bytes.saturating_add(row_group.get_loaded_bytes());
             row_groups.push(row_group);
         }

@@ -1,8 +1,15 @@
 //! Charges what a scan is about to allocate to the query for which the thread is working.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use shoal_core::{MemoryCharge, QueryAccount, Resource, Result};
+
+use crate::ScanContext;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// The memory may be held by an operator that waits for this scan.
+const MAX_RETRY_COUNT: usize = 250;
 
 /// Working memory that stays charged until all clones are dropped.
 #[derive(Clone, Default)]
@@ -15,6 +22,30 @@ impl Reservation {
     pub(crate) fn new(consumer: &str, size_bytes: u64) -> Result<Self> {
         let mut reservation = Self::default();
         reservation.grow_to(consumer, size_bytes).map(|()| reservation)
+    }
+
+    /// Like [`Self::new`], but if `size_bytes` could fit, it first waits for others to release memory.
+    pub(crate) async fn acquire(
+        context: &ScanContext,
+        consumer: &str,
+        size_bytes: u64,
+    ) -> Result<Self> {
+        let limit_bytes =
+            QueryAccount::get_current().map(|it| it.get_limit(Resource::WorkingMemory));
+        for _ in 0..MAX_RETRY_COUNT {
+            match Self::new(consumer, size_bytes) {
+                Err(_) if Some(size_bytes) <= limit_bytes => {}
+                outcome => return outcome,
+            }
+            // A compute thread has no timer.
+            context
+                .storage
+                .get_runtime()
+                .spawn(async { tokio::time::sleep(RETRY_INTERVAL).await })
+                .await
+                .ok();
+        }
+        Self::new(consumer, size_bytes)
     }
 
     /// Fails with an error that names `consumer` if `size_bytes` exceed a limit.

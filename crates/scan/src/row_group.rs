@@ -21,6 +21,8 @@ use crate::skipping::PageSelection;
 const MAX_SHARED_EXPANSION: u64 = 4;
 /// A smaller chunk has too few pages to be worth streaming.
 const MIN_STREAMED_BYTES: u64 = 256 << 10;
+/// Most writers end a page at this size.
+const TYPICAL_PAGE_BYTES: i64 = 1 << 20;
 
 /// A row group that a scan will decode.
 #[derive(Clone)]
@@ -160,6 +162,14 @@ impl SelectedRowGroup {
         measure_chunks(self.list_loaded_chunks())
             .max(self.disk_bytes)
             .saturating_add(self.file_bytes)
+    }
+
+    /// Returns [`Self::get_uncached_bytes`] plus one decompressed page of each chunk.
+    pub(crate) fn estimate_decoding_bytes(&self) -> u64 {
+        let columns = self.list_required_chunks().map(|it| self.get_metadata().column(it.0));
+        let page_sizes =
+            columns.map(|column| column.uncompressed_size().clamp(0, TYPICAL_PAGE_BYTES) as u64);
+        page_sizes.fold(self.get_uncached_bytes(), u64::saturating_add)
     }
 
     /// Returns the size of the vectors and chunks that the row group's columns come from.

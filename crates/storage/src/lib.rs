@@ -178,6 +178,11 @@ impl Storage {
         self.get_if_match(url, byte_count, GetRange::Suffix(byte_count), e_tag).await
     }
 
+    /// Returns the runtime on which requests run.
+    pub fn get_runtime(&self) -> &Handle {
+        &self.inner.runtime
+    }
+
     /// Returns an object's metadata, or `None` if it does not exist.
     pub async fn head_optional(&self, url: &str) -> Result<Option<ObjectMeta>> {
         ignore_missing(self.head(url).await)

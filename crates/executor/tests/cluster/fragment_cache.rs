@@ -42,7 +42,7 @@ async fn run_repeatedly(
     let count_hits =
         |cluster: &Cluster| cluster.get_counter("shoal_scan_cache_hits_total{entry=\"result\"}");
     let mut hit_counts = vec![count_hits(cluster)];
-    for query_id in [QueryId(2), QueryId(3), QueryId(4)] {
+    for query_id in [(); 3].map(|()| QueryId(rand::random())) {
         cluster.executors[0]
             .run_attempt(Assignment { query_id, ..assignment.clone() }, || ())
             .await

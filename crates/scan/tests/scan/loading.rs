@@ -152,7 +152,8 @@ fn leaves_the_row_groups_beyond_a_lowered_limit_to_execution() {
     let (batch, spec) = create_sequence(200_000, 1);
     let splits = [fixture.write_row_groups(&batch, 30_000)];
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    let context = ScanContext::new(Storage::new(runtime.handle().clone()), 0).with_load_limit(0);
+    let context =
+        ScanContext::new(Storage::new(runtime.handle().clone()), 0).with_load_limit(300_000);
 
     let prefetched =
         runtime.block_on(create_scan(&spec, None, &splits).prefetch(&Arc::new(context))).unwrap();
