@@ -54,6 +54,7 @@ rules still read them, after those of aggregates are corrected.
 | Reading the users of dependencies | The SQL planner adds every column that the group keys seem to determine to `GROUP BY`. A false dependency split the groups. |
 | The generator | A daily series ended at a midnight that the zone skips. |
 | The generator | `DISTINCT ON (c)` meant the outer query's `c` if two inputs had that name. |
+| The generator | An `=` that a later pass moved into a join on `IS NOT DISTINCT FROM` became one of its keys, and matched two NULLs. It appeared once in about 100,000 queries. |
 | The generator | Refusals: two orders of `string_agg`, a join key with the name of a group key, `ANY ((…) UNION (…))`, a correlated subquery in a nested full join, a window above correlated grouping sets of floats |
 
 ## The generator's reference

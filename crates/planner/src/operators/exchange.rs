@@ -45,7 +45,15 @@ impl RowSource {
                     .boxed()
             }
         };
-        let state = (BatchCoalescer::new(schema, batch_size.max(1)), slices.fuse());
+        // One large slice would complete many batches before `shrink_batch` sees the first.
+        let batch_size = batch_size.max(1);
+        let divide_slice = move |slice: RecordBatch| {
+            let row_count = slice.num_rows();
+            stream::iter((0..row_count).step_by(batch_size))
+                .map(move |start| Result::Ok(slice.slice(start, batch_size.min(row_count - start))))
+        };
+        let slices: BatchStream = slices.map_ok(divide_slice).try_flatten().boxed();
+        let state = (BatchCoalescer::new(schema, batch_size), slices.fuse());
         let batches = stream::try_unfold(state, |(mut coalescer, mut slices)| async move {
             let mut size_bytes = 0;
             while !coalescer.has_completed_batch() {

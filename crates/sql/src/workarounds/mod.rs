@@ -3,6 +3,7 @@
 pub(crate) mod dependencies;
 mod filter_pushdown;
 mod join_keys;
+mod null_equal_joins;
 mod projection_pushdown;
 pub(crate) mod sorts;
 pub(crate) mod string_agg;
@@ -16,6 +17,7 @@ use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use self::dependencies::RemoveFalseDependencies;
 use self::filter_pushdown::GuardedPushDownFilter;
 use self::join_keys::RenameJoinKeys;
+use self::null_equal_joins::GuardedExtractEquijoinPredicate;
 use self::projection_pushdown::GuardedProjectionPushdown;
 use self::sorts::PlaceSorts;
 
@@ -26,6 +28,9 @@ pub(crate) type PhysicalRule = Arc<dyn PhysicalOptimizerRule + Send + Sync>;
 pub(crate) fn create_logical_rules() -> Vec<LogicalRule> {
     let mut rules = Optimizer::new().rules;
     replace_rule(&mut rules, "push_down_filter", |_| vec![Arc::new(GuardedPushDownFilter)]);
+    replace_rule(&mut rules, "extract_equijoin_predicate", |_| {
+        vec![Arc::new(GuardedExtractEquijoinPredicate)]
+    });
     // No subquery reaches the optimiser: see `crate::unnesting`.
     for name in [
         "decorrelate_lateral_join",

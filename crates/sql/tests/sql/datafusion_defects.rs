@@ -129,6 +129,17 @@ mod join_keys {
     );
 }
 
+mod null_equal_joins {
+    reproduce!(
+        equality_matches_two_nulls,
+        "SELECT count(*) FROM (
+             SELECT x, y FROM (VALUES (1, NULL::int)) a (k, x)
+             JOIN (VALUES (1, NULL::int)) b (j, y) ON k IS NOT DISTINCT FROM j) t
+         WHERE x = y",
+        "1"
+    );
+}
+
 mod filter_pushdown {
     reproduce!(
         condition_moves_below_a_total,
