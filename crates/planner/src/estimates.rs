@@ -105,7 +105,9 @@ impl Estimator {
         let keys = join.get_keys(side.negate());
         let key_count: f64 =
             keys.iter().map(|key| source.find_domain(key).remaining_value_count).product();
-        (key_count.min(source.row_count) / self.count_join_keys(join)).min(1.0)
+        // The share of its own keys that the source has kept bounds the share of the other's.
+        let total_count = self.count_join_keys(join).max(source.bound_value_count(&keys[..keys.len().min(1)]));
+        (key_count.min(source.row_count) / total_count).min(1.0)
     }
 
     /// Returns the number of keys that the rows of `join` are drawn from. Those of one side are assumed
