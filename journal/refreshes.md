@@ -13,7 +13,8 @@ repeats: the geometric mean of twelve templates' ratios was 0.99. Reading the co
 | A stage that read a broadcast input had no key | The key covers the deterministic stages behind that input |
 | Each query built its join tables again for the edges | Fused join tables are cached under the fragment's key |
 
-The third was found only because `test_refreshes.py` requires a hit for each kind of panel.
+The third was found only because `test_refreshes.py` requires a hit for each kind of panel. With a
+split's deletes left out of its key on purpose, that test failed with 810 rows for 808.
 
 ## Measurements
 

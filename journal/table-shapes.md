@@ -8,7 +8,7 @@ The table has one run each after the changes, on three such nodes of 2 threads a
 | Six row groups of 1 GB; `SELECT * … ORDER BY … LIMIT 10` | All chunks were loaded, and all vectors retained for the cache | Pages are streamed, and a row group's columns share one retention limit | 1,137 |
 | 500 files of 2,000 columns and 8 row groups; `sum(c0)` | 128 footers were decoded at once, and only chunks counted against the read-ahead | Footers count too, and a round opens only those that fit | 1,191 |
 | 30 million equality deletes in 60 files; `count(*), sum(v)` | A boxed key in a hash table took over 70 bytes | Sorted arrays with a directory take 13 | 808 |
-| 2,000 columns in row groups of 128 MB; the first query | As in the first row | | 1,534 |
+| 2,000 columns in row groups of 128 MB; the first query | Each attempt pinned a row group that it had read ahead | None that large is read ahead, and one that is needed waits up to 5 s for memory | 1,270 |
 
 ## Options that were not built
 

@@ -27,7 +27,9 @@ def prepare_disk(directory: Path, state: str, random: Random) -> list[str]:
 
 def corrupt_files(directory: Path, random: Random) -> None:
     for path in filter(Path.is_file, sorted(directory.rglob("*"))):
-        _corrupt_file(path, random)
+        # A running node deletes its oldest files.
+        with suppress(FileNotFoundError):
+            _corrupt_file(path, random)
 
 
 def _corrupt_file(path: Path, random: Random) -> None:
