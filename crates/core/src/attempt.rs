@@ -25,6 +25,11 @@ impl Priority {
         let penalized_micros = service.saturating_sub(UNPENALIZED_SERVICE).as_micros() as u64;
         self.accepted_at_micros.saturating_add(SERVICE_PENALTY_FACTOR * penalized_micros)
     }
+
+    /// Returns the service that a query receives before one that arrived `lead` later overtakes it.
+    pub fn compute_service_limit(lead: Duration) -> Duration {
+        UNPENALIZED_SERVICE + lead / SERVICE_PENALTY_FACTOR as u32
+    }
 }
 
 /// A batch of tasks of one stage, to be run in one pipeline with one output.

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use shoal_core::{Error, ErrorKind, NodeId, QueryId, Result, UserKey, WorkloadClass};
+use shoal_core::{Error, ErrorKind, NodeId, Priority, QueryId, Result, UserKey, WorkloadClass};
 
 use crate::context::Context;
 use crate::costs::compute_yield_seconds;
@@ -24,8 +24,12 @@ const MIN_CORRECTION: f64 = 1.15;
 const MAX_CORRECTION: f64 = 8.0;
 /// The weight of one late query in the correction.
 const CORRECTION_GAIN: f64 = 0.3;
-/// For how many times the latency limit a refusal or a correction stays in effect.
-const MEMORY_FACTOR: f64 = 8.0;
+/// The time constant of its decay, as a multiple of the latency limit.
+const CORRECTION_LIFETIME: f64 = 8.0;
+/// An overload lasts until this multiple of the latency limit after the last refusal.
+const OVERLOAD_LIFETIME: f64 = 3.0;
+/// A query is light if it costs less than this share of the latency limit.
+const LIGHT_QUERY_SHARE: f64 = 0.05;
 /// A live driver sends each worker a message more often.
 const MAX_DRIVER_SILENCE: Duration = Duration::from_secs(6);
 
@@ -144,12 +148,14 @@ impl QueryQueue {
 
     fn get_correction(&self, now: Instant) -> f64 {
         let (correction, raised_at) = self.correction;
-        MIN_CORRECTION + (correction - MIN_CORRECTION) * (-self.measure_age(now, raised_at)).exp()
+        MIN_CORRECTION
+            + (correction - MIN_CORRECTION)
+                * (-self.measure_age(now, raised_at) / CORRECTION_LIFETIME).exp()
     }
 
-    /// Returns the time since `time`, as a multiple of the period for which it has an effect.
+    /// Returns the time since `time`, as a multiple of the latency limit.
     fn measure_age(&self, now: Instant, time: Instant) -> f64 {
-        (now - time).as_secs_f64() / (MEMORY_FACTOR * self.max_latency_seconds)
+        (now - time).as_secs_f64() / self.max_latency_seconds
     }
 
     /// Returns the busy error unless a query of `own_seconds` fits. That is `None` before planning.
@@ -161,7 +167,8 @@ impl QueryQueue {
     ) -> Result<()> {
         let (now, limit) = (context.now, self.max_latency_seconds);
         self.entries.retain(|_, entry| now < entry.heard_at + MAX_DRIVER_SILENCE);
-        let is_overloaded = self.refused_at.is_some_and(|time| self.measure_age(now, time) < 1.0);
+        let is_overloaded =
+            self.refused_at.is_some_and(|time| self.measure_age(now, time) < OVERLOAD_LIFETIME);
         let backlog = self.measure_backlog(context, own_seconds.unwrap_or(0.0));
         let correction = self.get_correction(now).max(context.costs.estimate_drift());
         let mut latency_seconds = backlog.predict_latency(correction);
@@ -181,6 +188,7 @@ impl QueryQueue {
         }
         let has_room = query_count < if is_overloaded { 1 } else { MIN_QUERY_LIMIT }
             || latency_seconds < limit
+            || self.can_overtake(context, own_seconds.unwrap_or(0.0), correction)
             || (latency_seconds < 2.0 * limit && self.is_below_fair_share(context, user));
         if has_room && query_count < MAX_QUERY_LIMIT {
             return Ok(());
@@ -210,6 +218,26 @@ impl QueryQueue {
             }
         }
         Backlog { seconds, age_seconds: weighted_age / seconds.max(f64::MIN_POSITIVE) }
+    }
+
+    /// Returns whether a query is light, and would finish in half of the limit because it runs before
+    /// most of the backlog. A few heavy panels then cause no refusal of the others.
+    fn can_overtake(&self, context: &Context, own_seconds: f64, correction: f64) -> bool {
+        let preceding = self.entries.values().map(|entry| {
+            let total_seconds = entry.estimate_total_seconds(context);
+            let lead_seconds = (context.now - entry.arrived_at).as_secs_f64()
+                + compute_yield_seconds(own_seconds)
+                - compute_yield_seconds(total_seconds);
+            let service =
+                Duration::try_from_secs_f64(lead_seconds).map(Priority::compute_service_limit);
+            let service_seconds = service.unwrap_or_default().as_secs_f64().min(total_seconds);
+            (service_seconds - entry.served_seconds).max(0.0)
+        });
+        let planning_seconds = PLANNING_SECONDS * self.planning_count as f64;
+        self.class == WorkloadClass::Dashboard
+            && own_seconds < LIGHT_QUERY_SHARE * self.max_latency_seconds
+            && planning_seconds.max(correction * (own_seconds + preceding.sum::<f64>()))
+                < self.max_latency_seconds / 2.0
     }
 
     pub(super) fn count_user_queries(&self, user: UserKey) -> usize {

@@ -90,3 +90,10 @@ fn one_analyst_cannot_lock_out_another() {
     node.fill_queue(WorkloadClass::Analyst, "maria", 1000);
     assert!(node.fill_queue(WorkloadClass::Analyst, "omar", 1000) > 0);
 }
+
+#[test]
+fn queue_that_is_full_of_heavy_panels_admits_light_ones() {
+    let mut node = TestNode::new();
+    assert_eq!(node.fill_dashboard_queue(1000), 16);
+    assert!((50..100).contains(&node.fill_dashboard_queue(10)));
+}
