@@ -1,7 +1,7 @@
 //! What all roles of one node share.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use shoal_core::{AttemptId, NodeId, QueryId};
 
@@ -20,6 +20,8 @@ pub(crate) struct Context {
     pub(crate) options: SchedulerOptions,
     /// The number of queries that this node drives.
     pub(crate) driver_count: usize,
+    /// What congestion currently adds to every timeout for a peer's message.
+    pub(crate) congestion_delay: Duration,
     pub(crate) costs: CostModel,
     pub(crate) repeat_budget: RepeatBudget,
     pub(crate) actions: VecDeque<Action>,
@@ -36,6 +38,7 @@ impl Context {
             peers,
             options,
             driver_count: 0,
+            congestion_delay: Duration::ZERO,
             costs: CostModel::new(),
             repeat_budget: RepeatBudget::new(),
             actions: VecDeque::new(),

@@ -13,6 +13,7 @@ use crate::durable::Request;
 use crate::health::{Health, Resource, Traffic};
 use crate::message::ToProber;
 use crate::peers::mix_bits;
+use crate::window::{SlidingWindow, find_median};
 use crate::{Action, Mechanism};
 
 /// A healthy node stops probing this long after its last query, so an idle cluster is silent.
@@ -25,10 +26,15 @@ const MAX_STORE_PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const CPU_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// An unavailable node repeats its notice well within the period for which it is excluded.
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
+/// Under congestion, the slowest links take this multiple of the median round trip.
+const ROUND_TRIPS_PER_TIMEOUT: u32 = 8;
+const MAX_CONGESTION_DELAY: Duration = Duration::from_secs(2);
 
 pub(crate) struct HealthProber {
     health: Health,
     traffic: Traffic,
+    /// Unlike the samples of `health`, these include those on a saturated link.
+    round_trips: SlidingWindow<Duration, 8>,
     started_at: Instant,
     active_until: Instant,
     next_peer_probe_at: Instant,
@@ -47,6 +53,7 @@ impl HealthProber {
         Self {
             health: Health::default(),
             traffic: Traffic::new(now),
+            round_trips: SlidingWindow::default(),
             started_at: now,
             active_until: now,
             next_peer_probe_at: now,
@@ -161,6 +168,10 @@ impl HealthProber {
             }
             ToProber::ProbeReply { due_after, transferred_bytes, measurements } => {
                 let round_trip = (now - self.started_at).saturating_sub(due_after);
+                self.round_trips.push(round_trip);
+                let typical = find_median(self.round_trips.iter()).unwrap_or_default();
+                context.congestion_delay =
+                    (ROUND_TRIPS_PER_TIMEOUT * typical).min(MAX_CONGESTION_DELAY);
                 let is_late = round_trip > self.health.compute_latency_limit(Resource::PeerLink);
                 let is_busy = is_late && self.traffic.was_saturated(transferred_bytes, round_trip);
                 if !is_busy {

@@ -54,14 +54,20 @@ impl Liveness {
 
     /// Removes the workers whose answers are overdue. There are none until most workers have
     /// answered, because this node's own link may be at fault.
-    fn take_overdue(&mut self, now: Instant, refutation_count: u32) -> Vec<NodeId> {
+    fn take_overdue(
+        &mut self,
+        now: Instant,
+        refutation_count: u32,
+        congestion_delay: Duration,
+    ) -> Vec<NodeId> {
         let unanswered_count = self.offered_at.len();
         if unanswered_count == 0 || self.answer_delays.iter().len() < 2 * unanswered_count {
             return Vec::new();
         }
         let typical = find_percentile(self.answer_delays.iter(), 85).unwrap_or_default();
         let backoff = REFUTATION_BACKOFF.powi(refutation_count as i32);
-        let timeout = MIN_ANSWER_TIMEOUT.mul_f64(backoff) + ANSWER_DELAY_FACTOR * typical;
+        let timeout = MIN_ANSWER_TIMEOUT.mul_f64(backoff)
+            + congestion_delay.max(ANSWER_DELAY_FACTOR * typical);
         let overdue = self.offered_at.extract_if(.., |_, since| now >= *since + timeout);
         overdue.map(|(worker, _)| worker).collect()
     }
@@ -83,7 +89,9 @@ impl Dispatcher {
             return;
         }
         let refutation_count = context.peers.count_refutations(context.now);
-        for worker in self.liveness.take_overdue(context.now, refutation_count) {
+        for worker in
+            self.liveness.take_overdue(context.now, refutation_count, context.congestion_delay)
+        {
             if context.peers.is_eligible(worker) && context.peers.suspect(worker, context.now) {
                 metrics::counter!("shoal_suspicions_total").increment(1);
                 context.send_to_neighbours(ToProber::Suspect(worker));
@@ -114,7 +122,7 @@ impl Dispatcher {
     /// have been heard meanwhile, because otherwise this node's own link may be at fault.
     pub(super) fn replace_silent_holders(&mut self, context: &mut Context) {
         for (holder, pinged_at) in self.liveness.pinged_at.clone() {
-            let silent_at = pinged_at + 2 * PING_INTERVAL;
+            let silent_at = pinged_at + 2 * PING_INTERVAL + context.congestion_delay;
             if context.now < silent_at {
                 continue;
             }
@@ -197,7 +205,11 @@ mod tests {
         for index in 0..answer_count {
             answers.record_message(start + Duration::from_millis(1), NodeId(index));
         }
-        answers.take_overdue(start + Duration::from_millis(elapsed_millis), refutation_count)
+        answers.take_overdue(
+            start + Duration::from_millis(elapsed_millis),
+            refutation_count,
+            Duration::ZERO,
+        )
     }
 
     #[test]

@@ -125,10 +125,10 @@ impl Dispatcher {
 
     /// The caller must then call [`Self::replace_tasks`].
     pub(super) fn expire_leases(&mut self, context: &mut Context) {
-        let now = context.now;
+        let (now, term) = (context.now, LEASE_TERM + context.congestion_delay);
         for lease in self
             .table
-            .revoke_leases(context, AttemptOutcome::Failed, |it| now >= it.renewed_at + LEASE_TERM)
+            .revoke_leases(context, AttemptOutcome::Failed, |it| now >= it.renewed_at + term)
         {
             metrics::counter!("shoal_leases_expired_total").increment(1);
             context.peers.exclude(lease.worker, now);

@@ -54,6 +54,8 @@ pub(crate) struct Lease {
     pub(crate) renewed_at: Instant,
     /// Whether the latest renewal said that the attempt was loading.
     pub(crate) is_loading: bool,
+    /// The time of the latest renewal that said so, or else of the grant.
+    pub(crate) loading_at: Instant,
 }
 
 impl LeaseTable {
@@ -132,6 +134,7 @@ impl LeaseTable {
             granted_at: now,
             renewed_at: now,
             is_loading: false,
+            loading_at: now,
         };
         self.profile.record_grant(&lease);
         self.leases.insert(attempt_id, lease);
@@ -145,7 +148,9 @@ impl LeaseTable {
             return self.stages.iter().any(|stage| stage.get_outputs().contains_key(&attempt_id));
         };
         (lease.renewed_at, lease.is_loading) = (now, is_loading);
-        lease.batch.is_cold |= is_loading;
+        if is_loading {
+            (lease.batch.is_cold, lease.loading_at) = (true, now);
+        }
         true
     }
 

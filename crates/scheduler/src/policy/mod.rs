@@ -58,6 +58,7 @@ struct StagePolicy {
     /// `None` for buckets, which are equally near to every node, and until a scan is runnable.
     replicas: Option<ScanReplicas>,
     estimator: Estimator,
+    has_inputs: bool,
     /// The nodes at which any of its tasks have been queued.
     workers: BTreeSet<NodeId>,
     /// The stage's release count when its pending tasks were last all queued.
@@ -79,6 +80,7 @@ impl Policy {
         let stages = graph.stages.iter().map(|stage| StagePolicy {
             queues: TaskQueues::new(stage.tasks.get_count() as usize),
             replicas: None,
+            has_inputs: !stage.inputs.is_empty(),
             workers: BTreeSet::new(),
             estimator: Estimator::new(stage, &context.costs),
             placed_release_count: None,

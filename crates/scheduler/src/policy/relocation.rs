@@ -69,8 +69,8 @@ pub(crate) struct Relocations {
 }
 
 impl StagePolicy {
-    fn compute_min_gain(&self) -> Duration {
-        MIN_GAIN + DEVIATION_FACTOR * self.estimator.get_deviation()
+    fn compute_min_gain(&self, context: &Context) -> Duration {
+        MIN_GAIN + context.congestion_delay + DEVIATION_FACTOR * self.estimator.get_deviation()
     }
 
     /// Returns the time until `owner` has finished its queue.
@@ -92,17 +92,24 @@ impl StagePolicy {
 
     /// Returns the time until the attempt of `lease` reports.
     fn estimate_lease_finish(&self, context: &Context, lease: &Lease) -> Duration {
-        if context.now >= lease.renewed_at + SILENT_INTERVAL_COUNT * RENEWAL_INTERVAL {
+        if context.now
+            >= lease.renewed_at
+                + SILENT_INTERVAL_COUNT * RENEWAL_INTERVAL
+                + context.congestion_delay
+        {
             return NEVER;
         }
-        let latency = if context.peers.is_excluded(lease.worker) {
-            EXCLUDED_SLOWDOWN
-                * (MIN_GAIN
-                    + self.estimator.estimate_latency(lease.batch.cost, lease.batch.is_cold))
+        let Batch { cost, is_cold, .. } = lease.batch;
+        let latency = self.estimator.estimate_latency(cost, is_cold);
+        let due = if context.peers.is_excluded(lease.worker) {
+            lease.granted_at + EXCLUDED_SLOWDOWN * (MIN_GAIN + latency)
+        } else if self.has_inputs {
+            // A copy would wait as long for the same holders, and add to their load.
+            lease.loading_at + latency
         } else {
-            self.estimator.estimate_latency(lease.batch.cost, lease.batch.is_cold)
+            lease.granted_at + latency
         };
-        estimate_remaining_time(context.now, lease.granted_at + latency)
+        estimate_remaining_time(context.now, due)
     }
 }
 
@@ -179,7 +186,7 @@ impl Policy {
                     let latency = stage
                         .estimator
                         .estimate_latency(stage.queues.costs[task as usize], is_cold);
-                    finish_time > backlog + latency + stage.compute_min_gain()
+                    finish_time > backlog + latency + stage.compute_min_gain(context)
                 })
             };
             if has_gain(true) && (stage.replicas.is_none() || can_read_cold(context, finish_time)) {
@@ -248,8 +255,12 @@ impl Policy {
             return Vec::new();
         }
         let stage @ StagePolicy { queues, estimator, .. } = &self.stages[index];
+        // Buckets are spread evenly to begin with, and each further batch fetches from every holder.
+        if stage.replicas.is_none() && !thief.is_idle {
+            return Vec::new();
+        }
         // Tasks that join an existing batch cost no messages and no output of their own.
-        let min_gain = if own_cost > 0 { MIN_BATCH_TIME } else { stage.compute_min_gain() };
+        let min_gain = if own_cost > 0 { MIN_BATCH_TIME } else { stage.compute_min_gain(context) };
         let mut victims: Vec<_> = (queues.list_queues())
             .map(|(owner, queue)| {
                 (stage.estimate_queue_finish(context, owner, queue), owner, queue)
@@ -305,8 +316,10 @@ impl Policy {
         // Without a measured rate, a batch that takes long may only be heavy.
         let may_copy = finish_time == NEVER
             || context.peers.is_excluded(lease.worker)
-            || (stage.estimator.is_calibrated() && context.repeat_budget.has_credit());
-        let time_limit = finish_time.checked_sub(backlog + stage.compute_min_gain())?;
+            || (stage.estimator.is_calibrated()
+                && context.repeat_budget.has_credit()
+                && !(stage.has_inputs && lease.is_loading));
+        let time_limit = finish_time.checked_sub(backlog + stage.compute_min_gain(context))?;
         if !may_copy
             || stage.estimator.estimate_latency(cost, false) >= time_limit
             || (table.get_stages()[index].has_copy(tasks) && !is_forced)

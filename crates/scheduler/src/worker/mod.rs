@@ -25,6 +25,8 @@ const IO_WAIT_THRESHOLD: Duration = Duration::from_millis(8);
 const CLAIM_TIMEOUT: Duration = Duration::from_millis(400);
 /// Bounds the memory of batches that are loading or loaded, for each class.
 const MAX_ATTEMPTS_PER_THREAD: u32 = 8;
+/// More concurrent shuffles would not finish sooner, but share the link regardless of their ranks.
+const MAX_FETCHES_PER_THREAD: u32 = 2;
 /// An older batch keeps no other query from being leased, because its end cannot be foreseen.
 const LONG_BATCH_AGE: Duration = Duration::from_millis(200);
 
@@ -83,6 +85,7 @@ impl PendingClaim {
             batch_count: self.batch_count,
             needs_thread: now < self.sent_at + IO_WAIT_THRESHOLD,
             is_long: false,
+            is_fetching: false,
             remaining_time: Duration::ZERO,
         }
     }
@@ -93,6 +96,7 @@ struct Attempt {
     task_count: usize,
     started_at: Instant,
     estimated_time: Duration,
+    is_scan: bool,
     /// `None` once the inputs are loaded.
     loading_since: Option<Instant>,
     renewed_at: Instant,
@@ -104,6 +108,7 @@ struct Occupancy {
     batch_count: u32,
     needs_thread: bool,
     is_long: bool,
+    is_fetching: bool,
     remaining_time: Duration,
 }
 
@@ -244,6 +249,7 @@ impl Worker {
             task_count: tasks.len(),
             started_at: context.now,
             estimated_time: compute_time,
+            is_scan: !descriptors.is_empty(),
             loading_since: Some(context.now),
             renewed_at: context.now,
         };
@@ -438,6 +444,7 @@ impl Worker {
             rank: self.compute_rank(attempt.query_id),
             batch_count: 1,
             needs_thread: attempt.loading_since.is_none_or(is_recent),
+            is_fetching: attempt.loading_since.is_some() && !attempt.is_scan,
             is_long: now >= attempt.started_at + LONG_BATCH_AGE,
             remaining_time: attempt.estimated_time.saturating_sub(now - attempt.started_at),
         });
@@ -522,6 +529,7 @@ fn compute_room(
     let ahead_in_class = count_batches(&|entry| {
         entry.rank.class == rank.class && entry.rank <= rank && is_obstacle(entry)
     });
+    let fetching = count_batches(&|entry| entry.is_fetching && entry.rank <= rank);
     let competing = count_batches(&|entry| entry.rank.class <= rank.class);
 
     let memory_room = (thread_count * MAX_ATTEMPTS_PER_THREAD).saturating_sub(in_class);
@@ -532,6 +540,7 @@ fn compute_room(
         OfferKind::Preferred => (thread_count + thread_count.div_ceil(4))
             .saturating_sub(ahead)
             .min(memory_room)
+            .min((thread_count * MAX_FETCHES_PER_THREAD).saturating_sub(fetching))
             .max(u32::from(ahead_in_class == 0)),
     };
     (batch_count, idle_thread_count)

@@ -27,6 +27,7 @@ fn admitted_dashboards_meet_the_objective_under_overload_from_a_cold_start() {
 fn slow_link_is_detected_and_a_saturated_one_is_not() {
     let slow = run_small_cluster("--warm-up 5 --slow-nodes 1 --slow-kind peer-link");
     assert!(slow.slow_verdict_count > 0, "{slow}");
-    let saturated = run_small_cluster("--warm-up 5 --link-megabytes 20");
+    let saturated = run_small_cluster("--warm-up 5 --link-megabytes 10");
     assert_eq!(saturated.slow_verdict_count, 0, "{saturated}");
+    assert!(saturated.compute_goodput() > 0.2, "{saturated}");
 }
