@@ -1,6 +1,6 @@
 # Admission
 
-`docs/scheduling.md` has the resulting behaviour, the set-up and the final figures. Each figure here
+This is the first design, which counted queries. `scheduling-policy.md` has its replacement. Each figure here
 is one run on 40 nodes. *Light* queries have 700 tasks of 0.4 ms; the others have scan tasks of 2.5 ms.
 
 ## Problem

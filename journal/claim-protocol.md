@@ -42,4 +42,5 @@ claim IDs also prevents that, but drops every grant that arrives after its claim
 **Help goes first to a fixed backup node,** not to each task's second home. A batch holds tasks with
 many second homes, so no one node would be warm for it.
 
-`tail-latency.md` has the thresholds, the bounded fan-out and their measurements.
+`tail-latency.md` has the thresholds, the bounded fan-out and their measurements. Since
+`scheduling-policy.md`, copies may overlap in part, and there is no backup node.

@@ -58,3 +58,14 @@ last write. So a driver that resumed after a pause moved the deadline: one query
 and an outcome after 133 s. Snapshot expiry had hidden this by failing long queries early. Stopping
 every replaced driver would let one cut-off standby fail any long query. So only a driver with evidence
 against itself stops: it handed off, was paused, or lost half of its workers.
+
+## Who counts as lost
+
+The successor used to decide, from the reason for its takeover. That was wrong in both directions: a
+driver that was cut off from the store looked slow and handed off, so no timeout started, and a pause
+of 2 s failed a long query. At that moment neither can be told from its opposite. Now every replaced
+driver counts as lost until it writes a release, which needs both a running process and the store.
+
+Two deaths cannot be blamed on a query by counting, since a fault test kills two of its drivers on
+purpose. So a node names a query in the ledger when it stops it for its memory, and only deaths with
+such a marker count towards the limit of two. Other crashes keep the limits above.

@@ -20,7 +20,9 @@ ENDLESS_QUERY = """SELECT sum(a::bigint * b % 7)
     FROM generate_series(1, 3000000) AS x(a), generate_series(1, 3000000) AS y(b)"""
 
 
-def kill_drivers(cluster: Cluster, settings: dict[str, str], max_kill_count: int) -> dict:
+def kill_drivers(
+    cluster: Cluster, settings: dict[str, str], max_kill_count: int, before_kill=lambda *_: None
+) -> dict:
     """Kill an endless query's drivers in turn. Return the error that all survivors report."""
     nodes = {node["id"]: node for node in cluster.nodes}
     body = {"sql": ENDLESS_QUERY, "settings": settings}
@@ -35,6 +37,7 @@ def kill_drivers(cluster: Cluster, settings: dict[str, str], max_kill_count: int
         if status["state"] != "running":
             return True
         if status["driver"] in nodes and len(cluster.nodes) - len(nodes) < max_kill_count:
+            before_kill(query_id, status["driver"])
             os.kill(nodes.pop(status["driver"])["pid"], signal.SIGKILL)
         return False
 
@@ -94,6 +97,22 @@ def test_query_that_crashes_its_drivers_spares_the_other_nodes(start_cluster, tm
 
     assert error["code"] == "57P02"
     assert "died" in error["message"]
+
+
+def test_query_fails_after_two_crashes_that_name_it(start_cluster, tmp_path_factory):
+    catalog, ledger = map(tmp_path_factory.mktemp, ["catalog", "ledger"])
+
+    def write_crash_marker(query_id: str, node_id: str) -> None:
+        directory = ledger / "progress" / query_id
+        directory.mkdir(parents=True, exist_ok=True)
+        (directory / f"endangered-{node_id}").touch()
+
+    options = {"ledger_url": ledger.as_uri(), "node_count": 4, "thread_count": 1}
+    with start_cluster(catalog.as_uri(), **options) as cluster:
+        error = kill_drivers(cluster, {}, 2, write_crash_marker)
+
+    assert error["code"] == "53200"
+    assert error["message"].startswith("2 nodes died")
 
 
 class UnconditionalStore(BaseHTTPRequestHandler):

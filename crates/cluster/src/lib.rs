@@ -23,6 +23,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shoal_core::{Error, ErrorKind, NodeId, Result};
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::DropGuard;
 
@@ -30,7 +31,7 @@ pub use frame::MAX_PAYLOAD_BYTES;
 use membership::Command;
 use secret::DatagramCipher;
 pub use secret::PeerSecret;
-use state::{State, TransferRuntime};
+use state::State;
 use tls::PeerTls;
 
 /// A full event queue stops the reading of messages. It never delays gossip or requests.
@@ -97,6 +98,8 @@ pub struct ClusterOptions {
     /// Encrypts all traffic, and rejects peers that do not prove the same value. Without one,
     /// anything that reaches `listen` can act as a peer.
     pub secret: Option<PeerSecret>,
+    /// Runs the connections that carry requests. Defaults to the runtime that calls [`Cluster::bind`].
+    pub transfer_runtime: Option<Handle>,
 }
 
 /// A node's handle to its peers. Dropping the last clone closes every socket.
@@ -108,8 +111,8 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Starts listening. Gossip and messages run on the calling runtime, and requests on threads of
-    /// their own. The first event lists the local member alone.
+    /// Starts listening. Gossip and messages run on the calling runtime, whichever thread uses the
+    /// handle. The first event lists the local member alone.
     pub async fn bind(options: ClusterOptions) -> Result<(Self, mpsc::Receiver<ClusterEvent>)> {
         let ClusterOptions {
             id,
@@ -119,6 +122,7 @@ impl Cluster {
             metadata,
             cluster_id,
             secret,
+            transfer_runtime,
         } = options;
         validate_metadata(&metadata)?;
         let (listener, gossip_socket, bound) =
@@ -133,9 +137,7 @@ impl Cluster {
         let cipher = DatagramCipher::new(secret.as_ref(), cluster_id);
         let tls = (secret.as_ref().map(PeerTls::new).transpose())
             .map_err(|error| Error::internal(format!("cannot set up TLS for peers: {error}")))?;
-        let transfer_runtime = TransferRuntime::start(thread_count).map_err(|error| {
-            Error::internal(format!("cannot start the transfer threads: {error}"))
-        })?;
+        let transfer_runtime = transfer_runtime.unwrap_or_else(Handle::current);
         let state =
             Arc::new(State::new(local, cluster_id, cipher, tls, event_sender, transfer_runtime));
         state.spawn(inbound::accept_connections(state.clone(), listener));

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use shoal_core::NodeId;
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
@@ -38,33 +38,7 @@ pub(crate) struct State {
     /// Of requests, responses and messages, in both directions.
     pub(crate) transferred_bytes: AtomicU64,
     runtime: Handle,
-    transfer_runtime: TransferRuntime,
-}
-
-/// The threads of the bulk connections. Unlike a bare runtime, it may be dropped inside another.
-pub(crate) struct TransferRuntime(Option<Runtime>);
-
-impl TransferRuntime {
-    const COMPUTE_THREADS_PER_THREAD: u32 = 4;
-
-    pub(crate) fn start(compute_thread_count: u32) -> std::io::Result<Self> {
-        let thread_count = compute_thread_count.div_ceil(Self::COMPUTE_THREADS_PER_THREAD).max(1);
-        let mut builder = Builder::new_multi_thread();
-        builder.worker_threads(thread_count as usize).thread_name("transfer").enable_all();
-        Ok(Self(Some(builder.build()?)))
-    }
-
-    fn get_handle(&self) -> &Handle {
-        self.0.as_ref().expect("the runtime is taken only on drop").handle()
-    }
-}
-
-impl Drop for TransferRuntime {
-    fn drop(&mut self) {
-        if let Some(runtime) = self.0.take() {
-            runtime.shutdown_background();
-        }
-    }
+    transfer_runtime: Handle,
 }
 
 impl State {
@@ -74,7 +48,7 @@ impl State {
         cipher: DatagramCipher,
         tls: Option<PeerTls>,
         events: mpsc::Sender<ClusterEvent>,
-        transfer_runtime: TransferRuntime,
+        transfer_runtime: Handle,
     ) -> Self {
         Self {
             members: watch::Sender::new(vec![Arc::new(local.clone())]),
@@ -108,7 +82,7 @@ impl State {
     ) {
         let runtime = match channel {
             Channel::Control => &self.runtime,
-            Channel::Bulk => self.transfer_runtime.get_handle(),
+            Channel::Bulk => &self.transfer_runtime,
         };
         // A child token keeps thousands of tasks from contending for one token's lock.
         runtime.spawn(self.shutdown.child_token().run_until_cancelled_owned(task));

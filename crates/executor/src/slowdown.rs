@@ -19,12 +19,18 @@ pub(crate) struct SlowdownMeter {
 struct Sample {
     /// The total over the compute threads.
     busy_time: Duration,
+    /// The time in which any of them held work.
+    active_time: Duration,
     cpu_time_at_start: Duration,
 }
 
 impl Sample {
     fn start() -> Self {
-        Self { busy_time: Duration::ZERO, cpu_time_at_start: read_process_cpu_time() }
+        Self {
+            busy_time: Duration::ZERO,
+            active_time: Duration::ZERO,
+            cpu_time_at_start: read_process_cpu_time(),
+        }
     }
 
     fn compute_slowdown(&self) -> f32 {
@@ -41,12 +47,13 @@ impl SlowdownMeter {
     /// Records that `busy_count` compute threads hold work from `now` on.
     pub(crate) fn set_busy_count(&mut self, now: Instant, busy_count: usize) {
         self.sample.busy_time += (now - self.updated_at) * self.busy_count as u32;
+        self.sample.active_time += (now - self.updated_at) * u32::from(self.busy_count > 0);
         (self.busy_count, self.updated_at) = (busy_count, now);
     }
 
     /// Returns the slowdown since the last sample, once the threads have worked long enough.
     pub(crate) fn take_sample(&mut self) -> Option<f32> {
-        (self.sample.busy_time >= MIN_SAMPLE_TIME)
+        (self.sample.active_time >= MIN_SAMPLE_TIME)
             .then(|| std::mem::replace(&mut self.sample, Sample::start()).compute_slowdown())
     }
 }

@@ -11,6 +11,7 @@
 
 mod allocator;
 mod control;
+mod crash_markers;
 mod forwarding;
 mod ledger_store;
 mod membership;

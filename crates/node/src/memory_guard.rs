@@ -19,6 +19,7 @@ use crate::allocator::{
     COMPACT_BLOCK_BYTES, MINIMAL_BLOCK_BYTES, disable_huge_pages, enable_overflow,
     enter_compact_mode, get_overflow_bytes, release_free_memory,
 };
+use crate::crash_markers::CrashMarkers;
 use crate::process::read_resident_bytes;
 
 /// A smaller node, plus this much for each thread, has no room for what mimalloc retains.
@@ -52,6 +53,7 @@ pub(crate) fn start_memory_guard(
     options: &NodeOptions,
     scan: &Arc<ScanContext>,
     executor: &Arc<Executor>,
+    crash_markers: CrashMarkers,
 ) -> io::Result<()> {
     disable_huge_pages();
     let (limit_bytes, thread_count) = (options.memory_limit_bytes, options.thread_count as u64);
@@ -64,6 +66,7 @@ pub(crate) fn start_memory_guard(
     let guard = MemoryGuard {
         scan: Arc::downgrade(scan),
         executor: Arc::downgrade(executor),
+        crash_markers,
         limit_bytes,
         thread_count,
         max_cache_bytes: options.get_scan_cache_bytes(),
@@ -76,6 +79,7 @@ pub(crate) fn start_memory_guard(
 struct MemoryGuard {
     scan: Weak<ScanContext>,
     executor: Weak<Executor>,
+    crash_markers: CrashMarkers,
     limit_bytes: u64,
     thread_count: u64,
     max_cache_bytes: u64,
@@ -149,6 +153,7 @@ impl MemoryGuard {
                 "the query needs at least {size} on a node, which has no room for that within its \
                  --memory-limit ({limit})"
             );
+            self.crash_markers.mark_query(query_id);
             account.stop_query(Error::new(ErrorKind::OutOfMemory, message));
             tracing::warn!(%query_id, %size, "stopped the query that holds the most memory");
             metrics::counter!("shoal_memory_stopped_queries_total").increment(1);

@@ -26,6 +26,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::NodeOptions;
 use crate::control::{ControlHandle, ControlLoop, NodeState};
+use crate::crash_markers::CrashMarkers;
 use crate::forwarding::Forwarder;
 use crate::ledger_store::LedgerStore;
 use crate::membership::{collect_garbage, join_cluster, leave_cluster, maintain_registration};
@@ -44,6 +45,7 @@ use crate::version::derive_peer_cluster_id;
 
 /// Dashboards that open a connection for each query connect in bursts.
 const LISTEN_BACKLOG: u32 = 4096;
+const COMPUTE_THREADS_PER_TRANSFER_THREAD: usize = 4;
 /// Shorter than the 30 s that Kubernetes allows between SIGTERM and SIGKILL by default.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
 /// After [`DRAIN_TIMEOUT`], clients get this long to read the errors that end their requests.
@@ -61,7 +63,7 @@ pub struct Node {
     clients: Drain,
     /// None of these ends while the node is healthy.
     tasks: JoinSet<Result<()>>,
-    _control_thread: ControlThread,
+    _runtimes: [DedicatedRuntime; 2],
 }
 
 /// A node's ID and the addresses that it listens on.
@@ -109,12 +111,22 @@ impl Node {
 
         let query_log_directory = storage.resolve(&format_query_log_url(&options.ledger_url))?;
 
-        let control_thread = ControlThread::start()?;
-        let (cluster, cluster_events) =
-            bind_cluster(id, &options, &ledger, control_thread.get_handle()).await?;
+        let control_thread = DedicatedRuntime::start("control", 1)?;
+        let transfer_thread_count =
+            options.thread_count.div_ceil(COMPUTE_THREADS_PER_TRANSFER_THREAD);
+        let transfer_threads = DedicatedRuntime::start("transfer", transfer_thread_count)?;
+        let (cluster, cluster_events) = bind_cluster(
+            id,
+            &options,
+            &ledger,
+            control_thread.get_handle(),
+            transfer_threads.get_handle(),
+        )
+        .await?;
         let scan = create_scan_context(&options, storage.clone());
         let executor = create_executor(id, &options, scan.clone(), &cluster, Arc::clone(&ledger))?;
-        start_memory_guard(&options, &scan, &executor).map_err(report_failure)?;
+        let crash_markers = CrashMarkers::new(id, Arc::clone(&ledger));
+        start_memory_guard(&options, &scan, &executor, crash_markers).map_err(report_failure)?;
         start_memory_fluctuation(&scan, options.get_scan_cache_bytes()).map_err(report_failure)?;
         let seeds = join_cluster(&ledger, &cluster).await?;
         let history = Arc::new(History::new(id, options.get_history_bytes()));
@@ -196,7 +208,7 @@ impl Node {
             query_log,
             clients,
             tasks,
-            _control_thread: control_thread,
+            _runtimes: [control_thread, transfer_threads],
         })
     }
 
@@ -250,13 +262,13 @@ async fn wait_until_idle(state: &mut watch::Receiver<NodeState>) {
     }
 }
 
-/// A runtime of one thread that, unlike a bare one, may be dropped inside another runtime.
-struct ControlThread(Option<Runtime>);
+/// A runtime that, unlike a bare one, may be dropped inside another runtime.
+struct DedicatedRuntime(Option<Runtime>);
 
-impl ControlThread {
-    fn start() -> Result<Self> {
+impl DedicatedRuntime {
+    fn start(name: &str, thread_count: usize) -> Result<Self> {
         let mut builder = Builder::new_multi_thread();
-        let runtime = builder.worker_threads(1).thread_name("control").enable_all().build();
+        let runtime = builder.worker_threads(thread_count).thread_name(name).enable_all().build();
         Ok(Self(Some(runtime.map_err(report_failure)?)))
     }
 
@@ -265,7 +277,7 @@ impl ControlThread {
     }
 }
 
-impl Drop for ControlThread {
+impl Drop for DedicatedRuntime {
     fn drop(&mut self) {
         if let Some(runtime) = self.0.take() {
             runtime.shutdown_background();
@@ -278,6 +290,7 @@ async fn bind_cluster(
     options: &NodeOptions,
     ledger: &Ledger,
     control_thread: &Handle,
+    transfer_threads: &Handle,
 ) -> Result<(Cluster, mpsc::Receiver<ClusterEvent>)> {
     let cluster_options = ClusterOptions {
         id,
@@ -287,6 +300,7 @@ async fn bind_cluster(
         metadata: Default::default(),
         cluster_id: derive_peer_cluster_id(ledger.get_cluster_id().await?),
         secret: options.peer_secret.clone(),
+        transfer_runtime: Some(transfer_threads.clone()),
     };
     control_thread.spawn(Cluster::bind(cluster_options)).await.map_err(report_failure)?
 }

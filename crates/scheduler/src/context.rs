@@ -16,6 +16,7 @@ pub(crate) struct Context {
     pub(crate) node_id: NodeId,
     /// The time of the event that is being handled.
     pub(crate) now: Instant,
+    pub(crate) started_at: Instant,
     pub(crate) peers: Peers,
     pub(crate) options: SchedulerOptions,
     /// The number of queries that this node drives.
@@ -35,6 +36,7 @@ impl Context {
         Self {
             node_id: peers.get_local().id,
             now,
+            started_at: now,
             peers,
             options,
             driver_count: 0,

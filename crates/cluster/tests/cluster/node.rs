@@ -33,6 +33,7 @@ pub(crate) fn create_options(id: u64) -> ClusterOptions {
         metadata: [("pg".to_owned(), "127.0.0.1:5432".to_owned())].into(),
         cluster_id: 7,
         secret: None,
+        transfer_runtime: None,
     }
 }
 

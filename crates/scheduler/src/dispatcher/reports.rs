@@ -18,6 +18,8 @@ const LEASE_TERM: Duration = Duration::from_secs(2);
 /// A task fails its query when this many attempts have ended with a transient error, or for
 /// lack of memory.
 const MAX_TASK_ERRORS: u32 = 4;
+/// For this long after its start, a node may not know of the peers that could run a failed task.
+const JOIN_PERIOD: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct FailureCounts {
@@ -116,7 +118,8 @@ impl Dispatcher {
         } else {
             context.peers.exclude(worker, context.now);
         }
-        if is_exhausted && self.policy.are_all_workers_exhausted(context) {
+        let knows_members = context.now >= context.started_at + JOIN_PERIOD;
+        if is_exhausted && knows_members && self.policy.are_all_workers_exhausted(context) {
             self.failure.get_or_insert(error);
             return;
         }
