@@ -32,7 +32,8 @@ never-repeating one costs up to 235. In a profile of such refreshes, functions o
 about 2% of the self time. The rest is planning, messages and the ledger, which no partial result can save.
 
 The hard templates gain little. Two shuffle their fact rows into a join, so no stage reduces a scan. Two
-group by keys that are nearly unique, so their results are as large as their input.
+group by keys that are nearly unique, so their results are as large as their input. With eager aggregation
+added, the ratio by template was 0.56, and 0.79 and 0.83 for those two joins. The target is 0.25.
 
 ## Design
 
