@@ -14,7 +14,7 @@ use datafusion::functions_aggregate::expr_fn::min;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{
     Aggregate, Distinct, DistinctOn, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder,
-    SortExpr, ident,
+    RecursiveQuery, SortExpr, ident,
 };
 use itertools::Itertools;
 use shoal_core::ErrorKind;
@@ -33,10 +33,7 @@ impl Binder {
         let bind_operator = |mut plan: LogicalPlan| {
             match &mut plan {
                 LogicalPlan::Join(join) => self.bind_join_keys(join)?,
-                LogicalPlan::RecursiveQuery(query) if query.is_distinct => {
-                    let fields = query.static_term.schema().fields().clone();
-                    refuse_nested_intervals(&DataType::Struct(fields))?;
-                }
+                LogicalPlan::RecursiveQuery(query) => check_recursive_query(query)?,
                 LogicalPlan::Sort(sort) => {
                     order_nested_nulls(&mut sort.expr, sort.input.schema());
                     let keys = sort.expr.iter_mut().map(|key| &mut key.expr);
@@ -53,6 +50,32 @@ impl Binder {
             .map(Transformed::yes)
         };
         plan.transform_up_with_subqueries(bind_operator).data()
+    }
+}
+
+fn check_recursive_query(query: &RecursiveQuery) -> Result<()> {
+    // Such an aggregate has a row even for no input, so the recursion might never end.
+    let is_total = |plan: &LogicalPlan| {
+        Ok(matches!(plan, LogicalPlan::Aggregate(it)
+            if matches!(it.group_expr[..], [] | [Expr::GroupingSet(_)])
+                && has_from_item(&it.input, &query.name)))
+    };
+    if query.recursive_term.exists(is_total)? {
+        let message = "aggregate functions without GROUP BY are not allowed in a recursive term";
+        return Err(wrap_error(ErrorKind::InvalidQuery, message));
+    }
+    if query.is_distinct {
+        refuse_nested_intervals(&DataType::Struct(query.static_term.schema().fields().clone()))?;
+    }
+    Ok(())
+}
+
+/// Returns whether `plan` scans the table `name` outside of any derived table.
+fn has_from_item(plan: &LogicalPlan, name: &str) -> bool {
+    match plan {
+        LogicalPlan::TableScan(scan) => scan.table_name.table() == name,
+        LogicalPlan::Projection(_) => false,
+        _ => plan.inputs().into_iter().any(|input| has_from_item(input, name)),
     }
 }
 

@@ -14,7 +14,7 @@ use shoal_core::ErrorKind;
 
 use super::plans::{
     any_expression, any_node, any_operator, create_projection, get_subquery, get_subquery_mut,
-    grow_stack, has_subquery, name_expression, restore_columns,
+    grow_stack, has_subquery, is_volatile, name_expression, restore_columns,
 };
 use super::{NAME_PREFIX, Unnester, create_unsupported_error};
 use crate::error::wrap_error;
@@ -275,9 +275,11 @@ pub(super) fn check_cte_references(
     plan: &LogicalPlan,
     scopes: &[DFSchemaRef],
 ) -> Result<TreeNodeRecursion> {
-    if matches!(plan, LogicalPlan::SubqueryAlias(it) if is_cte_name(it.alias.table()))
-        && scopes.len() > 1
-    {
+    let is_cte = matches!(plan, LogicalPlan::SubqueryAlias(it) if is_cte_name(it.alias.table()));
+    if is_cte && !plan.all_out_ref_exprs().is_empty() {
+        check_correlated_cte(plan)?;
+    }
+    if is_cte && scopes.len() > 1 {
         let mut ambiguous_name = None;
         redirect_plan(plan.clone(), &[], &[], &mut |column| {
             if scopes.iter().filter(|scope| has_column(scope, column)).count() > 1 {
@@ -298,6 +300,14 @@ pub(super) fn check_cte_references(
         grow_stack(|| check_cte_references(input, &inner_scopes[..scopes.len() + sibling_count]))?;
     }
     plan.apply_subqueries(|subquery| check_cte_references(subquery, &inner_scopes))
+}
+
+/// A `WITH` query that reads an outer column is not materialised, so its evaluations must agree.
+pub(super) fn check_correlated_cte(query: &LogicalPlan) -> Result<()> {
+    if is_volatile(query) {
+        return Err(create_unsupported_error("a volatile WITH query that reads an outer column"));
+    }
+    Ok(())
 }
 
 /// Fails if a reference remains after unnesting. Its column did not pass the outer `GROUP BY`.

@@ -29,7 +29,7 @@ use super::plans::{
     add_filter, contains_subquery, create_join, fill_default_row, grow_stack, inline_cte,
     is_null_literal, list_columns, rename_columns, replace_columns, simplify_expression,
 };
-use super::references::Parameters;
+use super::references::{Parameters, check_correlated_cte};
 use super::{Unnester, create_unsupported_error};
 use crate::kernels::floats;
 use crate::timeout::check_deadline;
@@ -126,6 +126,7 @@ impl<'a> Decorrelator<'a> {
                 Ok(Relation { plan, ..relation })
             }
             LogicalPlan::MaterializedCte(MaterializedCtePlan::Cte(cte)) => {
+                check_correlated_cte(&cte.cte)?;
                 self.rewrite_plan(&inline_cte(cte.continuation.as_ref().clone(), cte.id, &cte.cte)?)
             }
             operator => self.rewrite_unary_operator(operator),
