@@ -2,21 +2,25 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, StringViewArray, UInt32Array};
+use arrow::array::{Array, ArrayRef, StringViewArray};
 use arrow::buffer::NullBuffer;
-use arrow::compute::{cast, take};
 use arrow::datatypes::DataType;
 use datafusion::common::Result;
+use datafusion::common::float_semantics::normalize_floats;
 use rustc_hash::FxHashMap;
-use shoal_vector::{Codes, Values, Vector, create_integer_array};
+use shoal_vector::loops::map_values;
+use shoal_vector::{Code, CodedVector, Codes, Values, Vector, create_integer_array, with_codes};
 
 use crate::create_fallback_error;
 use crate::join::encode_keys;
+use crate::program::Operand;
 
 /// The integer for a NULL key. No coded value equals it.
 pub(crate) const NULL_KEY: i64 = i64::MIN;
-/// The memory that a distinct string takes in addition to its bytes.
-const STRING_OVERHEAD_BYTES: usize = 64;
+/// The memory that an interned value takes, in addition to the bytes of a string.
+const ENTRY_OVERHEAD_BYTES: usize = 64;
+/// After a selective filter, a dictionary with more unused values is rebuilt before it is interned.
+const MAX_UNUSED_CODE_COUNT: u64 = 64;
 
 /// One key of some rows: NULL where the code is 0, and otherwise `base + code`.
 pub(crate) struct IntegerKey {
@@ -27,11 +31,12 @@ pub(crate) struct IntegerKey {
 }
 
 impl IntegerKey {
-    pub(crate) fn get_key(&self, row_index: usize) -> i64 {
-        match self.codes.get_code(row_index) {
-            0 => NULL_KEY,
-            code => self.base.wrapping_add_unsigned(code),
-        }
+    /// Returns the key of each of the rows at `indices`.
+    pub(crate) fn list_keys(&self, indices: &Codes) -> Vec<i64> {
+        let base = self.base;
+        with_codes!(&self.codes.take_rows(indices), |codes| map_values(codes, move |code| {
+            if code == 0 { NULL_KEY } else { base.wrapping_add_unsigned(code.widen()) }
+        }))
     }
 
     /// Returns whether the bounds prove that all rows have the same key.
@@ -40,72 +45,122 @@ impl IntegerKey {
     }
 }
 
-/// Integers stand for themselves. Strings are numbered from 1 in order of appearance.
+/// Integers stand for themselves. The values of dictionaries get IDs from 1.
 #[derive(Default)]
 pub(crate) struct KeyEncoder {
-    strings: Vec<Arc<str>>,
-    numbers: FxHashMap<Arc<str>, u32>,
+    /// A join's attribute has one dictionary for all segments, so its codes are the IDs.
+    is_attribute: bool,
+    attribute_values: Option<Values>,
+    string_ids: FxHashMap<Box<str>, u32>,
+    number_ids: FxHashMap<i64, u32>,
+    /// The latest dictionary tells which of the two maps is in use.
+    has_strings: Option<bool>,
     string_bytes: usize,
-    /// The last dictionary and the number of each of its codes. A join's attribute keeps one.
-    translation: Option<(Arc<StringViewArray>, Vec<u32>)>,
 }
 
 impl KeyEncoder {
-    pub(crate) fn encode_key(&mut self, vector: Vector) -> Result<IntegerKey> {
-        let vector = encode_keys(vector)?;
-        let (has_nulls, max_code) = (vector.has_nulls, vector.max_code);
-        match vector.values {
-            Values::Integers { base } => {
-                Ok(IntegerKey { codes: vector.codes, base, has_nulls, max_code })
-            }
-            Values::Strings(dictionary) => {
-                let numbers = self.translate_dictionary(dictionary);
-                // Dictionaries are sorted, so segments that have every string need no translation.
-                let is_identity = numbers.iter().zip(0..).all(|(&number, code)| number == code);
-                if is_identity {
-                    return Ok(IntegerKey { codes: vector.codes, base: 0, has_nulls, max_code });
-                }
-                let codes = vector.codes.gather_from(numbers).into();
-                Ok(IntegerKey { codes, base: 0, has_nulls, max_code: self.strings.len() as u64 })
-            }
-            Values::Floats(_) => Err(create_fallback_error("a group key is a float")),
-        }
+    pub(crate) fn new(key: &Operand) -> Self {
+        Self { is_attribute: matches!(key, Operand::Attribute { .. }), ..Self::default() }
     }
 
-    fn translate_dictionary(&mut self, dictionary: Arc<StringViewArray>) -> &[u32] {
-        let known = self.translation.take().filter(|(known, _)| Arc::ptr_eq(known, &dictionary));
-        let translation = known.unwrap_or_else(|| {
-            let numbers =
-                (1..dictionary.len()).map(|code| self.intern_string(dictionary.value(code)));
-            let numbers = [0].into_iter().chain(numbers).collect();
-            (dictionary, numbers)
-        });
-        &self.translation.insert(translation).1
+    pub(crate) fn encode_key(&mut self, vector: Vector) -> Result<IntegerKey> {
+        let mut vector = encode_keys(vector.encode_group_key())?;
+        let is_interned = !self.is_attribute && !matches!(vector.values, Values::Integers { .. });
+        if is_interned && vector.max_code > MAX_UNUSED_CODE_COUNT + vector.codes.get_count() as u64
+        {
+            let values = Vector::Coded(vector).to_array()?;
+            vector = encode_keys(Vector::from_array(&values).encode_group_key())?;
+        }
+        let CodedVector { codes, has_nulls, max_code, values, .. } = vector;
+        self.has_strings = is_interned.then_some(matches!(values, Values::Strings(_)));
+        let mut ids = vec![0];
+        match values {
+            Values::Integers { base } => {
+                return Ok(IntegerKey { codes, base, has_nulls, max_code });
+            }
+            Values::Floats(_) => {
+                return Err(create_fallback_error("a float key has no dictionary"));
+            }
+            values if self.is_attribute => {
+                self.attribute_values = Some(values);
+                return Ok(IntegerKey { codes, base: 0, has_nulls, max_code });
+            }
+            Values::Strings(strings) => {
+                ids.extend((1..strings.len()).map(|code| self.intern_string(strings.value(code))));
+            }
+            Values::Numbers(numbers) => ids.extend(numbers[1..].iter().map(|&number| {
+                let new_id = self.number_ids.len() as u32 + 1;
+                *self.number_ids.entry(number).or_insert(new_id)
+            })),
+        }
+        // Consecutive IDs need no translation. Segments that have every string have those, because
+        // their dictionaries are sorted, and so do segments in order of time.
+        if ids[1..].is_sorted_by(|&previous, &id| id == previous + 1) {
+            let base = ids.get(1).map_or(0, |&first| i64::from(first) - 1);
+            return Ok(IntegerKey { codes, base, has_nulls, max_code });
+        }
+        let max_code = self.get_id_count() as u64;
+        let codes = Codes::from_values(&ids, max_code, u64::from).take_rows(&codes);
+        Ok(IntegerKey { codes, base: 0, has_nulls, max_code })
     }
 
     fn intern_string(&mut self, string: &str) -> u32 {
-        if let Some(&number) = self.numbers.get(string) {
-            return number;
+        if let Some(&id) = self.string_ids.get(string) {
+            return id;
         }
-        let string: Arc<str> = string.into();
-        self.string_bytes += string.len() + STRING_OVERHEAD_BYTES;
-        self.strings.push(string.clone());
-        *self.numbers.entry(string).or_insert(self.strings.len() as u32)
+        self.string_bytes += string.len();
+        let id = self.string_ids.len() as u32 + 1;
+        self.string_ids.insert(string.into(), id);
+        id
+    }
+
+    fn get_id_count(&self) -> usize {
+        self.string_ids.len() + self.number_ids.len()
     }
 
     pub(crate) fn get_memory_bytes(&self) -> usize {
-        self.string_bytes
+        self.string_bytes + self.get_id_count() * ENTRY_OVERHEAD_BYTES
     }
 
-    /// Returns the values that `keys` stand for.
-    pub(crate) fn decode_keys(&self, keys: &[i64], data_type: &DataType) -> Result<ArrayRef> {
-        if self.translation.is_none() {
-            let nulls: NullBuffer = keys.iter().map(|&key| key != NULL_KEY).collect();
-            return Ok(create_integer_array(data_type, keys, Some(nulls), |key| key)?);
+    /// Returns the value of each ID, unless the keys are integers.
+    pub(crate) fn into_dictionary(self) -> Option<Values> {
+        let length = self.get_id_count() + 1;
+        match self.has_strings {
+            None => self.attribute_values,
+            Some(true) => {
+                let mut strings = vec![""; length];
+                self.string_ids.iter().for_each(|(string, &id)| strings[id as usize] = string);
+                Some(Values::Strings(Arc::new(StringViewArray::from_iter_values(strings))))
+            }
+            Some(false) => {
+                let mut numbers = vec![0; length];
+                self.number_ids.iter().for_each(|(&number, &id)| numbers[id as usize] = number);
+                Some(Values::Numbers(numbers.into()))
+            }
         }
-        let strings = StringViewArray::from_iter_values(&self.strings);
-        let indices: UInt32Array =
-            keys.iter().map(|&key| (key != NULL_KEY).then(|| key as u32 - 1)).collect();
-        Ok(cast(&take(&strings, &indices, None)?, data_type)?)
     }
+}
+
+/// Returns the values that `keys` stand for. See [`KeyEncoder::into_dictionary`].
+pub(crate) fn decode_keys(
+    keys: &[i64],
+    dictionary: Option<&Values>,
+    data_type: &DataType,
+) -> Result<ArrayRef> {
+    let has_nulls = keys.contains(&NULL_KEY);
+    let Some(values) = dictionary.cloned() else {
+        let nulls =
+            has_nulls.then(|| keys.iter().map(|&key| key != NULL_KEY).collect::<NullBuffer>());
+        return Ok(create_integer_array(data_type, keys, nulls, |key| key)?);
+    };
+    let codes = map_values(keys, |key| key.max(0) as u32).into();
+    let vector = CodedVector {
+        data_type: data_type.clone(),
+        codes,
+        has_nulls,
+        max_code: u32::MAX.into(),
+        values,
+    };
+    // DataFusion's aggregate returns no negative zero either.
+    Ok(normalize_floats(&Vector::Coded(vector).to_array()?))
 }

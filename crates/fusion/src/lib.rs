@@ -15,6 +15,7 @@
 //! errors that the query itself should report all take that one route.
 
 mod accumulators;
+mod content_hash;
 mod groups;
 mod join;
 mod keys;
@@ -34,7 +35,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use futures::{Stream, TryStreamExt};
 use shoal_scan::{ScanContext, Segment};
 
-use crate::groups::Groups;
+use crate::groups::GroupingSets;
 use crate::join::JoinTable;
 
 use crate::program::{Program, Root};
@@ -44,7 +45,7 @@ use crate::top_rows::TopRows;
 /// A compiled stage and its join tables, which all attempts of the stage share on a node.
 pub struct FusedPipeline {
     program: Program,
-    tables: Arc<Vec<JoinTable>>,
+    tables: Arc<Vec<Arc<JoinTable>>>,
     _table_reservation: MemoryReservation,
 }
 
@@ -69,7 +70,8 @@ impl FusedPipeline {
         let mut tables = Vec::new();
         for (join, build) in program.joins.iter().zip(builds) {
             tables.push(
-                JoinTable::build(join, build.execute(0, context.clone())?, &reservation).await?,
+                JoinTable::load(join, build.execute(0, context.clone())?, &scan, &reservation)
+                    .await?,
             );
         }
         let tables = Arc::new(tables);
@@ -89,7 +91,8 @@ impl FusedPipeline {
         let Program { root, schema, .. } = &self.program;
         match root {
             Root::Aggregation(aggregation) => {
-                self.fill_sink(Groups::new(aggregation, schema)?, scan, segments, reservation).await
+                self.fill_sink(GroupingSets::new(aggregation, schema), scan, segments, reservation)
+                    .await
             }
             Root::Ranking(ranking) => {
                 self.fill_sink(TopRows::new(ranking, schema), scan, segments, reservation).await
@@ -105,8 +108,8 @@ impl FusedPipeline {
         reservation: &MemoryReservation,
     ) -> Result<Vec<RecordBatch>> {
         let mut segments = pin!(segments);
-        while let Some(segment) = segments.try_next().await? {
-            if let Some(mut rows) = Rows::select(&self.program, &self.tables, scan, segment)? {
+        while let Some(mut segment) = segments.try_next().await? {
+            if let Some(mut rows) = Rows::select(&self.program, &self.tables, scan, &mut segment)? {
                 sink.add_rows(&mut rows)?;
                 reservation.try_resize(sink.get_memory_bytes())?;
             }
@@ -123,6 +126,10 @@ trait Sink {
     fn get_memory_bytes(&self) -> usize;
 
     fn finish(self) -> Result<Vec<RecordBatch>>;
+}
+
+fn check_preemption() -> Result<()> {
+    shoal_core::check_preemption().map_err(|error| DataFusionError::External(error.into()))
 }
 
 /// Returns the error that sends a stage back to DataFusion because of `cause`.

@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use arrow::datatypes::FieldRef;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{JoinType, NullEquality, Result};
+use datafusion::common::{JoinSide, JoinType, NullEquality, Result};
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::{PhysicalExprRef, split_conjunction};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::HashJoinExec;
+use datafusion::physical_plan::joins::utils::ColumnIndex;
 use datafusion::physical_plan::projection::ProjectionExec;
 use shoal_scan::{RowExpression, ScanSpec, TableScanExec};
 
@@ -30,8 +31,9 @@ pub(crate) struct Pipeline {
 pub(crate) struct PipelineJoin {
     pub(crate) join_type: JoinType,
     pub(crate) probe_key: PhysicalExprRef,
-    /// It refers to the build side's own schema.
     pub(crate) build_key: PhysicalExprRef,
+    /// Whether NULL keys are equal.
+    pub(crate) matches_nulls: bool,
     /// The build columns among the pipeline's fields.
     pub(crate) field_indices: Range<usize>,
 }
@@ -63,16 +65,7 @@ impl Pipeline {
 
     /// Rewrites an expression over the pipeline's output as one over its fields.
     pub(crate) fn resolve(&self, expression: &PhysicalExprRef) -> Result<PhysicalExprRef> {
-        RowExpression::check_support(expression)?;
-        let resolved = expression.clone().transform_up(|node| {
-            Ok(match node.downcast_ref::<Column>() {
-                Some(column) => Transformed::yes(self.outputs[column.index()].clone()),
-                None => Transformed::no(node),
-            })
-        })?;
-        // Substitution can grow an expression exponentially in the number of projections.
-        RowExpression::check_support(&resolved.data)?;
-        Ok(resolved.data)
+        substitute_columns(expression, &self.outputs)
     }
 
     fn add_join(mut self, join: &HashJoinExec) -> Result<Self> {
@@ -81,9 +74,8 @@ impl Pipeline {
             return Err(create_fallback_error("a join has several keys"));
         };
         if !matches!(join.join_type, Inner | Right | RightSemi | RightAnti)
-            || join.filter.is_some()
+            || join.filter.is_some() && join.join_type != Inner
             || join.null_aware
-            || join.null_equality != NullEquality::NullEqualsNothing
             || build_key.data_type(&join.left.schema())?
                 != probe_key.data_type(&join.right.schema())?
         {
@@ -93,14 +85,24 @@ impl Pipeline {
         self.fields.extend_from_slice(join.left.schema().fields());
         let field_indices = first_index..self.fields.len();
         let probe_key = self.resolve(probe_key)?;
-        if matches!(join.join_type, Inner | Right) {
-            self.outputs.splice(..0, create_columns(field_indices.clone()));
+        let build_columns = create_columns(field_indices.clone());
+        let build_key = substitute_columns(build_key, &build_columns)?;
+        if let Some(filter) = &join.filter {
+            let get_column = |column: &ColumnIndex| match column.side {
+                JoinSide::Left => build_columns[column.index].clone(),
+                _ => self.outputs[column.index].clone(),
+            };
+            let columns: Vec<_> = filter.column_indices().iter().map(get_column).collect();
+            self.conditions.push(substitute_columns(filter.expression(), &columns)?);
         }
-        let build_key = build_key.clone();
+        if matches!(join.join_type, Inner | Right) {
+            self.outputs.splice(..0, build_columns);
+        }
         self.joins.push(PipelineJoin {
             join_type: join.join_type,
             probe_key,
             build_key,
+            matches_nulls: join.null_equality == NullEquality::NullEqualsNull,
             field_indices,
         });
         Ok(self.project(join.projection.as_deref()))
@@ -112,6 +114,23 @@ impl Pipeline {
         }
         self
     }
+}
+
+/// Returns `expression` with `columns[i]` instead of column `i`.
+fn substitute_columns(
+    expression: &PhysicalExprRef,
+    columns: &[PhysicalExprRef],
+) -> Result<PhysicalExprRef> {
+    RowExpression::check_support(expression)?;
+    let substituted = expression.clone().transform_up(|node| {
+        Ok(match node.downcast_ref::<Column>() {
+            Some(column) => Transformed::yes(columns[column.index()].clone()),
+            None => Transformed::no(node),
+        })
+    })?;
+    // Substitution can grow an expression exponentially in the number of projections.
+    RowExpression::check_support(&substituted.data)?;
+    Ok(substituted.data)
 }
 
 pub(crate) fn create_columns(indices: impl IntoIterator<Item = usize>) -> Vec<PhysicalExprRef> {

@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
+use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef};
 use datafusion::common::{JoinType, Result};
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
-use datafusion::physical_expr::expressions::{CaseExpr, Literal};
+use datafusion::physical_expr::expressions::{CaseExpr, Literal, is_not_null, lit};
 use datafusion::physical_expr::{LexOrdering, PhysicalExprRef};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::sorts::sort::SortExec;
+use itertools::Itertools;
 use shoal_scan::{RowExpression, SegmentExpression, SegmentFilter};
 
 use crate::create_fallback_error;
@@ -31,10 +33,16 @@ pub(crate) enum Root {
     Ranking(Ranking),
 }
 
-/// Its output is the keys, then the state of each aggregate.
+/// Its output is the keys, the grouping ID if it has one, and then the state of each aggregate.
 pub(crate) struct Aggregation {
     pub(crate) keys: Vec<Operand>,
+    /// The indices of the keys of each grouping set. No two sets are equal.
+    pub(crate) sets: Vec<Vec<usize>>,
+    pub(crate) has_grouping_id: bool,
     pub(crate) aggregates: Vec<Aggregate>,
+    pub(crate) state_fields: Vec<FieldRef>,
+    /// The states of no rows, if the grouping set `()` needs a row even then.
+    pub(crate) empty_total: Option<Vec<ArrayRef>>,
 }
 
 pub(crate) struct Ranking {
@@ -49,13 +57,26 @@ pub(crate) struct Ranking {
 pub(crate) struct Join {
     pub(crate) join_type: JoinType,
     pub(crate) probe_key: Operand,
-    pub(crate) build_key: PhysicalExprRef,
+    pub(crate) build_key: RowExpression,
+    pub(crate) matches_nulls: bool,
     /// The index among the pipeline's fields of the first build column.
     pub(crate) first_field_index: usize,
     /// The functions of a build row that the program needs.
-    pub(crate) attributes: Vec<RowExpression>,
+    pub(crate) attributes: Vec<Attribute>,
     /// The conditions that can be tested once this join and those below it are done.
     pub(crate) conditions: Vec<Operand>,
+}
+
+pub(crate) struct Attribute {
+    pub(crate) expression: RowExpression,
+    pub(crate) usage: Usage,
+}
+
+/// What an operand is for, which decides the form in which it is cached.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Usage {
+    Value,
+    GroupKey,
 }
 
 /// An expression, placed where it is cheapest to evaluate.
@@ -99,11 +120,12 @@ impl Program {
         let mut compiler = Compiler { pipeline: &pipeline, joins: Vec::new() };
 
         for join in &pipeline.joins {
-            let probe_key = compiler.place_operand(&join.probe_key)?;
+            let probe_key = compiler.place_operand(&join.probe_key, Usage::Value)?;
             compiler.joins.push(Join {
                 join_type: join.join_type,
                 probe_key,
-                build_key: join.build_key.clone(),
+                build_key: RowExpression::new(&join.build_key, &pipeline.fields)?,
+                matches_nulls: join.matches_nulls,
                 first_field_index: join.field_indices.start,
                 attributes: Vec::new(),
                 conditions: Vec::new(),
@@ -115,7 +137,7 @@ impl Program {
             match compiler.list_sources(&expression).max().flatten() {
                 None => scan_conditions.push(condition.clone()),
                 Some(join_index) => {
-                    let operand = compiler.place_operand(condition)?;
+                    let operand = compiler.place_operand(condition, Usage::Value)?;
                     compiler.joins[join_index].conditions.push(operand);
                 }
             }
@@ -142,16 +164,8 @@ impl Compiler<'_> {
     fn compile_root(&mut self, plan: &Arc<dyn ExecutionPlan>) -> Result<Root> {
         if let Some(aggregate) = plan.downcast_ref::<AggregateExec>()
             && *aggregate.mode() == AggregateMode::Partial
-            && !aggregate.group_expr().has_grouping_set()
         {
-            let keys = self.compile_operands(&aggregate.group_expr().input_exprs())?;
-            let input_schema = aggregate.input().schema();
-            let aggregates = (aggregate.aggr_expr().iter().zip(aggregate.filter_expr()))
-                .map(|(function, filter)| {
-                    self.compile_aggregate(function, filter.as_ref(), &input_schema)
-                })
-                .collect::<Result<_>>()?;
-            Ok(Root::Aggregation(Aggregation { keys, aggregates }))
+            self.compile_aggregation(aggregate).map(Root::Aggregation)
         } else if let Some(sort) = plan.downcast_ref::<SortExec>()
             && let Some(limit @ 1..=MAX_LIMIT) = sort.fetch()
         {
@@ -165,9 +179,45 @@ impl Compiler<'_> {
             }))
         } else {
             Err(create_fallback_error(
-                "the root is neither a plain partial aggregate nor a sort with a small limit",
+                "the root is neither a partial aggregate nor a sort with a small limit",
             ))
         }
+    }
+
+    fn compile_aggregation(&mut self, aggregate: &AggregateExec) -> Result<Aggregation> {
+        let (group_by, functions) = (aggregate.group_expr(), aggregate.aggr_expr());
+        let keys: Vec<_> = (group_by.input_exprs().iter())
+            .map(|key| self.place_operand(&self.pipeline.resolve(key)?, Usage::GroupKey))
+            .try_collect()?;
+        let has_grouping_id = group_by.has_grouping_set();
+        let sets: Vec<Vec<_>> = if has_grouping_id {
+            group_by
+                .groups()
+                .iter()
+                .map(|set| set.iter().positions(|is_null| !is_null).collect())
+                .collect()
+        } else {
+            vec![(0..keys.len()).collect()]
+        };
+        if !sets.iter().all_unique() {
+            return Err(create_fallback_error("a grouping set is repeated"));
+        }
+        let create_empty_states = || {
+            let states = functions.iter().map(|function| function.create_accumulator()?.state());
+            states.flatten_ok().map(|state| state?.to_array()).collect::<Result<_>>()
+        };
+        let empty_total = (has_grouping_id && sets.iter().any(Vec::is_empty))
+            .then(create_empty_states)
+            .transpose()?;
+        let input_schema = aggregate.input().schema();
+        let aggregates = (functions.iter().zip(aggregate.filter_expr()))
+            .map(|(function, filter)| {
+                self.compile_aggregate(function, filter.as_ref(), &input_schema)
+            })
+            .try_collect()?;
+        let state_fields =
+            aggregate.schema().fields()[keys.len() + usize::from(has_grouping_id)..].to_vec();
+        Ok(Aggregation { keys, sets, has_grouping_id, aggregates, state_fields, empty_total })
     }
 
     fn compile_aggregate(
@@ -179,7 +229,15 @@ impl Compiler<'_> {
         if !function.order_bys().is_empty() {
             return Err(create_fallback_error("an aggregate depends on the order of its input"));
         }
-        let arguments = function.expressions();
+        let mut arguments = function.expressions();
+        if let [argument] = &mut arguments[..]
+            && function.fun().name() == "count"
+            && !function.is_distinct()
+            && argument.data_type(input_schema)?.is_string()
+        {
+            // Mostly distinct strings have no codes.
+            *argument = filter_argument(lit(true), is_not_null(argument.clone())?)?;
+        }
         if let [argument] = &arguments[..]
             && let Some(native) = choose_native_function(
                 function,
@@ -194,11 +252,7 @@ impl Compiler<'_> {
                     return Ok(Aggregate::CountRows);
                 }
                 None => argument.clone(),
-                Some(filter) => Arc::new(CaseExpr::try_new(
-                    None,
-                    vec![(filter.clone(), argument.clone())],
-                    None,
-                )?),
+                Some(filter) => filter_argument(argument.clone(), filter.clone())?,
             };
             return Ok(Aggregate::Native(native, self.compile_operand(&argument)?));
         }
@@ -215,26 +269,29 @@ impl Compiler<'_> {
 
     /// Compiles an expression over the pipeline's output.
     fn compile_operand(&mut self, expression: &PhysicalExprRef) -> Result<Operand> {
-        self.place_operand(&self.pipeline.resolve(expression)?)
+        self.place_operand(&self.pipeline.resolve(expression)?, Usage::Value)
     }
 
     /// Compiles an expression over the pipeline's fields.
-    fn place_operand(&mut self, resolved: &PhysicalExprRef) -> Result<Operand> {
+    fn place_operand(&mut self, resolved: &PhysicalExprRef, usage: Usage) -> Result<Operand> {
         let expression = RowExpression::new(resolved, &self.pipeline.fields)?;
         let mut sources: Vec<_> = self.list_sources(&expression).collect();
         sources.dedup();
         Ok(match sources[..] {
+            [] | [None] if usage == Usage::GroupKey => {
+                Operand::Scan(SegmentExpression::new_group_key(resolved, &self.pipeline.spec)?)
+            }
             [] | [None] => {
                 Operand::Scan(SegmentExpression::new_cached(resolved, &self.pipeline.spec)?)
             }
             [Some(join_index)] => {
                 let attributes = &mut self.joins[join_index].attributes;
-                attributes.push(expression);
+                attributes.push(Attribute { expression, usage });
                 Operand::Attribute { join_index, attribute_index: attributes.len() - 1 }
             }
             _ => {
                 let columns = create_columns(expression.get_input_indices().iter().copied());
-                let inputs = columns.iter().map(|column| self.place_operand(column));
+                let inputs = columns.iter().map(|column| self.place_operand(column, Usage::Value));
                 Operand::Mixed { inputs: inputs.collect::<Result<_>>()?, expression }
             }
         })
@@ -248,15 +305,25 @@ impl Compiler<'_> {
     }
 }
 
+/// Returns `argument`, or NULL where `condition` is not true.
+fn filter_argument(
+    argument: PhysicalExprRef,
+    condition: PhysicalExprRef,
+) -> Result<PhysicalExprRef> {
+    Ok(Arc::new(CaseExpr::try_new(None, vec![(condition, argument)], None)?))
+}
+
 fn choose_native_function(
     function: &AggregateFunctionExpr,
     argument_type: &DataType,
     state_fields: &[FieldRef],
 ) -> Option<NativeFunction> {
-    use DataType::{Date32, Decimal128, Float64, Int16, Int32, Int64, Timestamp, UInt64};
+    use DataType::{Boolean, Date32, Decimal128, Float64, Int16, Int32, Int64, Timestamp, UInt64};
     let state_types: Vec<_> = state_fields.iter().map(|field| field.data_type()).collect();
-    let is_integral =
-        matches!(argument_type, Int16 | Int32 | Int64 | Date32 | Timestamp(..) | Decimal128(..));
+    let is_integral = matches!(
+        argument_type,
+        Boolean | Int16 | Int32 | Int64 | Date32 | Timestamp(..) | Decimal128(..)
+    );
     Some(match (function.fun().name(), argument_type, &state_types[..]) {
         _ if function.is_distinct() => return None,
         ("count", _, [Int64]) if is_integral || *argument_type == Float64 => NativeFunction::Count,
@@ -266,8 +333,8 @@ fn choose_native_function(
         }
         ("sum", Float64, [Float64]) => NativeFunction::SumFloats,
         ("avg", Float64, [UInt64, Float64]) => NativeFunction::AverageFloats,
-        ("min", _, [_]) if is_integral => NativeFunction::Min,
-        ("max", _, [_]) if is_integral => NativeFunction::Max,
+        ("min" | "bool_and", _, [_]) if is_integral => NativeFunction::Min,
+        ("max" | "bool_or", _, [_]) if is_integral => NativeFunction::Max,
         _ => return None,
     })
 }

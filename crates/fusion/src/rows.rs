@@ -1,6 +1,7 @@
 //! The rows of one segment on their way through the filters and joins.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use datafusion::common::{JoinType, Result};
 use shoal_scan::{ScanContext, Segment};
@@ -12,10 +13,11 @@ use crate::program::{Operand, Program};
 /// Below this share of selected rows, copying those is cheaper than carrying the rest along.
 const MIN_SELECTED_PERCENT: usize = 40;
 
+#[derive(Clone)]
 pub(crate) struct Rows<'a> {
     context: &'a ScanContext,
-    tables: &'a [JoinTable],
-    segment: Segment,
+    tables: &'a [Arc<JoinTable>],
+    segment: &'a Segment,
     /// The rows of the segment that remain, if they were compacted. All else refers to these.
     segment_indices: Option<Codes>,
     selection: Selection,
@@ -27,11 +29,11 @@ impl<'a> Rows<'a> {
     /// Applies the program's filters and joins. Returns `None` if no row passes.
     pub(crate) fn select(
         program: &Program,
-        tables: &'a [JoinTable],
+        tables: &'a [Arc<JoinTable>],
         context: &'a ScanContext,
-        mut segment: Segment,
+        segment: &'a mut Segment,
     ) -> Result<Option<Self>> {
-        program.filter.apply(context, &mut segment)?;
+        program.filter.apply(context, segment)?;
         let selection = segment.selection.clone();
         let mut rows = Self {
             context,
@@ -74,16 +76,30 @@ impl<'a> Rows<'a> {
         self.selection.retain_codes(codes, range);
     }
 
-    /// Returns the value of `operand` for each row of the selection, selected or not.
+    /// Returns the value of `operand` for each row. It is arbitrary in rows that are not selected.
     pub(crate) fn evaluate(&self, operand: &Operand) -> Result<Vector> {
+        let outcome = self.evaluate_all_rows(operand);
+        if outcome.is_ok() || self.selection.is_full() || self.selection.is_empty() {
+            return outcome;
+        }
+        // A filter may guard the operand, as in `sum(x / y) ... WHERE y > 0`.
+        let mut selected = self.clone();
+        selected.compact();
+        let mut selected_count = 0_u32;
+        let get_index = |&is_selected: &bool| {
+            selected_count += u32::from(is_selected);
+            selected_count.saturating_sub(1)
+        };
+        let indices: Vec<_> = self.selection.get_mask().iter().map(get_index).collect();
+        Ok(selected.evaluate_all_rows(operand)?.take_rows(&indices.into())?)
+    }
+
+    fn evaluate_all_rows(&self, operand: &Operand) -> Result<Vector> {
         Ok(match operand {
-            Operand::Scan(expression) => {
-                let vector = expression.evaluate(self.context, &self.segment)?;
-                match &self.segment_indices {
-                    Some(indices) => vector.take_rows(indices)?,
-                    None => vector,
-                }
-            }
+            Operand::Scan(expression) => match &self.segment_indices {
+                Some(indices) => expression.evaluate_at(self.context, self.segment, indices)?,
+                None => expression.evaluate(self.context, self.segment)?,
+            },
             &Operand::Attribute { join_index, attribute_index } => {
                 let attribute = &self.tables[join_index].attributes[attribute_index];
                 attribute.take_rows(&self.build_rows[join_index])?

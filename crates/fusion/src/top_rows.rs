@@ -141,7 +141,9 @@ fn compute_ranks(
             let flipped_bits = if float.is_sign_negative() { u64::MAX } else { SIGN_BIT };
             float.to_bits() ^ flipped_bits ^ direction
         }),
-        Values::Strings(_) => return Err(create_fallback_error("a sort key is a string")),
+        Values::Strings(_) | Values::Numbers(_) => {
+            return Err(create_fallback_error("a sort key has a dictionary"));
+        }
     };
     if keys.has_nulls {
         let null_rank = if nulls_first { 0 } else { u64::MAX };

@@ -17,13 +17,15 @@ use datafusion::physical_expr::{PhysicalExprRef, ScalarFunctionExpr};
 use datafusion_proto::physical_plan::DefaultPhysicalExtensionCodec;
 use datafusion_proto::physical_plan::to_proto::serialize_physical_expr;
 use prost::Message;
-use shoal_vector::Vector;
+use shoal_vector::{Codes, Vector};
 
 use crate::cache::compute_hash;
 use crate::{ScanContext, ScanSpec, Segment};
 
 /// Evaluating on a column's domain pays if the column has this many times more rows.
 const MIN_ROWS_PER_CODE: usize = 2;
+/// If fewer than one in this many rows are needed, a cached result would take too many queries to pay.
+const MAX_ROWS_PER_NEEDED_ROW: usize = 128;
 /// A larger expression is not compiled, which also bounds the depth of recursion.
 const MAX_NODE_COUNT: usize = 2048;
 
@@ -80,6 +82,13 @@ impl RowExpression {
         &self.input_indices
     }
 
+    /// Returns a hash that identifies the function, given the types of its inputs.
+    pub fn compute_definition(&self) -> Result<u128> {
+        // The encoding that carried the expression here is complete. Its `Hash` need not be.
+        let encoded = serialize_physical_expr(&self.expression, &DefaultPhysicalExtensionCodec {})?;
+        Ok(compute_hash(encoded.encode_to_vec()))
+    }
+
     /// Evaluates the expression. `inputs` correspond to [`Self::get_input_indices`].
     pub fn evaluate(&self, inputs: &[Vector], row_count: usize) -> Result<Vector> {
         match self.evaluate_cheaply(inputs) {
@@ -123,6 +132,7 @@ pub struct SegmentExpression {
     expression: RowExpression,
     /// A hash of the expression and of the columns that it reads, if its results are cached.
     definition: Option<u128>,
+    is_group_key: bool,
 }
 
 impl SegmentExpression {
@@ -131,35 +141,68 @@ impl SegmentExpression {
     /// Dashboards vary the literals in their filters far more than what they select or group by,
     /// so a key such as `date_trunc('day', created_at)` is computed once for all their queries.
     pub fn new_cached(expression: &PhysicalExprRef, spec: &ScanSpec) -> Result<Self> {
-        let Self { expression, .. } = Self::new_uncached(expression, spec)?;
-        if expression.expression.is::<Column>() {
-            return Ok(Self { expression, definition: None });
-        }
-        // The encoding that carried the expression here is complete. Its `Hash` need not be.
-        let encoded =
-            serialize_physical_expr(&expression.expression, &DefaultPhysicalExtensionCodec {})?;
-        let inputs = expression.input_indices.iter();
+        let uncached = Self::new_uncached(expression, spec)?;
+        if expression.is::<Column>() { Ok(uncached) } else { uncached.enable_caching(spec) }
+    }
+
+    /// Like [`Self::new_cached`], for results in the form of [`Vector::encode_group_key`].
+    pub fn new_group_key(expression: &PhysicalExprRef, spec: &ScanSpec) -> Result<Self> {
+        let uncached = Self { is_group_key: true, ..Self::new_uncached(expression, spec)? };
+        if expression.is::<Column>() { Ok(uncached) } else { uncached.enable_caching(spec) }
+    }
+
+    fn enable_caching(self, spec: &ScanSpec) -> Result<Self> {
+        let inputs = self.expression.input_indices.iter();
         let inputs: Vec<_> =
             inputs.map(|&index| spec.hash_column(spec.schema.field(index))).collect();
-        Ok(Self { definition: Some(compute_hash((encoded.encode_to_vec(), inputs))), expression })
+        let definition = (self.expression.compute_definition()?, inputs, self.is_group_key);
+        Ok(Self { definition: Some(compute_hash(definition)), ..self })
     }
 
     pub(crate) fn new_uncached(expression: &PhysicalExprRef, spec: &ScanSpec) -> Result<Self> {
         Ok(Self {
             expression: RowExpression::new(expression, spec.schema.fields())?,
             definition: None,
+            is_group_key: false,
         })
     }
 
     /// Evaluates the expression on all rows of `segment`, selected or not.
     pub fn evaluate(&self, context: &ScanContext, segment: &Segment) -> Result<Vector> {
-        let compute = || {
-            self.expression.evaluate(&self.list_inputs(segment), segment.selection.get_row_count())
-        };
+        let compute =
+            || self.compute_vector(&self.list_inputs(segment), segment.selection.get_row_count());
         match self.definition {
             Some(definition) => segment.get_or_derive_vector(context, definition, compute),
             None => compute(),
         }
+    }
+
+    /// Evaluates the expression on the rows of `segment` at `indices`. No other row makes it fail.
+    pub fn evaluate_at(
+        &self,
+        context: &ScanContext,
+        segment: &Segment,
+        indices: &Codes,
+    ) -> Result<Vector> {
+        let row_count = segment.selection.get_row_count();
+        let compute_all_rows = || {
+            if indices.get_count() * MAX_ROWS_PER_NEEDED_ROW < row_count {
+                return Err(());
+            }
+            self.compute_vector(&self.list_inputs(segment), row_count).map_err(drop)
+        };
+        if let Some(definition) = self.definition
+            && let Ok(vector) = segment.get_or_derive_vector(context, definition, compute_all_rows)
+        {
+            return Ok(vector.take_rows(indices)?);
+        }
+        let inputs = self.list_inputs(segment).into_iter().map(|input| input.take_rows(indices));
+        self.compute_vector(&inputs.collect::<Result<Vec<_>, _>>()?, indices.get_count())
+    }
+
+    fn compute_vector(&self, inputs: &[Vector], row_count: usize) -> Result<Vector> {
+        let vector = self.expression.evaluate(inputs, row_count)?;
+        Ok(if self.is_group_key { vector.encode_group_key() } else { vector })
     }
 
     /// Evaluates the expression if that takes no work for each row but a table lookup.

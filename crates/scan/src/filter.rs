@@ -4,11 +4,16 @@ use std::ops::RangeInclusive;
 
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::Operator;
-use datafusion::physical_expr::expressions::{BinaryExpr, Literal};
+use datafusion::physical_expr::expressions::{
+    BinaryExpr, InListExpr, IsNotNullExpr, IsNullExpr, Literal,
+};
 use datafusion::physical_expr::{PhysicalExprRef, conjunction, split_conjunction};
-use shoal_vector::Vector;
+use shoal_vector::{Selection, Values, Vector};
 
 use crate::{ScanContext, ScanSpec, Segment, SegmentExpression};
+
+/// Once fewer than one in this many rows are selected, a condition is evaluated on a copy of them.
+const MIN_ROWS_PER_COPIED_ROW: usize = 16;
 
 /// A conjunction of conditions on the columns of a scan, cheapest first.
 #[derive(Debug)]
@@ -19,38 +24,65 @@ pub struct SegmentFilter {
 #[derive(Debug)]
 struct Condition {
     expression: SegmentExpression,
-    /// The same condition as bounds of an operand that is stored as integers. It is tested on the
-    /// operand's codes, and not at all where the operand's own bounds decide it.
-    range: Option<(SegmentExpression, RangeInclusive<i128>)>,
+    /// The same condition as a test of an operand's codes, which needs no decoding.
+    test: Option<(SegmentExpression, Test)>,
+}
+
+#[derive(Debug)]
+enum Test {
+    /// It reads no code where the operand's own bounds decide it.
+    IntegerRange(RangeInclusive<i128>),
+    /// Bounds of [`rank_float`].
+    FloatRange(RangeInclusive<i128>),
+    /// It has from one to [`Selection::LIST_LENGTH`] values.
+    List {
+        values: Vec<i128>,
+        is_negated: bool,
+    },
+    IsNull,
+    IsNotNull,
+}
+
+impl Test {
+    /// Returns a sort key that puts the tests first that tend to be cheap and selective.
+    fn get_priority(&self) -> u8 {
+        match self {
+            Self::IntegerRange(range) if range.start() == range.end() => 0,
+            Self::IntegerRange(_) | Self::List { is_negated: false, .. } => 1,
+            Self::IsNull | Self::IsNotNull => 2,
+            Self::List { .. } | Self::FloatRange(_) => 3,
+        }
+    }
 }
 
 impl SegmentFilter {
     /// Compiles the conjunction of `predicates`.
     pub fn new(predicates: &[PhysicalExprRef], spec: &ScanSpec) -> Result<Self> {
-        let conjuncts = pair_bounds(predicates.iter().flat_map(split_conjunction), spec);
+        let conjuncts = merge_conjuncts(predicates.iter().flat_map(split_conjunction), spec);
         let conditions = conjuncts.iter().map(|conjunct| Condition::new(conjunct, spec));
         conditions.collect::<Result<_>>().map(Self::from_conditions)
     }
 
     /// Compiles those conjuncts of `predicate` that can be evaluated on vectors.
     pub(crate) fn from_supported(predicate: Option<&PhysicalExprRef>, spec: &ScanSpec) -> Self {
-        let conjuncts = pair_bounds(predicate.into_iter().flat_map(split_conjunction), spec);
+        let conjuncts = merge_conjuncts(predicate.into_iter().flat_map(split_conjunction), spec);
         Self::from_conditions(
             conjuncts.iter().flat_map(|conjunct| Condition::new(conjunct, spec)).collect(),
         )
     }
 
     fn from_conditions(mut conditions: Vec<Condition>) -> Self {
-        conditions.sort_by_key(|condition| condition.range.is_none());
+        conditions.sort_by_key(|condition| {
+            condition.test.as_ref().map_or(u8::MAX, |(_, test)| test.get_priority())
+        });
         Self { conditions }
     }
 
     /// Removes the rows that fail a condition from the selection of `segment`.
     pub fn apply(&self, context: &ScanContext, segment: &mut Segment) -> Result<()> {
         for condition in &self.conditions {
-            if !segment.selection.is_empty() && !condition.apply_range(context, segment) {
-                let result = condition.expression.evaluate(context, segment)?;
-                segment.selection.retain_true(&result)?;
+            if !segment.selection.is_empty() && !condition.apply_test(context, segment) {
+                condition.apply_expression(context, segment)?;
             }
         }
         Ok(())
@@ -61,7 +93,7 @@ impl SegmentFilter {
     pub(crate) fn apply_cheap_conditions(&self, context: &ScanContext, segment: &mut Segment) {
         for condition in &self.conditions {
             if !segment.selection.is_empty()
-                && !condition.apply_range(context, segment)
+                && !condition.apply_test(context, segment)
                 && let Some(result) = condition.expression.evaluate_cheaply(segment)
             {
                 segment.selection.retain_true(&result).ok();
@@ -73,33 +105,151 @@ impl SegmentFilter {
 impl Condition {
     fn new(conjunct: &PhysicalExprRef, spec: &ScanSpec) -> Result<Self> {
         let expression = SegmentExpression::new_uncached(conjunct, spec)?;
-        let range = parse_range(conjunct, spec).map(|(operand, range)| {
-            SegmentExpression::new_cached(operand, spec).map(|it| (it, range))
+        let test = parse_test(conjunct, spec).map(|(operand, test)| {
+            SegmentExpression::new_cached(operand, spec).map(|it| (it, test))
         });
-        Ok(Self { expression, range: range.transpose()? })
+        Ok(Self { expression, test: test.transpose()? })
     }
 
-    /// Returns whether the condition could be applied as a range.
-    fn apply_range(&self, context: &ScanContext, segment: &mut Segment) -> bool {
-        let Some((operand, range)) = &self.range else { return false };
+    /// Returns whether the condition could be applied to codes.
+    fn apply_test(&self, context: &ScanContext, segment: &mut Segment) -> bool {
+        let Some((operand, test)) = &self.test else { return false };
         let Ok(Vector::Coded(operand)) = operand.evaluate(context, segment) else { return false };
-        segment.selection.retain_integers(&operand, range)
+        let selection = &mut segment.selection;
+        match test {
+            Test::IntegerRange(range) => return selection.retain_integers(&operand, range),
+            Test::List { values, is_negated } => {
+                let list = std::array::from_fn(|index| values[index % values.len()]);
+                return selection.retain_listed(&operand, &list, *is_negated);
+            }
+            Test::IsNull => {
+                selection.retain_codes(&operand.codes, 0..=0);
+                return true;
+            }
+            Test::IsNotNull => {}
+            Test::FloatRange(range) => {
+                let Values::Floats(floats) = &operand.values else { return false };
+                let [first, last] = [*range.start(), *range.end()]
+                    .map(|bound| bound.clamp(i64::MIN.into(), i64::MAX.into()) as i64);
+                selection.retain_values(floats, move |float| {
+                    (first <= rank_float(float)) & (rank_float(float) <= last)
+                });
+            }
+        }
+        if operand.has_nulls {
+            selection.retain_codes(&operand.codes, 1..=u64::MAX);
+        }
+        true
+    }
+
+    fn apply_expression(&self, context: &ScanContext, segment: &mut Segment) -> Result<()> {
+        let selected_count = segment.selection.get_selected_count();
+        if selected_count * MIN_ROWS_PER_COPIED_ROW > segment.selection.get_row_count() {
+            let result = self.expression.evaluate(context, segment)?;
+            return Ok(segment.selection.retain_true(&result)?);
+        }
+        let (indices, mut passed) =
+            (segment.selection.list_indices(), Selection::new(selected_count));
+        passed.retain_true(&self.expression.evaluate_at(context, segment, &indices)?)?;
+        segment.selection.retain_indexed(&indices, &passed.get_mask());
+        Ok(())
     }
 }
 
-/// Joins adjacent bounds of one operand, as `BETWEEN` gives, so that one pass tests both.
-fn pair_bounds<'a>(
+/// Joins adjacent tests of one operand, as `BETWEEN` and `NOT IN` give, so that one pass does all.
+fn merge_conjuncts<'a>(
     conjuncts: impl Iterator<Item = &'a PhysicalExprRef>,
     spec: &ScanSpec,
 ) -> Vec<PhysicalExprRef> {
-    let (mut conjuncts, mut conditions) = (conjuncts.cloned().peekable(), Vec::new());
-    while let Some(first) = conjuncts.next() {
-        let pair = conjuncts.peek().map(|second| conjunction([first.clone(), second.clone()]));
-        let range = pair.filter(|pair| parse_range(pair, spec).is_some());
-        conjuncts.next_if(|_| range.is_some());
-        conditions.push(range.unwrap_or(first));
+    let mut conditions: Vec<PhysicalExprRef> = Vec::new();
+    for conjunct in conjuncts {
+        let pair = conditions.last().map(|last| conjunction([last.clone(), conjunct.clone()]));
+        let merged = pair.filter(|pair| parse_test(pair, spec).is_some());
+        conditions.pop_if(|_| merged.is_some());
+        conditions.push(merged.unwrap_or_else(|| conjunct.clone()));
     }
     conditions
+}
+
+/// Returns the operand of `conjunct` and an equivalent test of it.
+fn parse_test<'a>(
+    conjunct: &'a PhysicalExprRef,
+    spec: &ScanSpec,
+) -> Option<(&'a PhysicalExprRef, Test)> {
+    // The limit on merged conjuncts keeps a long conjunction from taking quadratic time.
+    let parts =
+        Some(split_conjunction(conjunct)).filter(|it| it.len() <= Selection::LIST_LENGTH)?;
+    let (operand, mut test) = parse_comparison(parts[0], spec)?;
+    for part in &parts[1..] {
+        let (_, other) = parse_comparison(part, spec).filter(|(other, _)| *other == operand)?;
+        test = match (test, other) {
+            (Test::IntegerRange(left), Test::IntegerRange(right)) => {
+                Test::IntegerRange(intersect_ranges(&left, &right))
+            }
+            (Test::FloatRange(left), Test::FloatRange(right)) => {
+                Test::FloatRange(intersect_ranges(&left, &right))
+            }
+            (
+                Test::List { values: left, is_negated: true },
+                Test::List { values: right, is_negated: true },
+            ) => Test::List { values: [left, right].concat(), is_negated: true },
+            _ => return None,
+        };
+    }
+    match &test {
+        Test::List { values, .. } if !(1..=Selection::LIST_LENGTH).contains(&values.len()) => None,
+        _ => Some((operand, test)),
+    }
+}
+
+fn parse_comparison<'a>(
+    conjunct: &'a PhysicalExprRef,
+    spec: &ScanSpec,
+) -> Option<(&'a PhysicalExprRef, Test)> {
+    if let Some((operand, range)) = parse_range(conjunct, spec) {
+        return Some((operand, Test::IntegerRange(range)));
+    } else if let Some(test) = conjunct.downcast_ref::<IsNullExpr>() {
+        return Some((test.arg(), Test::IsNull));
+    } else if let Some(test) = conjunct.downcast_ref::<IsNotNullExpr>() {
+        return Some((test.arg(), Test::IsNotNull));
+    } else if let Some(test) = conjunct.downcast_ref::<InListExpr>() {
+        let values = test
+            .list()
+            .iter()
+            .map(|item| convert_to_integer(get_literal(item, test.expr(), spec)?));
+        return Some((
+            test.expr(),
+            Test::List { values: values.collect::<Option<_>>()?, is_negated: test.negated() },
+        ));
+    }
+    let comparison = conjunct.downcast_ref::<BinaryExpr>()?;
+    let test = match (comparison.op(), get_literal(comparison.right(), comparison.left(), spec)?) {
+        (operator, &ScalarValue::Float64(Some(bound))) if !bound.is_nan() => {
+            Test::FloatRange(create_range(operator, rank_float(bound).into())?)
+        }
+        (Operator::NotEq, literal) => {
+            Test::List { values: vec![convert_to_integer(literal)?], is_negated: true }
+        }
+        _ => return None,
+    };
+    Some((comparison.left(), test))
+}
+
+/// Returns an integer in the order of DataFusion's comparisons: the total order, with equal zeros.
+#[inline(always)]
+fn rank_float(float: f64) -> i64 {
+    let magnitude = float.abs().to_bits() as i64;
+    if float.is_sign_negative() { -magnitude } else { magnitude }
+}
+
+/// Returns the value of `expression` if it is a literal of the type of `operand`.
+fn get_literal<'a>(
+    expression: &'a PhysicalExprRef,
+    operand: &PhysicalExprRef,
+    spec: &ScanSpec,
+) -> Option<&'a ScalarValue> {
+    let literal = expression.downcast_ref::<Literal>()?.value();
+    (operand.data_type(&spec.schema).ok()? == literal.data_type()).then_some(literal)
 }
 
 /// Recognises `operand <comparison> literal`, where both have the same type, and a conjunction of
@@ -114,20 +264,20 @@ pub(crate) fn parse_range<'a>(
         let (other_operand, right) = parse_range(comparison.right(), spec)?;
         return (operand == other_operand).then(|| (operand, intersect_ranges(&left, &right)));
     }
-    let literal = comparison.right().downcast_ref::<Literal>()?.value();
-    if comparison.left().data_type(&spec.schema).ok()? != literal.data_type() {
-        return None;
-    }
-    let value = convert_to_integer(literal)?;
-    let range = match comparison.op() {
+    let value = convert_to_integer(get_literal(comparison.right(), comparison.left(), spec)?)?;
+    Some((comparison.left(), create_range(comparison.op(), value)?))
+}
+
+/// Returns the integers `x` for which `x <operator> value` is true.
+fn create_range(operator: &Operator, value: i128) -> Option<RangeInclusive<i128>> {
+    Some(match operator {
         Operator::Eq => value..=value,
         Operator::Lt => i128::MIN..=value.saturating_sub(1),
         Operator::LtEq => i128::MIN..=value,
         Operator::Gt => value.saturating_add(1)..=i128::MAX,
         Operator::GtEq => value..=i128::MAX,
         _ => return None,
-    };
-    Some((comparison.left(), range))
+    })
 }
 
 pub(crate) fn intersect_ranges(

@@ -54,8 +54,24 @@ impl Vector {
             }),
             Values::Strings(strings) => cast(&codes.take_from(&**strings, nulls)?, data_type),
             Values::Floats(floats) => Ok(Arc::new(Float64Array::new(floats.clone(), nulls))),
+            Values::Numbers(numbers) => {
+                create_number_array(data_type, &codes.gather_from(numbers), nulls)
+            }
         }
     }
+}
+
+/// Creates an array from elements of [`Values::Numbers`].
+fn create_number_array(
+    data_type: &DataType,
+    numbers: &[i64],
+    nulls: Option<NullBuffer>,
+) -> Result<ArrayRef> {
+    if *data_type != DataType::Float64 {
+        return create_integer_array(data_type, numbers, nulls, |number| number);
+    }
+    let floats = map_values(numbers, |bits| f64::from_bits(bits as u64));
+    Ok(Arc::new(Float64Array::new(floats.into(), nulls)))
 }
 
 /// Creates an array of a type that [`Values::Integers`] represents, from `get_integer` of each of

@@ -38,6 +38,26 @@ impl Vector {
             Self::Coded(_) => self,
         }
     }
+
+    /// Returns this vector with a dictionary, unless its type tends to have consecutive values.
+    /// Time buckets and histogram bins are few, but far apart.
+    pub fn encode_group_key(self) -> Self {
+        use DataType::{Decimal128, Timestamp};
+        let Self::Coded(vector) = self else { return self.encode_strings() };
+        let numbers = match (&vector.values, &vector.data_type) {
+            (Values::Floats(floats), _) => map_values(floats, |float| float.to_bits() as i64),
+            (&Values::Integers { base }, Decimal128(..) | Timestamp(..)) => {
+                crate::with_codes!(&vector.codes, |codes| {
+                    map_values(codes, move |code| base.wrapping_add_unsigned(code.widen()))
+                })
+            }
+            _ => return Self::Coded(vector),
+        };
+        let validity =
+            crate::with_codes!(&vector.codes, |codes| map_values(codes, |code| code != 0));
+        let (codes, max_code, values) = encode_numbers(&numbers, &validity);
+        Self::Coded(CodedVector { codes, max_code, values, ..vector })
+    }
 }
 
 impl CodedVector {
@@ -140,6 +160,24 @@ fn encode_integers<T: Copy + Into<i64>>(
         codes = crate::with_codes!(codes, |codes| clear_nulls(codes.into(), validity, 0).into());
     }
     Some((codes, max_code, Values::Integers { base }))
+}
+
+/// The dictionary is in order of appearance.
+fn encode_numbers(numbers: &[i64], validity: &[bool]) -> Encoding {
+    let (mut dictionary, mut code_by_number) = (vec![0], FxHashMap::default());
+    let encode_number = |(&number, &is_valid): (&i64, &bool)| {
+        if !is_valid {
+            return 0;
+        }
+        *code_by_number.entry(number).or_insert_with(|| {
+            dictionary.push(number);
+            dictionary.len() as u32 - 1
+        })
+    };
+    let codes: Vec<u32> = numbers.iter().zip(validity).map(encode_number).collect();
+    let max_code = dictionary.len() as u64 - 1;
+    dictionary.shrink_to_fit();
+    (Codes::from_values(&codes, max_code, u64::from), max_code, Values::Numbers(dictionary.into()))
 }
 
 /// Stands for NULL. Unlike `0.0`, it changes no sum, not even that of negative zeros.

@@ -64,6 +64,9 @@ pub enum Values {
     Strings(Arc<StringViewArray>),
     /// The code is 1, and these are the values of the rows, with 0.0 for NULL.
     Floats(ScalarBuffer<f64>),
+    /// The code is an index into these distinct integers, or bits of floats, of which the first is
+    /// a placeholder. Only [`Vector::encode_group_key`] creates this form.
+    Numbers(ScalarBuffer<i64>),
 }
 
 impl Vector {
@@ -93,6 +96,7 @@ impl Vector {
                         Values::Integers { .. } => 0,
                         Values::Strings(strings) => strings.get_array_memory_size(),
                         Values::Floats(floats) => floats.inner().capacity(),
+                        Values::Numbers(numbers) => numbers.inner().capacity(),
                     }
             }
         };

@@ -77,6 +77,6 @@ pub fn count_true(mask: &[bool]) -> usize {
 /// Returns `transform` of each of `values`.
 pub fn map_values<I: Copy, O: Copy + Default>(values: &[I], transform: impl Fn(I) -> O) -> Vec<O> {
     let mut results = vec![O::default(); values.len()];
-    update_pairs(&mut results, values, |result, value| *result = transform(value));
+    update_pairs(&mut results, values, move |result, value| *result = transform(value));
     results
 }

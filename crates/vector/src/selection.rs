@@ -10,6 +10,9 @@ use arrow::error::{ArrowError, Result};
 use crate::loops::{count_true, map_values, update_pairs};
 use crate::{Code, CodedVector, Codes, Values, Vector, with_codes};
 
+/// Reading one selected row costs as much as streaming this many.
+const MIN_ROWS_PER_RANDOM_READ: usize = 64;
+
 /// A subset of `row_count` rows.
 ///
 /// Its mask has a byte for each row, not a bit, so that loops over codes need no packing.
@@ -22,6 +25,9 @@ pub struct Selection {
 }
 
 impl Selection {
+    /// The number of values that [`Self::retain_listed`] compares in one pass.
+    pub const LIST_LENGTH: usize = 8;
+
     /// Selects all of `row_count` rows.
     pub fn new(row_count: usize) -> Self {
         Self { row_count, selected_count: row_count, mask: None }
@@ -80,12 +86,83 @@ impl Selection {
     /// Keeps the rows whose code is in `range`. Its bounds must fit the type of `codes`, except
     /// that it may end at `u64::MAX`.
     pub fn retain_codes(&mut self, codes: &Codes, range: RangeInclusive<u64>) {
+        with_codes!(codes, |codes| self.retain_range(codes, range));
+    }
+
+    fn retain_range<C: Code>(&mut self, codes: &[C], range: RangeInclusive<u64>) {
+        let (first, last) = (C::narrow(*range.start()), C::narrow(*range.end()));
+        self.retain_values(codes, move |code| (first <= code) & (code <= last));
+    }
+
+    /// Keeps the rows that are not NULL and whose integer is in `list`, or is not if `is_negated`.
+    /// Returns false, and does nothing, if `vector` does not hold integers.
+    pub fn retain_listed(
+        &mut self,
+        vector: &CodedVector,
+        list: &[i128; Self::LIST_LENGTH],
+        is_negated: bool,
+    ) -> bool {
+        let Values::Integers { base } = vector.values else { return false };
+        let list = list.map(|value| {
+            let code = u64::try_from(value.saturating_sub(base.into())).ok();
+            code.filter(|&code| code <= vector.max_code).unwrap_or(0)
+        });
+        with_codes!(&vector.codes, |codes| self.retain_listed_codes(codes, list, is_negated));
+        true
+    }
+
+    fn retain_listed_codes<C: Code>(
+        &mut self,
+        codes: &[C],
+        list: [u64; Self::LIST_LENGTH],
+        is_negated: bool,
+    ) {
+        let list = list.map(C::narrow);
+        self.retain_values(codes, move |code| {
+            // With a loop over `list`, the compiler vectorises that loop instead of the rows.
+            let [a, b, c, d, e, f, g, h] = list;
+            let matches_pair = |left: C, right: C| (code == left) | (code == right);
+            let is_listed =
+                matches_pair(a, b) | matches_pair(c, d) | matches_pair(e, f) | matches_pair(g, h);
+            (is_listed != is_negated) & (code != C::narrow(0))
+        });
+    }
+
+    /// Keeps the rows whose element of `values` satisfies `predicate`, which should have no branch.
+    pub fn retain_values<T: Copy + Default>(
+        &mut self,
+        values: &[T],
+        predicate: impl Fn(T) -> bool,
+    ) {
         if self.is_empty() {
             return;
         }
-        let mask = with_codes!(codes, |codes| intersect_mask(self.mask.take(), codes, range));
+        if self.selected_count * MIN_ROWS_PER_RANDOM_READ < self.row_count {
+            let indices = self.list_indices();
+            return self
+                .retain_indexed(&indices, &map_values(&indices.gather_from(values), predicate));
+        }
+        let mask = match self.mask.take() {
+            None => map_values(values, predicate),
+            Some(mut mask) => {
+                update_pairs(&mut mask, values, move |is_selected, value| {
+                    *is_selected &= predicate(value)
+                });
+                mask
+            }
+        };
         self.selected_count = count_true(&mask);
         self.mask = Some(mask);
+    }
+
+    /// Keeps the rows for which `results` is true. It corresponds to `indices`, which must be the
+    /// result of [`Self::list_indices`].
+    pub fn retain_indexed(&mut self, indices: &Codes, results: &[bool]) {
+        let mask = self.mask.get_or_insert_with(|| vec![false; self.row_count]);
+        with_codes!(indices, |indices| for (index, &result) in indices.iter().zip(results) {
+            mask[index.widen() as usize] = result;
+        });
+        self.selected_count = count_true(results);
     }
 
     /// Returns the indices of the selected rows, in ascending order.
@@ -101,18 +178,6 @@ impl Selection {
         }
         indices.into()
     }
-}
-
-fn intersect_mask<C: Code>(
-    mask: Option<Vec<bool>>,
-    codes: &[C],
-    range: RangeInclusive<u64>,
-) -> Vec<bool> {
-    let (first, last) = (C::narrow(*range.start()), C::narrow(*range.end()));
-    let is_in_range = move |code: C| (first <= code) & (code <= last);
-    let Some(mut mask) = mask else { return map_values(codes, is_in_range) };
-    update_pairs(&mut mask, codes, move |is_selected, code| *is_selected &= is_in_range(code));
-    mask
 }
 
 /// Converts a byte for each row to a bit for each row.

@@ -37,6 +37,9 @@ pub fn write_vectors(vectors: &[Vector], output: &mut Vec<u8>) {
                 writer.write_number(INTEGERS_TAG).write_number(base as u64)
             }
             Values::Floats(floats) => writer.write_number(FLOATS_TAG).write_bytes(floats.inner()),
+            Values::Numbers(_) => {
+                unreachable!("only group keys have this form, and no column does")
+            }
             Values::Strings(strings) => match dictionary.replace(strings) {
                 Some(previous) if Arc::ptr_eq(previous, strings) => {
                     writer.write_number(SAME_STRINGS_TAG)

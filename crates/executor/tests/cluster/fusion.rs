@@ -86,7 +86,7 @@ async fn fuses_random_dashboard_queries() {
         ("", &[]),
         (
             "join dimension d on d.id = f.medium",
-            &["d.text", "d.small", "coalesce(d.small, f.small)"],
+            &["d.text", "d.small", "coalesce(d.small, f.small)", "d.weight", "d.moment"],
         ),
         (
             "left join dimension d on d.id = f.small + 2",
@@ -104,6 +104,11 @@ async fn fuses_random_dashboard_queries() {
             "left join dimension d on d.id = f.medium left join dimension e on e.id = d.small",
             &["e.text", "d.text"],
         ),
+        ("join dimension d on d.id = f.small and d.medium < f.medium", &["d.text"]),
+        (
+            "join (select small, count(*) n from dimension group by 1) d on d.small is not distinct from f.small",
+            &["d.n"],
+        ),
     ];
     let conditions = [
         "f.small > 0",
@@ -120,6 +125,9 @@ async fn fuses_random_dashboard_queries() {
         "f.small < f.medium",
         "f.id % 7 = 0",
         "f.sparse < 0 or f.flag",
+        "f.small not in (1, 2)",
+        "f.medium in (-3, 0, 7, 100, 101, 70000)",
+        "f.id in (5, 6, 700, 2000)",
     ];
     let keys = [
         "f.small",
@@ -130,6 +138,10 @@ async fn fuses_random_dashboard_queries() {
         "date_trunc('hour', f.moment)",
         "upper(f.text)",
         "f.id",
+        "f.money",
+        "f.moment",
+        "f.id / 7 * 1000000007",
+        "floor(f.weight / 100) * 100",
     ];
     let aggregates = [
         "count(*)",
@@ -150,6 +162,7 @@ async fn fuses_random_dashboard_queries() {
         "bool_or(f.flag) filter (where f.small > 0)",
         "sum(case when f.small > f.medium then 1 else 0 end)",
         "count(distinct f.medium)",
+        "bool_and(f.flag)",
     ];
     let mut random = StdRng::seed_from_u64(5);
     let mut cluster = Cluster::start();
@@ -205,14 +218,76 @@ async fn fuses_lookups_and_declines_the_rest() {
         ),
         (true, "select small, count(distinct text) from facts group by small"),
         // The division fails only for rows that the filter removes.
-        (false, "select sum(1000 / id) from facts where id > 0"),
+        (true, "select sum(1000 / id) from facts where id > 0"),
         (false, "select count(f.id) from facts f join dimension d on d.small = f.small"),
-        (false, "select weight, count(*) from facts group by weight"),
+        (true, "select weight, count(*) from facts group by weight"),
         (false, "select sum(id + 9000000000000000000) from facts"),
         (false, "select count(id) from facts where random() < 2"),
     ];
     for (expected, sql) in cases {
         assert_eq!(check_query(&mut cluster, &tables, sql).await, expected, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn tests_lists_floats_and_nulls_on_codes() {
+    let (tables, mut cluster) = (create_tables(&mut StdRng::seed_from_u64(10)), Cluster::start());
+    let special = "case small when 1 then 'NaN' when 2 then '-Infinity' else -(weight * 0) end";
+    let mut conditions = ["= 0", "< 0", ">= '-0'", "> 'Infinity'", "<= '-Infinity'", "< 'NaN'"]
+        .map(|comparison| format!("{special} {comparison}"))
+        .to_vec();
+    conditions.extend(
+        [
+            "weight between -200 and 150",
+            "weight > -3 and weight < 400 and weight >= 1",
+            "small <> 0",
+            "small not in (0, 1, 257, -255, 65537)",
+            "small not in (0, 1, 2, 3, null) or id = 1",
+            "small in (0, 257, -254, 65538, null)",
+            "small in (0, 257, -254, 65538)",
+            "medium not in (1, 2, 3, 4, 5, 6, 7, 8, 9)",
+            "text is null and weight is not null",
+            "id in (1, 301, 601, 901, 1201, 1501) and weight < 300 and small < medium",
+        ]
+        .map(str::to_owned),
+    );
+    for condition in conditions {
+        let sql = format!("select count(*), sum(id) from facts where {condition}");
+        assert!(check_query(&mut cluster, &tables, &sql).await, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn derives_grouping_sets_from_the_finest_ones() {
+    let (tables, mut cluster) = (create_tables(&mut StdRng::seed_from_u64(11)), Cluster::start());
+    let groupings = [
+        "rollup (text, small, flag)",
+        "cube (text, small, flag)",
+        "flag, rollup (text, small)",
+        "grouping sets ((text, flag), (small), (flag), ())",
+    ];
+    for (grouping, condition) in itertools::iproduct!(groupings, ["id % 3 > 0", "id % 3 > 5"]) {
+        let sql = format!(
+            "select text, small, flag, grouping(text, small), count(*), avg(weight), sum(money), max(text) \
+             from facts where {condition} group by {grouping}"
+        );
+        assert!(check_query(&mut cluster, &tables, &sql).await, "{sql}");
+    }
+    let sql = "select small, count(*) from facts group by grouping sets ((small), (small), ())";
+    assert!(!check_query(&mut cluster, &tables, sql).await);
+}
+
+#[tokio::test]
+async fn reuses_a_join_table_only_for_the_same_rows_and_expressions() {
+    let (tables, mut cluster) = (create_tables(&mut StdRng::seed_from_u64(12)), Cluster::start());
+    let cases =
+        itertools::iproduct!(["d.small", "d.medium", "d.small + 1"], ["id", "id + 1"], [0, 1, 0]);
+    for (index, (attribute, key, parity)) in cases.enumerate() {
+        let sql = format!(
+            "select {attribute}, sum(f.id + {index}) from facts f \
+             left join dimension d on d.{key} = f.medium and d.medium % 2 = {parity} group by 1"
+        );
+        assert!(check_query(&mut cluster, &tables, &sql).await, "{sql}");
     }
 }
 

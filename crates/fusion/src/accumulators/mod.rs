@@ -116,7 +116,7 @@ impl<'a> Accumulators<'a> {
     pub(crate) fn get_memory_bytes(&self) -> usize {
         let get_bytes = |accumulator: &Accumulator| match accumulator {
             Accumulator::CountRows => 0,
-            Accumulator::Native(..) => self.row_counts.capacity() * native::MAX_ENTRY_BYTES,
+            Accumulator::Native(accumulator, _) => accumulator.get_memory_bytes(),
             Accumulator::General(accumulator) => accumulator.get_memory_bytes(),
         };
         size_of_val(&*self.row_counts) + self.accumulators.iter().map(get_bytes).sum::<usize>()
@@ -125,8 +125,14 @@ impl<'a> Accumulators<'a> {
     /// Returns the groups that have rows. Some rows must have been added.
     pub(crate) fn list_used_groups(&self) -> Vec<u32> {
         let groups = self.row_counts[SPARE_ENTRY_COUNT as usize..].chunks_exact(self.lane_count);
-        let is_used = |lanes: &[i64]| lanes.iter().any(|&count| count > 0);
-        zip(groups, 0..).filter_map(|(lanes, group)| is_used(lanes).then_some(group)).collect()
+        // A branch would be mispredicted for most sparse slots.
+        let (mut used_groups, mut used_count) = (vec![0; groups.len()], 0);
+        for (lanes, group) in zip(groups, 0..) {
+            used_groups[used_count] = group;
+            used_count += usize::from(lanes.iter().sum::<i64>() > 0);
+        }
+        used_groups.truncate(used_count);
+        used_groups
     }
 
     /// Returns the states of `groups`, as DataFusion's partial aggregate would.

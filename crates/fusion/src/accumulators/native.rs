@@ -19,10 +19,9 @@ use super::{Assignment, UsedGroups, scatter};
 use crate::create_fallback_error;
 use crate::program::NativeFunction;
 
-pub(super) const MAX_ENTRY_BYTES: usize = 40;
-
 pub(super) struct NativeAccumulator {
     function: NativeFunction,
+    /// It is empty until a vector has NULLs.
     null_counts: Vec<i64>,
     state: State,
 }
@@ -58,7 +57,9 @@ impl NativeAccumulator {
             .as_coded()
             .ok_or_else(|| create_fallback_error("an argument has no coded form"))?;
         let input = Input { selection, assignment };
-        self.null_counts.resize(entry_count, 0);
+        if vector.has_nulls || !self.null_counts.is_empty() {
+            self.null_counts.resize(entry_count, 0);
+        }
         if vector.has_nulls {
             with_codes!(&vector.codes, |codes| {
                 input.reduce(
@@ -101,6 +102,16 @@ impl NativeAccumulator {
         Ok(())
     }
 
+    pub(super) fn get_memory_bytes(&self) -> usize {
+        let word_count = match &self.state {
+            State::None => 0,
+            State::IntegerSums(sums) => sums.recent.capacity() + 2 * sums.totals.capacity(),
+            State::FloatSums(sums) => sums.capacity(),
+            State::Extrema(extrema) => extrema.capacity(),
+        };
+        (self.null_counts.capacity() + word_count) * size_of::<i64>()
+    }
+
     /// `data_type` is that of the first state.
     pub(super) fn finish(
         self,
@@ -108,10 +119,14 @@ impl NativeAccumulator {
         row_counts: &[i64],
         data_type: &DataType,
     ) -> Result<Vec<ArrayRef>> {
-        let null_counts = used.merge_lanes(&self.null_counts, i64::wrapping_add);
-        let counts: Vec<_> =
-            zip(row_counts, null_counts).map(|(rows, nulls)| rows - nulls).collect();
-        let nulls = Some(counts.iter().map(|&count| count > 0).collect::<NullBuffer>());
+        let mut counts = row_counts.to_vec();
+        if !self.null_counts.is_empty() {
+            let null_counts = used.merge_lanes(&self.null_counts, i64::wrapping_add);
+            zip(&mut counts, null_counts).for_each(|(count, null_count)| *count -= null_count);
+        }
+        let nulls = counts
+            .contains(&0)
+            .then(|| counts.iter().map(|&count| count > 0).collect::<NullBuffer>());
         let value: ArrayRef = match self.state {
             State::None => return Ok(vec![Arc::new(Int64Array::from(counts))]),
             State::FloatSums(sums) => {
@@ -131,7 +146,7 @@ impl NativeAccumulator {
                 )?
             }
             State::IntegerSums(sums) => {
-                match (used.merge_lanes(&sums.finish(), i128::wrapping_add), data_type) {
+                match (sums.finish(used), data_type) {
                     (sums, DataType::Decimal128(..)) => Arc::new(
                         Decimal128Array::new(sums.into(), nulls.clone())
                             .with_data_type(data_type.clone()),
@@ -192,9 +207,17 @@ impl IntegerSums {
         self.recent_bound = 0;
     }
 
-    fn finish(mut self) -> Vec<i128> {
+    fn finish(mut self, used: UsedGroups) -> Vec<i128> {
+        if self.totals.is_empty() {
+            // `recent_bound` also bounds the sum of all lanes.
+            return used
+                .merge_lanes(&self.recent, i64::wrapping_add)
+                .into_iter()
+                .map(i128::from)
+                .collect();
+        }
         self.move_to_totals();
-        self.totals
+        used.merge_lanes(&self.totals, i128::wrapping_add)
     }
 }
 

@@ -1,37 +1,47 @@
 //! Numbers groups in order of appearance, through a hash table.
 
-use std::hash::BuildHasher;
+use std::iter::zip;
 
-use hashbrown::HashTable;
-use rustc_hash::FxBuildHasher;
-use shoal_vector::{Selection, with_codes};
+use shoal_vector::loops::update_pairs;
+use shoal_vector::{Codes, Selection, with_codes};
 
 use crate::accumulators::SPARE_ENTRY_COUNT;
 use crate::keys::IntegerKey;
 
+/// An open-addressing table with linear probing, at most half full.
 pub(super) struct HashedGroups {
-    key_count: usize,
-    /// The keys of each group in turn.
-    keys: Vec<i64>,
-    table: HashTable<u32>,
+    /// For each key, its value in each group.
+    keys: Vec<Vec<i64>>,
+    group_count: usize,
+    /// The length is a power of two.
+    buckets: Vec<Bucket>,
+}
+
+/// With the hash at hand, growth and most mismatches read no key.
+#[derive(Clone, Copy, Default)]
+struct Bucket {
+    hash: u32,
+    /// It is 0 if the bucket is empty.
+    entry: u32,
 }
 
 impl HashedGroups {
     pub(super) fn new(key_count: usize) -> Self {
-        Self { key_count, keys: Vec::new(), table: HashTable::new() }
+        Self { keys: vec![Vec::new(); key_count], group_count: 0, buckets: Vec::new() }
     }
 
     pub(super) fn get_count(&self) -> usize {
-        self.table.len()
+        self.group_count
     }
 
     pub(super) fn get_memory_bytes(&self) -> usize {
-        self.keys.capacity() * size_of::<i64>() + self.table.allocation_size()
+        self.keys.iter().map(Vec::capacity).sum::<usize>() * size_of::<i64>()
+            + size_of_val(&*self.buckets)
     }
 
-    /// Returns one key of every group.
-    pub(super) fn list_keys(&self, key_index: usize) -> Vec<i64> {
-        self.keys.iter().skip(key_index).step_by(self.key_count).copied().collect()
+    /// Returns, for each key, its value in each group.
+    pub(super) fn into_keys(self) -> Vec<Vec<i64>> {
+        self.keys
     }
 
     /// Returns the entry of each row.
@@ -40,41 +50,81 @@ impl HashedGroups {
         keys: &[IntegerKey],
         selection: &Selection,
     ) -> Vec<u32> {
-        // Sparse keys are often truncated times, which come in runs.
-        let mut starts_run = vec![false; selection.get_row_count()];
+        // Clustered keys come in runs, of which only the first row needs a lookup.
+        let mask = selection.get_mask();
+        let mut starts_run = vec![true; mask.len()];
+        update_pairs(&mut starts_run[1..], &mask, |starts_run, follows_selected| {
+            *starts_run = !follows_selected
+        });
         for key in keys {
             with_codes!(&key.codes, |codes| {
-                let rows = starts_run[1..].iter_mut().zip(codes.windows(2));
-                rows.for_each(|(starts_run, pair)| *starts_run |= pair[0] != pair[1]);
+                let rows = zip(&mut starts_run[1..], zip(&codes[1..], &codes[..]));
+                rows.for_each(|(starts_run, (code, previous))| *starts_run |= code != previous);
             });
         }
-        let mut run_entry = None;
-        let assign_entry = |(row_index, (&is_selected, starts_run)): (usize, (&bool, bool))| {
-            if starts_run {
-                run_entry = None;
-            }
-            match run_entry {
-                Some(entry) => entry * u32::from(is_selected),
-                None if is_selected => *run_entry.insert(self.find_entry(keys, row_index)),
-                None => 0,
-            }
+        let mut first_rows = selection.clone();
+        first_rows.retain_values(&starts_run, |starts_run| starts_run);
+        let run_entries = self.find_entries(keys, &first_rows.list_indices());
+        let mut run_count = 0;
+        let assign_entry = |(&is_selected, &is_first): (&bool, &bool)| {
+            run_count += usize::from(is_first);
+            run_entries[run_count.saturating_sub(1)] * u32::from(is_selected)
         };
-        selection.get_mask().iter().zip(starts_run).enumerate().map(assign_entry).collect()
+        zip(&*mask, &*first_rows.get_mask()).map(assign_entry).collect()
     }
 
-    /// Returns the entry of one row, and creates its group if that is new.
-    pub(super) fn find_entry(&mut self, keys: &[IntegerKey], row_index: usize) -> u32 {
-        let new_group = self.table.len() as u32;
-        self.keys.extend(keys.iter().map(|key| key.get_key(row_index)));
-        let get_keys = |group: u32| &self.keys[group as usize * self.key_count..][..self.key_count];
-        let hash_keys = |&group: &u32| FxBuildHasher.hash_one(get_keys(group));
-        let is_equal = |&group: &u32| get_keys(group).iter().eq(get_keys(new_group));
-        let group = *self
-            .table
-            .entry(hash_keys(&new_group), is_equal, hash_keys)
-            .or_insert(new_group)
-            .get();
-        self.keys.truncate(self.table.len() * self.key_count);
-        SPARE_ENTRY_COUNT + group
+    /// Returns the entry of each of the rows at `indices`, and creates the groups that are new.
+    pub(super) fn find_entries(&mut self, keys: &[IntegerKey], indices: &Codes) -> Vec<u32> {
+        let keys: Vec<_> = keys.iter().map(|key| key.list_keys(indices)).collect();
+        let mut hashes = vec![0_u64; indices.get_count()];
+        for values in &keys {
+            update_pairs(&mut hashes, values, |hash, value| {
+                const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+                let product = (*hash ^ value as u64).wrapping_mul(MULTIPLIER);
+                *hash = (product ^ product >> 32).wrapping_mul(MULTIPLIER);
+            });
+        }
+        self.reserve_groups(hashes.len());
+        // This loop has no unpredictable branch, so its cache misses overlap.
+        let index_mask = self.buckets.len() - 1;
+        let read_entry = |hash: &u64| self.buckets[(hash >> 32) as usize & index_mask].entry;
+        std::hint::black_box(hashes.iter().map(read_entry).fold(0, u32::wrapping_add));
+
+        let find_entry = |(row_index, hash): (usize, u64)| {
+            let hash = (hash >> 32) as u32;
+            let mut index = hash as usize;
+            loop {
+                let bucket = &mut self.buckets[index & index_mask];
+                if bucket.entry == 0 {
+                    *bucket = Bucket { hash, entry: SPARE_ENTRY_COUNT + self.group_count as u32 };
+                    self.group_count += 1;
+                    zip(&mut self.keys, &keys).for_each(|(known, new)| known.push(new[row_index]));
+                    return bucket.entry;
+                }
+                let group = (bucket.entry - SPARE_ENTRY_COUNT) as usize;
+                if bucket.hash == hash
+                    && zip(&self.keys, &keys).all(|(known, new)| known[group] == new[row_index])
+                {
+                    return bucket.entry;
+                }
+                index += 1;
+            }
+        };
+        hashes.into_iter().enumerate().map(find_entry).collect()
+    }
+
+    fn reserve_groups(&mut self, additional_count: usize) {
+        let length = (2 * (self.group_count + additional_count)).next_power_of_two();
+        if length <= self.buckets.len() {
+            return;
+        }
+        let previous = std::mem::replace(&mut self.buckets, vec![Bucket::default(); length]);
+        for bucket in previous.into_iter().filter(|bucket| bucket.entry != 0) {
+            let mut index = bucket.hash as usize & (length - 1);
+            while self.buckets[index].entry != 0 {
+                index = (index + 1) & (length - 1);
+            }
+            self.buckets[index] = bucket;
+        }
     }
 }

@@ -5,51 +5,64 @@
 //! once, which the final aggregate resolves.
 
 mod hashed;
+mod sets;
 mod slots;
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
-use arrow::datatypes::SchemaRef;
+use std::iter::zip;
+
+use arrow::array::ArrayRef;
+use arrow::datatypes::Schema;
 use datafusion::common::Result;
 
 use self::hashed::HashedGroups;
+pub(crate) use self::sets::GroupingSets;
 use self::slots::SlotLayout;
 use crate::accumulators::{Accumulators, Assignment};
-use crate::keys::{IntegerKey, KeyEncoder};
+use crate::keys::{IntegerKey, KeyEncoder, decode_keys};
 use crate::program::Aggregation;
 use crate::rows::Rows;
-use crate::{Sink, create_fallback_error};
+use crate::{check_preemption, create_fallback_error};
 
-/// With more groups, aggregating before the shuffle saves little, and DataFusion can spill.
-const MAX_GROUP_COUNT: usize = 1 << 20;
+/// A hash table with more groups is emitted and starts again, so that it stays in the CPU's caches.
+const MAX_HASHED_GROUP_COUNT: usize = 480 << 10;
+/// The groups are held until the attempt ends, whereas DataFusion can stream them.
+const MAX_GROUP_COUNT: usize = 4 << 20;
 
-/// The groups of one attempt.
-pub(crate) struct Groups<'a> {
+/// The groups of one attempt by some of the keys.
+struct Groups<'a> {
     aggregation: &'a Aggregation,
-    schema: &'a SchemaRef,
+    key_indices: &'a [usize],
     encoders: Vec<KeyEncoder>,
-    hashed: (HashedGroups, Accumulators<'a>),
+    hashed: Option<(HashedGroups, Accumulators<'a>)>,
     slotted: Option<(SlotLayout, Accumulators<'a>)>,
-    /// The groups of the layouts that have been replaced.
-    results: Vec<RecordBatch>,
+    /// The groups of the layouts and hash tables that have been replaced.
+    results: Vec<EmittedGroups<Vec<i64>>>,
     result_row_count: usize,
     result_bytes: usize,
 }
 
+/// Columns with a row for each group. `K` is an encoded or a decoded key.
+struct EmittedGroups<K> {
+    keys: Vec<K>,
+    states: Vec<ArrayRef>,
+    row_count: usize,
+}
+
 impl<'a> Groups<'a> {
-    pub(crate) fn new(aggregation: &'a Aggregation, schema: &'a SchemaRef) -> Result<Self> {
-        Ok(Self {
+    fn new(aggregation: &'a Aggregation, key_indices: &'a [usize]) -> Self {
+        Self {
             aggregation,
-            schema,
-            encoders: aggregation.keys.iter().map(|_| KeyEncoder::default()).collect(),
-            hashed: (
-                HashedGroups::new(aggregation.keys.len()),
-                Accumulators::new(&aggregation.aggregates, 1)?,
-            ),
+            key_indices,
+            encoders: key_indices
+                .iter()
+                .map(|&index| KeyEncoder::new(&aggregation.keys[index]))
+                .collect(),
+            hashed: None,
             slotted: None,
             results: Vec::new(),
             result_row_count: 0,
             result_bytes: 0,
-        })
+        }
     }
 
     /// Returns slots that cover `keys`, unless there would be too many for `row_count` rows.
@@ -75,21 +88,41 @@ impl<'a> Groups<'a> {
 
     fn emit_slots(&mut self) -> Result<()> {
         let Some((layout, accumulators)) = self.slotted.take() else { return Ok(()) };
-        let list_keys = |key_index, slots: &[u32]| layout.list_keys(key_index, slots);
-        let batch = create_batch(self.schema, &self.encoders, accumulators, list_keys)?;
-        self.result_row_count += batch.num_rows();
-        self.result_bytes += batch.get_array_memory_size();
-        self.results.push(batch);
+        let slots = accumulators.list_used_groups();
+        let keys = (0..self.encoders.len()).map(|index| layout.list_keys(index, &slots));
+        self.emit_groups(keys.collect(), accumulators, &slots)
+    }
+
+    fn emit_hashed(&mut self) -> Result<()> {
+        let Some((table, accumulators)) = self.hashed.take() else { return Ok(()) };
+        let groups = Vec::from_iter(0..table.get_count() as u32);
+        self.emit_groups(table.into_keys(), accumulators, &groups)
+    }
+
+    fn emit_groups(
+        &mut self,
+        keys: Vec<Vec<i64>>,
+        accumulators: Accumulators,
+        groups: &[u32],
+    ) -> Result<()> {
+        check_preemption()?;
+        let states = accumulators.finish(groups, &self.aggregation.state_fields)?;
+        self.result_row_count += groups.len();
+        self.result_bytes += keys.iter().map(Vec::capacity).sum::<usize>() * size_of::<i64>()
+            + states.iter().map(|state| state.get_array_memory_size()).sum::<usize>();
+        self.results.push(EmittedGroups { keys, states, row_count: groups.len() });
         Ok(())
     }
-}
 
-impl Sink for Groups<'_> {
-    fn add_rows(&mut self, rows: &mut Rows) -> Result<()> {
-        if self.hashed.0.get_count() + self.result_row_count > MAX_GROUP_COUNT {
+    fn add_rows(&mut self, rows: &Rows) -> Result<()> {
+        if self.result_row_count > MAX_GROUP_COUNT {
             return Err(create_fallback_error("there are many groups"));
         }
-        let keys = self.aggregation.keys.iter().zip(&mut self.encoders);
+        let keys = self
+            .key_indices
+            .iter()
+            .map(|&index| &self.aggregation.keys[index])
+            .zip(&mut self.encoders);
         let keys = keys.map(|(key, encoder)| encoder.encode_key(rows.evaluate(key)?));
         let (keys, selection) = (keys.collect::<Result<Vec<_>>>()?, rows.get_selection());
 
@@ -101,52 +134,50 @@ impl Sink for Groups<'_> {
             let assignment = Assignment::Each(layout.assign_entries(&keys, selection));
             return accumulators.add_rows(rows, &assignment, layout.get_slot_count());
         }
-        let (groups, accumulators) = &mut self.hashed;
+        let (groups, accumulators) = match &mut self.hashed {
+            Some(hashed) => hashed,
+            empty => empty.insert((
+                HashedGroups::new(keys.len()),
+                Accumulators::new(&self.aggregation.aggregates, 1)?,
+            )),
+        };
         let assignment = if is_constant {
-            Assignment::Single(groups.find_entry(&keys, 0) as usize)
+            Assignment::Single(groups.find_entries(&keys, &vec![0_u32].into())[0] as usize)
         } else {
             Assignment::Each(groups.assign_entries(&keys, selection))
         };
-        accumulators.add_rows(rows, &assignment, groups.get_count())
+        accumulators.add_rows(rows, &assignment, groups.get_count())?;
+        if groups.get_count() > MAX_HASHED_GROUP_COUNT {
+            self.emit_hashed()?;
+        }
+        Ok(())
     }
 
     fn get_memory_bytes(&self) -> usize {
         let slot_bytes =
             self.slotted.as_ref().map_or(0, |(_, accumulators)| accumulators.get_memory_bytes());
+        let hashed_bytes = self.hashed.as_ref().map_or(0, |(groups, accumulators)| {
+            groups.get_memory_bytes() + accumulators.get_memory_bytes()
+        });
         let key_bytes = self.encoders.iter().map(KeyEncoder::get_memory_bytes).sum::<usize>();
-        self.hashed.0.get_memory_bytes()
-            + self.hashed.1.get_memory_bytes()
-            + slot_bytes
-            + key_bytes
-            + self.result_bytes
+        hashed_bytes + slot_bytes + key_bytes + self.result_bytes
     }
 
-    fn finish(mut self) -> Result<Vec<RecordBatch>> {
+    /// `schema` starts with all keys of the aggregation.
+    fn finish(mut self, schema: &Schema) -> Result<Vec<EmittedGroups<ArrayRef>>> {
         self.emit_slots()?;
-        let Self { schema, encoders, hashed: (groups, accumulators), mut results, .. } = self;
-        if groups.get_count() > 0 {
-            results.push(create_batch(schema, &encoders, accumulators, |key_index, _| {
-                groups.list_keys(key_index)
-            })?);
-        }
-        Ok(results)
+        self.emit_hashed()?;
+        let dictionaries: Vec<_> =
+            self.encoders.into_iter().map(KeyEncoder::into_dictionary).collect();
+        let decode_groups = |EmittedGroups { keys, states, row_count }: EmittedGroups<Vec<i64>>| {
+            check_preemption()?;
+            let keys = zip(keys, zip(&dictionaries, self.key_indices)).map(
+                |(keys, (dictionary, &index))| {
+                    decode_keys(&keys, dictionary.as_ref(), schema.field(index).data_type())
+                },
+            );
+            Ok(EmittedGroups { keys: keys.collect::<Result<_>>()?, states, row_count })
+        };
+        self.results.into_iter().map(decode_groups).collect()
     }
-}
-
-/// Returns a row for each group that has rows. `list_keys` returns one key of the given groups.
-fn create_batch(
-    schema: &SchemaRef,
-    encoders: &[KeyEncoder],
-    accumulators: Accumulators,
-    list_keys: impl Fn(usize, &[u32]) -> Vec<i64>,
-) -> Result<RecordBatch> {
-    let (key_fields, state_fields) = schema.fields().split_at(encoders.len());
-    let groups = accumulators.list_used_groups();
-    let decode_keys = |index: usize| {
-        encoders[index].decode_keys(&list_keys(index, &groups), key_fields[index].data_type())
-    };
-    let mut columns = (0..encoders.len()).map(decode_keys).collect::<Result<Vec<_>>>()?;
-    columns.extend(accumulators.finish(&groups, state_fields)?);
-    let options = RecordBatchOptions::new().with_row_count(Some(groups.len()));
-    Ok(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?)
 }

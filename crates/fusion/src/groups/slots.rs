@@ -8,7 +8,7 @@ use shoal_vector::{Code, Selection, with_codes};
 use crate::accumulators::SPARE_ENTRY_COUNT;
 use crate::keys::{IntegerKey, NULL_KEY};
 
-const MAX_SLOT_COUNT: u64 = 1 << 18;
+const MAX_SLOT_COUNT: u64 = 1 << 20;
 /// One of DataFusion's accumulators may take far more memory for each slot.
 const MAX_GENERAL_SLOT_COUNT: u64 = 1 << 12;
 /// Clearing and searching more slots than this would cost more than hashing the rows.
@@ -52,15 +52,12 @@ impl SlotLayout {
             })
         };
         let required = || keys.iter().map(KeyRange::from_key);
-        let extend_layout = |previous: &Self| {
-            create_layout(
-                zip(&previous.ranges, required())
-                    .map(|(range, key)| range.extend_to(&key))
-                    .collect(),
-            )
+        let extend_layout = |extend_range: fn(&KeyRange, &KeyRange) -> KeyRange| {
+            let ranges = zip(&previous?.ranges, required());
+            create_layout(ranges.map(|(range, key)| extend_range(range, &key)).collect())
         };
-        previous
-            .and_then(extend_layout)
+        extend_layout(KeyRange::double_to)
+            .or_else(|| extend_layout(KeyRange::extend_to))
             .or_else(|| create_layout(required().map(KeyRange::add_slack).collect()))
     }
 
@@ -133,6 +130,15 @@ impl KeyRange {
             return *self;
         }
         Self { first: self.first.min(other.first), last: self.last.max(other.last) }.add_slack()
+    }
+
+    /// IDs and times keep rising, so a range that they exceed grows geometrically.
+    fn double_to(&self, other: &Self) -> Self {
+        let extended = self.extend_to(other);
+        if self.contains_range(other) || other.last <= self.last {
+            return extended;
+        }
+        Self { last: extended.last.max(2 * self.last - self.first), ..extended }
     }
 
     /// The next segment's bounds are often a little wider, which should not need a new layout.
