@@ -21,6 +21,7 @@ mod join;
 mod keys;
 mod pipeline;
 mod program;
+mod row_index;
 mod rows;
 mod top_rows;
 

@@ -30,8 +30,8 @@ pub(crate) struct Pipeline {
 
 pub(crate) struct PipelineJoin {
     pub(crate) join_type: JoinType,
-    pub(crate) probe_key: PhysicalExprRef,
-    pub(crate) build_key: PhysicalExprRef,
+    pub(crate) probe_keys: Vec<PhysicalExprRef>,
+    pub(crate) build_keys: Vec<PhysicalExprRef>,
     /// Whether NULL keys are equal.
     pub(crate) matches_nulls: bool,
     /// The build columns among the pipeline's fields.
@@ -70,23 +70,27 @@ impl Pipeline {
 
     fn add_join(mut self, join: &HashJoinExec) -> Result<Self> {
         use JoinType::{Inner, Right, RightAnti, RightSemi};
-        let [(build_key, probe_key)] = join.on() else {
-            return Err(create_fallback_error("a join has several keys"));
-        };
         if !matches!(join.join_type, Inner | Right | RightSemi | RightAnti)
             || join.filter.is_some() && join.join_type != Inner
             || join.null_aware
-            || build_key.data_type(&join.left.schema())?
-                != probe_key.data_type(&join.right.schema())?
+            || join.on().is_empty()
         {
             return Err(create_fallback_error("a join is not a lookup of each probe row"));
         }
         let first_index = self.fields.len();
         self.fields.extend_from_slice(join.left.schema().fields());
         let field_indices = first_index..self.fields.len();
-        let probe_key = self.resolve(probe_key)?;
         let build_columns = create_columns(field_indices.clone());
-        let build_key = substitute_columns(build_key, &build_columns)?;
+        let (mut build_keys, mut probe_keys) = (Vec::new(), Vec::new());
+        for (build_key, probe_key) in join.on() {
+            if build_key.data_type(&join.left.schema())?
+                != probe_key.data_type(&join.right.schema())?
+            {
+                return Err(create_fallback_error("the keys of a join have different types"));
+            }
+            build_keys.push(substitute_columns(build_key, &build_columns)?);
+            probe_keys.push(self.resolve(probe_key)?);
+        }
         if let Some(filter) = &join.filter {
             let get_column = |column: &ColumnIndex| match column.side {
                 JoinSide::Left => build_columns[column.index].clone(),
@@ -100,8 +104,8 @@ impl Pipeline {
         }
         self.joins.push(PipelineJoin {
             join_type: join.join_type,
-            probe_key,
-            build_key,
+            probe_keys,
+            build_keys,
             matches_nulls: join.null_equality == NullEquality::NullEqualsNull,
             field_indices,
         });

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
-use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{JoinType, Result};
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
-use datafusion::physical_expr::expressions::{CaseExpr, Literal, is_not_null, lit};
+use datafusion::physical_expr::expressions::{CaseExpr, Column, Literal, is_not_null, lit};
 use datafusion::physical_expr::{LexOrdering, PhysicalExprRef};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
@@ -56,8 +57,8 @@ pub(crate) struct Ranking {
 
 pub(crate) struct Join {
     pub(crate) join_type: JoinType,
-    pub(crate) probe_key: Operand,
-    pub(crate) build_key: RowExpression,
+    pub(crate) probe_keys: Vec<Operand>,
+    pub(crate) build_keys: Vec<RowExpression>,
     pub(crate) matches_nulls: bool,
     /// The index among the pipeline's fields of the first build column.
     pub(crate) first_field_index: usize,
@@ -120,11 +121,17 @@ impl Program {
         let mut compiler = Compiler { pipeline: &pipeline, joins: Vec::new() };
 
         for join in &pipeline.joins {
-            let probe_key = compiler.place_operand(&join.probe_key, Usage::Value)?;
+            let probe_keys = join
+                .probe_keys
+                .iter()
+                .map(|key| compiler.place_operand(key, Usage::Value))
+                .try_collect()?;
+            let build_keys =
+                join.build_keys.iter().map(|key| RowExpression::new(key, &pipeline.fields));
             compiler.joins.push(Join {
                 join_type: join.join_type,
-                probe_key,
-                build_key: RowExpression::new(&join.build_key, &pipeline.fields)?,
+                probe_keys,
+                build_keys: build_keys.try_collect()?,
                 matches_nulls: join.matches_nulls,
                 first_field_index: join.field_indices.start,
                 attributes: Vec::new(),
@@ -289,12 +296,38 @@ impl Compiler<'_> {
                 attributes.push(Attribute { expression, usage });
                 Operand::Attribute { join_index, attribute_index: attributes.len() - 1 }
             }
-            _ => {
-                let columns = create_columns(expression.get_input_indices().iter().copied());
-                let inputs = columns.iter().map(|column| self.place_operand(column, Usage::Value));
-                Operand::Mixed { inputs: inputs.collect::<Result<_>>()?, expression }
-            }
+            _ => self.place_mixed_operand(resolved)?,
         })
+    }
+
+    /// The inputs are the columns of `resolved`, and its conditions that read one source alone.
+    /// `CASE WHEN dimension.name = 'a' THEN fact.amount END` thus compares no string for each row.
+    fn place_mixed_operand(&mut self, resolved: &PhysicalExprRef) -> Result<Operand> {
+        let schema = Schema::new(self.pipeline.fields.clone());
+        let (mut parts, mut fields) = (Vec::<PhysicalExprRef>::new(), Vec::new());
+        let rewritten = resolved.clone().transform_down(|node| {
+            let data_type = node.data_type(&schema)?;
+            let is_input = node.is::<Column>()
+                || data_type == DataType::Boolean
+                    && self
+                        .list_sources(&RowExpression::new(&node, schema.fields())?)
+                        .dedup()
+                        .count()
+                        == 1;
+            if !is_input {
+                return Ok(Transformed::no(node));
+            }
+            let index =
+                parts.iter().position(|part| Arc::ptr_eq(part, &node)).unwrap_or_else(|| {
+                    parts.push(node);
+                    fields.push(Arc::new(Field::new("", data_type, true)));
+                    parts.len() - 1
+                });
+            Ok(Transformed::yes(Arc::new(Column::new("", index)) as _))
+        })?;
+        let inputs =
+            parts.iter().map(|part| self.place_operand(part, Usage::Value)).try_collect()?;
+        Ok(Operand::Mixed { expression: RowExpression::new(&rewritten.data, &fields)?, inputs })
     }
 
     /// Returns the join that provides each input of `expression`, or `None` for the scan.

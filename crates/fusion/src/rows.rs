@@ -48,7 +48,8 @@ impl<'a> Rows<'a> {
                 return Ok(None);
             }
             rows.compact_if_sparse();
-            let build_rows = table.find_rows(rows.evaluate(&join.probe_key)?)?;
+            let keys = join.probe_keys.iter().map(|key| rows.evaluate(key));
+            let build_rows = table.index.find_rows(&keys.collect::<Result<Vec<_>>>()?)?;
             match join.join_type {
                 JoinType::Right => {}
                 JoinType::RightAnti => rows.selection.retain_codes(&build_rows, 0..=0),

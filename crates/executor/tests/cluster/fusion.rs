@@ -292,6 +292,27 @@ async fn reuses_a_join_table_only_for_the_same_rows_and_expressions() {
 }
 
 #[tokio::test]
+async fn looks_up_composite_keys() {
+    let (tables, mut cluster) = (create_tables(&mut StdRng::seed_from_u64(13)), Cluster::start());
+    let key_lists = [&["small", "text"][..], &["text", "flag", "sparse"]];
+    for (keys, operator) in itertools::iproduct!(key_lists, ["=", "is not distinct from"]) {
+        let conditions: Vec<_> =
+            keys.iter().map(|key| format!("(d.{key} {operator} f.{key})")).collect();
+        let (keys, condition) = (keys.join(", "), conditions.join(" and "));
+        let sql = format!(
+            "select d.first_id, count(*), sum(case when d.first_id > 50 and f.flag then f.id else d.first_id end) \
+             from facts f left join (select {keys}, min(id) first_id from dimension group by {keys}) d \
+             on {condition} group by 1"
+        );
+        assert!(
+            cluster.check_query(&tables, &format!("{sql} having d.first_id >= 0"), false).await > 0,
+            "{sql}"
+        );
+        assert!(check_query(&mut cluster, &tables, &sql).await, "{sql}");
+    }
+}
+
+#[tokio::test]
 async fn sums_beyond_64_bits() {
     let (tables, mut cluster) = (create_tables(&mut StdRng::seed_from_u64(7)), Cluster::start());
     let sql = "select sum(id + 30000000000000000), sum(-30000000000000000 - id) from facts";
