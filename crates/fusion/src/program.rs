@@ -353,21 +353,21 @@ fn choose_native_function(
 ) -> Option<NativeFunction> {
     use DataType::{Boolean, Date32, Decimal128, Float64, Int16, Int32, Int64, Timestamp, UInt64};
     let state_types: Vec<_> = state_fields.iter().map(|field| field.data_type()).collect();
-    let is_integral = matches!(
+    let is_coded = matches!(
         argument_type,
-        Boolean | Int16 | Int32 | Int64 | Date32 | Timestamp(..) | Decimal128(..)
+        Boolean | Float64 | Int16 | Int32 | Int64 | Date32 | Timestamp(..) | Decimal128(..)
     );
     Some(match (function.fun().name(), argument_type, &state_types[..]) {
         _ if function.is_distinct() => return None,
-        ("count", _, [Int64]) if is_integral || *argument_type == Float64 => NativeFunction::Count,
+        ("count", _, [Int64]) if is_coded => NativeFunction::Count,
         ("sum", Int64, [Int64]) => NativeFunction::SumIntegers,
         ("sum", Decimal128(_, scale), [Decimal128(_, sum_scale)]) if scale == sum_scale => {
             NativeFunction::SumIntegers
         }
         ("sum", Float64, [Float64]) => NativeFunction::SumFloats,
         ("avg", Float64, [UInt64, Float64]) => NativeFunction::AverageFloats,
-        ("min" | "bool_and", _, [_]) if is_integral => NativeFunction::Min,
-        ("max" | "bool_or", _, [_]) if is_integral => NativeFunction::Max,
+        ("min" | "bool_and", _, [_]) if is_coded => NativeFunction::Min,
+        ("max" | "bool_or", _, [_]) if is_coded => NativeFunction::Max,
         _ => return None,
     })
 }

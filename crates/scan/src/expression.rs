@@ -20,6 +20,7 @@ use prost::Message;
 use shoal_vector::{Codes, Vector};
 
 use crate::cache::compute_hash;
+use crate::step_function::{evaluate_steps, is_step_function};
 use crate::{ScanContext, ScanSpec, Segment};
 
 /// Evaluating on a column's domain pays if the column has this many times more rows.
@@ -39,6 +40,7 @@ pub struct RowExpression {
     expression: PhysicalExprRef,
     schema: SchemaRef,
     input_indices: Vec<usize>,
+    is_step_function: bool,
 }
 
 impl RowExpression {
@@ -61,7 +63,8 @@ impl RowExpression {
         let create_field = |&index: &usize| Field::new("", fields[index].data_type().clone(), true);
         let schema =
             Arc::new(Schema::new(input_indices.iter().map(create_field).collect::<Vec<_>>()));
-        Ok(Self { expression: renumbered.data, schema, input_indices })
+        let is_step_function = is_step_function(&renumbered.data, &schema);
+        Ok(Self { expression: renumbered.data, schema, input_indices, is_step_function })
     }
 
     /// Fails if [`Self::new`] would.
@@ -91,7 +94,7 @@ impl RowExpression {
 
     /// Evaluates the expression. `inputs` correspond to [`Self::get_input_indices`].
     pub fn evaluate(&self, inputs: &[Vector], row_count: usize) -> Result<Vector> {
-        match self.evaluate_cheaply(inputs) {
+        match self.evaluate_cheaply(inputs).or_else(|| self.evaluate_step_function(inputs)) {
             Some(vector) => Ok(vector),
             None => self.evaluate_rows(inputs, row_count),
         }
@@ -107,6 +110,14 @@ impl RowExpression {
         let domain = input.list_domain(input.codes.get_count() / MIN_ROWS_PER_CODE)?;
         let results = self.evaluate_rows(&[domain], input.max_code as usize + 1).ok()?;
         results.encode_strings().take_rows(&input.codes).ok()
+    }
+
+    fn evaluate_step_function(&self, inputs: &[Vector]) -> Option<Vector> {
+        let input = inputs.first().filter(|_| self.is_step_function)?.as_coded()?;
+        evaluate_steps(input, |points| {
+            let point_count = points.get_row_count();
+            self.evaluate_rows(&[points], point_count).ok()
+        })
     }
 
     fn evaluate_rows(&self, inputs: &[Vector], row_count: usize) -> Result<Vector> {

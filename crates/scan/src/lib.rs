@@ -50,6 +50,7 @@ mod sharing;
 mod skipping;
 mod spec;
 mod split;
+mod step_function;
 mod stream;
 mod tasks;
 mod zstd_pages;

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanArray, Int64Array, RecordBatch, StringViewArray};
+use arrow::array::{
+    ArrayRef, BooleanArray, Int64Array, RecordBatch, StringViewArray, TimestampMicrosecondArray,
+};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, TimeUnit};
 use rand::rngs::StdRng;
@@ -308,6 +310,44 @@ async fn looks_up_composite_keys() {
             cluster.check_query(&tables, &format!("{sql} having d.first_id >= 0"), false).await > 0,
             "{sql}"
         );
+        assert!(check_query(&mut cluster, &tables, &sql).await, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn evaluates_time_buckets_by_intervals() {
+    let mut random = StdRng::seed_from_u64(14);
+    let mut draw =
+        || random.random_bool(0.9).then(|| random.random_range(-4_000_000_000..4_000_000_000_i64));
+    let times: TimestampMicrosecondArray = (0..8000).map(|_| draw()).collect();
+    let (mut tables, mut cluster) = (Tables::new(), Cluster::start());
+    tables.add_table(
+        "events",
+        &RecordBatch::try_from_iter([("moment", Arc::new(times) as ArrayRef)]).unwrap(),
+        4,
+    );
+    for bucket in [
+        "floor(extract(epoch from moment) / 900) * 900",
+        "floor((extract(epoch from moment) + 0.5) / -1000.25) * 3 - 1",
+        "floor(extract(epoch from moment) / 20)",
+        // It is periodic, so equal results at two times imply nothing.
+        "floor(extract(second from moment) / 30)",
+    ] {
+        let sql =
+            format!("select {bucket}, count(*), min(moment), max(moment) from events group by 1");
+        assert!(check_query(&mut cluster, &tables, &sql).await, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn groups_and_ranks_special_floats() {
+    let (tables, mut cluster) = (create_tables(&mut StdRng::seed_from_u64(15)), Cluster::start());
+    let value = "case id % 5 when 0 then 'NaN' when 1 then '-Infinity' when 2 then '-0' else weight + 0.5 end";
+    for sql in [
+        format!("select id % 5, min({value}), max({value}) from facts group by 1"),
+        format!("select min({value}), max({value}) from facts"),
+        format!("select {value}, count(*) from facts group by 1"),
+    ] {
         assert!(check_query(&mut cluster, &tables, &sql).await, "{sql}");
     }
 }

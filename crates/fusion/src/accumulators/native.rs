@@ -10,7 +10,7 @@ use arrow::array::{ArrayRef, Decimal128Array, Float64Array, Int64Array, UInt64Ar
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::DataType;
 use datafusion::common::Result;
-use shoal_vector::loops::{fold_pairs, sum_floats};
+use shoal_vector::loops::{fold_pairs, map_values, sum_floats, update_pairs};
 use shoal_vector::{
     Code, CodedVector, Selection, Values, Vector, create_integer_array, with_codes,
 };
@@ -87,15 +87,19 @@ impl NativeAccumulator {
                     }
                 }
             }
-            (State::Extrema(extrema), &Values::Integers { base })
-                if self.function == NativeFunction::Min =>
-            {
-                extrema.resize(entry_count, i64::MAX);
-                input.reduce_integers(extrema, vector, base, i64::MAX, i64::min);
-            }
-            (State::Extrema(extrema), &Values::Integers { base }) => {
-                extrema.resize(entry_count, i64::MIN);
-                input.reduce_integers(extrema, vector, base, i64::MIN, i64::max);
+            (State::Extrema(extrema), values) => {
+                let (vector, base) = match values {
+                    &Values::Integers { base } => (vector, base),
+                    Values::Floats(floats) => (&rank_floats(vector, floats), i64::MIN),
+                    _ => return Err(create_fallback_error("an argument has a dictionary")),
+                };
+                if self.function == NativeFunction::Min {
+                    extrema.resize(entry_count, i64::MAX);
+                    input.reduce_integers(extrema, vector, base, i64::MAX, i64::min);
+                } else {
+                    extrema.resize(entry_count, i64::MIN);
+                    input.reduce_integers(extrema, vector, base, i64::MIN, i64::max);
+                }
             }
             _ => return Err(create_fallback_error("an argument has another form than its type")),
         }
@@ -138,12 +142,14 @@ impl NativeAccumulator {
             }
             State::Extrema(extrema) => {
                 let select = if self.function == NativeFunction::Min { i64::min } else { i64::max };
-                create_integer_array(
-                    data_type,
-                    &used.merge_lanes(&extrema, select),
-                    nulls.clone(),
-                    |value| value,
-                )?
+                let extrema = used.merge_lanes(&extrema, select);
+                if *data_type == DataType::Float64 {
+                    let floats =
+                        map_values(&extrema, |rank| f64::from_bits(invert_negative(rank) as u64));
+                    Arc::new(Float64Array::new(floats.into(), nulls.clone()))
+                } else {
+                    create_integer_array(data_type, &extrema, nulls.clone(), |value| value)?
+                }
             }
             State::IntegerSums(sums) => {
                 match (sums.finish(used), data_type) {
@@ -165,6 +171,33 @@ impl NativeAccumulator {
         let counts = counts.iter().map(|&count| count as u64).collect();
         Ok(vec![Arc::new(UInt64Array::new(counts, nulls)), value])
     }
+}
+
+/// Returns integers from a base of `i64::MIN` that are in the total order of `floats`, which are the
+/// values of `vector`.
+fn rank_floats(vector: &CodedVector, floats: &[f64]) -> CodedVector {
+    // The only float whose code would be 0 is a NaN, and so is the next one.
+    let mut ranks = map_values(floats, |float| {
+        invert_negative(float.to_bits() as i64).abs_diff(i64::MIN).max(1)
+    });
+    if vector.has_nulls {
+        with_codes!(&vector.codes, |codes| update_pairs(&mut ranks, codes, |rank, code| {
+            *rank = if code == 0 { 0 } else { *rank };
+        }));
+    }
+    CodedVector {
+        data_type: DataType::Int64,
+        codes: ranks.into(),
+        has_nulls: vector.has_nulls,
+        max_code: u64::MAX,
+        values: Values::Integers { base: i64::MIN },
+    }
+}
+
+/// Converts the bits of a float to its rank, or back.
+#[inline(always)]
+fn invert_negative(bits: i64) -> i64 {
+    if bits < 0 { bits ^ i64::MAX } else { bits }
 }
 
 /// Sums in 64 bits, and moves them to 128 before they could overflow.

@@ -1,12 +1,16 @@
 //! Numbers groups in order of appearance, through a hash table.
 
+use std::hint::{black_box, select_unpredictable};
 use std::iter::zip;
 
-use shoal_vector::loops::update_pairs;
+use shoal_vector::loops::{map_values, update_pairs};
 use shoal_vector::{Codes, Selection, with_codes};
 
 use crate::accumulators::SPARE_ENTRY_COUNT;
 use crate::keys::IntegerKey;
+
+/// The buckets and keys of this many rows fit the CPU's first-level cache.
+const PREFETCH_ROW_COUNT: usize = 128;
 
 /// An open-addressing table with linear probing, at most half full.
 pub(super) struct HashedGroups {
@@ -85,32 +89,55 @@ impl HashedGroups {
             });
         }
         self.reserve_groups(hashes.len());
-        // This loop has no unpredictable branch, so its cache misses overlap.
-        let index_mask = self.buckets.len() - 1;
-        let read_entry = |hash: &u64| self.buckets[(hash >> 32) as usize & index_mask].entry;
-        std::hint::black_box(hashes.iter().map(read_entry).fold(0, u32::wrapping_add));
-
-        let find_entry = |(row_index, hash): (usize, u64)| {
-            let hash = (hash >> 32) as u32;
-            let mut index = hash as usize;
-            loop {
-                let bucket = &mut self.buckets[index & index_mask];
-                if bucket.entry == 0 {
-                    *bucket = Bucket { hash, entry: SPARE_ENTRY_COUNT + self.group_count as u32 };
-                    self.group_count += 1;
-                    zip(&mut self.keys, &keys).for_each(|(known, new)| known.push(new[row_index]));
-                    return bucket.entry;
-                }
-                let group = (bucket.entry - SPARE_ENTRY_COUNT) as usize;
-                if bucket.hash == hash
-                    && zip(&self.keys, &keys).all(|(known, new)| known[group] == new[row_index])
-                {
-                    return bucket.entry;
-                }
-                index += 1;
+        let hashes = map_values(&hashes, |hash| (hash >> 32) as u32);
+        let mut entries = Vec::with_capacity(hashes.len());
+        for hashes in hashes.chunks(PREFETCH_ROW_COUNT) {
+            self.prefetch_groups(hashes);
+            for &hash in hashes {
+                entries.push(self.find_entry(&keys, entries.len(), hash));
             }
-        };
-        hashes.into_iter().enumerate().map(find_entry).collect()
+        }
+        entries
+    }
+
+    /// Reads the first bucket of each hash, and its group's keys. These loops have no unpredictable
+    /// branch, so their cache misses overlap.
+    fn prefetch_groups(&self, hashes: &[u32]) {
+        let mut groups = [0; PREFETCH_ROW_COUNT];
+        for (group, &hash) in zip(&mut groups, hashes) {
+            let bucket = self.buckets[hash as usize & (self.buckets.len() - 1)];
+            *group = select_unpredictable(
+                bucket.hash == hash,
+                bucket.entry.saturating_sub(SPARE_ENTRY_COUNT),
+                0,
+            );
+        }
+        for values in self.keys.iter().filter(|values| !values.is_empty()) {
+            black_box(
+                groups[..hashes.len()].iter().fold(0, |bits, &group| bits ^ values[group as usize]),
+            );
+        }
+    }
+
+    #[inline(always)]
+    fn find_entry(&mut self, keys: &[Vec<i64>], row_index: usize, hash: u32) -> u32 {
+        let (mut index, index_mask) = (hash as usize, self.buckets.len() - 1);
+        loop {
+            let bucket = &mut self.buckets[index & index_mask];
+            if bucket.entry == 0 {
+                *bucket = Bucket { hash, entry: SPARE_ENTRY_COUNT + self.group_count as u32 };
+                self.group_count += 1;
+                zip(&mut self.keys, keys).for_each(|(known, new)| known.push(new[row_index]));
+                return bucket.entry;
+            }
+            let group = (bucket.entry - SPARE_ENTRY_COUNT) as usize;
+            if bucket.hash == hash
+                && zip(&self.keys, keys).all(|(known, new)| known[group] == new[row_index])
+            {
+                return bucket.entry;
+            }
+            index += 1;
+        }
     }
 
     fn reserve_groups(&mut self, additional_count: usize) {
