@@ -6,7 +6,7 @@ import secrets
 import threading
 import time
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 from flask import Flask, abort, jsonify, request
@@ -31,6 +31,10 @@ class RestServer:
         self.credential_lifetime_seconds = 900.0
         #: Statuses with which the next requests for a table fail.
         self.injected_statuses: list[int] = []
+        #: Called with the namespace before each request below one. A result is the response.
+        self.intercept_request: Callable[[str], object] = lambda _: None
+        self.token_lifetime_seconds: int | str = 3600
+        self.is_token_endpoint_available = True
         #: Further members of the response for each table, by its name.
         self.table_members: dict[str, dict] = {}
         self.status_counts: Counter[int] = Counter()
@@ -63,20 +67,27 @@ class RestServer:
         token = request.headers.get("Authorization", "").removeprefix("Bearer ")
         if request.method == "GET" and token not in self.valid_tokens:
             return _create_error(401, f"unknown token {token}")
-        return None
+        namespace = (request.view_args or {}).get("namespace")
+        return namespace and self.intercept_request(namespace)
 
     def _count_response(self, response):
         self.status_counts[response.status_code] += 1
         return response
 
     def _issue_token(self):
+        if not self.is_token_endpoint_available:
+            return {"error": "temporarily_unavailable"}, 503
         expected = {"client_id": CLIENT_ID, "client_secret": CLIENT_SECRET, "scope": "catalog"}
         if request.form.to_dict() != {"grant_type": "client_credentials", **expected}:
             return {"error": "invalid_client", "error_description": str(request.form)}, 401
         token = secrets.token_hex()
         self.valid_tokens.add(token)
         self.issued_secrets.add(token)
-        return {"access_token": token, "token_type": "bearer", "expires_in": 3600}
+        return {
+            "access_token": token,
+            "token_type": "bearer",
+            "expires_in": self.token_lifetime_seconds,
+        }
 
     def _get_config(self):
         if request.args.get("warehouse") != WAREHOUSE:

@@ -233,7 +233,7 @@ def test_tokens_and_vended_credentials_are_renewed(get_lake, namespace, monkeypa
     wait_until(is_renewed)
 
 
-def test_rest_errors_are_retried_or_reported_without_the_token(get_lake, namespace):
+def test_rest_errors_are_retried_or_reported_without_the_token(get_lake, namespace, monkeypatch):
     lake = get_lake("vending_rest")
     server = lake.server.rest_server
     lake.create_table(namespace, "t", 1)
@@ -244,7 +244,8 @@ def test_rest_errors_are_retried_or_reported_without_the_token(get_lake, namespa
     server.injected_statuses = [500]
     assert lake.list_ids(f"{namespace}.t") == [1]
     assert server.status_counts[304] > unchanged_count
-    server.injected_statuses = [403]
+    # Hedges of the lookup get the same status.
+    monkeypatch.setattr(server, "injected_statuses", [403] * 10)
     with pytest.raises(psycopg.errors.InsufficientPrivilege, match="injected for Bearer <token>"):
         lake.list_ids(f"{namespace}.t")
 

@@ -109,10 +109,14 @@ impl Catalog {
         self.backend.list_namespaces().await.map(normalize_listing)
     }
 
-    /// Returns the namespace and name of every table, in order.
+    /// Returns the namespace and name of every table, in order. A namespace whose listing is
+    /// forbidden has none.
     pub async fn list_tables(&self) -> Result<Vec<(String, String)>> {
         let list_namespace = |namespace: String| async move {
-            let names = normalize_listing(self.backend.list_tables(&namespace).await?);
+            let names = match self.backend.list_tables(&namespace).await {
+                Err(error) if error.kind == ErrorKind::PermissionDenied => Vec::new(),
+                names => normalize_listing(names?),
+            };
             Result::<Vec<_>>::Ok(names.into_iter().map(|name| (namespace.clone(), name)).collect())
         };
         let listings = stream::iter(self.list_namespaces().await?).map(list_namespace);

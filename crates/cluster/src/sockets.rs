@@ -61,13 +61,18 @@ pub(crate) async fn resolve_advertised_address(
     };
     // A port of its own is for a node behind a port mapping. An IPv6 address has several colons.
     let mapping = host.split_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
-    lookup_host(mapping.unwrap_or((host, bound.port())))
+    let (name, port) = mapping.unwrap_or((host, bound.port()));
+    // Debian's hosts file maps a machine's own name to 127.0.1.1, which no other machine reaches.
+    let is_loopback_allowed =
+        bound.ip().is_loopback() || name == "localhost" || name.parse::<std::net::IpAddr>().is_ok();
+    lookup_host((name, port))
         .await
         .map_err(|error| create_error(format!("cannot resolve advertised host {host:?}: {error}")))?
+        .filter(|address| is_loopback_allowed || !address.ip().is_loopback())
         .find(|address| address.is_ipv4() == bound.is_ipv4())
         .ok_or_else(|| {
             create_error(format!(
-                "advertised host {host:?} has no address of the family of {bound}"
+                "advertised host {host:?} has no non-loopback address of the family of {bound}"
             ))
         })
 }

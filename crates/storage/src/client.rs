@@ -12,8 +12,8 @@ use object_store::{ClientConfigKey, ObjectStore, RetryConfig, StaticCredentialPr
 use shoal_core::{Error, ErrorKind, Result};
 use tokio::runtime::Handle;
 
-use crate::Credentials;
 use crate::location::{Location, Provider};
+use crate::{Credentials, create_aws_provider};
 
 /// Replaces the client's 30 s, which a large read may exceed. Callers apply tighter timeouts.
 const CLIENT_TIMEOUT: &str = "600s";
@@ -89,9 +89,15 @@ pub(crate) fn create_client(
             let builder = resolve_virtual_host(builder, bucket)?;
             // Sessions of S3 Express are requested from AWS, whatever the endpoint is.
             let is_express = is_directory_bucket(bucket) && get_endpoint(&builder).is_none();
-            let builder =
-                builder.with_bucket_name(bucket).with_s3_express(is_express).with_retry(retry);
-            Client::from_remote(builder.with_http_connector(connector).build().map_err(reject)?)
+            let mut builder = builder.with_retry(retry).with_http_connector(connector);
+            let has_static_key =
+                builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_some();
+            if credentials.is_none() && !has_static_key {
+                let provider = create_aws_provider(builder.clone()).map_err(reject)?;
+                builder = builder.with_credentials(provider);
+            }
+            let builder = builder.with_bucket_name(bucket).with_s3_express(is_express);
+            Client::from_remote(builder.build().map_err(reject)?)
         }
         Provider::Google => {
             let mut builder = GoogleCloudStorageBuilder::from_env()

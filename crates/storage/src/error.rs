@@ -9,6 +9,23 @@ use shoal_core::{Error, ErrorKind};
 /// The codes with which S3 rejects a session token. Their status is 400.
 const REJECTED_TOKEN_CODES: [&str; 3] = ["ExpiredToken", "InvalidToken", "TokenRefreshRequired"];
 
+/// The codes with status 400 that are worth a retry. They come from S3, from STS, and from KMS for
+/// an encrypted object.
+const TRANSIENT_CODES: [&str; 12] = [
+    "BandwidthLimitExceeded",
+    "IDPCommunicationError",
+    "KMS.ThrottlingException",
+    "PriorRequestNotComplete",
+    "RequestLimitExceeded",
+    "RequestThrottled",
+    "RequestTimeout",
+    "SlowDown",
+    "ThrottledException",
+    "Throttling",
+    "ThrottlingException",
+    "TooManyRequestsException",
+];
+
 /// Maps an error to its kind. Only [`ErrorKind::Unavailable`] is worth retrying.
 pub fn classify_error(error: object_store::Error) -> Error {
     use object_store::Error as Source;
@@ -51,7 +68,7 @@ fn has_code(response: &RetryError, code: &str) -> bool {
 fn classify_response(error: &RetryError) -> ErrorKind {
     let has_code = |code| has_code(error, code);
     match error.status().map(|status| status.as_u16()) {
-        Some(400) if has_code("RequestTimeout") => ErrorKind::Unavailable,
+        Some(400) if TRANSIENT_CODES.into_iter().any(has_code) => ErrorKind::Unavailable,
         Some(400) if REJECTED_TOKEN_CODES.into_iter().any(has_code) => ErrorKind::PermissionDenied,
         Some(401 | 403) => ErrorKind::PermissionDenied,
         Some(404) => ErrorKind::MissingFile,

@@ -2,6 +2,7 @@
 //! and hedging that keep an object store's tail latency out of a query's.
 
 mod client;
+mod credentials;
 mod error;
 mod listing;
 mod location;
@@ -23,10 +24,11 @@ use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::client::Client;
+pub use crate::credentials::create_aws_provider;
 pub use crate::error::{classify_error, is_failed_precondition};
 use crate::listing::ListScope;
 use crate::location::{Location, Provider};
-use crate::policy::{Policy, RequestClass};
+pub use crate::policy::{Policy, RequestClass, ServiceProfile};
 pub use crate::request::get_e_tag;
 use crate::vending::Vending;
 pub use crate::vending::{CredentialVendor, Credentials, VendedCredentials};

@@ -38,18 +38,44 @@ const MAX_CONCURRENT_BULK_READS: usize = 128;
 const INITIAL_P95: Duration = Duration::from_millis(75);
 const INITIAL_BYTES_PER_SECOND: f64 = 80e6;
 
+/// What differs between the kinds of service that a [`Policy`] is used for.
+#[derive(Clone, Copy, Debug)]
+pub struct ServiceProfile {
+    /// An operation is retried for this long.
+    pub retry_duration: Duration,
+    /// The counter of all requests.
+    pub request_metric: &'static str,
+    /// The counter of retries.
+    pub retry_metric: &'static str,
+    /// The counter of hedges.
+    pub hedge_metric: &'static str,
+    /// The counter of hedges that finished first.
+    pub won_hedge_metric: &'static str,
+}
+
+const STORAGE_PROFILE: ServiceProfile = ServiceProfile {
+    retry_duration: RETRY_DURATION,
+    request_metric: "shoal_storage_requests_total",
+    retry_metric: "shoal_storage_retries_total",
+    hedge_metric: "shoal_storage_hedges_total",
+    won_hedge_metric: "shoal_storage_hedges_won_total",
+};
+
 /// Groups operations that have similar latency.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum RequestClass {
+pub enum RequestClass {
     /// A HEAD, or a GET of a whole object of unknown size.
     Metadata,
+    /// A page of a listing.
     List,
     /// A GET of this many bytes.
     Range(u64),
 }
 
-/// The limits and latency history of one bucket.
-pub(crate) struct Policy {
+/// The limits and latency history of one bucket or catalog service.
+#[derive(Debug)]
+pub struct Policy {
+    profile: ServiceProfile,
     is_hedging_enabled: bool,
     tokens: AtomicI64,
     // Separate limits keep metadata and footers from queueing behind column chunks.
@@ -63,7 +89,13 @@ pub(crate) struct Policy {
 
 impl Policy {
     pub(crate) fn new(is_hedging_enabled: bool) -> Self {
+        Self::with_profile(STORAGE_PROFILE, is_hedging_enabled)
+    }
+
+    /// Creates a policy without latency history.
+    pub fn with_profile(profile: ServiceProfile, is_hedging_enabled: bool) -> Self {
         Self {
+            profile,
             is_hedging_enabled,
             tokens: AtomicI64::new(MAX_TOKENS),
             metadata_permits: Semaphore::new(MAX_CONCURRENT_METADATA_READS),
@@ -83,8 +115,21 @@ impl Policy {
         class: RequestClass,
         send: impl Fn() -> F,
     ) -> Result<T> {
+        self.run_with_delay(class, send, || Duration::ZERO).await
+    }
+
+    /// Calls `send` until it succeeds, fails permanently or the profile's `retry_duration` has passed.
+    ///
+    /// `get_retry_delay` returns the delay that the latest response requested, which is added to the
+    /// backoff. The operation fails at once if that delay exceeds the remaining time.
+    pub async fn run_with_delay<T, F: Future<Output = Result<T>>>(
+        &self,
+        class: RequestClass,
+        send: impl Fn() -> F,
+        get_retry_delay: impl Fn() -> Duration,
+    ) -> Result<T> {
         // The time in the queue counts, so that an outage fails queued operations together.
-        let deadline = Instant::now() + RETRY_DURATION;
+        let deadline = Instant::now() + self.profile.retry_duration;
         let (permits, latency) = self.get_class_state(class);
         let _permit = permits.acquire().await.expect("the semaphore is never closed");
         self.add_tokens(1);
@@ -92,18 +137,20 @@ impl Policy {
         let mut retry_count = 0;
         loop {
             let result = self.run_hedged(latency, &send).await;
-            let may_retry = retry_count < MIN_RETRY_COUNT || Instant::now() < deadline;
+            let delay = get_retry_delay();
+            let may_retry = retry_count < MIN_RETRY_COUNT && delay.is_zero()
+                || delay < deadline.saturating_duration_since(Instant::now());
             match result {
                 Err(error) if error.kind.is_transient() && may_retry => {
                     retry_count += 1;
-                    tracing::debug!(%error, "retrying a storage request");
+                    tracing::debug!(%error, "retrying a request");
                 }
                 result => return result,
             }
-            metrics::counter!("shoal_storage_retries_total").increment(1);
+            metrics::counter!(self.profile.retry_metric).increment(1);
             // A retry is never refused, but its cost stops hedging while the store is failing.
             self.add_tokens(-TOKENS_PER_HEDGE);
-            sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
+            sleep(delay + backoff.mul_f64(rand::random_range(0.5..1.0))).await;
             backoff = MAX_BACKOFF.min(backoff * 2);
         }
     }
@@ -115,7 +162,7 @@ impl Policy {
         send: &impl Fn() -> F,
     ) -> Result<T> {
         let start_request = |is_hedge| async move {
-            metrics::counter!("shoal_storage_requests_total").increment(1);
+            metrics::counter!(self.profile.request_metric).increment(1);
             (is_hedge, send().await)
         };
         let start = Instant::now();
@@ -130,7 +177,7 @@ impl Policy {
                     if !result.as_ref().is_err_and(|error| error.kind.is_transient()) {
                         latency.record(start.elapsed());
                         if is_hedge {
-                            metrics::counter!("shoal_storage_hedges_won_total").increment(1);
+                            metrics::counter!(self.profile.won_hedge_metric).increment(1);
                         }
                         return result;
                     }
@@ -141,7 +188,7 @@ impl Policy {
                 () = sleep_until(hedge_time.unwrap_or(start)), if hedge_time.is_some() => {
                     hedge_time = hedge_times.next();
                     if self.try_pay_for_hedge() {
-                        metrics::counter!("shoal_storage_hedges_total").increment(1);
+                        metrics::counter!(self.profile.hedge_metric).increment(1);
                         requests.push(start_request(true));
                     }
                 }
@@ -178,6 +225,7 @@ impl Policy {
 ///
 /// Only the comparison with the estimate matters, so hedges, which start at the estimate and
 /// shorten only the samples above it, do not bias it.
+#[derive(Debug)]
 struct LatencyEstimate {
     nanoseconds: AtomicU64,
 }

@@ -10,10 +10,10 @@ use reqwest::{Client, Method, Url};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use shoal_core::{Error, ErrorKind, Result};
-use shoal_storage::classify_error;
+use shoal_storage::{classify_error, create_aws_provider};
 
 use super::http::{Response, collect_pages, create_client, send_request};
-use super::{Lookup, Metastore, create_service_error, send_with_retries};
+use super::{Lookup, Metastore, RetryPolicy, create_service_error};
 use crate::options::{create_option_error, create_url_error};
 use crate::{CatalogOptions, create_unsupported_error};
 
@@ -27,6 +27,8 @@ pub(crate) struct GlueCatalog {
     credentials: AwsCredentialProvider,
     /// `None` selects the catalog of the caller's account.
     catalog_id: Option<String>,
+    lookup_policy: RetryPolicy,
+    listing_policy: RetryPolicy,
 }
 
 /// The fields of the responses to `GetTable`, `GetTables` and `GetDatabases`.
@@ -70,13 +72,12 @@ impl GlueCatalog {
     /// `address` follows `glue://`, and is empty or a catalog ID.
     pub(crate) fn open(address: &str, options: &CatalogOptions) -> Result<Self> {
         let [region, endpoint] = options.get_options("Glue", ["region", "endpoint"])?;
-        // object_store exposes its credential chain only through a bucket's client.
-        let builder = AmazonS3Builder::from_env().with_bucket_name("unused");
+        let builder = AmazonS3Builder::from_env();
         let region = (region.or_else(|| builder.get_config_value(&AmazonS3ConfigKey::Region)))
             .ok_or_else(|| create_option_error("region", "missing key, and AWS_REGION is unset"))?;
         let endpoint = endpoint
             .or_else(|| ENDPOINT_VARIABLES.into_iter().find_map(|name| std::env::var(name).ok()))
-            .unwrap_or_else(|| format!("https://glue.{region}.amazonaws.com"));
+            .unwrap_or_else(|| derive_endpoint(&region));
         let catalog_id = address.trim_end_matches('/');
         if !catalog_id.is_empty() && !catalog_id.starts_with(|it: char| it.is_ascii_digit()) {
             return Err(create_url_error("expected glue:// or glue://<account ID>"));
@@ -85,8 +86,10 @@ impl GlueCatalog {
             client: create_client()?,
             endpoint: endpoint.parse().map_err(|error| create_option_error("endpoint", error))?,
             region,
-            credentials: builder.build().map_err(classify_error)?.credentials().clone(),
+            credentials: create_aws_provider(builder).map_err(classify_error)?,
             catalog_id: (!catalog_id.is_empty()).then(|| catalog_id.to_owned()),
+            lookup_policy: RetryPolicy::with_hedging(),
+            listing_policy: RetryPolicy::without_hedging(),
         })
     }
 
@@ -95,26 +98,30 @@ impl GlueCatalog {
         if let Some(catalog_id) = &self.catalog_id {
             arguments["CatalogId"] = json!(catalog_id);
         }
-        send_with_retries(|| async {
-            let response = self.send_signed(action, arguments.to_string()).await?;
-            if response.status.is_success() {
-                return response.parse_body();
-            }
-            let Failure { kind, message } = response.parse_body().unwrap_or_default();
-            // The message for a wrong signature quotes the request, with its session token.
-            let error = response.create_error(&format!("{kind} {}", get_first_line(&message)));
-            match kind.rsplit('#').next().unwrap_or_default() {
-                "EntityNotFoundException" => Ok(Reply::default()),
-                "ThrottlingException" | "OperationTimeoutException" => {
-                    Err(Error { kind: ErrorKind::Unavailable, ..error })
+        let policy = if action == "GetTable" { &self.lookup_policy } else { &self.listing_policy };
+        policy
+            .send_with_retries(|| async {
+                let response = self.send_signed(action, arguments.to_string()).await?;
+                if response.status.is_success() {
+                    return response.parse_body();
                 }
-                "AccessDeniedException" => {
-                    Err(Error { kind: ErrorKind::PermissionDenied, ..error })
+                let Failure { kind, message } = response.parse_body().unwrap_or_default();
+                // The message for a wrong signature quotes the request, with its session token.
+                let error = response.create_error(&format!("{kind} {}", get_first_line(&message)));
+                match kind.rsplit('#').next().unwrap_or_default() {
+                    "EntityNotFoundException" => Ok(Reply::default()),
+                    "ThrottlingException"
+                    | "OperationTimeoutException"
+                    | "FederationSourceRetryableException" => {
+                        Err(Error { kind: ErrorKind::Unavailable, ..error })
+                    }
+                    "AccessDeniedException" => {
+                        Err(Error { kind: ErrorKind::PermissionDenied, ..error })
+                    }
+                    _ => Err(error),
                 }
-                _ => Err(error),
-            }
-        })
-        .await
+            })
+            .await
     }
 
     async fn send_signed(&self, action: &str, body: String) -> Result<Response> {
@@ -175,6 +182,15 @@ impl Metastore for GlueCatalog {
         tables.retain(|table| table.get_metadata_url().is_some());
         Ok(tables.into_iter().map(|table| table.name).collect())
     }
+}
+
+fn derive_endpoint(region: &str) -> String {
+    let domain = match region.split('-').next() {
+        Some("cn") => "amazonaws.com.cn",
+        Some("eusc") => "amazonaws.eu",
+        _ => "amazonaws.com",
+    };
+    format!("https://glue.{region}.{domain}")
 }
 
 fn get_first_line(text: &str) -> &str {

@@ -2,9 +2,11 @@
 //! which may hold credentials.
 
 use std::collections::HashSet;
+use std::time::{Duration, SystemTime};
 
 use bytes::{Bytes, BytesMut};
-use reqwest::header::ETAG;
+use chrono::DateTime;
+use reqwest::header::{ETAG, RETRY_AFTER};
 use reqwest::redirect::Policy;
 use reqwest::{Client, RequestBuilder, StatusCode};
 use serde::Deserialize;
@@ -20,6 +22,8 @@ const MAX_QUOTED_CHARACTERS: usize = 300;
 pub(super) struct Response {
     pub(super) status: StatusCode,
     pub(super) e_tag: Option<String>,
+    /// Zero without a valid `Retry-After` header.
+    pub(super) retry_delay: Duration,
     pub(super) body: Bytes,
 }
 
@@ -53,7 +57,9 @@ pub(super) fn create_client() -> Result<Client> {
 /// Returns a response of any status.
 pub(super) async fn send_request(request: RequestBuilder) -> Result<Response> {
     let mut response = request.send().await.map_err(convert_error)?;
-    let e_tag = response.headers().get(ETAG).and_then(|tag| tag.to_str().ok()).map(String::from);
+    let get_header = |name| response.headers().get(name)?.to_str().ok();
+    let e_tag = get_header(ETAG).map(String::from);
+    let retry_delay = get_header(RETRY_AFTER).and_then(parse_retry_delay).unwrap_or_default();
     let mut body = BytesMut::new();
     while let Some(chunk) = response.chunk().await.map_err(convert_error)? {
         if body.len() + chunk.len() > MAX_RESPONSE_BYTES {
@@ -62,7 +68,15 @@ pub(super) async fn send_request(request: RequestBuilder) -> Result<Response> {
         }
         body.extend_from_slice(&chunk);
     }
-    Ok(Response { status: response.status(), e_tag, body: body.freeze() })
+    Ok(Response { status: response.status(), e_tag, retry_delay, body: body.freeze() })
+}
+
+/// `text` is a number of seconds or a date.
+fn parse_retry_delay(text: &str) -> Option<Duration> {
+    text.parse().ok().map(Duration::from_secs).or_else(|| {
+        let time = SystemTime::from(DateTime::parse_from_rfc2822(text).ok()?);
+        time.duration_since(SystemTime::now()).ok()
+    })
 }
 
 /// Concatenates a listing. `fetch_page` takes a page's token, and returns its items and the token of

@@ -3,10 +3,11 @@
 mod glue;
 mod http;
 mod rest;
+mod retries;
 mod sql;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -15,21 +16,17 @@ use shoal_core::{Error, ErrorKind, Result};
 use shoal_storage::Storage;
 use tokio::runtime::Handle;
 use tokio::sync::Mutex;
-use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::xxh3_128;
 
 pub(crate) use self::glue::GlueCatalog;
 pub(crate) use self::rest::RestCatalog;
+use self::retries::RetryPolicy;
 pub(crate) use self::sql::SqlCatalog;
 use crate::backend::{Backend, TableState};
 use crate::iceberg::TableMetadata;
 use crate::{MAX_TRACKED_TABLES, contains_uuid, run_decoder};
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
-const RETRY_DELAYS: [Duration; 3] =
-    [Duration::from_millis(20), Duration::from_millis(200), Duration::from_millis(1000)];
-
-/// The protocol of one kind of service. Implementations wrap each request in [`send_with_retries`].
+/// The protocol of one kind of service. Implementations send each request through a [`RetryPolicy`].
 #[async_trait]
 pub(crate) trait Metastore: Send + Sync {
     /// Sends a cheap request that needs the same credentials as the others.
@@ -79,7 +76,7 @@ struct Observation {
     outcome: Result<Option<Version>>,
 }
 
-/// Asks the service for each query, with at most one request per table in flight: queries that
+/// Asks the service for each query, with at most one lookup per table in flight: queries that
 /// arrive during a lookup share the next one, which begins after all of them.
 pub(crate) struct MetastoreBackend {
     metastore: Arc<dyn Metastore>,
@@ -180,24 +177,6 @@ impl Backend for MetastoreBackend {
 
     async fn list_tables(&self, namespace: &str) -> Result<Vec<String>> {
         self.metastore.list_tables(namespace).await
-    }
-}
-
-/// Sends a request, and repeats it after a timeout or a transient error.
-async fn send_with_retries<T, F>(send: impl Fn() -> F) -> Result<T>
-where
-    F: Future<Output = Result<T>>,
-{
-    let mut delays = RETRY_DELAYS.into_iter();
-    loop {
-        let result = timeout(REQUEST_TIMEOUT, send()).await.unwrap_or_else(|_| {
-            let cause = format!("no response within {REQUEST_TIMEOUT:?}");
-            Err(create_service_error(ErrorKind::Unavailable, cause))
-        });
-        match (result, delays.next()) {
-            (Err(error), Some(delay)) if error.kind.is_transient() => sleep(delay).await,
-            (result, _) => return result,
-        }
     }
 }
 

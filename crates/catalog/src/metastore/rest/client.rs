@@ -1,7 +1,9 @@
 //! Authenticated requests to a REST catalog, below the prefix that the server assigns.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
+use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::{Client, StatusCode, Url};
 use serde::Deserialize;
@@ -11,7 +13,7 @@ use tokio::sync::OnceCell;
 
 use super::oauth::TokenSource;
 use crate::metastore::http::{Response, create_client, send_request};
-use crate::metastore::{create_service_error, send_with_retries};
+use crate::metastore::{RetryPolicy, create_service_error};
 use crate::options::create_url_error;
 
 const RESERVED_CHARACTERS: &AsciiSet =
@@ -27,6 +29,8 @@ pub(super) struct RestClient {
     warehouse: Option<String>,
     tokens: TokenSource,
     config: OnceCell<ServerConfig>,
+    /// For all requests but table lookups.
+    pub(super) default_policy: RetryPolicy,
 }
 
 #[derive(Deserialize)]
@@ -73,7 +77,14 @@ impl RestClient {
         url.set_query(None);
         url.set_fragment(None);
         let api_url = format!("{}/v1", url.as_str().trim_end_matches('/'));
-        Ok(Self { client: create_client()?, api_url, warehouse, tokens, config: OnceCell::new() })
+        Ok(Self {
+            client: create_client()?,
+            api_url,
+            warehouse,
+            tokens,
+            config: OnceCell::new(),
+            default_policy: RetryPolicy::without_hedging(),
+        })
     }
 
     pub(super) async fn load_config(&self) -> Result<&ServerConfig> {
@@ -83,16 +94,18 @@ impl RestClient {
     async fn fetch_config(&self) -> Result<ServerConfig> {
         let query = Vec::from_iter(self.warehouse.as_deref().map(|name| ("warehouse", name)));
         let url = format!("{}/config", self.api_url);
-        let response = self.get_url(&url, &query, None).await?.ok_or_else(|| {
-            let cause = format!("{url} was not found; check the URL and catalog.warehouse");
-            create_service_error(ErrorKind::InvalidParameter, cause)
-        })?;
+        let response =
+            self.get_url(&self.default_policy, &url, &query, None).await?.ok_or_else(|| {
+                let cause = format!("{url} was not found; check the URL and catalog.warehouse");
+                create_service_error(ErrorKind::InvalidParameter, cause)
+            })?;
         response.parse_body()
     }
 
     /// Returns a response with status 200 or 304, or `None` for 404.
     pub(super) async fn get_resource(
         &self,
+        policy: &RetryPolicy,
         path: &[&str],
         query: &[(&str, &str)],
         header: Option<(&str, &str)>,
@@ -102,11 +115,12 @@ impl RestClient {
             url.push('/');
             url.extend(utf8_percent_encode(segment, RESERVED_CHARACTERS));
         }
-        self.get_url(&url, query, header).await
+        self.get_url(policy, &url, query, header).await
     }
 
     async fn get_url(
         &self,
+        policy: &RetryPolicy,
         url: &str,
         query: &[(&str, &str)],
         header: Option<(&str, &str)>,
@@ -122,14 +136,16 @@ impl RestClient {
             }
             Result::<_>::Ok((send_request(request).await?, token))
         };
-        send_with_retries(|| async {
+        let retry_delay = Mutex::new(Duration::ZERO);
+        let send = || async {
             let (mut response, mut token) = send_authenticated(None).await?;
             if matches!(response.status.as_u16(), 401 | TOKEN_EXPIRED_STATUS) {
                 (response, token) = send_authenticated(token).await?;
             }
+            *retry_delay.lock() = response.retry_delay;
             check_status(response, token.as_deref())
-        })
-        .await
+        };
+        policy.send_with_delay(send, || std::mem::take(&mut *retry_delay.lock())).await
     }
 }
 

@@ -21,7 +21,7 @@ use self::credentials::parse_credentials;
 use self::oauth::{ClientCredentials, TokenSource};
 use self::restrictions::{PLANNING_MODE_KEY, Restrictions};
 use super::http::{Response, collect_pages};
-use super::{Lookup, Metastore};
+use super::{Lookup, Metastore, RetryPolicy};
 use crate::options::create_option_error;
 use crate::{CatalogOptions, run_decoder};
 
@@ -33,6 +33,7 @@ const MAX_NAMESPACE_DEPTH: usize = 8;
 
 pub(crate) struct RestCatalog {
     client: RestClient,
+    lookup_policy: RetryPolicy,
 }
 
 #[derive(Deserialize)]
@@ -92,7 +93,10 @@ impl RestCatalog {
             }
             (token, None) => TokenSource::Fixed(token),
         };
-        let catalog = Arc::new(Self { client: RestClient::new(url, warehouse, tokens)? });
+        let catalog = Arc::new(Self {
+            client: RestClient::new(url, warehouse, tokens)?,
+            lookup_policy: RetryPolicy::with_hedging(),
+        });
         match storage_credentials.as_deref() {
             None | Some("vended") => storage.set_credential_vendor(catalog.clone()),
             Some("node") => {}
@@ -109,19 +113,22 @@ impl RestCatalog {
 
     async fn load_table(
         &self,
+        policy: &RetryPolicy,
         namespace: &str,
         name: &str,
+        query: &[(&str, &str)],
         header: Option<(&str, &str)>,
     ) -> Result<Option<Response>> {
         let path = ["namespaces", &encode_namespace(namespace), "tables", name];
-        self.client.get_resource(&path, &[], header).await
+        self.client.get_resource(policy, &path, query, header).await
     }
 
     /// An empty `pageToken` asks for the first page. A server without paging ignores it.
     async fn fetch_page(&self, path: &[&str], parent: &str, token: Option<String>) -> Result<Page> {
         let mut query = vec![("pageToken", token.as_deref().unwrap_or_default())];
         query.extend((!parent.is_empty()).then_some(("parent", parent)));
-        let response = self.client.get_resource(path, &query, None).await?;
+        let response =
+            self.client.get_resource(&self.client.default_policy, path, &query, None).await?;
         response.map_or(Ok(Page::default()), |response| response.parse_body())
     }
 
@@ -155,7 +162,9 @@ impl Metastore for RestCatalog {
         e_tag: Option<&str>,
     ) -> Result<Lookup> {
         let condition = e_tag.map(|e_tag| (IF_NONE_MATCH.as_str(), e_tag));
-        let Some(response) = self.load_table(namespace, name, condition).await? else {
+        // Time travel and the check of a manifest list need the snapshots that no ref names.
+        let response = self.load_table(&self.lookup_policy, namespace, name, &[], condition);
+        let Some(response) = response.await? else {
             return Ok(Lookup::Absent);
         };
         if response.status == StatusCode::NOT_MODIFIED && e_tag.is_some() {
@@ -203,10 +212,13 @@ impl Metastore for RestCatalog {
 impl CredentialVendor for RestCatalog {
     async fn vend_credentials(&self, table_name: &str) -> Result<VendedCredentials> {
         let delegation = Some(("X-Iceberg-Access-Delegation", "vended-credentials"));
+        let (policy, query) = (&self.client.default_policy, &[("snapshots", "refs")]);
         // Both parts of the name may have dots, though a table's seldom does.
         for (index, _) in table_name.rmatch_indices('.') {
             let (namespace, name) = (&table_name[..index], &table_name[index + 1..]);
-            if let Some(response) = self.load_table(namespace, name, delegation).await? {
+            if let Some(response) =
+                self.load_table(policy, namespace, name, query, delegation).await?
+            {
                 let planning_mode = self.get_planning_mode().await?;
                 response.parse_body::<Restrictions>()?.check_table(table_name, planning_mode)?;
                 return Ok(parse_credentials(response.parse_body()?));

@@ -7,6 +7,7 @@ use serde::Deserialize;
 use serde_json::Value;
 use shoal_core::Result;
 use tokio::sync::Mutex;
+use tokio::time::timeout;
 
 use crate::metastore::http::send_request;
 use crate::options::create_option_error;
@@ -14,7 +15,10 @@ use crate::options::create_option_error;
 const DEFAULT_SCOPE: &str = "catalog";
 
 /// The lifetime of a token that states none.
-const DEFAULT_LIFETIME_SECONDS: u64 = 3600;
+const DEFAULT_LIFETIME_SECONDS: u32 = 3600;
+
+/// How long requests wait for a new token while the current one is valid.
+const EARLY_REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) enum TokenSource {
     Fixed(Option<String>),
@@ -31,14 +35,16 @@ pub(super) struct ClientCredentials {
 
 pub(super) struct Token {
     value: String,
-    requested_at: Instant,
-    lifetime: Duration,
+    refresh_at: Instant,
+    expires_at: Instant,
 }
 
 #[derive(Deserialize)]
 struct TokenResponse {
     access_token: String,
-    expires_in: Option<u64>,
+    /// A number of seconds, which Entra ID's version 1 endpoint sends as a string.
+    #[serde(default)]
+    expires_in: Value,
 }
 
 impl TokenSource {
@@ -47,6 +53,7 @@ impl TokenSource {
     }
 
     /// Fetches a new token halfway through the lifetime of the latest, or if it is `rejected_token`.
+    /// If that fails, a valid token stays in use for half of its remaining lifetime.
     pub(super) async fn get_token(
         &self,
         client: &Client,
@@ -57,12 +64,22 @@ impl TokenSource {
             Self::Fixed(token) => return Ok(token.clone()),
             Self::Client { credentials, latest } => (credentials, latest.lock().await),
         };
+        let now = Instant::now();
         latest.take_if(|token| {
-            token.requested_at.elapsed() > token.lifetime / 2
-                || rejected_token.as_ref() == Some(&token.value)
+            token.expires_at <= now || rejected_token.as_ref() == Some(&token.value)
         });
-        if latest.is_none() {
-            *latest = Some(credentials.fetch_token(client, api_url).await?);
+        match &mut *latest {
+            None => *latest = Some(credentials.fetch_token(client, api_url).await?),
+            Some(token) if token.refresh_at <= now => {
+                token.refresh_at = now + (token.expires_at - now) / 2;
+                match timeout(EARLY_REFRESH_TIMEOUT, credentials.fetch_token(client, api_url)).await
+                {
+                    Ok(Ok(new_token)) => *token = new_token,
+                    Ok(Err(error)) => tracing::warn!(%error, "cannot refresh the catalog token"),
+                    Err(_) => tracing::warn!("the refresh of the catalog token timed out"),
+                }
+            }
+            Some(_) => {}
         }
         Ok(latest.as_ref().map(|token| token.value.clone()))
     }
@@ -106,7 +123,12 @@ impl ClientCredentials {
             );
         }
         let TokenResponse { access_token, expires_in } = response.parse_body()?;
-        let lifetime = Duration::from_secs(expires_in.unwrap_or(DEFAULT_LIFETIME_SECONDS));
-        Ok(Token { value: access_token, requested_at, lifetime })
+        let seconds = expires_in.to_string().trim_matches('"').parse();
+        let lifetime = Duration::from_secs(seconds.unwrap_or(DEFAULT_LIFETIME_SECONDS).into());
+        Ok(Token {
+            value: access_token,
+            refresh_at: requested_at + lifetime / 2,
+            expires_at: requested_at + lifetime,
+        })
     }
 }

@@ -10,7 +10,7 @@ use shoal_core::Result;
 
 use self::postgres::PostgresDatabase;
 use self::sqlite::SqliteDatabase;
-use super::{Lookup, Metastore, send_with_retries};
+use super::{Lookup, Metastore, RetryPolicy};
 use crate::CatalogOptions;
 use crate::options::create_option_error;
 
@@ -27,25 +27,36 @@ pub(crate) struct SqlCatalog {
     database: Box<dyn Database>,
     /// One database may hold several catalogs. `None` merges them.
     name: Option<String>,
+    /// It sends no hedge, which would occupy another of the few connections.
+    policy: RetryPolicy,
 }
 
 impl SqlCatalog {
     /// `address` follows `sqlite://`.
     pub(crate) fn open_sqlite(address: &str, options: &CatalogOptions) -> Result<Self> {
         let [name] = options.get_options("SQLite", ["name"])?;
-        Ok(Self { database: Box::new(SqliteDatabase::new(address)?), name })
+        Ok(Self {
+            database: Box::new(SqliteDatabase::new(address)?),
+            name,
+            policy: RetryPolicy::without_hedging(),
+        })
     }
 
     /// `address` follows `postgres://`.
     pub(crate) fn open_postgres(address: &str, options: &CatalogOptions) -> Result<Self> {
         let [name, password] = options.get_options("PostgreSQL", ["name", "password"])?;
-        Ok(Self { database: Box::new(PostgresDatabase::new(address, password)?), name })
+        Ok(Self {
+            database: Box::new(PostgresDatabase::new(address, password)?),
+            name,
+            policy: RetryPolicy::without_hedging(),
+        })
     }
 
     /// Leaves out views and other catalogs. `iceberg_type` is tested here, not in `sql`, because
     /// the first version of the schema lacks it.
     async fn select_rows(&self, sql: &'static str, parameters: &[&str]) -> Result<Vec<Row>> {
-        let mut rows = send_with_retries(|| self.database.query_rows(sql, parameters)).await?;
+        let mut rows =
+            self.policy.send_with_retries(|| self.database.query_rows(sql, parameters)).await?;
         rows.retain(|row| {
             row.get("iceberg_type").is_none_or(|kind| kind == "TABLE")
                 && (self.name.is_none() || row.get("catalog_name") == self.name.as_ref())

@@ -1,0 +1,58 @@
+//! Applies the storage layer's retries and hedging to the requests to a catalog service.
+
+use std::time::Duration;
+
+use shoal_core::{ErrorKind, Result};
+use shoal_storage::{Policy, RequestClass, ServiceProfile};
+use tokio::time::timeout;
+
+use super::create_service_error;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+
+const CATALOG_PROFILE: ServiceProfile = ServiceProfile {
+    retry_duration: Duration::from_secs(7),
+    request_metric: "shoal_catalog_requests_total",
+    retry_metric: "shoal_catalog_retries_total",
+    hedge_metric: "shoal_catalog_hedges_total",
+    won_hedge_metric: "shoal_catalog_hedges_won_total",
+};
+
+pub(super) struct RetryPolicy(Policy);
+
+impl RetryPolicy {
+    /// For table lookups, which every query waits for.
+    pub(super) fn with_hedging() -> Self {
+        Self(Policy::with_profile(CATALOG_PROFILE, true))
+    }
+
+    pub(super) fn without_hedging() -> Self {
+        Self(Policy::with_profile(CATALOG_PROFILE, false))
+    }
+
+    /// Sends a request, and repeats it after a timeout or a transient error.
+    pub(super) async fn send_with_retries<T, F>(&self, send: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        self.send_with_delay(send, || Duration::ZERO).await
+    }
+
+    /// `get_retry_delay` is as in [`Policy::run_with_delay`].
+    pub(super) async fn send_with_delay<T, F>(
+        &self,
+        send: impl Fn() -> F,
+        get_retry_delay: impl Fn() -> Duration,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let send_with_timeout = || async {
+            timeout(REQUEST_TIMEOUT, send()).await.unwrap_or_else(|_| {
+                let cause = format!("no response within {REQUEST_TIMEOUT:?}");
+                Err(create_service_error(ErrorKind::Unavailable, cause))
+            })
+        };
+        self.0.run_with_delay(RequestClass::Metadata, send_with_timeout, get_retry_delay).await
+    }
+}
