@@ -30,7 +30,7 @@ pub use planner::{Description, PlannedQuery, SqlPlanner};
 pub use result_size::set_memory_probe;
 pub use scalar::{LiteralParser, ScalarExpression};
 pub use session::{SERVER_VERSION, Session, Setting, TimeZone};
-pub use statement::{CursorCommand, Query, Reattach, Statement};
+pub use statement::{CopyFormat, CopyOptions, CursorCommand, Query, Reattach, Statement};
 pub use syntax::{MAX_NESTING_DEPTH, MAX_SQL_BYTES, Reference, parse};
 pub use tables::{TableName, TableResolver};
 pub use value_set::ValueSet;

@@ -23,6 +23,13 @@ pub enum Statement {
         /// Whether the client asked for more detail.
         verbose: bool,
     },
+    /// `COPY (<query>) TO STDOUT`.
+    Copy {
+        /// The query whose rows are sent.
+        query: Query,
+        /// How they are encoded.
+        options: CopyOptions,
+    },
     /// `SELECT * FROM query_result(<id>)`.
     Reattach(Reattach),
     /// `DECLARE`, `FETCH`, `MOVE` or `CLOSE`.
@@ -72,10 +79,35 @@ impl Statement {
         match self {
             Self::Query(query)
             | Self::Explain { query, .. }
+            | Self::Copy { query, .. }
             | Self::Cursor(CursorCommand::Declare { query, .. }) => Some(query),
             _ => None,
         }
     }
+}
+
+/// The options of `COPY`, with the format's defaults filled in.
+#[derive(Clone, Debug)]
+pub struct CopyOptions {
+    /// The encoding of the rows.
+    pub format: CopyFormat,
+    /// Whether the first line has the column names.
+    pub has_header: bool,
+    /// Separates the values of a line.
+    pub delimiter: u8,
+    /// Represents NULL in a line.
+    pub null_text: String,
+}
+
+/// The `FORMAT` of `COPY`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CopyFormat {
+    /// Lines with backslash escapes.
+    Text,
+    /// Lines with quoted values.
+    Csv,
+    /// Binary values, each after its length.
+    Binary,
 }
 
 /// A statement on a cursor. A cursor moves only forward.

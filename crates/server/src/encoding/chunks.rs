@@ -43,10 +43,10 @@ pub(crate) fn encode_rows(
     QueryResult { schema, batches }: QueryResult,
     formats: Vec<Format>,
     zone: TimeZone,
-    write_row: RowWriter,
+    write_row: impl Fn(&[ColumnEncoder], usize, &mut BytesMut) + Clone + Send + 'static,
 ) -> BoxStream<'static, Result<RowChunk>> {
     let jobs = batches.map(move |batch| {
-        let batch = batch?;
+        let (batch, write_row) = (batch?, write_row.clone());
         let columns = Arc::<[_]>::from(create_encoders(&schema, &batch, &formats, zone)?);
         let (row_count, step) =
             (batch.num_rows(), CHUNK_VALUE_COUNT.div_ceil(columns.len().max(1)));
@@ -54,7 +54,7 @@ pub(crate) fn encode_rows(
             (0..row_count).step_by(step).map(move |start| start..row_count.min(start + step));
         Result::<_>::Ok(
             stream::iter(ranges)
-                .map(move |rows| Ok(encode_chunk(columns.clone(), rows, write_row))),
+                .map(move |rows| Ok(encode_chunk(columns.clone(), rows, write_row.clone()))),
         )
     });
     // Unlike `try_buffered`, this reports an error only after the rows that precede it.
@@ -66,7 +66,7 @@ pub(crate) fn encode_rows(
 fn encode_chunk(
     columns: Arc<[ColumnEncoder]>,
     rows: Range<usize>,
-    write_row: RowWriter,
+    write_row: impl Fn(&[ColumnEncoder], usize, &mut BytesMut) + Send + 'static,
 ) -> BoxFuture<'static, Result<RowChunk>> {
     let (row_count, value_count) = (rows.len(), rows.len() * columns.len());
     let encode = move || {

@@ -19,7 +19,7 @@ use bytes::{BufMut, BytesMut};
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_sql::TimeZone;
 
-pub(crate) use self::chunks::{RowWriter, encode_rows};
+pub(crate) use self::chunks::{RowChunk, RowWriter, encode_rows};
 pub(crate) use self::datetime::{MICROS_PER_DAY, POSTGRES_EPOCH_DAYS, POSTGRES_EPOCH_MICROS};
 pub(crate) use self::number::{NUMERIC_BASE_DIGITS, NUMERIC_NEGATIVE};
 use crate::types::get_column_type;

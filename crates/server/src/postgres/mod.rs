@@ -6,6 +6,7 @@
 
 mod closing;
 mod connection;
+mod copy;
 mod cursors;
 mod extended;
 mod parameters;

@@ -6,6 +6,7 @@ use arrow::array::{ArrayRef, StringArray};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::record_batch::RecordBatch;
 use bytes::{BufMut, BytesMut};
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use pgwire::messages::data::{FieldDescription, MESSAGE_TYPE_BYTE_DATA_ROW, RowDescription};
 use shoal_core::{Error, ErrorKind, Result};
@@ -14,7 +15,7 @@ use shoal_sql::{CursorCommand, Statement};
 use super::connection::Connection;
 use super::wire::{Failure, escape_nul};
 use crate::QueryResult;
-use crate::encoding::{ColumnEncoder, Format, convert_encoding_error, encode_rows};
+use crate::encoding::{ColumnEncoder, Format, RowChunk, convert_encoding_error, encode_rows};
 use crate::types::{get_column_type, get_type_modifier, get_type_size};
 
 /// The protocol counts columns in a signed 16-bit integer.
@@ -45,26 +46,50 @@ impl Connection {
         let zone = self.transaction.get_session().get_time_zone();
         let mut chunks = encode_rows(rows, formats, zone, write_row);
         let mut row_count = 0;
-        while let Some(chunk) = chunks.try_next().await? {
-            if row_count > 0 && self.cancel.take_request() {
-                let message = "the client cancelled the transfer of the result";
-                return Err(Error::new(ErrorKind::Cancelled, message).into());
-            }
+        while let Some(chunk) = self.receive_chunk(&mut chunks, row_count).await? {
             self.wire.write_encoded(&chunk.bytes).await?;
             row_count += chunk.row_count as u64;
         }
         Ok(row_count)
     }
+
+    /// Returns the next chunk, unless the client has cancelled a transfer that has begun.
+    pub(super) async fn receive_chunk(
+        &mut self,
+        chunks: &mut BoxStream<'static, Result<RowChunk>>,
+        sent_row_count: u64,
+    ) -> Result<Option<RowChunk>> {
+        let chunk = chunks.try_next().await?;
+        if chunk.is_some() && sent_row_count > 0 && self.cancel.take_request() {
+            let message = "the client cancelled the transfer of the result";
+            return Err(Error::new(ErrorKind::Cancelled, message));
+        }
+        Ok(chunk)
+    }
 }
 
 fn write_row(columns: &[ColumnEncoder], row: usize, output: &mut BytesMut) {
-    output.put_u8(MESSAGE_TYPE_BYTE_DATA_ROW);
-    let start = output.len();
-    output.put_u32(0);
+    write_frame(MESSAGE_TYPE_BYTE_DATA_ROW, output, |output| write_values(columns, row, output));
+}
+
+/// Writes the number of columns, and each value after its length.
+pub(super) fn write_values(columns: &[ColumnEncoder], row: usize, output: &mut BytesMut) {
     output.put_u16(columns.len() as u16);
     for column in columns {
         column.write_with_length(row, output);
     }
+}
+
+/// Writes a message's type, its length and its body.
+pub(super) fn write_frame(
+    message_type: u8,
+    output: &mut BytesMut,
+    write_body: impl FnOnce(&mut BytesMut),
+) {
+    output.put_u8(message_type);
+    let start = output.len();
+    output.put_u32(0);
+    write_body(output);
     let length = (output.len() - start) as u32;
     output[start..start + 4].copy_from_slice(&length.to_be_bytes());
 }

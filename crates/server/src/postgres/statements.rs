@@ -69,6 +69,11 @@ impl Connection {
             Statement::Query(query) => {
                 return Ok(Outcome::Rows(self.run_query(query, parameters).await?));
             }
+            Statement::Copy { query, options } => {
+                let rows = self.run_query(query, parameters).await?;
+                let row_count = self.copy_rows(rows, options).await?;
+                return Ok(Outcome::Complete(format!("COPY {row_count}")));
+            }
             Statement::Cursor(command) => {
                 return self.run_cursor_command(command, parameters).await;
             }

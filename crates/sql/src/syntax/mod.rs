@@ -6,6 +6,7 @@ mod allow_list;
 mod catalog_queries;
 mod column_names;
 mod commands;
+mod copy;
 mod ctes;
 mod cursors;
 mod dialect;
@@ -83,6 +84,9 @@ fn parse_with_stack(tokens: &[TokenWithSpan], text: &str) -> Result<Statement> {
 }
 
 fn parse_statement(tokens: &[TokenWithSpan], text: &str) -> Result<Statement> {
+    if let Some(copy) = copy::parse_copy(tokens, text)? {
+        return Ok(copy);
+    }
     commands::refuse_writing_keyword(&tokens[0].token)?;
     if let Some(fetch) = cursors::parse_fetch(tokens) {
         return fetch;
