@@ -138,3 +138,57 @@ def test_slow_and_unreachable_nodes_come_first_among_400(page):
     expect(page.locator("#totals")).to_contain_text("398 of 400")
     assert page.locator("#nodes .badge").all_inner_texts()[:3] == ["slow", "unreachable", "active"]
     page.unroute_all(behavior="ignoreErrors")
+
+
+def test_refusals_and_the_objective_are_in_the_headline_and_the_chart(page):
+    def add_minute(route: Route) -> None:
+        overview = route.fetch().json()
+        minute = {
+            "unix_minute": overview["now_micros"] // 60_000_000,
+            "workload_class": "dashboard",
+        }
+        counts = {"success_count": 25, "failure_count": 2, "refusal_count": 73}
+        overview["minutes"] = [minute | counts | {"p50_micros": 1e6, "p99_micros": 4e6}]
+        route.fulfill(json=overview)
+
+    page.route("/v1/overview", add_minute)
+    page.goto("/")
+
+    expect(page.locator("#totals")).to_contain_text("2 failed, 73 refused")
+    expect(page.locator("#totals")).to_contain_text("above the objective of 3 s")
+    expect(page.locator("#latency :is(.refused, .objective)")).to_have_count(2)
+    page.unroute_all(behavior="ignoreErrors")
+
+
+def test_focused_link_survives_a_refresh_and_its_query_can_be_cancelled(cluster, page):
+    query_id = submit_query(cluster, ENDLESS_QUERY)
+    page.goto("/")
+    page.locator("#running a", has_text=query_id[:8]).focus()
+    page.query_selector("#running table").wait_for_element_state("hidden")
+
+    page.keyboard.press("Enter")
+    page.get_by_role("button", name="Cancel query").click()
+
+    expect(page.locator("#query-title")).to_contain_text("cancelled")
+    expect(page.locator("#cancel")).to_be_hidden()
+
+
+def test_failed_link_shows_only_the_error_also_after_a_resize(cluster, page):
+    for fragment in ["", f"queries/{submit_query(cluster, 'SELECT 1')}"]:
+        page.goto(f"/#{fragment}")
+        expect(page.locator("main:visible")).to_have_count(1)
+        page.goto(f"/#queries/{'0' * 32}")
+        expect(page.get_by_role("alert")).to_contain_text("0" * 32)
+        page.evaluate("() => dispatchEvent(new Event('resize'))")
+        assert page.locator("main:visible").count() == 0
+
+
+def test_request_without_a_response_times_out(page):
+    page.clock.install()
+    page.route("/v1/overview", lambda _: None)
+    with page.expect_request("**/v1/overview"):
+        page.goto("/")
+    page.clock.fast_forward(10_000)
+
+    expect(page.get_by_role("alert")).to_contain_text("does not answer")
+    page.unroute_all(behavior="ignoreErrors")

@@ -7,11 +7,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
-use shoal_core::{AttemptProfile, NodeId, QueryId, QueryProfile, WorkloadClass};
+use shoal_core::{AttemptProfile, Error, ErrorKind, NodeId, QueryId, QueryProfile, WorkloadClass};
 use shoal_ledger::{Manifest, QueryHeader};
 
 use crate::latency::{LATENCY_METRIC, LatencySeries};
 use crate::record::{QueryRecord, RecordState, get_unix_micros};
+use crate::rejections::RejectionLog;
 
 /// How long a node remembers a finished query, memory permitting.
 const RETAINED_MINUTES: u64 = 60;
@@ -45,6 +46,7 @@ pub struct History {
     node_id: NodeId,
     memory_limit_bytes: usize,
     planning_times: Cache<QueryId, PlanningTimes>,
+    rejections: RejectionLog,
     state: Mutex<State>,
 }
 
@@ -77,6 +79,7 @@ impl History {
             node_id,
             memory_limit_bytes: memory_limit_bytes as usize,
             planning_times: Cache::new(PLANNING_TIMES_CAPACITY),
+            rejections: RejectionLog::default(),
             state: Mutex::default(),
         }
     }
@@ -84,6 +87,16 @@ impl History {
     /// Call it before the query is submitted to the scheduler.
     pub fn record_planning(&self, query_id: QueryId, times: PlanningTimes) {
         self.planning_times.insert(query_id, times);
+    }
+
+    /// Counts a query that failed with `error` before it was accepted, and so has no record.
+    pub fn record_rejection(&self, class: WorkloadClass, user: &str, error: &Error) {
+        self.rejections.report_rejection(class, user, error);
+        let latencies = &mut self.lock_state().latencies;
+        match error.kind {
+            ErrorKind::Busy => latencies.add_refusal(get_unix_minute(), class),
+            _ => latencies.add_failure(get_unix_minute(), class),
+        }
     }
 
     /// Adds a query that has just finished. It takes time linear in the number of attempts.

@@ -25,6 +25,7 @@ struct Histogram {
     /// The number of successful queries, by the logarithm of their latency in microseconds.
     counts: BTreeMap<u16, u32>,
     failure_count: u32,
+    refusal_count: u32,
 }
 
 /// The queries of one class that finished in one minute.
@@ -33,7 +34,10 @@ pub(crate) struct MinuteSummary {
     pub(crate) unix_minute: u64,
     pub(crate) workload_class: WorkloadClass,
     pub(crate) success_count: u32,
+    /// Includes the queries that failed before they were accepted, apart from refusals.
     pub(crate) failure_count: u32,
+    /// The number of busy errors.
+    pub(crate) refusal_count: u32,
     pub(crate) p50_micros: Option<u64>,
     pub(crate) p99_micros: Option<u64>,
 }
@@ -48,6 +52,10 @@ impl LatencySeries {
         self.0.entry((minute, class)).or_default().failure_count += 1;
     }
 
+    pub(crate) fn add_refusal(&mut self, minute: u64, class: WorkloadClass) {
+        self.0.entry((minute, class)).or_default().refusal_count += 1;
+    }
+
     pub(crate) fn remove_before(&mut self, first_minute: u64) {
         while self.0.first_key_value().is_some_and(|(&(minute, _), _)| minute < first_minute) {
             self.0.pop_first();
@@ -58,6 +66,7 @@ impl LatencySeries {
         for (key, histogram) in other.0 {
             let merged = self.0.entry(key).or_default();
             merged.failure_count += histogram.failure_count;
+            merged.refusal_count += histogram.refusal_count;
             for (bucket, count) in histogram.counts {
                 *merged.counts.entry(bucket).or_default() += count;
             }
@@ -75,6 +84,7 @@ impl LatencySeries {
                 workload_class,
                 success_count: histogram.counts.values().sum(),
                 failure_count: histogram.failure_count,
+                refusal_count: histogram.refusal_count,
                 p50_micros: find_percentile(samples(), 50),
                 p99_micros: find_percentile(samples(), 99),
             }

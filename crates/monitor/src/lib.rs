@@ -13,6 +13,7 @@ mod monitor;
 mod nodes;
 mod query_log;
 mod record;
+mod rejections;
 mod tables;
 #[cfg(test)]
 mod tests;

@@ -55,6 +55,7 @@ pub trait MonitoredNode: Send + Sync {
 pub struct Monitor {
     pub(crate) history: Arc<History>,
     node: Box<dyn MonitoredNode>,
+    dashboard_objective: Duration,
 }
 
 /// Everything on the first page of the web UI.
@@ -62,6 +63,7 @@ pub struct Monitor {
 pub struct Overview {
     pub(crate) node_id: NodeId,
     pub(crate) now_micros: u64,
+    pub(crate) dashboard_objective_micros: u64,
     pub(crate) nodes: Vec<NodeRecord>,
     /// Covers all users, whoever the owner is.
     pub(crate) minutes: Vec<MinuteSummary>,
@@ -94,8 +96,12 @@ struct MemberOverview {
 
 impl Monitor {
     /// Creates the monitor of the node whose finished queries go to `history`.
-    pub fn new(history: Arc<History>, node: Box<dyn MonitoredNode>) -> Self {
-        Self { history, node }
+    pub fn new(
+        history: Arc<History>,
+        node: Box<dyn MonitoredNode>,
+        dashboard_objective: Duration,
+    ) -> Self {
+        Self { history, node, dashboard_objective }
     }
 
     /// Returns this node's own finished queries.
@@ -150,6 +156,7 @@ impl Monitor {
         Overview {
             node_id: self.history.get_node_id(),
             now_micros: get_unix_micros(),
+            dashboard_objective_micros: self.dashboard_objective.as_micros() as u64,
             nodes,
             minutes: latencies.summarize_minutes(),
             running,

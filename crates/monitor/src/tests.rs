@@ -86,7 +86,11 @@ impl TestCluster {
         Arc::new_cyclic(|cluster| {
             let create_monitor = |index| {
                 let history = Arc::new(History::new(NodeId(index), HISTORY_BYTES));
-                Arc::new(Monitor::new(history, Box::new(TestNode(cluster.clone()))))
+                Arc::new(Monitor::new(
+                    history,
+                    Box::new(TestNode(cluster.clone())),
+                    Duration::from_secs(3),
+                ))
             };
             Self {
                 monitors: (0..node_count).map(create_monitor).collect(),
@@ -141,6 +145,7 @@ fn create_manifest(driver: NodeId, user: &str) -> Manifest {
             "parameters": [],
             "settings": {},
             "snapshots": {},
+            "tables": [],
             "priority": {"class": "dashboard", "accepted_at_micros": 2 * get_unix_micros()},
             "accepted_by": driver,
             "accepted_at": 0,

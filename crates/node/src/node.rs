@@ -140,7 +140,8 @@ impl Node {
         let control = control_loop.get_handle();
         let inspector =
             NodeInspector::new(cluster.clone(), control.clone(), executor.clone(), &options);
-        let monitor = Arc::new(Monitor::new(history, Box::new(inspector)));
+        let objective = options.scheduler.dashboard_latency_objective;
+        let monitor = Arc::new(Monitor::new(history, Box::new(inspector), objective));
         let query_log =
             Arc::new(QueryLog::new(monitor.clone(), query_log_directory, options.query_log_days));
         let backends =

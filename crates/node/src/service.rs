@@ -54,7 +54,8 @@ impl QueryService for NodeService {
         query: &Query,
         declared_types: &[Option<DataType>],
     ) -> Result<Description> {
-        self.planner.describe_query(session, query, declared_types).await
+        let description = self.planner.describe_query(session, query, declared_types).await;
+        description.inspect_err(|error| self.record_rejection(session, error))
     }
 
     async fn explain(&self, request: QueryRequest, _is_verbose: bool) -> Result<String> {
@@ -62,24 +63,8 @@ impl QueryService for NodeService {
     }
 
     async fn submit(&self, request: QueryRequest) -> Result<QueryStatus> {
-        if self.drain_expiry.is_cancelled() {
-            return Err(report_shutdown());
-        }
-        let keyed_query = request.idempotency_key.is_some().then(|| request.query.clone());
-        let progress = match self.forwarder.forward_query(&request).await? {
-            Some(progress) => progress,
-            None => self.submit_locally(request).await?,
-        };
-        let header = progress.get_header();
-        if keyed_query.is_some_and(|query| query.get_text() != header.sql) {
-            let message = format!(
-                "idempotency_key belongs to query {}, which has other SQL",
-                header.query_id
-            );
-            return Err(Error::new(ErrorKind::InvalidParameter, message));
-        }
-        self.owners.record_owner(header);
-        Ok(self.describe_progress(&progress))
+        let session = request.session.clone();
+        self.route_query(request).await.inspect_err(|error| self.record_rejection(&session, error))
     }
 
     async fn get_status(&self, user: &str, query_id: QueryId) -> Result<QueryStatus> {
@@ -139,6 +124,33 @@ impl QueryService for NodeService {
 }
 
 impl NodeService {
+    /// Submits a query at this node, or at a peer if this one is slow.
+    async fn route_query(&self, request: QueryRequest) -> Result<QueryStatus> {
+        if self.drain_expiry.is_cancelled() {
+            return Err(report_shutdown());
+        }
+        let keyed_query = request.idempotency_key.is_some().then(|| request.query.clone());
+        let progress = match self.forwarder.forward_query(&request).await? {
+            Some(progress) => progress,
+            None => self.submit_locally(request).await?,
+        };
+        let header = progress.get_header();
+        if keyed_query.is_some_and(|query| query.get_text() != header.sql) {
+            let message = format!(
+                "idempotency_key belongs to query {}, which has other SQL",
+                header.query_id
+            );
+            return Err(Error::new(ErrorKind::InvalidParameter, message));
+        }
+        self.owners.record_owner(header);
+        Ok(self.describe_progress(&progress))
+    }
+
+    fn record_rejection(&self, session: &Session, error: &Error) {
+        let history = self.monitor.get_history();
+        history.record_rejection(session.get_workload_class(), session.get_user(), error);
+    }
+
     /// Admits and plans a query, and makes this node its driver.
     pub(crate) async fn submit_locally(&self, request: QueryRequest) -> Result<Progress> {
         request.session.get_grants().check_workload_class(request.session.get_workload_class())?;

@@ -13,11 +13,12 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; st
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// The path, media type and contents of each file.
-const FILES: [(&str, &str, &str); 8] = [
+const FILES: [(&str, &str, &str); 9] = [
     ("/", "text/html; charset=utf-8", include_str!("ui/index.html")),
     ("/ui/style.css", "text/css; charset=utf-8", include_str!("ui/style.css")),
     ("/ui/logo.svg", "image/svg+xml", include_str!("ui/logo.svg")),
     ("/ui/main.js", JAVASCRIPT, include_str!("ui/main.js")),
+    ("/ui/requests.js", JAVASCRIPT, include_str!("ui/requests.js")),
     ("/ui/elements.js", JAVASCRIPT, include_str!("ui/elements.js")),
     ("/ui/overview.js", JAVASCRIPT, include_str!("ui/overview.js")),
     ("/ui/query.js", JAVASCRIPT, include_str!("ui/query.js")),

@@ -13,11 +13,12 @@ const MIN_CHART_MINUTES = 10;
 const LANE_HEIGHT = 13;
 const STEP_NAMES = { earlier_drivers: "earlier drivers", run: "stage" };
 
-/** `minutes` are in ascending order, and those without a query are absent. */
-export function createLatencyChart(minutes, currentMinute, width) {
+/** `minutes` are in ascending order, and those without a query are absent. `objective` may be null. */
+export function createLatencyChart(minutes, currentMinute, width, objective) {
   const [height, left, right, top, bottom] = [250, 66, width - 28, 12, 220];
   const first = Math.min(minutes[0]?.unix_minute ?? Infinity, currentMinute - MIN_CHART_MINUTES);
-  const ticks = listTicks(Math.max(...minutes.map((minute) => minute.p99_micros ?? 0), 1e5), 4);
+  const latencies = minutes.map((minute) => minute.p99_micros ?? 0);
+  const ticks = listTicks(Math.max(...latencies, objective ?? 0, 1e5), 4);
   const minuteWidth = (right - left) / (currentMinute - first);
   const getX = (unixMinute) => left + (unixMinute - first) * minuteWidth;
   const getY = (micros) => bottom - ((bottom - top) * micros) / ticks.at(-1);
@@ -28,7 +29,12 @@ export function createLatencyChart(minutes, currentMinute, width) {
     chart.append(createShape("line", { class: "grid", x1: left, x2: right, y1: y, y2: y }));
     chart.append(createText(left - 8, y + 4, formatDuration(tick), { "text-anchor": "end" }));
   }
-  const labelStep = Math.ceil(80 / minuteWidth);
+  if (objective !== null) {
+    const y = getY(objective);
+    chart.append(createShape("line", { class: "objective", x1: left, x2: right, y1: y, y2: y }));
+    chart.append(createText(left + 4, y + 13, "objective", {}));
+  }
+  const labelStep = Math.max(Math.ceil(80 / minuteWidth), 1);
   for (let minute = currentMinute; minute >= first; minute -= labelStep) {
     const label = formatTime(minute * 60e6, "short");
     chart.append(createText(getX(minute), bottom + 19, label, { "text-anchor": "middle" }));
@@ -48,6 +54,9 @@ export function createLatencyChart(minutes, currentMinute, width) {
     if (minute.failure_count > 0) {
       chart.append(createShape("circle", { class: "failed", cx: x, cy: bottom, r: 4 }));
     }
+    if (minute.refusal_count > 0) {
+      chart.append(createShape("circle", { class: "refused", cx: x, cy: bottom - 9, r: 4 }));
+    }
     const area = { x: x - minuteWidth / 2, y: top, width: minuteWidth, height: bottom - top };
     chart.append(createBar({ class: "target", ...area }, describeMinute(minute)));
   }
@@ -59,6 +68,7 @@ function describeMinute(minute) {
     formatTime(minute.unix_minute * 60e6, "short"),
     `p99 ${formatDuration(minute.p99_micros)}, p50 ${formatDuration(minute.p50_micros)}`,
     `${formatCount(minute.success_count)} succeeded, ${formatCount(minute.failure_count)} failed`,
+    `${formatCount(minute.refusal_count)} refused`,
   ].join("\n");
 }
 

@@ -15,8 +15,15 @@ function fillElement(element, attributes, children) {
   return element;
 }
 
+/** Keeps the focus on the equivalent control, and leaves content alone while it is selected. */
 export function setContent(id, ...children) {
-  document.getElementById(id).replaceChildren(...children);
+  const [element, selection] = [document.getElementById(id), getSelection()];
+  if (!selection.isCollapsed && element.contains(selection.anchorNode)) return;
+  const focused = element.querySelector(":focus");
+  element.replaceChildren(...children);
+  if (!focused) return;
+  const controls = [...element.querySelectorAll(focused.tagName)];
+  controls.find((control) => control.isEqualNode(focused))?.focus({ preventScroll: true });
 }
 
 /** Each of `columns` is a heading, a function from a row to its cell, and an optional class. */

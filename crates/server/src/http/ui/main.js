@@ -1,5 +1,6 @@
 // Shows the page that the URL's fragment names, and refreshes it while it is visible.
 
+import { fetchDocument, showError } from "./requests.js";
 import { overviewPage } from "./overview.js";
 import { createQueryPage } from "./query.js";
 
@@ -8,9 +9,10 @@ const RETRY_DELAY_MILLIS = 3000;
 /** Stops the refreshes of the current page. */
 let controller = new AbortController();
 let redrawPage = () => {};
+let shownUrl = null;
 
 /**
- * A page has the `id` of its element, the `url` of its data, `draw(data)`, and
+ * A page has the `id` of its element, a `title`, the `url` of its data, `draw(data)`, and
  * `getRefreshDelay(data)`, which returns milliseconds, or null if the data is final.
  */
 async function showPage() {
@@ -18,12 +20,17 @@ async function showPage() {
   const { signal } = (controller = new AbortController());
   const queryId = location.hash.match(/^#queries\/([0-9a-f]{32})$/)?.[1];
   const page = queryId ? createQueryPage(queryId) : overviewPage;
-  for (const main of document.querySelectorAll("main")) main.hidden ||= main.id !== page.id;
+  if (page.url !== shownUrl) {
+    for (const main of document.querySelectorAll("main")) main.hidden = true;
+    getSelection().removeAllRanges();
+    [shownUrl, redrawPage] = [page.url, () => {}];
+    document.title = `${page.title} · Shoal`;
+  }
 
   let delay = 0;
   while (delay !== null && !signal.aborted && !document.hidden) {
     try {
-      const data = await fetchDocument(page.url, signal);
+      const data = await fetchDocument(page.url, { signal });
       document.getElementById(page.id).hidden = false;
       redrawPage = () => page.draw(data);
       redrawPage();
@@ -35,22 +42,6 @@ async function showPage() {
     }
     await new Promise((resolve) => setTimeout(resolve, delay));
   }
-}
-
-async function fetchDocument(url, signal) {
-  // A page's own URL may hold credentials, which `fetch` refuses.
-  const response = await fetch(new URL(url, location.origin + location.pathname), { signal }).catch(
-    () => Promise.reject(new Error("This node does not answer. Any other node serves this page.")),
-  );
-  if (response.ok) return response.json();
-  const body = await response.json().catch(() => null);
-  throw new Error(body?.error?.message ?? `HTTP status ${response.status}`);
-}
-
-function showError(message) {
-  const banner = document.getElementById("error");
-  banner.textContent = message;
-  banner.hidden = message === null;
 }
 
 addEventListener("hashchange", showPage);

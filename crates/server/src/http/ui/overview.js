@@ -24,6 +24,7 @@ let [previous, latest] = [null, null];
 
 export const overviewPage = {
   id: "overview",
+  title: "Cluster",
   url: "v1/overview",
   getRefreshDelay: ({ nodes }) =>
     Math.max(MIN_REFRESH_DELAY_MILLIS, REFRESH_DELAY_MILLIS_PER_NODE * nodes.length),
@@ -39,8 +40,9 @@ function drawOverview(overview) {
   const chartWidth = document.getElementById("latency").clientWidth;
 
   setContent("serving-node", `Node ${abbreviateId(overview.node_id)} · ${version ?? ""}`);
-  setContent("totals", ...createTotals(overview.nodes, minutes, currentMinute, workloadClass));
-  setContent("latency", createLatencyChart(minutes, currentMinute, chartWidth));
+  setContent("totals", ...createTotals(overview, minutes, currentMinute, workloadClass));
+  const objective = getObjective(overview, workloadClass);
+  setContent("latency", createLatencyChart(minutes, currentMinute, chartWidth, objective));
   setContent("nodes", createNodeTable(overview));
   setContent("running", createQueryTable(overview.running, "No query is running."));
   const finished = overview[getSelection("finished")];
@@ -55,12 +57,22 @@ function getNodeState(node) {
   return node.status?.condition ?? "unreachable";
 }
 
-function createTotals(nodes, minutes, currentMinute, workloadClass) {
+/** Returns the latency objective in microseconds, or null if the class has none. */
+function getObjective(overview, workloadClass) {
+  return workloadClass === "dashboard" ? overview.dashboard_objective_micros : null;
+}
+
+function createTotals(overview, minutes, currentMinute, workloadClass) {
+  const { nodes } = overview;
   const complete = minutes.find((minute) => minute.unix_minute === currentMinute - 1);
   const minute = complete ?? minutes.find((minute) => minute.unix_minute === currentMinute);
   const period = complete ? "last minute" : "this minute";
   const worst = Math.max(...minutes.map((minute) => minute.p99_micros ?? 0), 0) || null;
   const failureCount = minute?.failure_count ?? 0;
+  const refusalCount = minute?.refusal_count ?? 0;
+  const objective = getObjective(overview, workloadClass);
+  const isAboveObjective = objective !== null && minute?.p99_micros > objective;
+  const warning = isAboveObjective ? `above the objective of ${formatDuration(objective)}; ` : "";
   const sumStatuses = (field) => nodes.reduce((sum, node) => sum + (node.status?.[field] ?? 0), 0);
   const { active = [], ...others } = Object.groupBy(nodes, getNodeState);
   const faults = Object.entries(others).map(([state, group]) => `${group.length} ${state}`);
@@ -68,13 +80,14 @@ function createTotals(nodes, minutes, currentMinute, workloadClass) {
     createFigure(
       `p99 of ${workloadClass}s, ${period}`,
       formatDuration(minute?.p99_micros),
-      `${formatDuration(worst)} in the hour's worst minute`,
+      `${warning}${formatDuration(worst)} in the hour's worst minute`,
+      isAboveObjective ? "slow" : "",
     ),
     createFigure(
       `Queries of ${workloadClass}s, ${period}`,
-      formatCount((minute?.success_count ?? 0) + failureCount),
-      `${formatCount(failureCount)} failed`,
-      failureCount > 0 ? "failed" : "",
+      formatCount((minute?.success_count ?? 0) + failureCount + refusalCount),
+      `${formatCount(failureCount)} failed, ${formatCount(refusalCount)} refused`,
+      failureCount + refusalCount > 0 ? "failed" : "",
     ),
     createFigure(
       "Running queries",
@@ -124,6 +137,7 @@ function createQueryTable(queries, emptyText) {
     ["Query", createLink],
     ["State", (query) => createBadge(query.state)],
     ["User", (query) => query.user, "name"],
+    ["Class", (query) => query.workload_class],
     ["SQL", (query) => createElement("code", { title: query.sql }, query.sql), "fill"],
     ["Started", (query) => formatTime(query.started_at_micros), "number"],
     ["Elapsed", (query) => formatDuration(query.elapsed_micros), "number"],

@@ -13,12 +13,14 @@ import {
   formatTime,
   setContent,
 } from "./elements.js";
+import { fetchDocument, showError } from "./requests.js";
 
 const REFRESH_DELAY_MILLIS = 2000;
 
 export function createQueryPage(queryId) {
   return {
     id: "query",
+    title: `Query ${abbreviateId(queryId)}`,
     url: `v1/queries/${queryId}/profile`,
     getRefreshDelay: ({ query }) => (query.state === "running" ? REFRESH_DELAY_MILLIS : null),
     draw: drawReport,
@@ -37,6 +39,9 @@ function drawReport(report) {
   setContent("query-figures", ...createFigures(query, stages));
   setContent("query-title", `Query ${query.query_id} `, createBadge(query.state));
   setContent("query-origin", origin.join(" · "));
+  const button = document.getElementById("cancel");
+  button.hidden = query.state !== "running";
+  button.onclick = () => cancelQuery(query.query_id);
   setContent("query-sql", query.sql);
   setContent("query-error", query.error ? `${query.error.kind}: ${query.error.message}` : "");
   const omission = `${formatCount(attempts.length)} of ${formatCount(attempt_count)} attempts`;
@@ -45,9 +50,15 @@ function drawReport(report) {
   setContent("stages", createStageTable(stages), createPlans(stages));
 }
 
+function cancelQuery(queryId) {
+  const request = fetchDocument(`v1/queries/${queryId}`, { method: "DELETE" });
+  request.catch((error) => showError(error.message));
+}
+
 function createFigures(query, stages) {
   const wonCopyCount = stages.reduce((sum, stage) => sum + stage.won_copy_count, 0);
-  const result = query.row_count === null ? "no result" : `${formatCount(query.row_count)} rows`;
+  const unit = query.row_count === 1 ? "row" : "rows";
+  const result = query.row_count === null ? "no result" : `${formatCount(query.row_count)} ${unit}`;
   const takeovers = query.takeover_count > 0 ? `, ${query.takeover_count} takeovers` : "";
   return [
     createFigure("Elapsed", formatDuration(query.elapsed_micros), result + takeovers),
