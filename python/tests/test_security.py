@@ -181,7 +181,7 @@ def test_psycopg_logs_in(nodes, user, expected_class, options):
 def test_other_key_types(create_command, tmp_path, key_options):
     certificate, key = create_certificate(tmp_path, key_options)
     config = format_tls_config(certificate, key) + USER_CONFIG
-    with run_node(create_command(config, tmp_path.as_uri()), tmp_path) as addresses:
+    with run_node(create_command(config, (tmp_path / "ledger").as_uri()), tmp_path) as addresses:
         assert Node(addresses, certificate).run_query("omar", "SELECT 1") == [(1,)]
 
 
@@ -463,7 +463,7 @@ def test_key_of_another_certificate_stops_the_node(nodes, create_command, tmp_pa
 def test_node_with_only_passwords_may_listen_on_every_interface(create_command, tmp_path):
     addresses = dict.fromkeys(["pg", "flight", "http", "peer"], "0.0.0.0:0")
     config = f'{PEER_CONFIG}users.omar.password = "{PASSWORDS["omar"]}"'
-    command = create_command(config, tmp_path.as_uri(), **addresses)
+    command = create_command(config, (tmp_path / "ledger").as_uri(), **addresses)
 
     with run_node([*command, "--advertise", "127.0.0.1"], tmp_path) as addresses:
         address = addresses["pg"].replace("0.0.0.0", "127.0.0.1")
@@ -473,7 +473,7 @@ def test_node_with_only_passwords_may_listen_on_every_interface(create_command, 
 
 
 def test_store_that_ignores_conditional_writes_is_refused(create_command, stand_in):
-    objects: dict[str, bytes] = {}
+    objects = {"/ledger?list-type=2&prefix=shoal%2F": b"<ListBucketResult></ListBucketResult>"}
 
     class UnconditionalStore(BaseHTTPRequestHandler):
         def do_PUT(self) -> None:

@@ -106,7 +106,8 @@ impl Estimator {
         let key_count: f64 =
             keys.iter().map(|key| source.find_domain(key).remaining_value_count).product();
         // The share of its own keys that the source has kept bounds the share of the other's.
-        let total_count = self.count_join_keys(join).max(source.bound_value_count(&keys[..keys.len().min(1)]));
+        let total_count =
+            self.count_join_keys(join).max(source.bound_value_count(&keys[..keys.len().min(1)]));
         (key_count.min(source.row_count) / total_count).min(1.0)
     }
 

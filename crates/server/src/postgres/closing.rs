@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use shoal_core::{Error, ErrorKind};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use crate::drain::CloseSignal;
 
@@ -61,16 +61,13 @@ impl SessionCloser {
     /// Completes when a session that awaits its next exchange should end.
     pub(super) async fn wait_for_timeout(&mut self, state: SessionState) {
         self.signal.wait_for_request().await;
-        let now = Instant::now();
-        let busy_deadline = *self.requested_at.get_or_insert(now) + BORROWED_TIMEOUT;
-        let deadline = match state {
+        self.requested_at.get_or_insert_with(Instant::now);
+        let timeout = match state {
             SessionState::Fetching => return self.signal.expiry.cancelled().await,
-            SessionState::Idle if !self.is_validated => {
-                busy_deadline.min(now + POOLED_IDLE_TIMEOUT)
-            }
-            SessionState::Idle | SessionState::InTransaction => now + BORROWED_TIMEOUT,
+            SessionState::Idle if !self.is_validated => POOLED_IDLE_TIMEOUT,
+            SessionState::Idle | SessionState::InTransaction => BORROWED_TIMEOUT,
         };
-        self.signal.expiry.run_until_cancelled(sleep_until(deadline)).await;
+        self.signal.expiry.run_until_cancelled(sleep(timeout)).await;
     }
 
     /// Returns whether an exchange may start. Otherwise the session should end.
@@ -78,7 +75,10 @@ impl SessionCloser {
         let was_validated = std::mem::replace(&mut self.is_validated, purpose != Purpose::Query);
         let is_ping =
             purpose == Purpose::Ping || (purpose == Purpose::LikelyPing && !was_validated);
-        !(is_ping && state == SessionState::Idle && self.signal.is_requested())
+        // A busy session gets the error as a reply: libpq ignores one that trails the previous reply.
+        let is_overdue =
+            !was_validated && self.requested_at.is_some_and(|it| it.elapsed() >= BORROWED_TIMEOUT);
+        !((is_ping || is_overdue) && state == SessionState::Idle && self.signal.is_requested())
     }
 }
 
