@@ -47,6 +47,17 @@ p99 in ms. The first three columns are the uniform workload on 40 one-thread nod
 
 Standing claims, equal batches, the order by cost and the transfer threads were not measured apart.
 
+## On real processes
+
+`docs/scheduling.md` has the set-up. The builds also differ from `5fd0dc3` outside the scheduler.
+
+- The first benchmark, alternating: worst-window p99 666, 702 and 705 ms, against 879, 1,006 and 901 ms.
+- Mixed overload: an admitted p99 of 3,682 ms at 831 answers a minute, against 15.0 s on other machines.
+  That run still had 71 slow verdicts, all for the CPU, which the simulator does not model. A sample
+  ended after 60 ms summed over threads, and a long slice was counted only at its end. With both
+  corrected there were none, and p99 was 3,916 ms at 716 answers a minute. That build also had a new
+  executor and file groups, and used 14% more CPU an answer.
+
 ## What failed
 
 - **Ordering by the service received on each node.** A cold file made a query look heavy on exactly

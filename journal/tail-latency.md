@@ -1,6 +1,7 @@
 # Tail latency: placement and slow nodes
 
-`docs/scheduling.md` has the resulting behaviour, the set-up and the main figures. Unless stated, a
+`scheduling-policy.md` has replaced some of these rules. The last section has the set-up and the main
+figures. Unless stated, a
 figure here is one run of that set-up. Those marked † are older: a query then had 780 tasks of
 0.5 ms, and capacity was 3,400 a minute. Repeated runs of one seed differ by 15% to 20% in p99, so
 smaller differences mean nothing. `second-homes.md` and `admission.md` are related.
@@ -109,3 +110,84 @@ A shuffle gets a bucket for each 16 MiB scanned, even after a partial aggregate 
 three quarters of a dashboard's tasks are nearly empty buckets, and no size of the data brings the
 median of all tasks to 2 ms on warm caches. Fewer buckets would need an estimate of the group count,
 and a wrong one would make a large aggregate spill.
+
+## Final measurements of this design
+
+Measured on real processes at `861cac4`. Forty one-thread nodes had their own cores on five 8-core AMD
+EPYC virtual machines, joined by software tunnels that share those cores. Each seed had its own
+machines. DuckDB confirmed every answer.
+
+```sh
+shoal-bench run --machines 5 --nodes 40 --threads 1 --pin --memory-limit 3GiB --replicas \
+  --shipments 3700000 --days 4 --files-per-day 1 --lake-seed 12 --aliases 54 \
+  --history-days 20 --history-file-rows 4000 --ramp-up --warm-up 48s \
+  --rate 1170 --duration 60s --timeout 20s --seed 1  # and the options of shoal-bench.md for machines
+```
+
+Capacity, searched in steps of 30 s, is 2,031, 2,031 and 2,150 dashboard queries a minute, so the load
+is 54% to 58%, beside 20 analyst queries. A query costs 0.6 to 0.7 CPU-seconds and has about 680 tasks.
+The median scan task takes 2.1 to 2.6 ms of CPU. Three quarters of the tasks are nearly empty shuffle
+buckets, so **the median of all tasks is 0.07 ms**.
+
+### Slow nodes, stragglers and kills
+
+Each run is one 60 s window. Runs of one seed vary by about 20%, which explains the ratios under 1.
+
+| Dashboard p99 in ms, and ratio to healthy | Seed 1 | Seed 2 | Seed 3 | Mechanisms off, one seed |
+|---|---|---|---|---|
+| Healthy (p50 310 to 380 ms) | 881 | 1,072 | 739 | |
+| Two slow CPUs, with a period of 100 ms | | 822 (0.77) | | |
+| 1% of attempts take 10x longer | 949 (1.08) | 939 (0.88) | 807 (1.09) | 1,092 (1.02) |
+| One kill | 873 (0.99) | 828 (0.77) | 828 (1.12) | |
+| Slow CPUs, both kinds of straggler and a kill | 1,004 (1.14) | 970 (0.90) | 834 (1.13) | |
+| Healthy at `70a999e`, like the next three rows | 778 | 868 | 808 | |
+| Two slow CPUs | 793 (1.02) | 790 (0.91) | 927 (1.15) | 48% refused |
+| Two slow peer links | 828 (1.06) | 984 (1.13) | 862 (1.07) | 1.4% refused |
+| Two slow store links | 834 (1.07) | 970 (1.12) | 810 (1.00) | 1,837 (2.49) |
+| Cold reads, healthy | 1,069 | 876 | 1,110 | |
+| Cold reads, of which 1% take 10x longer | 1,256 (1.17) | 904 (1.03) | 1,082 (0.97) | 25% refused; one ledger timeout |
+
+The runs at `70a999e` had other machines of the same kind, whose capacity was not searched. Their last
+column is from `861cac4`, where one run with slow peer links gave 2.07 (`journal/tail-latency.md`).
+No run with the mechanisms on had a refusal.
+
+- Slow nodes are `--slow-nodes 2 --slow-move-every 25s`, so a run has two onsets.
+- Cold reads are `--shipments 240000 --lake-seed 2 --aliases 20 --warm-up 8s -- --test-switch no-caches`,
+  at 53% to 71% of their own capacity. The median task takes about 1.7 ms, and a scan task 3 ms.
+- "Off" is `--disable stealing,speculation,avoidance,hedging,warming,skew`. When healthy, that gives a
+  p99 of 1,084, 1,089 and 941 ms. The mechanisms cost 5.3%, 9.3% and 3.2% more CPU time.
+
+### Overload
+
+Clients have `--refusal-retries 3`. The table has the range over the three seeds. No admitted query
+failed, and every refusal was the busy error.
+
+```sh
+--rate 1505 --steps 30s@1,3s@2.86,9s@1,3s@7.15,9s@1,3s@14.3,9s@1,15s@2.86,15s@7.15,15s@14.3,10s@1
+--rate RATE --burst-every 3s --steps 60s@1,15s@2.86,15s@7.15,15s@14.3,9s@1
+```
+
+With synchronised refreshes, capacity is 1,355, 1,280 and 1,518 queries a minute, and `RATE` is 70% of it.
+
+| Arrivals | Load | Admitted p99 in ms | Goodput, of capacity | Refusal p50; p99 in ms |
+|---|---|---|---|---|
+| Poisson | 0.70x to 0.74x | 891 to 1,396 | 7 of 2,272 refused | |
+| Poisson, sustained | 2x | 1,420 to 1,805 | 113% to 135% | 5 to 8; 27 to 72 |
+| | Then 5x | 1,499 to 1,800 | 124% to 131% | 4 to 7; 23 to 32 |
+| | Then 10x | 704 to 739 | 130% to 131% | 4 to 8; 21 to 30 |
+| A spike of 3 s | 2x | 1,607 to 1,764 | 101% to 133% | 6 to 7; 49 to 83 |
+| | 5x | 1,786 to 2,149 | 113% to 121% | 5 to 7; 44 to 61 |
+| | 10x | 2,023 to 2,116 | 103% to 125% | 5 to 7; 27 to 46 |
+| Synchronised | 0.7x | 1,271 to 1,453 | Nothing refused | |
+| | 2x | 1,763 to 1,992 | 103% to 114% | 10 to 17; 144 to 163 |
+| | 5x | 1,816 to 1,931 | 102% to 115% | 20 to 24; 159 to 177 |
+| | 10x | 1,874 to 1,955 | 101% to 116% | 26 to 29; 166 to 273 |
+
+Goodput exceeds capacity because a rate counts as capacity only if under 1% is refused. The last
+refusal came at most 1.9 s after an overload ended.
+
+A rolling restart of all nodes (`--restart-every 2s --restart-from 5s --duration 90s`, seed 1) failed
+no accepted query. Admitted p99 was 1,892 ms, and 23 of 1,864 dashboard queries were refused: at that
+pace the caches do not become warm. Wait for a node's `shoal_node_warm` gauge before the next restart.
+
+[Benchmarks](benchmarks.md#a-small-cluster-started-cold) has the cold start of a small cluster.
