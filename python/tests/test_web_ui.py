@@ -192,3 +192,16 @@ def test_request_without_a_response_times_out(page):
 
     expect(page.get_by_role("alert")).to_contain_text("does not answer")
     page.unroute_all(behavior="ignoreErrors")
+
+
+def test_departed_node_stays_listed(page):
+    def add_node(route: Route) -> None:
+        overview = route.fetch().json()
+        overview["nodes"].append({**overview["nodes"][0], "node_id": "f" * 16})
+        route.fulfill(json=overview)
+
+    page.route("/v1/overview", add_node, times=1)
+    page.goto("/")
+
+    expect(page.locator("#nodes tr", has_text="f" * 8)).to_contain_text("departed by")
+    expect(page.locator("#totals")).to_contain_text("1 departed")

@@ -22,6 +22,11 @@ const REFRESH_DELAY_MILLIS_PER_NODE = 20;
 /** The last two overviews, between which CPU use is measured. */
 let [previous, latest] = [null, null];
 
+const DEPARTURE_RETENTION_MICROS = 600e6;
+
+/** The nodes that this page saw leave the cluster, each with its `departed_at_micros`. */
+let departedNodes = [];
+
 export const overviewPage = {
   id: "overview",
   title: "Cluster",
@@ -31,8 +36,18 @@ export const overviewPage = {
   draw: drawOverview,
 };
 
+function recordOverview(overview) {
+  [previous, latest] = [latest, overview];
+  const { nodes, now_micros } = overview;
+  const memberIds = new Set(nodes.map((node) => node.node_id));
+  departedNodes = [...departedNodes, ...(previous?.nodes ?? [])]
+    .filter((node) => !memberIds.has(node.node_id))
+    .map((node) => ({ departed_at_micros: now_micros, ...node, status: null }))
+    .filter((node) => now_micros - node.departed_at_micros < DEPARTURE_RETENTION_MICROS);
+}
+
 function drawOverview(overview) {
-  if (overview !== latest) [previous, latest] = [latest, overview];
+  if (overview !== latest) recordOverview(overview);
   const workloadClass = getSelection("class");
   const minutes = overview.minutes.filter((minute) => minute.workload_class === workloadClass);
   const currentMinute = Math.floor(overview.now_micros / 60e6);
@@ -54,6 +69,7 @@ function getSelection(name) {
 }
 
 function getNodeState(node) {
+  if (node.departed_at_micros) return "departed";
   return node.status?.condition ?? "unreachable";
 }
 
@@ -76,6 +92,7 @@ function createTotals(overview, minutes, currentMinute, workloadClass) {
   const sumStatuses = (field) => nodes.reduce((sum, node) => sum + (node.status?.[field] ?? 0), 0);
   const { active = [], ...others } = Object.groupBy(nodes, getNodeState);
   const faults = Object.entries(others).map(([state, group]) => `${group.length} ${state}`);
+  if (departedNodes.length > 0) faults.push(`${departedNodes.length} departed`);
   return [
     createFigure(
       `p99 of ${workloadClass}s, ${period}`,
@@ -111,11 +128,15 @@ function createNodeTable(overview) {
     const coreCount = (status.cpu_seconds - earlier.get(node_id).cpu_seconds) / seconds;
     return createMeter(`${coreCount.toFixed(1)} cores`, coreCount / status.thread_count);
   };
+  const formatState = (node) => {
+    const time = node.departed_at_micros ? ` by ${formatTime(node.departed_at_micros)}` : "";
+    return createElement("span", {}, createBadge(getNodeState(node)), time);
+  };
   const formatMemory = ({ memory_bytes, memory_limit_bytes }) =>
     createMeter(formatBytes(memory_bytes), memory_bytes / memory_limit_bytes);
   const columns = [
     ["Node", (node) => createElement("code", { title: node.node_id }, abbreviateId(node.node_id))],
-    ["State", (node) => createBadge(getNodeState(node))],
+    ["State", formatState],
     ["Peer address", (node) => node.peer_address],
     ["Queries", (node) => node.status?.running_query_count, "number"],
     ["CPU", formatCpu, "number"],
@@ -123,7 +144,7 @@ function createNodeTable(overview) {
   ];
   const isActive = (node) => getNodeState(node) === "active";
   const nodes = overview.nodes.toSorted((left, right) => isActive(left) - isActive(right));
-  return createTable(columns, nodes, "");
+  return createTable(columns, [...departedNodes, ...nodes], "");
 }
 
 function createQueryTable(queries, emptyText) {
