@@ -18,6 +18,7 @@ use datafusion::physical_expr::{
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
 use datafusion::physical_plan::filter::FilterExec;
 use itertools::Itertools;
+use shoal_scan::is_step_function;
 
 use super::columns::{
     ComputedColumns, apply_filter, create_aggregate, create_column, list_columns,
@@ -28,14 +29,16 @@ use super::distribution::Distribution;
 use super::grouping::has_whole_groups;
 use super::sampling::{RoutedInput, can_route, extend_schema};
 use super::{Splitter, Subplan};
-use crate::PlanRef;
 use crate::analysis::{has_limit, has_volatile_expression};
 use crate::operators::{Concat, OperatorExec};
 use crate::ordering::{has_order, sort_plan};
 use crate::skew::{Percentile, SelectPercentiles, SkewOperator};
+use crate::{PlanRef, SkewHandling};
 
 /// Merging more operators into one expression could make it exponentially large.
 const MAX_OPERATOR_COUNT: usize = 4;
+/// An input that is grouped into buckets is sampled from this multiple of the usual size.
+const BUCKETED_SIZE_FACTOR: u64 = 8;
 
 /// Filters and projections above an aggregate, which read one of its lists only for percentiles.
 pub(super) struct PercentileQuery<'a> {
@@ -207,13 +210,26 @@ impl<'a> PercentileQuery<'a> {
 }
 
 impl Splitter<'_> {
+    /// Returns whether one of `keys` divides a moderate `input` into buckets, as of time. Those are
+    /// rarely skewed, and a fused aggregate caches the key, which sampling would compute twice.
+    fn has_small_buckets(&self, input: &PlanRef, keys: &[PhysicalExprRef]) -> bool {
+        self.options.skew_handling != SkewHandling::Forced
+            && keys.iter().any(|key| is_step_function(key, &input.schema()))
+            && self.estimator.estimate_typical_bytes(input) / BUCKETED_SIZE_FACTOR
+                < self.options.min_sampled_bytes
+    }
+
     pub(super) fn split_percentiles(&mut self, query: &PercentileQuery) -> Result<Subplan> {
-        let input = self.split(query.get_input(), false)?;
         let keys = query.aggregate.group_expr().input_exprs();
+        let append_operators = |groups: Subplan| {
+            query.operators.iter().rev().try_fold(groups, |input, operator| input.append(operator))
+        };
+        if self.has_small_buckets(query.get_input(), &keys) {
+            return append_operators(self.split(query.plan, false)?);
+        }
+        let input = self.split(query.get_input(), false)?;
         if has_whole_groups(&input, &keys) {
-            let mut operators = query.operators.iter().rev();
-            return operators
-                .try_fold(input.append(query.plan)?, |input, operator| input.append(operator));
+            return append_operators(input.append(query.plan)?);
         }
         let value = query.aggregate.aggr_expr()[query.function_index].expressions().remove(0);
         let value =
