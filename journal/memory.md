@@ -73,4 +73,4 @@ under a quarter of their buffers.
 ## Not done
 
 - Outputs stay on disk until their query ends, also when all their consumers have finished.
-- No budget counts the pages that a node is serving, or a scan's loaded row groups.
+- No budget counts the pages that a node is serving. [isolation.md](isolation.md) has the backstop.

@@ -117,6 +117,8 @@ CARELESS = {
     "wide_top_rows": """SELECT max(t) FROM (SELECT repeat(tracking_number, 200) t FROM shipments
         ORDER BY 1 DESC LIMIT 5000000) t""",
     "deep_offset": "SELECT * FROM shipments ORDER BY tracking_number, 1 OFFSET 15000000 LIMIT 1",
+    "large_top_rows": """SELECT count(*), sum(shipment_id) FROM (SELECT shipment_id FROM shipments
+        ORDER BY weight_kg, 1 OFFSET 200000 LIMIT 100000) t""",
     "huge_result": "SELECT * FROM shipments s, carriers c",
     "endless_series": "SELECT max(g % 7) FROM generate_series(1, 1000000000000) t (g)",
     "endless_recursion": """WITH RECURSIVE r (n) AS (SELECT 1::bigint UNION SELECT n + 1 FROM r)
@@ -129,6 +131,10 @@ CARELESS = {
 
 RECENT_COUNTS = f"(SELECT shipper_id, count(*) n FROM {RECENT} GROUP BY 1) a"
 REFERENCES = {
+    "cross_join": """SELECT status, count(*) * (SELECT sum(amount) FROM invoices)
+        FROM shipments GROUP BY 1""",
+    "hot_join": """SELECT status, sum(total) FROM shipments JOIN (SELECT shipper_id,
+        sum(amount) total FROM invoices GROUP BY 1) i USING (shipper_id) GROUP BY 1""",
     "any_series": "SELECT 10000",
     "any_array": """SELECT count(*) FROM invoices
         WHERE shipment_id IN (SELECT shipment_id FROM shipments WHERE origin_id < 4)""",

@@ -17,6 +17,7 @@ from shoal_check.client import CONNECTION_FAILURE, connect_reference, read_rows
 from shoal_check.cluster import Cluster
 from shoal_check.compare import TextRow, fetch_expected_result, find_difference
 
+REFERENCE_TIMEOUT_SECONDS = 120
 SUCCESS = "00000"
 # Out of memory, past a limit, cancelled, and out of disk space.
 CLEAR_ERRORS = ("53200", "54000", "57014", "58030")
@@ -85,7 +86,15 @@ def list_violations(trial: Trial, reference: duckdb.DuckDBPyConnection) -> list[
         query = outcome.query
         must_succeed = query.is_ordinary and len(trial.outcomes) == 1
         if outcome.sqlstate == SUCCESS:
-            expected = fetch_expected_result(reference, query.reference or query.sql)
+            timer = threading.Timer(REFERENCE_TIMEOUT_SECONDS, reference.interrupt)
+            timer.start()
+            try:
+                expected = fetch_expected_result(reference, query.reference or query.sql)
+            except duckdb.InterruptException:
+                violations.append(f"{query.name}: unchecked, because it needs a faster reference")
+                continue
+            finally:
+                timer.cancel()
             if it := find_difference(
                 expected, outcome.column_count, outcome.rows, is_ordered=False
             ):

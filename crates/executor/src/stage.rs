@@ -13,6 +13,7 @@ use datafusion::execution::memory_pool::MemoryReservation;
 
 use datafusion::physical_plan::execution_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
 use datafusion::physical_plan::joins::HashJoinExec;
+use datafusion::physical_plan::limit::LocalLimitExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::work_table::WorkTableExec;
 use shoal_core::{InputMode, TestSwitch};
@@ -24,6 +25,9 @@ use crate::fused::FusedStage;
 use crate::join::SpillingJoin;
 use crate::pacing::BatchSizes;
 use crate::window::PartitionedWindow;
+
+/// A larger top-N is a full sort, because DataFusion's heap can neither spill nor be preempted.
+const MAX_HEAP_ROW_COUNT: usize = 250_000;
 
 /// Which attempts read the same rows from a leaf.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -144,7 +148,12 @@ fn copy_operator(operator: &PlanRef, mut children: Vec<PlanRef>) -> Result<PlanR
     // Any other way to copy a top-N sort shares its threshold with the original.
     if let Some(sort) = operator.downcast_ref::<SortExec>() {
         let copy = SortExec::new(sort.expr().clone(), children.remove(0));
-        return Ok(Arc::new(copy.with_fetch(sort.fetch())));
+        return Ok(match sort.fetch() {
+            Some(row_limit) if row_limit > MAX_HEAP_ROW_COUNT => {
+                Arc::new(LocalLimitExec::new(Arc::new(copy), row_limit))
+            }
+            row_limit => Arc::new(copy.with_fetch(row_limit)),
+        });
     }
     replace_children(operator, children)?.reset_state()
 }

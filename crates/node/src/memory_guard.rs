@@ -38,8 +38,10 @@ const MAX_QUERY_PERCENT: u64 = 50;
 const MIN_QUERY_PERCENT: u64 = 2;
 /// A small node reclaims earlier, because one attempt can allocate half of this meanwhile.
 const MIN_HEADROOM_BYTES: u64 = 192 << 20;
-/// The share of that threshold that reclaiming aims for.
-const TARGET_PERCENT: u64 = 90;
+/// The share of the limit above which, after reclaiming, the cache gives way. It is less on a small node.
+const TARGET_PERCENT: u64 = 78;
+/// Reclaiming blocks other threads' allocations, so it is repeated at once only after this much growth.
+const GROWTH_PERCENT: u64 = 5;
 /// The cache keeps at least this share of its capacity, for footers.
 const MIN_CACHE_PERCENT: u64 = 10;
 /// Decides how soon the next measurement is due: page faults allow a thread no faster growth.
@@ -90,7 +92,9 @@ impl MemoryGuard {
         let &Self { limit_bytes, max_cache_bytes, .. } = self;
         let high_bytes = (limit_bytes.saturating_sub(MIN_HEADROOM_BYTES))
             .clamp(self.get_share(50), self.get_share(HIGH_PERCENT));
-        let target_bytes = high_bytes / 100 * TARGET_PERCENT;
+        let target_bytes = (limit_bytes.saturating_sub(2 * MIN_HEADROOM_BYTES))
+            .clamp(high_bytes / 10 * 9, self.get_share(TARGET_PERCENT));
+        let mut threshold_bytes = high_bytes;
         let min_cache_bytes = max_cache_bytes / 100 * MIN_CACHE_PERCENT;
         let (mut cache_bytes, mut reclaimed_at) = (max_cache_bytes, Instant::now());
         loop {
@@ -101,8 +105,8 @@ impl MemoryGuard {
                 self.get_share(MAX_QUERY_PERCENT) + scan.get_cached_bytes()
             });
             let mut demand_bytes = measure_demand()?;
-            let may_grow = cache_bytes < max_cache_bytes && reclaimed_at.elapsed() >= MAX_INTERVAL;
-            if demand_bytes > high_bytes || may_grow {
+            let is_due = demand_bytes > high_bytes || cache_bytes < max_cache_bytes;
+            if demand_bytes > threshold_bytes || is_due && reclaimed_at.elapsed() >= MAX_INTERVAL {
                 enter_compact_mode(COMPACT_BLOCK_BYTES);
                 release_free_memory();
                 let (resident_bytes, cached_bytes) =
@@ -121,6 +125,8 @@ impl MemoryGuard {
                 });
                 metrics::counter!("shoal_memory_reclaims_total").increment(1);
                 reclaimed_at = Instant::now();
+                threshold_bytes = (remaining_bytes + self.get_share(GROWTH_PERCENT))
+                    .clamp(high_bytes, self.get_share(CRITICAL_PERCENT));
             }
             drop((scan, executor));
             let milliseconds = high_bytes.saturating_sub(demand_bytes)

@@ -1,0 +1,76 @@
+# Containing a careless query
+
+## Problem
+
+On three nodes of 2 threads and 2 GiB, `x = ANY(ARRAY(SELECT …))` took every node past its limit in
+4 s, a join on `OR` raised dashboard p99 to 33 s and ran on for 100 s after its cancel, and an
+abandoned cross join blocked every other analyst. DataFusion bounds a batch in rows, reserves memory
+for only part of what it allocates, and yields only between batches. We cannot change its loops.
+
+All timings below are single runs on a 32-core machine with a load average of 20 to 100 from other
+work. They are a guide only.
+
+## CPU
+
+| Option | Verdict |
+|---|---|
+| Yield between batches, as before | A join that rejects every pair produces no batch |
+| Separate threads for each class, with different niceness | Not built. It doubles the cores that `--threads` uses, and niceness does nothing under a CPU quota |
+| Slots, and a thread that blocks at a preemption point while another takes its slot | Chosen. Any callback inside DataFusion can then be such a point: a join condition, a function, an accumulator, a spill write |
+| Start urgent work beside a slice that has overrun by 2 ms | Chosen, for code without a callback |
+
+Steps start at 16 rows and grow up to 32 times at once, towards 5 ms. Two first attempts failed:
+
+- Slicing only between operators missed functions in scans and fused stages. After the cancel of a
+  `levenshtein` over 1,800 characters, 2.3 to 3.1 cores stayed busy. With the steps inside every
+  function of text or lists, 0.02 to 0.06 did.
+- The attempts of a stage shared one step size, so one with cheap rows kept raising it for one on a hot
+  key. A running `string_agg` used 1.4 cores one second after its cancel, and 0.2 with separate sizes.
+
+An `OFFSET` of 15 million still used 4 cores after a second, all in DataFusion's top-N heap. Above
+250,000 rows, a top-N is now a sort that spills.
+
+Analysts are ordered by virtual time, with a bounded head start. The dashboards' rank, arrival plus four
+times the service, would not do for them: each of 20 heavy queries gets a twentieth of the time, so all
+would stay ahead of a new one for ever.
+
+## Large values
+
+A join fixes its batch size when it starts, and the widest row is known only later. So the attempt
+restarts, with a smaller size for that operator alone. One size for the stage was rejected because one
+50 MB list would make an aggregate below it work row by row. `unnest` and windows build a row's or a
+partition's copies in one piece, so those are checked first and refused.
+
+With only this, the `ANY` query over 10,000 by 50,000 values finished in 3.5 s. Planned as a join, it
+takes 0.1 s. `ntile` over 20 million rows now spills, and takes 17 to 53 s in its one task.
+
+## The backstop
+
+A Rust allocator can neither unwind nor fail without aborting the process, so it can only count, mark
+the query, and put the block somewhere harmless until the next preemption point.
+
+| Option | Verdict |
+|---|---|
+| A balance for each thread | Wrong for rows that one thread fetches and another frees. Kept as an estimate for blocks under 16 KiB |
+| An owner in each block's header | Not built. Arrow's buffers are powers of two and would move up a size class |
+| An owner table indexed by address | Chosen |
+| Block the thread at the limit | Leaks what the thread holds. Kept for a block that fits neither in memory nor on disk |
+| Map a temporary file | Chosen |
+
+The first guard reclaimed whenever the node was above 75%, and shrank the cache to reach 68%. Under 20
+careless queries that was 580 times in 18 s and 8% of the node's CPU, and a dashboard's compute time rose
+from about 100 to as much as 617 ms, probably from losing its columns. It now waits for 5% of growth, and
+the cache gives way at 78%. The gain of that has not been measured.
+
+## Cost
+
+The share of `perf` samples in the pool, the pacing, the accounts, the clock, the measuring of batches
+and the allocator's wrappers was 2.0% for a fused dashboard query, 3.1% for a shuffle join and 1.2% for a
+distinct count. These are upper bounds, since much of that code ran before. In the join, 1.8 points are the
+measuring of batches.
+
+## Not done
+
+- Planning runs outside any account.
+- Freeing millions of small values, or one long step of a window, can use CPU for over a second after a cancel.
+- A query that runs out of memory is retried on other nodes, and may shrink their caches too.
