@@ -51,6 +51,30 @@ SHORT_TEMPLATES = {
         WHERE region IN ({region}, {region} + 3, {region} + 7) AND amount >= {bound}
         GROUP BY ROLLUP (region) ORDER BY region NULLS LAST""",
     ),
+    # The text never changes, so a cached join table must follow each rewrite of `shippers`.
+    "repeated_join": (
+        4,
+        """SELECT segment, count(*), sum(amount), max(id) FROM faults.shipments s
+        LEFT JOIN faults.shippers p ON s.shipper_id = p.shipper_id GROUP BY 1 ORDER BY 1""",
+    ),
+    # The join order is the worst one, and the last input's keys can filter the other scans.
+    "selective_joins": (
+        3,
+        """SELECT segment, count(*), sum(a.amount) FROM faults.shipments a, faults.shippers p,
+            faults.shipments b
+        WHERE a.shipper_id = p.shipper_id AND a.order_id = b.order_id
+            AND a.region < 8 AND b.region = {region} AND b.amount = {bound}
+        GROUP BY 1 ORDER BY 1""",
+    ),
+    "correlated_subqueries": (
+        3,
+        """SELECT p.shipper_id, segment, newest.id, (SELECT count(*) FROM faults.shipments s
+            WHERE s.shipper_id = p.shipper_id AND region = {region} AND amount > 9 * p.shipper_id)
+        FROM faults.shippers p LEFT JOIN LATERAL (
+            SELECT id FROM faults.shipments s WHERE s.shipper_id = p.shipper_id
+                AND region = {region} + 1 ORDER BY id DESC LIMIT 1) newest ON true
+        WHERE p.shipper_id <= {bound} ORDER BY 1""",
+    ),
     "division_by_zero": (
         1,
         "SELECT sum(amount / shipper_id) FROM faults.shipments WHERE amount >= {bound}",
@@ -176,6 +200,16 @@ LONG_TEMPLATES = {
             EXCEPT SELECT order_id * 2 FROM faults.shipments WHERE amount >= {bound} * 9
         )
         SELECT id % 6, count(*), sum(id) FROM remaining GROUP BY 1 ORDER BY 1""",
+    ),
+    # Either input can be aggregated below the join, which multiplies the other's rows.
+    "aggregate_over_join": (
+        4,
+        """SELECT segment, count(*), sum(a.amount), sum(b.amount), min(b.id)
+        FROM faults.shipments a JOIN faults.shipments b ON a.order_id = b.order_id
+        JOIN faults.shippers p ON a.shipper_id = p.shipper_id
+        WHERE b.amount >= {bound} AND a.amount + {bound} <
+            (SELECT max(c.amount) FROM faults.shipments c WHERE c.order_id = a.order_id)
+        GROUP BY 1 ORDER BY 1""",
     ),
     # With a million rows or more, the result is saved in files and not inside the manifest.
     "large_result": (
