@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass
 
+from shoal_careless import independent_queries
+
 
 @dataclass(frozen=True)
 class Query:
@@ -147,6 +149,8 @@ REFERENCES = {
     "array_per_row": "SELECT 1",
 }
 
+ORDINARY |= independent_queries.ORDINARY
+CARELESS |= independent_queries.CARELESS
 QUERIES = [
     Query(name, sql, name in ORDINARY, REFERENCES.get(name))
     for name, sql in (ORDINARY | CARELESS).items()
