@@ -241,6 +241,10 @@ class _QueryGenerator:
             sets = f"GROUPING SETS (({key_list}), ({first}), ({last}), ())"
             groupings = (key_list, f"ROLLUP ({key_list})", f"CUBE ({key_list})", sets)
             grouping = self._chooser.choose(groupings, (9, 2, 1, 1))
+            # With the keys `k` and `k % 4` in grouping sets, PostgreSQL 18 reads a subquery's
+            # `k % 4` as the second key or computes it from the first, depending on the plan.
+            if any(a.sql in b.sql for a, b in itertools.permutations(keys, 2)):
+                grouping = key_list
             clauses = f" GROUP BY {grouping}"
             if grouping != key_list and self._chooser.choose_bool(0.5):
                 outputs.append(Expression(f"grouping({key_list})", Type.INTEGER))
