@@ -9,7 +9,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from functools import partial
-from itertools import count
+from itertools import count, permutations
 from random import Random
 
 from shoal_generate.dashboards import DashboardGenerator
@@ -243,7 +243,7 @@ class _QueryGenerator:
             grouping = self._chooser.choose(groupings, (9, 2, 1, 1))
             # With the keys `k` and `k % 4` in grouping sets, PostgreSQL 18 reads a subquery's
             # `k % 4` as the second key or computes it from the first, depending on the plan.
-            if any(a.sql in b.sql for a, b in itertools.permutations(keys, 2)):
+            if any(a.sql in b.sql for a, b in permutations(keys, 2)):
                 grouping = key_list
             clauses = f" GROUP BY {grouping}"
             if grouping != key_list and self._chooser.choose_bool(0.5):
