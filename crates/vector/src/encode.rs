@@ -41,9 +41,14 @@ impl Vector {
 
     /// Returns this vector with a dictionary, unless its type tends to have consecutive values.
     /// Time buckets and histogram bins are few, but far apart.
+    ///
+    /// The type alone decides the coded form, so that all segments of a key have the same one.
     pub fn encode_group_key(self) -> Self {
         use DataType::{Decimal128, Timestamp};
-        let Self::Coded(vector) = self else { return self.encode_strings() };
+        let vector = match self.encode_strings() {
+            Self::Coded(vector) => vector,
+            plain => return plain,
+        };
         let numbers = match (&vector.values, &vector.data_type) {
             (Values::Floats(floats), _) => map_values(floats, |float| float.to_bits() as i64),
             (&Values::Integers { base }, Decimal128(..) | Timestamp(..)) => {

@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
-use crate::{CodedVector, Codes, Selection, Vector, read_vectors, write_vectors};
+use crate::{CodedVector, Codes, Selection, Values, Vector, read_vectors, write_vectors};
 
 /// Returns pools of values whose ranges lie on both sides of each code width.
 fn create_integer_pools() -> Vec<Vec<Option<i64>>> {
@@ -138,4 +138,17 @@ fn shared_string_buffers_are_counted_once() {
         .map(|array| Vector::Plain(Arc::new(array)));
     assert!(second.measure_unshared_bytes(Some(&first)) < 1000);
     assert_eq!(second.measure_unshared_bytes(Some(&other)), second.get_memory_bytes());
+}
+
+#[test]
+fn group_key_has_a_dictionary_whether_the_vector_was_plain_or_coded() {
+    let timestamp = DataType::Timestamp(TimeUnit::Microsecond, None);
+    for data_type in [DataType::Decimal128(38, 2), timestamp, DataType::Float64] {
+        let array = cast(&Int64Array::from(vec![Some(3), None, Some(256)]), &data_type).unwrap();
+        for vector in [Vector::Plain(array.clone()), Vector::from_array(&array)] {
+            let key = vector.encode_group_key();
+            assert!(matches!(key, Vector::Coded(CodedVector { values: Values::Numbers(_), .. })));
+            assert_eq!(&key.to_array().unwrap(), &array);
+        }
+    }
 }

@@ -39,7 +39,7 @@ pub(super) struct PlaceSorts;
 impl PhysicalOptimizerRule for PlaceSorts {
     fn optimize(&self, plan: PlanRef, _: &ConfigOptions) -> Result<PlanRef> {
         let visit = |operator| {
-            let mut operator = add_required_sorts(operator)?;
+            let mut operator = satisfy_derived_requirement(add_required_sorts(operator)?)?;
             if operator.output_partitioning().partition_count() > 1 {
                 operator = Arc::new(CoalescePartitionsExec::new(operator));
             }
@@ -68,6 +68,20 @@ pub fn add_required_sorts(operator: PlanRef) -> Result<PlanRef> {
         }
     }
     replace_children_if_necessary(operator, inputs)
+}
+
+/// An aggregate requires the order that it derives from its input's claims. If it combines two
+/// claims into one that does not follow from them, DataFusion rejects the plan without a sort.
+fn satisfy_derived_requirement(operator: PlanRef) -> Result<PlanRef> {
+    if let Some(aggregate) = operator.downcast_ref::<AggregateExec>()
+        && let [Some(required)] = &operator.required_input_ordering()[..]
+        && let (input, required) = (aggregate.input(), required.first().clone())
+        && !input.equivalence_properties().ordering_satisfy_requirement(required.clone())?
+    {
+        let sort = Arc::new(SortExec::new(required.into(), Arc::clone(input)));
+        return replace_children_if_necessary(operator, vec![sort]);
+    }
+    Ok(operator)
 }
 
 /// An aggregate adapts its requirement to the claims of its input, so it is asked without those.
