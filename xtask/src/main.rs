@@ -7,6 +7,7 @@ mod planted_bugs;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::thread::available_parallelism;
 use std::{env, fs};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -26,6 +27,9 @@ const SERVER_PACKAGES: &str = "minio-server=2025.01.20.14.49.07 postgresql=18 se
 /// Superset imports rich and cachetools without declaring them, and fails with a later Flask-Caching.
 const SUPERSET_PACKAGES: &str =
     "apache-superset==6.1.0 psycopg2-binary==2.9.13 flask-caching==2.3.1 rich cachetools";
+
+/// Each pytest worker starts clusters of its own.
+const CORES_PER_TEST_WORKER: usize = 12;
 
 fn main() -> Result<()> {
     let repository = Repository::locate_root()?;
@@ -130,7 +134,8 @@ impl Repository {
         // and the Rust tests share one build of DataFusion.
         self.run_in(".", "cargo build --workspace --all-targets --locked")?;
         self.run_in(".", "cargo test --workspace --locked")?;
-        self.run_in("python", "pytest")
+        let worker_count = available_parallelism()?.get().div_ceil(CORES_PER_TEST_WORKER);
+        self.run_in("python", &format!("pytest --numprocesses {worker_count} --dist loadfile"))
     }
 
     /// Runs `command_line` in a directory of the repository, with the installed tools on `PATH`.
