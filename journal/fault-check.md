@@ -245,6 +245,51 @@ snapshots. Whether the drift had that cause is unproven: a fixed loop on the sam
 DuckDB checks only 20 to 30 answers a second on the default lake, hence the aliases. I ran `shoal_check`
 on successive parts of the record during the run, instead of once after it.
 
+## The fourth checker
+
+A fourth model, which wrote no engine code, checked the rewritten scheduler, executor and planner.
+
+### Review of changed fault tests
+
+| Change | Verdict |
+|---|---|
+| `a5e6740` allows `57014` at submit | Accepted. `docs/guarantees.md` documents that reply, so the old check was wrong. The allowance needs a timeout that the client set and that had elapsed since this request was sent, and its test rejects an early one and one without a timeout. `failure_cause` is unchanged in effect. One gap: it would also excuse a repeated key of a query that was already accepted |
+| A briefly paused driver no longer starts the takeover timeout, in `test_fault_limits.py` | Accepted, because the promise changed. Both sides of the 5 s bound are tested, and the takeover timeout must now fire before a statement timeout of 13 s, where it had 120 s |
+| The simulator's checker counts from the first driver that has not released the query | As strict. It reads the ledger's keys, where it used to trust the engine's `loss_count`. As before, only a death starts its 60 s |
+| `disks.py` skips a file that disappears while it is being corrupted | As strict: all other files are still damaged |
+| Two planted bugs moved with the scheduler's code | `cargo xtask plant-bugs` at `67c5173` caught all six, by seed 50. The duplicate attempt trips an assertion, so it does not exercise the check of rows |
+| A cast in `ENDLESS_QUERY`, and an empty listing from the mock store | No assertion changed |
+
+`check_deadline` still counts 60 s from a drain, a hand-off or a brief pause, although the engine starts no
+timeout then. It is stricter than the promise, and I left it so.
+
+### New promises
+
+| Promise | Under faults |
+|---|---|
+| A cached join table or task result is never stale | `rows`, on the new `repeated_join` and the older repeating queries |
+| Join reordering, key filters, eager aggregation and unnesting change no result | `rows`, on the new `selective_joins`, `aggregate_over_join` and `correlated_subqueries`, and a run with `force-join-rewrites`. I did not inspect their plans |
+| Damage to the new disk cache changes no result | `rows` and `no_crash` |
+| The 60 s also start when a driver is cut off from the store | `deadline` |
+| Losing many nodes at once attributes no crash to a query | `failure_cause`, which accepts no `53200` |
+| A drain gives pooled clients only `57P01`; a failed query's files are deleted | Not checked by this suite, whose clients retry any broken connection |
+
+### Careless queries
+
+`independent_queries.py` has 36, written before I saw the other ones. They ran on three nodes of 2 threads
+and 2 GiB, on a busy machine, and singly they were cancelled after 8 s. No node passed its limit, no
+answer was wrong and every error was clear. The nodes of 8 threads and 8 GiB were not run.
+
+17. **A top-N heap of millions of rows could neither spill nor be cancelled.** `LIMIT 10 OFFSET 15000000`
+    failed with `53200` after a minute, and `LIMIT 19000000` used 3.3 cores a second after its cancel.
+    At `67c5173` the first takes 9 s and the second stops.
+18. **Three queries still used 0.4 to 1.1 cores a second after their end** at `67c5173`:
+    `tautological_join`, `one_csv_string` and `text_bar_chart`. Not fixed.
+19. **Twenty at once delay other users.** With the module's last 16 and first 4 queries, another analyst
+    waited 1.1 to 1.9 s in each of four runs. Dashboard p99 was 6.5 s against 0.25 s in the run at `67c5173`,
+    in which the memory guard stopped six queries in half a second, and 1.14, 1.71 and 1.25 times its value
+    alone in three at `8475433`. Split into groups of 7 and 13 they passed. I did not find the cause.
+
 ## Bugs planted in the engine
 
 Five of the simulator's six bugs, each in a dev build, on 8 nodes for 60 s with 160,000 rows. The
