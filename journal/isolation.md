@@ -74,3 +74,12 @@ measuring of batches.
 - Planning runs outside any account.
 - Freeing millions of small values, or one long step of a window, can use CPU for over a second after a cancel.
 - A query that runs out of memory is retried on other nodes, and may shrink their caches too.
+
+## Steps that collapsed to one row
+
+Steps shrink until they take 5 ms, which assumes that a step's cost follows its rows. DataFusion's streaming window
+copies and searches all the rows of an unfinished peer group for each batch. Past about 100,000 peers no step was
+short enough, so they fell to one row, and a generated query of 3 s ran into its timeout of 2 minutes. A step now has at
+least 1/128 of the rows before it, so under a uniform cost it takes that share of the time so far. Two groups of a
+million peers take 12.8 s in a debug build, against 6.6 s in the release of `5fd0dc3`. Both are quadratic: the remedy is
+a window that resumes its search.

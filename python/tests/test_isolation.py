@@ -68,6 +68,14 @@ def test_memory_that_no_operator_reports_stops_only_its_query(cluster):
     assert any(get_metric(node, "shoal_memory_stopped_queries_total") for node in cluster.nodes)
 
 
+def test_window_that_holds_many_peer_rows_is_not_fed_single_rows(cluster):
+    sql = """SELECT min(total), max(total) FROM (SELECT sum(g) OVER (ORDER BY g / 300000) total
+        FROM generate_series(0, 599999) t (g)) t"""
+    with psycopg.connect(cluster.get_dsn(), autocommit=True) as connection:
+        connection.execute("SET statement_timeout = '5min'")
+        assert connection.execute(sql).fetchone() == (sum(range(300_000)), sum(range(600_000)))
+
+
 def test_running_query_shows_its_account(cluster):
     url = f"{cluster.get_http_url()}/v1/queries"
     sql = "SELECT max(weight_kg * amount) FROM freight.shipments, freight.invoices"

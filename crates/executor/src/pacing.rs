@@ -40,6 +40,9 @@ use crate::yielding::yield_between_batches;
 const MAX_BATCH_BYTES: usize = 32 << 20;
 /// A lowered batch size leaves room for rows this many times as wide, so that restarts are few.
 const WIDTH_MARGIN: usize = 8;
+/// A step has at least one row for this many earlier ones. A window copies all the rows that it
+/// holds in each step, so shorter steps would take no less time, and would shrink to one row.
+const EARLIER_ROWS_PER_STEP_ROW: usize = 128;
 
 /// The error with which an attempt ends in order to start again.
 #[derive(Debug, thiserror::Error)]
@@ -210,6 +213,7 @@ impl StreamOperator for Pace {
             remainder: None,
             step_size: StepSize::default(),
             last_step: None,
+            passed_row_count: 0,
         };
         reader.step_size.copy_from(&self.step_size);
         let steps = stream::try_unfold(reader, |mut reader| async move {
@@ -234,6 +238,7 @@ struct PacedReader {
     step_size: StepSize,
     /// The row count of the last result, and the attempt's compute time when it was returned.
     last_step: Option<(usize, Duration)>,
+    passed_row_count: usize,
 }
 
 impl PacedReader {
@@ -243,6 +248,7 @@ impl PacedReader {
             // Another attempt, with another compute time, may continue a shared build.
             step_size.record_step(row_count, get_compute_time().saturating_sub(start_time));
             self.pace.step_size.copy_from(step_size);
+            self.passed_row_count += row_count;
         }
         let mut batch = match self.remainder.take() {
             Some(batch) => batch,
@@ -254,7 +260,8 @@ impl PacedReader {
                 empty => return Ok(empty),
             },
         };
-        let row_count = step_size.get_row_count().min(self.consumer_batch_size);
+        let min_row_count = self.passed_row_count / EARLIER_ROWS_PER_STEP_ROW;
+        let row_count = step_size.get_row_count().max(min_row_count).min(self.consumer_batch_size);
         if batch.num_rows() > row_count && consumer.accepts_slices() {
             self.remainder = Some(batch.slice(row_count, batch.num_rows() - row_count));
             batch = batch.slice(0, row_count);
