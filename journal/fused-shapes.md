@@ -63,6 +63,10 @@ The histogram is thus still eight times its roofline, the fixed cost of a query 
   intervals and 66 ms with it, and `metabase_hub_activity` 124 and 197 ms in two runs.
 - Better size estimates moved `grafana_weight_percentiles` to the sampled plan for skew, which is not
   fused and computes the bucket twice: 669 ms against 262. Moderate inputs in buckets now skip it.
+- Key dictionaries first applied only to vectors that were already coded. A 38-digit decimal is plain in a
+  segment with one large value, and its selected rows were then coded as integers, which the other segments'
+  dictionary decoded. The generator met it once in 100,000 queries, as a panic; a small value would have been a
+  wrong key. The type alone now decides the form.
 
 ## What remains
 

@@ -55,14 +55,16 @@ rules still read them, after those of aggregates are corrected.
 | The generator | A daily series ended at a midnight that the zone skips. |
 | The generator | `DISTINCT ON (c)` meant the outer query's `c` if two inputs had that name. |
 | The generator | An `=` that a later pass moved into a join on `IS NOT DISTINCT FROM` became one of its keys, and matched two NULLs. It appeared once in about 100,000 queries. |
+| The generator | An aggregate combined two claimed orders into a third, which DataFusion's own check then rejected. |
 | The generator | Refusals: two orders of `string_agg`, a join key with the name of a group key, `ANY ((…) UNION (…))`, a correlated subquery in a nested full join, a window above correlated grouping sets of floats |
 
 ## The generator's reference
 
-It was DuckDB, whose own faults raised about one false alarm in 30,000 queries. It is now PostgreSQL, which has two
+It was DuckDB, whose own faults raised about one false alarm in 30,000 queries. It is now PostgreSQL, which has
 limits. It plans a full join only with an equality between the sides, so it gets an extra one that is always true. And with
 `EXCLUDE TIES`, its `first_value` and `last_value` can return the current row from a frame that does not contain it. Shoal
-follows the definition of the frame, and the generator avoids that combination.
+follows the definition of the frame, and the generator avoids that combination. It also avoids grouping sets of `k` and
+`k % 4`: PostgreSQL's answer for a subquery that reads `k % 4` changes when `OFFSET 0` is added, and then equals Shoal's.
 
 ## Wrong guesses
 
