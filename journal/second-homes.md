@@ -26,7 +26,7 @@ of two to three minutes, so small differences mean nothing. Only rows marked * h
 | One group width, and backoff on relapse * | 400, 640,000 | 1,361 | 2,082 | 590 |
 | Lateness only in a scan's tail; four more nodes at about half speed * | 70, 660,000 | 707 | 860 | 436 |
 
-`docs/scale.md` has the final run. Changes in one row were not measured apart.
+`target-run.md` has the full runs. Changes in one row were not measured apart.
 
 ## Choices
 
@@ -73,7 +73,7 @@ worst window a median of 1.23 to 1.28 times the healthy p99 at 45% utilisation, 
 60%, over 20 seeds. The worst of 541 windows contains a larger burst than a typical five minutes do.
 Neither the number of groups nor choosing the shorter of two groups' queues lowered it.
 
-The final run missed with 2.17, although its median window fell from 1.39 to 1.06. Its largest burst
+The run at `861cac4` missed with 2.17, although its median window fell from 1.39 to 1.06. Its largest burst
 met a move and a kill. Some of those scans were 80% complete after 0.8 to 1.3 s and ended after 1.8 s,
 and merges took up to 0.7 s. Their critical paths show what to try next:
 
