@@ -51,3 +51,18 @@ a closed loop, whose throughput stands in for the capacity. With 40 clients, 15%
 queries were still refused, and 665 a minute were answered. With 24, none was refused and 765 were answered.
 Fewer clients were not tried. During the run at low rates, the driver's machine also measured DuckDB on
 four threads; the dispatch lag stayed under 4 ms.
+
+## What the comparison of `67c5173` with `5fd0dc3` shows
+
+The figures are in [benchmarks.md](../docs/benchmarks.md#the-mixed-benchmark).
+
+- **The hard panels decide the capacity.** They are 11 of 32 templates and 80% of the CPU. Stages that read a
+  shuffle are DataFusion's operators, and a query fetches 45 MB on average.
+- **Refusals begin at half of the CPU.** `5fd0dc3` queues instead, and reaches 61% to 71%. Whether the estimate of
+  waiting work is too high or the tunnel is the limit was not determined.
+- **A refresh has a floor of 45 to 90 ms of CPU on six nodes,** which is most of a simple panel's whole cost. The ratio
+  of 0.56 in [refreshes.md](refreshes.md) predates the faster fused shapes. One profile of small panels had 7% in
+  planning, 6% in decoding fragments and 17% in system calls. Every keyed aggregate is shuffled, however small.
+- **TPC-H hardly moved.** On 8 pinned cores of a busy machine, one build after the other, its geometric mean at scale
+  factor 10 was 0.58 to 0.59 s, against 0.61 to 0.64 s at `5fd0dc3` and DuckDB's 0.52 to 0.59 s. Q18 takes 4.1 times
+  DuckDB's time, and Q17 2.8 times.
