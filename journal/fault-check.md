@@ -274,6 +274,28 @@ timeout then. It is stricter than the promise, and I left it so.
 | Losing many nodes at once attributes no crash to a query | `failure_cause`, which accepts no `53200` |
 | A drain gives pooled clients only `57P01`; a failed query's files are deleted | Not checked by this suite, whose clients retry any broken connection |
 
+### Runs
+
+Each was made once. The VMs and rates were those of the third checker, with one-way partitions added.
+Two engine fixes that came from other tests each restarted the run on VMs, so none lasted 30 minutes.
+
+| Commit, seed | Nodes and options | Minutes | Accepted | Takeovers | Succeeded after losing a driver | Violations |
+|---|---|---|---|---|---|---|
+| Before `ba0190b`, 201 | 6 local, `--burst 300` | 1.7 | 494 | 38 | 43 of 43 | 0 |
+| The same, 203 | 6 local, `no-fusion,no-caches` | 2 | 274 | 39 | 36 of 36 | 0 |
+| `67c5173`, 202 | 6 local, `force-join-rewrites,shuffle-joins,force-skew` | 2 | 307 | 33 | 30 of 30 | 0 |
+| `67c5173`, 204 | 6 local, `--burst 600 --delete-files-in-use` | 2.5 | 1,598 | 33 | 32 of 32 | 0 |
+| `8475433`, 205 | The same with `--burst 2500 --rows 6000000` | 2.5 | 5,278 | 48 | 191 of 191 | 0 |
+| `67c5173`, 211 | 20 on VMs, interrupted | 7 | 2,958 | 117 | 128 of 128 | 4 of `durability` |
+| `8475433`, 212 | 20 on VMs, interrupted | 13.5 | 5,537 | 212 | 292 of 292 | 0 |
+
+The interrupted runs were audited by new nodes with empty caches on the same machines, and did not check
+that the ledger has no active query. The four violations came from the interruption: two queries had no
+final status in the record, so the audit looked for neither their manifests nor their rows. The new nodes
+reported both as succeeded. The next run was audited twice to avoid that.
+
+A burst of 600, which used to get refusals, now gets none, so `admission` checked nothing until 2,500.
+
 ### Careless queries
 
 `independent_queries.py` has 36, written before I saw the other ones. They ran on three nodes of 2 threads
