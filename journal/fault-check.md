@@ -288,11 +288,18 @@ Two engine fixes that came from other tests each restarted the run on VMs, so no
 | `8475433`, 205 | The same with `--burst 2500 --rows 6000000` | 2.5 | 5,278 | 48 | 191 of 191 | 0 |
 | `67c5173`, 211 | 20 on VMs, interrupted | 7 | 2,958 | 117 | 128 of 128 | 4 of `durability` |
 | `8475433`, 212 | 20 on VMs, interrupted | 13.5 | 5,537 | 212 | 292 of 292 | 0 |
+| `7cfc61c`, 213 | 20 on VMs, all replaced before the audit | 21 | 8,460 | 317 | 406 of 407 | 1 of `replies` |
 
 The interrupted runs were audited by new nodes with empty caches on the same machines, and did not check
 that the ledger has no active query. The four violations came from the interruption: two queries had no
 final status in the record, so the audit looked for neither their manifests nor their rows. The new nodes
 reported both as succeeded. The next run was audited twice to avoid that.
+
+The last run's violation was a Flight request to a node that had been killed 2.3 s earlier. Its replacement
+started 0.7 s after the request, was paused 0.4 s later, and lost power while paused. The client's ping timed
+out 60 s after the pause began, so I infer that it had connected to the replacement, and that no live process
+held the request. `merge_fault_logs` attributes a request to the node that had the address when it was sent,
+so neither fault was subtracted. I think that the check is wrong here, and neither changed it nor ran it again.
 
 A burst of 600, which used to get refusals, now gets none, so `admission` checked nothing until 2,500.
 
