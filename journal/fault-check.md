@@ -2,7 +2,7 @@
 
 The simulator models the executor and gossip, and its author wrote the protocol. This check was
 written by a model that wrote none of the scheduler, ledger or node, and it runs real processes.
-`docs/fault-suite.md` has the command, the faults and the exact checks.
+`docs/contributing/fault-suite.md` has the command, the faults and the exact checks.
 
 ## The promises
 

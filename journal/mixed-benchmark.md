@@ -54,7 +54,7 @@ four threads; the dispatch lag stayed under 4 ms.
 
 ## What the comparison of `67c5173` with `5fd0dc3` shows
 
-The figures are in [benchmarks.md](../docs/benchmarks.md#the-mixed-benchmark).
+The figures are in [benchmarks.md](../docs/measurements/benchmarks.md#the-mixed-benchmark).
 
 - **The hard panels decide the capacity.** They are 11 of 32 templates and 80% of the CPU. Stages that read a
   shuffle are DataFusion's operators, and a query fetches 45 MB on average.

@@ -27,6 +27,6 @@ reason.
   complete, although longer keys match (6 failures). The test now checks prefix and paging in
   separate listings.
 
-**Fidelity.** `s3` quantiles over HTTP were within 7% of the profile up to p99.9 (docs/store.md).
+**Fidelity.** `s3` quantiles over HTTP were within 7% of the profile up to p99.9 (docs/contributing/store.md).
 `express` was measured twice, both times at a load average over 20 on 32 cores, and its tail matched
 in neither: GET p99 was 15.4 ms and 7.5 ms against 5.6 ms. It has not been measured on idle cores.

@@ -1,1 +1,4 @@
-"""Compares Shoal with Trino and DuckDB on the same cores, files and SQL. See docs/peers.md."""
+"""Compares Shoal with Trino and DuckDB on the same cores, files and SQL.
+
+See docs/contributing/peers.md.
+"""

@@ -91,7 +91,8 @@ pub(crate) struct NodeArguments {
     /// hedging, warming, balancing, grouping, admission, skew
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     disable: Vec<Mechanism>,
-    /// For tests only: force rare paths, such as tiny-tasks,no-caches (docs/differential-testing.md)
+    /// For tests only: force rare paths, such as tiny-tasks,no-caches
+    /// (docs/contributing/differential-testing.md)
     #[arg(long, value_name = "NAMES", value_delimiter = ',', hide_short_help = true)]
     #[arg(env = "SHOAL_TEST_SWITCH")]
     test_switch: Vec<TestSwitch>,

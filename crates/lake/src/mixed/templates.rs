@@ -1,4 +1,4 @@
-//! Files of SQL templates. `docs/mixed-benchmark.md` describes the format.
+//! Files of SQL templates. `docs/contributing/mixed-benchmark.md` describes the format.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
