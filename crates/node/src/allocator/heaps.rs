@@ -6,10 +6,13 @@
 //! library instead, which merges free neighbours.
 
 use std::alloc::{GlobalAlloc, Layout, System};
+use std::ffi::c_long;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use libmimalloc_sys::{mi_collect, mi_is_in_heap_region};
+use libmimalloc_sys::{
+    mi_collect, mi_is_in_heap_region, mi_option_set, mi_option_t, mi_option_use_numa_nodes,
+};
 use mimalloc::MiMalloc;
 
 /// The largest block that mimalloc serves in compact mode: one column of a full record batch of
@@ -18,6 +21,14 @@ pub(crate) const COMPACT_BLOCK_BYTES: usize = 64 << 10;
 /// The same on the smallest nodes. Larger blocks take a page of 512 KiB for each size and thread.
 pub(crate) const MINIMAL_BLOCK_BYTES: usize = 8 << 10;
 
+/// How long mimalloc keeps free pages. The bindings have no name for `mi_option_purge_delay`.
+const PURGE_DELAY_OPTION: mi_option_t = mi_option_use_numa_nodes - 1;
+/// Outlasts the interval between a dashboard's refreshes, which otherwise spend an eighth of their
+/// CPU time on page faults (journal/fixed-costs.md). The memory guard purges earlier if it must.
+const PURGE_DELAY_MILLIS: c_long = 30_000;
+/// mimalloc's default.
+const COMPACT_PURGE_DELAY_MILLIS: c_long = 1_000;
+
 /// Never raised. A thread that frees a block is ordered after the one that allocated it, so it
 /// sees no higher value than that one did.
 static MAX_MIMALLOC_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
@@ -25,12 +36,18 @@ static MAX_MIMALLOC_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 /// Chooses the heap of each block by its size.
 pub(super) struct Heaps;
 
-pub(super) fn share_system_heap() {
+pub(super) fn configure_heaps() {
+    set_purge_delay(PURGE_DELAY_MILLIS);
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     // SAFETY: it takes the heap's lock, and changes only how later blocks are placed.
     unsafe {
         nix::libc::mallopt(nix::libc::M_ARENA_MAX, 1)
     };
+}
+
+fn set_purge_delay(delay_millis: c_long) {
+    // SAFETY: it stores one number, which mimalloc reads whenever it frees a page.
+    unsafe { mi_option_set(PURGE_DELAY_OPTION, delay_millis) };
 }
 
 fn prefers_system(size: usize) -> bool {
@@ -103,6 +120,7 @@ pub(crate) fn enter_compact_mode(block_bytes: usize) {
     if MAX_MIMALLOC_BYTES.fetch_min(block_bytes, Relaxed) < usize::MAX {
         return;
     }
+    set_purge_delay(COMPACT_PURGE_DELAY_MILLIS);
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     {
         use nix::libc::{M_MMAP_THRESHOLD, M_TRIM_THRESHOLD, mallopt};
@@ -127,6 +145,12 @@ pub(crate) fn release_free_memory() {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn purge_delay_option_has_the_documented_default() {
+        let delay_millis = unsafe { libmimalloc_sys::mi_option_get(PURGE_DELAY_OPTION) };
+        assert_eq!(delay_millis, COMPACT_PURGE_DELAY_MILLIS);
+    }
 
     #[test]
     fn block_keeps_its_contents_as_it_moves_between_the_allocators() {

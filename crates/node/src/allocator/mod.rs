@@ -25,10 +25,10 @@ use self::owners::{record_allocation, record_deallocation};
 pub struct Allocator;
 
 impl Allocator {
-    /// Gives the C library one heap for all threads, so that each can reuse what another has freed.
-    /// Call it before starting any: a thread keeps the first heap that it uses.
-    pub fn share_system_heap() {
-        heaps::share_system_heap();
+    /// Sets mimalloc's purge delay, and gives the C library one heap for all threads, so that each can
+    /// reuse what another has freed. Call it before starting any: a thread keeps its first heap.
+    pub fn configure_heaps() {
+        heaps::configure_heaps();
     }
 }
 
