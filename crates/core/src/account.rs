@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
+use crate::phase::{AttemptPhase, PhaseCounts, PhaseGuard};
 use crate::{Error, ErrorKind, HeapOwner, QueryLimits, Result, WorkloadClass};
 
 /// Something of which a query holds or consumes a quantity.
@@ -94,6 +95,7 @@ pub struct QueryAccount {
     is_dashboard: AtomicBool,
     heap_owner: HeapOwner,
     stop_cause: OnceLock<Error>,
+    phases: PhaseCounts,
 }
 
 impl QueryAccount {
@@ -209,6 +211,11 @@ impl QueryAccount {
         self.stop_cause.get()
     }
 
+    /// Counts one of the query's attempts in `phase`.
+    pub fn enter_phase(&self, phase: AttemptPhase) -> PhaseGuard<'_> {
+        self.phases.enter_phase(phase)
+    }
+
     /// Returns the current figures.
     pub fn get_usage(&self) -> QueryUsage {
         QueryUsage {
@@ -218,6 +225,7 @@ impl QueryAccount {
             spill_bytes: self.get_used(Resource::SpillSpace),
             network_bytes: self.get_used(Resource::NetworkBytes),
             ledger_bytes: self.get_used(Resource::LedgerBytes),
+            attempt_counts: self.phases.get_counts(),
         }
     }
 }
@@ -249,6 +257,8 @@ pub struct QueryUsage {
     pub network_bytes: u64,
     /// The bytes of result files that tasks have written so far.
     pub ledger_bytes: u64,
+    /// The number of attempts that are now in each [`AttemptPhase`].
+    pub attempt_counts: [u32; AttemptPhase::ALL.len()],
 }
 
 impl std::ops::AddAssign for QueryUsage {
@@ -258,6 +268,9 @@ impl std::ops::AddAssign for QueryUsage {
         self.spill_bytes += other.spill_bytes;
         self.network_bytes += other.network_bytes;
         self.ledger_bytes += other.ledger_bytes;
+        for (count, other_count) in self.attempt_counts.iter_mut().zip(other.attempt_counts) {
+            *count += other_count;
+        }
     }
 }
 

@@ -8,6 +8,7 @@ mod graph;
 mod heap;
 mod ids;
 mod limits;
+mod phase;
 mod profile;
 mod query;
 mod scope;
@@ -21,6 +22,7 @@ pub use graph::{InputMode, QueryGraph, ScanTask, Stage, StageIndex, StageInput, 
 pub use heap::{HeapOwner, HeapTag};
 pub use ids::{AttemptId, Fingerprint, NodeId, QueryId};
 pub use limits::{LimitPolicy, QueryLimits};
+pub use phase::{AttemptPhase, PhaseGuard};
 pub use profile::{AttemptKind, AttemptOutcome, AttemptProfile, QueryProfile, StageProfile};
 pub use query::{
     Priority, QueryState, QueryStatus, Snapshots, TableVersion, UserKey, WorkloadClass,

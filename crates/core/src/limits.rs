@@ -25,7 +25,7 @@ pub struct QueryLimits {
 
 impl QueryLimits {
     /// Returns these limits, with `defaults` for those that are not set.
-    fn with_defaults(self, defaults: Self) -> Self {
+    pub fn with_defaults(self, defaults: Self) -> Self {
         Self {
             run_time: self.run_time.or(defaults.run_time),
             memory_bytes: self.memory_bytes.or(defaults.memory_bytes),

@@ -13,8 +13,8 @@ use futures::FutureExt;
 use futures::future::try_join_all;
 use itertools::Itertools;
 use shoal_core::{
-    Assignment, AttemptError, ErrorKind, InputMode, InputOutputs, OutputSummary, QueryAccount,
-    StageIndex, TaskIndex,
+    Assignment, AttemptError, AttemptPhase, ErrorKind, InputMode, InputOutputs, OutputSummary,
+    QueryAccount, StageIndex, TaskIndex,
 };
 use shoal_planner::{
     BucketRule, Exchange, Fragment, PlanRef, RowSource, TaskDescriptor, is_deterministic,
@@ -47,7 +47,7 @@ pub(crate) async fn run_attempt(
 ) -> Result<OutputSummary, AttemptError> {
     let (account, &Assignment { priority, user, .. }) = (&query.memory.account, assignment);
     let share = query.share.get_or_init(|| {
-        let mut limits = executor.limits.get_limits(priority.class, user);
+        let mut limits = executor.limits.load().get_limits(priority.class, user);
         limits.result_bytes.get_or_insert(executor.result_limit_bytes);
         account.apply_limits(priority.class, &limits);
         executor.pool.create_share(Arc::clone(account), priority, user)
@@ -124,6 +124,7 @@ impl Attempt<'_> {
         let task_lengths = tasks.iter().map(|task| task.splits.len()).collect_vec();
         let leaves = assign_splits(list_leaves(&fragment.plan, LeafScope::Attempt), tasks);
         let memory = &executor.store.memory;
+        let mut phase = query.memory.account.enter_phase(AttemptPhase::AwaitingMemory);
         let _permit = memory
             .acquire_permit(
                 assignment.query_id,
@@ -131,6 +132,7 @@ impl Attempt<'_> {
                 self.estimate_memory(fragment, &leaves),
             )
             .await;
+        phase.set_phase(AttemptPhase::LoadingInput);
         let input_bytes = self.measure_inputs(InputMode::Partitioned) as usize;
         if input_bytes <= memory.limits.input_bytes {
             _ = input_reservation.try_resize(input_bytes);
@@ -148,6 +150,7 @@ impl Attempt<'_> {
             })
             .collect::<Result<_>>()?;
         on_loaded();
+        phase.set_phase(AttemptPhase::Computing);
 
         let resources = AttemptResources::new(executor, &query.memory);
         let writer = OutputWriter::new(

@@ -50,6 +50,7 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use arc_swap::ArcSwap;
 use async_trait::async_trait;
 use bytes::Bytes;
 use datafusion::error::DataFusionError;
@@ -111,7 +112,7 @@ pub struct ExecutorOptions {
     /// The most that the attempts of one query write to the [`ResultStore`], unless `limits` say.
     pub result_limit_bytes: u64,
     /// The limits of single queries.
-    pub limits: LimitPolicy,
+    pub limits: Arc<ArcSwap<LimitPolicy>>,
 }
 
 /// One node's compute threads and stored outputs.
@@ -124,7 +125,7 @@ pub struct Executor {
     peers: Arc<dyn PeerFetcher>,
     results: Arc<dyn ResultStore>,
     result_limit_bytes: u64,
-    limits: LimitPolicy,
+    limits: Arc<ArcSwap<LimitPolicy>>,
 }
 
 impl Executor {

@@ -8,6 +8,7 @@ use std::io::Cursor;
 use std::sync::Arc;
 use std::time::Duration;
 
+use arc_swap::ArcSwap;
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{Field, Schema};
 use arrow::ipc::reader::StreamReader;
@@ -71,7 +72,7 @@ pub(crate) struct Forwarder {
     cluster: Cluster,
     control: ControlHandle,
     ledger: Arc<Ledger>,
-    users: Users,
+    users: Arc<ArcSwap<Users>>,
     /// The peer that received each forwarded query.
     substitutes: Cache<QueryId, NodeId>,
 }
@@ -81,7 +82,7 @@ impl Forwarder {
         cluster: Cluster,
         control: ControlHandle,
         ledger: Arc<Ledger>,
-        users: Users,
+        users: Arc<ArcSwap<Users>>,
     ) -> Self {
         Self { cluster, control, ledger, users, substitutes: Cache::new(REMEMBERED_QUERY_COUNT) }
     }
@@ -173,7 +174,7 @@ impl NodeService {
     pub(crate) async fn serve_forwarded(&self, request: &[u8]) -> Result<Bytes> {
         Ok(match decode_value(request)? {
             Request::Submit(request) => {
-                let request = request.decode(&self.forwarder.users)?;
+                let request = request.decode(&self.forwarder.users.load_full())?;
                 encode_value(&match self.submit_locally(request).await? {
                     Progress::Accepted { header, driver } => {
                         EncodedProgress::Accepted { header: header.encode(), driver }

@@ -1,5 +1,6 @@
 //! Starting and stopping a node.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -218,6 +219,11 @@ impl Node {
         self.addresses
     }
 
+    /// Replaces the limits on each user's unfinished queries.
+    pub fn set_user_query_limits(&self, limits: BTreeMap<String, usize>) {
+        self.control.send_event(Event::UserLimitsChanged(limits));
+    }
+
     /// Waits until a part of the node fails. The node must then be dropped: a node that lives on
     /// without its scheduler would harm the cluster more than a dead one.
     pub async fn wait_for_failure(&mut self) -> Error {
@@ -348,7 +354,7 @@ fn bind_listener(
     address: SocketAddr,
     options: &NodeOptions,
 ) -> Result<(TcpListener, SocketAddr)> {
-    if options.server.users.is_empty() {
+    if options.server.users.load().is_empty() {
         require_loopback(flag, address, "users")?;
     } else if options.server.tls.is_none() && !address.ip().is_loopback() {
         tracing::warn!("{flag} {address} is unencrypted without [tls] in --config");

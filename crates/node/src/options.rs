@@ -2,8 +2,10 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
+use arc_swap::ArcSwap;
 use shoal_catalog::CatalogOptions;
 use shoal_cluster::PeerSecret;
 use shoal_core::{LimitPolicy, TestSwitch};
@@ -50,8 +52,8 @@ pub struct NodeOptions {
     pub result_retention: Duration,
     /// The most that this node's attempts write to the ledger for one query's result.
     pub result_limit_bytes: u64,
-    /// The limits of single queries, by workload class and user.
-    pub limits: LimitPolicy,
+    /// The limits of single queries, by workload class and user. A replacement applies to later queries.
+    pub limits: Arc<ArcSwap<LimitPolicy>>,
     /// How many days after its end a day of the query log is deleted. With 0, there is no log.
     pub query_log_days: u32,
     /// The limits of users, and the mechanisms that are switched off.

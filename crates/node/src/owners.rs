@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use arc_swap::ArcSwap;
 use quick_cache::sync::Cache;
 use shoal_core::{Grants, QueryId, Result};
 use shoal_ledger::{Ledger, Lookup, QueryHeader, report_unknown_query};
@@ -13,23 +14,23 @@ const CACHED_OWNER_COUNT: usize = 65_536;
 /// A query's owner never changes, so it is cached: a client that submits a query and waits for it
 /// on the same node causes no ledger read.
 pub(crate) struct QueryOwners {
-    users: Users,
+    users: Arc<ArcSwap<Users>>,
     owners: Cache<QueryId, Arc<str>>,
 }
 
 impl QueryOwners {
-    pub(crate) fn new(users: Users) -> Self {
+    pub(crate) fn new(users: Arc<ArcSwap<Users>>) -> Self {
         Self { users, owners: Cache::new(CACHED_OWNER_COUNT) }
     }
 
     pub(crate) fn record_owner(&self, header: &QueryHeader) {
-        if !self.users.is_empty() {
+        if !self.users.load().is_empty() {
             self.owners.insert(header.query_id, header.user.as_str().into());
         }
     }
 
     pub(crate) fn get_grants(&self, user: &str) -> Grants {
-        self.users.get_grants(user)
+        self.users.load().get_grants(user)
     }
 
     /// Reports another user's query exactly like one that does not exist. Call it before any wait
@@ -41,18 +42,18 @@ impl QueryOwners {
         query_id: QueryId,
     ) -> Result<()> {
         // Without authentication, a user's name proves nothing.
-        if self.users.is_empty() {
+        if self.users.load().is_empty() {
             return Ok(());
         }
         let owner =
             self.owners.get_or_insert_async(&query_id, read_owner(ledger, query_id)).await?;
-        let is_allowed = self.users.get_grants(user).can_manage_query(&owner);
+        let is_allowed = self.get_grants(user).can_manage_query(&owner);
         if is_allowed { Ok(()) } else { Err(report_unknown_query(query_id)) }
     }
 
     /// Keeps a saved result from `user` once the grant for one of its tables is withdrawn.
     pub(crate) fn check_tables(&self, user: &str, header: &QueryHeader) -> Result<()> {
-        let grants = self.users.get_grants(user);
+        let grants = self.get_grants(user);
         header.tables.iter().try_for_each(|(namespace, name)| grants.check_table(namespace, name))
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
+use arc_swap::ArcSwap;
 use arrow::datatypes::DataType;
 use async_trait::async_trait;
 use futures::StreamExt;
@@ -33,7 +34,7 @@ pub(crate) struct NodeService {
     pub(crate) planner: QueryPlanner,
     /// All but the cluster's size, which changes.
     pub(crate) split_options: SplitOptions,
-    pub(crate) limits: LimitPolicy,
+    pub(crate) limits: Arc<ArcSwap<LimitPolicy>>,
     pub(crate) ledger: Arc<Ledger>,
     pub(crate) results: ResultReader,
     pub(crate) owners: QueryOwners,
@@ -218,7 +219,7 @@ impl NodeService {
             accepted_by: self.node_id,
             accepted_at,
             engine_version: ENGINE_VERSION.to_owned(),
-            statement_timeout: Some(self.limits.get_run_time(
+            statement_timeout: Some(self.limits.load().get_run_time(
                 session.get_workload_class(),
                 derive_user_key(session.get_user()),
                 session.get_statement_timeout(),

@@ -1,5 +1,6 @@
 //! The scheduler's inputs and outputs.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -31,6 +32,8 @@ pub enum Event {
     },
     /// The node began to shut down: it claims no more work and hands its queries over.
     DrainStarted,
+    /// A reloaded configuration replaces [`crate::SchedulerOptions::user_query_limits`].
+    UserLimitsChanged(BTreeMap<String, usize>),
     /// Gossip changed the list of live nodes, which includes this one.
     MembersChanged(Vec<Peer>),
     /// A connection to the node was refused or reset.

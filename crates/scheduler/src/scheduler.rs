@@ -217,6 +217,7 @@ impl Scheduler {
                 self.is_draining = true;
                 self.drivers.values_mut().for_each(|driver| driver.hand_off(context));
             }
+            Event::UserLimitsChanged(limits) => context.options.user_query_limits = limits,
             Event::MembersChanged(members) => self.handle_members(members),
             Event::PeerUnreachable(node_id) => {
                 context.peers.mark_unreachable(node_id, context.now);

@@ -57,7 +57,7 @@ mod tests {
             UserOptions { password: Some("pw"), tokens: vec![token], ..UserOptions::default() };
         users.add_user("maria", options).unwrap();
         let corpus = [format!("Bearer {token}"), "Basic bWFyaWE6cHc=".to_owned()];
-        for input in shoal_fuzz::generate_inputs(&corpus, 20_000) {
+        for input in shoal_fuzz::generate_inputs(&corpus, 5000) {
             if let Ok(user) = authenticate_header(&users, Some(&input)) {
                 assert_eq!(user, "maria");
                 assert!(

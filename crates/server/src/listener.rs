@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use arc_swap::ArcSwap;
 use futures::FutureExt;
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_sql::Session;
@@ -32,9 +33,10 @@ pub struct ServerOptions {
     /// The limit of the listener's [`Quota`]. The process's file descriptor limit must exceed it.
     pub max_connections: usize,
     /// Who may log in. If there are none, anyone may, and the listener must be on loopback.
-    pub users: Users,
-    /// If set, clients must use TLS.
-    pub tls: Option<Tls>,
+    /// A replacement also applies to open sessions, from their next statement.
+    pub users: Arc<ArcSwap<Users>>,
+    /// If set, clients must use TLS. A replacement applies to new connections.
+    pub tls: Option<Arc<ArcSwap<Tls>>>,
     /// Ends the listener and its connections.
     pub drain: Drain,
 }
@@ -43,7 +45,7 @@ impl Default for ServerOptions {
     fn default() -> Self {
         Self {
             max_connections: DEFAULT_MAX_CONNECTIONS,
-            users: Users::default(),
+            users: Arc::default(),
             tls: None,
             drain: Drain::default(),
         }
@@ -53,13 +55,12 @@ impl Default for ServerOptions {
 impl ServerOptions {
     /// Creates the session of an authenticated user, with the user's grants and workload class.
     pub fn create_session(&self, user: &str, database: &str) -> Session {
-        let mut session = Session::new(user, database).with_grants(self.users.get_grants(user));
-        if let Some(class) = self.users.get_workload_class(user) {
-            session
-                .set_default("shoal.workload_class", class.get_name())
-                .expect("every workload class is a valid value of the setting");
-        }
-        session
+        self.users.load().create_session(user, database)
+    }
+
+    /// Returns the current certificate. A connection uses one for its whole handshake.
+    pub(crate) fn get_tls(&self) -> Option<Arc<Tls>> {
+        self.tls.as_ref().map(|tls| tls.load_full())
     }
 }
 

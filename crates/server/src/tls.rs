@@ -28,8 +28,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A connection that is encrypted (`Right`) or not.
 pub(crate) type ClientStream = Either<TcpStream, TlsStream<TcpStream>>;
 
-/// A certificate and its key. Cheap to clone.
-#[derive(Clone)]
+/// A certificate and its key.
 pub struct Tls {
     pub(crate) postgres: TlsAcceptor,
     pub(crate) flight: TlsAcceptor,

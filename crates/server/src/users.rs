@@ -2,15 +2,12 @@
 
 use std::collections::HashMap;
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{LazyLock, OnceLock};
 
-use hmac::{Hmac, KeyInit, Mac};
-use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, ScramSecret, gen_salted_password};
-use sha2::Sha256;
 use shoal_core::{Error, ErrorKind, Grants, Result, WorkloadClass};
+use shoal_sql::Session;
 
-/// The salt length that PostgreSQL uses.
-const SALT_BYTES: usize = 16;
+use crate::password::{PasswordHash, SALT_BYTES, compute_hmac};
 
 /// A token names its user as well, so it must be too long to guess or to collide.
 const MIN_TOKEN_BYTES: usize = 16;
@@ -18,17 +15,16 @@ const MIN_TOKEN_BYTES: usize = 16;
 /// An HMAC-SHA-256 value under the key of a [`Users`].
 type Tag = [u8; 32];
 
-/// The users who may log in. An empty set turns authentication off. Cheap to clone.
+/// The users who may log in. An empty set turns authentication off.
 ///
 /// It keeps only values derived from the secrets. An unknown user goes through the same steps
 /// as a known one and receives the same error, so a client cannot list the names.
-#[derive(Clone)]
 pub struct Users {
-    /// Random for each process. It derives the salts and the tags.
+    /// Derives the salts and the tags.
     key: [u8; 32],
-    accounts: Arc<HashMap<String, Account>>,
+    accounts: HashMap<String, Account>,
     /// The user of each token. A client cannot compute a tag, so a lookup's timing tells it nothing.
-    token_users: Arc<HashMap<Tag, String>>,
+    token_users: HashMap<Tag, String>,
 }
 
 /// The arguments of [`Users::add_user`]. It holds secrets, and so has no `Debug`.
@@ -36,6 +32,8 @@ pub struct Users {
 pub struct UserOptions<'a> {
     /// Valid on every protocol.
     pub password: Option<&'a str>,
+    /// The alternative to `password`.
+    pub password_hash: Option<PasswordHash>,
     /// Bearer tokens, valid for HTTP and Flight SQL.
     pub tokens: Vec<&'a str>,
     /// The class that the user's sessions start in.
@@ -44,24 +42,22 @@ pub struct UserOptions<'a> {
     pub grants: Grants,
 }
 
-#[derive(Clone)]
 struct Account {
     password: Option<Password>,
     workload_class: Option<WorkloadClass>,
     grants: Grants,
 }
 
-#[derive(Clone)]
 struct Password {
-    /// SCRAM's `SaltedPassword`.
-    salted: Vec<u8>,
-    /// Verifies a plaintext password with one HMAC, since HTTP sends it with every request.
-    tag: Tag,
+    hash: PasswordHash,
+    /// Set once the plaintext has been seen. HTTP sends it with every request, and checking the tag
+    /// takes one HMAC instead of thousands.
+    tag: OnceLock<Tag>,
 }
 
 impl Default for Users {
     fn default() -> Self {
-        Self { key: rand::random(), accounts: Arc::default(), token_users: Arc::default() }
+        Self::new(None)
     }
 }
 
@@ -72,30 +68,36 @@ impl fmt::Debug for Users {
 }
 
 impl Users {
+    /// Creates an empty set. Nodes with the same `cluster_secret` report the same salt for an unknown
+    /// user, as they do for a user with a `password_hash`.
+    pub fn new(cluster_secret: Option<&str>) -> Self {
+        static PROCESS_SECRET: LazyLock<[u8; 32]> = LazyLock::new(rand::random);
+        let secret = cluster_secret.map_or(&PROCESS_SECRET[..], str::as_bytes);
+        let key = compute_hmac(secret, b"shoal users");
+        Self { key, accounts: HashMap::new(), token_users: HashMap::new() }
+    }
+
     /// Adds a user. Errors never quote a secret.
     pub fn add_user(&mut self, name: &str, options: UserOptions<'_>) -> Result<()> {
-        let UserOptions { password, tokens, workload_class, grants } = options;
+        let UserOptions { password, password_hash, tokens, workload_class, grants } = options;
         // Basic authentication ends the name at the first colon.
         if name.is_empty() || name.contains([':', '\0']) {
             return reject_option("the name must not be empty or contain a colon or NUL");
         }
+        let password = match (password, password_hash) {
+            (Some(_), Some(_)) => return reject_option("give password or password_hash, not both"),
+            (Some(password), None) => Some(Password {
+                hash: PasswordHash::with_salt(password, self.derive_salt(name))?,
+                tag: self.compute_tag("password", password).into(),
+            }),
+            (None, hash) => hash.map(|hash| Password { hash, tag: OnceLock::new() }),
+        };
         if password.is_none() && tokens.is_empty() {
             return reject_option("a password or tokens are required");
         }
-        let password = password.map(|password| self.derive_password(name, password)).transpose()?;
         tokens.into_iter().try_for_each(|token| self.add_token(name, token))?;
-        let account = Account { password, workload_class, grants };
-        Arc::make_mut(&mut self.accounts).insert(name.to_owned(), account);
+        self.accounts.insert(name.to_owned(), Account { password, workload_class, grants });
         Ok(())
-    }
-
-    fn derive_password(&self, name: &str, password: &str) -> Result<Password> {
-        if password.is_empty() || password.contains('\0') {
-            return reject_option("the password must not be empty or contain NUL");
-        }
-        let salted = gen_salted_password(password, &self.derive_salt(name), SCRAM_ITERATIONS)
-            .expect("SCRAM_ITERATIONS is a valid iteration count");
-        Ok(Password { salted, tag: self.compute_tag("password", password) })
     }
 
     fn add_token(&mut self, name: &str, token: &str) -> Result<()> {
@@ -105,7 +107,7 @@ impl Users {
             ));
         }
         let tag = self.compute_tag("token", token);
-        match Arc::make_mut(&mut self.token_users).insert(tag, name.to_owned()) {
+        match self.token_users.insert(tag, name.to_owned()) {
             Some(other) => reject_option(format!("one of tokens already belongs to {other:?}")),
             None => Ok(()),
         }
@@ -125,50 +127,75 @@ impl Users {
         }
     }
 
-    pub(crate) fn get_workload_class(&self, name: &str) -> Option<WorkloadClass> {
+    /// Returns whether `name` is configured, or needs no configuration.
+    pub(crate) fn accepts_user(&self, name: &str) -> bool {
+        self.is_empty() || self.accounts.contains_key(name)
+    }
+
+    /// Creates the session of an authenticated user, with the user's grants and workload class.
+    pub(crate) fn create_session(&self, name: &str, database: &str) -> Session {
+        let mut session = Session::new(name, database).with_grants(self.get_grants(name));
+        if let Some(class) = self.get_workload_class(name) {
+            set_default_class(&mut session, class);
+        }
+        session
+    }
+
+    /// Applies to `session` what has changed for its user since `previous`.
+    pub(crate) fn update_session(&self, session: &mut Session, previous: &Self) {
+        *session = session.clone().with_grants(self.get_grants(session.get_user()));
+        if let Some(class) = self.get_workload_class(session.get_user())
+            && previous.get_workload_class(session.get_user()) != Some(class)
+        {
+            set_default_class(session, class);
+        }
+    }
+
+    fn get_workload_class(&self, name: &str) -> Option<WorkloadClass> {
         self.accounts.get(name)?.workload_class
     }
 
-    /// Compares in constant time.
+    /// A failure takes the time of one key derivation, whether or not the user exists.
     pub(crate) fn is_password_valid(&self, name: &str, password: &str) -> bool {
-        let expected_tag = self.find_password(name).map(|password| password.tag);
-        let mac = self.create_mac("password", password);
-        mac.verify_slice(&expected_tag.unwrap_or_default()).is_ok() && expected_tag.is_some()
+        let tag = self.compute_tag("password", password);
+        let known_tag = self.find_password(name).map(|password| &password.tag);
+        if known_tag.and_then(OnceLock::get) == Some(&tag) {
+            return true;
+        }
+        let is_valid = self.get_password_hash(name).matches_password(password);
+        if is_valid && let Some(known_tag) = known_tag {
+            known_tag.get_or_init(|| tag);
+        }
+        is_valid
     }
 
     pub(crate) fn find_token_user(&self, token: &str) -> Option<&str> {
         self.token_users.get(&self.compute_tag("token", token)).map(String::as_str)
     }
 
-    /// For a `name` without a password, returns a secret that matches none.
-    pub(crate) fn create_scram_secret(&self, name: &str) -> ScramSecret {
-        let salted_password = match self.find_password(name) {
-            Some(password) => password.salted.clone(),
-            None => rand::random::<[u8; 32]>().to_vec(),
-        };
-        let salt = self.derive_salt(name);
-        ScramSecret::verifier_from_salted_password(salt, salted_password, SCRAM_ITERATIONS)
+    /// For a `name` without a password, returns a hash that matches none.
+    pub(crate) fn get_password_hash(&self, name: &str) -> PasswordHash {
+        let unmatchable = PasswordHash::create_unmatchable(self.derive_salt(name));
+        self.find_password(name).map_or(unmatchable, |password| password.hash.clone())
     }
 
     fn find_password(&self, name: &str) -> Option<&Password> {
         self.accounts.get(name)?.password.as_ref()
     }
 
-    fn derive_salt(&self, name: &str) -> Vec<u8> {
-        self.compute_tag("salt", name)[..SALT_BYTES].to_vec()
+    fn derive_salt(&self, name: &str) -> [u8; SALT_BYTES] {
+        *self.compute_tag("salt", name).first_chunk().expect("a tag is longer than a salt")
     }
 
     fn compute_tag(&self, label: &str, text: &str) -> Tag {
-        self.create_mac(label, text).finalize().into_bytes().into()
+        compute_hmac(&self.key, format!("{label}:{text}").as_bytes())
     }
+}
 
-    /// No `label` may be a prefix of another.
-    fn create_mac(&self, label: &str, text: &str) -> Hmac<Sha256> {
-        Hmac::<Sha256>::new_from_slice(&self.key)
-            .expect("HMAC accepts a key of any length")
-            .chain_update(label)
-            .chain_update(text)
-    }
+fn set_default_class(session: &mut Session, class: WorkloadClass) {
+    session
+        .set_default("shoal.workload_class", class.get_name())
+        .expect("every workload class is a valid value of the setting");
 }
 
 fn reject_option<T>(message: impl Into<String>) -> Result<T> {

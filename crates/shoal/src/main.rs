@@ -2,6 +2,7 @@
 
 mod cluster;
 mod demo;
+mod hash_password;
 mod node;
 mod sql;
 mod telemetry;
@@ -23,6 +24,8 @@ enum Command {
     Cluster(cluster::ClusterArguments),
     /// Run SQL on a cluster, interactively or from -c or standard input
     Sql(sql::SqlArguments),
+    /// Read a password from the terminal or standard input, and print its password_hash for --config
+    HashPassword,
 }
 
 fn main() -> anyhow::Result<()> {
@@ -31,5 +34,6 @@ fn main() -> anyhow::Result<()> {
         Command::Node(arguments) => node::run_node(*arguments),
         Command::Cluster(arguments) => cluster::run_cluster(arguments),
         Command::Sql(arguments) => sql::run_sql(arguments),
+        Command::HashPassword => hash_password::print_password_hash(),
     }
 }

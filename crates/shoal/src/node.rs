@@ -2,24 +2,32 @@
 
 mod config;
 mod document;
+mod reload;
+mod source_files;
+mod users;
 
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use arc_swap::ArcSwap;
 use bytesize::ByteSize;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use serde::Serialize;
 use shoal_bench::process::get_memory_bytes;
 use shoal_core::TestSwitch;
 use shoal_node::{Mechanism, Node, NodeAddresses, NodeOptions, SchedulerOptions};
+use shoal_server::ServerOptions;
 use shoal_storage::Storage;
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::config::read_config;
+use self::reload::ConfigReloader;
+use self::source_files::SourceFiles;
 use crate::telemetry::{LogFormat, install_logger, install_metrics_recorder};
 
 /// One runtime thread serves the clients and the store requests of this many compute threads.
@@ -115,7 +123,16 @@ pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
         tracing::warn!(?switch, "a test switch is on");
         switch.enable();
     }
-    let config = arguments.config.as_deref().map(read_config).transpose()?.unwrap_or_default();
+    let mut files = SourceFiles::default();
+    let config = arguments.config.as_deref().map(|path| read_config(path, &mut files));
+    let config = config.transpose()?.unwrap_or_default();
+    let defaults = ServerOptions::default();
+    let server = ServerOptions {
+        max_connections: config.max_connections.unwrap_or(defaults.max_connections),
+        users: Arc::new(ArcSwap::from_pointee(config.users)),
+        tls: config.tls.map(|tls| Arc::new(ArcSwap::from_pointee(tls))),
+        ..defaults
+    };
     let memory_limit = match arguments.memory_limit {
         Some(limit) => limit,
         None => ByteSize(get_memory_bytes()? / 100 * DEFAULT_MEMORY_PERCENT),
@@ -129,7 +146,7 @@ pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
         http_listen: arguments.http_listen,
         peer_listen: arguments.peer_listen,
         advertise_host: arguments.advertise,
-        server: config.server,
+        server,
         peer_secret: config.peer_secret,
         thread_count: arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?.get(),
         memory_limit_bytes: memory_limit.as_u64(),
@@ -138,7 +155,7 @@ pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
         disk_cache_bytes: arguments.disk_cache_limit.unwrap_or(memory_limit * 10_u64).as_u64(),
         result_retention: arguments.result_retention,
         result_limit_bytes: arguments.result_limit.as_u64(),
-        limits: config.limits,
+        limits: Arc::new(ArcSwap::from_pointee(config.limits)),
         query_log_days: arguments.query_log_days,
         scheduler: SchedulerOptions {
             disabled_mechanisms: arguments.disable.into_iter().collect(),
@@ -153,23 +170,34 @@ pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
         .thread_stack_size(RUNTIME_STACK_BYTES)
         .enable_all()
         .build()?;
-    let result = runtime.block_on(serve_until_signal(options));
+    let result = runtime.block_on(serve_until_signal(options, arguments.config, files));
     runtime.shutdown_background();
     result
 }
 
-async fn serve_until_signal(options: NodeOptions) -> anyhow::Result<()> {
+/// Runs on the main thread, which serves no client, so a reload may block it.
+async fn serve_until_signal(
+    options: NodeOptions,
+    config_path: Option<PathBuf>,
+    files: SourceFiles,
+) -> anyhow::Result<()> {
     let metrics = install_metrics_recorder()?;
+    let mut reloader =
+        config_path.map(|path| ConfigReloader::new(path, files, &options)).transpose()?;
     let mut node = Node::start(options, Storage::new(Handle::current()), metrics).await?;
     let mut interrupts = signal(SignalKind::interrupt())?;
     let mut terminations = signal(SignalKind::terminate())?;
     let announcement = Announcement { addresses: node.get_addresses(), pid: std::process::id() };
     println!("{}", serde_json::to_string(&announcement)?);
 
-    tokio::select! {
-        error = node.wait_for_failure() => return Err(error.into()),
-        _ = interrupts.recv() => {}
-        _ = terminations.recv() => {}
+    loop {
+        let change = async { Some(reloader.as_mut()?.wait_for_change().await) };
+        tokio::select! {
+            error = node.wait_for_failure() => return Err(error.into()),
+            Some(reloader) = change => reloader.reload_config(&node),
+            _ = interrupts.recv() => break,
+            _ = terminations.recv() => break,
+        }
     }
     tracing::info!("draining; SIGINT stops the node at once");
     tokio::select! {

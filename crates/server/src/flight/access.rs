@@ -18,7 +18,7 @@ const DATABASE: &str = "shoal";
 
 pub(super) fn create_session(metadata: &MetadataMap, options: &ServerOptions) -> Result<Session> {
     let header = metadata.get(AUTHORIZATION).map(AsciiMetadataValue::as_bytes);
-    let user = authenticate_header(&options.users, header)?;
+    let user = authenticate_header(&options.users.load(), header)?;
     let mut session = options.create_session(&user, DATABASE);
     for (key, value) in metadata.as_ref() {
         if let Some(name) = key.as_str().strip_prefix(SETTING_PREFIX) {

@@ -59,7 +59,7 @@ async fn serve_connection(
     options: ServerOptions,
 ) -> io::Result<()> {
     let (mut stream, encryption) =
-        accept_stream(stream, options.tls.as_ref().map(|tls| &tls.flight)).await?;
+        accept_stream(stream, options.get_tls().as_ref().map(|tls| &tls.flight)).await?;
     let create_session = move |request: &Request<()>| -> Result<_> {
         admission.check_capacity().and(encryption.clone())?;
         let session = access::create_session(request.metadata(), &options)?;

@@ -34,7 +34,7 @@ pub(super) async fn identify_user(
     next: Next,
 ) -> Result<Response, ApiError> {
     let header = request.headers().get(header::AUTHORIZATION).map(HeaderValue::as_bytes);
-    let user = authenticate_header(&options.users, header)?;
+    let user = authenticate_header(&options.users.load(), header)?;
     admission.check_user(&user)?;
     request.extensions_mut().insert(User(user));
     request.extensions_mut().insert(options);
@@ -65,7 +65,7 @@ pub(super) async fn refuse_web_pages(
 
 fn check_host_and_origin(headers: &HeaderMap, options: &ServerOptions) -> Result<()> {
     let host = headers.get(header::HOST).map_or(&[][..], HeaderValue::as_bytes);
-    let message = if options.users.is_empty() && !is_loopback(host) {
+    let message = if options.users.load().is_empty() && !is_loopback(host) {
         "Host must be localhost or a loopback address"
     } else if let Some(origin) = headers.get(header::ORIGIN)
         && !is_same_origin(origin.as_bytes(), host)

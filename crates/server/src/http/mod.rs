@@ -45,11 +45,10 @@ pub async fn serve_http(
     let router = create_router(service, &options);
     let probe_router = router.clone().layer(from_fn(access::refuse_plaintext));
     accept_connections(listener, &options, |stream, admission, close| {
-        let (router, probe_router, tls) =
-            (router.clone(), probe_router.clone(), options.tls.clone());
+        let (router, probe_router, tls) = (router.clone(), probe_router.clone(), options.get_tls());
         async move {
             let (stream, encryption) =
-                accept_stream(stream, tls.map(|tls| tls.http).as_ref()).await?;
+                accept_stream(stream, tls.as_ref().map(|tls| &tls.http)).await?;
             serve_connection(stream, admission, close, encryption.map_or(probe_router, |()| router))
                 .await
         }

@@ -20,6 +20,7 @@ use super::portals::{Portal, PortalState};
 use super::rows::describe_rows;
 use super::statements::Outcome;
 use super::transaction::Transaction;
+use super::user_watcher::UserWatcher;
 use super::wire::{
     CheckedMessage, Failure, MAX_MESSAGE_BYTES, Wire, create_protocol_error, escape_nul,
 };
@@ -34,6 +35,7 @@ pub(super) struct Connection {
     pub(super) service: Arc<dyn QueryService>,
     pub(super) cancel: CancelSignal,
     pub(super) transaction: Transaction,
+    pub(super) users: UserWatcher,
     /// The unnamed statement and the unnamed portal have the empty name.
     pub(super) statements: HashMap<String, PreparedStatement>,
     pub(super) portals: HashMap<String, Portal>,
@@ -47,6 +49,7 @@ impl Connection {
     pub(super) fn new(
         wire: Wire,
         session: Session,
+        users: UserWatcher,
         service: Arc<dyn QueryService>,
         cancel: CancelSignal,
     ) -> Self {
@@ -55,6 +58,7 @@ impl Connection {
             service,
             cancel,
             transaction: Transaction::new(session),
+            users,
             statements: HashMap::new(),
             portals: HashMap::new(),
             reattach_schema: None,
@@ -76,6 +80,9 @@ impl Connection {
             true => self.start_exchange(&mut closer).await?,
             false => self.wire.read_message(MAX_MESSAGE_BYTES).await?,
         } {
+            if let Err(error) = self.users.check_user(self.transaction.get_session().get_user()) {
+                return self.wire.close_with_error(&error).await;
+            }
             // A cancellation that arrived between statements applies to none.
             self.cancel.take_request();
             ends_exchange = match request {

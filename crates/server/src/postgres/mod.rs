@@ -16,6 +16,7 @@ mod scram;
 mod startup;
 mod statements;
 mod transaction;
+mod user_watcher;
 mod wire;
 
 use std::io;
@@ -25,6 +26,7 @@ use tokio::net::{TcpListener, TcpStream};
 
 use self::closing::SessionCloser;
 use self::connection::Connection;
+use self::user_watcher::UserWatcher;
 use crate::drain::CloseSignal;
 use crate::listener::{Admission, accept_connections};
 use crate::{QueryService, ServerOptions};
@@ -48,10 +50,13 @@ async fn serve_connection(
     service: Arc<dyn QueryService>,
     options: ServerOptions,
 ) -> io::Result<()> {
+    let users = UserWatcher::new(options.users.clone());
     match startup::start_session(stream, admission, service.get_backends(), &options).await? {
         Some((wire, session)) => {
             let cancel = service.get_backends().clone().register_connection(session.get_user());
-            Connection::new(wire, session, service, cancel).run(SessionCloser::new(close)).await
+            Connection::new(wire, session, users, service, cancel)
+                .run(SessionCloser::new(close))
+                .await
         }
         None => Ok(()),
     }

@@ -8,8 +8,8 @@ use pgwire::messages::startup::{Authentication, PasswordMessageFamily};
 use shoal_core::Error;
 
 use super::wire::{Failure, Wire, create_protocol_error};
-use crate::ServerOptions;
 use crate::users::report_failed_login;
+use crate::{PasswordHash, Tls};
 
 /// Bounds what an unauthenticated client can make the node buffer.
 const MAX_RESPONSE_BYTES: usize = 4 << 10;
@@ -18,14 +18,15 @@ const MAX_RESPONSE_BYTES: usize = 4 << 10;
 /// inside the SCRAM messages is ignored.
 pub(super) async fn authenticate_client(
     wire: &mut Wire,
-    options: &ServerOptions,
+    tls: Option<&Tls>,
     user: &str,
+    password_hash: PasswordHash,
 ) -> Result<(), Failure> {
     let convert_error = |error| match error {
         PgWireError::InvalidPassword(_) => report_failed_login(user),
         _ => report_malformed_exchange(),
     };
-    let bound_scram = options.tls.as_ref().and_then(|tls| tls.bound_scram.as_deref());
+    let bound_scram = tls.and_then(|tls| tls.bound_scram.as_deref());
     let methods = bound_scram.map(|_| SCRAM_SHA_256_PLUS_METHOD).into_iter();
     let methods: Vec<_> = methods.chain([SCRAM_SHA_256_METHOD]).map(String::from).collect();
     wire.write_message(Authentication::SASL(methods.clone()))?;
@@ -35,7 +36,7 @@ pub(super) async fn authenticate_client(
         .ok_or_else(report_malformed_exchange)?;
     let (server_first, exchange) = bound_scram
         .unwrap_or(&ScramServerAuth::new())
-        .on_client_first_message_with_secret(&client_first, options.users.create_scram_secret(user))
+        .on_client_first_message_with_secret(&client_first, password_hash.into_scram_secret())
         .map_err(convert_error)?;
 
     wire.write_message(Authentication::SASLContinue(server_first.into()))?;

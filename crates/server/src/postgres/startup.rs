@@ -16,9 +16,9 @@ use tokio::time::timeout;
 
 use super::scram::authenticate_client;
 use super::wire::{Failure, Wire, create_protocol_error};
-use crate::ServerOptions;
 use crate::listener::Admission;
 use crate::tls::report_missing_tls;
+use crate::{ServerOptions, Tls};
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -31,11 +31,12 @@ pub(super) async fn start_session(
     options: &ServerOptions,
 ) -> io::Result<Option<(Wire, Session)>> {
     let negotiate = async {
-        let acceptor = options.tls.as_ref().map(|tls| tls.postgres.clone());
+        let tls = options.get_tls();
+        let acceptor = tls.as_ref().map(|tls| tls.postgres.clone());
         let Some(mut socket) = negotiate_tls::<()>(stream, acceptor).await? else {
             return Ok(None);
         };
-        let is_tls_missing = options.tls.is_some() && !matches!(socket.get_ref(), MaybeTls::Tls(_));
+        let is_tls_missing = tls.is_some() && !matches!(socket.get_ref(), MaybeTls::Tls(_));
         let parameters = match socket.next().await {
             Some(Ok(PgWireFrontendMessage::Startup(startup))) => {
                 protocol_negotiation(&mut socket, &startup).await?;
@@ -57,7 +58,9 @@ pub(super) async fn start_session(
         };
         let parts = socket.into_parts();
         let mut wire = Wire::new(parts.io, parts.read_buf, parts.write_buf);
-        let session = async { log_in(&mut wire, &parameters?, &admission, options).await }.await;
+        let session =
+            async { log_in(&mut wire, &parameters?, &admission, tls.as_deref(), options).await }
+                .await;
         match session {
             Ok(session) => Ok(Some((wire, session))),
             Err(Failure::Statement(error)) => wire.close_with_error(&error).await.map(|()| None),
@@ -71,13 +74,15 @@ async fn log_in(
     wire: &mut Wire,
     parameters: &BTreeMap<String, String>,
     admission: &Admission,
+    tls: Option<&Tls>,
     server_options: &ServerOptions,
 ) -> Result<Session, Failure> {
     let get_name = |key| parameters.get(key).filter(|name| !name.is_empty());
     let user = get_name("user")
         .ok_or_else(|| create_protocol_error("the start-up message has no user"))?;
-    if !server_options.users.is_empty() {
-        authenticate_client(wire, server_options, user).await?;
+    let users = server_options.users.load_full();
+    if !users.is_empty() {
+        authenticate_client(wire, tls, user, users.get_password_hash(user)).await?;
     }
     admission.check_user(user)?;
     let mut session = server_options.create_session(user, get_name("database").unwrap_or(user));

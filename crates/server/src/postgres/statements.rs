@@ -29,6 +29,7 @@ impl Connection {
         statement: &Statement,
         declared_types: &[Option<DataType>],
     ) -> Result<(Vec<DataType>, Option<SchemaRef>), Failure> {
+        self.users.apply_changes(&mut self.transaction);
         if let Some(query) = statement.get_query() {
             let describe =
                 self.service.describe(self.transaction.get_session(), query, declared_types);
@@ -64,6 +65,7 @@ impl Connection {
         statement: &Statement,
         parameters: Vec<ScalarValue>,
     ) -> Result<Outcome, Failure> {
+        self.users.apply_changes(&mut self.transaction);
         self.transaction.check_statement(Some(statement))?;
         let tag = match statement {
             Statement::Query(query) => {

@@ -45,6 +45,15 @@ impl Transaction {
         if is_local { Ok(()) } else { change(&mut outcomes.on_commit) }
     }
 
+    /// Applies a change that neither a commit nor a rollback undoes.
+    pub(super) fn update_sessions(&mut self, update: impl Fn(&mut Session)) {
+        update(&mut self.session);
+        if let Some(Outcomes { on_commit, on_rollback }) = &mut self.outcomes {
+            update(on_commit);
+            update(on_rollback);
+        }
+    }
+
     /// Returns whether settings may have changed since the previous call.
     pub(super) fn take_unreported_changes(&mut self) -> bool {
         std::mem::take(&mut self.has_unreported_changes)

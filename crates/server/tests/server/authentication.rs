@@ -1,5 +1,8 @@
 //! Configured users, on both protocols.
 
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
 use serde_json::json;
 use shoal_core::WorkloadClass;
 use shoal_server::{ServerOptions, UserOptions, Users};
@@ -20,6 +23,7 @@ pub(crate) async fn start_server_with_users() -> TestServer {
     users.add_user("maria", maria).unwrap();
     let analyst = UserOptions { password: Some("other"), ..UserOptions::default() };
     users.add_user("analyst", analyst).unwrap();
+    let users = Arc::new(ArcSwap::from_pointee(users));
     TestServer::start_with_options(ServerOptions { users, ..ServerOptions::default() }).await
 }
 

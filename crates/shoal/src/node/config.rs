@@ -3,53 +3,60 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use shoal_catalog::CatalogOptions;
 use shoal_cluster::PeerSecret;
-use shoal_core::{Grants, LimitPolicy, QueryLimits, TablePattern, WorkloadClass, derive_user_key};
-use shoal_server::{ServerOptions, Tls, UserOptions, Users};
+use shoal_core::{LimitPolicy, QueryLimits, WorkloadClass};
+use shoal_server::{Tls, Users};
 
 use super::document::{Entry, parse_document};
+use super::source_files::SourceFiles;
+use super::users::parse_users;
 
 #[derive(Debug, Default)]
 pub(super) struct Config {
-    pub(super) server: ServerOptions,
     pub(super) peer_secret: Option<PeerSecret>,
+    pub(super) max_connections: Option<usize>,
     pub(super) catalog: CatalogOptions,
+    pub(super) tls: Option<Tls>,
+    pub(super) users: Users,
     pub(super) limits: LimitPolicy,
     pub(super) user_query_limits: BTreeMap<String, usize>,
 }
 
-pub(super) fn read_config(path: &Path) -> Result<Config> {
+/// Adds each file that it tries to read to `files`, also if it fails.
+pub(super) fn read_config(path: &Path, files: &mut SourceFiles) -> Result<Config> {
     let directory = path.parent().unwrap_or(path);
-    let read = || parse_config(&std::fs::read_to_string(path)?, directory);
+    let mut read = || parse_config(str::from_utf8(&files.read_file(path)?)?, directory, files);
     read().with_context(|| format!("cannot load --config {}", path.display()))
 }
 
 /// File names in `text` are relative to `directory`.
-fn parse_config(text: &str, directory: &Path) -> Result<Config> {
+fn parse_config(text: &str, directory: &Path, files: &mut SourceFiles) -> Result<Config> {
     let document = parse_document(text)?;
-    let [peer_secret, max_connections, tls, catalog, users, classes] = Entry::new(&document)
-        .get_fields(["peer_secret", "max_connections", "tls", "catalog", "users", "classes"])?;
-    let defaults = ServerOptions::default();
-    let mut limits = parse_classes(&classes)?;
-    let (users, user_query_limits) = parse_users(&users, &mut limits)?;
-    let server = ServerOptions {
-        max_connections: max_connections.get_count()?.unwrap_or(defaults.max_connections),
-        users,
-        tls: tls.is_present().then(|| parse_tls(&tls, directory)).transpose()?,
-        ..defaults
+    let keys = ["peer_secret", "max_connections", "tls", "catalog", "users", "groups", "classes"];
+    let [peer_secret, max_connections, tls, catalog, users, groups, classes] =
+        Entry::new(&document).get_fields(keys)?;
+    let mut config = Config {
+        peer_secret: peer_secret.parse_string(PeerSecret::new)?,
+        max_connections: max_connections.get_count()?,
+        catalog: parse_catalog(&catalog)?,
+        tls: tls.is_present().then(|| parse_tls(&tls, directory, files)).transpose()?,
+        users: Users::new(peer_secret.parse_string(anyhow::Ok)?),
+        limits: parse_classes(&classes)?,
+        user_query_limits: BTreeMap::new(),
     };
-    let peer_secret = peer_secret.parse_string(PeerSecret::new)?;
-    Ok(Config { server, peer_secret, catalog: parse_catalog(&catalog)?, limits, user_query_limits })
+    parse_users(&users, &groups, &mut config)?;
+    Ok(config)
 }
 
-fn parse_tls(tls: &Entry, directory: &Path) -> Result<Tls> {
+fn parse_tls(tls: &Entry, directory: &Path, files: &mut SourceFiles) -> Result<Tls> {
     // The name is left out of the error, because it may be a key that was pasted instead.
-    let read_file = |entry: Entry| {
+    let mut read_file = |entry: Entry| {
         let content = entry.parse_string(|name| {
-            std::fs::read(directory.join(name)).map_err(|it| format!("cannot read the file: {it}"))
+            let content = files.read_file(&directory.join(name));
+            content.map_err(|error| format!("cannot read the file: {error}"))
         })?;
         content.ok_or_else(|| entry.create_error("missing key"))
     };
@@ -77,7 +84,7 @@ fn parse_classes(table: &Entry) -> Result<LimitPolicy> {
     Ok(policy)
 }
 
-fn parse_limits(table: &Entry) -> Result<QueryLimits> {
+pub(super) fn parse_limits(table: &Entry) -> Result<QueryLimits> {
     let [run_time, memory, spill, result_size] =
         table.get_fields(["run_time", "memory", "spill", "result_size"])?;
     let parse_size = |text: &str| {
@@ -95,59 +102,12 @@ fn parse_limits(table: &Entry) -> Result<QueryLimits> {
     })
 }
 
-/// Returns the users, and the `max_queries` of those that have one. Adds their `limits` to `policy`.
-fn parse_users(
-    table: &Entry,
-    policy: &mut LimitPolicy,
-) -> Result<(Users, BTreeMap<String, usize>)> {
-    let (mut users, mut query_limits) = (Users::default(), BTreeMap::new());
-    let (mut has_grants, mut unrestricted) = (false, None);
-    for (name, user) in table.list_entries()? {
-        let [password, tokens, admin, tables, workload_class, max_queries, limits] = user
-            .get_fields([
-                "password",
-                "tokens",
-                "admin",
-                "tables",
-                "workload_class",
-                "max_queries",
-                "limits",
-            ])?;
-        policy.users.insert(derive_user_key(name), parse_limits(&limits)?);
-        query_limits.extend(max_queries.get_count()?.map(|limit| (name.to_owned(), limit)));
-        let parse_class = |name: &str| name.parse().map_err(|_| "expected dashboard or analyst");
-        let workload_class = workload_class.parse_string(parse_class)?;
-        let highest_class = workload_class.unwrap_or(WorkloadClass::Dashboard);
-        has_grants |= tables.is_present();
-        let grants = match (admin.get_bool()?, tables.parse_strings(str::parse)?) {
-            (Some(true), None) => Grants::default(),
-            (Some(true), Some(_)) => bail!(tables.create_error("an admin reads every table")),
-            (_, Some(patterns)) => Grants::new(name, patterns, highest_class),
-            (_, None) => {
-                unrestricted.get_or_insert(tables);
-                Grants::new(name, vec![TablePattern::ALL], highest_class)
-            }
-        };
-        let tokens = tokens.parse_strings(anyhow::Ok)?.unwrap_or_default();
-        let password = password.parse_string(anyhow::Ok)?;
-        let options = UserOptions { password, tokens, workload_class, grants };
-        users.add_user(name, options).map_err(|error| user.create_error(error))?;
-    }
-    // Where grants are in use, a forgotten key must not open every table.
-    match unrestricted.filter(|_| has_grants) {
-        Some(tables) => {
-            Err(tables.create_error("missing key, which another user has; [\"*\"] is every table"))
-        }
-        None => Ok((users, query_limits)),
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     fn parse(text: &str) -> Result<Config> {
-        parse_config(text, Path::new(env!("CARGO_MANIFEST_DIR")))
+        parse_config(text, Path::new(env!("CARGO_MANIFEST_DIR")), &mut SourceFiles::default())
     }
 
     const EXAMPLE: &str = "
@@ -163,13 +123,37 @@ mod tests {
     #[test]
     fn config_has_the_grants_and_prints_no_secret() {
         let config = parse(EXAMPLE).unwrap();
-        let [maria, root] = ["maria", "root"].map(|name| config.server.users.get_grants(name));
+        let [maria, root] = ["maria", "root"].map(|name| config.users.get_grants(name));
         assert!(maria.can_read_table("freight", "shipments") && !maria.can_read_table("hr", "pay"));
         assert!(maria.check_workload_class(WorkloadClass::Dashboard).is_err());
         assert!(root.can_manage_query("maria") && !maria.can_manage_query("root"));
-        assert_eq!(config.server.max_connections, 100);
+        assert_eq!(config.max_connections, Some(100));
         assert!(!format!("{config:?}").contains("31415"));
-        assert!(parse("").unwrap().server.users.is_empty());
+        assert!(parse("").unwrap().users.is_empty());
+    }
+
+    #[test]
+    fn user_has_the_tables_of_all_groups_and_the_first_value_of_other_keys() {
+        let text = "
+            groups.sales = { tables = ['sales.*'], max_queries = 2, limits.memory = '1KiB' }
+            groups.hr = { tables = ['hr.pay'], max_queries = 9, limits.spill = '2KiB' }
+            groups.admins.admin = true
+            users.root = { password = 'a', groups = ['sales', 'admins'] }
+            [users.maria]
+            password = 'b'
+            groups = ['sales', 'hr']
+            tables = ['own.notes']
+            limits.memory = '3KiB'";
+
+        let config = parse(text).unwrap();
+
+        let [maria, root] = ["maria", "root"].map(|name| config.users.get_grants(name));
+        let tables = [("sales", "orders"), ("hr", "pay"), ("own", "notes"), ("hr", "reviews")];
+        assert_eq!(tables.map(|it| maria.can_read_table(it.0, it.1)), [true, true, true, false]);
+        assert!(root.can_read_table("hr", "reviews") && root.can_manage_query("maria"));
+        let limits = config.limits.users[&shoal_core::derive_user_key("maria")];
+        assert_eq!((limits.memory_bytes, limits.spill_bytes), (Some(3072), Some(2048)));
+        assert_eq!(config.user_query_limits["maria"], 2);
     }
 
     #[test]
@@ -208,6 +192,13 @@ mod tests {
             (
                 "users.a.tokens = ['p31415-0123456789']\nusers.b.tokens = ['p31415-0123456789']",
                 "users.b: one of tokens already belongs to \"a\"",
+            ),
+            ("users.maria.password_hash = 'p31415'", "users.maria.password_hash: expected the out"),
+            ("users.maria.groups = ['p31415']", "users.maria.groups[0]: no such group"),
+            ("groups.sales.password = 'p31415'", "groups.sales.password: unknown key"),
+            (
+                "groups.sales.tables = []\nusers.a.password = 'p31415'",
+                "users.a.tables: missing key",
             ),
             ("users.'a:b'.password = 'p31415'", "users.a:b: the name must not"),
             ("[users.maria]\npassword = p31415", "invalid TOML at line 2"),

@@ -1,0 +1,88 @@
+//! Applies a changed configuration file or certificate to a running node.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use arc_swap::ArcSwap;
+use shoal_core::LimitPolicy;
+use shoal_node::{Node, NodeOptions};
+use shoal_server::ServerOptions;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::time::timeout;
+
+use super::config::{Config, read_config};
+use super::source_files::SourceFiles;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) struct ConfigReloader {
+    path: PathBuf,
+    /// As of the last load, whether or not it succeeded.
+    files: SourceFiles,
+    hangups: Signal,
+    server: ServerOptions,
+    limits: Arc<ArcSwap<LimitPolicy>>,
+}
+
+impl ConfigReloader {
+    /// `files` are those that `options` was read from.
+    pub(super) fn new(path: PathBuf, files: SourceFiles, options: &NodeOptions) -> Result<Self> {
+        set_failure_gauge(false);
+        let (server, limits) = (options.server.clone(), options.limits.clone());
+        Ok(Self { path, files, hangups: signal(SignalKind::hangup())?, server, limits })
+    }
+
+    /// Completes at SIGHUP, or when the files have changed and then stayed the same for
+    /// [`POLL_INTERVAL`], so that one which is still being written is not loaded.
+    pub(super) async fn wait_for_change(&mut self) -> &mut Self {
+        let mut previous = None;
+        while timeout(POLL_INTERVAL, self.hangups.recv()).await.is_err() {
+            let current = self.files.read_versions();
+            if current != self.files && previous.as_ref() == Some(&current) {
+                break;
+            }
+            previous = Some(current);
+        }
+        self
+    }
+
+    /// After an error, nothing has changed.
+    pub(super) fn reload_config(&mut self, node: &Node) {
+        self.files = SourceFiles::default();
+        let config = read_config(&self.path, &mut self.files);
+        let result = config.and_then(|config| self.apply_config(config, node));
+        match &result {
+            Ok(()) => {
+                tracing::info!(
+                    "reloaded --config, apart from peer_secret, max_connections and catalog"
+                );
+                metrics::counter!("shoal_config_reloads_total").increment(1);
+            }
+            Err(error) => tracing::error!("the previous configuration stays in effect: {error:#}"),
+        }
+        set_failure_gauge(result.is_err());
+    }
+
+    fn apply_config(&self, config: Config, node: &Node) -> Result<()> {
+        ensure!(
+            config.users.is_empty() == self.server.users.load().is_empty(),
+            "adding the first user or removing the last one requires a restart"
+        );
+        match (&self.server.tls, config.tls) {
+            (Some(current), Some(tls)) => current.store(Arc::new(tls)),
+            (None, None) => {}
+            _ => bail!("adding or removing [tls] requires a restart"),
+        }
+        // A new user's limits are in effect before the user can log in.
+        self.limits.store(Arc::new(config.limits));
+        node.set_user_query_limits(config.user_query_limits);
+        self.server.users.store(Arc::new(config.users));
+        Ok(())
+    }
+}
+
+fn set_failure_gauge(has_failed: bool) {
+    metrics::gauge!("shoal_config_reload_failed").set(u8::from(has_failed));
+}
