@@ -16,7 +16,7 @@ struct PlantedBug {
     replacement: &'static str,
 }
 
-const PLANTED_BUGS: [PlantedBug; 6] = [
+const PLANTED_BUGS: [PlantedBug; 7] = [
     PlantedBug {
         name: "a duplicate attempt is counted twice",
         path: "crates/scheduler/src/lease_table/mod.rs",
@@ -61,6 +61,13 @@ const PLANTED_BUGS: [PlantedBug; 6] = [
         path: "crates/scheduler/src/lease_table/stage.rs",
         original: "self.remove_outputs(|_, _| true)",
         replacement: "Vec::new()",
+    },
+    PlantedBug {
+        name: "a result has outputs of two alternative plans",
+        path: "crates/scheduler/src/lease_table/mod.rs",
+        original: "root.is_complete().then(|| locate_outputs(root))",
+        replacement: "let results = self.stages.iter().filter(|it| it.fragment_hash == root.fragment_hash);
+            root.is_complete().then(|| results.flat_map(locate_outputs).collect())",
     },
 ];
 

@@ -53,7 +53,7 @@ pub struct Assignment {
     pub tasks: Vec<TaskIndex>,
     /// The [`descriptor`](crate::ScanTask::descriptor) of each task. Empty in a stage of buckets.
     pub descriptors: Vec<Bytes>,
-    /// One entry for each of the stage's [`inputs`](crate::Stage::inputs), in the same order.
+    /// One entry for each of [`Stage::list_data_inputs`](crate::Stage::list_data_inputs), in order.
     pub inputs: Vec<InputOutputs>,
 }
 

@@ -13,12 +13,64 @@ pub type StageIndex = u32;
 pub type TaskIndex = u32;
 
 /// Everything that is needed to run a query without planning it again.
+///
+/// It may hold alternative plans, which share the stages that they have in common. Each ends in a
+/// result stage with [`InputMode::Condition`]s, and the conditions of exactly one hold. Every plan
+/// gives a right answer whether or not its conditions hold.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QueryGraph {
-    /// The stages, each after its inputs. The outputs of the last one are the query's result.
+    /// The stages, each after its inputs. The last is the result stage of the expected plan.
     pub stages: Vec<Stage>,
     /// The Arrow schema of the result, as an IPC stream without batches.
     pub result_schema: Bytes,
+}
+
+/// The state of the choice among the plans of a graph.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PlanChoice {
+    /// The choice depends on the row count of this stage.
+    Measure(StageIndex),
+    /// The outputs of this stage are the query's result.
+    Result(StageIndex),
+}
+
+impl QueryGraph {
+    /// Evaluates the conditions of each plan in order, given the row counts that are known.
+    pub fn choose_plan(&self, get_row_count: impl Fn(StageIndex) -> Option<u64>) -> PlanChoice {
+        let last_index = self.stages.len() - 1;
+        let evaluate_conditions = |(index, stage): (usize, &Stage)| {
+            let mut is_result = index == last_index;
+            for &StageInput { stage, mode } in &stage.inputs {
+                let InputMode::Condition { row_limit, is_exceeded } = mode else { continue };
+                match get_row_count(stage) {
+                    None => return Some(PlanChoice::Measure(stage)),
+                    Some(row_count) if (row_count > row_limit) != is_exceeded => return None,
+                    Some(_) => is_result = true,
+                }
+            }
+            is_result.then_some(PlanChoice::Result(index as StageIndex))
+        };
+        let mut stages = self.stages.iter().enumerate().rev();
+        stages.find_map(evaluate_conditions).expect("the conditions of one plan hold")
+    }
+
+    /// Returns, for each stage, whether the plan that ends in `root` runs or measures it.
+    pub fn mark_plan_stages(&self, root: StageIndex) -> Vec<bool> {
+        let mut is_in_plan = vec![false; self.stages.len()];
+        is_in_plan[root as usize] = true;
+        for (index, stage) in self.stages.iter().enumerate().rev() {
+            for input in &stage.inputs {
+                is_in_plan[input.stage as usize] |= is_in_plan[index];
+            }
+        }
+        is_in_plan
+    }
+
+    /// Returns the stages of the plan that the planner expects to be chosen.
+    pub fn list_expected_stages(&self) -> impl Iterator<Item = &Stage> {
+        let is_in_plan = self.mark_plan_stages(self.stages.len() as StageIndex - 1);
+        self.stages.iter().zip(is_in_plan).filter_map(|(stage, is_used)| is_used.then_some(stage))
+    }
 }
 
 /// A plan fragment and the tasks that run it.
@@ -35,7 +87,7 @@ pub struct Stage {
     pub is_reducing: bool,
     /// The tasks.
     pub tasks: Tasks,
-    /// The stages whose outputs the fragment reads.
+    /// The stages whose outputs the fragment reads, and then the conditions of a result stage.
     pub inputs: Vec<StageInput>,
     /// Whether consumers may mix the outputs of different runs of this stage.
     ///
@@ -43,6 +95,13 @@ pub struct Stage {
     /// functions, `LIMIT`, ties in a window, floating-point sums. Recomputing any output of such a
     /// stage then discards everything that was derived from it, unless the rows are the same.
     pub is_deterministic: bool,
+}
+
+impl Stage {
+    /// Returns the inputs that are not conditions.
+    pub fn list_data_inputs(&self) -> impl Iterator<Item = &StageInput> {
+        self.inputs.iter().filter(|input| !matches!(input.mode, InputMode::Condition { .. }))
+    }
 }
 
 /// The tasks of a stage.
@@ -92,4 +151,11 @@ pub enum InputMode {
     Partitioned,
     /// Every batch reads every row.
     Broadcast,
+    /// No row is read. The consumer's plan is chosen only if the producer's row count matches.
+    Condition {
+        /// What the row count is compared with.
+        row_limit: u64,
+        /// Whether the row count must be greater than `row_limit`, or must not be.
+        is_exceeded: bool,
+    },
 }

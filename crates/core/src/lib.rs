@@ -18,7 +18,9 @@ pub use account::{MemoryCharge, NodeAccount, QueryAccount, QueryUsage, Resource}
 pub use attempt::{Assignment, AttemptError, InputOutputs, OutputLocation, OutputSummary};
 pub use error::{Error, ErrorKind, Result};
 pub use grants::{Grants, TablePattern};
-pub use graph::{InputMode, QueryGraph, ScanTask, Stage, StageIndex, StageInput, TaskIndex, Tasks};
+pub use graph::{
+    InputMode, PlanChoice, QueryGraph, ScanTask, Stage, StageIndex, StageInput, TaskIndex, Tasks,
+};
 pub use heap::{HeapOwner, HeapTag};
 pub use ids::{AttemptId, Fingerprint, NodeId, QueryId};
 pub use limits::{LimitPolicy, QueryLimits};

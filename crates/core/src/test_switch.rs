@@ -22,6 +22,10 @@ pub enum TestSwitch {
     ShuffleJoins,
     /// Joins are reordered, filtered by keys and pre-aggregated wherever that is valid.
     ForceJoinRewrites,
+    /// Joins choose their strategy by row counts at run time, however small their inputs are.
+    MeasureJoins,
+    /// Joins choose their strategy by estimates alone.
+    EstimateJoins,
     /// Scans skip no manifest, file or row group.
     NoPruning,
     /// No table data and no result is cached.
@@ -46,6 +50,8 @@ const NAMES: &[(&str, TestSwitch)] = &[
     ("check-claims", TestSwitch::CheckClaims),
     ("shuffle-joins", TestSwitch::ShuffleJoins),
     ("force-join-rewrites", TestSwitch::ForceJoinRewrites),
+    ("measure-joins", TestSwitch::MeasureJoins),
+    ("estimate-joins", TestSwitch::EstimateJoins),
     ("no-pruning", TestSwitch::NoPruning),
     ("no-caches", TestSwitch::NoCaches),
     ("no-fusion", TestSwitch::NoFusion),

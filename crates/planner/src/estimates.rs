@@ -57,6 +57,8 @@ pub(crate) fn estimate_scanned_bytes(plan: &PlanRef) -> u64 {
 pub(crate) struct Estimator {
     /// Holding the operator keeps its address from being reused.
     estimates: RefCell<FxHashMap<*const (), (PlanRef, Estimate)>>,
+    /// Whether every row is assumed to pass every filter.
+    ignores_filters: bool,
 }
 
 #[derive(Clone)]
@@ -79,6 +81,27 @@ struct Domain {
 impl Estimator {
     pub(crate) fn estimate_rows(&self, plan: &PlanRef) -> f64 {
         self.estimate(plan).row_count
+    }
+
+    /// Returns the rows of `plan` if its filters drop none.
+    pub(crate) fn bound_rows(plan: &PlanRef) -> f64 {
+        Self { ignores_filters: true, ..Self::default() }.estimate_rows(plan)
+    }
+
+    /// Corrects the estimate of `plan` by a measurement.
+    pub(crate) fn clamp_rows(&self, plan: &PlanRef, min_row_count: f64, max_row_count: f64) {
+        let estimate = self.estimate(plan);
+        let row_count = estimate.row_count.clamp(min_row_count, max_row_count).max(1.0);
+        self.record_estimate(plan, Estimate { row_count, ..estimate });
+    }
+
+    /// Records that `copy` has the rows of `original`.
+    pub(crate) fn copy_estimate(&self, original: &PlanRef, copy: &PlanRef) {
+        self.record_estimate(copy, self.estimate(original));
+    }
+
+    fn record_estimate(&self, plan: &PlanRef, estimate: Estimate) {
+        self.estimates.borrow_mut().insert(Arc::as_ptr(plan).cast(), (Arc::clone(plan), estimate));
     }
 
     /// Returns the decoded size of the rows that `plan` produces.
@@ -159,7 +182,7 @@ impl Estimator {
             column.remaining_value_count = column.remaining_value_count.min(row_count);
         }
         let estimate = Estimate { row_count, columns: columns.into() };
-        self.estimates.borrow_mut().insert(address, (Arc::clone(plan), estimate.clone()));
+        self.record_estimate(plan, estimate.clone());
         estimate
     }
 
@@ -175,6 +198,7 @@ impl Estimator {
             (self.estimate_join_rows(&join), columns)
         } else if let Some(outputs) = list_output_expressions(plan) {
             let share = match plan.downcast_ref::<FilterExec>() {
+                _ if self.ignores_filters => 1.0,
                 Some(filter) if filter.input().is::<AggregateExec>() => HAVING_SHARE,
                 Some(filter) => input.estimate_share(filter.predicate()),
                 None => 1.0,
@@ -322,7 +346,7 @@ fn read_number(value: &ScalarValue) -> Option<f64> {
     }
 }
 
-fn estimate_row_bytes(schema: &Schema) -> f64 {
+pub(crate) fn estimate_row_bytes(schema: &Schema) -> f64 {
     let estimate_width = |data_type: &DataType| match data_type {
         DataType::Boolean => 1,
         other => other.primitive_width().unwrap_or(VARIABLE_WIDTH_BYTES),

@@ -65,6 +65,8 @@ pub struct SplitOptions {
     pub skew_handling: SkewHandling,
     /// Whether joins are reordered, filtered and pre-aggregated wherever that is valid, for tests.
     pub forces_join_rewrites: bool,
+    /// What decides whether a join is broadcast, and which of its inputs.
+    pub join_choice: JoinChoice,
     /// Whether workers may cache and reuse partial results.
     pub is_fragment_cache_enabled: bool,
 }
@@ -80,8 +82,27 @@ pub enum SkewHandling {
     Forced,
 }
 
+/// What decides the strategy of a join.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JoinChoice {
+    /// Estimates alone. It saves a sample where they are right, and is the control in
+    /// journal/join-planning.md.
+    Estimated,
+    /// Row counts at run time, where the inputs are large and an estimate could mislead.
+    Measured,
+    /// Row counts at run time, with a limit of a few rows. It lets small tests run every alternative.
+    Forced,
+}
+
 impl Default for SplitOptions {
     fn default() -> Self {
+        let (join_choice, embedded_bytes) = if TestSwitch::MeasureJoins.is_enabled() {
+            (JoinChoice::Forced, 0)
+        } else if TestSwitch::EstimateJoins.is_enabled() {
+            (JoinChoice::Estimated, 16 << 20)
+        } else {
+            (JoinChoice::Measured, 16 << 20)
+        };
         let limit_bytes = |bytes| if TestSwitch::ShuffleJoins.is_enabled() { 0 } else { bytes };
         Self {
             is_fragment_cache_enabled: true,
@@ -89,7 +110,8 @@ impl Default for SplitOptions {
             node_count: 1,
             thread_count: 1,
             broadcast_limit_bytes: limit_bytes(64 << 20),
-            embedded_scan_limit_bytes: limit_bytes(16 << 20),
+            embedded_scan_limit_bytes: limit_bytes(embedded_bytes),
+            join_choice,
             min_sampled_bytes: 16 << 20,
             skew_handling: if TestSwitch::ForceSkew.is_enabled() {
                 SkewHandling::Forced

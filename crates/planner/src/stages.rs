@@ -1,5 +1,6 @@
 //! A split plan before it is encoded.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use arrow::datatypes::Schema;
@@ -7,7 +8,7 @@ use bytes::Bytes;
 use datafusion::common::Result;
 use datafusion::physical_plan::displayable;
 use itertools::Itertools;
-use shoal_core::{QueryGraph, ScanTask, Stage, Tasks};
+use shoal_core::{InputMode, QueryGraph, ScanTask, Stage, StageIndex, StageInput, Tasks};
 use shoal_scan::TaskSplits;
 use shoal_sql::convert_error;
 
@@ -21,6 +22,8 @@ use crate::shape::hash_shape;
 #[derive(Debug)]
 pub struct StagedPlan {
     pub(crate) stages: Vec<PlannedStage>,
+    /// The result stage of each alternative plan, with the conditions under which it is chosen.
+    pub(crate) results: BTreeMap<StageIndex, Vec<StageInput>>,
 }
 
 #[derive(Debug)]
@@ -45,8 +48,11 @@ impl StagedPlan {
     /// Encodes the stages. `result_schema` has the client's column names.
     pub fn encode_graph(&self, result_schema: &Schema) -> shoal_core::Result<QueryGraph> {
         let result_schema = encode_schema(result_schema).map_err(convert_error)?;
-        let stages = (self.stages.iter().zip(1..)).map(|(stage, number)| {
-            stage.encode((number == self.stages.len()).then(|| result_schema.clone()))
+        let stages = (self.stages.iter().zip(0..)).map(|(stage, index)| {
+            let conditions = self.results.get(&index);
+            let mut stage = stage.encode(conditions.map(|_| result_schema.clone()))?;
+            stage.inputs.extend(conditions.into_iter().flatten());
+            Ok(stage)
         });
         let stages = stages.collect::<Result<_>>().map_err(convert_error)?;
         Ok(QueryGraph { stages, result_schema })
@@ -104,6 +110,16 @@ impl fmt::Display for StagedPlan {
             }
             if !is_deterministic(&fragment.plan) {
                 formatter.write_str(", nondeterministic")?;
+            }
+            for input in self.results.get(&(index as StageIndex)).into_iter().flatten() {
+                if let InputMode::Condition { row_limit, is_exceeded } = input.mode {
+                    let relation = if is_exceeded { "over" } else { "at most" };
+                    write!(
+                        formatter,
+                        ", if stage {} has {relation} {row_limit} rows",
+                        input.stage
+                    )?;
+                }
             }
             writeln!(formatter)?;
             for line in displayable(fragment.plan.as_ref()).indent(false).to_string().lines() {

@@ -43,7 +43,7 @@ impl From<&QueryGraph> for Work {
     /// Only the scans have a known size. The cost of later stages is assumed to follow it.
     fn from(graph: &QueryGraph) -> Self {
         let mut scanned_bytes = [QUERY_OVERHEAD_BYTES, 0];
-        for stage in &graph.stages {
+        for stage in graph.list_expected_stages() {
             if let Tasks::Scan(tasks) = &stage.tasks {
                 let total = &mut scanned_bytes[usize::from(!stage.is_reducing)];
                 *total = tasks.iter().map(measure_task).fold(*total, u64::saturating_add);
@@ -165,7 +165,7 @@ pub(crate) fn measure_task(task: &ScanTask) -> u64 {
 }
 
 pub(crate) fn list_scan_tasks(graph: &QueryGraph) -> impl Iterator<Item = &ScanTask> {
-    graph.stages.iter().flat_map(|stage| match &stage.tasks {
+    graph.list_expected_stages().flat_map(|stage| match &stage.tasks {
         Tasks::Scan(tasks) => &tasks[..],
         Tasks::Buckets(_) => &[],
     })

@@ -37,6 +37,8 @@ pub(crate) struct Fragment {
     pub(crate) is_failing: bool,
     /// Set on a last stage of which any this many rows are a right answer.
     pub(crate) row_limit: Option<u64>,
+    /// Whether each run keeps a random half of the rows, so that a rerun may choose another plan.
+    is_sample: bool,
 }
 
 impl Fragment {
@@ -64,6 +66,7 @@ impl Fragment {
                 row.witnesses.push((input.stage, noise_sum));
             }
         }
+        rows.retain(|_| !self.is_sample || random.random_bool(0.5));
         let mut buckets = vec![Vec::new(); self.bucket_count as usize];
         for mut row in rows {
             // Reruns of every other stage often agree, like those of a window with few ties.
@@ -117,7 +120,27 @@ impl QueryShape {
             fragment.row_limit = Some(random.random_range(1..30));
             fragment.is_deterministic = false;
         }
+        if random.random_bool(0.3) {
+            shape.add_alternative_plan(random, max_task_millis);
+        }
         shape
+    }
+
+    /// Adds a second result stage over the same inputs, and a sample that chooses between the two.
+    fn add_alternative_plan(&mut self, random: &mut SmallRng, max_task_millis: f64) {
+        let (fragment, tasks, inputs) = self.stages.pop().expect("a graph has a stage");
+        let stage = self.add_stage(random, 0, 1, max_task_millis);
+        let (sample, ShapeTasks::Scan(task_count), _) = &mut self.stages[stage as usize] else {
+            unreachable!("a stage of depth 0 is a scan");
+        };
+        (sample.is_sample, sample.is_deterministic) = (true, false);
+        // The mean row count of the sample.
+        let row_limit = u64::from(*task_count) * 3 / 4;
+        for is_exceeded in [false, true] {
+            let condition =
+                StageInput { stage, mode: InputMode::Condition { row_limit, is_exceeded } };
+            self.stages.push((fragment, tasks, [&inputs[..], &[condition]].concat()));
+        }
     }
 
     fn add_stage(
@@ -151,6 +174,7 @@ impl QueryShape {
             task_time: draw_log_millis(random, 1.0, max_task_millis),
             is_failing: random.random_bool(0.01),
             row_limit: None,
+            is_sample: false,
         };
         self.total_work += fragment.task_time * task_count;
         self.stages.push((fragment, tasks, inputs));
@@ -195,13 +219,12 @@ impl QueryShape {
     ) -> Result<(), String> {
         let mut outputs: Vec<Vec<Row>> = Vec::new();
         for stage in self.plan_graph(snapshot).stages {
-            let descriptors = match stage.tasks {
-                Tasks::Scan(tasks) => tasks.into_iter().map(|task| task.descriptor).collect(),
+            let descriptors = match &stage.tasks {
+                Tasks::Scan(tasks) => tasks.iter().map(|task| task.descriptor.clone()).collect(),
                 Tasks::Buckets(_) => Vec::new(),
             };
             let inputs = stage
-                .inputs
-                .iter()
+                .list_data_inputs()
                 .map(|&input| (input, outputs[input.stage as usize].clone()))
                 .collect();
             outputs

@@ -18,8 +18,8 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use shoal_core::{
     Assignment, AttemptError, AttemptId, Error, ErrorKind, Fingerprint, InputMode, InputOutputs,
-    NodeId, OutputLocation, OutputSummary, Priority, QueryGraph, QueryId, Result, TaskIndex, Tasks,
-    WorkloadClass,
+    NodeId, OutputLocation, OutputSummary, PlanChoice, Priority, QueryGraph, QueryId, Result,
+    TaskIndex, Tasks, WorkloadClass,
 };
 use shoal_executor::{Executor, ExecutorOptions, PeerFetcher, ResultStore};
 use shoal_ledger::{ResultChunk, ResultFile, ResultPart};
@@ -198,7 +198,12 @@ impl Cluster {
             self.run_next_stage(graph, &mut outputs).await?;
         }
         self.last_outputs.clone_from(&outputs);
-        let locations = outputs.pop().unwrap().into_iter().map(|(location, _)| location).collect();
+        let count_rows =
+            |stage| Some(outputs[stage as usize].iter().map(|(_, it)| it.row_count).sum());
+        let PlanChoice::Result(root) = graph.choose_plan(count_rows) else {
+            panic!("all stages ran")
+        };
+        let locations = outputs[root as usize].iter().map(|(location, _)| *location).collect();
         let parts = self.executors[0].read_result(QUERY_ID, graph.result_schema.clone(), locations);
         let parts: Vec<_> = parts.try_collect().await?;
         assert!(!parts.is_empty());
@@ -282,9 +287,10 @@ pub(crate) fn create_assignment(
     tasks: Vec<TaskIndex>,
 ) -> Assignment {
     let stage = &graph.stages[outputs.len()];
-    let inputs = stage.inputs.iter().map(|input| {
+    let inputs = stage.list_data_inputs().map(|input| {
         let measure_output = |summary: &OutputSummary| -> u64 {
             match input.mode {
+                InputMode::Condition { .. } => 0,
                 InputMode::Broadcast => summary.bucket_bytes.iter().sum(),
                 InputMode::Partitioned => {
                     tasks.iter().map(|&task| summary.bucket_bytes[task as usize]).sum()

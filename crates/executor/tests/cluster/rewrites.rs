@@ -1,6 +1,6 @@
 //! Each rewrite is chosen where it pays, and keeps the rows of the unsplit plan.
 
-use shoal_planner::{SplitOptions, plan_stages};
+use shoal_planner::{JoinChoice, SplitOptions, plan_stages};
 
 use crate::harness::{Cluster, list_strategies};
 use crate::tables::Tables;
@@ -60,6 +60,68 @@ async fn aggregate_starts_below_a_join_unless_that_changes_its_rows_or_errors() 
 }
 
 #[tokio::test]
+async fn join_is_planned_for_each_size_of_its_inputs() {
+    let [_, broadcast, ..] = list_strategies();
+    let options = SplitOptions { join_choice: JoinChoice::Forced, ..broadcast };
+    for (kind, expected_plan_count) in [("inner", 3), ("left", 2), ("full", 0)] {
+        for (order_limit, item_limit) in [(3, 900), (900, 3), (900, 900)] {
+            let sql = format!(
+                "select o.id, i.s from (select * from orders where id % 1000 < {order_limit}) o \
+                 {kind} join (select * from items where id % 1000 < {item_limit}) i on o.k = i.id"
+            );
+            let stages = check_and_explain(&sql, options.clone()).await;
+            let plan_count = stages.lines().filter(|line| line.contains(", if stage")).count();
+            assert_eq!(plan_count, expected_plan_count, "{sql}\n{stages}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn repeated_subquery_runs_once_unless_it_is_volatile() {
+    let [_, _, shuffle, ..] = list_strategies();
+    for (condition, expected_scan_count) in [("g > 0", 1), ("random() < 2", 2)] {
+        let totals = format!("(select k, sum(d) total from orders where {condition} group by k)");
+        let sql =
+            format!("select a.total, b.total from {totals} a join {totals} b on a.k = b.k + 1");
+        let stages = check_and_explain(&sql, shuffle.clone()).await;
+        assert_eq!(stages.matches("TableScanExec").count(), expected_scan_count, "{stages}");
+    }
+}
+
+#[tokio::test]
+async fn null_safe_equalities_are_keys_beside_ordinary_ones() {
+    let [embed, _, shuffle, ..] = list_strategies();
+    for kind in ["inner", "left", "right"] {
+        for condition in [
+            "o.k = c.k and o.g is not distinct from c.g",
+            "o.k = c.k and (o.g = c.g or (c.g is null and o.g is null))",
+            "(o.k is null and c.k is null) or o.k = c.k",
+        ] {
+            let sql =
+                format!("select o.id, c.id from orders o {kind} join customers c on {condition}");
+            for options in [&embed, &shuffle] {
+                let stages = check_and_explain(&sql, options.clone()).await;
+                assert!(stages.contains("NullsEqual") && !stages.contains("filter="), "{stages}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn small_relation_of_one_input_filters_the_aggregate_of_the_other() {
+    let [embed, ..] = list_strategies();
+    let sql = "select o.id, t.total from customers c join orders o on o.k = c.id left join \
+               (select k, sum(d) total from items group by k) t on t.k = o.k where c.g = 1";
+    let stages = check_and_explain(
+        sql,
+        SplitOptions { forces_join_rewrites: true, embedded_scan_limit_bytes: 0, ..embed },
+    )
+    .await;
+    let aggregate = stages.split("Stage ").find(|stage| stage.contains("mode=Partial")).unwrap();
+    assert!(aggregate.contains("RightSemi") && !aggregate.contains("orders"), "{stages}");
+}
+
+#[tokio::test]
 async fn selective_join_runs_first() {
     let sql = "select o.id, i.s from orders o join items i on o.id = i.id \
                join customers c on c.id = o.k where c.g = 1";
@@ -90,7 +152,7 @@ async fn positional_windows_and_top_rows_match_datafusion() {
 }
 
 #[tokio::test]
-async fn key_filter_precedes_the_aggregate_of_a_correlated_subquery() {
+async fn semi_join_precedes_the_aggregate_of_a_correlated_subquery() {
     let [embed, ..] = list_strategies();
     let sql = "select id from customers c where d < (select avg(d) from orders o where o.k = c.k)";
     let stages = check_and_explain(
@@ -98,8 +160,9 @@ async fn key_filter_precedes_the_aggregate_of_a_correlated_subquery() {
         SplitOptions { forces_join_rewrites: true, broadcast_limit_bytes: 0, ..embed },
     )
     .await;
-    let first_aggregate = stages.split("Stage ").find(|stage| stage.contains("mode=Partial"));
-    assert!(first_aggregate.unwrap().contains("KeyFilterExec"), "{stages}");
+    let first_aggregate =
+        stages.split("Stage ").find_map(|stage| stage.split_once("AggregateExec"));
+    assert!(first_aggregate.unwrap().1.contains("Semi"), "{stages}");
 }
 
 /// The wide keys need several passes.

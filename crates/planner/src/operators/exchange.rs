@@ -109,6 +109,11 @@ impl Exchange {
         OperatorExec::create_plan(Self { input, rows }, Vec::new(), schema)
     }
 
+    /// Returns a planned `leaf` that reads `input` instead of its own.
+    pub(crate) fn replace_input(leaf: &PlanRef, input: StageInput) -> PlanRef {
+        OperatorExec::create_replacement(Self { input, rows: None }, Vec::new(), leaf)
+    }
+
     /// Returns the operator of `plan`, if it is an exchange.
     pub fn from_plan(plan: &PlanRef) -> Option<&Self> {
         OperatorExec::find_operator(plan)

@@ -257,7 +257,7 @@ fn merge_states(
 }
 
 /// Returns false only for comparisons, conditionals and widening casts.
-fn can_fail(expression: &PhysicalExprRef, schema: &Schema) -> bool {
+pub(super) fn can_fail(expression: &PhysicalExprRef, schema: &Schema) -> bool {
     let is_total = |node: &PhysicalExprRef| {
         if let Some(binary) = node.downcast_ref::<BinaryExpr>() {
             use Operator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};

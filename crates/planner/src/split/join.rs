@@ -7,21 +7,15 @@ use datafusion::physical_expr::PhysicalExprRef;
 use datafusion::physical_plan::joins::{
     CrossJoinExec, HashJoinExec, HashJoinExecBuilder, NestedLoopJoinExec, PartitionMode,
 };
+use itertools::Itertools;
 
-use super::columns::{list_columns, rename_columns};
-use super::distribution::{Distribution, get_key_columns, project_column};
+use super::columns::{create_column, list_columns, rename_columns};
+use super::distribution::{Distribution, get_column_index, get_key_columns, project_column};
 use super::key_ranges::restrict_key_ranges;
 use super::{Splitter, Subplan};
 use crate::PlanRef;
-use crate::analysis::{has_volatile_expression, is_deterministic, list_operators, list_scans};
-use crate::estimates::estimate_scanned_bytes;
+use crate::analysis::{has_volatile_expression, list_operators};
 use crate::ordering::{rebuild_plan, requires_child_order};
-
-/// An input of up to this size is broadcast even if a shuffle would move fewer bytes, because the
-/// shuffle costs another stage.
-const CHEAP_BROADCAST_BYTES: u64 = 8 << 20;
-/// Every node of a stage opens all embedded splits, and receives them in the fragment.
-const MAX_EMBEDDED_SPLIT_COUNT: usize = 32;
 
 pub(crate) const SIDES: [JoinSide; 2] = [JoinSide::Left, JoinSide::Right];
 
@@ -75,6 +69,11 @@ impl<'a> Join<'a> {
         matches!(join_type, Inner | Left | LeftSemi | LeftAnti | LeftMark)
     }
 
+    pub(super) fn can_broadcast(&self, side: JoinSide) -> bool {
+        // DataFusion does not support every null-aware join with its sides swapped.
+        self.is_driven_by(side.negate()) && (side == JoinSide::Left || !self.is_null_aware)
+    }
+
     /// Returns whether a row of `side` that matches no other has no effect.
     pub(super) fn drops_unmatched_rows(&self, side: JoinSide) -> bool {
         use JoinType::{Full, Left, LeftAnti, LeftMark};
@@ -103,6 +102,42 @@ impl<'a> Join<'a> {
             Some(projection) => projection.iter().map(|&index| columns[index]).collect(),
             None => columns,
         }
+    }
+
+    /// If the output `columns` are all from one input and never padded, returns them in its terms.
+    pub(super) fn trace_columns(
+        &self,
+        columns: &[usize],
+    ) -> Option<(JoinSide, Vec<PhysicalExprRef>)> {
+        let [left, right] = SIDES.map(|side| {
+            let indexes = 0..self.get_input(side).schema().fields().len();
+            indexes.map(|index| Some((side, index))).collect_vec()
+        });
+        let origins = self.select_columns([&left, &right], None);
+        let origins: Vec<_> = columns.iter().map(|&it| origins[it]).collect::<Option<_>>()?;
+        let side = origins.iter().map(|&(side, _)| side).all_equal_value().ok()?;
+        let schema = self.get_input(side).schema();
+        let columns = origins.iter().map(|&(_, index)| create_column(&schema, index));
+        self.is_driven_by(side).then(|| (side, columns.collect()))
+    }
+
+    /// Returns the keys of the other input that equal the `columns` of `side` in every joined row.
+    pub(super) fn find_equal_keys(
+        &self,
+        side: JoinSide,
+        columns: &[PhysicalExprRef],
+    ) -> Option<Vec<PhysicalExprRef>> {
+        let (keys, other_keys) = (self.get_keys(side), self.get_keys(side.negate()));
+        let find_key = |column| {
+            let index = keys.iter().position(|key| get_column_index(key) == Some(column))?;
+            Some(Arc::clone(&other_keys[index]))
+        };
+        let needs_match = SIDES.into_iter().all(|side| self.drops_unmatched_rows(side));
+        get_key_columns(columns)
+            .filter(|_| needs_match && self.can_shuffle())?
+            .into_iter()
+            .map(find_key)
+            .collect()
     }
 
     /// Returns whether rows that match have the same hash.
@@ -136,7 +171,7 @@ impl<'a> Join<'a> {
     }
 
     /// Returns the join with `build` in place of its input on `build_side`, as the build side.
-    fn replace_inputs(
+    pub(super) fn replace_inputs(
         &self,
         build_side: JoinSide,
         build: PlanRef,
@@ -158,9 +193,11 @@ impl<'a> Join<'a> {
     }
 }
 
-/// Joins two plans, each given with its keys.
+/// An input of a join, with its keys.
+pub(super) type KeyedPlan = (PlanRef, Vec<PhysicalExprRef>);
+
 pub(super) fn create_hash_join(
-    [(left, left_keys), (right, right_keys)]: [(PlanRef, Vec<PhysicalExprRef>); 2],
+    [(left, left_keys), (right, right_keys)]: [KeyedPlan; 2],
     join_type: JoinType,
     null_equality: NullEquality,
     projection: Option<Vec<usize>>,
@@ -190,8 +227,11 @@ impl Splitter<'_> {
             self.split_into_single_task(join.plan, is_ordered)
         } else if let Some(reordered) = self.reorder_joins(join.plan)? {
             self.split(&reordered, false)
-        } else if let Some(build_side) = self.choose_broadcast_side(join) {
-            self.split_broadcast_join(join, build_side)
+        } else if let Some(reduced) = self.reduce_join_input(join)? {
+            self.ordered_joins.push(Arc::clone(&reduced));
+            self.split(&reduced, false)
+        } else if let Some(broadcast) = self.choose_broadcast(join)? {
+            self.split_broadcast_join(join, broadcast)
         } else if join.can_shuffle() {
             self.split_shuffle_join(join)
         } else {
@@ -199,60 +239,18 @@ impl Splitter<'_> {
         }
     }
 
-    pub(super) fn choose_broadcast_side(&self, join: &Join) -> Option<JoinSide> {
-        let estimate_bytes = |side| self.estimator.estimate_bytes(join.get_input(side));
-        let is_allowed = |&side: &JoinSide| {
-            // DataFusion does not support every null-aware join with its sides swapped.
-            join.is_driven_by(side.negate()) && (side == JoinSide::Left || !join.is_null_aware)
-        };
-        let side = SIDES.into_iter().filter(is_allowed).min_by_key(|&side| estimate_bytes(side))?;
-        let (build_bytes, probe_bytes) = (estimate_bytes(side), estimate_bytes(side.negate()));
-        let is_cheaper_than_shuffle = build_bytes <= CHEAP_BROADCAST_BYTES
-            || build_bytes.saturating_mul(self.options.node_count as u64) <= probe_bytes;
-        let is_small = build_bytes < self.options.broadcast_limit_bytes && is_cheaper_than_shuffle;
-        // One task would have to hold the smaller input as well.
-        let is_only_option = !join.can_shuffle() && build_bytes <= probe_bytes;
-        (is_small || is_only_option).then_some(side)
-    }
-
-    fn split_broadcast_join(&mut self, join: &Join, build_side: JoinSide) -> Result<Subplan> {
-        // Only the probe side: the build side's cache key should not depend on the other's files.
-        let mut probe = Arc::clone(&restrict_key_ranges(join)?[build_side.negate() as usize]);
-        let original = join.get_input(build_side);
-        let mut build = self.can_embed(original).then(|| Arc::clone(original));
-        if self.should_filter_by_keys(join, build_side.negate())
-            && self.can_push_key_filter(join, build_side.negate())?
-        {
-            let rows = match build {
-                Some(embedded) => embedded,
-                None => self.split(original, false).map(|rows| self.broadcast_rows(rows))?,
-            };
-            probe = self.add_key_filter(
-                join,
-                build_side.negate(),
-                &probe,
-                Subplan::in_single_task(Arc::clone(&rows)),
-            )?;
-            build = Some(rows);
+    /// Splits an input of a join, unless it has been split to be measured or to filter another.
+    pub(super) fn split_input(&mut self, input: &PlanRef) -> Result<Subplan> {
+        if let Some(subplan) = self.find_split_input(input) {
+            return Ok(subplan.clone());
         }
-        let probe = self.split(&probe, false)?;
-        let build = match build {
-            Some(build) => build,
-            None if probe.is_single() => self.split_and_gather(original, false)?,
-            None => self.split(original, false).map(|rows| self.broadcast_rows(rows))?,
-        };
-        Ok(Subplan {
-            plan: join.replace_inputs(build_side, build, probe.plan)?,
-            distribution: join.map_distribution(build_side.negate(), probe.distribution),
-        })
+        let subplan = self.split(input, false)?;
+        self.split_inputs.push((Arc::clone(input), subplan.clone()));
+        Ok(subplan)
     }
 
-    /// Returns whether every node may compute `plan` for itself, which saves a stage.
-    fn can_embed(&self, plan: &PlanRef) -> bool {
-        let split_count = list_scans(plan).map(|scan| scan.get_splits().len()).sum::<usize>();
-        split_count <= MAX_EMBEDDED_SPLIT_COUNT
-            && estimate_scanned_bytes(plan) < self.options.embedded_scan_limit_bytes
-            && is_deterministic(plan)
+    pub(super) fn find_split_input(&self, input: &PlanRef) -> Option<&Subplan> {
+        self.split_inputs.iter().find(|(plan, _)| Arc::ptr_eq(plan, input)).map(|(_, it)| it)
     }
 
     fn split_shuffle_join(&mut self, join: &Join) -> Result<Subplan> {
@@ -260,9 +258,10 @@ impl Splitter<'_> {
         if self.estimator.estimate_rows(&build) > self.estimator.estimate_rows(&probe) {
             let swapped = join.replace_inputs(JoinSide::Right, probe, build)?;
             // A projection above the swapped join may restore the order of the columns.
-            self.ordered_joins
-                .extend(list_operators(&swapped).find(|it| it.is::<HashJoinExec>()).cloned());
-            return self.split(&swapped, false);
+            let inner =
+                list_operators(&swapped).find_map(Join::from_plan).expect("a join was swapped");
+            let output = self.split_shuffle_join(&inner)?;
+            return if swapped.is::<HashJoinExec>() { Ok(output) } else { output.append(&swapped) };
         }
         let [left, right] = self.split_filtered_inputs(join, restrict_key_ranges(join)?)?;
         if left.is_single() && right.is_single() {

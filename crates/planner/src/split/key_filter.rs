@@ -2,26 +2,24 @@
 
 use std::sync::Arc;
 
-use datafusion::common::{JoinSide, JoinType, Result};
+use datafusion::common::{JoinSide, Result};
 use datafusion::physical_expr::PhysicalExprRef;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use itertools::Itertools;
 
-use super::columns::{
-    ComputedColumns, create_column, list_output_expressions, project_expressions,
-};
-use super::distribution::get_key_columns;
+use super::columns::{ComputedColumns, list_output_expressions, project_expressions};
+use super::distribution::{Distribution, get_key_columns};
 use super::join::{Join, SIDES};
 use super::{Splitter, Subplan};
 use crate::PlanRef;
-use crate::analysis::{has_limit, is_deterministic};
+use crate::analysis::{has_limit, is_deterministic, list_operators};
 use crate::estimates::estimate_scanned_bytes;
 use crate::nesting::run_with_stack;
 use crate::operators::key_filter::{KeyFilter, MAX_KEY_COUNT};
 use crate::ordering::{has_order, rebuild_plan};
 
 /// A filter reads its source twice and delays the other input, so it must be expected to drop most rows.
-const MAX_PASSED_SHARE: f64 = 0.35;
+pub(super) const MAX_PASSED_SHARE: f64 = 0.35;
 /// How many times more a filter's source may read from tables than the input that it filters.
 const MAX_SOURCE_COST_RATIO: u64 = 4;
 /// An aggregate with fewer groups costs less than a filter, which would keep it from being fused.
@@ -41,12 +39,17 @@ impl Splitter<'_> {
         let [left, right] = inputs;
         let (source, mut target) =
             if side == Some(JoinSide::Left) { (right, left) } else { (left, right) };
-        let source = self.split(&source, false)?;
-        // The source runs twice, and must give the same keys.
-        if let Some(side) = side.filter(|_| is_deterministic(&source.plan)) {
+        let mut source = self.split_input(&source)?;
+        if let Some(side) = side {
+            // The source runs twice, so it must be cheap and give the same keys.
+            if !is_deterministic(&source.plan)
+                || list_operators(&source.plan).any(|it| it.children().len() > 1)
+            {
+                source = self.shuffle_rows(source, join.get_keys(side.negate()));
+            }
             target = self.add_key_filter(join, side, &target, source.clone())?;
         }
-        let target = self.split(&target, false)?;
+        let target = self.split_input(&target)?;
         Ok(if side == Some(JoinSide::Left) { [target, source] } else { [source, target] })
     }
 
@@ -102,84 +105,84 @@ impl Splitter<'_> {
         })
     }
 
+    /// Applies the filter as far below the root of `plan` as its `keys` pass.
     fn apply_key_filter(
         &self,
         plan: &PlanRef,
         keys: &[PhysicalExprRef],
         apply: ApplyFilter,
     ) -> Result<PlanRef> {
-        run_with_stack(|| self.push_key_filter(plan, keys, apply))?
-            .map_or_else(|| apply(plan, keys), Ok)
+        self.filter_inputs(plan, keys, apply, true)?.map_or_else(|| apply(plan, keys), Ok)
     }
 
-    /// Applies the filter below an aggregate or a shuffled join in `plan`, if `keys` pass through one.
-    fn push_key_filter(
+    /// Applies the filter below a large aggregate or a shuffled join in `plan`, if `keys` pass through one.
+    pub(super) fn push_key_filter(
         &self,
         plan: &PlanRef,
         keys: &[PhysicalExprRef],
         apply: ApplyFilter,
     ) -> Result<Option<PlanRef>> {
-        let mut children = plan.children().into_iter().cloned().collect_vec();
-        let Some(columns) =
-            get_key_columns(keys).filter(|_| !has_limit(plan) && !children.iter().any(has_order))
-        else {
-            return Ok(None);
-        };
-        let select_keys = |outputs: Vec<PhysicalExprRef>| {
-            let keys: Vec<_> = columns
-                .iter()
-                .map(|&column| outputs.get(column).cloned())
-                .collect::<Option<_>>()?;
-            get_key_columns(&keys).and(Some(keys))
-        };
-        if let Some(keys) = list_output_expressions(plan).and_then(select_keys) {
-            let Some(input) = self.push_key_filter(&children[0], &keys, apply)? else {
-                return Ok(None);
-            };
-            children[0] = input;
-        } else if let Some(aggregate) = plan.downcast_ref::<AggregateExec>()
-            && !aggregate.group_expr().has_grouping_set()
-            && aggregate.limit_options().is_none()
-            && (self.options.forces_join_rewrites
-                || self.estimator.estimate_rows(plan) >= MIN_FILTERED_GROUP_COUNT)
-            && let Some(keys) = select_keys(aggregate.group_expr().input_exprs())
-        {
-            children[0] = self.apply_key_filter(&children[0], &keys, apply)?;
-        } else if let Some(join) =
-            Join::from_plan(plan).filter(|join| self.choose_broadcast_side(join).is_none())
-            && let Some((side, keys)) = trace_through_join(&join, &columns)
-        {
-            children[side as usize] = self.apply_key_filter(join.get_input(side), &keys, apply)?;
-            if join.join_type == JoinType::Inner
-                && join.can_shuffle()
-                && get_key_columns(&join.get_keys(side)) == get_key_columns(&keys)
-            {
-                let other = side.negate();
-                children[other as usize] =
-                    self.apply_key_filter(join.get_input(other), &join.get_keys(other), apply)?;
-            }
-        } else {
+        self.filter_inputs(plan, keys, apply, false)
+    }
+
+    /// `is_profitable` tells whether the filter has passed an operator that it is worth relieving.
+    fn filter_inputs(
+        &self,
+        plan: &PlanRef,
+        keys: &[PhysicalExprRef],
+        apply: ApplyFilter,
+        is_profitable: bool,
+    ) -> Result<Option<PlanRef>> {
+        let has_stages = |it: &Subplan| !matches!(it.distribution, Distribution::Scan(_));
+        if self.find_split_input(plan).is_some_and(has_stages) {
             return Ok(None);
         }
-        rebuild_plan(plan, children).map(Some)
+        let join = Join::from_plan(plan);
+        let build_side = join.as_ref().and_then(|join| self.choose_broadcast_side(join));
+        let should_pass = if plan.is::<AggregateExec>() {
+            self.options.forces_join_rewrites
+                || self.estimator.estimate_rows(plan) >= MIN_FILTERED_GROUP_COUNT
+        } else {
+            join.is_some() && (is_profitable || build_side.is_none())
+        };
+        let mut children = plan.children().into_iter().cloned().collect_vec();
+        let mut is_filtered = false;
+        for (index, keys) in trace_keys(plan, keys) {
+            let child = &children[index];
+            let filtered = run_with_stack(|| match should_pass {
+                // An unfiltered table is reused by later queries.
+                _ if build_side.is_some_and(|side| side as usize == index) => Ok(None),
+                true => self.apply_key_filter(child, &keys, apply).map(Some),
+                false => self.filter_inputs(child, &keys, apply, is_profitable),
+            })?;
+            if let Some(filtered) = filtered {
+                (children[index], is_filtered) = (filtered, true);
+            }
+        }
+        is_filtered.then(|| rebuild_plan(plan, children)).transpose()
     }
 }
 
-/// If the output `columns` of `join` are all from one input and never padded, returns them in its terms.
-fn trace_through_join(join: &Join, columns: &[usize]) -> Option<(JoinSide, Vec<PhysicalExprRef>)> {
-    let [left, right] = SIDES.map(|side| {
-        (0..join.get_input(side).schema().fields().len())
-            .map(|index| Some((side, index)))
-            .collect_vec()
-    });
-    let origins = join.select_columns([&left, &right], None);
-    let origins: Vec<_> = columns.iter().map(|&column| origins[column]).collect::<Option<_>>()?;
-    let side = origins
-        .iter()
-        .map(|&(side, _)| side)
-        .all_equal_value()
-        .ok()
-        .filter(|&side| join.is_driven_by(side))?;
-    let schema = join.get_input(side).schema();
-    Some((side, origins.iter().map(|&(_, index)| create_column(&schema, index)).collect()))
+/// Returns the index of each input of `plan` that has columns equal to `keys`, with those columns.
+/// Every value of `keys` occurs in that input, and dropping it there drops only its own rows.
+pub(super) fn trace_keys(
+    plan: &PlanRef,
+    keys: &[PhysicalExprRef],
+) -> Vec<(usize, Vec<PhysicalExprRef>)> {
+    let is_unordered = !has_limit(plan) && !plan.children().into_iter().any(has_order);
+    let Some(columns) = get_key_columns(keys).filter(|_| is_unordered) else { return Vec::new() };
+    if let Some(join) = Join::from_plan(plan) {
+        let Some((side, keys)) = join.trace_columns(&columns) else { return Vec::new() };
+        let other = join.find_equal_keys(side, &keys).map(|keys| (side.negate() as usize, keys));
+        return [(side as usize, keys)].into_iter().chain(other).collect();
+    }
+    let outputs = match plan.downcast_ref::<AggregateExec>() {
+        Some(it) if it.group_expr().has_grouping_set() || it.limit_options().is_some() => {
+            Vec::new()
+        }
+        Some(aggregate) => aggregate.group_expr().input_exprs(),
+        None => list_output_expressions(plan).unwrap_or_default(),
+    };
+    let keys: Option<Vec<_>> = columns.iter().map(|&it| outputs.get(it).cloned()).collect();
+    keys.filter(|keys| get_key_columns(keys).is_some()).map(|keys| (0, keys)).into_iter().collect()
 }

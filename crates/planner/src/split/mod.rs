@@ -7,6 +7,8 @@
 //!
 //! Only the operators in [`Splitter::split_operator`] are spread over tasks. Any other runs in one task.
 
+mod alternatives;
+mod broadcast;
 mod columns;
 mod distinct;
 mod distribution;
@@ -17,9 +19,12 @@ mod join;
 mod join_order;
 mod key_filter;
 mod key_ranges;
+mod null_safe_keys;
 mod percentile;
 mod rows;
 mod sampling;
+mod semi_join_reduction;
+mod shared_stages;
 mod skewed_join;
 mod sorted_result;
 mod top_per_key;
@@ -41,10 +46,13 @@ use datafusion::physical_plan::work_table::WorkTableExec;
 use shoal_core::InputMode;
 use shoal_scan::TableScanExec;
 
+use self::alternatives::Assumptions;
+pub(crate) use self::alternatives::split_into_stages;
 pub(crate) use self::columns::list_output_expressions;
 use self::distribution::{Distribution, trace_column};
 use self::grouping::get_window_keys;
 pub(crate) use self::join::{Join, SIDES};
+pub(crate) use self::null_safe_keys::extract_null_safe_keys;
 use self::top_per_key::RankLimit;
 pub use self::window::get_builtin;
 pub(crate) use self::window::{WindowFunction, list_uniform_functions};
@@ -56,7 +64,7 @@ use crate::operators::{Concat, OperatorExec};
 use crate::ordering::{
     has_order, is_explicitly_sorted, rebuild_plan, requires_child_order, sort_plan,
 };
-use crate::stages::{PlannedStage, StagedPlan};
+use crate::stages::PlannedStage;
 use crate::{PlanRef, SplitOptions};
 
 /// The scheduler runs small buckets together, so unneeded buckets cost little.
@@ -66,27 +74,6 @@ const MAX_BUCKET_COUNT: u64 = 1024;
 const MIN_BUCKET_BYTES: u64 = 4 << 20;
 /// The scanned bytes for each bucket above which the smallest nodes spill hash tables and sorts.
 const MAX_BUCKET_BYTES: u64 = 16 << 20;
-
-/// Splits a normalised plan.
-pub(crate) fn split_into_stages(plan: &PlanRef, options: &SplitOptions) -> Result<StagedPlan> {
-    let mut splitter = Splitter {
-        options,
-        bucket_count: choose_bucket_count(estimate_scanned_bytes(plan), options.thread_count),
-        estimator: Estimator::default(),
-        ordered_joins: Vec::new(),
-        materialized_ctes: HashMap::new(),
-        rank_limits: Vec::new(),
-        stages: Vec::new(),
-    };
-    if has_order(plan) {
-        let root = splitter.split_and_gather(plan, true)?;
-        splitter.add_ordered_result(root, splitter.is_worth_sampling(plan))?;
-    } else {
-        let root = splitter.split(plan, false)?;
-        splitter.add_stage(root, Vec::new(), 1);
-    }
-    Ok(StagedPlan { stages: splitter.stages })
-}
 
 /// All shuffles of a query have the same bucket count, so that any two can be joined.
 fn choose_bucket_count(scanned_bytes: u64, thread_count: usize) -> u32 {
@@ -134,10 +121,40 @@ struct Splitter<'a> {
     ordered_joins: Vec<PlanRef>,
     materialized_ctes: HashMap<u64, MaterializedCte>,
     rank_limits: Vec<RankLimit>,
+    assumptions: Assumptions,
+    /// The inputs of joins that have been split, each with the result.
+    split_inputs: Vec<(PlanRef, Subplan)>,
+    semi_join_reduction_count: usize,
     stages: Vec<PlannedStage>,
 }
 
-impl Splitter<'_> {
+impl<'a> Splitter<'a> {
+    fn new(plan: &PlanRef, options: &'a SplitOptions, assumptions: Assumptions) -> Self {
+        Self {
+            options,
+            bucket_count: choose_bucket_count(estimate_scanned_bytes(plan), options.thread_count),
+            estimator: Estimator::default(),
+            ordered_joins: Vec::new(),
+            materialized_ctes: HashMap::new(),
+            rank_limits: Vec::new(),
+            assumptions,
+            split_inputs: Vec::new(),
+            semi_join_reduction_count: 0,
+            stages: Vec::new(),
+        }
+    }
+
+    fn add_all_stages(&mut self, plan: &PlanRef) -> Result<()> {
+        if has_order(plan) {
+            let root = self.split_and_gather(plan, true)?;
+            self.add_ordered_result(root, self.is_worth_sampling(plan))
+        } else {
+            let root = self.split(plan, false)?;
+            self.add_stage(root, Vec::new(), 1);
+            Ok(())
+        }
+    }
+
     fn split(&mut self, plan: &PlanRef, is_ordered: bool) -> Result<Subplan> {
         run_with_stack(|| self.split_operator(plan, is_ordered))
     }

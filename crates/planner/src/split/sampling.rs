@@ -144,15 +144,7 @@ impl Splitter<'_> {
         let keys = select_columns(Arc::clone(&rows.plan), columns)?;
         let weight = Field::new("weight", DataType::UInt64, false);
         let schema = extend_schema(&keys.schema(), keys.schema().fields().len(), &[weight]);
-        let (tasks, scale, sample) = match &rows.distribution {
-            Distribution::Scan(scans) => self.sample_scans(scans, density),
-            _ => {
-                let count = (self.bucket_count / SAMPLING_INTERVAL as u32)
-                    .clamp(1, MAX_SAMPLED_TASK_COUNT as u32);
-                let scale = f64::from(self.bucket_count) / f64::from(count);
-                (PlannedTasks::Buckets(count), scale, density.create_sampler(count as usize))
-            }
-        };
+        let (tasks, scale, sample) = self.sample_tasks(&rows.distribution, density);
         let plan = OperatorExec::create_plan(sample, vec![keys], Arc::clone(&schema));
         let stage = self.push_stage(PlannedStage { fragment: Fragment::new(plan), tasks });
         Ok((
@@ -161,7 +153,22 @@ impl Splitter<'_> {
         ))
     }
 
-    /// Returns the tasks of a sample of `scans`, their scale, and the operator that they run.
+    /// Returns the tasks of a sample, their scale, and the operator that samples their rows.
+    pub(super) fn sample_tasks(
+        &self,
+        distribution: &Distribution,
+        density: Density,
+    ) -> (PlannedTasks, f64, SkewOperator) {
+        let task_count = match distribution {
+            Distribution::Scan(scans) => return self.sample_scans(scans, density),
+            Distribution::Single => 1,
+            Distribution::Buckets(_) | Distribution::Routed { .. } => self.bucket_count,
+        };
+        let count = (task_count / SAMPLING_INTERVAL as u32).clamp(1, MAX_SAMPLED_TASK_COUNT as u32);
+        let scale = f64::from(task_count) / f64::from(count);
+        (PlannedTasks::Buckets(count), scale, density.create_sampler(count as usize))
+    }
+
     fn sample_scans(
         &self,
         scans: &[PlanRef],

@@ -113,8 +113,7 @@ impl Dispatcher {
             fingerprint: fingerprint.expect("a runnable stage has a fingerprint"),
             descriptors,
             inputs: stage
-                .inputs
-                .iter()
+                .list_data_inputs()
                 .map(|&input| self.table.locate_input(input, &tasks))
                 .collect(),
             inline_limit_bytes,

@@ -64,6 +64,7 @@ impl LeaseTable {
         for (stage, saved) in self.stages.iter_mut().zip(checkpoint.stages) {
             stage.fingerprint = saved.fingerprint;
             stage.result_fingerprint = saved.result_fingerprint;
+            stage.first_row_count = stage.count_rows(saved.outputs.iter().map(|(_, it)| it));
             let have_all_survived = saved.outputs.iter().all(|(_, output)| has_survived(output));
             for (attempt_id, output) in saved.outputs {
                 if has_survived(&output) && (have_all_survived || !output.has_skipped_tasks) {

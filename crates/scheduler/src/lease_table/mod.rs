@@ -14,7 +14,7 @@ use std::time::Instant;
 
 use shoal_core::{
     AttemptId, AttemptKind, AttemptOutcome, Fingerprint, InputMode, InputOutputs, NodeId,
-    OutputLocation, QueryGraph, QueryId, StageInput, TaskIndex,
+    OutputLocation, PlanChoice, QueryGraph, QueryId, StageInput, TaskIndex,
 };
 use xxhash_rust::xxh3::Xxh3;
 
@@ -93,7 +93,7 @@ impl LeaseTable {
         &self,
         consumer: usize,
     ) -> impl Iterator<Item = (&AttemptId, &Output)> {
-        let inputs = self.graph.stages[consumer].inputs.iter();
+        let inputs = self.graph.stages[consumer].list_data_inputs();
         inputs.flat_map(|input| self.stages[input.stage as usize].get_outputs())
     }
 
@@ -108,14 +108,26 @@ impl LeaseTable {
         let (outputs, size_bytes) = producer.locate_outputs(|bucket_bytes| match mode {
             InputMode::Partitioned => tasks.iter().map(|&task| bucket_bytes[task as usize]).sum(),
             InputMode::Broadcast => bucket_bytes.iter().sum(),
+            InputMode::Condition { .. } => 0,
         });
         InputOutputs { stage, mode, outputs, size_bytes }
     }
 
-    /// Returns the non-empty outputs of the last stage in task order, once they cover it.
+    fn choose_plan(&self) -> PlanChoice {
+        self.graph.choose_plan(|stage| self.stages[stage as usize].first_row_count)
+    }
+
+    /// Returns the result stage of the chosen plan.
+    pub(crate) fn find_result_stage(&self) -> Option<usize> {
+        let PlanChoice::Result(stage) = self.choose_plan() else { return None };
+        Some(stage as usize)
+    }
+
+    /// Returns the non-empty outputs of the result stage in task order, once they cover it.
     pub(crate) fn find_result_outputs(&self) -> Option<Vec<OutputLocation>> {
-        let root = self.stages.last().filter(|stage| stage.is_complete())?;
-        Some(root.locate_outputs(|bucket_bytes| bucket_bytes.iter().sum()).0)
+        let root = &self.stages[self.find_result_stage()?];
+        let locate_outputs = |stage: &StageState| stage.locate_outputs(|it| it.iter().sum()).0;
+        root.is_complete().then(|| locate_outputs(root))
     }
 
     pub(crate) fn grant_lease(
@@ -250,14 +262,16 @@ impl LeaseTable {
     fn update_stages(&mut self, context: &mut Context) {
         self.update_fingerprints(context);
         let mut is_needed = vec![false; self.stages.len()];
-        is_needed[self.stages.len() - 1] = !self.is_closed;
+        let (PlanChoice::Measure(target) | PlanChoice::Result(target)) = self.choose_plan();
+        is_needed[target as usize] = !self.is_closed;
         for (index, stage) in self.graph.stages.iter().enumerate().rev() {
             let is_pending = is_needed[index] && !self.stages[index].is_complete();
-            for input in &stage.inputs {
+            for input in stage.list_data_inputs() {
                 is_needed[input.stage as usize] |= is_pending;
             }
-            let has_inputs =
-                stage.inputs.iter().all(|input| self.stages[input.stage as usize].is_complete());
+            let has_inputs = stage
+                .list_data_inputs()
+                .all(|input| self.stages[input.stage as usize].is_complete());
             self.stages[index].is_runnable = is_pending && has_inputs;
         }
     }
@@ -283,7 +297,7 @@ impl LeaseTable {
         let mut hasher = Xxh3::new();
         hasher.update(&self.query_id.0.to_le_bytes());
         hasher.update(&self.stages[index].fragment_hash.to_le_bytes());
-        for input in &self.graph.stages[index].inputs {
+        for input in self.graph.stages[index].list_data_inputs() {
             hasher.update(&self.stages[input.stage as usize].result_fingerprint?.0.to_le_bytes());
         }
         Some(Fingerprint(hasher.digest()))

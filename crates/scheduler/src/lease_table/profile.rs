@@ -73,10 +73,12 @@ impl ProfileRecorder {
 impl LeaseTable {
     pub(crate) fn create_profile(&self, now: Instant, takeover_count: u32) -> QueryProfile {
         let elapsed_micros = self.profile.measure_micros(now);
-        let stages = self.graph.stages.iter().map(|stage| StageProfile {
+        let root = self.find_result_stage().unwrap_or(self.stages.len() - 1);
+        let stages = self.graph.stages.iter().zip(self.graph.mark_plan_stages(root as u32));
+        let stages = stages.map(|(stage, is_in_plan)| StageProfile {
             fragment: stage.fragment.clone(),
             is_scan: matches!(stage.tasks, Tasks::Scan(_)),
-            task_count: stage.tasks.get_count(),
+            task_count: if is_in_plan { stage.tasks.get_count() } else { 0 },
             inputs: stage.inputs.iter().map(|input| input.stage).collect(),
         });
         let attempts = self.profile.attempts.iter().map(|&(_, attempt)| match attempt.outcome {

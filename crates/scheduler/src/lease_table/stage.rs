@@ -16,6 +16,8 @@ pub(crate) struct StageState {
     /// Identifies the rows of the last complete set of outputs. It outlasts the loss of an output,
     /// because what consumers derived from that set stays valid until the stage is rerun.
     pub(super) result_fingerprint: Option<Fingerprint>,
+    /// Of the first complete set of outputs. It never changes, so neither does the choice of a plan.
+    pub(super) first_row_count: Option<u64>,
     pub(super) is_runnable: bool,
     tasks: Vec<TaskState>,
     outputs: BTreeMap<AttemptId, Output>,
@@ -70,6 +72,7 @@ impl StageState {
             fragment_hash: xxh3_64(&stage.fragment),
             fingerprint: None,
             result_fingerprint: None,
+            first_row_count: None,
             is_runnable: false,
             tasks: vec![TaskState::PENDING; stage.tasks.get_count() as usize],
             outputs: BTreeMap::new(),
@@ -167,6 +170,7 @@ impl StageState {
             return;
         };
         self.check_invariants();
+        self.first_row_count = self.first_row_count.or(self.count_rows(self.outputs.values()));
         let mut hasher = Xxh3::with_seed(fingerprint.0);
         if !is_deterministic {
             // An output without a digest is assumed to differ from every other attempt's.
@@ -179,6 +183,16 @@ impl StageState {
         }
         self.result_fingerprint = Some(Fingerprint(hasher.digest()));
         self.is_sealed = true;
+    }
+
+    /// Returns the number of rows in `outputs`, if they cover all tasks.
+    pub(super) fn count_rows<'a>(&self, outputs: impl Iterator<Item = &'a Output>) -> Option<u64> {
+        let (mut task_count, mut row_count) = (0, 0);
+        for output in outputs {
+            task_count += output.tasks.len();
+            row_count += output.row_count;
+        }
+        (task_count == self.tasks.len()).then_some(row_count)
     }
 
     /// Recounts the coverage of a complete stage from its outputs alone, before anything reads them.

@@ -208,6 +208,7 @@ impl Policy {
                         Some(output.bucket_bytes.iter().sum::<u64>() / share_count)
                     }
                     InputMode::Partitioned => None,
+                    InputMode::Condition { .. } => Some(0),
                 };
                 for bucket in buckets.iter().map(|&bucket| bucket as usize) {
                     costs[bucket] += broadcast_bytes.unwrap_or_else(|| output.bucket_bytes[bucket]);

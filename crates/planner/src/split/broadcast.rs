@@ -1,0 +1,196 @@
+//! Chooses the input of a join that is sent to every node, by its estimated or its measured size.
+
+use std::sync::Arc;
+
+use datafusion::common::{JoinSide, Result};
+use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::projection::ProjectionExec;
+use itertools::Itertools;
+
+use super::columns::select_columns;
+use super::distribution::Distribution;
+use super::join::{Join, SIDES};
+use super::key_ranges::restrict_key_ranges;
+use super::sampling::Density;
+use super::{Splitter, Subplan};
+use crate::analysis::{is_deterministic, list_operators, list_scans};
+use crate::estimates::{Estimator, estimate_row_bytes, estimate_scanned_bytes};
+use crate::operators::Exchange;
+use crate::stages::PlannedStage;
+use crate::{Fragment, JoinChoice, PlanRef};
+
+/// An input of up to this size is broadcast even if a shuffle would move fewer bytes, because the
+/// shuffle costs another stage.
+pub(super) const CHEAP_BROADCAST_BYTES: u64 = 8 << 20;
+/// Every node of a stage opens all embedded splits, and receives them in the fragment.
+const MAX_EMBEDDED_SPLIT_COUNT: usize = 32;
+/// A shuffle would compute a finished input again, so that may exceed its limit by this factor.
+const FINISHED_INPUT_FACTOR: u64 = 2;
+/// The limit under [`JoinChoice::Forced`], which the inputs of small tests are on both sides of.
+const FORCED_ROW_LIMIT: f64 = 4.0;
+
+/// The input of a join that every node receives.
+pub(super) struct Broadcast {
+    side: JoinSide,
+    /// The leaf that reads it, if it has a stage already.
+    rows: Option<PlanRef>,
+}
+
+impl Splitter<'_> {
+    /// Returns the side to broadcast according to the estimates.
+    pub(super) fn choose_broadcast_side(&self, join: &Join) -> Option<JoinSide> {
+        let estimate_bytes = |side| self.estimator.estimate_bytes(join.get_input(side));
+        let side = self.list_build_sides(join).next()?;
+        let is_small = estimate_bytes(side) < self.compute_limit_bytes(join, side, 1);
+        // One task would have to hold the smaller input as well.
+        let is_only_option =
+            !join.can_shuffle() && estimate_bytes(side) <= estimate_bytes(side.negate());
+        (is_small || is_only_option).then_some(side)
+    }
+
+    /// Like [`Self::choose_broadcast_side`], but measures each input whose estimate could mislead.
+    pub(super) fn choose_broadcast(&mut self, join: &Join) -> Result<Option<Broadcast>> {
+        let expected_side = self.choose_broadcast_side(join);
+        let is_adaptive = match self.options.join_choice {
+            JoinChoice::Estimated => false,
+            JoinChoice::Measured => {
+                estimate_scanned_bytes(join.plan) >= self.options.min_sampled_bytes
+            }
+            JoinChoice::Forced => true,
+        };
+        if !is_adaptive || !join.can_shuffle() || self.options.broadcast_limit_bytes == 0 {
+            return Ok(expected_side.map(|side| Broadcast { side, rows: None }));
+        }
+        for side in self.list_build_sides(join) {
+            let broadcast = if Some(side) == expected_side {
+                self.confirm_small_input(join, side)?
+            } else {
+                self.is_sample_small(join, side)?.then_some(Broadcast { side, rows: None })
+            };
+            if broadcast.is_some() {
+                return Ok(broadcast);
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the sides that may be broadcast, the smaller first.
+    fn list_build_sides(&self, join: &Join) -> impl Iterator<Item = JoinSide> + use<> {
+        let sides = SIDES.into_iter().filter(|&side| join.can_broadcast(side));
+        sides.sorted_by_key(|&side| self.estimator.estimate_bytes(join.get_input(side)))
+    }
+
+    /// Returns `factor` times the size at which a broadcast of `side` costs as much as a shuffle.
+    fn compute_limit_bytes(&self, join: &Join, side: JoinSide, factor: u64) -> u64 {
+        let probe_bytes = self.estimator.estimate_bytes(join.get_input(side.negate()));
+        let size_bytes =
+            CHEAP_BROADCAST_BYTES.max(probe_bytes / self.options.node_count.max(1) as u64);
+        size_bytes.saturating_mul(factor).min(self.options.broadcast_limit_bytes)
+    }
+
+    fn compute_row_limit(&self, join: &Join, side: JoinSide, factor: u64) -> f64 {
+        if self.options.join_choice == JoinChoice::Forced {
+            return FORCED_ROW_LIMIT;
+        }
+        self.compute_limit_bytes(join, side, factor) as f64
+            / estimate_row_bytes(&join.get_input(side).schema())
+    }
+
+    /// Computes the input on `side`, which is expected to be small. Returns `None` if it is not.
+    fn confirm_small_input(&mut self, join: &Join, side: JoinSide) -> Result<Option<Broadcast>> {
+        let input = join.get_input(side);
+        let row_limit = self.compute_row_limit(join, side, FINISHED_INPUT_FACTOR);
+        if !self.assumptions.can_measure()
+            || self.can_embed(input)
+            || Estimator::bound_rows(input) <= row_limit
+        {
+            return Ok(Some(Broadcast { side, rows: None }));
+        }
+        let rows = self.broadcast_input(input)?;
+        let stage =
+            Exchange::from_plan(&rows).expect("a broadcast is an exchange").get_input().stage;
+        if self.assumptions.exceeds_row_limit(stage, row_limit as u64, false) {
+            self.estimator.clamp_rows(input, row_limit, f64::INFINITY);
+            return Ok(None);
+        }
+        Ok(Some(Broadcast { side, rows: Some(rows) }))
+    }
+
+    /// Counts the rows of a few tasks of the input on `side`, which is expected to be large.
+    fn is_sample_small(&mut self, join: &Join, side: JoinSide) -> Result<bool> {
+        let input = join.get_input(side);
+        let is_exact =
+            list_operators(input).all(|it| it.children().is_empty() || it.is::<ProjectionExec>());
+        // A sample would run the stages within the input before a filter could relieve them.
+        let awaits_filter =
+            self.should_filter_by_keys(join, side) && self.can_push_key_filter(join, side)?;
+        let has_large_probe = self.options.join_choice == JoinChoice::Forced
+            || self.estimator.estimate_typical_bytes(join.get_input(side.negate()))
+                >= self.options.min_sampled_bytes;
+        if !self.assumptions.can_measure() || is_exact || awaits_filter || !has_large_probe {
+            return Ok(false);
+        }
+        let Subplan { plan, distribution } = self.split_input(input)?;
+        // A few splits have more than their share of a partial aggregate's groups.
+        if matches!(distribution, Distribution::Scan(_))
+            && list_operators(&plan).any(|it| it.is::<AggregateExec>())
+        {
+            return Ok(false);
+        }
+        let (tasks, scale, _) = self.sample_tasks(&distribution, Density::Sparse);
+        let fragment = Fragment::new(select_columns(plan, 0..0)?);
+        let stage = self.push_stage(PlannedStage { fragment, tasks });
+        let row_limit = self.compute_row_limit(join, side, 1);
+        let is_small = !self.assumptions.exceeds_row_limit(stage, (row_limit / scale) as u64, true);
+        if is_small {
+            self.estimator.clamp_rows(input, 0.0, row_limit / 2.0);
+        }
+        Ok(is_small)
+    }
+
+    pub(super) fn split_broadcast_join(
+        &mut self,
+        join: &Join,
+        Broadcast { side, rows }: Broadcast,
+    ) -> Result<Subplan> {
+        let (original, probe_side) = (join.get_input(side), side.negate());
+        // Only the probe side: the build side's cache key should not depend on the other's files.
+        let mut probe = Arc::clone(&restrict_key_ranges(join)?[probe_side as usize]);
+        let mut build = rows.or_else(|| self.can_embed(original).then(|| Arc::clone(original)));
+        if self.should_filter_by_keys(join, probe_side)
+            && self.can_reduce_input(&probe, original)
+            && self.can_push_key_filter(join, probe_side)?
+        {
+            let rows = build.map_or_else(|| self.broadcast_input(original), Ok)?;
+            self.estimator.copy_estimate(original, &rows);
+            let (source, keys) =
+                ((Arc::clone(&rows), join.get_keys(side)), join.get_keys(probe_side));
+            probe = self.push_semi_join(join, &source, &probe, &keys)?.unwrap_or(probe);
+            build = Some(rows);
+        }
+        let probe = self.split_input(&probe)?;
+        let build = match build {
+            Some(build) => build,
+            None if probe.is_single() => {
+                self.split_input(original).map(|rows| self.gather_rows(rows))?
+            }
+            None => self.broadcast_input(original)?,
+        };
+        Ok(Subplan {
+            plan: join.replace_inputs(side, build, probe.plan)?,
+            distribution: join.map_distribution(probe_side, probe.distribution),
+        })
+    }
+
+    fn broadcast_input(&mut self, input: &PlanRef) -> Result<PlanRef> {
+        self.split_input(input).map(|rows| self.broadcast_rows(rows))
+    }
+
+    /// Returns whether every node may compute `plan` for itself, which saves a stage.
+    fn can_embed(&self, plan: &PlanRef) -> bool {
+        let split_count = list_scans(plan).map(|scan| scan.get_splits().len()).sum::<usize>();
+        let is_small = split_count <= MAX_EMBEDDED_SPLIT_COUNT
+            && estimate_scanned_bytes(plan) < self.options.embedded_scan_limit_bytes;
+        Exchange::from_plan(plan).is_some() || is_small && is_deterministic(plan)
+    }
+}

@@ -1,0 +1,117 @@
+//! Filters one input of a join by a small relation within the other that has all the other's keys.
+//!
+//! In `part JOIN lineitem JOIN (SELECT key, avg(x) FROM lineitem GROUP BY key)`, only the groups of
+//! the selected parts can match. A semi join with `part` below the aggregate drops the other rows.
+
+use std::sync::Arc;
+
+use datafusion::common::{JoinSide, JoinType, NullEquality, Result};
+use datafusion::physical_expr::PhysicalExprRef;
+
+use super::Splitter;
+use super::broadcast::CHEAP_BROADCAST_BYTES;
+use super::join::{Join, KeyedPlan, SIDES, create_hash_join};
+use super::key_filter::{MAX_PASSED_SHARE, trace_keys};
+use crate::PlanRef;
+use crate::analysis::{is_deterministic, list_operators};
+use crate::estimates::estimate_scanned_bytes;
+use crate::ordering::rebuild_plan;
+
+/// The added semi joins can be reduced in turn.
+const MAX_REDUCTION_COUNT: usize = 8;
+
+impl Splitter<'_> {
+    /// Returns `join` with a semi join within one input, if that should pay.
+    pub(super) fn reduce_join_input(&mut self, join: &Join) -> Result<Option<PlanRef>> {
+        for side in
+            SIDES.into_iter().filter(|&it| join.drops_unmatched_rows(it) && join.can_shuffle())
+        {
+            let (target, other) = (join.get_input(side), join.get_input(side.negate()));
+            for (key, other_key) in
+                std::iter::zip(join.get_keys(side), join.get_keys(side.negate()))
+            {
+                let keys = vec![key];
+                if self.push_key_filter(target, &keys, &|plan, _| Ok(Arc::clone(plan)))?.is_some()
+                    && let Some(source) =
+                        self.find_key_source((Arc::clone(other), vec![other_key]), target, &keys)?
+                    && let Some(reduced) = self.push_semi_join(join, &source, target, &keys)?
+                {
+                    let mut children = vec![Arc::clone(other); 2];
+                    children[side as usize] = reduced;
+                    return rebuild_plan(join.plan, children).map(Some);
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns whether `target` may gain a semi join with `source`.
+    pub(super) fn can_reduce_input(&self, target: &PlanRef, source: &PlanRef) -> bool {
+        self.semi_join_reduction_count < MAX_REDUCTION_COUNT
+            && !list_operators(target).any(|operator| Arc::ptr_eq(operator, source))
+    }
+
+    /// Like [`Self::push_key_filter`], with a semi join that compares keys as `join` does.
+    pub(super) fn push_semi_join(
+        &mut self,
+        join: &Join,
+        source: &KeyedPlan,
+        target: &PlanRef,
+        keys: &[PhysicalExprRef],
+    ) -> Result<Option<PlanRef>> {
+        self.semi_join_reduction_count += 1;
+        let nulls = match join.matches_nulls() {
+            true => NullEquality::NullEqualsNull,
+            false => NullEquality::NullEqualsNothing,
+        };
+        self.push_key_filter(target, keys, &|plan, keys| {
+            create_semi_join(source, plan, keys, nulls)
+        })
+    }
+
+    /// Returns the cheapest part of `input` that has all its keys, and few of those of `target`.
+    fn find_key_source(
+        &self,
+        input: KeyedPlan,
+        target: &PlanRef,
+        keys: &[PhysicalExprRef],
+    ) -> Result<Option<KeyedPlan>> {
+        let (mut pending, mut sources) = (vec![input], Vec::new());
+        while let Some(source) = pending.pop() {
+            let plan = &source.0;
+            let inputs = trace_keys(plan, &source.1).into_iter();
+            pending.extend(inputs.map(|(index, keys)| (Arc::clone(plan.children()[index]), keys)));
+            let semi_join =
+                create_semi_join(&source, target, keys, NullEquality::NullEqualsNothing)?;
+            let semi_join = Join::from_plan(&semi_join).expect("a hash join is a join");
+            let is_profitable = self.estimator.estimate_bytes(plan)
+                < CHEAP_BROADCAST_BYTES.min(self.options.broadcast_limit_bytes)
+                && estimate_scanned_bytes(plan) <= estimate_scanned_bytes(target)
+                && self.estimator.estimate_matched_share(&semi_join, JoinSide::Right)
+                    <= MAX_PASSED_SHARE;
+            if (is_profitable || self.options.forces_join_rewrites) && is_deterministic(plan) {
+                sources.push(source);
+            }
+        }
+        // One of them has already dropped most of the rows that another would.
+        let is_first = sources.iter().all(|(source, _)| self.can_reduce_input(target, source));
+        Ok(sources
+            .into_iter()
+            .min_by_key(|(plan, _)| estimate_scanned_bytes(plan))
+            .filter(|_| is_first))
+    }
+}
+
+fn create_semi_join(
+    source: &KeyedPlan,
+    target: &PlanRef,
+    keys: &[PhysicalExprRef],
+    nulls: NullEquality,
+) -> Result<PlanRef> {
+    create_hash_join(
+        [source.clone(), (Arc::clone(target), keys.to_vec())],
+        JoinType::RightSemi,
+        nulls,
+        None,
+    )
+}
