@@ -23,11 +23,8 @@ from shoal_verify.modes import Target
 NAMESPACE = "generated"
 MAX_MINIMISATION_STEPS = 600
 MAX_ROW_COUNT = 200_000
-REFERENCE_SETTINGS = (
-    "SET statement_timeout = '5s'",
-    "SET jit = off",
-    "SET max_parallel_workers_per_gather = 0",
-)
+REFERENCE_SETTINGS = ("SET jit = off", "SET max_parallel_workers_per_gather = 0")
+REFERENCE_TIMEOUT = "5s"
 # How `shoal_check.compare` reads `double precision` and `numeric`, by OID. Other values are text.
 COMPARED_TYPES = {701: "double", 1700: "decimal"}
 
@@ -67,6 +64,7 @@ class Generator:
         self._seed = seed
         self._reference = connect(postgres_dsn, REFERENCE_SETTINGS)
         _create_temporary_tables(self._reference, seed)
+        self._reference.execute(f"SET statement_timeout = '{REFERENCE_TIMEOUT}'")
 
     def close(self) -> None:
         self._reference.close()
