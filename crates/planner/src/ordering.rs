@@ -97,6 +97,12 @@ fn restrict_input_ordering(operator: &PlanRef) -> Result<Option<Vec<PhysicalSort
         let pairs = std::iter::zip(derive_trusted_ordering(input), sort.expr());
         let keys = pairs.map_while(|(trusted, key)| (trusted == *key).then_some(trusted));
         (is_sorted || !prefix.is_empty()).then(|| keys.collect())
+    } else if (operator.is::<WindowAggExec>() || operator.is::<BoundedWindowAggExec>())
+        && !claims.eq_group().is_empty()
+    {
+        // A window looks its partition keys up in the claimed order, which equalities can garble.
+        let sort = input.downcast_ref::<SortExec>();
+        Some(sort.map_or_else(|| derive_trusted_ordering(input), |sort| sort.expr().to_vec()))
     } else if claims.oeq_class().is_empty() {
         None
     } else if let Some(aggregate) = operator.downcast_ref::<AggregateExec>() {

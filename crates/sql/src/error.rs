@@ -1,9 +1,11 @@
 //! Translation between DataFusion's errors and the errors that clients see.
 
 use std::error::Error as StdError;
+use std::sync::LazyLock;
 
 use arrow::error::ArrowError;
 use datafusion::common::{DataFusionError, SchemaError};
+use regex_automata::meta::Regex;
 use shoal_core::{Error, ErrorKind};
 
 /// DataFusion reports these conditions only as text. The first matching fragment decides.
@@ -26,6 +28,14 @@ const BOILERPLATE: &[&str] =
 /// DataFusion follows each of these with the internal form of an expression or an operator.
 const PLAN_DUMP_PREFIXES: &[&str] =
     &["Physical plan does not support logical expression ", "Unsupported logical plan: "];
+
+/// Matches the start of a printed operator or of a value's `Debug` form.
+static INTERNAL_FORM: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r"(?x-u) \b [A-Z]\w+Exec \b | \b ([A-Z]\w+ \()* [A-Z]\w+ \ \{ \s
+        | \b (Aggregate | Distinct(On)? | EmptyRelation | Filter | \w+\ Join | Limit | Projection | Sort
+              | Subquery(Alias)? | TableScan | Unnest | Values | WindowAggr) : \s";
+    Regex::new(pattern).expect("the pattern is valid")
+});
 
 /// DataFusion follows each of these with the bound forms of both calls.
 const NESTING_ERRORS: &[&str] = &[
@@ -52,7 +62,19 @@ fn convert_cause(cause: &(dyn StdError + 'static)) -> Error {
     } else if let Some(error) = cause.downcast_ref::<ArrowError>() {
         convert_arrow_error(error)
     } else {
-        cause.source().map_or_else(|| Error::internal(cause.to_string()), convert_cause)
+        let create_internal_error = || create_error(ErrorKind::Internal, &cause.to_string());
+        cause.source().map_or_else(create_internal_error, convert_cause)
+    }
+}
+
+/// Returns an error with the part of a library's `message` that precedes any internal form.
+fn create_error(kind: ErrorKind, message: &str) -> Error {
+    match INTERNAL_FORM.find(message) {
+        Some(dump) => {
+            let start = message[..dump.start()].trim_end_matches(['[', '(', '"', '\'', '\n', ' ']);
+            Error::new(kind, format!("{start} (internal details omitted)"))
+        }
+        None => Error::new(kind, message),
     }
 }
 
@@ -73,15 +95,17 @@ fn convert_datafusion_error(error: &DataFusionError) -> Error {
                 let message = format!("column {:?} does not exist", field.flat_name());
                 Error::new(ErrorKind::UndefinedColumn, message)
             }
-            other => Error::new(ErrorKind::InvalidQuery, other.to_string()),
+            other => create_error(ErrorKind::InvalidQuery, &other.to_string()),
         },
         Source::SQL(cause, _) => Error::new(ErrorKind::Syntax, cause.to_string()),
-        Source::NotImplemented(message) => Error::new(ErrorKind::Unsupported, omit_plan(message)),
+        Source::NotImplemented(message) => {
+            create_error(ErrorKind::Unsupported, &omit_plan(message))
+        }
         Source::Plan(message) => classify_message(message, ErrorKind::InvalidQuery),
         Source::Execution(message) => classify_message(message, ErrorKind::InvalidData),
         Source::Internal(message) => classify_message(message, ErrorKind::Internal),
         Source::ResourcesExhausted(message) => Error::new(ErrorKind::OutOfMemory, message),
-        _ => Error::internal(error.strip_backtrace()),
+        _ => create_error(ErrorKind::Internal, &error.strip_backtrace()),
     }
 }
 
@@ -101,7 +125,7 @@ fn convert_arrow_error(error: &ArrowError) -> Error {
         ArrowError::NotYetImplemented(message) => Error::new(ErrorKind::Unsupported, message),
         ArrowError::MemoryError(message) => Error::new(ErrorKind::OutOfMemory, message),
         ArrowError::ParquetError(message) => Error::new(ErrorKind::Corrupt, message),
-        _ => Error::internal(error.to_string()),
+        _ => create_error(ErrorKind::Internal, &error.to_string()),
     }
 }
 
@@ -122,8 +146,28 @@ fn classify_message(message: &str, default_kind: ErrorKind) -> Error {
     let nesting_error = NESTING_ERRORS.iter().copied().find(|prefix| message.starts_with(prefix));
     let message = nesting_error.unwrap_or(message);
     let entry = KINDS_BY_FRAGMENT.iter().find(|(fragment, _)| message.contains(fragment));
-    Error::new(
+    create_error(
         entry.map_or(default_kind, |(_, kind)| *kind),
-        message.replace('\n', " ").replace("While expanding wildcard, ", ""),
+        &message.replace('\n', " ").replace("While expanding wildcard, ", ""),
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_message_shows_a_plan() {
+        use DataFusionError::{Execution, Internal, NotImplemented, Plan};
+        for dump in [
+            r#"["SortExec: expr=[k@0 ASC]", "EmptyExec"]"#,
+            "\nLeft Join: a.k = b.k\n  TableScan: a",
+            r#"Column(Column { relation: None, name: "k" })"#,
+        ] {
+            for create_source in [Execution, Internal, NotImplemented, Plan] {
+                let error = convert_error(create_source(format!("invalid input: {dump}")));
+                assert_eq!(error.message, "invalid input: (internal details omitted)");
+            }
+        }
+    }
 }

@@ -7,6 +7,7 @@
 mod binder;
 mod bounded_functions;
 mod context;
+mod cross_joins;
 mod dimensions;
 mod error;
 mod kernels;

@@ -20,6 +20,7 @@ use crate::provider::QueryContext;
 use crate::tables::{TableSources, VersionClause, resolve_tables};
 use crate::timeout::run_with_timeout;
 use crate::unnesting::unnest_subqueries;
+use crate::workarounds::sanity_check::unwrap_plan;
 use crate::{Query, Session, TableResolver, convert_error};
 
 /// What a client learns of a prepared statement before it supplies parameters.
@@ -112,7 +113,8 @@ impl SqlPlanner {
             let plan = unnest_subqueries(plan).map_err(convert_error)?;
             let mut state = self.state.clone();
             state.mark_start_execution();
-            let plan = state.create_physical_plan(&plan).await.map_err(convert_error)?;
+            let plan =
+                unwrap_plan(&state.create_physical_plan(&plan).await.map_err(convert_error)?);
             Ok(PlannedQuery { schema: rename_columns(query, &plan.schema()), plan })
         })
         .await

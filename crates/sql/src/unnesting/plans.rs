@@ -21,7 +21,7 @@ use super::Unnester;
 const STACK_RESERVE_BYTES: usize = 512 << 10;
 
 /// Runs one level of a recursion over a plan.
-pub(super) fn grow_stack<T>(run: impl FnOnce() -> T) -> T {
+pub(crate) fn grow_stack<T>(run: impl FnOnce() -> T) -> T {
     stacker::maybe_grow(STACK_RESERVE_BYTES, 8 * STACK_RESERVE_BYTES, run)
 }
 
@@ -119,7 +119,7 @@ pub(super) fn evaluate_integer(expr: &Expr) -> Option<i64> {
 }
 
 /// Replaces each column of `schema` in `expr` with the element of `values` at its index.
-pub(super) fn replace_columns(expr: Expr, schema: &DFSchema, values: &[Expr]) -> Result<Expr> {
+pub(crate) fn replace_columns(expr: Expr, schema: &DFSchema, values: &[Expr]) -> Result<Expr> {
     let replace = |node: Expr| {
         Ok(match node.try_as_col().and_then(|column| schema.maybe_index_of_column(column)) {
             Some(index) => Transformed::yes(values[index].clone()),
@@ -129,7 +129,7 @@ pub(super) fn replace_columns(expr: Expr, schema: &DFSchema, values: &[Expr]) ->
     expr.unalias().transform_up(replace).data()
 }
 
-pub(super) fn list_columns(schema: &DFSchema) -> Vec<Expr> {
+pub(crate) fn list_columns(schema: &DFSchema) -> Vec<Expr> {
     convert_columns(&schema.columns())
 }
 
@@ -151,7 +151,7 @@ pub(super) fn create_projection(input: LogicalPlan, exprs: Vec<Expr>) -> Result<
 }
 
 /// Projects `exprs` under the names of the columns of `schema`, followed by `extra_columns`.
-pub(super) fn rename_columns(
+pub(crate) fn rename_columns(
     input: LogicalPlan,
     exprs: Vec<Expr>,
     schema: &DFSchema,
@@ -200,7 +200,7 @@ pub(super) fn add_filter(
     }
 }
 
-pub(super) fn create_join(
+pub(crate) fn create_join(
     left: LogicalPlan,
     right: LogicalPlan,
     join_type: JoinType,

@@ -3,8 +3,10 @@
 pub(crate) mod dependencies;
 mod filter_pushdown;
 mod join_keys;
+mod nested_unions;
 mod null_equal_joins;
 mod projection_pushdown;
+pub(crate) mod sanity_check;
 pub(crate) mod sorts;
 pub(crate) mod string_agg;
 
@@ -17,9 +19,12 @@ use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use self::dependencies::RemoveFalseDependencies;
 use self::filter_pushdown::GuardedPushDownFilter;
 use self::join_keys::RenameJoinKeys;
+use self::nested_unions::GuardedOptimizeUnions;
 use self::null_equal_joins::GuardedExtractEquijoinPredicate;
 use self::projection_pushdown::GuardedProjectionPushdown;
+use self::sanity_check::WrapPlan;
 use self::sorts::PlaceSorts;
+use crate::cross_joins::PullUpCrossJoins;
 
 pub(crate) type LogicalRule = Arc<dyn OptimizerRule + Send + Sync>;
 pub(crate) type PhysicalRule = Arc<dyn PhysicalOptimizerRule + Send + Sync>;
@@ -27,7 +32,10 @@ pub(crate) type PhysicalRule = Arc<dyn PhysicalOptimizerRule + Send + Sync>;
 /// Returns DataFusion's logical optimiser rules, with guards around those that need one.
 pub(crate) fn create_logical_rules() -> Vec<LogicalRule> {
     let mut rules = Optimizer::new().rules;
-    replace_rule(&mut rules, "push_down_filter", |_| vec![Arc::new(GuardedPushDownFilter)]);
+    replace_rule(&mut rules, "push_down_filter", |_| {
+        vec![Arc::new(GuardedPushDownFilter), Arc::new(PullUpCrossJoins)]
+    });
+    replace_rule(&mut rules, "optimize_unions", |_| vec![Arc::new(GuardedOptimizeUnions)]);
     replace_rule(&mut rules, "extract_equijoin_predicate", |_| {
         vec![Arc::new(GuardedExtractEquijoinPredicate)]
     });
@@ -59,6 +67,7 @@ pub(crate) fn create_physical_rules() -> Vec<PhysicalRule> {
     }
     replace_rule(&mut rules, "EnsureRequirements", |_| vec![Arc::new(PlaceSorts)]);
     replace_rule(&mut rules, "ProjectionPushdown", |_| vec![Arc::new(GuardedProjectionPushdown)]);
+    rules.push(Arc::new(WrapPlan));
     rules
 }
 

@@ -39,7 +39,7 @@ pub(super) struct PlaceSorts;
 impl PhysicalOptimizerRule for PlaceSorts {
     fn optimize(&self, plan: PlanRef, _: &ConfigOptions) -> Result<PlanRef> {
         let visit = |operator| {
-            let mut operator = satisfy_derived_requirement(add_required_sorts(operator)?)?;
+            let mut operator = add_required_sorts(operator)?;
             if operator.output_partitioning().partition_count() > 1 {
                 operator = Arc::new(CoalescePartitionsExec::new(operator));
             }
@@ -62,26 +62,12 @@ pub fn add_required_sorts(operator: PlanRef) -> Result<PlanRef> {
     let mut inputs: Vec<PlanRef> = operator.children().into_iter().cloned().collect();
     for (input, required) in zip(&mut inputs, list_required_orderings(&operator)?) {
         if let Some(required) = required.map(OrderingRequirements::into_single)
-            && !has_required_ordering(input, &required)?
+            && !has_required_ordering(input, &required)
         {
             *input = Arc::new(SortExec::new(required.into(), Arc::clone(input)));
         }
     }
     replace_children_if_necessary(operator, inputs)
-}
-
-/// An aggregate requires the order that it derives from its input's claims. If it combines two
-/// claims into one that does not follow from them, DataFusion rejects the plan without a sort.
-fn satisfy_derived_requirement(operator: PlanRef) -> Result<PlanRef> {
-    if let Some(aggregate) = operator.downcast_ref::<AggregateExec>()
-        && let [Some(required)] = &operator.required_input_ordering()[..]
-        && let (input, required) = (aggregate.input(), required.first().clone())
-        && !input.equivalence_properties().ordering_satisfy_requirement(required.clone())?
-    {
-        let sort = Arc::new(SortExec::new(required.into(), Arc::clone(input)));
-        return replace_children_if_necessary(operator, vec![sort]);
-    }
-    Ok(operator)
 }
 
 /// An aggregate adapts its requirement to the claims of its input, so it is asked without those.
@@ -96,16 +82,13 @@ fn list_required_orderings(operator: &PlanRef) -> Result<Vec<Option<OrderingRequ
     Ok(replace_children_if_necessary(Arc::clone(operator), vec![input])?.required_input_ordering())
 }
 
-fn has_required_ordering(plan: &PlanRef, required: &LexRequirement) -> Result<bool> {
+fn has_required_ordering(plan: &PlanRef, required: &LexRequirement) -> bool {
     let sort = plan.downcast_ref::<SortExec>();
     let keys = sort.map_or_else(|| derive_trusted_ordering(plan), |sort| sort.expr().to_vec());
     let keys = keys.into_iter().filter(|key| !key.expr.is::<Literal>());
     let mut keys = keys.map(PhysicalSortRequirement::from);
-    let is_trusted = (required.iter())
-        .all(|it| it.expr.is::<Literal>() || keys.next().is_some_and(|key| key.compatible(it)));
-    // DataFusion rejects the plan unless it derives the order too.
-    Ok(is_trusted
-        && plan.equivalence_properties().ordering_satisfy_requirement(required.clone())?)
+    (required.iter())
+        .all(|it| it.expr.is::<Literal>() || keys.next().is_some_and(|key| key.compatible(it)))
 }
 
 /// Returns the keys by which the rows of `plan` are certain to be sorted.

@@ -156,3 +156,37 @@ mod projection_pushdown {
         "does not match with the projection expression"
     );
 }
+
+mod nested_unions {
+    reproduce!(
+        filter_loses_the_qualifier_of_its_column,
+        "SELECT count(*) FROM (
+             SELECT * FROM (
+                 SELECT b.k FROM (VALUES (1)) a (k), (VALUES (2)) b (k) UNION ALL SELECT 3)
+             UNION ALL SELECT 4) u
+         WHERE k = 2",
+        "0"
+    );
+}
+
+mod sanity_check {
+    use std::sync::Arc;
+
+    use arrow::datatypes::{DataType, Field, Schema};
+    use datafusion::logical_expr::Operator;
+    use datafusion::physical_expr::expressions::{binary, col, lit};
+    use datafusion::physical_expr::{EquivalenceProperties, PhysicalSortExpr};
+
+    #[test]
+    fn sort_does_not_satisfy_its_own_keys() {
+        let fields = ["j", "k"].map(|name| Field::new(name, DataType::Int32, true));
+        let schema = Arc::new(Schema::new(fields.to_vec()));
+        let [j, k] = ["j", "k"].map(|name| col(name, &schema).unwrap());
+        let remainder = binary(Arc::clone(&k), Operator::Modulo, lit(4), &schema).unwrap();
+        let mut claims = EquivalenceProperties::new(schema);
+        claims.add_equal_conditions(Arc::clone(&remainder), k).unwrap();
+        let keys = [j, remainder].map(PhysicalSortExpr::new_default);
+        claims.reorder(keys.clone()).unwrap();
+        assert!(!claims.ordering_satisfy(keys).unwrap());
+    }
+}

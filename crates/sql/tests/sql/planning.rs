@@ -197,3 +197,25 @@ async fn statement_timeout_interrupts_a_wait_for_the_catalog() {
     let error = SqlPlanner::new().plan(&session, &query, &[], &StalledCatalog).await.unwrap_err();
     assert_eq!(error.kind, ErrorKind::Cancelled, "{error}");
 }
+
+#[tokio::test]
+async fn joins_on_keys_precede_a_cross_product() {
+    let mut session = create_session();
+    session.set("search_path", "freight").unwrap();
+    for (sql, expected_joins) in [
+        (
+            "SELECT a.id FROM shipments a, shipments b, shipments c WHERE b.id = c.id",
+            ["Cross", "Hash"],
+        ),
+        (
+            "SELECT (SELECT count(*) FROM shipments a, shipments b WHERE a.id = o.id AND b.id = o.id)
+             FROM shipments o",
+            ["Hash", "Hash"],
+        ),
+    ] {
+        let plan = plan_query(&session, sql, &[]).await.unwrap().plan;
+        let text = displayable(plan.as_ref()).indent(false).to_string();
+        let joins = text.lines().filter_map(|line| Some(line.trim().split_once("JoinExec")?.0));
+        assert!(joins.eq(expected_joins), "{text}");
+    }
+}

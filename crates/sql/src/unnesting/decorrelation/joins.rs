@@ -31,9 +31,9 @@ impl Decorrelator<'_> {
         // and read the parameters from that input.
         let driving_index = match join.join_type {
             JoinType::Inner if inputs.iter().all(|input| input.bindings.is_none()) => {
-                let conditions = inputs.iter().flat_map(|it| it.conditions.clone()).collect();
-                let plan = rebuild_join(join, inputs, local)?;
-                let joined = Relation { plan, conditions, ..Relation::default() };
+                let conditions = inputs.iter().flat_map(|it| it.conditions.clone()).collect_vec();
+                let mut joined = Relation::from_plan(rebuild_join(join, inputs, local)?);
+                conditions.into_iter().try_for_each(|condition| joined.add_condition(condition))?;
                 return match conjunction(correlated) {
                     Some(predicate) => self.rewrite_filter(joined, predicate),
                     None => Ok(joined),

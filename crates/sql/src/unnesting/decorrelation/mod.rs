@@ -21,6 +21,8 @@ use datafusion::logical_expr::{
     BinaryExpr, Distinct, Expr, ExprSchemable, JoinType, LogicalPlan, MaterializedCtePlan,
     Operator, SortExpr, lit,
 };
+use datafusion::optimizer::OptimizerRule;
+use datafusion::optimizer::eliminate_outer_join::EliminateOuterJoin;
 use itertools::Itertools;
 
 use super::domain::{Bindings, create_domain, encode_key};
@@ -31,6 +33,7 @@ use super::plans::{
 };
 use super::references::{Parameters, check_correlated_cte};
 use super::{Unnester, create_unsupported_error};
+use crate::context::get_shared_state;
 use crate::kernels::floats;
 use crate::timeout::check_deadline;
 
@@ -62,6 +65,24 @@ impl Relation {
         exprs.flat_map(Expr::column_refs).chain(values).sorted().dedup().cloned().collect()
     }
 
+    /// Adds `condition`. Of two columns that equal one outer value, the second is compared with the
+    /// first instead, so that their tables are joined on them.
+    fn add_condition(&mut self, condition: Expr) -> Result<()> {
+        let schema = self.plan.schema();
+        let equality = split_key_condition(&condition).and_then(|(value, column)| {
+            let mut keys = self.conditions.iter().filter_map(split_key_condition);
+            let (_, other) = keys.find(|(other_value, other)| {
+                *other_value == value && other.get_type(schema).ok() == column.get_type(schema).ok()
+            })?;
+            Some(other.clone().eq(column.clone()))
+        });
+        match equality {
+            Some(_) => self.plan = add_filter(mem::take(&mut self.plan), equality)?,
+            None => self.conditions.push(condition),
+        }
+        Ok(())
+    }
+
     /// Replaces the operator's columns with `exprs`, under the names in `schema`.
     fn project(mut self, exprs: Vec<Expr>, schema: &DFSchema) -> Result<Self> {
         let added_columns = self.list_added_columns();
@@ -77,6 +98,18 @@ impl Relation {
         let schema = self.plan.schema();
         let expr = is_constant.then(|| replace_columns(expr.clone(), schema, row))?.ok()?;
         Some(simplify_expression(expr, schema))
+    }
+}
+
+/// Returns the operands of `condition` if it has the form `outer value = added column`.
+fn split_key_condition(condition: &Expr) -> Option<(&Expr, &Expr)> {
+    match condition {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right })
+            if !left.any_column_refs() && right.try_as_col().is_some() =>
+        {
+            Some((left, right))
+        }
+        _ => None,
     }
 }
 
@@ -105,7 +138,9 @@ impl<'a> Decorrelator<'a> {
 
     fn rewrite_plan(&self, plan: &LogicalPlan) -> Result<Relation> {
         check_deadline()?;
-        grow_stack(|| match &filter_before_lateral_join(plan.clone())? {
+        // Once a condition has moved up, the optimiser cannot see which padded rows it rejects.
+        let plan = EliminateOuterJoin::new().rewrite(plan.clone(), get_shared_state())?.data;
+        grow_stack(|| match &filter_before_lateral_join(plan)? {
             LogicalPlan::Subquery(subquery) => self.rewrite_plan(&subquery.subquery),
             LogicalPlan::Values(values) => self.rewrite_plan(&convert_values(values)?),
             LogicalPlan::Filter(filter) => self
@@ -252,7 +287,7 @@ impl<'a> Decorrelator<'a> {
         let (movable, fixed): (Vec<_>, Vec<_>) = correlated.into_iter().partition(is_movable);
         for condition in movable {
             let condition = self.detach_condition(condition, &mut input.plan)?;
-            input.conditions.push(condition);
+            input.add_condition(condition)?;
         }
         if !fixed.is_empty() {
             input = self.join_domain(input)?;

@@ -10,13 +10,13 @@ use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::functions::expr_fn::coalesce;
 use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::{
-    Aggregate, BinaryExpr, Distinct, DistinctOn, Expr, ExprFunctionExt, GroupingSet, Limit,
-    LogicalPlan, LogicalPlanBuilder, Operator, Window, WindowFrame, WindowFrameUnits, cast, lit,
+    Aggregate, Distinct, DistinctOn, Expr, ExprFunctionExt, GroupingSet, Limit, LogicalPlan,
+    LogicalPlanBuilder, Window, WindowFrame, WindowFrameUnits, cast, lit,
 };
 use itertools::Itertools;
 use shoal_core::ErrorKind;
 
-use super::{Decorrelator, Relation};
+use super::{Decorrelator, Relation, split_key_condition};
 use crate::error::wrap_error;
 use crate::unnesting::plans::{
     add_filter, add_sort, add_window, convert_columns, evaluate_integer, list_columns,
@@ -35,12 +35,7 @@ const COUNTING_AGGREGATES: [&str; 3] = ["approx_distinct", "count", "regr_count"
 impl Decorrelator<'_> {
     /// Returns `input` with columns such that each outer row has the rows of one value of them.
     fn partition_rows(&self, input: Relation) -> Result<(Relation, Vec<Column>)> {
-        let get_key = |condition: &Expr| match condition {
-            Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) => {
-                right.try_as_col().filter(|_| !left.any_column_refs()).cloned()
-            }
-            _ => None,
-        };
+        let get_key = |condition| split_key_condition(condition)?.1.try_as_col().cloned();
         match input.conditions.iter().filter(|it| it.any_column_refs()).map(get_key).collect() {
             Some(keys) => Ok((input, keys)),
             None => self.partition_rows(self.join_domain(input)?),
