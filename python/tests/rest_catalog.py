@@ -37,6 +37,8 @@ class RestServer:
         self.is_token_endpoint_available = True
         #: Further members of the response for each table, by its name.
         self.table_members: dict[str, dict] = {}
+        #: The metadata of each view, by its namespace and name.
+        self.views: dict[tuple[str, str], dict] = {}
         self.status_counts: Counter[int] = Counter()
         self.vend_counts: Counter[str] = Counter()
         self._catalog, self._minio = catalog, minio
@@ -55,6 +57,8 @@ class RestServer:
         app.get(namespaces)(self._list_namespaces)
         app.get(f"{namespaces}/<namespace>/tables")(self._list_tables)
         app.get(f"{namespaces}/<namespace>/tables/<name>")(self._load_table)
+        app.get(f"{namespaces}/<namespace>/views")(self._list_views)
+        app.get(f"{namespaces}/<namespace>/views/<name>")(self._load_view)
         server = make_server("127.0.0.1", 0, app, threaded=True)
         self.url = f"http://127.0.0.1:{server.port}/api"
         threading.Thread(target=server.serve_forever).start()
@@ -104,6 +108,15 @@ class RestServer:
         return _create_page(
             "identifiers", [{"namespace": it[:-1], "name": it[-1]} for it in tables]
         )
+
+    def _list_views(self, namespace: str):
+        names = [{"name": name} for parent, name in self.views if parent == namespace]
+        return _create_page("identifiers", names)
+
+    def _load_view(self, namespace: str, name: str):
+        if (namespace, name) not in self.views:
+            return _create_error(404, "no such view")
+        return {"metadata-location": "s3://unread/v.json", "metadata": self.views[namespace, name]}
 
     def _load_table(self, namespace: str, name: str):
         if self.injected_statuses:

@@ -17,6 +17,7 @@ import pyarrow as pa
 import pytest
 from catalog_servers import CatalogServer, create_sqlite_writer
 from conftest import find_free_address
+from iceberg_views import create_view_metadata, register_view
 from nodes import assert_no_secret_is_stored, get_metric, run_node, wait_until
 from pyiceberg.table import Table
 from pyiceberg.types import StringType
@@ -192,6 +193,26 @@ def test_nested_namespace_is_a_name_with_dots(get_lake, kind, namespace):
     assert lake.list_ids(f'"{namespace}.inner".t') == [2]
     sql = f"SELECT nspname FROM pg_catalog.pg_namespace WHERE nspname LIKE '{namespace}%'"
     assert sorted(lake.run_query(sql)) == [(namespace,), (f"{namespace}.inner",)]
+
+
+@pytest.mark.parametrize("kind", ["sqlite", "postgres", "vending_rest"])
+def test_view_is_listed_and_each_replacement_is_visible_to_the_next_query(
+    get_lake, kind, namespace
+):
+    lake = get_lake(kind)
+    lake.create_table(namespace, "t", 1, 2)
+    for value in [1, 2]:
+        texts = {"trino": f"SELECT id FROM t WHERE id = {value}"}
+        metadata = create_view_metadata(namespace, texts, {"id": "long"})
+        if lake.server.rest_server:
+            lake.server.rest_server.views[namespace, "v"] = metadata
+        else:
+            register_view(lake.server.writer, namespace, "v", metadata)
+        assert lake.list_ids(f"{namespace}.v") == [value]
+
+    sql = f"""SELECT table_name, table_type FROM information_schema.tables
+              WHERE table_schema = '{namespace}'"""
+    assert lake.run_query(sql) == [("t", "BASE TABLE"), ("v", "VIEW")]
 
 
 def test_queries_that_share_lookups_see_the_commit_before_them(get_lake, namespace):

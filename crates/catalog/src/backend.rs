@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use shoal_core::Result;
+use shoal_sql::View;
 use shoal_storage::Storage;
 
 use crate::CatalogOptions;
@@ -15,10 +16,21 @@ use crate::warehouse::Warehouse;
 /// The longest name that common file systems allow for a directory.
 const MAX_NAME_BYTES: usize = 255;
 
+/// What a listed name refers to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ObjectKind {
+    /// An Iceberg table or a Parquet directory.
+    Table,
+    /// An Iceberg view.
+    View,
+}
+
 /// What a table's name refers to at one moment.
+#[derive(Clone)]
 pub(crate) enum TableState {
     Iceberg(Arc<TableMetadata>),
     Directory(Arc<Directory>),
+    View(Arc<View>),
 }
 
 /// Arguments satisfy [`is_valid_name`]. Listings may have any order, duplicates and invalid names.
@@ -36,8 +48,8 @@ pub(crate) trait Backend: Send + Sync {
     /// The levels of a nested namespace are joined by dots.
     async fn list_namespaces(&self) -> Result<Vec<String>>;
 
-    /// A namespace that does not exist has no tables.
-    async fn list_tables(&self, namespace: &str) -> Result<Vec<String>>;
+    /// A namespace that does not exist has no tables or views.
+    async fn list_objects(&self, namespace: &str) -> Result<Vec<(String, ObjectKind)>>;
 }
 
 /// `directory_bytes` limits the memory for listings of Parquet directories.

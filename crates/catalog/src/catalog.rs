@@ -3,13 +3,18 @@
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
+use datafusion::catalog::TableProvider;
 use futures::{StreamExt, TryStreamExt, stream};
 use shoal_core::{Error, ErrorKind, Result, TableVersion};
+use shoal_sql::View;
 use shoal_storage::Storage;
 use tokio::runtime::Handle;
 
-use crate::backend::{Backend, TableState, is_valid_name, open_backend};
-use crate::iceberg::{ManifestCache, PinnedSnapshot};
+use crate::backend::{Backend, ObjectKind, TableState, is_valid_name, open_backend};
+use crate::directory::Directory;
+use crate::iceberg::{
+    ManifestCache, MetadataTable, MetadataTableKind, PinnedSnapshot, TableMetadata,
+};
 use crate::table::Contents;
 use crate::{CatalogOptions, Table, create_unsupported_error};
 
@@ -64,60 +69,58 @@ impl Catalog {
         name: &str,
         version: TableVersion,
     ) -> Result<Arc<Table>> {
-        let table_name = format!("{namespace}.{name}");
-        let state = match is_valid_name(namespace) && is_valid_name(name) {
-            true => self.backend.pin_table(namespace, name).await?,
-            false => None,
-        };
-        let contents = match state {
-            Some(TableState::Iceberg(metadata)) => Contents::Iceberg(
-                PinnedSnapshot::load(metadata, version, self.manifests.clone()).await?,
-            ),
-            Some(TableState::Directory(directory)) if version == TableVersion::Current => {
-                Contents::Directory(directory)
-            }
-            Some(TableState::Directory(_)) => {
-                let feature = "time travel in a Parquet directory";
-                return Err(create_unsupported_error(&table_name, feature));
-            }
-            None => {
-                let message = format!("table \"{table_name}\" does not exist");
-                return Err(Error::new(ErrorKind::UndefinedTable, message));
-            }
-        };
-        Ok(Arc::new(Table::new(table_name, contents)))
+        match self.pin_object(namespace, name).await? {
+            CatalogObject::Table(versions) => versions.load_table(&version).await,
+            CatalogObject::View(_) => Err(create_undefined_error(&format!("{namespace}.{name}"))),
+        }
     }
 
-    /// Returns the current columns of a table without reading a manifest, or `None` if there is no
-    /// such table.
-    pub async fn load_schema(&self, namespace: &str, name: &str) -> Result<Option<SchemaRef>> {
+    /// Returns what a name referred to at some moment during this call, without reading a manifest.
+    /// It fails like [`Self::load_table`].
+    pub async fn pin_object(&self, namespace: &str, name: &str) -> Result<CatalogObject> {
+        self.find_object(namespace, name, self.backend.pin_table(namespace, name)).await
+    }
+
+    /// Like [`Self::pin_object`], for an object that no query is expected to read.
+    pub async fn inspect_object(&self, namespace: &str, name: &str) -> Result<CatalogObject> {
         metrics::counter!("shoal_catalog_schema_loads_total").increment(1);
-        if !is_valid_name(namespace) || !is_valid_name(name) {
-            return Ok(None);
-        }
-        Ok(match self.backend.inspect_table(namespace, name).await? {
+        self.find_object(namespace, name, self.backend.inspect_table(namespace, name)).await
+    }
+
+    async fn find_object(
+        &self,
+        namespace: &str,
+        name: &str,
+        lookup: impl Future<Output = Result<Option<TableState>>>,
+    ) -> Result<CatalogObject> {
+        let is_valid = is_valid_name(namespace) && is_valid_name(name);
+        let name = format!("{namespace}.{name}");
+        let format = match if is_valid { lookup.await? } else { None } {
             Some(TableState::Iceberg(metadata)) => {
-                Some(metadata.select_schema(TableVersion::Current)?.arrow_schema.clone())
+                Format::Iceberg(metadata, self.manifests.clone())
             }
-            Some(TableState::Directory(directory)) => Some(directory.schema.clone()),
-            None => None,
-        })
+            Some(TableState::Directory(directory)) => Format::Directory(directory),
+            Some(TableState::View(view)) => return Ok(CatalogObject::View(view)),
+            None => return Err(create_undefined_error(&name)),
+        };
+        Ok(CatalogObject::Table(TableVersions { name, format }))
     }
 
     /// Returns every namespace, in order. The levels of a nested one are joined by dots.
     pub async fn list_namespaces(&self) -> Result<Vec<String>> {
-        self.backend.list_namespaces().await.map(normalize_listing)
+        Ok(normalize_listing(self.backend.list_namespaces().await?, |name| name))
     }
 
-    /// Returns the namespace and name of every table, in order. A namespace whose listing is
-    /// forbidden has none.
-    pub async fn list_tables(&self) -> Result<Vec<(String, String)>> {
+    /// Returns the namespace, name and kind of every table and view, in order. A namespace whose
+    /// listing is forbidden has none.
+    pub async fn list_objects(&self) -> Result<Vec<(String, String, ObjectKind)>> {
         let list_namespace = |namespace: String| async move {
-            let names = match self.backend.list_tables(&namespace).await {
+            let objects = match self.backend.list_objects(&namespace).await {
                 Err(error) if error.kind == ErrorKind::PermissionDenied => Vec::new(),
-                names => normalize_listing(names?),
+                objects => normalize_listing(objects?, |(name, _)| name),
             };
-            Result::<Vec<_>>::Ok(names.into_iter().map(|name| (namespace.clone(), name)).collect())
+            let objects = objects.into_iter().map(|(name, kind)| (namespace.clone(), name, kind));
+            Result::<Vec<_>>::Ok(objects.collect())
         };
         let listings = stream::iter(self.list_namespaces().await?).map(list_namespace);
         listings.buffered(MAX_CONCURRENT_LISTINGS).try_concat().await
@@ -130,9 +133,77 @@ impl std::fmt::Debug for Catalog {
     }
 }
 
-fn normalize_listing(mut names: Vec<String>) -> Vec<String> {
-    names.retain(|name| is_valid_name(name));
-    names.sort_unstable();
-    names.dedup();
-    names
+/// What a name refers to at one moment.
+#[derive(Clone)]
+pub enum CatalogObject {
+    /// An Iceberg table or a Parquet directory.
+    Table(TableVersions),
+    /// An Iceberg view.
+    View(Arc<View>),
+}
+
+/// The snapshots, branches and tags that a table had at one moment.
+#[derive(Clone)]
+pub struct TableVersions {
+    name: String,
+    format: Format,
+}
+
+#[derive(Clone)]
+enum Format {
+    Iceberg(Arc<TableMetadata>, Arc<ManifestCache>),
+    Directory(Arc<Directory>),
+}
+
+impl TableVersions {
+    /// Returns the current columns.
+    pub fn get_schema(&self) -> Result<SchemaRef> {
+        Ok(match &self.format {
+            Format::Iceberg(metadata, _) => {
+                metadata.select_schema(&TableVersion::Current)?.arrow_schema.clone()
+            }
+            Format::Directory(directory) => directory.schema.clone(),
+        })
+    }
+
+    /// Returns the rows of `version`.
+    pub async fn load_table(self, version: &TableVersion) -> Result<Arc<Table>> {
+        let contents = match self.format {
+            Format::Iceberg(metadata, manifests) => {
+                Contents::Iceberg(PinnedSnapshot::load(metadata, version, manifests).await?)
+            }
+            Format::Directory(directory) if *version == TableVersion::Current => {
+                Contents::Directory(directory)
+            }
+            Format::Directory(_) => {
+                let feature = "time travel in a Parquet directory";
+                return Err(create_unsupported_error(&self.name, feature));
+            }
+        };
+        Ok(Arc::new(Table::new(self.name, contents)))
+    }
+
+    /// Returns a table that describes `version`.
+    pub async fn load_metadata_table(
+        self,
+        kind: MetadataTableKind,
+        version: &TableVersion,
+    ) -> Result<Arc<dyn TableProvider>> {
+        let Format::Iceberg(metadata, manifests) = self.format else {
+            let feature = "a metadata table of a Parquet directory";
+            return Err(create_unsupported_error(&self.name, feature));
+        };
+        Ok(Arc::new(MetadataTable::open(self.name, kind, metadata, version, manifests).await?))
+    }
+}
+
+fn create_undefined_error(table_name: &str) -> Error {
+    Error::new(ErrorKind::UndefinedTable, format!("table \"{table_name}\" does not exist"))
+}
+
+fn normalize_listing<T: Ord>(mut entries: Vec<T>, get_name: fn(&T) -> &String) -> Vec<T> {
+    entries.retain(|entry| is_valid_name(get_name(entry)));
+    entries.sort_unstable();
+    entries.dedup();
+    entries
 }

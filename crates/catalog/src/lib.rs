@@ -25,7 +25,9 @@ mod table;
 mod tracker;
 mod warehouse;
 
-pub use catalog::Catalog;
+pub use backend::ObjectKind;
+pub use catalog::{Catalog, CatalogObject, TableVersions};
+pub use iceberg::MetadataTableKind;
 pub use options::CatalogOptions;
 pub use table::Table;
 

@@ -121,7 +121,7 @@ impl std::fmt::Debug for Table {
 }
 
 /// Combines the filters that a scan can evaluate on `output_schema` ahead of the plan's own filter.
-fn create_row_predicate(
+pub(crate) fn create_row_predicate(
     session: &dyn Session,
     filters: &[Expr],
     output_schema: &SchemaRef,

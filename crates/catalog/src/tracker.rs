@@ -147,7 +147,7 @@ impl TableTracker {
         previous: Option<&Version>,
     ) -> Result<Version> {
         let url = file.url.clone();
-        let parse = move || TableMetadata::parse(&url, &bytes).map(Arc::new);
+        let parse = move || TableMetadata::parse(&url, bytes).map(Arc::new);
         let metadata = run_decoder(&self.runtime, parse).await?;
         let (manifests, current) = (self.manifests.clone(), metadata.clone());
         let previous = previous.map(|version| version.metadata.clone());
@@ -245,7 +245,7 @@ async fn prefetch_snapshot(
     metadata: &Arc<TableMetadata>,
     previous: Option<&TableMetadata>,
 ) -> Result<()> {
-    let Some(snapshot) = metadata.select_snapshot(TableVersion::Current)? else { return Ok(()) };
+    let Some(snapshot) = metadata.select_snapshot(&TableVersion::Current)? else { return Ok(()) };
     let list = cache.load_manifest_list(metadata, snapshot).await?;
     let Some(previous) = previous else { return Ok(()) };
     // An expired snapshot is in neither version.

@@ -11,7 +11,7 @@ use shoal_storage::Storage;
 use tokio::runtime::Handle;
 
 use crate::MAX_TRACKED_TABLES;
-use crate::backend::{Backend, TableState, is_valid_name};
+use crate::backend::{Backend, ObjectKind, TableState, is_valid_name};
 use crate::directory::{DirectoryLoader, detect_enclosing_format};
 use crate::hadoop::MetadataDirectory;
 use crate::iceberg::{ManifestCache, TableMetadata};
@@ -111,13 +111,13 @@ impl Backend for Warehouse {
         self.list_directories(&self.url).await
     }
 
-    async fn list_tables(&self, namespace: &str) -> Result<Vec<String>> {
+    async fn list_objects(&self, namespace: &str) -> Result<Vec<(String, ObjectKind)>> {
         let candidates = self.list_directories(&format!("{}/{namespace}", self.url)).await?;
         let check_table = |name: String| async move {
             let url = self.format_table_url(namespace, &name);
             let is_table = MetadataDirectory::new(self.storage.clone(), &url).has_table().await?
                 || self.directories.has_table(&url).await?;
-            Result::<_>::Ok(Vec::from_iter(is_table.then_some(name)))
+            Result::<_>::Ok(Vec::from_iter(is_table.then_some((name, ObjectKind::Table))))
         };
         let checks = stream::iter(candidates).map(check_table);
         checks.buffered(MAX_CONCURRENT_TABLE_CHECKS).try_concat().await

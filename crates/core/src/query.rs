@@ -20,12 +20,15 @@ pub fn derive_user_key(user: &str) -> UserKey {
 }
 
 /// Selects a snapshot of a table.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum TableVersion {
     /// The current snapshot, with the current schema.
     Current,
     /// The snapshot with this ID, with the schema that it was written with.
     Snapshot(i64),
+    /// The head of a branch, with the current schema, or the snapshot of a tag, with its own. A
+    /// name that is neither may be a snapshot's ID.
+    Named(String),
     /// The snapshot that was current at a time, with the schema that it was written with.
     AsOf {
         /// Microseconds since the Unix epoch.

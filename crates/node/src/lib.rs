@@ -28,6 +28,7 @@ mod planning;
 mod process;
 mod profiles;
 mod reservation;
+mod resolver;
 mod results;
 mod service;
 mod system_tables;

@@ -2,9 +2,9 @@
 
 use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
-use shoal_catalog::Catalog;
-use shoal_core::Result;
-use shoal_pgcatalog::{MetadataSource, TableEntry};
+use shoal_catalog::{Catalog, CatalogObject, MetadataTableKind, ObjectKind};
+use shoal_core::{Result, TableVersion};
+use shoal_pgcatalog::{MetadataSource, TableEntry, TableKind};
 
 use crate::VirtualTables;
 
@@ -20,8 +20,16 @@ impl MetadataSource for Tables {
         self.catalog.list_namespaces().await
     }
 
-    async fn list_tables(&self) -> Result<Vec<(String, String)>> {
-        self.catalog.list_tables().await
+    async fn list_tables(&self) -> Result<Vec<TableEntry>> {
+        let create_entry = |(namespace, name, kind)| match kind {
+            ObjectKind::Table => TableEntry { namespace, name, kind: TableKind::Table },
+            ObjectKind::View => TableEntry { namespace, name, kind: TableKind::View },
+        };
+        Ok(self.catalog.list_objects().await?.into_iter().map(create_entry).collect())
+    }
+
+    fn list_metadata_suffixes(&self) -> Vec<&'static str> {
+        MetadataTableKind::SUFFIXES.map(|(_, suffix)| suffix).into()
     }
 
     fn list_virtual_tables(&self) -> Vec<(String, String)> {
@@ -30,11 +38,28 @@ impl MetadataSource for Tables {
 
     async fn load_schema(
         &self,
-        TableEntry { namespace, name, .. }: &TableEntry,
+        TableEntry { namespace, name, kind }: &TableEntry,
     ) -> Result<Option<SchemaRef>> {
-        match self.virtual_tables.find_schema(namespace, name) {
-            None => self.catalog.load_schema(namespace, name).await,
-            schema => Ok(schema),
-        }
+        let (name, metadata_kind) = match (kind, MetadataTableKind::split_name(name)) {
+            (TableKind::Virtual, _) => return Ok(self.virtual_tables.find_schema(namespace, name)),
+            (TableKind::Metadata, Some((name, kind))) => (name, Some(kind)),
+            _ => (name.as_str(), None),
+        };
+        Ok(Some(match (self.catalog.inspect_object(namespace, name).await?, metadata_kind) {
+            (CatalogObject::Table(versions), Some(kind)) => {
+                versions.load_metadata_table(kind, &TableVersion::Current).await?.schema()
+            }
+            (CatalogObject::Table(versions), None) => versions.get_schema()?,
+            (CatalogObject::View(view), _) => view.schema.clone(),
+        }))
+    }
+
+    async fn load_view_text(&self, view: &TableEntry) -> Result<Option<String>> {
+        Ok(match self.catalog.inspect_object(&view.namespace, &view.name).await? {
+            CatalogObject::View(view) => {
+                view.list_preferred_texts().next().map(|it| it.sql.clone())
+            }
+            CatalogObject::Table(_) => None,
+        })
     }
 }

@@ -2,25 +2,21 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use arrow::datatypes::{DataType, SchemaRef};
-use async_trait::async_trait;
-use datafusion::catalog::TableProvider;
 use datafusion::datasource::memory::MemorySourceConfig;
 use datafusion::scalar::ScalarValue;
-use parking_lot::Mutex;
 use shoal_catalog::Catalog;
-use shoal_core::{Result, Snapshots, TableVersion};
+use shoal_core::{Result, Snapshots};
 use shoal_pgcatalog::{Backends, SystemCatalog};
 use shoal_planner::{SplitOptions, StagedPlan, plan_stages};
 use shoal_server::QueryRequest;
-use shoal_sql::{
-    Description, PlannedQuery, Query, Session, SqlPlanner, TableName, TableResolver, convert_error,
-};
+use shoal_sql::{Description, PlannedQuery, Query, Session, SqlPlanner, convert_error};
 
 use crate::VirtualTables;
 use crate::metadata::Tables;
+use crate::resolver::SnapshotRecorder;
 
 pub(crate) struct PinnedPlan {
     pub(crate) stages: StagedPlan,
@@ -63,7 +59,7 @@ impl QueryPlanner {
             return self.system_catalog.describe_query(session, query, declared_types).await;
         }
         self.sql
-            .describe(session, query, declared_types, &SnapshotRecorder::new(self, session))
+            .describe(session, query, declared_types, &SnapshotRecorder::new(&self.tables, session))
             .await
     }
 
@@ -72,7 +68,7 @@ impl QueryPlanner {
         QueryRequest { session, query, parameters, .. }: &QueryRequest,
         options: &SplitOptions,
     ) -> Result<PinnedPlan> {
-        let tables = SnapshotRecorder::new(self, session);
+        let tables = SnapshotRecorder::new(&self.tables, session);
         let PlannedQuery { plan, schema } = if query.is_catalog_query() {
             self.plan_catalog_query(session, query, parameters).await?
         } else {
@@ -99,55 +95,5 @@ impl QueryPlanner {
         let schema = rows.schema();
         let plan = MemorySourceConfig::try_new_exec(&[vec![rows]], schema.clone(), None);
         Ok(PlannedQuery { plan: plan.map_err(convert_error)?, schema })
-    }
-}
-
-/// Resolves the tables of one query, and records the snapshot that each was pinned to.
-struct SnapshotRecorder<'a> {
-    planner: &'a QueryPlanner,
-    session: &'a Session,
-    catalog_time: Mutex<Duration>,
-    snapshots: Mutex<Snapshots>,
-    names: Mutex<BTreeSet<(String, String)>>,
-}
-
-impl<'a> SnapshotRecorder<'a> {
-    fn new(planner: &'a QueryPlanner, session: &'a Session) -> Self {
-        let (catalog_time, snapshots, names) = Default::default();
-        Self { planner, session, catalog_time, snapshots, names }
-    }
-}
-
-#[async_trait]
-impl TableResolver for SnapshotRecorder<'_> {
-    async fn resolve_table(&self, name: &TableName) -> Result<Arc<dyn TableProvider>> {
-        if let Some(table) =
-            self.planner.tables.virtual_tables.find_table(self.session, name).await?
-        {
-            return Ok(table);
-        }
-        self.session.get_grants().check_table(&name.namespace, &name.name)?;
-        let started_at = Instant::now();
-        let table = self
-            .planner
-            .tables
-            .catalog
-            .load_table(&name.namespace, &name.name, name.version)
-            .await?;
-        self.names.lock().insert((name.namespace.clone(), name.name.clone()));
-        let mut catalog_time = self.catalog_time.lock();
-        *catalog_time = started_at.elapsed().max(*catalog_time);
-        if let Some(snapshot_id) = table.get_snapshot_id() {
-            // If a query reads several versions of a table, its status shows the current one.
-            let mut snapshots = self.snapshots.lock();
-            if name.version == TableVersion::Current || !snapshots.contains_key(&name.to_string()) {
-                snapshots.insert(name.to_string(), snapshot_id.to_string());
-            }
-        }
-        Ok(table)
-    }
-
-    fn is_hidden(&self, name: &TableName) -> bool {
-        !self.session.get_grants().can_read_table(&name.namespace, &name.name)
     }
 }

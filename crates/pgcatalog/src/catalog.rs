@@ -1,6 +1,5 @@
 //! The entry points, which also enforce a session's grants.
 
-use std::iter::repeat;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -18,6 +17,7 @@ use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::Backends;
+use crate::constants::Constants;
 use crate::context::Context;
 use crate::interpreter::CompiledQuery;
 
@@ -31,7 +31,7 @@ const MAX_CONCURRENT_SCHEMA_LOADS: usize = 32;
 const MIN_CACHED_TABLE_COUNT: usize = 256;
 const LISTING_LIFETIME: Duration = Duration::from_secs(10);
 
-type Listing = Vec<(String, String)>;
+type Listing = Vec<TableEntry>;
 
 /// A table in a listing.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,8 +40,28 @@ pub struct TableEntry {
     pub namespace: String,
     /// The name within `namespace`.
     pub name: String,
-    /// Whether the node computes its rows. It is listed as a view, to every user.
-    pub is_virtual: bool,
+    /// Where its rows come from.
+    pub kind: TableKind,
+}
+
+/// The origin of a table's rows. Clients see all kinds but the first as views.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum TableKind {
+    /// A table of the lake.
+    Table,
+    /// A view of the lake.
+    View,
+    /// A description of a table of the lake. Only a query that names it sees it.
+    Metadata,
+    /// The node computes its rows. It is listed to every user.
+    Virtual,
+}
+
+impl TableEntry {
+    /// Returns whether clients see it as a view.
+    pub fn is_view(&self) -> bool {
+        self.kind != TableKind::Table
+    }
 }
 
 /// The tables that queries can read, whatever the user.
@@ -50,14 +70,20 @@ pub trait MetadataSource: Send + Sync + 'static {
     /// Returns the namespaces of the lake.
     async fn list_namespaces(&self) -> Result<Vec<String>>;
 
-    /// Returns the namespace and the name of each table of the lake.
-    async fn list_tables(&self) -> Result<Vec<(String, String)>>;
+    /// Returns the tables and views of the lake.
+    async fn list_tables(&self) -> Result<Vec<TableEntry>>;
+
+    /// Returns what follows a table's name in the name of each of its metadata tables.
+    fn list_metadata_suffixes(&self) -> Vec<&'static str>;
 
     /// Returns the namespace and the name of each virtual table.
     fn list_virtual_tables(&self) -> Vec<(String, String)>;
 
     /// Returns the current columns of `table`, or `None` if it has been dropped.
     async fn load_schema(&self, table: &TableEntry) -> Result<Option<SchemaRef>>;
+
+    /// Returns the SQL of `view`, or `None` if it is no longer a view.
+    async fn load_view_text(&self, view: &TableEntry) -> Result<Option<String>>;
 }
 
 /// A call of `set_config`, with a valid value.
@@ -82,7 +108,7 @@ pub struct CatalogResult {
 
 /// Lists a lake's tables for one node, and answers queries on the system tables.
 pub struct SystemCatalog {
-    source: Arc<dyn MetadataSource>,
+    pub(crate) source: Arc<dyn MetadataSource>,
     pub(crate) backends: Arc<Backends>,
     cached_listing: Mutex<Option<(Instant, Listing)>>,
     query_permits: Arc<Semaphore>,
@@ -115,17 +141,11 @@ impl SystemCatalog {
                 tables
             }
         };
-        tables.retain(|(namespace, name)| session.get_grants().can_read_table(namespace, name));
-        let virtual_tables = self.source.list_virtual_tables().into_iter().zip(repeat(true));
-        let entries = virtual_tables
-            .chain(tables.into_iter().zip(repeat(false)))
-            .unique_by(|it| it.0.clone());
-        let entries = entries.map(|((namespace, name), is_virtual)| TableEntry {
-            namespace,
-            name,
-            is_virtual,
-        });
-        Ok(entries.sorted().collect())
+        tables.retain(|table| session.get_grants().can_read_table(&table.namespace, &table.name));
+        let virtual_tables = (self.source.list_virtual_tables().into_iter())
+            .map(|(namespace, name)| TableEntry { namespace, name, kind: TableKind::Virtual });
+        let entries = virtual_tables.chain(tables);
+        Ok(entries.unique_by(|it| (it.namespace.clone(), it.name.clone())).sorted().collect())
     }
 
     /// Returns the schema of each of `tables`, which come from [`Self::list_tables`].
@@ -134,13 +154,7 @@ impl SystemCatalog {
     /// it does not hide the others.
     pub async fn load_schemas(&self, tables: Vec<TableEntry>) -> Result<Vec<SchemaRef>> {
         let load_schema = |table| async move {
-            let schema = match self.source.load_schema(&table).await {
-                Err(error) if !error.kind.is_transient() => {
-                    tracing::debug!(?table, %error, "a table is listed without columns");
-                    None
-                }
-                result => result?,
-            };
+            let schema = ignore_permanent_error(&table, self.source.load_schema(&table).await)?;
             Result::<_>::Ok(schema.unwrap_or_else(|| Arc::new(Schema::empty())))
         };
         stream::iter(tables)
@@ -148,6 +162,17 @@ impl SystemCatalog {
             .buffered(MAX_CONCURRENT_SCHEMA_LOADS)
             .try_collect()
             .await
+    }
+
+    /// Returns the SQL of each of `views`, or `None` where it cannot be read.
+    pub(crate) async fn load_view_texts(
+        &self,
+        views: Vec<&TableEntry>,
+    ) -> Result<Vec<Option<String>>> {
+        let load_text = |view| async move {
+            ignore_permanent_error(view, self.source.load_view_text(view).await)
+        };
+        stream::iter(views).map(load_text).buffered(MAX_CONCURRENT_SCHEMA_LOADS).try_collect().await
     }
 
     /// Returns the types of the parameters and of the result of a [`Query::is_catalog_query`].
@@ -210,10 +235,22 @@ impl SystemCatalog {
         let task = tokio::task::spawn_blocking(move || {
             let _permit = permit;
             query.inspect_tree(|tree| {
-                let context = Rc::new(Context::new(catalog, session, process_id, cancellation));
+                let constants = Constants::collect(tree, &parameters);
+                let context =
+                    Rc::new(Context::new(catalog, session, constants, process_id, cancellation));
                 finish(CompiledQuery::compile(context.clone(), tree, parameters)?, &context)
             })
         });
         task.await.map_err(|error| Error::internal(format!("a catalog query failed: {error}")))?
+    }
+}
+
+fn ignore_permanent_error<T>(table: &TableEntry, result: Result<Option<T>>) -> Result<Option<T>> {
+    match result {
+        Err(error) if !error.kind.is_transient() => {
+            tracing::debug!(?table, %error, "a table is listed without its details");
+            Ok(None)
+        }
+        result => result,
     }
 }

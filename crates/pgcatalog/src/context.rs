@@ -15,12 +15,13 @@ use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::backends::{Backend, BackendRequest};
+use crate::constants::Constants;
 use crate::definitions::{DEFINITIONS, Definition, INFORMATION_SCHEMA, PG_CATALOG};
 use crate::type_catalog::{
     ARRAY_INPUT_FUNCTION, find_type_by_name, find_type_by_oid, format_catalog_type,
 };
 use crate::value::{ObjectKind, Row, Value};
-use crate::{SettingChange, SystemCatalog, TableEntry};
+use crate::{SettingChange, SystemCatalog, TableEntry, TableKind};
 
 /// The role that owns every object. `definitions.sql` has both values too.
 const OWNER: (i64, &str) = (10, "shoal");
@@ -37,6 +38,7 @@ pub(crate) struct Context {
     pub(crate) process_id: Option<i32>,
     pub(crate) setting_changes: RefCell<Vec<SettingChange>>,
     catalog: Arc<SystemCatalog>,
+    constants: Constants,
     cancellation: CancellationToken,
     processed_bytes: Cell<usize>,
     namespaces: OnceCell<Result<Vec<String>>>,
@@ -62,7 +64,7 @@ impl Tables {
     }
 
     fn add_table(&mut self, table: TableEntry) {
-        let mut oid = hash_name(&format!("{}\0{}", table.namespace, table.name));
+        let mut oid = derive_table_oid(&table);
         while self.by_oid.contains_key(&oid) {
             oid = hash_name(&oid.to_string());
         }
@@ -75,6 +77,7 @@ impl Context {
     pub(crate) fn new(
         catalog: Arc<SystemCatalog>,
         session: Session,
+        constants: Constants,
         process_id: Option<i32>,
         cancellation: CancellationToken,
     ) -> Self {
@@ -83,6 +86,7 @@ impl Context {
             process_id,
             setting_changes: RefCell::default(),
             catalog,
+            constants,
             cancellation,
             processed_bytes: Cell::new(0),
             namespaces: OnceCell::new(),
@@ -129,16 +133,45 @@ impl Context {
             let system_tables = DEFINITIONS.iter().map(|definition| TableEntry {
                 namespace: definition.namespace.clone(),
                 name: definition.name.clone(),
-                is_virtual: true,
+                kind: TableKind::Virtual,
             });
             let mut lake_tables = self.wait_for(self.catalog.list_tables(&self.session))?;
             lake_tables
                 .retain(|table| ![PG_CATALOG, INFORMATION_SCHEMA].contains(&&*table.namespace));
             let mut tables = Tables::default();
-            system_tables.chain(lake_tables).for_each(|table| tables.add_table(table));
+            let metadata_tables = self.find_metadata_tables(&lake_tables);
+            system_tables
+                .chain(lake_tables)
+                .chain(metadata_tables)
+                .for_each(|table| tables.add_table(table));
             Ok(tables)
         });
         tables.as_ref().map_err(Error::clone)
+    }
+
+    /// Returns the metadata tables of `tables` that the query identifies.
+    fn find_metadata_tables(&self, tables: &[TableEntry]) -> Vec<TableEntry> {
+        let suffixes = self.catalog.source.list_metadata_suffixes();
+        (tables.iter().filter(|table| !table.is_view()).cartesian_product(suffixes))
+            .map(|(table, suffix)| TableEntry {
+                namespace: table.namespace.clone(),
+                name: format!("{}{suffix}", table.name),
+                kind: TableKind::Metadata,
+            })
+            .filter(|table| self.constants.identifies_table(&table.name, derive_table_oid(table)))
+            .collect()
+    }
+
+    /// Returns the SQL of those of `oids` that are views of the lake.
+    pub(crate) fn load_view_texts(
+        &self,
+        oids: impl Iterator<Item = i64>,
+    ) -> Result<HashMap<i64, String>> {
+        let tables = self.get_tables()?;
+        let views = oids.filter_map(|oid| Some((oid, tables.get_table(oid)?)));
+        let (oids, views): (Vec<_>, _) = views.filter(|(_, it)| it.kind == TableKind::View).unzip();
+        let texts = self.wait_for(self.catalog.load_view_texts(views))?;
+        Ok(oids.into_iter().zip(texts).filter_map(|(oid, text)| Some((oid, text?))).collect())
     }
 
     /// Loads the schemas that [`Self::get_schema`] will be asked for, concurrently.
@@ -257,6 +290,10 @@ impl Context {
 
 pub(crate) fn get_namespace_oid(name: &str) -> i64 {
     if name == PG_CATALOG { PG_CATALOG_OID } else { hash_name(name) }
+}
+
+fn derive_table_oid(table: &TableEntry) -> i64 {
+    hash_name(&format!("{}\0{}", table.namespace, table.name))
 }
 
 /// An OID depends only on the name, so that it is the same at every node and in every query.

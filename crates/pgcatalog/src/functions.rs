@@ -40,7 +40,6 @@ pub(crate) fn find_constant_function(name: &str) -> Option<(SqlType, Value)> {
         | "pg_get_serial_sequence"
         | "pg_get_statisticsobjdef_columns"
         | "pg_get_triggerdef"
-        | "pg_get_viewdef"
         | "pg_size_pretty"
         | "pg_tablespace_location" => (SqlType::Text, Value::Null),
         "pg_database_size"
@@ -75,6 +74,13 @@ pub(crate) fn find_function(name: &str, argument_count: usize) -> Option<Functio
         "pg_get_userbyid" => (vec![Oid], Text, |context, arguments| {
             Ok(context.format_object(Role, get_integer(arguments, 0))?.into())
         }),
+        "pg_get_viewdef" => {
+            let types = [OidAlias(Class), Boolean].into_iter().take(argument_count.max(1));
+            (types.collect(), Text, |context, arguments| {
+                let texts = context.load_view_texts([get_integer(arguments, 0)].into_iter())?;
+                Ok(texts.into_values().next().into())
+            })
+        }
         "pg_table_is_visible" => (vec![OidAlias(Class)], Boolean, |context, arguments| {
             Ok(context.is_table_visible(get_integer(arguments, 0))?.into())
         }),

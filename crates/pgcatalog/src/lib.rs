@@ -7,6 +7,7 @@
 
 mod backends;
 mod catalog;
+mod constants;
 mod context;
 mod definitions;
 mod functions;
@@ -17,4 +18,6 @@ pub mod types;
 mod value;
 
 pub use backends::{Backends, CancelSignal, Peers};
-pub use catalog::{CatalogResult, MetadataSource, SettingChange, SystemCatalog, TableEntry};
+pub use catalog::{
+    CatalogResult, MetadataSource, SettingChange, SystemCatalog, TableEntry, TableKind,
+};

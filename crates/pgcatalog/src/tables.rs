@@ -20,6 +20,8 @@ pub(crate) enum Contents {
     Rows(fn(&Definition, &Context) -> Result<Vec<Row>>),
     /// At most one row for each table.
     Tables(fn(&Definition, &ListedTable) -> Option<Row>),
+    /// One row for each view, which is given with its SQL.
+    Views(fn(&Definition, &ListedTable, Value) -> Row),
     /// One row for each column of each table.
     Columns(ColumnTable),
 }
@@ -78,6 +80,11 @@ impl Contents {
             Self::Tables(create_row) => {
                 list_tables()?.filter_map(|it| create_row(definition, &it)).collect()
             }
+            Self::Views(create_row) => {
+                let mut texts = context.load_view_texts(list_tables()?.map(|table| table.oid))?;
+                let views = list_tables()?.filter(|table| table.entry.is_view());
+                views.map(|it| create_row(definition, &it, texts.remove(&it.oid).into())).collect()
+            }
             Self::Columns(ColumnTable { create_key, .. }) => list_tables()?
                 .map(|table| create_key(&table).into_iter().chain([table.oid.into()]).collect())
                 .collect(),
@@ -103,7 +110,7 @@ fn find_postgres_contents(definition: &'static Definition) -> Option<Contents> {
                 ("oid", table.oid.into()),
                 ("relname", table.get_name()),
                 ("relnamespace", get_namespace_oid(&table.entry.namespace).into()),
-                ("relkind", if table.entry.is_virtual { "v" } else { "r" }.into()),
+                ("relkind", if table.entry.is_view() { "v" } else { "r" }.into()),
             ]))
         }),
         "pg_database" => Contents::Rows(|definition, context| {
@@ -151,11 +158,11 @@ fn find_postgres_contents(definition: &'static Definition) -> Option<Contents> {
                 ("schemaname", table.get_namespace()),
                 ("relname", table.get_name()),
             ];
-            (!table.entry.is_virtual).then(|| definition.create_row(values))
+            (!table.entry.is_view()).then(|| definition.create_row(values))
         }),
         "pg_tables" => Contents::Tables(|definition, table| {
             let values = [("schemaname", table.get_namespace()), ("tablename", table.get_name())];
-            (!table.entry.is_virtual).then(|| definition.create_row(values))
+            (!table.entry.is_view()).then(|| definition.create_row(values))
         }),
         "pg_type" => Contents::Rows(|definition, _| Ok(list_type_rows(definition))),
         "pg_user" => Contents::Rows(|definition, context| {
@@ -165,9 +172,12 @@ fn find_postgres_contents(definition: &'static Definition) -> Option<Contents> {
             });
             Ok(rows.collect())
         }),
-        "pg_views" => Contents::Tables(|definition, table| {
-            let values = [("schemaname", table.get_namespace()), ("viewname", table.get_name())];
-            table.entry.is_virtual.then(|| definition.create_row(values))
+        "pg_views" => Contents::Views(|definition, view, text| {
+            definition.create_row([
+                ("schemaname", view.get_namespace()),
+                ("viewname", view.get_name()),
+                ("definition", text),
+            ])
         }),
         _ => return None,
     })
@@ -194,12 +204,11 @@ fn find_standard_contents(definition: &'static Definition) -> Option<Contents> {
             Some(create_standard_row(definition, table, ("grantee", grantee.into())))
         }),
         "tables" => Contents::Tables(|definition, table| {
-            let table_type = if table.entry.is_virtual { "VIEW" } else { "BASE TABLE" };
+            let table_type = if table.entry.is_view() { "VIEW" } else { "BASE TABLE" };
             Some(create_standard_row(definition, table, ("table_type", table_type.into())))
         }),
-        "views" => Contents::Tables(|definition, table| {
-            let text = ("view_definition", Value::Null);
-            table.entry.is_virtual.then(|| create_standard_row(definition, table, text))
+        "views" => Contents::Views(|definition, view, text| {
+            create_standard_row(definition, view, ("view_definition", text))
         }),
         _ => return None,
     })

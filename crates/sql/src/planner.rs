@@ -4,20 +4,21 @@ use std::future::poll_fn;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Schema, SchemaRef};
-use datafusion::common::{DFSchema, Result as DataFusionResult, ScalarValue};
+use datafusion::common::{Result as DataFusionResult, ScalarValue};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::ExecutionPlan;
-use datafusion::sql::planner::{PlannerContext, SqlToRel};
+use datafusion::sql::planner::SqlToRel;
 use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
-use shoal_core::{Error, ErrorKind, Result, TableVersion};
+use shoal_core::{Error, ErrorKind, Result};
 
 use crate::binder::{Binder, adapt_inexact_results};
 use crate::context::get_shared_state;
 use crate::dimensions::check_dimensions;
+use crate::pinning::pin_tables;
 use crate::provider::QueryContext;
-use crate::tables::{TableSources, VersionClause, resolve_tables};
+use crate::tables::TableSources;
 use crate::timeout::run_with_timeout;
 use crate::unnesting::unnest_subqueries;
 use crate::workarounds::sanity_check::unwrap_plan;
@@ -67,11 +68,11 @@ impl SqlPlanner {
         declared_types: &[Option<DataType>],
         tables: &dyn TableResolver,
     ) -> Result<Description> {
-        run_with_limits(session, query, async {
-            let mut types = declared_types.to_vec();
-            types.resize(query.get_parameter_count().max(types.len()), None);
-            let mut binder = Binder::for_types(session, &types).map_err(convert_error)?;
-            let sources = self.pin_tables(session, query, &binder, tables).await?;
+        let mut types = declared_types.to_vec();
+        types.resize(query.get_parameter_count().max(types.len()), None);
+        let mut binder = Binder::for_types(session, &types).map_err(convert_error)?;
+        let pinning = pin_tables(self.state, session, query, binder.clone(), tables);
+        run_with_limits(session, query, pinning, |sources| async move {
             if types.contains(&None) {
                 let plan =
                     self.create_logical_plan(query, &sources, &binder).map_err(convert_error)?;
@@ -106,9 +107,9 @@ impl SqlPlanner {
             let message = format!("the query has {expected} parameters but {actual} were supplied");
             return Err(Error::new(ErrorKind::InvalidParameter, message));
         }
-        run_with_limits(session, query, async {
-            let binder = Binder::for_values(session, parameters).map_err(convert_error)?;
-            let sources = self.pin_tables(session, query, &binder, tables).await?;
+        let binder = Binder::for_values(session, parameters).map_err(convert_error)?;
+        let pinning = pin_tables(self.state, session, query, binder.clone(), tables);
+        run_with_limits(session, query, pinning, |sources| async move {
             let plan = self.create_logical_plan(query, &sources, &binder).map_err(convert_error)?;
             let plan = unnest_subqueries(plan).map_err(convert_error)?;
             let mut state = self.state.clone();
@@ -118,39 +119,6 @@ impl SqlPlanner {
             Ok(PlannedQuery { schema: rename_columns(query, &plan.schema()), plan })
         })
         .await
-    }
-
-    async fn pin_tables(
-        &self,
-        session: &Session,
-        query: &Query,
-        binder: &Arc<Binder>,
-        tables: &dyn TableResolver,
-    ) -> Result<TableSources> {
-        let mut mentions = Vec::new();
-        for mention in &query.0.tables {
-            mention.check_database(session.get_database())?;
-            let version = match &mention.version {
-                Some(clause) => self.evaluate_version(clause, binder).map_err(convert_error)?,
-                None => TableVersion::Current,
-            };
-            mentions.push((mention, version));
-        }
-        resolve_tables(mentions, &session.get_search_path(), tables).await
-    }
-
-    fn evaluate_version(
-        &self,
-        clause: &VersionClause,
-        binder: &Arc<Binder>,
-    ) -> DataFusionResult<TableVersion> {
-        let (VersionClause::Snapshot(expr) | VersionClause::Timestamp(expr)) = clause;
-        let no_tables = TableSources::new();
-        let context = QueryContext::new(self.state, &no_tables, binder);
-        let planner = SqlToRel::new(&context);
-        let expr =
-            planner.sql_to_expr(expr.clone(), &DFSchema::empty(), &mut PlannerContext::new())?;
-        binder.bind_version(clause, expr)
     }
 
     fn create_logical_plan(
@@ -168,16 +136,22 @@ impl SqlPlanner {
     }
 }
 
-/// Polls `planning` until its timeout, on a stack that is large enough for `query`.
-async fn run_with_limits<T>(
+/// Awaits `pinning` and then `plan` until their timeout. `plan` runs on a stack that is large enough
+/// for `query` and its views.
+async fn run_with_limits<T, F: Future<Output = Result<T>>>(
     session: &Session,
     query: &Query,
-    planning: impl Future<Output = Result<T>>,
+    pinning: impl Future<Output = Result<TableSources>>,
+    plan: impl FnOnce(TableSources) -> F,
 ) -> Result<T> {
-    let stack_bytes = query.0.stack_bytes;
-    let mut future = Box::pin(run_with_timeout(session.get_statement_timeout(), planning));
-    poll_fn(|task| stacker::maybe_grow(stack_bytes, stack_bytes, || future.as_mut().poll(task)))
-        .await
+    let planning = async {
+        let sources = pinning.await?;
+        let stack_bytes = sources.estimate_stack_bytes(query);
+        let mut future = Box::pin(plan(sources));
+        poll_fn(|task| stacker::maybe_grow(stack_bytes, stack_bytes, || future.as_mut().poll(task)))
+            .await
+    };
+    run_with_timeout(session.get_statement_timeout(), planning).await
 }
 
 fn rename_columns(query: &Query, schema: &Schema) -> SchemaRef {

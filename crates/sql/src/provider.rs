@@ -1,26 +1,32 @@
 //! What DataFusion's SQL planner may see of one query's surroundings.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::catalog::TableFunctionArgs;
-use datafusion::common::{Result, TableReference};
+use datafusion::common::{DataFusionError, Result, TableReference};
 use datafusion::config::ConfigOptions;
 use datafusion::datasource::cte_worktable::CteWorkTable;
-use datafusion::datasource::provider_as_source;
+use datafusion::datasource::{ViewTable, provider_as_source};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::planner::{
     ContextProvider, ExprPlanner, RelationPlanner, TypePlanner,
 };
 use datafusion::logical_expr::{
-    AggregateUDF, Expr, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF,
+    AggregateUDF, Expr, HigherOrderUDF, LogicalPlan, LogicalPlanBuilder, ScalarUDF, TableSource,
+    WindowUDF,
 };
+use datafusion::sql::planner::SqlToRel;
+use datafusion::sql::sqlparser::ast;
 use shoal_core::ErrorKind;
 
-use crate::binder::{self, Binder};
-use crate::error::wrap_error;
+use crate::binder::{self, Binder, ForeignBinder};
+use crate::error::{convert_error, wrap_error};
 use crate::kernels;
 use crate::tables::TableSources;
+use crate::views::{PinnedView, attach_view_name, check_view_limits};
 use crate::workarounds::dependencies::HideDependencies;
 
 /// Offers the query's pinned tables and the shared functions, and no files or variables.
@@ -30,6 +36,10 @@ pub(crate) struct QueryContext<'a> {
     binder: Arc<Binder>,
     expr_planners: Vec<Arc<dyn ExprPlanner>>,
     relation_planners: [Arc<dyn RelationPlanner>; 2],
+    /// Whether the query is in a dialect that ignores the case of column names.
+    is_case_insensitive: bool,
+    /// The views that the whole statement has expanded so far.
+    view_count: Rc<Cell<usize>>,
 }
 
 impl<'a> QueryContext<'a> {
@@ -46,15 +56,65 @@ impl<'a> QueryContext<'a> {
             binder: binder.clone(),
             expr_planners,
             relation_planners: [Arc::new(HideDependencies::default()), binder.clone()],
+            is_case_insensitive: false,
+            view_count: Rc::default(),
         }
     }
+
+    /// Each reference gets a plan of its own, because a materialised `WITH` query has a unique ID.
+    fn plan_view(&self, view: &PinnedView) -> Result<LogicalPlan> {
+        self.view_count.update(|count| count + 1);
+        check_view_limits(self.view_count.get(), 0)
+            .map_err(|it| wrap_error(it.kind, it.message))?;
+        let binder = self.binder.create_view_binder(view.body.dialect);
+        let mut context = QueryContext::new(self.state, &view.sources, &binder);
+        context.view_count = self.view_count.clone();
+        if let Some(dialect) = view.body.dialect {
+            context
+                .expr_planners
+                .insert(0, Arc::new(ForeignBinder { binder: binder.clone(), dialect }));
+            context.is_case_insensitive = true;
+        }
+        let statement = ast::Statement::Query(view.body.query.0.tree.clone());
+        binder.bind_view_columns(view, SqlToRel::new(&context).sql_statement_to_plan(statement)?)
+    }
+}
+
+/// DataFusion replaces a scan of the result with `plan`.
+fn create_inline_source(plan: LogicalPlan) -> Arc<dyn TableSource> {
+    provider_as_source(Arc::new(ViewTable::new(plan, None)))
+}
+
+fn lower_column_names(
+    name: TableReference,
+    source: Arc<dyn TableSource>,
+) -> Result<Arc<dyn TableSource>> {
+    if !source.schema().fields().iter().any(|field| field.name().contains(char::is_uppercase)) {
+        return Ok(source);
+    }
+    let scan = LogicalPlanBuilder::scan(name, source, None)?;
+    let columns = scan.schema().columns().into_iter();
+    let columns =
+        columns.map(|column| Expr::Column(column.clone()).alias(column.name.to_lowercase()));
+    scan.project(columns)?.build().map(create_inline_source)
 }
 
 impl ContextProvider for QueryContext<'_> {
     fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
-        self.tables.get(&name).cloned().ok_or_else(|| {
-            wrap_error(ErrorKind::UndefinedTable, format!("table \"{name}\" does not exist"))
-        })
+        let source = if let Some(table) = self.tables.tables.get(&name) {
+            provider_as_source(table.clone())
+        } else if let Some(view) = self.tables.views.get(&name) {
+            create_inline_source(self.plan_view(view).map_err(|error| {
+                DataFusionError::External(Box::new(attach_view_name(
+                    &view.name,
+                    convert_error(error),
+                )))
+            })?)
+        } else {
+            let message = format!("table \"{name}\" does not exist");
+            return Err(wrap_error(ErrorKind::UndefinedTable, message));
+        };
+        if self.is_case_insensitive { lower_column_names(name, source) } else { Ok(source) }
     }
 
     fn get_table_function_source(

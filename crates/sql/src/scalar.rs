@@ -40,7 +40,7 @@ impl ScalarExpression {
         check_calls(&expr)?;
         normalize_tree(&mut expr)?;
         let compile = || -> DataFusionResult<Self> {
-            let (state, no_tables) = (get_shared_state(), TableSources::new());
+            let (state, no_tables) = (get_shared_state(), TableSources::default());
             let context =
                 QueryContext::new(state, &no_tables, &Binder::for_values(session, parameters)?);
             let input_schema = Arc::new(Schema::new(columns));

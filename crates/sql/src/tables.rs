@@ -7,12 +7,13 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
 use datafusion::common::TableReference;
-use datafusion::datasource::provider_as_source;
-use datafusion::logical_expr::TableSource;
 use datafusion::sql::sqlparser::ast;
 use futures::future::join_all;
 use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result, TableVersion};
+
+use crate::Query;
+use crate::views::{PinnedView, View};
 
 /// A fully qualified table and its version. It displays as `<namespace>.<name>`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -31,15 +32,24 @@ impl fmt::Display for TableName {
     }
 }
 
+/// What a [`TableName`] refers to.
+#[derive(Clone)]
+pub enum Relation {
+    /// Rows that can be scanned.
+    Table(Arc<dyn TableProvider>),
+    /// A query, whose tables are resolved in turn.
+    View(Arc<View>),
+}
+
 /// The planner's only access to data.
 #[async_trait]
 pub trait TableResolver: Send + Sync {
-    /// Pins a table. Called at most once per distinct `name` and query, which is what gives a
-    /// query one snapshot of a table that it names twice.
+    /// Pins a table or a view. It is called once for each distinct `name` in the text of a query,
+    /// and again for each of its views. All calls for one query must see one state of a table.
     ///
     /// A table that does not exist must be [`ErrorKind::UndefinedTable`], so that the next
     /// namespace in `search_path` is tried.
-    async fn resolve_table(&self, name: &TableName) -> Result<Arc<dyn TableProvider>>;
+    async fn resolve_table(&self, name: &TableName) -> Result<Relation>;
 
     /// Returns whether the user may not read `name`, in which case `search_path` skips it.
     fn is_hidden(&self, _name: &TableName) -> bool {
@@ -78,23 +88,44 @@ pub(crate) enum VersionClause {
     Timestamp(ast::Expr),
 }
 
-pub(crate) type TableSources = HashMap<TableReference, Arc<dyn TableSource>>;
+/// What the names in one query, or in one view, refer to.
+#[derive(Default)]
+pub(crate) struct TableSources {
+    pub(crate) tables: HashMap<TableReference, Arc<dyn TableProvider>>,
+    pub(crate) views: HashMap<TableReference, PinnedView>,
+}
+
+impl TableSources {
+    /// Returns an upper bound on the stack that planning `query` uses, with these views expanded.
+    pub(crate) fn estimate_stack_bytes(&self, query: &Query) -> usize {
+        let views = self.views.values();
+        let view_bytes = views.map(|view| view.sources.estimate_stack_bytes(&view.body.query));
+        query.0.stack_bytes + view_bytes.max().unwrap_or(0)
+    }
+}
 
 /// Resolves `mentions` concurrently, in one round per entry of `search_path` that is needed.
+/// A `view_namespace` replaces `search_path`.
 pub(crate) async fn resolve_tables(
     mut mentions: Vec<(&TableMention, TableVersion)>,
+    view_namespace: Option<&String>,
     search_path: &[String],
     resolver: &dyn TableResolver,
-) -> Result<TableSources> {
+) -> Result<Vec<(TableReference, TableName, Relation)>> {
     let mut outcomes = HashMap::new();
-    let mut sources = TableSources::new();
+    let mut relations = Vec::new();
     let mut path_index = 0;
     while !mentions.is_empty() {
         let mut names = Vec::new();
         for (mention, version) in &mentions {
-            let namespace = mention.namespace.as_ref().or(search_path.get(path_index));
+            let namespace =
+                mention.namespace.as_ref().or(view_namespace).or(search_path.get(path_index));
             let namespace = namespace.cloned().ok_or_else(|| create_not_found_error(mention))?;
-            names.push(TableName { namespace, name: mention.name.clone(), version: *version });
+            names.push(TableName {
+                namespace,
+                name: mention.name.clone(),
+                version: version.clone(),
+            });
         }
         let new_names = names.iter().unique().filter(|name| !outcomes.contains_key(*name));
         let new_names = new_names.cloned().collect_vec();
@@ -105,11 +136,11 @@ pub(crate) async fn resolve_tables(
         let mut unresolved = Vec::new();
         for ((mention, version), name) in mentions.into_iter().zip(&names) {
             match &outcomes[name] {
-                Ok(table) => {
-                    sources.insert(mention.reference.clone(), provider_as_source(table.clone()));
+                Ok(relation) => {
+                    relations.push((mention.reference.clone(), name.clone(), relation.clone()))
                 }
                 Err(error)
-                    if mention.namespace.is_none()
+                    if mention.namespace.as_ref().or(view_namespace).is_none()
                         && (error.kind == ErrorKind::UndefinedTable
                             || resolver.is_hidden(name)) =>
                 {
@@ -121,7 +152,7 @@ pub(crate) async fn resolve_tables(
         mentions = unresolved;
         path_index += 1;
     }
-    Ok(sources)
+    Ok(relations)
 }
 
 fn create_not_found_error(mention: &TableMention) -> Error {

@@ -106,6 +106,7 @@ impl Directory {
         for column in &partitions {
             let types = FxHashMap::from_iter([(column.id, column.field.data_type().clone())]);
             let field = PartitionField {
+                name: String::new(),
                 source_id: column.id,
                 field_id: None,
                 transform: Transform::Identity,

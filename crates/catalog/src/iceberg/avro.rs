@@ -2,9 +2,9 @@
 
 use arrow::array::{
     Array, ArrayRef, ArrowPrimitiveType, AsArray, BinaryArray, BooleanArray, ListArray,
-    PrimitiveArray, StringArray, StructArray, new_null_array,
+    PrimitiveArray, StringArray, StructArray, UInt64Array, new_null_array,
 };
-use arrow::compute::cast;
+use arrow::compute::{cast, take};
 use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
 use arrow_avro::reader::{ReaderBuilder, read_header_info};
@@ -48,6 +48,12 @@ impl Records {
 
     pub(super) fn get_row_count(&self) -> usize {
         self.0.len()
+    }
+
+    /// Returns the records at the indexes `rows`.
+    pub(super) fn take_rows(&self, rows: &[usize]) -> DecodeResult<Self> {
+        let indexes = UInt64Array::from_iter_values(rows.iter().map(|&row| row as u64));
+        Ok(Self(take(&self.0, &indexes, None)?.as_struct().clone()))
     }
 
     pub(super) fn get_columns(&self) -> &[ArrayRef] {
@@ -110,7 +116,7 @@ impl Records {
         Some((Self(lists.values().as_struct_opt()?.clone()), lists.value_offsets()))
     }
 
-    fn get_column(&self, name: &str, data_type: &DataType) -> DecodeResult<ArrayRef> {
+    pub(super) fn get_column(&self, name: &str, data_type: &DataType) -> DecodeResult<ArrayRef> {
         match self.0.column_by_name(name) {
             Some(column) => Ok(cast(column, data_type)?),
             None => Ok(new_null_array(data_type, self.0.len())),

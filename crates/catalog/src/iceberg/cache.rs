@@ -131,7 +131,7 @@ impl ManifestCache {
         manifest
     }
 
-    async fn load_file<T: Send + Sync + 'static>(
+    pub(super) async fn load_file<T: Send + Sync + 'static>(
         &self,
         url: &str,
         decode: impl FnOnce(&[u8]) -> DecodeResult<T> + Send + 'static,

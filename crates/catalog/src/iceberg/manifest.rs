@@ -86,13 +86,17 @@ impl DataFile {
     }
 }
 
-impl Manifest {
-    pub(super) fn decode(
-        bytes: &[u8],
-        manifest: &ManifestFile,
-        metadata: &TableMetadata,
-        column_types: &ColumnTypes,
-    ) -> DecodeResult<Self> {
+/// The content of a manifest file.
+pub(super) struct LiveEntries {
+    entries: Records,
+    /// The `data_file` of each entry.
+    pub records: Records,
+    /// The indexes of the entries that are not deleted.
+    pub rows: Vec<usize>,
+}
+
+impl LiveEntries {
+    pub(super) fn decode(bytes: &[u8], manifest: &ManifestFile) -> DecodeResult<Self> {
         let entries = Records::decode(bytes)?;
         entries.require_fields(&["status", "data_file"])?;
         let statuses = entries.get_numbers::<Int32Type>("status")?;
@@ -108,6 +112,18 @@ impl Manifest {
             "record_count",
             "file_size_in_bytes",
         ])?;
+        Ok(Self { entries, records, rows })
+    }
+}
+
+impl Manifest {
+    pub(super) fn decode(
+        bytes: &[u8],
+        manifest: &ManifestFile,
+        metadata: &TableMetadata,
+        column_types: &ColumnTypes,
+    ) -> DecodeResult<Self> {
+        let LiveEntries { entries, records, rows } = LiveEntries::decode(bytes, manifest)?;
         records.refuse_encryption(rows.iter().copied())?;
 
         let spec_id = find_spec_id(bytes, manifest)?;
@@ -164,7 +180,7 @@ fn is_truncated(manifest: &ManifestFile, size: u64, live_file_count: u64) -> boo
     }
 }
 
-fn find_spec_id(bytes: &[u8], manifest: &ManifestFile) -> DecodeResult<i32> {
+pub(super) fn find_spec_id(bytes: &[u8], manifest: &ManifestFile) -> DecodeResult<i32> {
     if let Some(spec_id) = manifest.spec_id {
         return Ok(spec_id);
     }
@@ -229,7 +245,10 @@ fn group_files(files: &mut [DataFile], table_id: u64) {
 /// Returns the index of each of `fields` in the partition record of the manifest `bytes`.
 ///
 /// The record's names may have been sanitised. Without matching IDs, it has the spec's order.
-fn locate_partition_fields(bytes: &[u8], fields: &[PartitionField]) -> DecodeResult<Vec<usize>> {
+pub(super) fn locate_partition_fields(
+    bytes: &[u8],
+    fields: &[PartitionField],
+) -> DecodeResult<Vec<usize>> {
     let ids = match fields.len() {
         0 | 1 => Vec::new(),
         _ => read_field_ids(bytes, &["data_file", "partition"])?,

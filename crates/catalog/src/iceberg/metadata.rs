@@ -5,8 +5,10 @@ use std::io::Read;
 use std::sync::Arc;
 
 use arrow::datatypes::FieldRef;
+use bytes::Bytes;
 use flate2::read::MultiGzDecoder;
 use rustc_hash::FxHashMap;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 use shoal_core::{Error, ErrorKind, Result, TableVersion};
 use shoal_scan::{MappedField, contains_field_id};
@@ -19,6 +21,8 @@ use super::summary::SnapshotSummary;
 use crate::pruning::Dimension;
 use crate::{create_corrupt_error, create_unsupported_error};
 
+const MAIN_BRANCH: &str = "main";
+const BRANCH_TYPE: &str = "branch";
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 const MAX_DECOMPRESSED_BYTES: u64 = 512 << 20;
 
@@ -38,6 +42,19 @@ struct Document {
     current_snapshot_id: Option<i128>,
     snapshots: Option<Vec<Snapshot>>,
     snapshot_log: Option<Vec<SnapshotLogEntry>>,
+    refs: Option<BTreeMap<String, SnapshotRef>>,
+}
+
+/// A branch or a tag.
+#[derive(Debug, Default, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(super) struct SnapshotRef {
+    #[serde(deserialize_with = "deserialize_id")]
+    pub snapshot_id: i64,
+    pub r#type: String,
+    pub max_ref_age_ms: Option<i64>,
+    pub min_snapshots_to_keep: Option<i32>,
+    pub max_snapshot_age_ms: Option<i64>,
 }
 
 #[derive(Debug, Deserialize)]
@@ -58,10 +75,10 @@ pub(crate) struct Snapshot {
 
 #[derive(Debug, Deserialize)]
 #[serde(rename_all = "kebab-case")]
-struct SnapshotLogEntry {
+pub(super) struct SnapshotLogEntry {
     #[serde(deserialize_with = "deserialize_id")]
-    snapshot_id: i64,
-    timestamp_ms: i64,
+    pub snapshot_id: i64,
+    pub timestamp_ms: i64,
 }
 
 /// Some writers print snapshot IDs as unsigned.
@@ -77,10 +94,13 @@ pub(crate) struct TableMetadata {
     pub table_id: u64,
     schemas: BTreeMap<i32, TableSchema>,
     current_schema_id: i32,
-    partition_specs: Vec<PartitionSpec>,
+    pub(super) partition_specs: Vec<PartitionSpec>,
     current_snapshot_id: Option<i64>,
-    snapshots: FxHashMap<i64, Snapshot>,
-    snapshot_log: Vec<SnapshotLogEntry>,
+    pub(super) snapshots: FxHashMap<i64, Snapshot>,
+    pub(super) snapshot_log: Vec<SnapshotLogEntry>,
+    pub(super) refs: BTreeMap<String, SnapshotRef>,
+    /// The file's content, for the fields that only metadata tables show.
+    content: Bytes,
     pub name_mapping: Vec<MappedField>,
     /// See [`shoal_scan::ScanSpec::name_mapping_conflict`].
     pub name_mapping_conflict: Option<String>,
@@ -88,8 +108,8 @@ pub(crate) struct TableMetadata {
 
 impl TableMetadata {
     /// Parses the content of the metadata file at `url`, which may be compressed with gzip.
-    pub(crate) fn parse(url: &str, bytes: &[u8]) -> Result<Self> {
-        let document = parse_document(url, bytes)?;
+    pub(crate) fn parse(url: &str, content: Bytes) -> Result<Self> {
+        let document: Document = parse_document(url, &content)?;
         if !matches!(document.format_version, 1..=3) {
             let feature = format!("Iceberg format version {}", document.format_version);
             return Err(create_unsupported_error(url, feature));
@@ -112,22 +132,33 @@ impl TableMetadata {
         let schemas = convert_schemas(&schemas);
         let name_mapping_conflict = (schemas.get(&current_schema_id))
             .and_then(|schema| find_mapping_conflict(&name_mapping, schema.arrow_schema.fields()));
+        // Java writes -1 for a table that has no snapshot.
+        let current_snapshot_id =
+            document.current_snapshot_id.filter(|&id| id != -1).map(|id| id as i64);
+        let mut refs = document.refs.unwrap_or_default();
+        if let Some(snapshot_id) = current_snapshot_id {
+            let branch = SnapshotRef { r#type: BRANCH_TYPE.to_owned(), ..SnapshotRef::default() };
+            refs.entry(MAIN_BRANCH.to_owned()).or_insert(branch).snapshot_id = snapshot_id;
+        }
         Ok(Self {
             url: url.to_owned(),
             table_id: xxh3_64(document.table_uuid.unwrap_or_default().as_bytes()),
             schemas,
             current_schema_id,
             partition_specs: document.partition_specs.unwrap_or(Vec::from_iter(legacy_spec)),
-            // Java writes -1 for a table that has no snapshot.
-            current_snapshot_id: document
-                .current_snapshot_id
-                .filter(|&id| id != -1)
-                .map(|id| id as i64),
+            current_snapshot_id,
+            refs,
+            content,
             snapshots: snapshots.map(|snapshot| (snapshot.snapshot_id, snapshot)).collect(),
             snapshot_log: document.snapshot_log.unwrap_or_default(),
             name_mapping,
             name_mapping_conflict,
         })
+    }
+
+    /// Parses the file again, into a type that has other fields.
+    pub(super) fn parse_content<T: DeserializeOwned>(&self) -> Result<T> {
+        parse_document(&self.url, &self.content)
     }
 
     pub(crate) fn has_snapshot(&self, snapshot_id: i64) -> bool {
@@ -140,16 +171,17 @@ impl TableMetadata {
     }
 
     /// Returns the snapshot that `version` selects, or `None` for a table that was never written.
-    pub(crate) fn select_snapshot(&self, version: TableVersion) -> Result<Option<&Snapshot>> {
+    pub(crate) fn select_snapshot(&self, version: &TableVersion) -> Result<Option<&Snapshot>> {
         let snapshot_id = match version {
             TableVersion::Current => self.current_snapshot_id,
-            TableVersion::Snapshot(snapshot_id) => Some(snapshot_id),
-            TableVersion::AsOf { micros } => Some(self.find_snapshot_id_at(micros)?),
+            TableVersion::Snapshot(snapshot_id) => Some(*snapshot_id),
+            TableVersion::Named(name) => Some(self.find_named_snapshot_id(name)?),
+            TableVersion::AsOf { micros } => Some(self.find_snapshot_id_at(*micros)?),
         };
         let Some(snapshot_id) = snapshot_id else { return Ok(None) };
         let snapshot = self.snapshots.get(&snapshot_id).ok_or_else(|| {
             let message = format!("snapshot {snapshot_id} does not exist in {}", self.url);
-            let is_current = version == TableVersion::Current;
+            let is_current = *version == TableVersion::Current;
             Error::new(
                 if is_current { ErrorKind::Corrupt } else { ErrorKind::InvalidParameter },
                 message,
@@ -158,9 +190,24 @@ impl TableMetadata {
         Ok(Some(snapshot))
     }
 
+    fn find_named_snapshot_id(&self, name: &str) -> Result<i64> {
+        let snapshot_id = self.refs.get(name).map(|it| it.snapshot_id);
+        snapshot_id.or_else(|| name.trim().parse().ok()).ok_or_else(|| {
+            let message = format!("branch or tag {name:?} does not exist in {}", self.url);
+            Error::new(ErrorKind::InvalidParameter, message)
+        })
+    }
+
     /// Returns the schema that `version` is read with.
-    pub(crate) fn select_schema(&self, version: TableVersion) -> Result<&TableSchema> {
-        let snapshot = self.select_snapshot(version)?.filter(|_| version != TableVersion::Current);
+    pub(crate) fn select_schema(&self, version: &TableVersion) -> Result<&TableSchema> {
+        let is_branch = match version {
+            TableVersion::Current => true,
+            TableVersion::Named(name) => {
+                self.refs.get(name).is_some_and(|it| it.r#type.eq_ignore_ascii_case(BRANCH_TYPE))
+            }
+            TableVersion::Snapshot(_) | TableVersion::AsOf { .. } => false,
+        };
+        let snapshot = self.select_snapshot(version)?.filter(|_| !is_branch);
         let schema_id = snapshot.and_then(|it| it.schema_id).unwrap_or(self.current_schema_id);
         let create_error =
             || create_corrupt_error(&self.url, format!("no schema has ID {schema_id}"));
@@ -217,7 +264,7 @@ impl TableMetadata {
     }
 }
 
-fn parse_document(url: &str, bytes: &[u8]) -> Result<Document> {
+pub(super) fn parse_document<T: DeserializeOwned>(url: &str, bytes: &[u8]) -> Result<T> {
     let mut decompressed = Vec::new();
     let json = if bytes.starts_with(&GZIP_MAGIC) {
         let mut decoder = MultiGzDecoder::new(bytes).take(MAX_DECOMPRESSED_BYTES);

@@ -34,6 +34,8 @@ pub(crate) struct PartitionField {
     /// The ID in a manifest's partition record. Format 1 may omit it.
     pub field_id: Option<i64>,
     pub transform: Transform,
+    #[serde(default)]
+    pub name: String,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]

@@ -81,7 +81,7 @@ pub(super) fn convert_schemas(schemas: &[IcebergSchema]) -> BTreeMap<i32, TableS
 }
 
 impl IcebergSchema {
-    fn convert_to_arrow(&self, column_types: ColumnTypes) -> TableSchema {
+    pub(super) fn convert_to_arrow(&self, column_types: ColumnTypes) -> TableSchema {
         let mut converter = Converter::default();
         let mut unsupported_columns = BTreeMap::new();
         let convert_column = |field: &IcebergField| {

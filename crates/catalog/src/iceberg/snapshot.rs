@@ -34,7 +34,7 @@ pub(crate) struct PinnedSnapshot {
 impl PinnedSnapshot {
     pub(crate) async fn load(
         metadata: Arc<TableMetadata>,
-        version: TableVersion,
+        version: &TableVersion,
         cache: Arc<ManifestCache>,
     ) -> Result<Self> {
         let schema = metadata.select_schema(version)?.clone();

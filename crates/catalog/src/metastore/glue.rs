@@ -13,9 +13,9 @@ use shoal_core::{Error, ErrorKind, Result};
 use shoal_storage::{classify_error, create_aws_provider};
 
 use super::http::{Response, collect_pages, create_client, send_request};
-use super::{Lookup, Metastore, RetryPolicy, create_service_error};
+use super::{Lookup, Metastore, PreviousLookup, RetryPolicy, create_service_error};
 use crate::options::{create_option_error, create_url_error};
-use crate::{CatalogOptions, create_unsupported_error};
+use crate::{CatalogOptions, ObjectKind, create_unsupported_error};
 
 /// In order of precedence, as in the AWS SDKs.
 const ENDPOINT_VARIABLES: [&str; 2] = ["AWS_ENDPOINT_URL_GLUE", "AWS_ENDPOINT_URL"];
@@ -160,7 +160,12 @@ impl Metastore for GlueCatalog {
         self.call_action("GetDatabases", json!({"MaxResults": 1})).await.map(drop)
     }
 
-    async fn look_up_table(&self, namespace: &str, name: &str, _: Option<&str>) -> Result<Lookup> {
+    async fn look_up_object(
+        &self,
+        namespace: &str,
+        name: &str,
+        _: PreviousLookup<'_>,
+    ) -> Result<Lookup> {
         let arguments = json!({"DatabaseName": namespace, "Name": name});
         let Some(table) = self.call_action("GetTable", arguments).await?.table else {
             return Ok(Lookup::Absent);
@@ -168,7 +173,7 @@ impl Metastore for GlueCatalog {
         let url = table.get_metadata_url().ok_or_else(|| {
             create_unsupported_error(&format!("{namespace}.{name}"), "a format other than Iceberg")
         })?;
-        Ok(Lookup::Location(url.to_owned()))
+        Ok(Lookup::Location(ObjectKind::Table, url.to_owned()))
     }
 
     async fn list_namespaces(&self) -> Result<Vec<String>> {
@@ -176,11 +181,11 @@ impl Metastore for GlueCatalog {
         Ok(databases.into_iter().map(|database| database.name).collect())
     }
 
-    async fn list_tables(&self, namespace: &str) -> Result<Vec<String>> {
+    async fn list_objects(&self, namespace: &str) -> Result<Vec<(String, ObjectKind)>> {
         let mut tables =
             self.list_entities("GetTables", &json!({"DatabaseName": namespace})).await?;
         tables.retain(|table| table.get_metadata_url().is_some());
-        Ok(tables.into_iter().map(|table| table.name).collect())
+        Ok(tables.into_iter().map(|table| (table.name, ObjectKind::Table)).collect())
     }
 }
 

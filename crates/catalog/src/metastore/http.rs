@@ -40,6 +40,7 @@ impl Response {
     pub(super) fn create_error(&self, detail: &str) -> Error {
         let kind = match self.status.as_u16() {
             401 | 403 => ErrorKind::PermissionDenied,
+            501 => ErrorKind::Unsupported,
             408 | 429 | 500.. => ErrorKind::Unavailable,
             _ => ErrorKind::InvalidParameter,
         };

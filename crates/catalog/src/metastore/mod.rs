@@ -22,8 +22,8 @@ pub(crate) use self::glue::GlueCatalog;
 pub(crate) use self::rest::RestCatalog;
 use self::retries::RetryPolicy;
 pub(crate) use self::sql::SqlCatalog;
-use crate::backend::{Backend, TableState};
-use crate::iceberg::TableMetadata;
+use crate::backend::{Backend, ObjectKind, TableState};
+use crate::iceberg::{TableMetadata, parse_view};
 use crate::{MAX_TRACKED_TABLES, contains_uuid, run_decoder};
 
 /// The protocol of one kind of service. Implementations send each request through a [`RetryPolicy`].
@@ -32,19 +32,26 @@ pub(crate) trait Metastore: Send + Sync {
     /// Sends a cheap request that needs the same credentials as the others.
     async fn check_access(&self) -> Result<()>;
 
-    /// `e_tag` is that of the previous answer for this table.
-    async fn look_up_table(
+    /// Finds a table or a view.
+    async fn look_up_object(
         &self,
         namespace: &str,
         name: &str,
-        e_tag: Option<&str>,
+        previous: PreviousLookup<'_>,
     ) -> Result<Lookup>;
 
     /// See [`Backend::list_namespaces`].
     async fn list_namespaces(&self) -> Result<Vec<String>>;
 
-    /// See [`Backend::list_tables`].
-    async fn list_tables(&self, namespace: &str) -> Result<Vec<String>>;
+    /// See [`Backend::list_objects`].
+    async fn list_objects(&self, namespace: &str) -> Result<Vec<(String, ObjectKind)>>;
+}
+
+/// The previous answer for the same name.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct PreviousLookup<'a> {
+    is_view: bool,
+    e_tag: Option<&'a str>,
 }
 
 /// What a service says of a table.
@@ -53,9 +60,10 @@ pub(crate) enum Lookup {
     /// The given entity tag is still current.
     Unchanged,
     /// The URL of the metadata file.
-    Location(String),
+    Location(ObjectKind, String),
     /// The metadata itself.
     Content {
+        kind: ObjectKind,
         url: String,
         json: Bytes,
         e_tag: Option<String>,
@@ -64,7 +72,7 @@ pub(crate) enum Lookup {
 
 #[derive(Clone)]
 struct Version {
-    metadata: Arc<TableMetadata>,
+    state: TableState,
     /// Of the location or of the content, whichever the service gave. Equal versions are parsed once.
     digest: u128,
     e_tag: Option<String>,
@@ -125,13 +133,17 @@ impl MetastoreBackend {
         known: Option<Version>,
     ) -> Result<Option<Version>> {
         metrics::counter!("shoal_catalog_lookups_total").increment(1);
-        let known_tag = known.as_ref().and_then(|known| known.e_tag.as_deref());
-        let (url, json, e_tag) =
-            match self.metastore.look_up_table(namespace, name, known_tag).await? {
+        let previous =
+            known.as_ref().map_or_else(PreviousLookup::default, |known| PreviousLookup {
+                is_view: matches!(known.state, TableState::View(_)),
+                e_tag: known.e_tag.as_deref(),
+            });
+        let (kind, url, json, e_tag) =
+            match self.metastore.look_up_object(namespace, name, previous).await? {
                 Lookup::Absent => return Ok(None),
                 Lookup::Unchanged => return Ok(known),
-                Lookup::Location(url) => (url, None, None),
-                Lookup::Content { url, json, e_tag } => (url, Some(json), e_tag),
+                Lookup::Location(kind, url) => (kind, url, None, None),
+                Lookup::Content { kind, url, json, e_tag } => (kind, url, Some(json), e_tag),
             };
         let digest = match &json {
             Some(json) => xxh3_128(json),
@@ -144,9 +156,11 @@ impl MetastoreBackend {
             Some(json) => json,
             None => self.storage.read(&url).await?,
         };
-        let metadata =
-            run_decoder(&self.runtime, move || TableMetadata::parse(&url, &json)).await?;
-        Ok(Some(Version { metadata: Arc::new(metadata), digest, e_tag }))
+        let parse = move || match kind {
+            ObjectKind::Table => Ok(TableState::Iceberg(TableMetadata::parse(&url, json)?.into())),
+            ObjectKind::View => Ok(TableState::View(parse_view(&url, &json)?.into())),
+        };
+        Ok(Some(Version { state: run_decoder(&self.runtime, parse).await?, digest, e_tag }))
     }
 
     /// Returns a digest that changes with the content of the metadata file at `url`. A name without
@@ -164,19 +178,19 @@ impl MetastoreBackend {
 #[async_trait]
 impl Backend for MetastoreBackend {
     async fn pin_table(&self, namespace: &str, name: &str) -> Result<Option<TableState>> {
-        let Some(Version { metadata, .. }) = self.pin_version(namespace, name).await? else {
-            return Ok(None);
-        };
-        self.storage.authorize_table(&format!("{namespace}.{name}"), &metadata.url).await?;
-        Ok(Some(TableState::Iceberg(metadata)))
+        let state = self.pin_version(namespace, name).await?.map(|version| version.state);
+        if let Some(TableState::Iceberg(metadata)) = &state {
+            self.storage.authorize_table(&format!("{namespace}.{name}"), &metadata.url).await?;
+        }
+        Ok(state)
     }
 
     async fn list_namespaces(&self) -> Result<Vec<String>> {
         self.metastore.list_namespaces().await
     }
 
-    async fn list_tables(&self, namespace: &str) -> Result<Vec<String>> {
-        self.metastore.list_tables(namespace).await
+    async fn list_objects(&self, namespace: &str) -> Result<Vec<(String, ObjectKind)>> {
+        self.metastore.list_objects(namespace).await
     }
 }
 

@@ -8,6 +8,7 @@ use arrow::datatypes::Field;
 use datafusion::parquet::data_type::{ByteArrayType, FixedLenByteArrayType};
 use datafusion::parquet::file::writer::SerializedFileWriter;
 use datafusion::parquet::schema::parser::parse_message_type;
+use shoal_catalog::ObjectKind;
 use shoal_core::{ErrorKind, TableVersion};
 
 use crate::warehouse::{Warehouse, assert_error, plan_files, run_query};
@@ -36,7 +37,7 @@ async fn hidden_files_and_markers_are_not_data() {
     let warehouse = Warehouse::new().await;
     write_text(&warehouse, "_SUCCESS", "");
     assert_error(warehouse.run_query("t", SELECT_ALL).await, ErrorKind::UndefinedTable, "db.t");
-    assert_eq!(warehouse.catalog.list_tables().await, Ok(vec![]));
+    assert_eq!(warehouse.catalog.list_objects().await, Ok(vec![]));
 
     let paths =
         ["a.parquet", "nested/000000_0", "_temporary/0/b.parquet", ".staging=1/c", "_d.parquet"];
@@ -44,7 +45,10 @@ async fn hidden_files_and_markers_are_not_data() {
     write_text(&warehouse, ".a.parquet.crc", "checksum");
     write_text(&warehouse, "nested_$folder$", "");
     assert_eq!(warehouse.run_query("t", SELECT_ALL).await.unwrap(), ["0", "1"]);
-    assert_eq!(warehouse.catalog.list_tables().await, Ok(vec![("db".into(), "t".into())]));
+    assert_eq!(
+        warehouse.catalog.list_objects().await,
+        Ok(vec![("db".into(), "t".into(), ObjectKind::Table)])
+    );
     let old_version = warehouse.catalog.load_table("db", "t", TableVersion::Snapshot(1)).await;
     assert_eq!(old_version.unwrap_err().kind, ErrorKind::Unsupported);
 

@@ -4,6 +4,7 @@ use std::fs;
 use std::io::Write;
 
 use flate2::write::GzEncoder;
+use shoal_catalog::ObjectKind;
 use shoal_core::{ErrorKind, TableVersion};
 
 use crate::warehouse::Warehouse;
@@ -168,7 +169,7 @@ async fn time_travel_selects_by_id_and_by_time() {
         (TableVersion::AsOf { micros: 999_999 }, Err(ErrorKind::InvalidParameter)),
     ];
     for (version, expected) in cases {
-        let table = warehouse.catalog.load_table("db", "t", version).await;
+        let table = warehouse.catalog.load_table("db", "t", version.clone()).await;
         let actual = table.map(|it| it.get_snapshot_id().unwrap()).map_err(|error| error.kind);
         assert_eq!(actual, expected, "{version:?}");
     }
@@ -200,12 +201,12 @@ async fn name_is_one_path_segment() {
 #[tokio::test]
 async fn listing_has_only_tables() {
     let warehouse = Warehouse::new().await;
-    assert_eq!(warehouse.catalog.list_tables().await, Ok(vec![]));
+    assert_eq!(warehouse.catalog.list_objects().await, Ok(vec![]));
     create_table(&warehouse, "b ü%", 1).write_hint("1");
     create_table(&warehouse, "a", 1);
     create_table(&warehouse, "no_metadata_file", 0);
-    let expected = ["a", "b ü%"].map(|name| ("db".to_owned(), name.to_owned()));
-    assert_eq!(warehouse.catalog.list_tables().await.unwrap(), expected);
+    let expected = ["a", "b ü%"].map(|name| ("db".to_owned(), name.to_owned(), ObjectKind::Table));
+    assert_eq!(warehouse.catalog.list_objects().await.unwrap(), expected);
     assert_eq!(pin_snapshot(&warehouse, "b ü%").await, 1);
 }
 

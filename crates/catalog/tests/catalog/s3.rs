@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use shoal_catalog::ObjectKind;
 use shoal_core::ErrorKind;
 
 use crate::directories::check_pinned_listing;
@@ -24,7 +25,10 @@ async fn lookup_follows_commits_with_any_hint() {
         writer.write_hint(hint);
         assert_eq!(pin_snapshot(&warehouse).await, Some(expected));
     }
-    assert_eq!(warehouse.catalog.list_tables().await, Ok(vec![("db".into(), "t".into())]));
+    assert_eq!(
+        warehouse.catalog.list_objects().await,
+        Ok(vec![("db".into(), "t".into(), ObjectKind::Table)])
+    );
 }
 
 #[tokio::test]

@@ -17,7 +17,7 @@ use rand::{RngExt, SeedableRng};
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_planner::PlanRef;
 use shoal_scan::{ScanSpec, Split, TableScanExec};
-use shoal_sql::{PlannedQuery, SqlPlanner, Statement, TableName, TableResolver};
+use shoal_sql::{PlannedQuery, Relation, SqlPlanner, Statement, TableName, TableResolver};
 use tempfile::TempDir;
 
 #[derive(Debug)]
@@ -113,9 +113,9 @@ impl Tables {
 
 #[async_trait]
 impl TableResolver for Tables {
-    async fn resolve_table(&self, name: &TableName) -> Result<Arc<dyn TableProvider>> {
+    async fn resolve_table(&self, name: &TableName) -> Result<Relation> {
         match self.tables.get(&name.name) {
-            Some(table) => Ok(Arc::clone(table) as _),
+            Some(table) => Ok(Relation::Table(table.clone())),
             None => Err(Error::new(ErrorKind::UndefinedTable, &name.name)),
         }
     }

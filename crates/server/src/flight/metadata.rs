@@ -143,8 +143,8 @@ fn describe_tables(
     schemas: &[SchemaRef],
 ) -> Result<RecordBatch> {
     let mut builder = command.into_builder();
-    for (TableEntry { namespace, name, is_virtual }, schema) in tables.iter().zip(schemas) {
-        let table_type = if *is_virtual { VIEW } else { TABLE };
+    for (table @ TableEntry { namespace, name, .. }, schema) in tables.iter().zip(schemas) {
+        let table_type = if table.is_view() { VIEW } else { TABLE };
         builder
             .append(session.get_database(), namespace, name, table_type, schema)
             .map_err(convert_builder_error)?;

@@ -18,7 +18,9 @@ use shoal_pgcatalog::{Backends, SystemCatalog};
 use shoal_server::{
     QueryRequest, QueryResult, QueryService, ServerOptions, serve_http, serve_postgres,
 };
-use shoal_sql::{Description, Query, Session, SqlPlanner, TableName, TableResolver, convert_error};
+use shoal_sql::{
+    Description, Query, Relation, Session, SqlPlanner, TableName, TableResolver, convert_error,
+};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -85,8 +87,8 @@ impl Record {
 
 #[async_trait]
 impl TableResolver for TestService {
-    async fn resolve_table(&self, name: &TableName) -> Result<Arc<dyn TableProvider>> {
-        let table = self.tables.lock().get(&name.name).cloned();
+    async fn resolve_table(&self, name: &TableName) -> Result<Relation> {
+        let table = self.tables.lock().get(&name.name).cloned().map(Relation::Table);
         table.ok_or_else(|| Error::new(ErrorKind::UndefinedTable, format!("no table {name}")))
     }
 }

@@ -14,6 +14,7 @@ mod comparisons;
 mod conversions;
 mod datetime;
 mod decimals;
+mod foreign;
 mod functions;
 mod joins;
 mod json;
@@ -29,6 +30,7 @@ mod structs;
 mod subqueries;
 mod subscripts;
 mod types;
+mod views;
 mod windows;
 
 use std::collections::HashMap;
@@ -52,6 +54,7 @@ use shoal_core::ErrorKind;
 
 use self::conversions::name_cast;
 pub(crate) use self::decimals::adapt_inexact_results;
+pub(crate) use self::foreign::ForeignBinder;
 pub(crate) use self::functions::find_function;
 use self::types::Operand;
 use crate::Session;

@@ -315,13 +315,14 @@ impl Binder {
     /// Evaluates `expr`, the operand of `clause`. While a query is only described, a version that
     /// depends on a parameter is the current one.
     pub(crate) fn bind_version(&self, clause: &VersionClause, expr: Expr) -> Result<TableVersion> {
+        let operand = Operand::new(expr, &DFSchema::empty())?;
         let data_type = match clause {
+            VersionClause::Snapshot(_) if operand.get_category() == Category::Text => TEXT,
             VersionClause::Snapshot(_) => DataType::Int64,
             VersionClause::Timestamp(_) => create_timestamptz_type(),
         };
-        match evaluate_constant(
-            &self.convert(Operand::new(expr, &DFSchema::empty())?, &data_type)?,
-        )? {
+        match evaluate_constant(&self.convert(operand, &data_type)?)? {
+            Some(ScalarValue::Utf8View(Some(name))) => Ok(TableVersion::Named(name)),
             Some(ScalarValue::Int64(Some(id))) => Ok(TableVersion::Snapshot(id)),
             Some(ScalarValue::TimestampMicrosecond(Some(micros), _)) => {
                 Ok(TableVersion::AsOf { micros })

@@ -12,6 +12,7 @@ mod cursors;
 mod dialect;
 mod expansion;
 mod fixed_text;
+mod foreign;
 mod grouping;
 mod joins;
 mod limits;
@@ -26,6 +27,7 @@ mod sort_keys;
 mod subqueries;
 mod time_travel;
 mod tokens;
+mod views;
 mod whole_rows;
 mod windows;
 
@@ -34,6 +36,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{self, Ident};
+use datafusion::sql::sqlparser::dialect::Dialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 use shoal_core::{Error, ErrorKind, Result};
@@ -43,10 +46,12 @@ pub(crate) use self::allow_list::check_calls;
 pub use self::column_names::get_item_name;
 pub use self::commands::quote_identifier;
 pub(crate) use self::ctes::is_cte_name;
+pub(crate) use self::foreign::ForeignDialect;
 pub(crate) use self::joins::{is_natural_join, take_using_alias};
 pub use self::limits::{MAX_NESTING_DEPTH, MAX_SQL_BYTES};
 pub(crate) use self::normalize::normalize_tree;
 pub(crate) use self::relations::get_alias;
+pub(crate) use self::views::parse_view_query;
 use crate::statement::{ParsedQuery, Query, Statement};
 use crate::tables::VersionClause;
 
@@ -54,12 +59,7 @@ const DIALECT: dialect::ShoalDialect = dialect::ShoalDialect;
 
 /// Parses statements that are separated by semicolons. Blank or comment-only text has none.
 pub fn parse(sql: &str) -> Result<Vec<Statement>> {
-    limits::check_length(sql)?;
-    let mut tokens = Tokenizer::new(&DIALECT, sql)
-        .tokenize_with_location()
-        .map_err(|error| convert_parser_error(error.into()))?;
-    tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
-
+    let tokens = tokenize(&DIALECT, sql)?;
     let mut cursor = TextCursor { rest: sql, location: Location::new(1, 1) };
     let mut statements = Vec::new();
     for tokens in tokens.split(|token| token.token == Token::SemiColon) {
@@ -78,6 +78,16 @@ pub fn parse(sql: &str) -> Result<Vec<Statement>> {
     Ok(statements)
 }
 
+/// Omits white space and comments.
+fn tokenize(dialect: &dyn Dialect, sql: &str) -> Result<Vec<TokenWithSpan>> {
+    limits::check_length(sql)?;
+    let mut tokens = Tokenizer::new(dialect, sql)
+        .tokenize_with_location()
+        .map_err(|error| convert_parser_error(error.into()))?;
+    tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+    Ok(tokens)
+}
+
 fn parse_with_stack(tokens: &[TokenWithSpan], text: &str) -> Result<Statement> {
     let stack_bytes = limits::estimate_parser_stack_bytes(tokens)?;
     stacker::maybe_grow(stack_bytes, stack_bytes, || parse_statement(tokens, text))
@@ -91,12 +101,16 @@ fn parse_statement(tokens: &[TokenWithSpan], text: &str) -> Result<Statement> {
     if let Some(fetch) = cursors::parse_fetch(tokens) {
         return fetch;
     }
+    commands::convert_statement(parse_tree(tokens)?, text)
+}
+
+fn parse_tree(tokens: &[TokenWithSpan]) -> Result<ast::Statement> {
     limits::check_bracket_depth(tokens)?;
     let tokens = windows::rewrite_exclusions(tokens::rewrite_tokens(tokens)?);
     let mut parser = create_parser(time_travel::rewrite_clauses(&tokens)?);
     let statement = parser.parse_statement().map_err(convert_parser_error)?;
     parser.expect_token(&Token::EOF).map_err(convert_parser_error)?;
-    commands::convert_statement(statement, text)
+    Ok(statement)
 }
 
 fn create_query(mut tree: Box<ast::Query>, text: &str) -> Result<Query> {

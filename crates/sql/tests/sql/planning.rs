@@ -1,14 +1,12 @@
 //! Table resolution, parameters, column names and the shape of plans.
 
 use std::future::pending;
-use std::sync::Arc;
 
 use arrow::datatypes::{DataType, TimeUnit};
 use async_trait::async_trait;
-use datafusion::catalog::TableProvider;
 use datafusion::physical_plan::displayable;
 use shoal_core::{ErrorKind, TableVersion};
-use shoal_sql::{SqlPlanner, TableName, TableResolver};
+use shoal_sql::{Relation, SqlPlanner, TableName, TableResolver};
 
 use crate::support::{TestCatalog, create_session, parse_query, plan_query, run_query};
 
@@ -21,7 +19,7 @@ async fn list_lookups(sql: &str) -> Vec<(String, TableVersion)> {
         .await
         .unwrap();
     let lookups = catalog.lookups.into_inner().unwrap();
-    lookups.iter().map(|name| (name.to_string(), name.version)).collect()
+    lookups.iter().map(|name| (name.to_string(), name.version.clone())).collect()
 }
 
 #[tokio::test]
@@ -185,7 +183,7 @@ struct StalledCatalog;
 
 #[async_trait]
 impl TableResolver for StalledCatalog {
-    async fn resolve_table(&self, _: &TableName) -> shoal_core::Result<Arc<dyn TableProvider>> {
+    async fn resolve_table(&self, _: &TableName) -> shoal_core::Result<Relation> {
         pending().await
     }
 }

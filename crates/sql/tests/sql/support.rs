@@ -8,14 +8,14 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use async_trait::async_trait;
-use datafusion::catalog::{MemTable, TableProvider};
+use datafusion::catalog::MemTable;
 use datafusion::common::ScalarValue;
 use datafusion::physical_plan::{collect, displayable};
 use datafusion_proto::bytes::{physical_plan_from_bytes, physical_plan_to_bytes};
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_sql::{
-    PlannedQuery, Query, Session, SqlPlanner, Statement, TableName, TableResolver, convert_error,
-    create_session_config, create_task_context, parse,
+    PlannedQuery, Query, Relation, Session, SqlPlanner, Statement, TableName, TableResolver,
+    convert_error, create_session_config, create_task_context, parse,
 };
 
 /// Decimals and floats are compared to this many fractional digits.
@@ -29,7 +29,7 @@ pub(crate) struct TestCatalog {
 
 #[async_trait]
 impl TableResolver for TestCatalog {
-    async fn resolve_table(&self, name: &TableName) -> Result<Arc<dyn TableProvider>> {
+    async fn resolve_table(&self, name: &TableName) -> Result<Relation> {
         self.lookups.lock().unwrap().push(name.clone());
         if name.to_string() != "freight.shipments" {
             return Err(Error::new(
@@ -50,10 +50,10 @@ impl TableResolver for TestCatalog {
             let metadata = HashMap::from([("PARQUET:field_id".to_owned(), id.to_string())]);
             Field::new(name, data_type, true).with_metadata(metadata)
         });
-        Ok(Arc::new(
+        Ok(Relation::Table(Arc::new(
             MemTable::try_new(Arc::new(Schema::new(fields.collect::<Vec<_>>())), vec![vec![]])
                 .unwrap(),
-        ))
+        )))
     }
 }
 

@@ -37,9 +37,15 @@ pub(super) struct RestClient {
 pub(super) struct ServerConfig {
     defaults: Option<HashMap<String, Value>>,
     overrides: Option<HashMap<String, Value>>,
+    endpoints: Option<Vec<String>>,
 }
 
 impl ServerConfig {
+    /// A server that lists no endpoints may be older than that list, and still have views.
+    pub(super) fn may_have_views(&self) -> bool {
+        self.endpoints.as_ref().is_none_or(|all| all.iter().any(|it| it.contains("/views")))
+    }
+
     pub(super) fn get_property(&self, key: &str) -> Option<&str> {
         let mut properties = self.overrides.iter().chain(&self.defaults);
         properties.find_map(|properties| properties.get(key)?.as_str())

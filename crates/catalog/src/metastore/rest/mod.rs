@@ -8,11 +8,12 @@ mod restrictions;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use futures::{FutureExt, try_join};
 use reqwest::StatusCode;
 use reqwest::header::IF_NONE_MATCH;
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use shoal_core::Result;
+use shoal_core::{ErrorKind, Result};
 use shoal_storage::{CredentialVendor, Storage, VendedCredentials};
 use tokio::runtime::Handle;
 
@@ -21,9 +22,9 @@ use self::credentials::parse_credentials;
 use self::oauth::{ClientCredentials, TokenSource};
 use self::restrictions::{PLANNING_MODE_KEY, Restrictions};
 use super::http::{Response, collect_pages};
-use super::{Lookup, Metastore, RetryPolicy};
+use super::{Lookup, Metastore, PreviousLookup, RetryPolicy};
 use crate::options::create_option_error;
-use crate::{CatalogOptions, run_decoder};
+use crate::{CatalogOptions, ObjectKind, run_decoder};
 
 /// Separates the levels of a namespace in a request.
 const LEVEL_SEPARATOR: &str = "\u{1f}";
@@ -38,13 +39,13 @@ pub(crate) struct RestCatalog {
 
 #[derive(Deserialize)]
 #[serde(rename_all = "kebab-case")]
-struct LoadedTable<'a> {
+struct LoadedObject<'a> {
     metadata_location: String,
     #[serde(borrow)]
     metadata: &'a RawValue,
 }
 
-/// A page of namespaces or of tables.
+/// A page of namespaces, tables or views.
 #[derive(Default, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 struct Page {
@@ -123,6 +124,68 @@ impl RestCatalog {
         self.client.get_resource(policy, &path, query, header).await
     }
 
+    async fn look_up_table(
+        &self,
+        namespace: &str,
+        name: &str,
+        e_tag: Option<&str>,
+    ) -> Result<Lookup> {
+        let condition = e_tag.map(|e_tag| (IF_NONE_MATCH.as_str(), e_tag));
+        // Time travel and the check of a manifest list need the snapshots that no ref names.
+        let response = self.load_table(&self.lookup_policy, namespace, name, &[], condition);
+        let Some(response) = response.await? else {
+            return Ok(Lookup::Absent);
+        };
+        if response.status == StatusCode::NOT_MODIFIED && e_tag.is_some() {
+            return Ok(Lookup::Unchanged);
+        }
+        let table_name = format!("{namespace}.{name}");
+        let planning_mode = self.get_planning_mode().await?;
+        run_decoder(&Handle::current(), move || {
+            response.parse_body::<Restrictions>()?.check_table(&table_name, planning_mode)?;
+            extract_metadata(&response, ObjectKind::Table, response.e_tag.clone())
+        })
+        .await
+    }
+
+    async fn look_up_view(&self, namespace: &str, name: &str) -> Result<Lookup> {
+        let path = ["namespaces", &encode_namespace(namespace), "views", name];
+        let request = self.client.get_resource(&self.lookup_policy, &path, &[], None);
+        match self.request_views(request).await? {
+            Some(response) => extract_metadata(&response, ObjectKind::View, None),
+            None => Ok(Lookup::Absent),
+        }
+    }
+
+    /// Returns the empty value if the server does not implement views or forbids `request`, so that
+    /// its tables stay usable.
+    async fn request_views<T: Default>(
+        &self,
+        request: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        if !self.client.load_config().await?.may_have_views() {
+            return Ok(T::default());
+        }
+        request.await.or_else(|error| match error.kind {
+            ErrorKind::InvalidParameter | ErrorKind::PermissionDenied | ErrorKind::Unsupported => {
+                tracing::debug!(%error, "the catalog refused a request for views");
+                Ok(T::default())
+            }
+            _ => Err(error),
+        })
+    }
+
+    /// `collection` is `tables` or `views`.
+    async fn list_names(&self, namespace: &str, collection: &str) -> Result<Vec<String>> {
+        let path = &["namespaces", &encode_namespace(namespace), collection];
+        collect_pages(|token| async move {
+            let page = self.fetch_page(path, "", token).await?;
+            let names = page.identifiers.into_iter().flatten().map(|object| object.name);
+            Ok((names.collect(), page.next_page_token))
+        })
+        .await
+    }
+
     /// An empty `pageToken` asks for the first page. A server without paging ignores it.
     async fn fetch_page(&self, path: &[&str], parent: &str, token: Option<String>) -> Result<Page> {
         let mut query = vec![("pageToken", token.as_deref().unwrap_or_default())];
@@ -155,30 +218,24 @@ impl Metastore for RestCatalog {
         self.client.load_config().await.map(drop)
     }
 
-    async fn look_up_table(
+    async fn look_up_object(
         &self,
         namespace: &str,
         name: &str,
-        e_tag: Option<&str>,
+        previous: PreviousLookup<'_>,
     ) -> Result<Lookup> {
-        let condition = e_tag.map(|e_tag| (IF_NONE_MATCH.as_str(), e_tag));
-        // Time travel and the check of a manifest list need the snapshots that no ref names.
-        let response = self.load_table(&self.lookup_policy, namespace, name, &[], condition);
-        let Some(response) = response.await? else {
-            return Ok(Lookup::Absent);
-        };
-        if response.status == StatusCode::NOT_MODIFIED && e_tag.is_some() {
-            return Ok(Lookup::Unchanged);
+        let mut lookups = [
+            self.look_up_table(namespace, name, previous.e_tag).boxed(),
+            self.look_up_view(namespace, name).boxed(),
+        ];
+        if previous.is_view {
+            lookups.reverse();
         }
-        let table_name = format!("{namespace}.{name}");
-        let planning_mode = self.get_planning_mode().await?;
-        run_decoder(&Handle::current(), move || {
-            response.parse_body::<Restrictions>()?.check_table(&table_name, planning_mode)?;
-            let LoadedTable { metadata_location: url, metadata } = response.parse_body()?;
-            let json = response.body.slice_ref(metadata.get().as_bytes());
-            Ok(Lookup::Content { url, json, e_tag: response.e_tag })
-        })
-        .await
+        let [first, second] = lookups;
+        match first.await? {
+            Lookup::Absent => second.await,
+            lookup => Ok(lookup),
+        }
     }
 
     async fn list_namespaces(&self) -> Result<Vec<String>> {
@@ -197,14 +254,13 @@ impl Metastore for RestCatalog {
         Ok(names)
     }
 
-    async fn list_tables(&self, namespace: &str) -> Result<Vec<String>> {
-        let path = &["namespaces", &encode_namespace(namespace), "tables"];
-        collect_pages(|token| async move {
-            let page = self.fetch_page(path, "", token).await?;
-            let names = page.identifiers.into_iter().flatten().map(|table| table.name);
-            Ok((names.collect(), page.next_page_token))
-        })
-        .await
+    async fn list_objects(&self, namespace: &str) -> Result<Vec<(String, ObjectKind)>> {
+        let (tables, views) = try_join!(
+            self.list_names(namespace, "tables"),
+            self.request_views(self.list_names(namespace, "views"))
+        )?;
+        let tables = tables.into_iter().map(|name| (name, ObjectKind::Table));
+        Ok(tables.chain(views.into_iter().map(|name| (name, ObjectKind::View))).collect())
     }
 }
 
@@ -226,6 +282,20 @@ impl CredentialVendor for RestCatalog {
         }
         Ok(VendedCredentials::default())
     }
+}
+
+fn extract_metadata(
+    response: &Response,
+    kind: ObjectKind,
+    e_tag: Option<String>,
+) -> Result<Lookup> {
+    let LoadedObject { metadata_location: url, metadata } = response.parse_body()?;
+    Ok(Lookup::Content {
+        kind,
+        url,
+        json: response.body.slice_ref(metadata.get().as_bytes()),
+        e_tag,
+    })
 }
 
 fn encode_namespace(namespace: &str) -> String {

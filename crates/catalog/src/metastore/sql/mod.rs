@@ -10,9 +10,9 @@ use shoal_core::Result;
 
 use self::postgres::PostgresDatabase;
 use self::sqlite::SqliteDatabase;
-use super::{Lookup, Metastore, RetryPolicy};
-use crate::CatalogOptions;
+use super::{Lookup, Metastore, PreviousLookup, RetryPolicy};
 use crate::options::create_option_error;
+use crate::{CatalogOptions, ObjectKind};
 
 /// The text values of a row, by column name, without NULLs.
 type Row = HashMap<String, String>;
@@ -52,15 +52,11 @@ impl SqlCatalog {
         })
     }
 
-    /// Leaves out views and other catalogs. `iceberg_type` is tested here, not in `sql`, because
-    /// the first version of the schema lacks it.
+    /// Leaves out other catalogs.
     async fn select_rows(&self, sql: &'static str, parameters: &[&str]) -> Result<Vec<Row>> {
         let mut rows =
             self.policy.send_with_retries(|| self.database.query_rows(sql, parameters)).await?;
-        rows.retain(|row| {
-            row.get("iceberg_type").is_none_or(|kind| kind == "TABLE")
-                && (self.name.is_none() || row.get("catalog_name") == self.name.as_ref())
-        });
+        rows.retain(|row| self.name.is_none() || row.get("catalog_name") == self.name.as_ref());
         Ok(rows)
     }
 }
@@ -71,29 +67,44 @@ impl Metastore for SqlCatalog {
         self.select_rows("SELECT * FROM iceberg_tables LIMIT 1", &[]).await.map(drop)
     }
 
-    async fn look_up_table(&self, namespace: &str, name: &str, _: Option<&str>) -> Result<Lookup> {
+    async fn look_up_object(
+        &self,
+        namespace: &str,
+        name: &str,
+        _: PreviousLookup<'_>,
+    ) -> Result<Lookup> {
         let sql = "SELECT * FROM iceberg_tables WHERE table_namespace = $1 AND table_name = $2";
         let rows = self.select_rows(sql, &[namespace, name]).await?;
-        let mut urls = take_column(rows, "metadata_location");
+        let mut urls = take_objects(rows, "metadata_location");
         if urls.len() > 1 {
             let cause = format!("missing key, and several catalogs have \"{namespace}.{name}\"");
             return Err(create_option_error("name", cause));
         }
-        Ok(urls.pop().map_or(Lookup::Absent, Lookup::Location))
+        Ok(urls.pop().map_or(Lookup::Absent, |(url, kind)| Lookup::Location(kind, url)))
     }
 
     async fn list_namespaces(&self) -> Result<Vec<String>> {
         let sql = "SELECT catalog_name, namespace FROM iceberg_namespace_properties \
                    UNION SELECT catalog_name, table_namespace FROM iceberg_tables";
-        Ok(take_column(self.select_rows(sql, &[]).await?, "namespace"))
+        let rows = self.select_rows(sql, &[]).await?;
+        Ok(rows.into_iter().filter_map(|mut row| row.remove("namespace")).collect())
     }
 
-    async fn list_tables(&self, namespace: &str) -> Result<Vec<String>> {
+    async fn list_objects(&self, namespace: &str) -> Result<Vec<(String, ObjectKind)>> {
         let sql = "SELECT * FROM iceberg_tables WHERE table_namespace = $1";
-        Ok(take_column(self.select_rows(sql, &[namespace]).await?, "table_name"))
+        Ok(take_objects(self.select_rows(sql, &[namespace]).await?, "table_name"))
     }
 }
 
-fn take_column(rows: Vec<Row>, column: &str) -> Vec<String> {
-    rows.into_iter().filter_map(|mut row| row.remove(column)).collect()
+/// Returns `column` and the kind of each row. The first version of the schema has no `iceberg_type`.
+fn take_objects(rows: Vec<Row>, column: &str) -> Vec<(String, ObjectKind)> {
+    let take_object = |mut row: Row| {
+        let kind = match row.get("iceberg_type").map(String::as_str) {
+            None | Some("TABLE") => ObjectKind::Table,
+            Some("VIEW") => ObjectKind::View,
+            Some(_) => return None,
+        };
+        Some((row.remove(column)?, kind))
+    };
+    rows.into_iter().filter_map(take_object).collect()
 }

@@ -1,0 +1,86 @@
+//! The view metadata file.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::datatypes::{Field, Schema};
+use serde::Deserialize;
+use serde_json::Value;
+use shoal_core::Result;
+use shoal_sql::{View, ViewText};
+
+use super::metadata::parse_document;
+use super::schema::IcebergSchema;
+use crate::{create_corrupt_error, create_unsupported_error};
+
+/// Spark's record of the query's own column names, which a column list of the view replaces.
+const QUERY_COLUMNS_PROPERTY: &str = "spark.query-column-names";
+
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+struct Document {
+    format_version: u32,
+    current_version_id: i32,
+    versions: Vec<Version>,
+    schemas: Vec<IcebergSchema>,
+    properties: Option<HashMap<String, Value>>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+struct Version {
+    version_id: i32,
+    schema_id: i32,
+    representations: Vec<Representation>,
+    default_catalog: Option<String>,
+    default_namespace: Option<Vec<String>>,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "lowercase")]
+enum Representation {
+    Sql {
+        sql: String,
+        dialect: String,
+    },
+    #[serde(other)]
+    Unknown,
+}
+
+/// Returns the current version in `content`, the metadata file at `url`.
+pub(crate) fn parse_view(url: &str, content: &[u8]) -> Result<View> {
+    let Document { format_version, current_version_id, versions, schemas, properties } =
+        parse_document(url, content)?;
+    if format_version != 1 {
+        return Err(create_unsupported_error(url, format!("view format version {format_version}")));
+    }
+    let version = (versions.into_iter().find(|version| version.version_id == current_version_id))
+        .ok_or_else(|| {
+        create_corrupt_error(url, format!("no version has ID {current_version_id}"))
+    })?;
+    let schema = (schemas.iter().find(|schema| schema.schema_id == version.schema_id))
+        .ok_or_else(|| {
+            create_corrupt_error(url, format!("no schema has ID {}", version.schema_id))
+        })?
+        .convert_to_arrow(Default::default());
+    if let Some(feature) = schema.unsupported_columns.values().next() {
+        return Err(create_unsupported_error(url, feature));
+    }
+    // No writer enforces `required` on the rows of a view.
+    let columns =
+        schema.arrow_schema.fields().iter().map(|it| Field::clone(it).with_nullable(true));
+    let texts = version.representations.into_iter().filter_map(|it| match it {
+        Representation::Sql { sql, dialect } => Some(ViewText { dialect, sql }),
+        Representation::Unknown => None,
+    });
+    let query_columns = properties.as_ref().and_then(|it| it.get(QUERY_COLUMNS_PROPERTY)?.as_str());
+    Ok(View {
+        schema: Arc::new(Schema::new(Vec::from_iter(columns))),
+        texts: texts.collect(),
+        query_column_names: query_columns.map(|names| names.split(',').map(String::from).collect()),
+        default_catalog: version.default_catalog,
+        default_namespace: (version.default_namespace)
+            .filter(|levels| !levels.is_empty())
+            .map(|levels| levels.join(".")),
+    })
+}

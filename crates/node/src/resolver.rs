@@ -1,0 +1,102 @@
+//! Resolves the names in one query, under its user's grants.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use shoal_catalog::{CatalogObject, MetadataTableKind};
+use shoal_core::{Error, ErrorKind, Result, Snapshots, TableVersion};
+use shoal_sql::{Relation, Session, TableName, TableResolver};
+use tokio::sync::OnceCell;
+
+use crate::metadata::Tables;
+
+/// A namespace and a name in it.
+type ObjectName = (String, String);
+
+/// Resolves the tables of one query, and records the snapshot that each was pinned to.
+pub(crate) struct SnapshotRecorder<'a> {
+    tables: &'a Tables,
+    session: &'a Session,
+    /// One lookup serves all versions and metadata tables of a table, in all views.
+    lookups: Mutex<BTreeMap<ObjectName, Arc<OnceCell<CatalogObject>>>>,
+    pub(crate) catalog_time: Mutex<Duration>,
+    pub(crate) snapshots: Mutex<Snapshots>,
+    /// The tables and views whose grants the query needed.
+    pub(crate) names: Mutex<BTreeSet<ObjectName>>,
+}
+
+impl<'a> SnapshotRecorder<'a> {
+    pub(crate) fn new(tables: &'a Tables, session: &'a Session) -> Self {
+        let (lookups, catalog_time, snapshots, names) = Default::default();
+        Self { tables, session, lookups, catalog_time, snapshots, names }
+    }
+
+    async fn pin_object(&self, namespace: &str, name: &str) -> Result<CatalogObject> {
+        self.session.get_grants().check_table(namespace, name)?;
+        let key = (namespace.to_owned(), name.to_owned());
+        let lookup = self.lookups.lock().entry(key.clone()).or_default().clone();
+        let object =
+            lookup.get_or_try_init(|| self.tables.catalog.pin_object(namespace, name)).await?;
+        self.names.lock().insert(key);
+        Ok(object.clone())
+    }
+
+    /// Returns `None` unless `name` is that of a table that the user may read, with a suffix.
+    async fn find_metadata_table(&self, name: &TableName) -> Result<Option<Relation>> {
+        let Some((table_name, kind)) = MetadataTableKind::split_name(&name.name)
+            .filter(|(it, _)| self.session.get_grants().can_read_table(&name.namespace, it))
+        else {
+            return Ok(None);
+        };
+        match self.pin_object(&name.namespace, table_name).await {
+            Ok(CatalogObject::Table(versions)) => {
+                Ok(Some(Relation::Table(versions.load_metadata_table(kind, &name.version).await?)))
+            }
+            Ok(CatalogObject::View(_)) | Err(Error { kind: ErrorKind::UndefinedTable, .. }) => {
+                Ok(None)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn load_relation(&self, name: &TableName) -> Result<Relation> {
+        if let Some(relation) = self.find_metadata_table(name).await? {
+            return Ok(relation);
+        }
+        let table = match self.pin_object(&name.namespace, &name.name).await? {
+            CatalogObject::Table(versions) => versions.load_table(&name.version).await?,
+            CatalogObject::View(view) => return Ok(Relation::View(view)),
+        };
+        if let Some(snapshot_id) = table.get_snapshot_id() {
+            // If a query reads several versions of a table, its status shows the current one.
+            let mut snapshots = self.snapshots.lock();
+            if name.version == TableVersion::Current || !snapshots.contains_key(&name.to_string()) {
+                snapshots.insert(name.to_string(), snapshot_id.to_string());
+            }
+        }
+        Ok(Relation::Table(table))
+    }
+}
+
+#[async_trait]
+impl TableResolver for SnapshotRecorder<'_> {
+    async fn resolve_table(&self, name: &TableName) -> Result<Relation> {
+        if let Some(table) = self.tables.virtual_tables.find_table(self.session, name).await? {
+            return Ok(Relation::Table(table));
+        }
+        let started_at = Instant::now();
+        let relation = self.load_relation(name).await?;
+        let mut catalog_time = self.catalog_time.lock();
+        *catalog_time = started_at.elapsed().max(*catalog_time);
+        Ok(relation)
+    }
+
+    fn is_hidden(&self, name: &TableName) -> bool {
+        let is_readable = |it| self.session.get_grants().can_read_table(&name.namespace, it);
+        !is_readable(&name.name)
+            && !MetadataTableKind::split_name(&name.name).is_some_and(|(it, _)| is_readable(it))
+    }
+}

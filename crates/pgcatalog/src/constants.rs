@@ -1,0 +1,41 @@
+//! The literals and parameters of a catalog query.
+//!
+//! Metadata tables would make every listing six times as long. As in Trino, a client sees one only
+//! if it asks for it, which it does by its name or its OID.
+
+use std::collections::HashSet;
+use std::ops::ControlFlow;
+
+use datafusion::scalar::ScalarValue;
+use datafusion::sql::sqlparser::ast::{self, Expr, visit_expressions};
+
+#[derive(Default)]
+pub(crate) struct Constants {
+    integers: HashSet<i64>,
+    /// Only the strings that may contain the name of a metadata table, without backslashes.
+    names: Vec<String>,
+}
+
+impl Constants {
+    pub(crate) fn collect(tree: &ast::Query, parameters: &[Option<ScalarValue>]) -> Self {
+        let mut constants = Self::default();
+        let _: ControlFlow<()> = visit_expressions(tree, |expr| {
+            if let Expr::Value(literal) = expr {
+                constants.add_text(&literal.clone().into_string().unwrap_or(literal.to_string()));
+            }
+            ControlFlow::Continue(())
+        });
+        parameters.iter().flatten().for_each(|value| constants.add_text(&value.to_string()));
+        constants
+    }
+
+    /// A name may be qualified, or part of a pattern.
+    pub(crate) fn identifies_table(&self, name: &str, oid: i64) -> bool {
+        self.integers.contains(&oid) || self.names.iter().any(|text| text.contains(name))
+    }
+
+    fn add_text(&mut self, text: &str) {
+        self.integers.extend(text.parse::<i64>());
+        self.names.extend(text.contains('$').then(|| text.replace('\\', "")));
+    }
+}

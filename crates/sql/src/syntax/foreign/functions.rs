@@ -1,0 +1,96 @@
+//! The functions of foreign dialects. An entry is `name`, or `name/2` for one argument count.
+
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
+};
+
+use super::ForeignDialect::{self, Spark, Trino};
+use super::expressions::get_string;
+use super::mark_operand;
+use crate::syntax::fold_object_name;
+use crate::syntax::normalize::{create_call, create_string};
+
+/// These mean in Trino and Spark what they mean in Shoal.
+const COMMON_FUNCTIONS: &str = "\
+    abs bool_and bool_or coalesce count/0 count/1 count_if cume_dist current_date \
+    current_timestamp/0 day dense_rank every first_value/1 grouping/1 hour if lag last_value/1 \
+    lead length lower lpad/3 max/1 max_by/2 min/1 min_by/2 minute mod month now nth_value ntile \
+    nullif percent_rank pi quarter rank replace/3 reverse row_number rpad/3 sign upper year";
+
+const TRINO_FUNCTIONS: &str = "\
+    any_value approx_distinct approx_percentile/2 arbitrary array_agg array_distinct array_max \
+    array_min cardinality contains date date_add date_diff date_format date_parse day_of_month \
+    day_of_week day_of_year dow doy element_at format_datetime from_iso8601_date \
+    from_unixtime/1 json_array_length json_extract_scalar last_day_of_month map_keys map_values \
+    regexp_extract second split starts_with strpos/2 to_unixtime week week_of_year year_of_week yow";
+
+const SPARK_FUNCTIONS: &str = "char_length greatest ifnull instr least nvl nvl2";
+
+/// These compute in `double`, where PostgreSQL may compute in `numeric`.
+const FLOAT_FUNCTIONS: &str = "\
+    cbrt corr covar_pop covar_samp exp ln log10 pow power sqrt stddev stddev_pop stddev_samp \
+    var_pop var_samp variance";
+
+const TRUNCATION_UNITS: [&str; 8] =
+    ["year", "quarter", "month", "week", "day", "hour", "minute", "second"];
+
+/// What Trino trims by default: the characters of Java's `Character.isWhitespace`.
+pub(super) const JAVA_WHITESPACE: &str = "\t\n\u{b}\u{c}\r\u{1c}\u{1d}\u{1e}\u{1f} \u{1680}\
+    \u{2000}\u{2001}\u{2002}\u{2003}\u{2004}\u{2005}\u{2006}\u{2008}\u{2009}\u{200a}\u{2028}\
+    \u{2029}\u{205f}\u{3000}";
+
+/// Rewrites the function call `expr`. Returns `None` if it has no known equivalent.
+pub(super) fn translate_call(dialect: ForeignDialect, expr: &mut Expr) -> Option<()> {
+    let Expr::Function(call @ Function { null_treatment: None, .. }) = expr else { return None };
+    let [name] = <[String; 1]>::try_from(fold_object_name(&call.name)).ok()?;
+    call.name = Ident::new(&name).into();
+    let mut arguments = list_arguments(call);
+    let entry = format!("{name}/{}", arguments.len());
+    let is_in = |list: &str| list.split_whitespace().any(|it| it == name || it == entry);
+    match (name.as_str(), dialect, &mut arguments[..]) {
+        _ if is_in(COMMON_FUNCTIONS) => {}
+        (_, Trino, _) if is_in(TRINO_FUNCTIONS) => {}
+        (_, Spark, _) if is_in(SPARK_FUNCTIONS) => {}
+        (_, _, values) if is_in(FLOAT_FUNCTIONS) => {
+            values.iter_mut().for_each(|value| mark_operand(value, "a float function", None));
+        }
+        ("date_trunc", _, [unit, _])
+            if TRUNCATION_UNITS.contains(&get_string(unit)?.to_lowercase().as_str()) => {}
+        ("ltrim" | "rtrim", Spark, [_]) => {}
+        ("ltrim" | "rtrim", Trino, [text]) => {
+            *expr = create_call(&name, [text.clone(), create_string(JAVA_WHITESPACE)]);
+        }
+        // It is NULL if any argument is.
+        ("concat", _, texts @ [_, _, ..]) => {
+            let concatenate = |left, right| Expr::BinaryOp {
+                left: Box::new(left),
+                op: BinaryOperator::StringConcat,
+                right: Box::new(right),
+            };
+            // The operands form a chain, which must respect the limit on nesting.
+            let texts = Some(texts).filter(|texts| texts.len() < crate::MAX_NESTING_DEPTH)?;
+            *expr = texts.iter().map(|text| Expr::clone(text)).reduce(concatenate)?;
+        }
+        ("ceiling", _, [value]) => mark_operand(value, "ceil or floor", None),
+        ("round", _, [value, scale @ ..]) if scale.len() <= 1 => {
+            mark_operand(value, "round", scale.first().map(|scale| Expr::clone(scale)));
+            *expr = value.clone();
+        }
+        // The type of the result follows from that of the argument, which `max` has.
+        ("avg" | "sum", _, [_]) => {
+            let example = Function { name: Ident::new("max").into(), ..call.clone() };
+            mark_operand(expr, &name, Some(Expr::Function(example)));
+        }
+        _ => return None,
+    }
+    Some(())
+}
+
+fn list_arguments(call: &mut Function) -> Vec<&mut Expr> {
+    let FunctionArguments::List(list) = &mut call.args else { return Vec::new() };
+    let arguments = list.args.iter_mut().filter_map(|argument| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
+        _ => None,
+    });
+    arguments.collect()
+}
