@@ -144,9 +144,8 @@ impl Attempt<'_> {
         )?;
         let pipelines = (inputs.into_iter())
             .map(|input| {
-                input.complete(&fragment.plan, |leaves| {
-                    template.create_pipeline(leaves, can_share_builds)
-                })
+                input
+                    .complete(fragment, |leaves| template.create_pipeline(leaves, can_share_builds))
             })
             .collect::<Result<_>>()?;
         on_loaded();
@@ -236,7 +235,7 @@ impl Attempt<'_> {
         let partitioner = match fragment.bucket_rule {
             BucketRule::Hash if fragment.bucket_count == 1 => Partitioner::Fixed(0),
             BucketRule::Hash => Partitioner::Hash { keys: fragment.keys.clone(), seed: 0 },
-            BucketRule::LastColumn => Partitioner::LastColumn,
+            BucketRule::LastColumn | BucketRule::DistinctValues => Partitioner::LastColumn,
             BucketRule::Task => {
                 let load_run =
                     async |run: BucketRange| load_input(&[run], Partitioner::Fixed(run.0)).await;

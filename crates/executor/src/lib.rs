@@ -7,8 +7,10 @@
 //! What exceeds `memory` is streamed or goes to a `spill` file. The last stage instead writes a
 //! large output to the ledger (`upload`).
 
+mod aggregate;
 mod attempt;
 mod batches;
+mod distinct;
 mod fetch;
 mod fused;
 mod join;

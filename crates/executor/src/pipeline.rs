@@ -5,9 +5,10 @@ use std::sync::Arc;
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use futures::{StreamExt, TryStreamExt};
-use shoal_planner::{PlanRef, cast_batch};
+use shoal_planner::{BucketRule, Fragment, PlanRef, cast_batch};
 use shoal_scan::PartialResult;
 
+use crate::distinct::DistinctRouter;
 use crate::reuse::combine_results;
 use crate::upload::Uploader;
 use crate::writer::{OutputWriter, Partitioner, WrittenOutput};
@@ -31,15 +32,18 @@ impl Pipeline<Source> {
     /// `create_plan` returns `fragment` over some leaves.
     pub(crate) fn complete(
         self,
-        fragment: &PlanRef,
+        fragment: &Fragment,
         create_plan: impl Fn(Vec<PlanRef>) -> Result<PlanRef>,
     ) -> Result<Pipeline<PlanRef>> {
-        let source = match self.source {
+        let mut source = match self.source {
             Source::Leaves(leaves) => create_plan(leaves)?,
             Source::Results(results) => {
-                combine_results(fragment, results, &|scan| create_plan(vec![scan]))?
+                combine_results(&fragment.plan, results, &|scan| create_plan(vec![scan]))?
             }
         };
+        if fragment.bucket_rule == BucketRule::DistinctValues {
+            source = DistinctRouter::wrap_pipeline(&fragment.plan, source, fragment.bucket_count)?;
+        }
         Ok(Pipeline { source, partitioner: self.partitioner })
     }
 }

@@ -21,6 +21,7 @@ use shoal_planner::{Exchange, Fragment, PlanRef, add_claim_checks};
 use shoal_scan::TableScanExec;
 use tokio::sync::OnceCell;
 
+use crate::aggregate::HashAggregate;
 use crate::fused::FusedStage;
 use crate::join::SpillingJoin;
 use crate::pacing::BatchSizes;
@@ -138,7 +139,9 @@ fn copy_plan(
     let copies = children.iter().map(|child| copy_plan(child, scope, can_share_builds, leaves));
     let copy = copy_operator(plan, copies.collect::<Result<_>>()?)?;
     match scope {
-        LeafScope::Attempt => PartitionedWindow::wrap_window(SpillingJoin::wrap_join(copy)?),
+        LeafScope::Attempt => PartitionedWindow::wrap_window(SpillingJoin::wrap_join(
+            HashAggregate::wrap_aggregate(copy),
+        )?),
         LeafScope::Stage => Ok(copy),
     }
 }

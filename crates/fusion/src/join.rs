@@ -71,8 +71,7 @@ impl JoinTable {
             let vector = Vector::from_array(&vector.to_array()?);
             Ok(match attribute.usage {
                 Usage::Value => vector.encode_strings(),
-                // Without a coded form, each segment would give it another dictionary.
-                Usage::GroupKey => Vector::Coded(encode_keys(vector.encode_group_key())?),
+                Usage::GroupKey => vector.encode_strings().encode_group_key(),
             })
         });
         let keys = join.build_keys.iter().map(|key| {

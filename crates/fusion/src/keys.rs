@@ -1,26 +1,18 @@
 //! Represents every group key as an integer that means the same in all segments.
 
-use std::sync::Arc;
-
-use arrow::array::{Array, ArrayRef, StringViewArray};
-use arrow::buffer::NullBuffer;
-use arrow::datatypes::DataType;
+use arrow::array::{ArrayRef, AsArray};
+use arrow::compute::take;
+use arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::Result;
 use datafusion::common::float_semantics::normalize_floats;
-use rustc_hash::FxHashMap;
 use shoal_vector::loops::map_values;
-use shoal_vector::{Code, CodedVector, Codes, Values, Vector, create_integer_array, with_codes};
+use shoal_vector::{
+    Code, CodedVector, Codes, NULL_KEY, Values, Vector, decode_integer_keys, with_codes,
+};
 
 use crate::create_fallback_error;
-use crate::join::encode_keys;
+use crate::dictionary::Dictionary;
 use crate::program::Operand;
-
-/// The integer for a NULL key. No coded value equals it.
-pub(crate) const NULL_KEY: i64 = i64::MIN;
-/// The memory that an interned value takes, in addition to the bytes of a string.
-const ENTRY_OVERHEAD_BYTES: usize = 64;
-/// After a selective filter, a dictionary with more unused values is rebuilt before it is interned.
-const MAX_UNUSED_CODE_COUNT: u64 = 64;
 
 /// One key of some rows: NULL where the code is 0, and otherwise `base + code`.
 pub(crate) struct IntegerKey {
@@ -45,122 +37,119 @@ impl IntegerKey {
     }
 }
 
-/// Integers stand for themselves. The values of dictionaries get IDs from 1.
-#[derive(Default)]
+/// Integers stand for themselves. Other values get IDs.
 pub(crate) struct KeyEncoder {
-    /// A join's attribute has one dictionary for all segments, so its codes are the IDs.
     is_attribute: bool,
-    attribute_values: Option<Values>,
-    string_ids: FxHashMap<Box<str>, u32>,
-    number_ids: FxHashMap<i64, u32>,
-    /// The latest dictionary tells which of the two maps is in use.
-    has_strings: Option<bool>,
-    string_bytes: usize,
+    /// It is `None` before the first vector.
+    meaning: Option<KeyMeaning<Dictionary>>,
+}
+
+/// What the integers of a key stand for.
+pub(crate) enum KeyMeaning<D = ArrayRef> {
+    Integers,
+    /// A join's attribute has one dictionary for all segments, so its codes are the IDs.
+    AttributeCodes(Values),
+    Ids(D),
 }
 
 impl KeyEncoder {
     pub(crate) fn new(key: &Operand) -> Self {
-        Self { is_attribute: matches!(key, Operand::Attribute { .. }), ..Self::default() }
+        Self { is_attribute: matches!(key, Operand::Attribute { .. }), meaning: None }
     }
 
     pub(crate) fn encode_key(&mut self, vector: Vector) -> Result<IntegerKey> {
-        let mut vector = encode_keys(vector.encode_group_key())?;
-        let is_interned = !self.is_attribute && !matches!(vector.values, Values::Integers { .. });
-        if is_interned && vector.max_code > MAX_UNUSED_CODE_COUNT + vector.codes.get_count() as u64
-        {
-            let values = Vector::Coded(vector).to_array()?;
-            vector = encode_keys(Vector::from_array(&values).encode_group_key())?;
+        let vector = match vector.encode_group_key() {
+            Vector::Coded(vector) => vector,
+            Vector::Plain(values) => return self.intern_rows(&values),
+        };
+        let (meaning, base) = match &vector.values {
+            &Values::Integers { base } => (KeyMeaning::Integers, base),
+            values if self.is_attribute => (KeyMeaning::AttributeCodes(values.clone()), 0),
+            _ => return self.intern_codes(vector),
+        };
+        if let Some(KeyMeaning::Ids(_)) = self.meaning.replace(meaning) {
+            return Err(create_fallback_error("a key has a coded form in only some segments"));
         }
-        let CodedVector { codes, has_nulls, max_code, values, .. } = vector;
-        self.has_strings = is_interned.then_some(matches!(values, Values::Strings(_)));
-        let mut ids = vec![0];
-        match values {
-            Values::Integers { base } => {
-                return Ok(IntegerKey { codes, base, has_nulls, max_code });
-            }
-            Values::Floats(_) => {
-                return Err(create_fallback_error("a float key has no dictionary"));
-            }
-            values if self.is_attribute => {
-                self.attribute_values = Some(values);
-                return Ok(IntegerKey { codes, base: 0, has_nulls, max_code });
-            }
-            Values::Strings(strings) => {
-                ids.extend((1..strings.len()).map(|code| self.intern_string(strings.value(code))));
-            }
-            Values::Numbers(numbers) => ids.extend(numbers[1..].iter().map(|&number| {
-                let new_id = self.number_ids.len() as u32 + 1;
-                *self.number_ids.entry(number).or_insert(new_id)
-            })),
-        }
+        let CodedVector { codes, has_nulls, max_code, .. } = vector;
+        Ok(IntegerKey { codes, base, has_nulls, max_code })
+    }
+
+    fn intern_codes(&mut self, vector: CodedVector) -> Result<IntegerKey> {
+        // After a selective filter, the rows may be fewer than the codes.
+        let Some(domain) = vector.list_domain(vector.codes.get_count()) else {
+            return self.intern_rows(&Vector::Coded(vector).to_array()?);
+        };
+        let CodedVector { codes, has_nulls, max_code, .. } = vector;
+        let (ids, id_count) =
+            self.intern_values(&domain.to_array()?.slice(1, max_code as usize))?;
         // Consecutive IDs need no translation. Segments that have every string have those, because
         // their dictionaries are sorted, and so do segments in order of time.
-        if ids[1..].is_sorted_by(|&previous, &id| id == previous + 1) {
-            let base = ids.get(1).map_or(0, |&first| i64::from(first) - 1);
+        if ids.is_sorted_by(|&previous, &id| id == previous + 1) {
+            let base = ids.first().map_or(0, |&first| first as i64) - 1;
             return Ok(IntegerKey { codes, base, has_nulls, max_code });
         }
-        let max_code = self.get_id_count() as u64;
-        let codes = Codes::from_values(&ids, max_code, u64::from).take_rows(&codes);
-        Ok(IntegerKey { codes, base: 0, has_nulls, max_code })
+        let new_codes: Vec<_> =
+            std::iter::once(0).chain(ids.iter().map(|&id| id as u64 + 1)).collect();
+        let codes = Codes::from_values(&new_codes, id_count, |code| code).take_rows(&codes);
+        Ok(IntegerKey { codes, base: -1, has_nulls, max_code: id_count })
     }
 
-    fn intern_string(&mut self, string: &str) -> u32 {
-        if let Some(&id) = self.string_ids.get(string) {
-            return id;
+    fn intern_rows(&mut self, values: &ArrayRef) -> Result<IntegerKey> {
+        let (ids, max_code) = self.intern_values(values)?;
+        let codes = Codes::from_values(&ids, max_code, |id| id as u64 + 1);
+        Ok(IntegerKey { codes, base: -1, has_nulls: false, max_code })
+    }
+
+    /// Returns the IDs of `values`, and the number of all IDs.
+    fn intern_values(&mut self, values: &ArrayRef) -> Result<(Vec<usize>, u64)> {
+        if self.meaning.is_none() && !values.data_type().is_nested() {
+            self.meaning = Some(KeyMeaning::Ids(Dictionary::new(values.data_type())?));
         }
-        self.string_bytes += string.len();
-        let id = self.string_ids.len() as u32 + 1;
-        self.string_ids.insert(string.into(), id);
-        id
-    }
-
-    fn get_id_count(&self) -> usize {
-        self.string_ids.len() + self.number_ids.len()
+        let Some(KeyMeaning::Ids(dictionary)) = &mut self.meaning else {
+            return Err(create_fallback_error(
+                "a key is nested, or has a coded form in only some segments",
+            ));
+        };
+        Ok((dictionary.intern_values(values)?, dictionary.get_id_count() as u64))
     }
 
     pub(crate) fn get_memory_bytes(&self) -> usize {
-        self.string_bytes + self.get_id_count() * ENTRY_OVERHEAD_BYTES
+        match &self.meaning {
+            Some(KeyMeaning::Ids(dictionary)) => dictionary.get_memory_bytes(),
+            _ => 0,
+        }
     }
 
-    /// Returns the value of each ID, unless the keys are integers.
-    pub(crate) fn into_dictionary(self) -> Option<Values> {
-        let length = self.get_id_count() + 1;
-        match self.has_strings {
-            None => self.attribute_values,
-            Some(true) => {
-                let mut strings = vec![""; length];
-                self.string_ids.iter().for_each(|(string, &id)| strings[id as usize] = string);
-                Some(Values::Strings(Arc::new(StringViewArray::from_iter_values(strings))))
-            }
-            Some(false) => {
-                let mut numbers = vec![0; length];
-                self.number_ids.iter().for_each(|(&number, &id)| numbers[id as usize] = number);
-                Some(Values::Numbers(numbers.into()))
-            }
-        }
+    pub(crate) fn into_meaning(self) -> Result<KeyMeaning> {
+        Ok(match self.meaning {
+            None | Some(KeyMeaning::Integers) => KeyMeaning::Integers,
+            Some(KeyMeaning::AttributeCodes(values)) => KeyMeaning::AttributeCodes(values),
+            Some(KeyMeaning::Ids(dictionary)) => KeyMeaning::Ids(dictionary.into_values()?),
+        })
     }
 }
 
-/// Returns the values that `keys` stand for. See [`KeyEncoder::into_dictionary`].
-pub(crate) fn decode_keys(
-    keys: &[i64],
-    dictionary: Option<&Values>,
-    data_type: &DataType,
-) -> Result<ArrayRef> {
-    let has_nulls = keys.contains(&NULL_KEY);
-    let Some(values) = dictionary.cloned() else {
-        let nulls =
-            has_nulls.then(|| keys.iter().map(|&key| key != NULL_KEY).collect::<NullBuffer>());
-        return Ok(create_integer_array(data_type, keys, nulls, |key| key)?);
-    };
-    let codes = map_values(keys, |key| key.max(0) as u32).into();
-    let vector = CodedVector {
-        data_type: data_type.clone(),
-        codes,
-        has_nulls,
-        max_code: u32::MAX.into(),
-        values,
-    };
-    // DataFusion's aggregate returns no negative zero either.
-    Ok(normalize_floats(&Vector::Coded(vector).to_array()?))
+impl KeyMeaning {
+    /// Returns the values that `keys` stand for.
+    pub(crate) fn decode_keys(&self, keys: &[i64], data_type: &DataType) -> Result<ArrayRef> {
+        Ok(match self {
+            Self::Integers => decode_integer_keys(keys, data_type)?,
+            Self::Ids(values) => take(
+                values,
+                decode_integer_keys(keys, &DataType::Int64)?.as_primitive::<Int64Type>(),
+                None,
+            )?,
+            Self::AttributeCodes(values) => {
+                let vector = CodedVector {
+                    data_type: data_type.clone(),
+                    codes: map_values(keys, |key| key.max(0) as u32).into(),
+                    has_nulls: keys.contains(&NULL_KEY),
+                    max_code: u32::MAX.into(),
+                    values: values.clone(),
+                };
+                // DataFusion's aggregate returns no negative zero either.
+                normalize_floats(&Vector::Coded(vector).to_array()?)
+            }
+        })
+    }
 }

@@ -16,6 +16,8 @@
 
 mod accumulators;
 mod content_hash;
+mod dictionary;
+mod group_index;
 mod groups;
 mod join;
 mod keys;
@@ -36,6 +38,8 @@ use datafusion::physical_plan::ExecutionPlan;
 use futures::{Stream, TryStreamExt};
 use shoal_scan::{ScanContext, Segment};
 
+pub use crate::accumulators::{create_groups_accumulator, create_list_accumulator};
+pub use crate::group_index::GroupIndex;
 use crate::groups::GroupingSets;
 use crate::join::JoinTable;
 

@@ -50,6 +50,9 @@ pub enum BucketRule {
     /// Each run of consecutive tasks is one pipeline, whose rows keep their order and go to the
     /// bucket of its first task. A sorted result is the concatenation of the buckets.
     Task,
+    /// The plan is a partial aggregate whose `DISTINCT` functions are counts. Each of their values
+    /// goes to a bucket that it and its group determine, and the other states to that of the group.
+    DistinctValues,
 }
 
 #[derive(Serialize, Deserialize)]

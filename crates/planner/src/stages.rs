@@ -106,6 +106,9 @@ impl fmt::Display for StagedPlan {
                     write!(formatter, ", shuffled by [{}]", fragment.keys.iter().format(", "))?;
                 }
                 BucketRule::LastColumn => formatter.write_str(", shuffled by cells")?,
+                BucketRule::DistinctValues => {
+                    formatter.write_str(", shuffled by distinct values")?
+                }
                 BucketRule::Task => formatter.write_str(", concatenated in order")?,
             }
             if !is_deterministic(&fragment.plan) {

@@ -10,7 +10,7 @@ use arrow::error::{ArrowError, Result};
 
 use crate::loops::map_values;
 use crate::selection::pack_mask;
-use crate::{Code, CodedVector, Values, Vector, with_codes};
+use crate::{Code, CodedVector, NULL_KEY, Values, Vector, with_codes};
 
 /// How Arrow stores the integers that represent the values of a type, in their order.
 #[derive(Clone, Copy)]
@@ -96,4 +96,15 @@ pub fn create_integer_array<T: Copy>(
     };
     let data = ArrayData::builder(data_type.clone()).len(items.len()).add_buffer(buffer);
     Ok(make_array(data.nulls(nulls).build()?))
+}
+
+/// Returns whether integers represent the values of `data_type`, in their order.
+pub fn has_integer_form(data_type: &DataType) -> bool {
+    IntegerLayout::from_data_type(data_type).is_some()
+}
+
+/// The inverse of [`crate::encode_integer_keys`].
+pub fn decode_integer_keys(keys: &[i64], data_type: &DataType) -> Result<ArrayRef> {
+    let list_nulls = || NullBuffer::new(pack_mask(&map_values(keys, |key| key != NULL_KEY)));
+    create_integer_array(data_type, keys, keys.contains(&NULL_KEY).then(list_nulls), |key| key)
 }

@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use crate::decode::IntegerLayout;
 use crate::loops::{fold_pairs, fold_values, map_values, update_pairs};
 use crate::selection::unpack_mask;
-use crate::{Code, CodedVector, Codes, Values, Vector};
+use crate::{Code, CodedVector, Codes, NULL_KEY, Values, Vector};
 
 /// Strings are worth a dictionary if each occurs this often on average.
 const MIN_STRING_REPETITIONS: usize = 4;
@@ -40,15 +40,12 @@ impl Vector {
     }
 
     /// Returns this vector with a dictionary, unless its type tends to have consecutive values.
-    /// Time buckets and histogram bins are few, but far apart.
+    /// Time buckets and histogram bins are few, but far apart. A plain vector stays plain.
     ///
     /// The type alone decides the coded form, so that all segments of a key have the same one.
     pub fn encode_group_key(self) -> Self {
         use DataType::{Decimal128, Timestamp};
-        let vector = match self.encode_strings() {
-            Self::Coded(vector) => vector,
-            plain => return plain,
-        };
+        let Self::Coded(vector) = self else { return self };
         let numbers = match (&vector.values, &vector.data_type) {
             (Values::Floats(floats), _) => map_values(floats, |float| float.to_bits() as i64),
             (&Values::Integers { base }, Decimal128(..) | Timestamp(..)) => {
@@ -138,6 +135,26 @@ fn encode_array(
     };
     let data_type = array.data_type().clone();
     Some(CodedVector { data_type, codes, has_nulls: nulls.is_some(), max_code, values })
+}
+
+/// Returns the integer that represents each value of `array`, or [`NULL_KEY`], unless a value has none.
+pub fn encode_integer_keys(array: &dyn Array) -> Option<Vec<i64>> {
+    let layout = IntegerLayout::from_data_type(array.data_type())?;
+    let (data, length) = (array.to_data(), array.len());
+    let mut keys = match layout {
+        IntegerLayout::Bit => map_values(&unpack_mask(array.as_boolean().values()), i64::from),
+        IntegerLayout::I16 => map_values(&data.buffer::<i16>(0)[..length], i64::from),
+        IntegerLayout::I32 => map_values(&data.buffer::<i32>(0)[..length], i64::from),
+        IntegerLayout::I64 => data.buffer::<i64>(0)[..length].to_vec(),
+        IntegerLayout::I128 => map_values(&data.buffer::<i128>(0)[..length], |value| {
+            i64::try_from(value).unwrap_or(NULL_KEY)
+        }),
+    };
+    if let Some(nulls) = array.nulls().filter(|nulls| nulls.null_count() > 0) {
+        keys = clear_nulls(keys, &unpack_mask(nulls.inner()), NULL_KEY);
+    }
+    let null_count = fold_values(&keys, 0, |count, key| count + usize::from(key == NULL_KEY));
+    (null_count == array.null_count()).then_some(keys)
 }
 
 /// The codes, the greatest of them, and their meaning.

@@ -8,6 +8,7 @@
 mod codes;
 mod decode;
 mod encode;
+mod key_table;
 pub mod loops;
 mod selection;
 mod serialization;
@@ -23,7 +24,9 @@ use arrow::datatypes::DataType;
 use arrow::error::Result;
 
 pub use crate::codes::{Code, Codes};
-pub use crate::decode::create_integer_array;
+pub use crate::decode::{create_integer_array, decode_integer_keys, has_integer_form};
+pub use crate::encode::encode_integer_keys;
+pub use crate::key_table::{KeyTable, NULL_KEY, hash_word};
 pub use crate::selection::Selection;
 pub use crate::serialization::{FORMAT_VERSION, read_vectors, write_vectors};
 

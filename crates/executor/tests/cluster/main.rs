@@ -1,5 +1,6 @@
 //! Runs split plans on several executors in one process.
 
+mod aggregates;
 mod equivalence;
 mod failures;
 mod fragment_cache;

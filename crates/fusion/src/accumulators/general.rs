@@ -10,9 +10,23 @@ use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 use datafusion::physical_expr::GroupsAccumulatorAdapter;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 
-use super::{Assignment, SPARE_ENTRY_COUNT};
+use super::{Assignment, SPARE_ENTRY_COUNT, create_list_accumulator};
 use crate::program::Operand;
 use crate::rows::Rows;
+
+/// Returns the fastest accumulator for `function`. It may support only `EmitTo::All`.
+pub fn create_groups_accumulator(
+    function: &Arc<AggregateFunctionExpr>,
+) -> Result<Box<dyn GroupsAccumulator>> {
+    if let Some(accumulator) = create_list_accumulator(function) {
+        Ok(accumulator)
+    } else if function.groups_accumulator_supported() {
+        function.create_groups_accumulator()
+    } else {
+        let function = function.clone();
+        Ok(Box::new(GroupsAccumulatorAdapter::new(move || function.create_accumulator())))
+    }
+}
 
 pub(super) struct GeneralAccumulator<'a> {
     /// It has no spare entries.
@@ -27,13 +41,7 @@ impl<'a> GeneralAccumulator<'a> {
         arguments: &'a [Operand],
         filter: Option<&'a Operand>,
     ) -> Result<Self> {
-        let accumulator = if function.groups_accumulator_supported() {
-            function.create_groups_accumulator()?
-        } else {
-            let function = function.clone();
-            Box::new(GroupsAccumulatorAdapter::new(move || function.create_accumulator()))
-        };
-        Ok(Self { accumulator, arguments, filter })
+        Ok(Self { accumulator: create_groups_accumulator(function)?, arguments, filter })
     }
 
     pub(super) fn add_rows(

@@ -2,7 +2,9 @@
 //!
 //! States are arrays of *entries*: first the spare ones, then those of each group in turn.
 
+mod deduplication;
 mod general;
+mod lists;
 mod native;
 
 use std::iter::zip;
@@ -13,6 +15,8 @@ use arrow::datatypes::FieldRef;
 use datafusion::common::Result;
 
 use self::general::GeneralAccumulator;
+pub use self::general::create_groups_accumulator;
+pub use self::lists::create_list_accumulator;
 use self::native::NativeAccumulator;
 use crate::program::{Aggregate, Operand};
 use crate::rows::Rows;

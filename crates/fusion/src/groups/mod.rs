@@ -2,7 +2,7 @@
 //!
 //! If the keys span few values, the entry is computed from their codes (`slots`). Otherwise it is
 //! looked up (`hashed`). A segment may take either route, so a group may be emitted more than
-//! once, which the final aggregate resolves.
+//! once, which the final aggregate resolves. If hardly any key repeats, the lookups stop.
 
 mod hashed;
 mod sets;
@@ -13,18 +13,22 @@ use std::iter::zip;
 use arrow::array::ArrayRef;
 use arrow::datatypes::Schema;
 use datafusion::common::Result;
+use itertools::Itertools;
+use shoal_vector::KeyTable;
 
-use self::hashed::HashedGroups;
 pub(crate) use self::sets::GroupingSets;
 use self::slots::SlotLayout;
-use crate::accumulators::{Accumulators, Assignment};
-use crate::keys::{IntegerKey, KeyEncoder, decode_keys};
+use crate::accumulators::{Accumulators, Assignment, SPARE_ENTRY_COUNT};
+use crate::keys::{IntegerKey, KeyEncoder};
 use crate::program::Aggregation;
 use crate::rows::Rows;
 use crate::{check_preemption, create_fallback_error};
 
 /// A hash table with more groups is emitted and starts again, so that it stays in the CPU's caches.
 const MAX_HASHED_GROUP_COUNT: usize = 480 << 10;
+/// Lookups stop if at least this many rows, and this share of all rows, have created a hashed group.
+const MIN_UNIQUE_ROW_COUNT: usize = 64 << 10;
+const MIN_UNIQUE_PERCENT: usize = 90;
 /// The groups are held until the attempt ends, whereas DataFusion can stream them.
 const MAX_GROUP_COUNT: usize = 4 << 20;
 
@@ -33,10 +37,13 @@ struct Groups<'a> {
     aggregation: &'a Aggregation,
     key_indices: &'a [usize],
     encoders: Vec<KeyEncoder>,
-    hashed: Option<(HashedGroups, Accumulators<'a>)>,
+    hashed: Option<(KeyTable, Accumulators<'a>)>,
     slotted: Option<(SlotLayout, Accumulators<'a>)>,
     /// The groups of the layouts and hash tables that have been replaced.
     results: Vec<EmittedGroups<Vec<i64>>>,
+    /// Once lookups have stopped, a group for each further row.
+    ungrouped: Option<Vec<EmittedGroups<ArrayRef>>>,
+    input_row_count: usize,
     result_row_count: usize,
     result_bytes: usize,
 }
@@ -60,6 +67,8 @@ impl<'a> Groups<'a> {
             hashed: None,
             slotted: None,
             results: Vec::new(),
+            ungrouped: None,
+            input_row_count: 0,
             result_row_count: 0,
             result_bytes: 0,
         }
@@ -95,8 +104,8 @@ impl<'a> Groups<'a> {
 
     fn emit_hashed(&mut self) -> Result<()> {
         let Some((table, accumulators)) = self.hashed.take() else { return Ok(()) };
-        let groups = Vec::from_iter(0..table.get_count() as u32);
-        self.emit_groups(table.into_keys(), accumulators, &groups)
+        let groups = Vec::from_iter(0..table.get_group_count() as u32);
+        self.emit_groups(table.list_keys(), accumulators, &groups)
     }
 
     fn emit_groups(
@@ -118,6 +127,10 @@ impl<'a> Groups<'a> {
         if self.result_row_count > MAX_GROUP_COUNT {
             return Err(create_fallback_error("there are many groups"));
         }
+        if self.ungrouped.is_some() {
+            return self.add_ungrouped_rows(rows.clone());
+        }
+        self.input_row_count += rows.get_selection().get_selected_count();
         let keys = self
             .key_indices
             .iter()
@@ -137,19 +150,45 @@ impl<'a> Groups<'a> {
         let (groups, accumulators) = match &mut self.hashed {
             Some(hashed) => hashed,
             empty => empty.insert((
-                HashedGroups::new(keys.len()),
+                KeyTable::new(keys.len()),
                 Accumulators::new(&self.aggregation.aggregates, 1)?,
             )),
         };
         let assignment = if is_constant {
-            Assignment::Single(groups.find_entries(&keys, &vec![0_u32].into())[0] as usize)
+            Assignment::Single(hashed::find_entries(groups, &keys, &vec![0_u32].into())[0] as usize)
         } else {
-            Assignment::Each(groups.assign_entries(&keys, selection))
+            Assignment::Each(hashed::assign_entries(groups, &keys, selection))
         };
-        accumulators.add_rows(rows, &assignment, groups.get_count())?;
-        if groups.get_count() > MAX_HASHED_GROUP_COUNT {
+        accumulators.add_rows(rows, &assignment, groups.get_group_count())?;
+        let group_count = groups.get_group_count();
+        if group_count >= MIN_UNIQUE_ROW_COUNT.max(self.input_row_count * MIN_UNIQUE_PERCENT / 100)
+        {
+            self.ungrouped = Some(Vec::new());
+        }
+        if group_count > MAX_HASHED_GROUP_COUNT || self.ungrouped.is_some() {
             self.emit_hashed()?;
         }
+        Ok(())
+    }
+
+    fn add_ungrouped_rows(&mut self, mut rows: Rows) -> Result<()> {
+        if !rows.get_selection().is_full() {
+            rows.compact();
+        }
+        let (Aggregation { keys, aggregates, state_fields, .. }, row_count) =
+            (self.aggregation, rows.get_selection().get_row_count());
+        let keys =
+            self.key_indices.iter().map(|&index| Ok(rows.evaluate(&keys[index])?.to_array()?));
+        let keys = keys.collect::<Result<Vec<_>>>()?;
+        let groups = Vec::from_iter(0..row_count as u32);
+        let entries = groups.iter().map(|group| SPARE_ENTRY_COUNT + group).collect();
+        let mut accumulators = Accumulators::new(aggregates, 1)?;
+        accumulators.add_rows(&rows, &Assignment::Each(entries), row_count)?;
+        let states = accumulators.finish(&groups, state_fields)?;
+        self.result_row_count += row_count;
+        self.result_bytes +=
+            keys.iter().chain(&states).map(|it| it.get_array_memory_size()).sum::<usize>();
+        self.ungrouped.get_or_insert_default().push(EmittedGroups { keys, states, row_count });
         Ok(())
     }
 
@@ -167,17 +206,20 @@ impl<'a> Groups<'a> {
     fn finish(mut self, schema: &Schema) -> Result<Vec<EmittedGroups<ArrayRef>>> {
         self.emit_slots()?;
         self.emit_hashed()?;
-        let dictionaries: Vec<_> =
-            self.encoders.into_iter().map(KeyEncoder::into_dictionary).collect();
+        let meanings: Vec<_> =
+            self.encoders.into_iter().map(KeyEncoder::into_meaning).try_collect()?;
         let decode_groups = |EmittedGroups { keys, states, row_count }: EmittedGroups<Vec<i64>>| {
             check_preemption()?;
-            let keys = zip(keys, zip(&dictionaries, self.key_indices)).map(
-                |(keys, (dictionary, &index))| {
-                    decode_keys(&keys, dictionary.as_ref(), schema.field(index).data_type())
-                },
-            );
+            let keys =
+                zip(keys, zip(&meanings, self.key_indices)).map(|(keys, (meaning, &index))| {
+                    meaning.decode_keys(&keys, schema.field(index).data_type())
+                });
             Ok(EmittedGroups { keys: keys.collect::<Result<_>>()?, states, row_count })
         };
-        self.results.into_iter().map(decode_groups).collect()
+        self.results
+            .into_iter()
+            .map(decode_groups)
+            .chain(self.ungrouped.into_iter().flatten().map(Ok))
+            .collect()
     }
 }

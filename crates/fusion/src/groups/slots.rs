@@ -3,10 +3,10 @@
 use std::iter::zip;
 
 use shoal_vector::loops::{update_indexed_pairs, update_pairs};
-use shoal_vector::{Code, Selection, with_codes};
+use shoal_vector::{Code, NULL_KEY, Selection, with_codes};
 
 use crate::accumulators::SPARE_ENTRY_COUNT;
-use crate::keys::{IntegerKey, NULL_KEY};
+use crate::keys::IntegerKey;
 
 const MAX_SLOT_COUNT: u64 = 1 << 20;
 /// One of DataFusion's accumulators may take far more memory for each slot.

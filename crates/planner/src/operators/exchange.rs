@@ -1,7 +1,7 @@
 //! The leaf through which a fragment reads another stage.
 
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use arrow::array::{Array, ArrayRef, RecordBatch, RecordBatchOptions};
 use arrow::compute::BatchCoalescer;
@@ -33,6 +33,15 @@ pub enum RowSource {
 }
 
 impl RowSource {
+    /// Returns a leaf that produces `rows`. It may be executed only once.
+    pub fn create_single_use_leaf(rows: BatchStream, schema: SchemaRef) -> PlanRef {
+        let rows = Mutex::new(Some(rows));
+        let take_rows = move || {
+            rows.lock().ok().and_then(|mut it| it.take()).expect("the leaf is executed only once")
+        };
+        OperatorExec::create_plan(Self::Streamed(Arc::new(take_rows)), Vec::new(), schema)
+    }
+
     /// Returns the rows, copied into batches of at most `batch_size` rows. They arrive as slices of
     /// larger buffers, which joins and sorts would charge to the memory pool at their full size.
     fn read_batches(&self, schema: SchemaRef, mut batch_size: usize) -> BatchStream {

@@ -23,6 +23,7 @@ pub use compaction::{compact_batch, map_columns};
 pub(crate) use concat::Concat;
 pub use exchange::{Exchange, RowSource};
 pub use packed_sort::is_full_sort;
+pub(crate) use packed_sort::pack_sort_keys;
 pub use sizes::{measure_batch, measure_column};
 pub use specialization::specialize_operators;
 

@@ -4,10 +4,10 @@
 //! needs only as many bits as its range, so several usually fit one `u128` with the row's position.
 
 use std::fmt;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch, UInt32Array};
-use arrow::compute::{SortOptions, cast, concat_batches, rank, take_record_batch};
+use arrow::compute::{SortColumn, SortOptions, cast, concat_batches, rank, take_record_batch};
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type, SchemaRef};
 use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::TaskContext;
@@ -44,8 +44,7 @@ impl PackedSort {
         let sort = plan
             .downcast_ref::<SortExec>()
             .filter(|sort| sort.fetch().is_none() && !plan.schema().fields().is_empty())?;
-        let is_supported =
-            |kind: DataType| kind.is_primitive() || kind.is_string() || kind == DataType::Boolean;
+        let is_supported = |data_type| is_packable(&data_type);
         (sort.expr().iter().all(|key| key.expr.data_type(&plan.schema()).is_ok_and(is_supported)))
             .then(|| Self { ordering: sort.expr().clone() })
     }
@@ -61,14 +60,8 @@ impl PackedSort {
             if reservation.size() + size_bytes > MAX_MEMORY_BYTES
                 || reservation.try_grow(size_bytes).is_err()
             {
-                let rows = Mutex::new(Some(stream::iter(buffered).map(Ok).chain(batches).boxed()));
-                let rows = RowSource::Streamed(Arc::new(move || {
-                    rows.lock()
-                        .ok()
-                        .and_then(|mut it| it.take())
-                        .expect("a sort reads its input once")
-                }));
-                let leaf = OperatorExec::create_plan(rows, Vec::new(), input.schema());
+                let rows = stream::iter(buffered).map(Ok).chain(batches).boxed();
+                let leaf = RowSource::create_single_use_leaf(rows, input.schema());
                 return Ok(SortExec::new(self.ordering, leaf).execute(0, context)?.boxed());
             }
         }
@@ -105,6 +98,30 @@ impl PackedSort {
         }
         apply_pass(&mut packed, &order)
     }
+}
+
+/// Returns integers that compare as the `row_count` rows of `keys` do, unless they need over 128 bits
+/// or a key has an unsupported type.
+pub(crate) fn pack_sort_keys(keys: &[SortColumn], row_count: usize) -> Result<Option<Vec<u128>>> {
+    let (mut packed, mut bit_count) = (vec![0; row_count], 0);
+    for key in keys {
+        if !is_packable(key.values.data_type()) {
+            return Ok(None);
+        }
+        let column = KeyColumn::new(&key.values, key.options.unwrap_or_default())?;
+        bit_count += column.bit_count;
+        if bit_count > u128::BITS {
+            return Ok(None);
+        }
+        for (row, packed) in packed.iter_mut().enumerate() {
+            *packed = *packed << column.bit_count | column.get_code(row);
+        }
+    }
+    Ok(Some(packed))
+}
+
+fn is_packable(data_type: &DataType) -> bool {
+    data_type.is_primitive() || data_type.is_string() || *data_type == DataType::Boolean
 }
 
 /// Returns `order` sorted by `packed`, of which each entry ends with its position. Clears the keys.

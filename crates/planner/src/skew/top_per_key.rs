@@ -10,12 +10,12 @@ use arrow::compute::{
     LexicographicalComparator, SortColumn, SortOptions, concat_batches, filter_record_batch,
 };
 use datafusion::common::Result;
-use datafusion::physical_plan::aggregates::group_values::new_group_values;
-use datafusion::physical_plan::aggregates::order::GroupClustering;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
+use shoal_fusion::GroupIndex;
 
 use super::{Layout, select_columns};
+use crate::operators::pack_sort_keys;
 use crate::operators::transform::{Columns, Transform};
 
 /// Rows are reduced when they reach either of these limits.
@@ -44,16 +44,29 @@ impl TopPerKey {
         TopFilter { top: self, layout, pending: Vec::new(), pending_row_count: 0, pending_bytes: 0 }
     }
 
+    /// Returns whether each row ranks high enough in its group.
+    fn select_rows(
+        self,
+        groups: &[u32],
+        compare: impl Fn(usize, usize) -> Ordering,
+    ) -> BooleanBuffer {
+        let thresholds = self.find_thresholds(groups, &compare);
+        BooleanBuffer::collect_bool(groups.len(), |row| {
+            compare(row, thresholds[groups[row] as usize]).is_le()
+        })
+    }
+
     /// Returns for each group the last row that it keeps. `groups` has the group of each row.
     fn find_thresholds(
         self,
-        groups: &[usize],
+        groups: &[u32],
         compare: impl Fn(usize, usize) -> Ordering,
     ) -> Vec<usize> {
         const NONE: usize = usize::MAX;
         // A linked list of the rows of each group.
-        let mut heads = vec![NONE; groups.iter().max().map_or(0, |last| last + 1)];
-        let link_row = |(row, &group): (usize, &usize)| std::mem::replace(&mut heads[group], row);
+        let mut heads = vec![NONE; groups.iter().max().map_or(0, |&last| last as usize + 1)];
+        let link_row =
+            |(row, &group): (usize, &u32)| std::mem::replace(&mut heads[group as usize], row);
         let next_rows = groups.iter().enumerate().map(link_row).collect_vec();
         let mut rows = Vec::new();
         for head in &mut heads {
@@ -72,6 +85,15 @@ impl TopPerKey {
     }
 }
 
+/// Returns whether each of `values` is the least of its group.
+fn select_minima(groups: &[u32], group_count: usize, values: &[u128]) -> BooleanBuffer {
+    let mut minima = vec![u128::MAX; group_count];
+    for (&group, &value) in std::iter::zip(groups, values) {
+        minima[group as usize] = minima[group as usize].min(value);
+    }
+    BooleanBuffer::collect_bool(groups.len(), |row| values[row] == minima[groups[row] as usize])
+}
+
 impl TopFilter {
     fn add_pending(&mut self, batch: RecordBatch) {
         self.pending_row_count += batch.num_rows();
@@ -83,22 +105,26 @@ impl TopFilter {
     fn reduce_pending(&mut self) -> Result<RecordBatch> {
         let rows = concat_batches(self.pending[0].schema_ref(), &self.pending)?;
         (self.pending, self.pending_row_count, self.pending_bytes) = Default::default();
-        let mut groups = vec![0; rows.num_rows()];
-        if let keys @ [_, ..] = &self.layout.keys[..] {
-            let schema = Arc::new(rows.schema_ref().project(keys)?);
-            new_group_values(schema, &GroupClustering::None)?
-                .intern(&select_columns(&rows, keys), &mut groups)?;
-        }
+        let keys = select_columns(&rows, &self.layout.keys);
+        let mut index = GroupIndex::new(keys.iter().map(|key| key.data_type().clone()));
+        let groups = index.assign_groups(&keys, rows.num_rows())?;
         let order = self.layout.order.iter().map(|key| SortColumn {
             values: Arc::clone(rows.column(key.column)),
             options: Some(SortOptions::new(key.descending, key.nulls_first)),
         });
-        let order = LexicographicalComparator::try_new(&order.collect_vec())?;
-        let thresholds =
-            self.top.find_thresholds(&groups, |left, right| order.compare(left, right));
-        let is_kept = BooleanBuffer::collect_bool(groups.len(), |row| {
-            order.compare(row, thresholds[groups[row]]).is_le()
-        });
+        let order = order.collect_vec();
+        let is_kept = match pack_sort_keys(&order, rows.num_rows())? {
+            Some(packed) if self.top.rank_limit == 1 => {
+                select_minima(&groups, index.get_group_count(), &packed)
+            }
+            Some(packed) => {
+                self.top.select_rows(&groups, |left, right| packed[left].cmp(&packed[right]))
+            }
+            None => {
+                let order = LexicographicalComparator::try_new(&order)?;
+                self.top.select_rows(&groups, |left, right| order.compare(left, right))
+            }
+        };
         Ok(filter_record_batch(&rows, &BooleanArray::from(is_kept))?)
     }
 

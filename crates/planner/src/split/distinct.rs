@@ -1,7 +1,7 @@
-//! Rewrites `count(DISTINCT x)` so that it is partitioned by group and value.
+//! Rewrites `count(DISTINCT x)` as an aggregate of an aggregate that has `x` among its keys.
 //!
-//! DataFusion does so only for one distinct argument, beside no count. Otherwise its state is a set
-//! of values, and one task would merge all sets of a hot group.
+//! Otherwise its state is a set of values, and one task would merge all sets of a hot group.
+//! `distinct_lists` is the cheaper remedy for arguments with many values.
 
 use std::sync::Arc;
 
@@ -27,16 +27,20 @@ const MAX_ARGUMENT_COUNT: usize = 32;
 /// DataFusion identifies a grouping set by one bit for each column.
 const MAX_GROUPING_COLUMN_COUNT: usize = 64;
 
+/// Returns whether [`expand_distinct`] supports the functions of `aggregate` with one pass over its input.
+pub(super) fn can_expand_distinct(plan: &PlanRef, aggregate: &AggregateExec) -> bool {
+    !aggregate.group_expr().has_grouping_set()
+        && !has_volatile_expression(plan)
+        && aggregate.aggr_expr().iter().all(|function| is_supported(function))
+}
+
 /// Returns two aggregates that equal `plan`: one by keys and value, and one of its results by keys.
 pub(super) fn expand_distinct(
     plan: &PlanRef,
     aggregate: &AggregateExec,
 ) -> Result<Option<PlanRef>> {
     let calls = std::iter::zip(aggregate.aggr_expr(), aggregate.filter_expr());
-    if aggregate.group_expr().has_grouping_set() || has_volatile_expression(plan) {
-        return Ok(None);
-    }
-    if !calls.clone().all(|(function, _)| is_supported(function)) {
+    if !can_expand_distinct(plan, aggregate) {
         return separate_unsupported(plan, aggregate);
     }
     let mut values = Vec::new();
@@ -117,7 +121,11 @@ fn separate_unsupported(plan: &PlanRef, aggregate: &AggregateExec) -> Result<Opt
     let functions = aggregate.aggr_expr();
     let (expanded, others): (Vec<_>, Vec<_>) = (0..functions.len())
         .partition(|&index| functions[index].is_distinct() && is_supported(&functions[index]));
-    if expanded.is_empty() || !is_deterministic(aggregate.input()) {
+    if expanded.is_empty()
+        || aggregate.group_expr().has_grouping_set()
+        || has_volatile_expression(plan)
+        || !is_deterministic(aggregate.input())
+    {
         return Ok(None);
     }
     let create_part = |indexes: &[usize]| {

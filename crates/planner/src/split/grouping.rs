@@ -10,7 +10,8 @@ use datafusion::physical_plan::aggregates::{
     AggregateExec, AggregateInputMode, AggregateMode, AggregateOutputMode,
 };
 
-use super::distinct::expand_distinct;
+use super::distinct::{can_expand_distinct, expand_distinct};
+use super::distinct_lists::can_divide_lists;
 use super::distribution::{Distribution, trace_column};
 use super::exchange::restore_order;
 use super::window::{DivisibleWindow, list_window_functions};
@@ -44,11 +45,15 @@ impl Splitter<'_> {
                 self.split_ordered_groups(plan, keys, is_ordered)
             };
         }
-        if handles_skew
-            && !has_order(aggregate.input())
-            && let Some(expanded) = expand_distinct(plan, aggregate)?
-        {
-            return self.split(&expanded, false);
+        if handles_skew && !has_order(aggregate.input()) {
+            if can_divide_lists(aggregate)
+                && (!can_expand_distinct(plan, aggregate)
+                    || self.has_many_distinct_values(aggregate))
+            {
+                return self.split_distinct_lists(plan, aggregate, &keys);
+            } else if let Some(expanded) = expand_distinct(plan, aggregate)? {
+                return self.split(&expanded, false);
+            }
         }
         if let Some(pushed) = self.push_aggregate_below_joins(aggregate)? {
             return self.split(&pushed, false);
@@ -82,10 +87,20 @@ impl Splitter<'_> {
         Ok(output)
     }
 
-    fn aggregate_in_two_phases(
+    pub(super) fn aggregate_in_two_phases(
         &mut self,
         aggregate: &AggregateExec,
         input: Subplan,
+    ) -> Result<Subplan> {
+        let keys = aggregate.group_expr().output_exprs();
+        Self::create_phases(aggregate, input, |states| self.collect_groups(states, keys))
+    }
+
+    /// Returns the final phase of `aggregate`, over `exchange_states` of its partial phase.
+    pub(super) fn create_phases(
+        aggregate: &AggregateExec,
+        input: Subplan,
+        exchange_states: impl FnOnce(Subplan) -> Subplan,
     ) -> Result<Subplan> {
         let create_phase = |mode, group_by, functions: &[_], input| {
             let filters = aggregate.filter_expr().to_vec();
@@ -98,7 +113,7 @@ impl Splitter<'_> {
         let partial =
             create_phase(AggregateMode::Partial, group_by.clone(), functions, input.plan)?;
         let states = Subplan { plan: partial.clone(), distribution: input.distribution };
-        let states = self.collect_groups(states, group_by.output_exprs());
+        let states = exchange_states(states);
         let functions = partial.aggr_expr();
         let plan = create_phase(AggregateMode::Final, group_by.as_final(), functions, states.plan)?;
         // Both phases have the keys as their first columns.

@@ -11,6 +11,7 @@ mod alternatives;
 mod broadcast;
 mod columns;
 mod distinct;
+mod distinct_lists;
 mod distribution;
 mod eager_aggregation;
 mod exchange;
@@ -28,6 +29,7 @@ mod shared_stages;
 mod skewed_join;
 mod sorted_result;
 mod top_per_key;
+mod top_rows;
 mod window;
 
 use std::collections::HashMap;
@@ -54,6 +56,7 @@ use self::grouping::get_window_keys;
 pub(crate) use self::join::{Join, SIDES};
 pub(crate) use self::null_safe_keys::extract_null_safe_keys;
 use self::top_per_key::RankLimit;
+use self::top_rows::select_top_rows;
 pub use self::window::get_builtin;
 pub(crate) use self::window::{WindowFunction, list_uniform_functions};
 use crate::analysis::{has_limit, list_operators};
@@ -220,7 +223,7 @@ impl<'a> Splitter<'a> {
             return Ok(input);
         }
         if sort.fetch().is_some() && !input.is_single() {
-            input.plan = sort_plan(input.plan, sort.expr().clone(), sort.fetch());
+            input.plan = select_top_rows(&input, sort)?;
         }
         let sorted = sort_plan(self.gather_rows(input), sort.expr().clone(), sort.fetch());
         Ok(Subplan::in_single_task(sorted))

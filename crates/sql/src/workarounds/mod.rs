@@ -48,6 +48,8 @@ pub(crate) fn create_logical_rules() -> Vec<LogicalRule> {
     ] {
         replace_rule(&mut rules, name, |_| Vec::new());
     }
+    // The planner chooses how to compute `DISTINCT` aggregates, by the estimated number of values.
+    replace_rule(&mut rules, "single_distinct_aggregation_to_group_by", |_| Vec::new());
     for name in dependencies::RULE_NAMES {
         replace_rule(&mut rules, name, |rule| vec![Arc::new(RemoveFalseDependencies), rule]);
     }

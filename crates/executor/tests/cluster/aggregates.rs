@@ -1,0 +1,81 @@
+//! The hash aggregate and the lists of distinct values give DataFusion's rows.
+
+use itertools::iproduct;
+use shoal_planner::{SplitOptions, plan_stages};
+
+use crate::harness::{Cluster, list_strategies};
+use crate::tables::Tables;
+
+async fn explain_skewed_plan(tables: &Tables, sql: &str) -> String {
+    let [.., skewed, _] = list_strategies();
+    plan_stages(tables.plan_query(sql).await.plan, &skewed).unwrap().to_string()
+}
+
+#[tokio::test]
+async fn distinct_values_are_divided_beside_other_functions() {
+    let (tables, mut cluster) = (Tables::create_sample(), Cluster::start());
+    let calls = [
+        "count(distinct k)",
+        "count(distinct id), count(distinct s), count(*), avg(k::float8), min(s), bool_and(k > 0)",
+        "sum(distinct d), avg(distinct k), count(distinct k) filter (where id % 3 = 0), sum(-d)",
+        "sum(distinct k::numeric(38, 0) * 100000000000000000000), max(-id), count(k)",
+    ];
+    let groupings = ["", "group by g", "group by id", "group by rollup (g, k % 2)"];
+    for (calls, grouping, bound) in iproduct!(calls, groupings, [0, 7]) {
+        let sql = format!("select {calls} from orders where id % 7 > {bound} {grouping}");
+        let plan = explain_skewed_plan(&tables, &sql).await;
+        assert!(plan.contains("shuffled by distinct values"), "{sql}\n{plan}");
+        let [plain, .., skewed, _] = list_strategies();
+        cluster.check_strategies(&tables, &sql, false, &[plain, skewed]).await;
+    }
+}
+
+#[tokio::test]
+async fn key_gets_a_dictionary_once_a_value_has_no_integer_form() {
+    let (tables, mut cluster) = (Tables::new(), Cluster::start());
+    for outlier in ["-9223372036854775807 - 1", "100000000000000000000.5"] {
+        let sql = format!(
+            "select case when n % 10000 = 0 then {outlier} else nullif(n % 50, 7) end, n % 3, \
+             sum(n), array_agg(nullif(n, 60)) from generate_series(1, 30000) t (n) group by 1, 2"
+        );
+        cluster.check_strategies(&tables, &sql, false, &[SplitOptions::default()]).await;
+    }
+}
+
+#[tokio::test]
+async fn every_phase_continues_when_memory_is_refused() {
+    let tables = Tables::create_scaled_sample(200);
+    let mut cluster = Cluster::start_with_memory_limit(8 << 20);
+    for rows in ["generate_series(1, 300000) t (id)", "orders, generate_series(1, 2)"] {
+        let sql = format!(
+            "select count(*), sum(a * b + c), max(c) from (select count(*) a, sum(id) b, \
+             count(distinct id / 9) c from {rows} group by id % 100003, id % 100003 % 7)"
+        );
+        cluster.check_strategies(&tables, &sql, false, &[SplitOptions::default()]).await;
+    }
+}
+
+#[tokio::test]
+async fn first_phase_stops_grouping_unique_keys() {
+    let ids = arrow::array::record_batch!(("id", Int64, Vec::from_iter(0..200_000_i64))).unwrap();
+    let (mut tables, mut cluster) = (Tables::new(), Cluster::start());
+    tables.add_table("numbers", &ids, 1);
+    for (key, condition) in iproduct!(["* 1000003", "|| 'text'"], ["id % 9 > 0", "random() < 2"]) {
+        let sql = format!(
+            "select count(*), sum(a * b), max(k) from (select id % 150000 {key} k, sum(id) a, \
+             count(*) filter (where id % 2 = 0) b from numbers where {condition} group by 1)"
+        );
+        cluster.check_strategies(&tables, &sql, false, &[SplitOptions::default()]).await;
+        assert!(cluster.list_summaries().any(|summary| summary.row_count > 170_000), "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn distinct_on_keeps_only_the_first_rows_before_its_shuffle() {
+    let (tables, mut cluster) = (Tables::create_sample(), Cluster::start());
+    for (keys, order) in iproduct!(["g", "k % 5, s"], ["d desc", "s nulls first", "f desc nulls last"]) {
+        let sql = format!("select distinct on ({keys}) id, s, d from orders order by {keys}, {order}, id");
+        assert!(explain_skewed_plan(&tables, &sql).await.contains("TopPerKeyExec"), "{sql}");
+        cluster.check_query(&tables, &sql, false).await;
+    }
+}

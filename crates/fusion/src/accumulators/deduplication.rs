@@ -1,0 +1,154 @@
+//! Removes the duplicates from lists of integers, with sets that fit the CPU's caches.
+
+use arrow::datatypes::ArrowNativeType;
+use datafusion::common::Result;
+use shoal_vector::hash_word;
+use shoal_vector::loops::{fold_values, map_values};
+
+use crate::check_preemption;
+
+/// A list uses a bitmap if its range has at most this many integers for each element.
+const MAX_BITS_PER_VALUE: u128 = 128;
+/// A longer list is first partitioned by hash, once.
+const MAX_HASHED_LENGTH: usize = 16 << 10;
+const PARTITION_COUNT: usize = 256;
+/// Collisions, whose branches are mispredicted, are rare with this many buckets for each element.
+const BUCKETS_PER_VALUE: usize = 4;
+
+pub(super) trait Integer: ArrowNativeType + Ord + Into<i128> {
+    #[inline(always)]
+    fn compute_hash(self) -> u64 {
+        let bits = self.into();
+        let high_bits = if size_of::<Self>() > 8 { hash_word((bits >> 64) as u64) } else { 0 };
+        hash_word(bits as u64 ^ high_bits)
+    }
+}
+
+impl<T: ArrowNativeType + Ord + Into<i128>> Integer for T {}
+
+/// List `i` has the `values` from `offsets[i]` to `offsets[i + 1]`, before and afterwards. The order
+/// within a list may change.
+pub(super) fn remove_duplicates<T: Integer>(
+    values: &mut Vec<T>,
+    offsets: &mut [i32],
+) -> Result<()> {
+    let (mut scratch, mut start, mut kept_count) = (Vec::new(), 0, 0);
+    for offset in &mut offsets[1..] {
+        let end = *offset as usize;
+        if start / MAX_HASHED_LENGTH != end / MAX_HASHED_LENGTH {
+            check_preemption()?;
+        }
+        let length = deduplicate_list(&mut values[start..end], &mut scratch)?;
+        values.copy_within(start..start + length, kept_count);
+        kept_count += length;
+        (start, *offset) = (end, kept_count as i32);
+    }
+    values.truncate(kept_count);
+    values.shrink_to_fit();
+    Ok(())
+}
+
+/// Moves the distinct elements of `list` to its start, and returns their number. So do the
+/// functions below.
+fn deduplicate_list<T: Integer>(list: &mut [T], scratch: &mut Vec<u32>) -> Result<usize> {
+    let [first, _, ..] = *list else { return Ok(list.len()) };
+    let (min, max) = fold_values(list, (first, first), |(min, max), it| (min.min(it), max.max(it)));
+    let span = max.into().abs_diff(min.into());
+    if span < MAX_BITS_PER_VALUE * list.len() as u128 {
+        Ok(deduplicate_by_bitmap(list, min, clear_scratch(scratch, span as usize / 32 + 1)))
+    } else if list.len() <= MAX_HASHED_LENGTH {
+        Ok(deduplicate_by_hash(list, scratch))
+    } else {
+        deduplicate_by_partition(list, scratch)
+    }
+}
+
+fn deduplicate_by_bitmap<T: Integer>(list: &mut [T], min: T, bitmap: &mut [u32]) -> usize {
+    let mut kept_count = 0;
+    for index in 0..list.len() {
+        let value = list[index];
+        let position = (value.into() - min.into()) as usize;
+        let (word, bit) = (&mut bitmap[position / 32], 1 << (position % 32));
+        list[kept_count] = value;
+        kept_count += usize::from(*word & bit == 0);
+        *word |= bit;
+    }
+    kept_count
+}
+
+fn deduplicate_by_hash<T: Integer>(list: &mut [T], scratch: &mut Vec<u32>) -> usize {
+    // A bucket is 0, or the index of a kept element plus 1.
+    let buckets = clear_scratch(scratch, (BUCKETS_PER_VALUE * list.len()).next_power_of_two());
+    let (index_mask, mut kept_count) = (buckets.len() - 1, 0);
+    for index in 0..list.len() {
+        let value = list[index];
+        for probe in (value.compute_hash() >> 24) as usize.. {
+            let bucket = &mut buckets[probe & index_mask];
+            if *bucket == 0 {
+                list[kept_count] = value;
+                kept_count += 1;
+                *bucket = kept_count as u32;
+                break;
+            } else if list[*bucket as usize - 1] == value {
+                break;
+            }
+        }
+    }
+    kept_count
+}
+
+fn deduplicate_by_partition<T: Integer>(list: &mut [T], scratch: &mut Vec<u32>) -> Result<usize> {
+    let partitions = map_values(list, |value| (value.compute_hash() >> 56) as u8);
+    let mut cursors = [0; PARTITION_COUNT];
+    partitions.iter().for_each(|&partition| cursors[usize::from(partition)] += 1);
+    cursors.iter_mut().fold(0, |start, cursor| start + std::mem::replace(cursor, start));
+    let mut partitioned = vec![T::default(); list.len()];
+    for (&partition, &value) in std::iter::zip(&partitions, &*list) {
+        let cursor = &mut cursors[usize::from(partition)];
+        partitioned[*cursor] = value;
+        *cursor += 1;
+    }
+    let (mut start, mut kept_count) = (0, 0);
+    for end in cursors {
+        check_preemption()?;
+        let length = deduplicate_by_hash(&mut partitioned[start..end], scratch);
+        list[kept_count..][..length].copy_from_slice(&partitioned[start..][..length]);
+        (start, kept_count) = (end, kept_count + length);
+    }
+    Ok(kept_count)
+}
+
+fn clear_scratch(scratch: &mut Vec<u32>, length: usize) -> &mut [u32] {
+    scratch.clear();
+    scratch.resize(length, 0);
+    scratch
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::{Itertools, iproduct};
+
+    use super::*;
+
+    #[test]
+    fn every_method_keeps_each_value_of_each_list_once() {
+        let create_list = |(length, stride): (u64, i128)| {
+            let draw = |index| i128::from(hash_word(index) % length) - i128::from(length / 2);
+            (0..length).map(|index| draw(index).saturating_mul(stride)).collect_vec()
+        };
+        let cases = iproduct!([0, 1, 2, 9, 1000, 40_000], [1, 1000, 1 << 64, i128::MAX]);
+        let lists = cases.map(create_list).collect_vec();
+        let (mut values, mut offsets) = (Vec::new(), vec![0]);
+        for list in &lists {
+            values.extend_from_slice(list);
+            offsets.push(values.len() as i32);
+        }
+
+        remove_duplicates(&mut values, &mut offsets).unwrap();
+
+        for (list, (&start, &end)) in std::iter::zip(&lists, offsets.iter().tuple_windows()) {
+            let kept = &values[start as usize..end as usize];
+            assert!(kept.iter().sorted().eq(list.iter().sorted().dedup()));
+        }
+    }
+}
