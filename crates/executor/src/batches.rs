@@ -10,8 +10,6 @@ use datafusion::common::Result;
 use shoal_planner::map_columns;
 pub(crate) use shoal_planner::measure_batch;
 
-/// More rows would take too long to process between two preemption points.
-const MAX_GROUP_ROW_COUNT: usize = 64 << 10;
 /// The buffers of a string column may exceed its values by this factor, plus a page.
 const MAX_CAPACITY_FACTOR: usize = 4;
 const PAGE_BYTES: usize = 4 << 10;
@@ -37,12 +35,12 @@ impl BatchGroup {
         self.size_bytes
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
-        self.batches.is_empty()
+    pub(crate) fn get_row_count(&self) -> usize {
+        self.row_count
     }
 
-    pub(crate) fn has_maximum_rows(&self) -> bool {
-        self.row_count >= MAX_GROUP_ROW_COUNT
+    pub(crate) fn is_empty(&self) -> bool {
+        self.batches.is_empty()
     }
 
     /// Empties the group, and returns its rows if it had any.

@@ -19,6 +19,11 @@ use crate::wrap_error;
 
 /// Rows that all go to one bucket gain nothing from large chunks, and a chunk is the smallest page.
 const SINGLE_BUCKET_CHUNK_BYTES: usize = 1 << 20;
+/// A chunk is sorted by bucket within the CPU's second-level cache, unless its slices would be tiny.
+const MIN_CHUNK_ROW_COUNT: usize = 16 << 10;
+const ROWS_PER_BUCKET: usize = 256;
+/// More rows would take too long to process between two preemption points.
+const MAX_CHUNK_ROW_COUNT: usize = 64 << 10;
 
 /// Finds the bucket of each row.
 #[derive(Clone)]
@@ -111,10 +116,17 @@ impl OutputWriter {
             Partitioner::Fixed(_) => self.chunk_bytes.min(SINGLE_BUCKET_CHUNK_BYTES),
             Partitioner::Hash { .. } | Partitioner::LastColumn => self.chunk_bytes,
         };
+        let chunk_row_count = match partitioner {
+            Partitioner::Fixed(_) => MAX_CHUNK_ROW_COUNT,
+            _ => (self.bucket_count as usize * ROWS_PER_BUCKET)
+                .clamp(MIN_CHUNK_ROW_COUNT, MAX_CHUNK_ROW_COUNT),
+        };
         // A batch may repeat a long string by reference, which a chunk copies.
         for rows in divide_batch(batch, chunk_bytes.max(SINGLE_BUCKET_CHUNK_BYTES)) {
             self.pending.push(rows);
-            if self.pending.get_size_bytes() >= chunk_bytes || self.pending.has_maximum_rows() {
+            if self.pending.get_size_bytes() >= chunk_bytes
+                || self.pending.get_row_count() >= chunk_row_count
+            {
                 check_preemption().map_err(wrap_error)?;
                 self.flush_chunk(partitioner)?;
             }

@@ -120,6 +120,13 @@ impl KeyEncoder {
         }
     }
 
+    pub(crate) fn get_id_count(&self) -> usize {
+        match &self.meaning {
+            Some(KeyMeaning::Ids(dictionary)) => dictionary.get_id_count(),
+            _ => 0,
+        }
+    }
+
     pub(crate) fn into_meaning(self) -> Result<KeyMeaning> {
         Ok(match self.meaning {
             None | Some(KeyMeaning::Integers) => KeyMeaning::Integers,

@@ -94,6 +94,8 @@ impl NodeOptions {
         // Peers are assumed to be as large as this node.
         options.broadcast_limit_bytes =
             options.broadcast_limit_bytes.min(self.memory_limit_bytes / 32);
+        options.max_undivided_value_count =
+            options.max_undivided_value_count.min(self.memory_limit_bytes / 256);
         if !self.scheduler.is_enabled(Mechanism::Skew) {
             options.skew_handling = SkewHandling::Off;
         }

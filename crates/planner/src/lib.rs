@@ -61,6 +61,8 @@ pub struct SplitOptions {
     /// The smallest estimated input of a shuffle that is sampled. One task handles less in about
     /// the time that the sample would take.
     pub min_sampled_bytes: u64,
+    /// The most estimated values of a percentile that are not divided into ranges.
+    pub max_undivided_value_count: u64,
     /// Which shuffles divide their hot keys.
     pub skew_handling: SkewHandling,
     /// Whether joins are reordered, filtered and pre-aggregated wherever that is valid, for tests.
@@ -113,6 +115,7 @@ impl Default for SplitOptions {
             embedded_scan_limit_bytes: limit_bytes(embedded_bytes),
             join_choice,
             min_sampled_bytes: 16 << 20,
+            max_undivided_value_count: 20_000_000,
             skew_handling: if TestSwitch::ForceSkew.is_enabled() {
                 SkewHandling::Forced
             } else {

@@ -67,5 +67,4 @@ pub use ranges::{declare_ranges, remove_split_details};
 pub use segment::Segment;
 pub use spec::{MappedField, ScanSpec, contains_field_id, get_field_id};
 pub use split::Split;
-pub use step_function::is_step_function;
 pub use tasks::TaskSplits;

@@ -14,7 +14,7 @@ use shoal_vector::{Code, CodedVector, Values, Vector, with_codes};
 const MIN_INTERVAL_ROW_COUNT: usize = 32;
 
 /// Returns whether `expression` rounds a monotonic function of a column, and is monotonic itself.
-pub fn is_step_function(expression: &PhysicalExprRef, schema: &Schema) -> bool {
+pub(crate) fn is_step_function(expression: &PhysicalExprRef, schema: &Schema) -> bool {
     let (mut node, mut is_rounded) = (expression, false);
     while let Some(operand) = get_monotonic_operand(node, schema) {
         is_rounded |=

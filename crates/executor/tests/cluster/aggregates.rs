@@ -73,8 +73,12 @@ async fn first_phase_stops_grouping_unique_keys() {
 #[tokio::test]
 async fn distinct_on_keeps_only_the_first_rows_before_its_shuffle() {
     let (tables, mut cluster) = (Tables::create_sample(), Cluster::start());
-    for (keys, order) in iproduct!(["g", "k % 5, s"], ["d desc", "s nulls first", "f desc nulls last"]) {
-        let sql = format!("select distinct on ({keys}) id, s, d from orders order by {keys}, {order}, id");
+    for (keys, order) in
+        iproduct!(["g", "k % 5, s"], ["d desc", "s nulls first", "f desc nulls last"])
+    {
+        let sql = format!(
+            "select distinct on ({keys}) id, s, d from orders order by {keys}, {order}, id"
+        );
         assert!(explain_skewed_plan(&tables, &sql).await.contains("TopPerKeyExec"), "{sql}");
         cluster.check_query(&tables, &sql, false).await;
     }

@@ -39,7 +39,12 @@ fn create_tables() -> Tables {
 }
 
 fn create_options(skew_handling: SkewHandling) -> SplitOptions {
-    SplitOptions { skew_handling, min_sampled_bytes: 0, ..list_strategies()[2] }
+    SplitOptions {
+        skew_handling,
+        min_sampled_bytes: 0,
+        max_undivided_value_count: 0,
+        ..list_strategies()[2]
+    }
 }
 
 /// Returns the largest bucket of any stage, divided by the mean bucket of the largest stage.

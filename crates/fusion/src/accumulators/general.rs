@@ -73,8 +73,12 @@ impl<'a> GeneralAccumulator<'a> {
         self.accumulator.size()
     }
 
-    pub(super) fn finish(mut self, groups: &[u32]) -> Result<Vec<ArrayRef>> {
-        let groups = UInt32Array::from(groups.to_vec());
-        Ok(take_arrays(&self.accumulator.state(EmitTo::All)?, &groups, None)?)
+    /// `groups` ascend.
+    pub(super) fn finish(&mut self, groups: &[u32]) -> Result<Vec<ArrayRef>> {
+        let states = self.accumulator.state(EmitTo::All)?;
+        if states.iter().all(|state| state.len() == groups.len()) {
+            return Ok(states);
+        }
+        Ok(take_arrays(&states, &UInt32Array::from(groups.to_vec()), None)?)
     }
 }

@@ -7,12 +7,15 @@ mod general;
 mod lists;
 mod native;
 
+use std::borrow::Cow;
 use std::iter::zip;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array};
 use arrow::datatypes::FieldRef;
 use datafusion::common::Result;
+use shoal_vector::loops::map_values;
+use shoal_vector::{Code, Selection, with_codes};
 
 use self::general::GeneralAccumulator;
 pub use self::general::create_groups_accumulator;
@@ -128,23 +131,26 @@ impl<'a> Accumulators<'a> {
 
     /// Returns the groups that have rows. Some rows must have been added.
     pub(crate) fn list_used_groups(&self) -> Vec<u32> {
-        let groups = self.row_counts[SPARE_ENTRY_COUNT as usize..].chunks_exact(self.lane_count);
-        // A branch would be mispredicted for most sparse slots.
-        let (mut used_groups, mut used_count) = (vec![0; groups.len()], 0);
-        for (lanes, group) in zip(groups, 0..) {
-            used_groups[used_count] = group;
-            used_count += usize::from(lanes.iter().sum::<i64>() > 0);
+        let mut counts = Cow::from(&self.row_counts[SPARE_ENTRY_COUNT as usize..]);
+        if self.lane_count > 1 {
+            counts = counts.chunks_exact(self.lane_count).map(|lanes| lanes.iter().sum()).collect();
         }
-        used_groups.truncate(used_count);
-        used_groups
+        let mut groups = Selection::new(counts.len());
+        groups.retain_values(&counts, |count| count > 0);
+        with_codes!(&groups.list_indices(), |groups| map_values(groups, |it| it.widen() as u32))
     }
 
-    /// Returns the states of `groups`, as DataFusion's partial aggregate would.
-    pub(crate) fn finish(self, groups: &[u32], state_fields: &[FieldRef]) -> Result<Vec<ArrayRef>> {
+    /// Returns the states of `groups`, as DataFusion's partial aggregate would. It may be called again
+    /// only if all aggregates are native.
+    pub(crate) fn finish(
+        &mut self,
+        groups: &[u32],
+        state_fields: &[FieldRef],
+    ) -> Result<Vec<ArrayRef>> {
         let used = UsedGroups { groups, lane_count: self.lane_count };
         let row_counts = used.merge_lanes(&self.row_counts, i64::wrapping_add);
         let mut states: Vec<ArrayRef> = Vec::new();
-        for accumulator in self.accumulators {
+        for accumulator in &mut self.accumulators {
             match accumulator {
                 Accumulator::CountRows => {
                     states.push(Arc::new(Int64Array::from(row_counts.clone())))

@@ -118,7 +118,7 @@ impl NativeAccumulator {
 
     /// `data_type` is that of the first state.
     pub(super) fn finish(
-        self,
+        &mut self,
         used: UsedGroups,
         row_counts: &[i64],
         data_type: &DataType,
@@ -131,10 +131,10 @@ impl NativeAccumulator {
         let nulls = counts
             .contains(&0)
             .then(|| counts.iter().map(|&count| count > 0).collect::<NullBuffer>());
-        let value: ArrayRef = match self.state {
+        let value: ArrayRef = match &mut self.state {
             State::None => return Ok(vec![Arc::new(Int64Array::from(counts))]),
             State::FloatSums(sums) => {
-                let sums = used.merge_lanes(&sums, |left, right| left + right);
+                let sums = used.merge_lanes(sums, |left, right| left + right);
                 if !sums.iter().all(|sum| sum.is_finite()) {
                     return Err(create_fallback_error("a sum of floats may have overflowed"));
                 }
@@ -142,7 +142,7 @@ impl NativeAccumulator {
             }
             State::Extrema(extrema) => {
                 let select = if self.function == NativeFunction::Min { i64::min } else { i64::max };
-                let extrema = used.merge_lanes(&extrema, select);
+                let extrema = used.merge_lanes(extrema, select);
                 if *data_type == DataType::Float64 {
                     let floats =
                         map_values(&extrema, |rank| f64::from_bits(invert_negative(rank) as u64));
@@ -240,7 +240,7 @@ impl IntegerSums {
         self.recent_bound = 0;
     }
 
-    fn finish(mut self, used: UsedGroups) -> Vec<i128> {
+    fn finish(&mut self, used: UsedGroups) -> Vec<i128> {
         if self.totals.is_empty() {
             // `recent_bound` also bounds the sum of all lanes.
             return used
@@ -249,7 +249,9 @@ impl IntegerSums {
                 .map(i128::from)
                 .collect();
         }
-        self.move_to_totals();
+        if self.recent_bound > 0 || self.totals.len() < self.recent.len() {
+            self.move_to_totals();
+        }
         used.merge_lanes(&self.totals, i128::wrapping_add)
     }
 }

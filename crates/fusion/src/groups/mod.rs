@@ -26,9 +26,12 @@ use crate::{check_preemption, create_fallback_error};
 
 /// A hash table with more groups is emitted and starts again, so that it stays in the CPU's caches.
 const MAX_HASHED_GROUP_COUNT: usize = 480 << 10;
-/// Lookups stop if at least this many rows, and this share of all rows, have created a hashed group.
-const MIN_UNIQUE_ROW_COUNT: usize = 64 << 10;
-const MIN_UNIQUE_PERCENT: usize = 90;
+/// Lookups stop if there are this many groups, and at most one row in `ROWS_PER_REPETITION` has
+/// repeated a key. Random keys would then have millions of values.
+const MIN_UNIQUE_ROW_COUNT: usize = 48 << 10;
+const ROWS_PER_REPETITION: usize = 128;
+/// The columns of this many groups fit the CPU's second-level cache.
+const EMITTED_GROUP_COUNT: usize = 16 << 10;
 /// The groups are held until the attempt ends, whereas DataFusion can stream them.
 const MAX_GROUP_COUNT: usize = 4 << 20;
 
@@ -111,15 +114,22 @@ impl<'a> Groups<'a> {
     fn emit_groups(
         &mut self,
         keys: Vec<Vec<i64>>,
-        accumulators: Accumulators,
+        mut accumulators: Accumulators,
         groups: &[u32],
     ) -> Result<()> {
-        check_preemption()?;
-        let states = accumulators.finish(groups, &self.aggregation.state_fields)?;
-        self.result_row_count += groups.len();
-        self.result_bytes += keys.iter().map(Vec::capacity).sum::<usize>() * size_of::<i64>()
-            + states.iter().map(|state| state.get_array_memory_size()).sum::<usize>();
-        self.results.push(EmittedGroups { keys, states, row_count: groups.len() });
+        let length = if self.aggregation.is_native() { EMITTED_GROUP_COUNT } else { usize::MAX };
+        for (index, groups) in groups.chunks(length).enumerate() {
+            check_preemption()?;
+            let keys = keys
+                .iter()
+                .map(|keys| keys[index * length..][..groups.len()].to_vec())
+                .collect_vec();
+            let states = accumulators.finish(groups, &self.aggregation.state_fields)?;
+            self.result_row_count += groups.len();
+            self.result_bytes += keys.len() * groups.len() * size_of::<i64>()
+                + states.iter().map(|state| state.get_array_memory_size()).sum::<usize>();
+            self.results.push(EmittedGroups { keys, states, row_count: groups.len() });
+        }
         Ok(())
     }
 
@@ -130,7 +140,23 @@ impl<'a> Groups<'a> {
         if self.ungrouped.is_some() {
             return self.add_ungrouped_rows(rows.clone());
         }
+        self.add_grouped_rows(rows)?;
         self.input_row_count += rows.get_selection().get_selected_count();
+        let hashed_count = self.hashed.as_ref().map_or(0, |(table, _)| table.get_group_count());
+        let group_count =
+            self.encoders.iter().map(KeyEncoder::get_id_count).fold(hashed_count, usize::max);
+        if group_count >= MIN_UNIQUE_ROW_COUNT
+            && group_count + group_count / ROWS_PER_REPETITION >= self.input_row_count
+        {
+            self.ungrouped = Some(Vec::new());
+        }
+        if hashed_count > MAX_HASHED_GROUP_COUNT {
+            self.emit_hashed()?;
+        }
+        Ok(())
+    }
+
+    fn add_grouped_rows(&mut self, rows: &Rows) -> Result<()> {
         let keys = self
             .key_indices
             .iter()
@@ -159,16 +185,7 @@ impl<'a> Groups<'a> {
         } else {
             Assignment::Each(hashed::assign_entries(groups, &keys, selection))
         };
-        accumulators.add_rows(rows, &assignment, groups.get_group_count())?;
-        let group_count = groups.get_group_count();
-        if group_count >= MIN_UNIQUE_ROW_COUNT.max(self.input_row_count * MIN_UNIQUE_PERCENT / 100)
-        {
-            self.ungrouped = Some(Vec::new());
-        }
-        if group_count > MAX_HASHED_GROUP_COUNT || self.ungrouped.is_some() {
-            self.emit_hashed()?;
-        }
-        Ok(())
+        accumulators.add_rows(rows, &assignment, groups.get_group_count())
     }
 
     fn add_ungrouped_rows(&mut self, mut rows: Rows) -> Result<()> {

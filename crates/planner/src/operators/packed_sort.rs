@@ -18,6 +18,7 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
 use shoal_core::check_preemption;
+use shoal_vector::loops::fold_values;
 
 use super::{BatchStream, OperatorExec, RowSource, StreamOperator};
 use crate::PlanRef;
@@ -157,9 +158,14 @@ impl KeyColumn {
         SortOptions { descending, nulls_first }: SortOptions,
     ) -> Result<Self> {
         let values = convert_to_integers(column)?;
-        let [least, greatest] = [arrow::compute::min(&values), arrow::compute::max(&values)]
-            .map(Option::unwrap_or_default);
         let has_nulls = values.null_count() > 0;
+        let [least, greatest] = if has_nulls || values.is_empty() {
+            [arrow::compute::min(&values), arrow::compute::max(&values)]
+                .map(Option::unwrap_or_default)
+        } else {
+            let extend = |(least, greatest): (i64, i64), it: i64| (least.min(it), greatest.max(it));
+            fold_values(values.values(), (i64::MAX, i64::MIN), extend).into()
+        };
         let max_code = u128::from(greatest.abs_diff(least)) + u128::from(has_nulls);
         Ok(Self {
             values,

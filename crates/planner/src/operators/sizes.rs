@@ -1,8 +1,11 @@
 //! The size of rows, as opposed to that of the buffers which they may share with other rows.
 
-use arrow::array::{Array, AsArray, OffsetSizeTrait, RecordBatch};
+use arrow::array::{
+    Array, AsArray, GenericByteViewArray, MAX_INLINE_VIEW_LEN, OffsetSizeTrait, RecordBatch,
+};
 use arrow::buffer::OffsetBuffer;
-use arrow::datatypes::DataType;
+use arrow::datatypes::{ByteViewType, DataType};
+use shoal_vector::loops::fold_values;
 
 /// Returns the size of the values in `batch`, without the unused parts of shared buffers.
 pub fn measure_batch(batch: &RecordBatch) -> usize {
@@ -11,10 +14,9 @@ pub fn measure_batch(batch: &RecordBatch) -> usize {
 
 /// Returns the size of a copy of `column` in which no two values share their bytes.
 pub fn measure_column(column: &dyn Array) -> usize {
-    let view_bytes = column.len() * size_of::<u128>();
     match column.data_type() {
-        DataType::Utf8View => view_bytes + column.as_string_view().total_buffer_bytes_used(),
-        DataType::BinaryView => view_bytes + column.as_binary_view().total_buffer_bytes_used(),
+        DataType::Utf8View => measure_views(column.as_string_view()),
+        DataType::BinaryView => measure_views(column.as_binary_view()),
         DataType::List(_) => {
             let lists = column.as_list::<i32>();
             measure_lists(lists.offsets(), lists.values())
@@ -37,4 +39,11 @@ pub fn measure_column(column: &dyn Array) -> usize {
 fn measure_lists<T: OffsetSizeTrait>(offsets: &OffsetBuffer<T>, elements: &dyn Array) -> usize {
     let [start, end] = [0, offsets.len() - 1].map(|index| offsets[index].as_usize());
     offsets.len() * size_of::<T>() + measure_column(&elements.slice(start, end - start))
+}
+
+fn measure_views<T: ByteViewType>(column: &GenericByteViewArray<T>) -> usize {
+    let views = if column.data_buffers().is_empty() { &[][..] } else { column.views() };
+    fold_values(views, column.len() * size_of::<u128>(), |size_bytes, view| {
+        size_bytes + if view as u32 > MAX_INLINE_VIEW_LEN { view as u32 as usize } else { 0 }
+    })
 }

@@ -43,7 +43,7 @@ impl Splitter<'_> {
         })
     }
 
-    /// `keys` are those that all groups of `aggregate` have.
+    /// `aggregate` is `plan` or its partial phase, and `keys` are those that all its groups have.
     pub(super) fn split_distinct_lists(
         &mut self,
         plan: &PlanRef,
@@ -51,7 +51,9 @@ impl Splitter<'_> {
         keys: &[PhysicalExprRef],
     ) -> Result<Subplan> {
         let input = self.split(aggregate.input(), false)?;
-        if has_whole_groups(&input, keys) {
+        if input.is_single() && *aggregate.mode() == AggregateMode::Partial {
+            return Self::create_phases(aggregate, input, |states| states);
+        } else if has_whole_groups(&input, keys) {
             return input.append(plan);
         }
         let parts = Self::create_phases(aggregate, input, |states| {

@@ -14,9 +14,11 @@ use super::distinct::{can_expand_distinct, expand_distinct};
 use super::distinct_lists::can_divide_lists;
 use super::distribution::{Distribution, trace_column};
 use super::exchange::restore_order;
+use super::top_per_key::find_first_value_order;
 use super::window::{DivisibleWindow, list_window_functions};
 use super::{Splitter, Subplan};
 use crate::PlanRef;
+use crate::analysis::has_volatile_expression;
 use crate::estimates::estimate_scanned_bytes;
 use crate::ordering::{
     has_order, reads_rows_in_order, rebuild_plan, requires_child_order, strip_sort,
@@ -53,7 +55,22 @@ impl Splitter<'_> {
                 return self.split_distinct_lists(plan, aggregate, &keys);
             } else if let Some(expanded) = expand_distinct(plan, aggregate)? {
                 return self.split(&expanded, false);
+            } else if let Some(order) = find_first_value_order(aggregate)
+                && !has_volatile_expression(plan)
+            {
+                return self.split_first_values(plan, keys, order);
             }
+        }
+        // DataFusion plans grouping sets in two phases.
+        if aggregate.mode().input_mode() == AggregateInputMode::Partial
+            && !is_partial_aggregate(plan)
+            && let Some(partial) = aggregate.input().downcast_ref::<AggregateExec>()
+            && *partial.mode() == AggregateMode::Partial
+            && can_divide_lists(partial)
+            && self.should_handle_skew(partial.input())
+            && !has_order(partial.input())
+        {
+            return self.split_distinct_lists(plan, partial, &[]);
         }
         if let Some(pushed) = self.push_aggregate_below_joins(aggregate)? {
             return self.split(&pushed, false);

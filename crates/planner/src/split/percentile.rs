@@ -18,7 +18,6 @@ use datafusion::physical_expr::{
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
 use datafusion::physical_plan::filter::FilterExec;
 use itertools::Itertools;
-use shoal_scan::is_step_function;
 
 use super::columns::{
     ComputedColumns, apply_filter, create_aggregate, create_column, list_columns,
@@ -37,8 +36,6 @@ use crate::{PlanRef, SkewHandling};
 
 /// Merging more operators into one expression could make it exponentially large.
 const MAX_OPERATOR_COUNT: usize = 4;
-/// An input that is grouped into buckets is sampled from this multiple of the usual size.
-const BUCKETED_SIZE_FACTOR: u64 = 8;
 
 /// Filters and projections above an aggregate, which read one of its lists only for percentiles.
 pub(super) struct PercentileQuery<'a> {
@@ -210,13 +207,11 @@ impl<'a> PercentileQuery<'a> {
 }
 
 impl Splitter<'_> {
-    /// Returns whether one of `keys` divides a moderate `input` into buckets, as of time. Those are
-    /// rarely skewed, and a fused aggregate caches the key, which sampling would compute twice.
-    fn has_small_buckets(&self, input: &PlanRef, keys: &[PhysicalExprRef]) -> bool {
+    /// Returns whether one task could collect the values of all rows of `input`. That is several
+    /// times cheaper than routing them.
+    fn has_few_values(&self, input: &PlanRef) -> bool {
         self.options.skew_handling != SkewHandling::Forced
-            && keys.iter().any(|key| is_step_function(key, &input.schema()))
-            && self.estimator.estimate_typical_bytes(input) / BUCKETED_SIZE_FACTOR
-                < self.options.min_sampled_bytes
+            && self.estimator.estimate_rows(input) < self.options.max_undivided_value_count as f64
     }
 
     pub(super) fn split_percentiles(&mut self, query: &PercentileQuery) -> Result<Subplan> {
@@ -224,7 +219,7 @@ impl Splitter<'_> {
         let append_operators = |groups: Subplan| {
             query.operators.iter().rev().try_fold(groups, |input, operator| input.append(operator))
         };
-        if self.has_small_buckets(query.get_input(), &keys) {
+        if self.has_few_values(query.get_input()) {
             return append_operators(self.split(query.plan, false)?);
         }
         let input = self.split(query.get_input(), false)?;

@@ -1,16 +1,19 @@
-//! Finds filters such as `rank <= 3` above a window, whose input can be reduced before its shuffle.
+//! Finds `DISTINCT ON`, and filters such as `rank <= 3` above a window. Their inputs can be reduced
+//! before the shuffle.
 
 use std::sync::Arc;
 
 use datafusion::common::Result;
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::expressions::{BinaryExpr, CastExpr, Literal};
-use datafusion::physical_expr::{PhysicalExprRef, split_conjunction};
+use datafusion::physical_expr::{PhysicalExprRef, PhysicalSortExpr, split_conjunction};
+use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 
 use super::columns::ComputedColumns;
 use super::distribution::get_column_index;
+use super::grouping::has_whole_groups;
 use super::window::{get_builtin, list_uniform_functions};
 use super::{Splitter, Subplan};
 use crate::PlanRef;
@@ -48,13 +51,55 @@ impl Splitter<'_> {
         input: Subplan,
     ) -> Result<Subplan> {
         let function = &list_uniform_functions(window).expect("the window has a rank limit")[0];
+        self.append_top_filter(top, function.partition_by(), function.order_by(), input)
+    }
+
+    /// Splits an aggregate that reads only the first row of each group by `order`.
+    pub(super) fn split_first_values(
+        &mut self,
+        plan: &PlanRef,
+        keys: Vec<PhysicalExprRef>,
+        order: &[PhysicalSortExpr],
+    ) -> Result<Subplan> {
+        let top = TopPerKey { rank_limit: 1, is_dense: false };
+        let mut input = self.split(plan.children()[0], false)?;
+        if !has_whole_groups(&input, &keys) {
+            let reduced = self.append_top_filter(top, &keys, order, input)?;
+            input = self.collect_groups(reduced, keys.clone());
+        }
+        self.append_top_filter(top, &keys, order, input)?.append(plan)
+    }
+
+    fn append_top_filter(
+        &self,
+        top: TopPerKey,
+        keys: &[PhysicalExprRef],
+        order: &[PhysicalSortExpr],
+        input: Subplan,
+    ) -> Result<Subplan> {
         let mut columns = ComputedColumns::new(&input.plan);
-        let layout = self.create_layout(&mut columns, function.partition_by(), function.order_by());
+        let layout = self.create_layout(&mut columns, keys, order);
         let operator = SkewOperator::TopPerKey(layout, top);
         let plan =
             OperatorExec::create_plan(operator, vec![columns.into_plan()?], input.plan.schema());
         Ok(Subplan { plan, ..input })
     }
+}
+
+/// Returns the order of `aggregate` if all its functions are `first_value` by it, as for `DISTINCT ON`.
+pub(super) fn find_first_value_order(aggregate: &AggregateExec) -> Option<&[PhysicalSortExpr]> {
+    let order = aggregate.aggr_expr().first()?.order_bys();
+    let has_only_first_values = aggregate.aggr_expr().iter().all(|function| {
+        function.fun().name() == "first_value"
+            && !function.ignore_nulls()
+            && function.order_bys() == order
+    });
+    let is_unfiltered = aggregate.filter_expr().iter().all(Option::is_none);
+    (has_only_first_values
+        && is_unfiltered
+        && !order.is_empty()
+        && !aggregate.group_expr().has_grouping_set())
+    .then_some(order)
 }
 
 fn find_rank_limit(mut plan: &PlanRef, condition: &PhysicalExprRef) -> Option<RankLimit> {

@@ -4,11 +4,11 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, Float64Array, Int32Array, ListArray, UInt64Array,
-    make_comparator,
+    Array, ArrayRef, ArrowNativeTypeOp, AsArray, BooleanArray, Float64Array, Int32Array, ListArray,
+    UInt64Array, downcast_primitive_array, make_comparator,
 };
 use arrow::buffer::NullBuffer;
-use arrow::compute::{SortOptions, cast, sort_to_indices, take};
+use arrow::compute::{SortOptions, cast, take};
 use arrow::datatypes::{DataType, Float64Type};
 use arrow::row::{RowConverter, SortField};
 use datafusion::common::cast::as_map_array;
@@ -175,15 +175,21 @@ fn map_percentiles<T, A: FromIterator<Option<T>>>(
 }
 
 fn interpolate_percentiles(arguments: &Arguments) -> Result<ArrayRef> {
-    let is_descending = arguments.get_literal(2) == "DESC";
-    let compare = |left: &f64, right: &f64| {
-        if is_descending { right.total_cmp(left) } else { left.total_cmp(right) }
-    };
+    let direction = if arguments.get_literal(2) == "DESC" { -1 } else { 0 };
+    // Converts the bits of a float to its rank in the total order, or back.
+    let invert_negative = |bits: i64| bits ^ ((bits >> 63) & i64::MAX);
+    let encode = |value: f64| invert_negative(value.to_bits() as i64) ^ direction;
+    let decode = |rank: &i64| f64::from_bits(invert_negative(rank ^ direction) as u64);
     let results: Float64Array = map_percentiles(arguments, |_, list, fraction| {
-        let mut values: Vec<f64> = list.as_primitive::<Float64Type>().iter().flatten().collect();
-        let position = fraction * (values.len() - 1) as f64;
-        let (_, &mut lower, rest) = values.select_nth_unstable_by(position as usize, compare);
-        Ok(match rest.iter().copied().min_by(compare) {
+        let floats = list.as_primitive::<Float64Type>();
+        let mut ranks: Vec<_> = match floats.nulls() {
+            Some(nulls) => nulls.valid_indices().map(|index| encode(floats.value(index))).collect(),
+            None => floats.values().iter().copied().map(encode).collect(),
+        };
+        let position = fraction * (ranks.len() - 1) as f64;
+        let (_, lower, rest) = ranks.select_nth_unstable(position as usize);
+        let lower = decode(lower);
+        Ok(match rest.iter().min().map(decode) {
             Some(upper) if position.fract() > 0.0 => lower + position.fract() * (upper - lower),
             _ => lower,
         })
@@ -192,14 +198,23 @@ fn interpolate_percentiles(arguments: &Arguments) -> Result<ArrayRef> {
 }
 
 fn select_percentiles(arguments: &Arguments) -> Result<ArrayRef> {
-    let options =
-        SortOptions { descending: arguments.get_literal(2) == "DESC", nulls_first: false };
-    let lists = arguments.get_lists(0)?;
+    let (is_descending, lists) = (arguments.get_literal(2) == "DESC", arguments.get_lists(0)?);
     let indices: UInt64Array = map_percentiles(arguments, |row, list, fraction| {
-        let value_count = list.len() - list.logical_null_count();
-        let rank = ((fraction * value_count as f64).ceil() as usize).max(1);
-        let order = sort_to_indices(&list, Some(options), Some(rank))?;
-        Ok(lists.value_offsets()[row] as u64 + u64::from(order.value(rank - 1)))
+        let mut indices: Vec<_> = match list.logical_nulls() {
+            Some(nulls) => nulls.valid_indices().collect(),
+            None => (0..list.len()).collect(),
+        };
+        let rank = ((fraction * indices.len() as f64).ceil() as usize).max(1);
+        let rank = if is_descending { indices.len() - rank } else { rank - 1 };
+        let list = list.as_ref();
+        let (_, index, _) = downcast_primitive_array!(
+            list => indices.select_nth_unstable_by(rank, |&left, &right| list.value(left).compare(list.value(right))),
+            _ => {
+                let compare = make_comparator(list, list, SortOptions::new(false, false))?;
+                indices.select_nth_unstable_by(rank, |&left, &right| compare(left, right))
+            }
+        );
+        Ok(lists.value_offsets()[row] as u64 + *index as u64)
     })?;
     Ok(take(lists.values(), &indices, None)?)
 }
