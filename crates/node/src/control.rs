@@ -29,6 +29,9 @@ use crate::membership::convert_member;
 use crate::reservation::Reservation;
 use crate::waiters::{AcceptSender, OutcomeSender, Waiters};
 
+/// Callers wait while this many commands are queued.
+const COMMAND_QUEUE_LENGTH: usize = 1024;
+
 /// What the rest of the node may know of the scheduler without asking it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct NodeState {
@@ -40,7 +43,6 @@ pub(crate) struct NodeState {
 }
 
 enum Command {
-    Event(Event),
     StartPlanning(AdmissionRequest, oneshot::Sender<Result<Reservation>>),
     Submit(Submission, Reservation, AcceptSender),
     WaitForOutcome(QueryId, OutcomeSender),
@@ -51,7 +53,9 @@ enum Command {
 /// The other threads' access to the control loop.
 #[derive(Clone)]
 pub(crate) struct ControlHandle {
-    commands: mpsc::UnboundedSender<Command>,
+    commands: mpsc::Sender<Command>,
+    /// Holds at most one event for each attempt and each [`Reservation`], which the scheduler limits.
+    events: mpsc::UnboundedSender<Event>,
     pub(crate) state: watch::Receiver<NodeState>,
 }
 
@@ -94,7 +98,7 @@ impl ControlHandle {
 
     /// Does nothing once the loop has stopped.
     pub(crate) fn send_event(&self, event: Event) {
-        let _ = self.commands.send(Command::Event(event));
+        let _ = self.events.send(event);
     }
 
     async fn call<T>(
@@ -103,7 +107,7 @@ impl ControlHandle {
     ) -> Result<T> {
         let (sender, receiver) = oneshot::channel();
         // A failed send drops `sender`, which the next line reports.
-        let _ = self.commands.send(create_command(sender));
+        let _ = self.commands.send(create_command(sender)).await;
         receiver.await.map_err(|_| report_shutdown())?
     }
 }
@@ -120,7 +124,8 @@ pub(crate) struct ControlLoop {
     history: Arc<History>,
     runtime: Handle,
     handle: ControlHandle,
-    commands: mpsc::UnboundedReceiver<Command>,
+    commands: mpsc::Receiver<Command>,
+    events: mpsc::UnboundedReceiver<Event>,
     state: watch::Sender<NodeState>,
     waiters: Waiters,
     /// Attempts, ledger calls and result saves. Each ends with the event that reports it.
@@ -145,7 +150,8 @@ impl ControlLoop {
             is_available: true,
             is_idle: true,
         });
-        let (command_sender, commands) = mpsc::unbounded_channel();
+        let (command_sender, commands) = mpsc::channel(COMMAND_QUEUE_LENGTH);
+        let (event_sender, events) = mpsc::unbounded_channel();
         Self {
             scheduler: Scheduler::new(local, ENGINE_VERSION.to_owned(), options, Instant::now()),
             cluster,
@@ -153,8 +159,13 @@ impl ControlLoop {
             ledger,
             history,
             runtime: Handle::current(),
-            handle: ControlHandle { commands: command_sender, state: state_receiver },
+            handle: ControlHandle {
+                commands: command_sender,
+                events: event_sender,
+                state: state_receiver,
+            },
             commands,
+            events,
             state,
             waiters: Waiters::new(),
             tasks: JoinSet::new(),
@@ -172,6 +183,7 @@ impl ControlLoop {
         loop {
             tokio::select! {
                 Some(command) = self.commands.recv() => self.handle_command(command),
+                Some(event) = self.events.recv() => self.handle_event(event),
                 Some(event) = cluster_events.recv() => self.handle_cluster_event(event),
                 Some(result) = self.tasks.join_next() => match result {
                     Ok(event) => self.handle_event(event),
@@ -195,7 +207,6 @@ impl ControlLoop {
 
     fn handle_command(&mut self, command: Command) {
         match command {
-            Command::Event(event) => self.handle_event(event),
             Command::StartPlanning(request, sender) => {
                 drop(sender.send(self.start_planning(&request)))
             }

@@ -10,6 +10,7 @@ use crate::durable::Request;
 use crate::message::{Body, Subject, ToProber};
 use crate::peers::Peers;
 use crate::policy::RepeatBudget;
+use crate::speeds::Speeds;
 use crate::{Action, LedgerRequest, Message, SchedulerOptions};
 
 pub(crate) struct Context {
@@ -24,6 +25,7 @@ pub(crate) struct Context {
     /// What congestion currently adds to every timeout for a peer's message.
     pub(crate) congestion_delay: Duration,
     pub(crate) costs: CostModel,
+    pub(crate) speeds: Speeds,
     pub(crate) repeat_budget: RepeatBudget,
     pub(crate) actions: VecDeque<Action>,
     /// Messages between the roles of this node.
@@ -42,6 +44,7 @@ impl Context {
             driver_count: 0,
             congestion_delay: Duration::ZERO,
             costs: CostModel::new(),
+            speeds: Speeds::default(),
             repeat_budget: RepeatBudget::new(),
             actions: VecDeque::new(),
             loopback: VecDeque::new(),

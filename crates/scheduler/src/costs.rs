@@ -27,7 +27,7 @@ const MEAN_DECAY: f64 = 0.98;
 /// A shape is forgotten after between this many others and twice as many.
 const GENERATION_LENGTH: usize = 8192;
 
-const YIELD_FACTOR: f64 = 4.0;
+const YIELD_FACTOR: f64 = 2.5;
 const MAX_YIELD_SECONDS: f64 = 1.0;
 
 /// A quantity of work of one shape.

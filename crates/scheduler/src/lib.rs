@@ -33,6 +33,7 @@ mod peers;
 mod policy;
 mod prober;
 mod scheduler;
+mod speeds;
 mod sweeper;
 #[cfg(test)]
 mod testing;

@@ -144,6 +144,8 @@ pub(crate) struct Claim {
     pub(crate) known_stages: Vec<StageIndex>,
     /// Whether the worker's recent warm-ups found their data cached.
     pub(crate) is_warm: bool,
+    /// The time that its batches take, as a multiple of their estimates.
+    pub(crate) slowdown: f32,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -1,11 +1,13 @@
 //! This node's view of the cluster: who is alive, whom to avoid, and which nodes form a group.
 
+use std::cell::{RefCell, RefMut};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use shoal_core::NodeId;
 
+use crate::policy::ReplicaTable;
 use crate::window::SlidingWindow;
 
 /// A node that failed this node, or is said to be slow, gets no work from it for this long.
@@ -20,7 +22,8 @@ const REFUTATION_MEMORY: Duration = Duration::from_secs(15);
 const DRIVER_MEMORY: Duration = Duration::from_secs(300);
 /// The smallest groups have between this many nodes and twice as many, on average.
 const MIN_GROUP_SIZE: usize = 32;
-
+/// Each group caches its own copy of the dashboards' data, which two groups do not repay.
+const MIN_GROUP_COUNT: usize = 4;
 /// Groups merge only once they are this many nodes smaller, so that a restart does not merge them.
 const GROUP_SIZE_HYSTERESIS: usize = 4;
 /// As many as a dashboard has panels.
@@ -108,6 +111,8 @@ pub(crate) struct Peers {
     standing_claims: BTreeMap<NodeId, u32>,
     /// Of the smallest groups.
     prefix_bits: u32,
+    /// By the length and the value of a group's prefix.
+    replica_tables: RefCell<BTreeMap<(u32, u64), ReplicaTable>>,
 }
 
 impl Peers {
@@ -125,6 +130,7 @@ impl Peers {
             drivers_until: BTreeMap::new(),
             standing_claims: BTreeMap::new(),
             prefix_bits: 0,
+            replica_tables: RefCell::default(),
         }
     }
 
@@ -139,7 +145,9 @@ impl Peers {
         self.ordered_members = self.members.values().copied().collect();
         self.ordered_members.sort_by_key(Peer::get_group_key);
         let [min_bits, max_bits] = [MIN_GROUP_SIZE, MIN_GROUP_SIZE - GROUP_SIZE_HYSTERESIS]
-            .map(|size| (self.members.len() / size).checked_ilog2().unwrap_or(0));
+            .map(|size| self.members.len() / size)
+            .map(|count| if count < MIN_GROUP_COUNT { 0 } else { count.ilog2() });
+        self.replica_tables.get_mut().clear();
         self.prefix_bits = self.prefix_bits.clamp(min_bits, max_bits);
         self.standing_claims.retain(|id, _| self.members.contains_key(id));
         self.warm_members.retain(|id| self.members.contains_key(id) || !previous.contains_key(id));
@@ -350,6 +358,12 @@ impl Peers {
         group.select_or_widen(&self.ordered_members)
     }
 
+    /// Returns the table for [`Self::get_members`] of `group`.
+    pub(crate) fn get_replica_table(&self, group: Group) -> RefMut<'_, ReplicaTable> {
+        let key = (group.prefix_bits, group.get_prefix(group.key));
+        RefMut::map(self.replica_tables.borrow_mut(), |tables| tables.entry(key).or_default())
+    }
+
     /// Returns the eligible node with the highest rendezvous score for `key`. A change of
     /// membership moves only the keys of the nodes that came or went.
     pub(crate) fn find_owner(&self, key: u64) -> NodeId {
@@ -362,15 +376,15 @@ impl Peers {
         find_highest(group.iter().filter(|peer| peer.id != self.local.id), key)
     }
 
-    /// Returns `count` eligible nodes, or all of them: those with the highest scores for `key` in
-    /// the smallest group that contains `group` and has enough.
+    /// Returns the eligible nodes of the smallest group that contains `group` and has `count` of
+    /// them, by descending score for `key`.
     pub(crate) fn rank_nodes(&self, mut group: Group, key: u64, count: usize) -> Vec<NodeId> {
         while let Some(wider) = group.widen().filter(|_| self.get_eligible(group).len() < count) {
             group = wider;
         }
         let mut ranked = self.get_eligible(group).to_vec();
         ranked.sort_by_cached_key(|peer| Reverse(compute_score(peer, key)));
-        ranked.iter().take(count).map(|peer| peer.id).collect()
+        ranked.iter().map(|peer| peer.id).collect()
     }
 }
 
@@ -426,7 +440,7 @@ mod tests {
 
     #[test]
     fn groups_partition_a_large_cluster() {
-        assert_eq!(create_peers(63).list_neighbours().len(), 62);
+        assert_eq!(create_peers(127).list_neighbours().len(), 126);
         let peers = create_peers(400);
         let groups = (0..8).map(|index| peers.get_eligible(peers.get_local_group().advance(index)));
         let groups = groups.inspect(|group| assert!((32..=70).contains(&group.len())));
@@ -437,8 +451,8 @@ mod tests {
 
     #[test]
     fn groups_do_not_merge_when_a_few_members_leave() {
-        let mut peers = create_peers(64);
-        for (member_count, is_merged) in [(63, false), (56, false), (55, true), (63, true)] {
+        let mut peers = create_peers(128);
+        for (member_count, is_merged) in [(127, false), (112, false), (111, true), (127, true)] {
             peers.set_members((1..=member_count).map(create_peer).collect());
             assert_eq!(peers.get_local_group().widen().is_none(), is_merged);
         }

@@ -184,6 +184,7 @@ impl Scheduler {
         let context = &mut self.context;
         context.now = now;
         context.peers.expire_suspicions(now);
+        self.worker.advance_attempts(now);
         if self.next_timeout.is_some_and(|due| now > due + LOCAL_PAUSE_THRESHOLD) {
             // The peers' silence was this node's fault, so it must not count against them.
             self.drivers.values_mut().for_each(|driver| driver.handle_local_pause(context));
@@ -315,6 +316,7 @@ impl Scheduler {
     }
 
     fn handle_node_lost(&mut self, node_id: NodeId) {
+        self.context.speeds.forget_node(node_id);
         self.prober.handle_node_lost(self.context.now, node_id);
         self.worker.handle_node_lost(&mut self.context, node_id);
         for driver in self.drivers.values_mut() {

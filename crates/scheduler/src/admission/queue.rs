@@ -12,8 +12,8 @@ use crate::costs::compute_yield_seconds;
 use crate::message::QueryLabel;
 
 /// The rest of the objective is for the catalog, the ledger and the error of the estimate.
-const QUEUE_SHARE_OF_OBJECTIVE: f64 = 0.7;
-const MAX_ANALYST_LATENCY_SECONDS: f64 = 30.0;
+const QUEUE_SHARE_OF_OBJECTIVE: f64 = 0.8;
+const MAX_ANALYST_LATENCY_SECONDS: f64 = 20.0;
 /// The panels of one dashboard are admitted however heavy they are, unless an overload is under way.
 const MIN_QUERY_LIMIT: usize = 16;
 /// Bounds the memory of waiting queries, however light they are.
@@ -22,14 +22,16 @@ const PLANNING_SECONDS: f64 = 0.004;
 /// The bounds of [`QueryQueue::correction`]. The lower one leaves room for the other class.
 const MIN_CORRECTION: f64 = 1.15;
 const MAX_CORRECTION: f64 = 8.0;
-/// The weight of one late query in the correction.
-const CORRECTION_GAIN: f64 = 0.3;
+/// A late query multiplies it by this power of its latency over the limit. A heavy panel may be a
+/// little late with half of the threads idle, so only many, or very late ones, lead to refusals.
+const CORRECTION_GAIN: f64 = 0.5;
 /// The time constant of its decay, as a multiple of the latency limit.
-const CORRECTION_LIFETIME: f64 = 8.0;
+const CORRECTION_LIFETIME: f64 = 12.0;
 /// An overload lasts until this multiple of the latency limit after the last refusal.
 const OVERLOAD_LIFETIME: f64 = 3.0;
 /// A query is light if it costs less than this share of the latency limit.
 const LIGHT_QUERY_SHARE: f64 = 0.05;
+const COMPETITION_TIME_CONSTANT: Duration = Duration::from_secs(3);
 /// A live driver sends each worker a message more often.
 const MAX_DRIVER_SILENCE: Duration = Duration::from_secs(6);
 
@@ -43,6 +45,8 @@ pub(crate) struct QueryQueue {
     /// The factor by which queued work has taken longer than its CPU time, and when that was last
     /// raised. It covers whatever else is scarce, such as the network, the store or one busy node.
     correction: (f64, Instant),
+    /// The recent share of this node's threads that a higher class has used.
+    competing_share: f64,
     refused_at: Option<Instant>,
 }
 
@@ -90,6 +94,7 @@ impl QueryQueue {
             entries: BTreeMap::new(),
             planning_count: 0,
             correction: (MIN_CORRECTION, context.now),
+            competing_share: 0.0,
             refused_at: None,
         }
     }
@@ -127,6 +132,12 @@ impl QueryQueue {
         }
     }
 
+    /// Notes that a higher class has used `share` of this node's threads for `elapsed`.
+    pub(crate) fn record_competition(&mut self, share: f64, elapsed: Duration) {
+        let weight = elapsed.div_duration_f64(COMPETITION_TIME_CONSTANT).min(1.0);
+        self.competing_share += weight * (share - self.competing_share);
+    }
+
     pub(crate) fn remove_driver(&mut self, driver: NodeId) {
         self.entries.retain(|_, entry| entry.driver != driver);
     }
@@ -142,7 +153,8 @@ impl QueryQueue {
         if latency_seconds > limit && has_queued && now < entry.heard_at + MAX_DRIVER_SILENCE {
             let sample = (latency_seconds / entry.predicted_seconds)
                 .clamp(correction, MAX_CORRECTION.max(correction));
-            self.correction = (correction + CORRECTION_GAIN * (sample - correction), now);
+            let step = (latency_seconds / limit).powf(CORRECTION_GAIN);
+            self.correction = (sample.min(step * correction), now);
         }
     }
 
@@ -170,7 +182,8 @@ impl QueryQueue {
         let is_overloaded =
             self.refused_at.is_some_and(|time| self.measure_age(now, time) < OVERLOAD_LIFETIME);
         let backlog = self.measure_backlog(context, own_seconds.unwrap_or(0.0));
-        let correction = self.get_correction(now).max(context.costs.estimate_drift());
+        let correction = (self.get_correction(now).max(context.costs.estimate_drift()))
+            .max((MIN_CORRECTION / (1.0 - self.competing_share)).min(MAX_CORRECTION));
         let mut latency_seconds = backlog.predict_latency(correction);
         let mut query_count = self.entries.len();
         match own_seconds {

@@ -54,11 +54,11 @@ impl TestNode {
 
 #[test]
 fn burst_is_limited_by_its_cost_and_by_the_objective() {
-    assert_eq!([2, 20].map(|millis| TestNode::new().fill_dashboard_queue(millis)), [913, 91]);
+    assert_eq!([2, 20].map(|millis| TestNode::new().fill_dashboard_queue(millis)), [1043, 104]);
     let mut node = TestNode::new();
     node.context.options.dashboard_latency_objective = Duration::from_secs(1);
     node.queues[0] = QueryQueue::new(&node.context, WorkloadClass::Dashboard);
-    assert_eq!(node.fill_dashboard_queue(20), 30);
+    assert_eq!(node.fill_dashboard_queue(20), 34);
 }
 
 #[test]
@@ -80,7 +80,7 @@ fn late_queue_lowers_the_limit_for_a_while() {
     node.finish_dashboards_after(5);
     assert!(node.fill_dashboard_queue(20) < initial_count / 2);
     node.finish_dashboards_after(1);
-    node.finish_dashboards_after(200);
+    node.finish_dashboards_after(400);
     assert_eq!(node.fill_dashboard_queue(20), initial_count);
 }
 
@@ -96,4 +96,14 @@ fn queue_that_is_full_of_heavy_panels_admits_light_ones() {
     let mut node = TestNode::new();
     assert_eq!(node.fill_dashboard_queue(1000), 16);
     assert!((50..100).contains(&node.fill_dashboard_queue(10)));
+}
+
+#[test]
+fn analysts_get_a_shorter_queue_while_dashboards_use_the_threads() {
+    let [idle_count, busy_count] = [0.0, 1.0].map(|share| {
+        let mut node = TestNode::new();
+        node.queues[1].record_competition(share, Duration::from_secs(10));
+        node.fill_queue(WorkloadClass::Analyst, "maria", 50)
+    });
+    assert!(5 * busy_count < idle_count, "{busy_count} {idle_count}");
 }

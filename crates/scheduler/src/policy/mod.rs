@@ -22,11 +22,14 @@ use shoal_core::{AttemptKind, NodeId, QueryGraph, TaskIndex, TestSwitch, Workloa
 use self::estimator::Estimator;
 use self::queues::TaskQueues;
 pub(crate) use self::relocation::{Relocations, RepeatBudget};
+pub(crate) use self::replicas::ReplicaTable;
 use self::replicas::{ScanReplicas, Suitability};
+use crate::Mechanism;
 use crate::context::Context;
 use crate::costs::Work;
 use crate::lease_table::{Batch, Lease, LeaseTable};
 use crate::peers::Group;
+use crate::speeds::Slowdowns;
 
 /// Below this, the fixed cost of a batch outweighs spreading tasks over more threads.
 const MIN_BATCH_TIME: Duration = Duration::from_millis(5);
@@ -42,6 +45,7 @@ pub(crate) struct Policy {
     class: WorkloadClass,
     /// The nodes among which tasks are placed.
     pub(crate) group: Group,
+    slowdowns: Slowdowns,
     stages: Vec<StagePolicy>,
     /// The nodes that get no tasks of this query, because they lack a resource for them.
     pub(crate) exhausted_workers: BTreeSet<NodeId>,
@@ -85,9 +89,13 @@ impl Policy {
             estimator: Estimator::new(stage, &context.costs),
             placed_release_count: None,
         });
+        let group = placement::choose_group(context, graph, class);
+        let is_balanced = context.options.is_enabled(Mechanism::Balancing);
+        let compared = if is_balanced { context.peers.get_eligible(group) } else { &[] };
         Self {
             class,
-            group: placement::choose_group(context, graph, class),
+            group,
+            slowdowns: context.speeds.compare_nodes(compared),
             stages: stages.collect(),
             exhausted_workers: BTreeSet::new(),
             late_workers: BTreeSet::new(),

@@ -1,13 +1,13 @@
 //! Queues each task at a preferred node. That is only a preference: nothing runs until a node claims.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::zip;
 use std::time::{Duration, Instant};
 
 use shoal_core::{InputMode, NodeId, QueryGraph, TaskIndex, Tasks, WorkloadClass};
 
 use super::replicas::{ScanReplicas, Suitability, derive_slot_key};
-use super::{NODES_PER_COLD_NODE, Policy};
+use super::{MIN_BATCH_TIME, NODES_PER_COLD_NODE, Policy};
 use crate::context::Context;
 use crate::costs::{list_scan_tasks, measure_task};
 use crate::lease_table::{Lease, LeaseTable};
@@ -92,6 +92,7 @@ impl Policy {
                     let is_balanced = context.options.is_enabled(Mechanism::Balancing);
                     let replicas = ScanReplicas::new(
                         context.peers.get_members(self.group),
+                        &mut context.peers.get_replica_table(self.group),
                         scan_tasks,
                         is_balanced,
                     );
@@ -108,8 +109,9 @@ impl Policy {
                     let target = self.choose_scan_node(context, key, chosen[task as usize], None);
                     target.unwrap_or((context.node_id, false))
                 });
-                let targets = targets.collect();
+                let mut targets: Vec<_> = targets.collect();
                 self.stages[index].replicas = Some(replicas);
+                self.unload_slower_nodes(context, index, tasks, &mut targets);
                 targets
             }
             Tasks::Buckets(_) => {
@@ -121,6 +123,42 @@ impl Policy {
         self.enqueue_tasks(context.now, index, tasks, &targets);
         receivers.extend(targets.into_iter().map(|(node_id, _)| node_id));
         receivers
+    }
+
+    /// Moves tasks from the slower nodes to other replicas that have them cached, while those would
+    /// finish earlier.
+    fn unload_slower_nodes(
+        &self,
+        context: &Context,
+        index: usize,
+        tasks: &[TaskIndex],
+        targets: &mut [Target],
+    ) {
+        let stage = &self.stages[index];
+        let Some(replicas) = &stage.replicas else { return };
+        let mut loads = BTreeMap::<_, u64>::new();
+        for (&task, &(node_id, _)) in zip(tasks, &*targets) {
+            *loads.entry(node_id).or_default() += stage.queues.costs[task as usize];
+        }
+        for (&task, target) in zip(tasks, targets) {
+            let (from, cost) = (target.0, stage.queues.costs[task as usize]);
+            let is_faster = |&to: &NodeId| {
+                self.slowdowns.get_factor(to) < self.slowdowns.get_factor(from)
+                    && self.rate_node(context, to) == Suitability::Ready
+                    && self.is_cached(context, index, task, to)
+            };
+            let Some(to) = replicas.get_pair(task).into_iter().find(is_faster) else { continue };
+            let estimate_finish = |node_id, load: u64| {
+                let thread_cost = load / u64::from(context.peers.get_thread_count(node_id));
+                let time = stage.estimator.estimate_compute_time(thread_cost.max(cost));
+                time.mul_f64(self.slowdowns.get_factor(node_id))
+            };
+            let (from_load, to_load) = (loads[&from], loads.get(&to).unwrap_or(&0) + cost);
+            if estimate_finish(to, to_load) + MIN_BATCH_TIME < estimate_finish(from, from_load) {
+                loads.extend([(from, from_load - cost), (to, to_load)]);
+                *target = (to, false);
+            }
+        }
     }
 
     pub(super) fn enqueue_tasks(
@@ -217,7 +255,7 @@ impl Policy {
         }
     }
 
-    /// Divides buckets into runs of equal cost over as few nodes as their bytes justify. Little
+    /// Divides buckets into runs of equal duration over as few nodes as their bytes justify. Little
     /// work stays on the driver, which usually has its inputs already.
     fn spread_buckets(
         &self,
@@ -236,6 +274,7 @@ impl Policy {
         if (width <= 1 || stage.queues.costs.len() == 1)
             && context.peers.is_eligible(driver)
             && is_usable(&driver)
+            && (width <= 1 || self.slowdowns.get_factor(driver) == 1.0)
         {
             return Some(vec![(driver, false); buckets.len()]);
         }
@@ -246,15 +285,22 @@ impl Policy {
             width + self.exhausted_workers.len() + self.late_workers.len() + excluded.iter().len(),
         );
         nodes.retain(is_usable);
-        nodes.sort_by_key(|node_id| self.late_workers.contains(node_id));
+        nodes.sort_by_key(|&id| {
+            (self.late_workers.contains(&id), self.slowdowns.get_factor(id) > 1.0)
+        });
         nodes.truncate(width);
+        let add_speed = |total: &mut f64, &id: &NodeId| {
+            *total += f64::from(context.peers.get_thread_count(id)) / self.slowdowns.get_factor(id);
+            Some(*total)
+        };
+        let speed_totals: Vec<_> = nodes.iter().scan(0.0, add_speed).collect();
+        let speed_per_byte = speed_totals.last()? / (total_cost + 1) as f64;
         let mut preceding_cost = 0;
         let choose_node = |&bucket: &TaskIndex| {
             let cost = stage.queues.costs[bucket as usize];
-            let midpoint = u128::from(preceding_cost + cost / 2);
+            let midpoint = (preceding_cost + cost / 2) as f64 * speed_per_byte;
             preceding_cost += cost;
-            let rank = midpoint * nodes.len() as u128 / u128::from(total_cost + 1);
-            Some((*nodes.get(rank as usize)?, false))
+            Some((*nodes.get(speed_totals.partition_point(|&total| total <= midpoint))?, false))
         };
         buckets.iter().map(choose_node).collect()
     }

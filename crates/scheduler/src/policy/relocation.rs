@@ -23,6 +23,8 @@ const DEVIATION_FACTOR: u32 = 2;
 /// A stage is expected to end once this share of its workers has finished. Work that ends sooner
 /// delays nothing, and until then no other node is known to be free.
 const STAGE_END_PERCENTILE: usize = 75;
+/// An overdue batch is expected to need this multiple of its delay so far.
+const OVERDUE_BATCH_FACTOR: u32 = 3;
 /// A worker is presumed to have stopped after this many intervals without the expected message.
 const SILENT_INTERVAL_COUNT: u32 = 3;
 /// The finish time of work on such a node.
@@ -86,7 +88,8 @@ impl StagePolicy {
         let thread_cost = queue.cost / u64::from(context.peers.get_thread_count(owner));
         let last_cost =
             queue.list_stealable_tasks().next().map(|it| self.queues.costs[it as usize]);
-        estimate_remaining_time(context.now, queue.start_expected_at)
+        // A start that is overdue is expected to be late by as much again.
+        (queue.start_expected_at - context.now).max(context.now - queue.start_expected_at)
             + self.estimator.estimate_latency(thread_cost.max(last_cost.unwrap_or(0)), false)
     }
 
@@ -109,14 +112,8 @@ impl StagePolicy {
         } else {
             lease.granted_at + latency
         };
-        estimate_remaining_time(context.now, due)
+        (due - context.now).max(OVERDUE_BATCH_FACTOR * (context.now - due))
     }
-}
-
-/// Returns the time until something that is expected at `due`. What is overdue is expected to be
-/// late by as much again.
-fn estimate_remaining_time(now: Instant, due: Instant) -> Duration {
-    (due - now).max(now - due)
 }
 
 /// Work on a silent node moves whatever the budget, or its query would make no progress.
@@ -276,6 +273,7 @@ impl Policy {
                 for task in queue.list_stealable_tasks() {
                     let task_cost = queues.costs[task as usize];
                     let latency = estimator.estimate_latency(cost + task_cost, is_cold);
+                    let latency = latency.mul_f64(self.slowdowns.get_factor(thief.id));
                     let is_full = estimator.estimate_cpu_time(cost, is_cold)
                         >= self.get_max_batch_time()
                         || chosen.len() == get_max_batch_length();

@@ -3,8 +3,6 @@
 //! They are the top two by rendezvous hash among all members of the group, excluded ones included.
 //! So every driver uses the same two nodes for a file range, and only those need to cache it.
 
-use std::collections::BTreeMap;
-
 use shoal_core::{NodeId, ScanTask, TaskIndex};
 
 use crate::Peer;
@@ -34,6 +32,24 @@ pub(super) enum Suitability {
     Ready,
 }
 
+/// The two replicas of each slot, as indexes of one list of members. A slot is scored on its first
+/// use, so placing a task takes constant time until the membership changes.
+pub(crate) struct ReplicaTable(Vec<Option<[u32; 2]>>);
+
+impl Default for ReplicaTable {
+    fn default() -> Self {
+        Self(vec![None; SLOT_COUNT as usize])
+    }
+}
+
+impl ReplicaTable {
+    fn find_pair(&mut self, members: &[Peer], locality_key: u64) -> [usize; 2] {
+        let score_slot = || find_top_two(members, derive_slot_key(locality_key));
+        let pair = self.0[(locality_key % SLOT_COUNT) as usize].get_or_insert_with(score_slot);
+        pair.map(|index| index as usize)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct ScanReplicas {
     members: Vec<Peer>,
@@ -45,11 +61,14 @@ pub(super) struct ScanReplicas {
 }
 
 impl ScanReplicas {
-    pub(super) fn new(members: &[Peer], tasks: &[ScanTask], is_balanced: bool) -> Self {
-        let mut slot_pairs = BTreeMap::new();
-        let mut pairs: Vec<_> = (tasks.iter().map(|task| derive_slot_key(task.locality_key)))
-            .map(|key| *slot_pairs.entry(key).or_insert_with(|| find_top_two(members, key)))
-            .collect();
+    pub(super) fn new(
+        members: &[Peer],
+        table: &mut ReplicaTable,
+        tasks: &[ScanTask],
+        is_balanced: bool,
+    ) -> Self {
+        let mut pairs: Vec<_> =
+            tasks.iter().map(|task| table.find_pair(members, task.locality_key)).collect();
         let mut balancing_order: Vec<_> =
             tasks.iter().map(measure_task).enumerate().filter(|_| is_balanced).collect();
         balancing_order.sort_unstable_by_key(|&(index, cost)| (cost, tasks[index].locality_key));
@@ -125,9 +144,9 @@ pub(super) fn derive_slot_key(locality_key: u64) -> u64 {
 }
 
 /// Returns the indexes of the two members with the highest scores for `key`.
-fn find_top_two(members: &[Peer], key: u64) -> [usize; 2] {
+fn find_top_two(members: &[Peer], key: u64) -> [u32; 2] {
     let mut top = [(0, 0); 2];
-    for (index, peer) in members.iter().enumerate() {
+    for (index, peer) in (0..).zip(members) {
         let entry = (compute_score(peer, key), index);
         if entry > top[1] {
             top = [top[0].max(entry), top[0].min(entry)];
@@ -157,7 +176,7 @@ mod tests {
 
     fn create_replicas(keys: Range<u64>, is_balanced: bool) -> ScanReplicas {
         let peers: Vec<_> = (0..40).map(create_peer).collect();
-        ScanReplicas::new(&peers, &create_tasks(keys), is_balanced)
+        ScanReplicas::new(&peers, &mut ReplicaTable::default(), &create_tasks(keys), is_balanced)
     }
 
     /// The first `ineligible_count` nodes are ineligible.
@@ -187,6 +206,22 @@ mod tests {
         assert!(measure_imbalance(&place_tasks(&create_replicas(0..520, false), 0, false)) > 1.5);
         let imbalance = measure_imbalance(&place_tasks(&create_replicas(0..520, true), 0, false));
         assert!(imbalance < 1.12, "{imbalance}");
+    }
+
+    #[test]
+    fn join_moves_only_the_share_of_the_new_node() {
+        for node_count in [3, 10, 64, 127] {
+            let peers: Vec<_> = (0..node_count).map(create_peer).collect();
+            let [before, after] = [&peers[1..], &peers].map(|members| {
+                let tasks = create_tasks(0..8000);
+                ScanReplicas::new(members, &mut ReplicaTable::default(), &tasks, true)
+            });
+            let count_moved = |task| {
+                after.get_pair(task).iter().filter(|id| !before.get_pair(task).contains(id)).count()
+            };
+            let moved_share = (0..8000).map(count_moved).sum::<usize>() as f64 / 16_000.0;
+            assert!((0.7..1.5).contains(&(moved_share * node_count as f64)), "{node_count}");
+        }
     }
 
     #[test]

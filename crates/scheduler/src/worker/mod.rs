@@ -1,5 +1,7 @@
 //! Claims work from drivers when this node has room for it, and runs it under leases.
 
+mod occupancy;
+
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
@@ -9,6 +11,9 @@ use shoal_core::{
     WorkloadClass,
 };
 
+use self::occupancy::{
+    Attempt, IO_WAIT_THRESHOLD, Occupancy, PendingClaim, compute_room, sum_remaining_times,
+};
 use crate::admission::{QueryQueue, QueryQueues};
 use crate::context::Context;
 use crate::message::{
@@ -19,22 +24,19 @@ use crate::{Action, FinishedAttempt};
 pub(crate) const RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
 /// Outputs outlive their driver by this long, so that the next driver can use them.
 const RETENTION_PERIOD: Duration = Duration::from_secs(30);
-/// A claim or a load that takes longer than this waits on the network and occupies no thread.
-const IO_WAIT_THRESHOLD: Duration = Duration::from_millis(8);
 /// An offer whose claim is unanswered for this long is forgotten. A live driver repeats it.
 const CLAIM_TIMEOUT: Duration = Duration::from_millis(400);
-/// Bounds the memory of batches that are loading or loaded, for each class.
-const MAX_ATTEMPTS_PER_THREAD: u32 = 8;
-/// More concurrent shuffles would not finish sooner, but share the link regardless of their ranks.
-const MAX_FETCHES_PER_THREAD: u32 = 2;
-/// An older batch keeps no other query from being leased, because its end cannot be foreseen.
-const LONG_BATCH_AGE: Duration = Duration::from_millis(200);
+/// An analyst's query that has had less compute time on this node always gets a batch.
+const SMALL_QUERY_TIME: Duration = Duration::from_millis(100);
+const PROGRESS_RESOLUTION: Duration = Duration::from_millis(1);
 
 pub(crate) struct Worker {
     thread_count: u32,
     queries: BTreeMap<QueryId, QueryState>,
     offers: BTreeMap<OfferKey, OpenOffer>,
     attempts: BTreeMap<AttemptId, Attempt>,
+    /// The time up to which the progress of `attempts` has been estimated.
+    advanced_at: Instant,
     /// The highest sequence number granted by each driver. An attempt ID must never run twice,
     /// because the two outputs could differ, so a repeated grant is ignored.
     granted_sequences: BTreeMap<NodeId, u64>,
@@ -72,46 +74,6 @@ struct OpenOffer {
     pending_claim: Option<PendingClaim>,
 }
 
-#[derive(Clone, Copy)]
-struct PendingClaim {
-    batch_count: u32,
-    sent_at: Instant,
-}
-
-impl PendingClaim {
-    fn measure_occupancy(self, now: Instant, rank: Rank) -> Occupancy {
-        Occupancy {
-            rank,
-            batch_count: self.batch_count,
-            needs_thread: now < self.sent_at + IO_WAIT_THRESHOLD,
-            is_long: false,
-            is_fetching: false,
-            remaining_time: Duration::ZERO,
-        }
-    }
-}
-
-struct Attempt {
-    query_id: QueryId,
-    task_count: usize,
-    started_at: Instant,
-    estimated_time: Duration,
-    is_scan: bool,
-    /// `None` once the inputs are loaded.
-    loading_since: Option<Instant>,
-    renewed_at: Instant,
-}
-
-/// Batches that run here, or will when a claim is answered.
-struct Occupancy {
-    rank: Rank,
-    batch_count: u32,
-    needs_thread: bool,
-    is_long: bool,
-    is_fetching: bool,
-    remaining_time: Duration,
-}
-
 /// The order in which queries are served: least service first, by user and then by query.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
@@ -130,6 +92,7 @@ impl Worker {
             queries: BTreeMap::new(),
             offers: BTreeMap::new(),
             attempts: BTreeMap::new(),
+            advanced_at: context.now,
             granted_sequences: BTreeMap::new(),
             unanswered_offers: Vec::new(),
             queues: [WorkloadClass::Dashboard, WorkloadClass::Analyst]
@@ -249,6 +212,7 @@ impl Worker {
             task_count: tasks.len(),
             started_at: context.now,
             estimated_time: compute_time,
+            served_time: Duration::ZERO,
             is_scan: !descriptors.is_empty(),
             loading_since: Some(context.now),
             renewed_at: context.now,
@@ -270,6 +234,28 @@ impl Worker {
         context.emit(Action::StartAttempt { assignment, inline_limit_bytes });
     }
 
+    /// Credits the time since the last call to the dashboards' batches that the executor runs first.
+    pub(crate) fn advance_attempts(&mut self, now: Instant) {
+        let elapsed = now - self.advanced_at;
+        if elapsed < PROGRESS_RESOLUTION {
+            return;
+        }
+        self.advanced_at = now;
+        let mut runnable: Vec<_> = (self.attempts.iter())
+            .filter(|(_, it)| it.loading_since.is_none())
+            .filter(|(_, it)| !it.is_long(now, WorkloadClass::Dashboard))
+            .map(|(&attempt_id, attempt)| (self.compute_rank(attempt.query_id), attempt_id))
+            .filter(|(rank, _)| rank.class == WorkloadClass::Dashboard)
+            .collect();
+        runnable.sort_unstable();
+        runnable.truncate(self.thread_count as usize);
+        let dashboard_share = runnable.len() as f64 / f64::from(self.thread_count.max(1));
+        self.queues[WorkloadClass::Analyst as usize].record_competition(dashboard_share, elapsed);
+        for (_, attempt_id) in runnable {
+            self.attempts.entry(attempt_id).and_modify(|it| it.served_time += elapsed);
+        }
+    }
+
     pub(crate) fn handle_attempt_loaded(&mut self, attempt_id: AttemptId) {
         if let Some(attempt) = self.attempts.get_mut(&attempt_id) {
             attempt.loading_since = None;
@@ -287,6 +273,7 @@ impl Worker {
         self.has_changed = true;
         if let Ok(finished) = &result {
             self.record_service(attempt.query_id, finished.summary.compute_time);
+            context.speeds.record_batch(attempt.estimated_time, finished.summary.compute_time);
         }
         let has_standing_claim = result.is_ok() && context.peers.is_eligible(context.node_id);
         let report = ToDriver::Report { attempt_id, result, has_standing_claim };
@@ -361,7 +348,7 @@ impl Worker {
             return;
         }
         if self.offers.values().any(|open| open.pending_claim.is_none()) {
-            let mut occupancy = self.measure_occupancy(context.now);
+            let mut occupancy = self.measure_occupancy(context);
             for class in [WorkloadClass::Dashboard, WorkloadClass::Analyst] {
                 for kind in [OfferKind::Preferred, OfferKind::IfIdle] {
                     self.send_claims(context, &mut occupancy, class, kind);
@@ -380,21 +367,25 @@ impl Worker {
         class: WorkloadClass,
         kind: OfferKind,
     ) {
-        let mut previous = None;
-        while let Some((rank, key)) = (self.offers.iter())
+        let mut candidates: Vec<_> = (self.offers.iter())
             .filter(|(_, it)| {
                 (it.rank.class, it.offer.kind) == (class, kind) && it.pending_claim.is_none()
             })
             .map(|(&key, open)| (open.rank, key))
-            .filter(|&candidate| Some(candidate) > previous)
-            .min()
-        {
-            previous = Some((rank, key));
+            .collect();
+        candidates.sort_unstable();
+        for (rank, key) in candidates {
             let (batch_count, idle_thread_count) =
                 compute_room(self.thread_count, occupancy, rank, kind);
+            let has_batches = occupancy.iter().any(|entry| entry.rank == rank);
+            // Ranks count only finished batches, so endless ones would outrank a small query.
+            let is_analyst_offer = (class, kind) == (WorkloadClass::Analyst, OfferKind::Preferred);
+            let is_small = self.queries[&key.query_id].compute_time < SMALL_QUERY_TIME;
+            let batch_count =
+                batch_count.max((is_analyst_offer && is_small && !has_batches).into());
             if batch_count == 0 {
-                // Unless the query's own batches are the obstacle, no later query has room.
-                if occupancy.iter().any(|entry| entry.rank == rank) {
+                // Unless the query's own batches are the obstacle, no later dashboard has room.
+                if has_batches || is_analyst_offer {
                     continue;
                 }
                 return;
@@ -405,6 +396,7 @@ impl Worker {
                 backlog: sum_remaining_times(occupancy, rank) / self.thread_count.max(1),
                 known_stages: self.queries[&key.query_id].fragments.keys().copied().collect(),
                 is_warm: context.peers.is_warm(context.node_id),
+                slowdown: context.speeds.get_local_slowdown(),
             };
             context.send(key.driver, key.query_id, ToDriver::Claim(claim));
             let claim = PendingClaim { batch_count, sent_at: context.now };
@@ -438,16 +430,10 @@ impl Worker {
         }
     }
 
-    fn measure_occupancy(&self, now: Instant) -> Vec<Occupancy> {
-        let is_recent = |time: Instant| now < time + IO_WAIT_THRESHOLD;
-        let attempts = self.attempts.values().map(|attempt| Occupancy {
-            rank: self.compute_rank(attempt.query_id),
-            batch_count: 1,
-            needs_thread: attempt.loading_since.is_none_or(is_recent),
-            is_fetching: attempt.loading_since.is_some() && !attempt.is_scan,
-            is_long: now >= attempt.started_at + LONG_BATCH_AGE,
-            remaining_time: attempt.estimated_time.saturating_sub(now - attempt.started_at),
-        });
+    fn measure_occupancy(&self, context: &Context) -> Vec<Occupancy> {
+        let now = context.now;
+        let attempts = (self.attempts.values())
+            .map(|attempt| attempt.measure_occupancy(context, self.compute_rank(attempt.query_id)));
         let claims = (self.offers.values())
             .filter_map(|open| Some(open.pending_claim?.measure_occupancy(now, open.rank)));
         attempts.chain(claims).collect()
@@ -501,49 +487,6 @@ impl Worker {
             context.send(driver, query_id, ToDriver::Renew(attempts));
         }
     }
-}
-
-/// Returns the estimated compute time of the batches that run before a new one of `rank`.
-fn sum_remaining_times(occupancy: &[Occupancy], rank: Rank) -> Duration {
-    occupancy.iter().filter(|entry| entry.rank <= rank).map(|entry| entry.remaining_time).sum()
-}
-
-/// Returns how many batches to claim for an offer, and how many of them have an idle thread.
-///
-/// Preferred tasks wait only for work of a lesser rank, because the executor preempts the rest, and
-/// a few are claimed ahead so that no thread waits for a round trip. An idle thread is one that no
-/// work of the same or a higher class will want, even after loading.
-fn compute_room(
-    thread_count: u32,
-    occupancy: &[Occupancy],
-    rank: Rank,
-    kind: OfferKind,
-) -> (u32, u32) {
-    let count_batches = |is_counted: &dyn Fn(&Occupancy) -> bool| -> u32 {
-        occupancy.iter().filter(|entry| is_counted(entry)).map(|entry| entry.batch_count).sum()
-    };
-    let in_class = count_batches(&|entry| entry.rank.class == rank.class);
-    let is_obstacle = |entry: &Occupancy| entry.rank == rank || !entry.is_long;
-    let ahead =
-        count_batches(&|entry| entry.needs_thread && entry.rank <= rank && is_obstacle(entry));
-    let ahead_in_class = count_batches(&|entry| {
-        entry.rank.class == rank.class && entry.rank <= rank && is_obstacle(entry)
-    });
-    let fetching = count_batches(&|entry| entry.is_fetching && entry.rank <= rank);
-    let competing = count_batches(&|entry| entry.rank.class <= rank.class);
-
-    let memory_room = (thread_count * MAX_ATTEMPTS_PER_THREAD).saturating_sub(in_class);
-    let idle_thread_count = thread_count.saturating_sub(competing).min(memory_room);
-    let batch_count = match kind {
-        OfferKind::IfIdle => idle_thread_count,
-        // The first query of each class always gets a batch, whatever the others hold.
-        OfferKind::Preferred => (thread_count + thread_count.div_ceil(4))
-            .saturating_sub(ahead)
-            .min(memory_room)
-            .min((thread_count * MAX_FETCHES_PER_THREAD).saturating_sub(fetching))
-            .max(u32::from(ahead_in_class == 0)),
-    };
-    (batch_count, idle_thread_count)
 }
 
 #[cfg(test)]

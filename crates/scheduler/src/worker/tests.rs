@@ -15,13 +15,22 @@ struct Fixture {
     running: Vec<(QueryId, AttemptId)>,
     deferred: Vec<QueryId>,
     attempt_count: u64,
+    /// Of each batch.
+    estimated_time: Duration,
 }
 
 impl Fixture {
     fn new() -> Self {
         let context = create_context(1, 1);
-        let (running, deferred, attempt_count) = Default::default();
-        Self { worker: Worker::new(&context), context, running, deferred, attempt_count }
+        let (running, deferred, attempt_count, estimated_time) = Default::default();
+        Self {
+            worker: Worker::new(&context),
+            context,
+            running,
+            deferred,
+            attempt_count,
+            estimated_time,
+        }
     }
 
     /// The query's ID is also its accept time in milliseconds.
@@ -58,7 +67,7 @@ impl Fixture {
             descriptors: Vec::new(),
             inputs: Vec::new(),
             inline_limit_bytes: None,
-            compute_time: Duration::ZERO,
+            compute_time: self.estimated_time,
         };
         let fragments = vec![(0, Bytes::new())];
         let grant = Grant { leases: vec![lease], fragments, next_offer: Some(OFFER) };
@@ -122,7 +131,29 @@ fn endless_batches_keep_no_query_from_starting() {
             for &(_, attempt_id) in &fixture.running {
                 fixture.worker.handle_attempt_loaded(attempt_id);
             }
-            fixture.context.now += LONG_BATCH_AGE;
+            fixture.context.now += occupancy::MAX_OVERRUN;
+            fixture.worker.advance_attempts(fixture.context.now);
         }
     }
+}
+
+#[test]
+fn batches_that_only_wait_keep_later_dashboards_from_being_claimed() {
+    let mut fixture = Fixture::new();
+    fixture.estimated_time = Duration::from_millis(400);
+    fixture.offer_query(1, WorkloadClass::Dashboard, 1);
+    for &(_, attempt_id) in &fixture.running {
+        fixture.worker.handle_attempt_loaded(attempt_id);
+    }
+    fixture.context.now += Duration::from_millis(300);
+    fixture.worker.advance_attempts(fixture.context.now);
+    fixture.offer_query(2, WorkloadClass::Dashboard, 1);
+    assert_eq!(fixture.deferred, [QueryId(2)]);
+}
+
+#[test]
+fn small_query_of_an_analyst_is_claimed_at_once() {
+    let mut fixture = Fixture::new();
+    (1..=20).for_each(|id| fixture.offer_query(id, WorkloadClass::Analyst, id));
+    assert_eq!(fixture.running.last().unwrap().0, QueryId(20));
 }

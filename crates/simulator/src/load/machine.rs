@@ -34,6 +34,8 @@ pub(super) struct Machine {
     pub(super) transferred_bytes: u64,
     pub(super) cache: Cache,
     slowdown: f64,
+    /// Applies while no fault does.
+    base_slowdown: f64,
 }
 
 pub(super) struct Attempt {
@@ -51,6 +53,7 @@ impl Machine {
     pub(super) fn new(node: Node, options: &LoadOptions) -> Self {
         let capacity_bytes = options.cache_megabytes * 1_000_000 * u64::from(options.threads);
         Self {
+            base_slowdown: if node.machine % 5 == 4 { options.speed_ratio } else { 1.0 },
             node,
             slow_kind: None,
             attempts: BTreeMap::new(),
@@ -70,7 +73,7 @@ impl Machine {
     }
 
     pub(super) fn get_cpu_slowdown(&self) -> f64 {
-        if self.slow_kind == Some(SlowKind::Cpu) { self.slowdown } else { 1.0 }
+        if self.slow_kind == Some(SlowKind::Cpu) { self.slowdown } else { self.base_slowdown }
     }
 
     /// Returns what the link of `kind` adds to the latency in one direction.
@@ -89,7 +92,8 @@ impl Machine {
     /// Queues work on the control thread, and returns when it ends.
     pub(super) fn run_on_control_thread(&mut self, now: Time, cpu_time: Duration) -> Time {
         let phase = Duration::from_nanos((now.as_nanos() % CPU_QUOTA_PERIOD.as_nanos()) as u64);
-        let is_throttled = phase > CPU_QUOTA_PERIOD.div_f64(self.get_cpu_slowdown());
+        let is_throttled = self.slow_kind == Some(SlowKind::Cpu)
+            && phase > CPU_QUOTA_PERIOD.div_f64(self.slowdown);
         let start = if is_throttled { now + CPU_QUOTA_PERIOD - phase } else { now };
         let duration = self.charge_overhead(cpu_time);
         self.control_thread.enqueue_work(start, duration)

@@ -58,6 +58,9 @@ pub struct LoadOptions {
     /// How many times slower a slow CPU is
     #[arg(long, default_value_t = 10.0)]
     pub slowdown: f64,
+    /// How many times slower every fifth machine is, at all times
+    #[arg(long, default_value_t = 1.0)]
+    pub speed_ratio: f64,
     /// The seconds between two kills of a node, which is then replaced
     #[arg(long)]
     pub kill_every: Option<u64>,
@@ -76,6 +79,8 @@ pub enum WorkloadKind {
     Uniform,
     /// Panels whose costs differ a thousandfold, a third of them with large shuffles, and analysts
     Mixed,
+    /// Single queries over random days, whose few large tasks take up to 0.4 s each, and analysts
+    LargeFiles,
 }
 
 /// The resource of a node that is slow.

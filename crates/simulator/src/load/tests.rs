@@ -31,3 +31,14 @@ fn slow_link_is_detected_and_a_saturated_one_is_not() {
     assert_eq!(saturated.slow_verdict_count, 0, "{saturated}");
     assert!(saturated.compute_goodput() > 0.2, "{saturated}");
 }
+
+#[test]
+fn slower_machine_gets_a_smaller_share() {
+    let [balanced, unbalanced] = ["", "--disable balancing"].map(|switch| {
+        let arguments = format!(
+            "load --workload large-files --nodes 10 --speed-ratio 2.5 --duration 30 {switch}"
+        );
+        run_load(&LoadOptions::parse_from(arguments.split_whitespace())).compute_dashboard_p99()
+    });
+    assert!(balanced < unbalanced.mul_f64(0.9), "{balanced:?} {unbalanced:?}");
+}

@@ -53,7 +53,7 @@ pub(super) struct Workload {
 
 impl Workload {
     pub(super) fn new(options: &LoadOptions) -> Self {
-        const SAMPLE_COUNT: u32 = 200;
+        const SAMPLE_COUNT: u32 = 1000;
         let mut workload = Self {
             random: SmallRng::seed_from_u64(0),
             kind: options.workload,
@@ -74,11 +74,57 @@ impl Workload {
 
     /// Returns the panels of one dashboard, and sometimes an analyst's query.
     pub(super) fn draw_refresh(&mut self, now: Time, cost_factor: f64) -> Vec<PlannedQuery> {
+        if self.kind == WorkloadKind::LargeFiles {
+            return vec![self.draw_large_file_query(cost_factor)];
+        }
         let has_analyst = self.kind == WorkloadKind::Mixed && self.random.random_bool(0.4);
         let panels = (0..PANEL_COUNT).map(|panel| (WorkloadClass::Dashboard, panel));
         (panels.chain(has_analyst.then_some((WorkloadClass::Analyst, 0))))
             .map(|(class, panel)| self.draw_query(now, class, panel, cost_factor))
             .collect()
+    }
+
+    fn draw_user(&mut self, class: WorkloadClass) -> String {
+        match class {
+            WorkloadClass::Dashboard => "dashboard".to_owned(),
+            WorkloadClass::Analyst => format!("analyst{}", self.random.random_range(0..30)),
+        }
+    }
+
+    /// The sizes and rates follow the profiles of the mixed benchmark on its reference cluster.
+    fn draw_large_file_query(&mut self, cost_factor: f64) -> PlannedQuery {
+        const DAY_COUNT: u64 = 32;
+        let is_analyst = self.random.random_ratio(1, 21);
+        let class = if is_analyst { WorkloadClass::Analyst } else { WorkloadClass::Dashboard };
+        let template = self.random.random_range(if is_analyst { 32..40 } else { 0..32 });
+        let has_large_shuffle = template >= 24;
+        let (day_count, tasks_per_day) = match template {
+            32.. => (self.random.random_range(3..=15), 4),
+            24.. => (self.random.random_range(1..=4), 6),
+            _ => ([1, 2, 8, 31][self.random.random_range(0..4)], 3),
+        };
+        let first_day = self.random.random_range(0..=DAY_COUNT - day_count);
+        let task_count = day_count * tasks_per_day;
+        let files = (0..task_count).map(|index| FileRange {
+            key: xxh3_64_with_seed(&(first_day * tasks_per_day + index).to_le_bytes(), 0),
+            size_bytes: 40_000_000,
+        });
+        let weight = 0.35 * 1.3_f64.powi((template % 8) as i32);
+        let create_model = |nanos_per_byte, selectivity, bucket_count| StageModel {
+            nanos_per_byte,
+            selectivity,
+            fixed_output_bytes: 4000,
+            bucket_count,
+        };
+        let mut builder = GraphBuilder { template, cost_factor, ..GraphBuilder::default() };
+        if has_large_shuffle {
+            builder.add_scan(create_model(4.0 * weight, 0.15 * weight, 160), files);
+            builder.add_consumer(create_model(15.0, 0.0, 1));
+        } else {
+            builder.add_scan(create_model(0.25 * weight, 0.0, 1), files);
+        }
+        builder.add_consumer(create_model(4.0, 0.0, 1));
+        builder.finish_query(class, self.draw_user(class), has_large_shuffle)
     }
 
     fn draw_query(
@@ -88,14 +134,11 @@ impl Workload {
         panel: u64,
         cost_factor: f64,
     ) -> PlannedQuery {
-        let user = match class {
-            WorkloadClass::Dashboard => "dashboard".to_owned(),
-            WorkloadClass::Analyst => format!("analyst{}", self.random.random_range(0..30)),
-        };
+        let user = self.draw_user(class);
         let scale = self.thread_count.min(MAX_SCALED_THREAD_COUNT) as f64;
         let (template, file_count, file_bytes) = match (self.kind, class) {
             (WorkloadKind::Uniform, _) => (panel, 20.0 * scale, 14_000_000),
-            (WorkloadKind::Mixed, class) => {
+            (_, class) => {
                 let (min, max): (f64, f64) =
                     if class == WorkloadClass::Analyst { (1.0, 5.0) } else { (0.05, 2.5) };
                 let files_per_thread = min * (max / min).powf(self.random.random());
@@ -130,8 +173,7 @@ impl Workload {
             builder.add_consumer(create_model(4.0, 0.0, 1));
         }
         builder.add_consumer(create_model(4.0, 0.0, 1));
-        let graph = QueryGraph { stages: builder.stages, result_schema: Default::default() };
-        PlannedQuery { class, user, graph, compute_time: builder.compute_time, has_large_shuffle }
+        builder.finish_query(class, user, has_large_shuffle)
     }
 }
 
@@ -148,6 +190,16 @@ struct GraphBuilder {
 }
 
 impl GraphBuilder {
+    fn finish_query(
+        self,
+        class: WorkloadClass,
+        user: String,
+        has_large_shuffle: bool,
+    ) -> PlannedQuery {
+        let graph = QueryGraph { stages: self.stages, result_schema: Default::default() };
+        PlannedQuery { class, user, graph, compute_time: self.compute_time, has_large_shuffle }
+    }
+
     fn add_scan(&mut self, model: StageModel, files: impl Iterator<Item = FileRange>) {
         let create_task = |file: FileRange| ScanTask {
             descriptor: postcard::to_stdvec(&file).expect("a range has a fixed size").into(),

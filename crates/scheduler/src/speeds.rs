@@ -1,0 +1,70 @@
+//! How long each node takes for its batches, as a multiple of their estimates.
+//!
+//! Machines differ, and share their cores with other processes. With equal shares, a node of half
+//! the speed would be saturated, and delay every query, while the others are half idle.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use shoal_core::NodeId;
+
+use crate::Peer;
+use crate::window::find_median;
+
+/// The time of a smaller batch is mostly fixed costs.
+const MIN_SAMPLE_TIME: Duration = Duration::from_millis(2);
+/// A sample is limited to this factor in either direction, because an estimate may be far off.
+const MAX_SAMPLE_RATIO: f32 = 4.0;
+/// The weight of one sample.
+const SAMPLE_WEIGHT: f32 = 0.01;
+/// A smaller difference from the median node may be noise, and is not worth moving tasks for.
+const MIN_SLOWDOWN: f32 = 1.2;
+
+#[derive(Default)]
+pub(crate) struct Speeds {
+    /// A moving average of logarithms.
+    local_log_slowdown: f32,
+    /// From each node's latest claim.
+    slowdowns: BTreeMap<NodeId, f32>,
+}
+
+/// The nodes of a group that are slower than its median one.
+pub(crate) struct Slowdowns(BTreeMap<NodeId, f64>);
+
+impl Speeds {
+    /// Records a batch that this node ran.
+    pub(crate) fn record_batch(&mut self, estimated_time: Duration, compute_time: Duration) {
+        if estimated_time >= MIN_SAMPLE_TIME {
+            let ratio = compute_time.div_duration_f32(estimated_time);
+            let sample = ratio.clamp(MAX_SAMPLE_RATIO.recip(), MAX_SAMPLE_RATIO).ln();
+            self.local_log_slowdown += SAMPLE_WEIGHT * (sample - self.local_log_slowdown);
+        }
+    }
+
+    pub(crate) fn get_local_slowdown(&self) -> f32 {
+        self.local_log_slowdown.exp()
+    }
+
+    pub(crate) fn record_slowdown(&mut self, node_id: NodeId, slowdown: f32) {
+        if (MAX_SAMPLE_RATIO.recip()..=MAX_SAMPLE_RATIO).contains(&slowdown) {
+            self.slowdowns.insert(node_id, slowdown);
+        }
+    }
+
+    pub(crate) fn forget_node(&mut self, node_id: NodeId) {
+        self.slowdowns.remove(&node_id);
+    }
+
+    pub(crate) fn compare_nodes(&self, group: &[Peer]) -> Slowdowns {
+        let known = group.iter().filter_map(|peer| Some((peer.id, *self.slowdowns.get(&peer.id)?)));
+        let median = find_median(known.clone().map(|(_, slowdown)| slowdown)).unwrap_or(1.0);
+        let slower = known.filter(|&(_, slowdown)| slowdown > MIN_SLOWDOWN * median);
+        Slowdowns(slower.map(|(id, slowdown)| (id, f64::from(slowdown / median))).collect())
+    }
+}
+
+impl Slowdowns {
+    pub(crate) fn get_factor(&self, node_id: NodeId) -> f64 {
+        self.0.get(&node_id).copied().unwrap_or(1.0)
+    }
+}
