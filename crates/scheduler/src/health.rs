@@ -56,6 +56,15 @@ impl Resource {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Measurements([f32; 3]);
 
+impl Measurements {
+    /// Includes the delay of a saturated link, which the node does not count against itself. A peer
+    /// meets the same delay even while its own link is idle.
+    pub(crate) fn include_congestion(&mut self, round_trip: Duration) {
+        let seconds = &mut self.0[Resource::PeerLink as usize];
+        *seconds = seconds.max(round_trip.as_secs_f32());
+    }
+}
+
 /// Tells a busy link from a slow one: both delay probes, but only the first does work meanwhile.
 pub(crate) struct Traffic {
     pub(crate) transferred_bytes: u64,

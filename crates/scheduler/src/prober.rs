@@ -13,7 +13,7 @@ use crate::durable::Request;
 use crate::health::{Health, Resource, Traffic};
 use crate::message::ToProber;
 use crate::peers::mix_bits;
-use crate::window::{SlidingWindow, find_median};
+use crate::window::{SlidingWindow, find_median, find_percentile};
 use crate::{Action, Mechanism};
 
 /// A healthy node stops probing this long after its last query, so an idle cluster is silent.
@@ -162,7 +162,10 @@ impl HealthProber {
         let now = context.now;
         match message {
             ToProber::Probe { due_after, transferred_bytes } => {
-                let measurements = self.health.get_measurements();
+                let mut measurements = self.health.get_measurements();
+                // Below the median, because one of two peers may be slow.
+                let round_trip = find_percentile(self.round_trips.iter(), 40);
+                measurements.include_congestion(round_trip.unwrap_or_default());
                 let reply = ToProber::ProbeReply { due_after, transferred_bytes, measurements };
                 context.send_to_prober(from, reply);
             }

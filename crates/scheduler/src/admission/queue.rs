@@ -12,7 +12,7 @@ use crate::costs::compute_yield_seconds;
 use crate::message::QueryLabel;
 
 /// The rest of the objective is for the catalog, the ledger and the error of the estimate.
-const QUEUE_SHARE_OF_OBJECTIVE: f64 = 0.8;
+const QUEUE_SHARE_OF_OBJECTIVE: f64 = 0.75;
 const MAX_ANALYST_LATENCY_SECONDS: f64 = 20.0;
 /// The panels of one dashboard are admitted however heavy they are, unless an overload is under way.
 const MIN_QUERY_LIMIT: usize = 16;
@@ -22,11 +22,13 @@ const PLANNING_SECONDS: f64 = 0.004;
 /// The bounds of [`QueryQueue::correction`]. The lower one leaves room for the other class.
 const MIN_CORRECTION: f64 = 1.15;
 const MAX_CORRECTION: f64 = 8.0;
-/// A late query multiplies it by this power of its latency over the limit. A heavy panel may be a
-/// little late with half of the threads idle, so only many, or very late ones, lead to refusals.
-const CORRECTION_GAIN: f64 = 0.5;
 /// The time constant of its decay, as a multiple of the latency limit.
 const CORRECTION_LIFETIME: f64 = 12.0;
+/// A queued query that takes this share of the limit confirms the correction.
+const NEAR_LIMIT_SHARE: f64 = 0.7;
+/// After this multiple of the limit without one, it decays quickly: its cause, such as a cold cache,
+/// has passed.
+const UNCONFIRMED_LIFETIME: f64 = 2.0;
 /// An overload lasts until this multiple of the latency limit after the last refusal.
 const OVERLOAD_LIFETIME: f64 = 3.0;
 /// A query is light if it costs less than this share of the latency limit.
@@ -43,7 +45,7 @@ pub(crate) struct QueryQueue {
     /// The number of queries that this node is planning.
     pub(crate) planning_count: usize,
     /// The factor by which queued work has taken longer than its CPU time, and when that was last
-    /// raised. It covers whatever else is scarce, such as the network, the store or one busy node.
+    /// confirmed. It covers whatever else is scarce, such as the network, the store or one busy node.
     correction: (f64, Instant),
     /// The recent share of this node's threads that a higher class has used.
     competing_share: f64,
@@ -150,19 +152,21 @@ impl QueryQueue {
             ((now - entry.arrived_at).as_secs_f64(), self.get_correction(now));
         let own_seconds = entry.estimate_total_seconds(context);
         let has_queued = correction * (entry.predicted_seconds - own_seconds) > limit / 4.0;
-        if latency_seconds > limit && has_queued && now < entry.heard_at + MAX_DRIVER_SILENCE {
-            let sample = (latency_seconds / entry.predicted_seconds)
-                .clamp(correction, MAX_CORRECTION.max(correction));
-            let step = (latency_seconds / limit).powf(CORRECTION_GAIN);
-            self.correction = (sample.min(step * correction), now);
+        let is_near_limit = latency_seconds > NEAR_LIMIT_SHARE * limit;
+        if is_near_limit && has_queued && now < entry.heard_at + MAX_DRIVER_SILENCE {
+            // A heavy panel may be a little late while half of the threads are idle, so only many
+            // late queries, or very late ones, lead to refusals.
+            let raised = correction * latency_seconds / limit;
+            let sample = (latency_seconds / entry.predicted_seconds).min(MAX_CORRECTION);
+            self.correction = (correction.max(raised.min(sample)), now);
         }
     }
 
     fn get_correction(&self, now: Instant) -> f64 {
-        let (correction, raised_at) = self.correction;
-        MIN_CORRECTION
-            + (correction - MIN_CORRECTION)
-                * (-self.measure_age(now, raised_at) / CORRECTION_LIFETIME).exp()
+        let (correction, confirmed_at) = self.correction;
+        let age = self.measure_age(now, confirmed_at);
+        let decay = (age / CORRECTION_LIFETIME).max(age / UNCONFIRMED_LIFETIME - 1.0);
+        MIN_CORRECTION + (correction - MIN_CORRECTION) * (-decay).exp()
     }
 
     /// Returns the time since `time`, as a multiple of the latency limit.

@@ -54,11 +54,11 @@ impl TestNode {
 
 #[test]
 fn burst_is_limited_by_its_cost_and_by_the_objective() {
-    assert_eq!([2, 20].map(|millis| TestNode::new().fill_dashboard_queue(millis)), [1043, 104]);
+    assert_eq!([2, 20].map(|millis| TestNode::new().fill_dashboard_queue(millis)), [978, 97]);
     let mut node = TestNode::new();
     node.context.options.dashboard_latency_objective = Duration::from_secs(1);
     node.queues[0] = QueryQueue::new(&node.context, WorkloadClass::Dashboard);
-    assert_eq!(node.fill_dashboard_queue(20), 34);
+    assert_eq!(node.fill_dashboard_queue(20), 32);
 }
 
 #[test]
@@ -95,7 +95,7 @@ fn one_analyst_cannot_lock_out_another() {
 fn queue_that_is_full_of_heavy_panels_admits_light_ones() {
     let mut node = TestNode::new();
     assert_eq!(node.fill_dashboard_queue(1000), 16);
-    assert!((50..100).contains(&node.fill_dashboard_queue(10)));
+    assert!((50..120).contains(&node.fill_dashboard_queue(10)));
 }
 
 #[test]

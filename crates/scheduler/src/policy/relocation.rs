@@ -4,7 +4,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::zip;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use shoal_core::{AttemptKind, NodeId, TaskIndex, TestSwitch};
 

@@ -131,8 +131,11 @@ fn endless_batches_keep_no_query_from_starting() {
             for &(_, attempt_id) in &fixture.running {
                 fixture.worker.handle_attempt_loaded(attempt_id);
             }
-            fixture.context.now += occupancy::MAX_OVERRUN;
-            fixture.worker.advance_attempts(fixture.context.now);
+            // A query gets up to two batches, which overrun in turn.
+            for _ in 0..2 {
+                fixture.context.now += occupancy::MAX_OVERRUN;
+                fixture.worker.advance_attempts(fixture.context.now);
+            }
         }
     }
 }

@@ -77,7 +77,7 @@ fn long_batch_of_an_unknown_shape_is_not_copied() {
 
 #[test]
 fn task_without_an_eligible_replica_runs_first_in_the_sibling_group() {
-    let TestDriver { mut context, mut dispatcher } = start_dashboard(100, 1, 1);
+    let TestDriver { mut context, mut dispatcher } = start_dashboard(200, 1, 1);
     for _ in 0..2 {
         let replica = dispatcher.policy.list_preferred_nodes().next().unwrap();
         assert!(dispatcher.policy.is_replica(0, 0, replica));
