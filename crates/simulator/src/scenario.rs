@@ -93,7 +93,7 @@ impl Scenario {
             store_fault_rate: draw_rate(0.3),
             straggler_rate: draw_rate(0.2),
             max_clock_drift: draw_rate(0.01),
-            node_count: random.random_range(if has_groups { 64..=68 } else { 1..=8 }),
+            node_count: random.random_range(if has_groups { 128..=132 } else { 1..=8 }),
             query_count: random.random_range(1..=10),
             faults,
         }
