@@ -124,6 +124,23 @@ def test_system_queries_follows_a_query_of_another_node(cluster):
     wait_for_rows(cluster, "omar", sql, [("cancelled", ENDLESS_QUERY, "57014")])
 
 
+def test_running_query_shows_what_it_waits_for_and_is_cancelled_from_sql(cluster):
+    body = {"sql": ENDLESS_QUERY, "settings": {"application_name": "notebook"}}
+    query_id = call_api(cluster, "omar", "POST", "/v1/queries", json=body).json()["query_id"]
+    sql = f"SELECT application_name, waiting_for FROM system.queries WHERE query_id = '{query_id}'"
+    wait_for_rows(cluster, "root", sql, [("notebook", "cpu")])
+
+    with pytest.raises(psycopg.errors.UndefinedObject):
+        run_query(cluster, "maria", f"SELECT cancel_query('{query_id}')")
+    assert run_query(cluster, "root", f"SELECT cancel_query('{query_id}')", 1) == [(True,)]
+
+    wait_for_rows(cluster, "root", f"{sql} AND state = 'cancelled'", [("notebook", None)])
+    finished_id = finish_query(cluster, "omar", "SELECT 1")
+    result_id = submit_query(cluster, "omar", f"SELECT cancel_query('{finished_id}')")
+    result = call_api(cluster, "omar", "GET", f"/v1/queries/{result_id}/result")
+    assert result.json()["rows"] == [[False]]
+
+
 def test_user_sees_only_their_own_queries(cluster):
     query_id = finish_query(cluster, "maria", GROUPING_QUERY)
     sql = f"SELECT user_name, tables, row_count FROM system.queries WHERE query_id = '{query_id}'"
@@ -149,6 +166,9 @@ def test_query_log_outlasts_the_cluster(start_cluster, warehouse_url, node_argum
         assert run_query(cluster, "root", "SELECT log_date, query FROM system.query_log") == []
         succeeded_id = finish_query(cluster, "maria", GROUPING_QUERY)
         failed_id = finish_query(cluster, "omar", "SELECT 1 / n FROM sales.orders")
+        for sql in ["SELEC 1", "SELECT absent", "SELECT * FROM system.query_log"]:
+            with pytest.raises(psycopg.ProgrammingError):
+                run_query(cluster, "omar", sql)
 
     with start_cluster(warehouse_url, node_count=1, **options) as cluster:
         rows = run_query(
@@ -162,7 +182,8 @@ def test_query_log_outlasts_the_cluster(start_cluster, warehouse_url, node_argum
         assert run_query(cluster, "root", running) == []
         assert [count for _, count, _ in run_query(cluster, "root", hourly)] == [1]
 
-    assert rows == [(succeeded_id, "succeeded", None), (failed_id, "failed", "22012")]
+    assert rows[:2] == [(succeeded_id, "succeeded", None), (failed_id, "failed", "22012")]
+    assert [row[1:] for row in rows[2:]] == [("rejected", it) for it in ["42601", "42703", "42501"]]
     assert succeeded_id in pq.read_table(tmp_path / "system" / "query_log")["query_id"].to_pylist()
 
 

@@ -1,30 +1,46 @@
 """The web UI in Chromium, against a cluster whose queries and tables have markup in their text."""
 
-import shutil
+import os
+import re
+import signal
 from collections.abc import Iterator
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import requests
-from playwright.sync_api import Browser, Page, Route, expect, sync_playwright
+from browser import TIMEOUT_MILLIS, requires_chromium, run_browser
+from nodes import get_metric, wait_until
+from playwright.sync_api import Browser, Page, Route, expect
 
 from shoal_check.cluster import Cluster
 
-CHROMIUM_PATH = shutil.which("chromium")
-CHROMIUM_ARGUMENTS = ["--disable-background-networking", "--disable-component-update"]
-TIMEOUT_MILLIS = 120_000
 TABLE_NAME = "<img src=x onerror=alert(1)>"
 USER_NAME = "<b onmouseover=alert(2)>eve"
 MARKUP = '"></code></title></svg><script>alert(3)</script>&amp;'
 CONFIG = f"""
 users."{USER_NAME}".password = "password"
 users.omar.password = "password"
+users.maria.password = "password"
 """
 ENDLESS_QUERY = "SELECT sum(n % 7) FROM generate_series(1, 1000000000000) AS numbers(n)"
+REPLICATION_METRIC = "shoal_history_replications_total"
+# WCAG 2's contrast ratio of each badge's text, against its background painted over its section's.
+BADGE_CONTRAST_SCRIPT = """() => [...document.querySelectorAll(".badge")].map((badge) => {
+  const canvas = new OffscreenCanvas(1, 1).getContext("2d");
+  const [section, own] = [badge.closest("section"), badge].map((it) => getComputedStyle(it));
+  const colors = [section.backgroundColor, own.backgroundColor, own.color];
+  const [, background, text] = colors.map((color) => {
+    canvas.fillStyle = color;
+    canvas.fillRect(0, 0, 1, 1);
+    const channels = [...canvas.getImageData(0, 0, 1, 1).data];
+    const [red, green, blue] = channels.map((it) => ((it / 255 + 0.055) / 1.055) ** 2.4);
+    return 0.2126 * red + 0.7152 * green + 0.0722 * blue + 0.05;
+  });
+  return Math.max(background / text, text / background);
+})"""
 
-pytestmark = pytest.mark.skipif(CHROMIUM_PATH is None, reason="chromium is not on PATH")
-expect.set_options(timeout=TIMEOUT_MILLIS)
+pytestmark = requires_chromium
 
 
 @pytest.fixture(scope="module")
@@ -44,8 +60,8 @@ def cluster(start_cluster, tmp_path_factory) -> Iterator[Cluster]:
 
 @pytest.fixture(scope="module")
 def browser() -> Iterator[Browser]:
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=CHROMIUM_PATH, args=CHROMIUM_ARGUMENTS)
+    with run_browser() as browser:
+        yield browser
 
 
 @pytest.fixture
@@ -66,7 +82,7 @@ def page(browser, cluster) -> Iterator[Page]:
 
 def submit_query(cluster: Cluster, sql: str, user: str = USER_NAME) -> str:
     url = f"{cluster.get_http_url(0)}/v1/queries"
-    body = {"sql": sql, "workload_class": "dashboard"}
+    body = {"sql": sql, "workload_class": "dashboard", "settings": {"application_name": MARKUP}}
     return requests.post(url, json=body, auth=(user, "password")).json()["query_id"]
 
 
@@ -79,7 +95,7 @@ def test_markup_is_shown_as_text_on_both_pages(cluster, page):
     for expected in [sql, USER_NAME, "succeeded"]:
         expect(row).to_contain_text(expected)
     expect(page.locator("#nodes tbody tr")).to_have_count(2)
-    expect(page.locator("#latency circle.p99").first).to_be_visible()
+    expect(page.locator("#latency path.p99")).to_have_attribute("d", re.compile("M"))
     assert page.locator("main :is(img, script, b)").count() == 0
 
     row.get_by_role("link").click()
@@ -87,6 +103,7 @@ def test_markup_is_shown_as_text_on_both_pages(cluster, page):
     expect(page.locator("#query-origin")).to_contain_text(f"sales.{TABLE_NAME}")
     expect(page.locator("#timeline .attempt.won.critical").first).to_be_visible()
     expect(page.locator("#timeline .attempt.speculative").first).to_be_visible()
+    expect(page.locator("#timeline .commit title")).to_contain_text("Saving the result")
     page.get_by_text("Plan", exact=True).click()
     expect(page.locator("#stages pre")).to_contain_text(TABLE_NAME)
 
@@ -102,11 +119,13 @@ def test_markup_in_an_error_is_shown_as_text(cluster, page):
     expect(page.locator("#query-error")).to_contain_text("<script>alert(3)</script>")
 
 
-def test_running_query_is_listed_until_it_is_cancelled(cluster, page):
+def test_running_query_is_listed_with_its_cost_until_it_is_cancelled(cluster, page):
     query_id = submit_query(cluster, ENDLESS_QUERY)
 
     page.goto("/")
-    expect(page.locator("#running")).to_contain_text(query_id[:8])
+    row = page.locator("#running tr", has_text=query_id[:8])
+    for expected in [MARKUP, "dashboard", "cpu", re.compile(r"(0\.[1-9]|[1-9]\.\d) cores")]:
+        expect(row).to_contain_text(expected)
     url = f"{cluster.get_http_url(0)}/v1/queries/{query_id}"
     requests.delete(url, auth=(USER_NAME, "password")).raise_for_status()
 
@@ -144,19 +163,22 @@ def test_refusals_and_the_objective_are_in_the_headline_and_the_chart(page):
     def add_minute(route: Route) -> None:
         overview = route.fetch().json()
         minute = {
-            "unix_minute": overview["now_micros"] // 60_000_000,
+            "start_micros": overview["now_micros"],
             "workload_class": "dashboard",
         }
         counts = {"success_count": 25, "failure_count": 2, "refusal_count": 73}
-        overview["minutes"] = [minute | counts | {"p50_micros": 1e6, "p99_micros": 4e6}]
+        for name in ["intervals", "minutes", "last_minute"]:
+            overview[name] = [minute | counts | {"p50_micros": 1e6, "p99_micros": 4e6}]
         route.fulfill(json=overview)
 
     page.route("/v1/overview", add_minute)
     page.goto("/")
 
-    expect(page.locator("#totals")).to_contain_text("2 failed, 73 refused")
+    expect(page.locator("#totals")).to_contain_text("75%25 succeeded, 2 failed, 73 refused")
     expect(page.locator("#totals")).to_contain_text("above the objective of 3 s")
     expect(page.locator("#latency :is(.refused, .objective)")).to_have_count(2)
+    # Each point covers 10 s of the 5 minutes that are shown.
+    assert float(page.locator("#latency .target").get_attribute("width")) < 20
     page.unroute_all(behavior="ignoreErrors")
 
 
@@ -167,6 +189,7 @@ def test_focused_link_survives_a_refresh_and_its_query_can_be_cancelled(cluster,
     page.query_selector("#running table").wait_for_element_state("hidden")
 
     page.keyboard.press("Enter")
+    expect(page.locator("#query-figures")).to_contain_text(re.compile(r"Compute[\d.]+ s"))
     page.get_by_role("button", name="Cancel query").click()
 
     expect(page.locator("#query-title")).to_contain_text("cancelled")
@@ -183,25 +206,101 @@ def test_failed_link_shows_only_the_error_also_after_a_resize(cluster, page):
         assert page.locator("main:visible").count() == 0
 
 
-def test_request_without_a_response_times_out(page):
+def test_silent_node_is_reported_with_the_address_of_another(cluster, page):
     page.clock.install()
-    page.route("/v1/overview", lambda _: None)
+    page.goto("/")
+    expect(page.locator("#totals")).to_contain_text("2 of 2")
     with page.expect_request("**/v1/overview"):
-        page.goto("/")
-    page.clock.fast_forward(10_000)
+        page.route("/v1/overview", lambda _: None)
 
+    def has_timed_out() -> bool:
+        page.clock.fast_forward(10_000)
+        return page.get_by_role("alert").is_visible()
+
+    wait_until(has_timed_out)
     expect(page.get_by_role("alert")).to_contain_text("does not answer")
+    expect(page.get_by_role("alert").get_by_role("link")).to_have_text(cluster.nodes[0]["http"])
     page.unroute_all(behavior="ignoreErrors")
 
 
-def test_departed_node_stays_listed(page):
-    def add_node(route: Route) -> None:
-        overview = route.fetch().json()
-        overview["nodes"].append({**overview["nodes"][0], "node_id": "f" * 16})
-        route.fulfill(json=overview)
+def test_killed_node_keeps_its_row_its_counts_and_its_queries(browser, start_cluster, tmp_path):
+    with start_cluster(tmp_path.as_uri(), thread_count=1) as cluster, browser.new_page() as page:
+        query_id = submit_query(cluster, "SELECT 1 / n FROM generate_series(0, 1) AS numbers(n)")
+        requests.get(f"{cluster.get_http_url(0)}/v1/queries/{query_id}/result")
+        replication_count = get_metric(cluster.nodes[0], REPLICATION_METRIC)
+        wait_until(lambda: get_metric(cluster.nodes[0], REPLICATION_METRIC) > replication_count + 1)
+        os.kill(cluster.nodes[0]["pid"], signal.SIGKILL)
+        wait_until(lambda: get_metric(cluster.nodes[1], "shoal_cluster_members") == 1)
 
-    page.route("/v1/overview", add_node, times=1)
+        page.goto(cluster.get_http_url(1))
+
+        row = page.locator("#nodes tr", has_text=cluster.nodes[0]["id"][:8])
+        expect(row).to_contain_text(re.compile(r"departed at \d\d:\d\d:\d\d"))
+        expect(page.locator("#totals")).to_contain_text("1 departed")
+        expect(page.locator("#latency .departed")).to_have_count(1)
+        expect(page.locator("#last-hour")).to_contain_text(" 1 failed")
+        page.get_by_role("link", name=query_id[:8]).click()
+        expect(page.locator("#query-error")).to_contain_text("22012")
+
+
+def test_query_of_a_stopped_cluster_is_shown_from_the_ledger(browser, start_cluster, tmp_path):
+    options = {"node_count": 1, "ledger_url": tmp_path.as_uri()}
+    with start_cluster(tmp_path.as_uri(), **options) as cluster:
+        query_id = submit_query(cluster, "SELECT 42", user="omar")
+        requests.get(f"{cluster.get_http_url()}/v1/queries/{query_id}/result")
+        os.kill(cluster.nodes[0]["pid"], signal.SIGKILL)
+
+    with start_cluster(tmp_path.as_uri(), **options) as cluster, browser.new_page() as page:
+        page.goto(f"{cluster.get_http_url()}/#queries/{query_id}")
+
+        for expected in ["SELECT 42", "omar", "succeeded", re.compile(r"Elapsed[\d.]+ m?s1 row\s")]:
+            expect(page.locator("#query")).to_contain_text(expected)
+        expect(page).to_have_title(f"Query {query_id[:8]} · Shoal")
+
+
+def test_slowest_queries_are_those_of_the_viewer(cluster, page):
+    own_id = submit_query(cluster, "SELECT 1", user="maria")
+    slower_id = submit_query(cluster, "SELECT sum(n) FROM generate_series(1, 20000000) AS it(n)")
+    url = f"{cluster.get_http_url()}/v1/queries/{slower_id}/result"
+    requests.get(url, auth=(USER_NAME, "password")).raise_for_status()
+
+    credentials = {"username": "maria", "password": "password"}
+    with page.context.browser.new_page(http_credentials=credentials) as own_page:
+        own_page.goto(cluster.get_http_url(1))
+        own_page.get_by_label("Slowest dashboards").check()
+        expect(own_page.locator("#finished a")).to_have_text([own_id[:8]])
+
+
+def test_statements_that_fail_in_parsing_and_planning_are_listed(cluster, page):
+    for sql in [f"SELEC {MARKUP}", 'SELECT "<b>absent"']:
+        url = f"{cluster.get_http_url()}/v1/queries"
+        assert (
+            requests.post(url, json={"sql": sql}, auth=(USER_NAME, "password")).status_code == 400
+        )
+
     page.goto("/")
+    page.get_by_label("Analysts").check()
+    expect(page.locator("#totals")).to_contain_text("2 failed")
+    page.get_by_label("Errors").check()
 
-    expect(page.locator("#nodes tr", has_text="f" * 8)).to_contain_text("departed by")
-    expect(page.locator("#totals")).to_contain_text("1 departed")
+    for expected in ["42601", f"SELEC {MARKUP}", "42703", "<b>absent"]:
+        expect(page.locator("#finished")).to_contain_text(expected)
+
+
+@pytest.mark.parametrize("color_scheme", ["light", "dark"])
+def test_narrow_page_has_readable_sql_and_badges(cluster, page, color_scheme):
+    submit_query(cluster, "SELECT 1")
+    page.set_viewport_size({"width": 768, "height": 1024})
+    page.emulate_media(color_scheme=color_scheme)
+    page.goto("/")
+    expect(page.locator("#finished .succeeded").first).to_be_visible()
+
+    assert page.evaluate("() => document.querySelector('#finished td.fill').clientWidth") >= 250
+    assert min(page.evaluate(BADGE_CONTRAST_SCRIPT)) >= 4.5
+
+
+def test_failed_login_shows_a_sentence(cluster):
+    reply = requests.get(cluster.get_http_url(), auth=("omar", "wrong"))
+
+    assert (reply.status_code, reply.headers["WWW-Authenticate"][:5]) == (401, "Basic")
+    assert reply.text.startswith("Shoal needs a valid user name and password.")

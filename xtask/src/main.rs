@@ -83,7 +83,23 @@ impl Repository {
         install_debian_package("chromium", "command -v chromium");
         install_debian_package("default-jdk-headless", "command -v javac");
         install_debian_package("libpostgresql-jdbc-java", "ls /usr/share/java/postgresql.jar");
-        self.install_servers()
+        self.install_servers()?;
+        self.install_promtool();
+        Ok(())
+    }
+
+    /// It is extracted from Debian's package, whose installation would start a server.
+    fn install_promtool(&self) {
+        let script = "[ -x promtool ] || { { [ $(id -u) != 0 ] || apt-get update -qq; } \
+            && apt-get download -qq prometheus \
+            && dpkg-deb --fsys-tarfile prometheus_*.deb \
+                | tar -x --strip-components=3 ./usr/bin/promtool \
+            && rm prometheus_*.deb; }";
+        let mut command = Command::new("sh");
+        command.args(["-c", script]).current_dir(self.target_directory.join("tools/bin"));
+        if run_command(&mut command).is_err() {
+            eprintln!("warning: cannot install promtool, without which no alert is tested");
+        }
     }
 
     fn install_python_environment(&self) -> Result<()> {

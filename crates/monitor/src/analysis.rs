@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use shoal_core::{AttemptKind, AttemptOutcome, AttemptProfile, QueryProfile, StageIndex};
+use shoal_core::{AttemptKind, AttemptOutcome, AttemptProfile, Error, QueryProfile, StageIndex};
 
 use crate::latency::find_percentile;
 use crate::record::{QueryRecord, count_tasks, select_kind};
@@ -22,6 +22,8 @@ pub struct QueryReport {
     /// If there are too many, the steals, copies and failures, and then the longest of the rest.
     pub(crate) attempts: Vec<AttemptProfile>,
     pub(crate) attempt_count: u64,
+    /// Why the report has only `query`, if it does.
+    pub(crate) profile_error: Option<Error>,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -97,7 +99,13 @@ impl QueryReport {
         });
         let stages = stages.collect();
         let attempt_count = attempts.len() as u64;
-        Self { query, critical_path, stages, attempts: select_attempts(attempts), attempt_count }
+        let attempts = select_attempts(attempts);
+        Self { query, critical_path, stages, attempts, attempt_count, profile_error: None }
+    }
+
+    pub(crate) fn without_profile(query: QueryRecord, cause: Error) -> Self {
+        let (critical_path, stages, attempts, attempt_count) = Default::default();
+        Self { query, critical_path, stages, attempts, attempt_count, profile_error: Some(cause) }
     }
 }
 

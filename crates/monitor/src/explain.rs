@@ -16,6 +16,9 @@ impl Display for QueryReport {
         if let Some(row_count) = query.row_count {
             write!(formatter, "{}, ", format_count(row_count, "row"))?;
         }
+        if let Some(error) = &self.profile_error {
+            return writeln!(formatter, "{error}");
+        }
         let compute = format_micros(query.compute_micros);
         let nodes = format_count(query.node_count.into(), "node");
         writeln!(formatter, "{compute} of compute on {nodes}")?;

@@ -1,22 +1,22 @@
-//! The finished queries that one node drove, in bounded memory.
+//! The queries that ended at one node, in bounded memory.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use itertools::Itertools;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
-use shoal_core::{AttemptProfile, Error, ErrorKind, NodeId, QueryId, QueryProfile, WorkloadClass};
+use shoal_core::{AttemptProfile, ErrorKind, NodeId, QueryId, QueryProfile, WorkloadClass};
 use shoal_ledger::{Manifest, QueryHeader};
 
-use crate::latency::{LATENCY_METRIC, LatencySeries};
+use crate::latency::{LATENCY_METRIC, LatencySeries, MINUTE_MICROS, RETENTION_MICROS, round_down};
 use crate::record::{QueryRecord, RecordState, get_unix_micros};
-use crate::rejections::RejectionLog;
+use crate::rejections::{Rejection, RejectionLog, get_rejection_counter};
+use crate::replicas::{HistoryCopy, Position};
 
-/// How long a node remembers a finished query, memory permitting.
-const RETAINED_MINUTES: u64 = 60;
-const MICROS_PER_MINUTE: u64 = 60_000_000;
 /// Exceeds the number of queries that one node drives at a time.
 const PLANNING_TIMES_CAPACITY: usize = 4096;
 /// Records that wait for the query log beyond this size are dropped, oldest first.
@@ -41,7 +41,7 @@ impl PlanningTimes {
     }
 }
 
-/// One node's finished queries.
+/// One node's finished queries and rejected statements.
 pub struct History {
     node_id: NodeId,
     memory_limit_bytes: usize,
@@ -53,17 +53,21 @@ pub struct History {
 pub(crate) struct FinishedQuery {
     pub(crate) record: Arc<QueryRecord>,
     pub(crate) profile: QueryProfile,
-    unix_minute: u64,
+    /// The number of queries that ended at this node before it.
+    sequence: u64,
+    ended_at_micros: u64,
     byte_count: usize,
 }
 
 #[derive(Default)]
 struct State {
-    /// Oldest first.
-    recent: VecDeque<Arc<FinishedQuery>>,
-    recent_bytes: usize,
-    /// The slowest dashboard query of each minute, which outlasts its place in `recent`.
-    slowest: BTreeMap<u64, Arc<FinishedQuery>>,
+    query_count: u64,
+    accepted: RecentQueries,
+    /// Separate, so that an overload's refusals do not evict the queries that caused it.
+    rejected: RecentQueries,
+    /// By the start of each minute, each user's slowest dashboard query, slowest first. These outlast
+    /// their entries in `accepted`.
+    slowest: BTreeMap<u64, Vec<Arc<FinishedQuery>>>,
     latencies: LatencySeries,
     /// Oldest first.
     unlogged: VecDeque<Arc<QueryRecord>>,
@@ -72,9 +76,18 @@ struct State {
     first_unlogged: u64,
 }
 
+#[derive(Default)]
+struct RecentQueries {
+    /// Oldest first.
+    queries: VecDeque<Arc<FinishedQuery>>,
+    byte_count: usize,
+}
+
 impl History {
-    /// Recent queries use at most `memory_limit_bytes`, and the slowest ones as much again.
+    /// Recent queries use at most `memory_limit_bytes`, the slowest ones as much again, and rejected
+    /// statements a quarter of it.
     pub fn new(node_id: NodeId, memory_limit_bytes: u64) -> Self {
+        register_alert_metrics();
         Self {
             node_id,
             memory_limit_bytes: memory_limit_bytes as usize,
@@ -89,14 +102,13 @@ impl History {
         self.planning_times.insert(query_id, times);
     }
 
-    /// Counts a query that failed with `error` before it was accepted, and so has no record.
-    pub fn record_rejection(&self, class: WorkloadClass, user: &str, error: &Error) {
-        self.rejections.report_rejection(class, user, error);
-        let latencies = &mut self.lock_state().latencies;
-        match error.kind {
-            ErrorKind::Busy => latencies.add_refusal(get_unix_minute(), class),
-            _ => latencies.add_failure(get_unix_minute(), class),
-        }
+    /// Adds a statement that has just failed. Call it at the client's node.
+    pub fn record_rejection(&self, rejection: &Rejection<'_>) {
+        self.rejections.report_rejection(rejection);
+        self.add_query(
+            QueryRecord::from_rejection(rejection, self.node_id),
+            QueryProfile::default(),
+        );
     }
 
     /// Adds a query that has just finished. It takes time linear in the number of attempts.
@@ -110,24 +122,34 @@ impl History {
         record.set_outcome(&manifest.outcome, &profile);
         self.planning_times.remove(&record.query_id);
         report_outcome(&record);
+        self.add_query(record, profile);
+    }
 
+    /// The one source of `shoal_queries_total`, the web UI's counts and the query log's rows.
+    fn add_query(&self, record: QueryRecord, profile: QueryProfile) {
+        let QueryRecord { workload_class: class, state: outcome, elapsed_micros, .. } = record;
+        get_outcome_counter(class, outcome).increment(1);
         let fragment_bytes: usize = profile.stages.iter().map(|stage| stage.fragment.len()).sum();
         let attempt_bytes = profile.attempts.len() * size_of::<AttemptProfile>();
+        let mut state = self.lock_state();
         let query = Arc::new(FinishedQuery {
             byte_count: record.measure_bytes() + fragment_bytes + attempt_bytes,
             record: Arc::new(record),
             profile,
-            unix_minute: get_unix_minute(),
+            sequence: state.query_count,
+            ended_at_micros: get_unix_micros(),
         });
-        let mut state = self.lock_state();
-        state.add_latency(&query, self.memory_limit_bytes / RETAINED_MINUTES as usize);
+        state.query_count += 1;
+        state.latencies.add_query(query.ended_at_micros, class, outcome, elapsed_micros);
         state.add_unlogged(Arc::clone(&query.record));
-        // The new query is kept whatever its size, since EXPLAIN ANALYZE is about to read it.
-        while state.recent_bytes + query.byte_count > self.memory_limit_bytes
-            && state.remove_oldest_if(|_| true)
-        {}
-        state.recent_bytes += query.byte_count;
-        state.recent.push_back(query);
+        if query.record.has_dashboard_latency() {
+            let minute_count = (RETENTION_MICROS / MINUTE_MICROS) as usize;
+            state.add_slowest(&query, self.memory_limit_bytes / minute_count);
+        }
+        match outcome.is_accepted() {
+            true => state.accepted.add_query(query, self.memory_limit_bytes),
+            false => state.rejected.add_query(query, self.memory_limit_bytes / 4),
+        }
     }
 
     pub(crate) fn get_node_id(&self) -> NodeId {
@@ -144,32 +166,65 @@ impl History {
 
     pub(crate) fn find_query(&self, query_id: QueryId) -> Option<Arc<FinishedQuery>> {
         let state = self.lock_state();
-        let mut queries = state.recent.iter().rev().chain(state.slowest.values());
+        let mut queries =
+            state.accepted.queries.iter().rev().chain(state.slowest.values().flatten());
         queries.find(|query| query.record.query_id == query_id).cloned()
     }
 
-    /// Returns the newest `limit` queries of `owner`, or of all users.
-    pub(crate) fn list_recent(&self, owner: Option<&str>, limit: usize) -> Vec<Arc<QueryRecord>> {
+    /// Returns the newest queries of `owner`, or of all users.
+    pub(crate) fn list_recent(
+        &self,
+        owner: Option<&str>,
+        accepted_limit: usize,
+        rejected_limit: usize,
+    ) -> Vec<Arc<QueryRecord>> {
         let state = self.lock_state();
-        let records = state.recent.iter().rev().map(|query| &query.record);
-        records.filter(|record| record.is_visible(owner)).take(limit).cloned().collect()
+        let lists = [(&state.accepted, accepted_limit), (&state.rejected, rejected_limit)];
+        let lists = lists.into_iter().map(|(recent, limit)| {
+            let records = recent.queries.iter().rev().map(|query| &query.record);
+            records.filter(|record| record.is_visible(owner)).take(limit).cloned().collect_vec()
+        });
+        lists.concat()
     }
 
-    /// Returns the slowest dashboard query of each minute, if it is visible to `owner`.
-    pub(crate) fn list_slowest(&self, owner: Option<&str>) -> Vec<Arc<QueryRecord>> {
+    /// Returns every retained query of `owner`, or of all users. A query may be repeated.
+    pub(crate) fn list_retained(&self, owner: Option<&str>) -> Vec<Arc<QueryRecord>> {
         let state = self.lock_state();
-        let records = state.slowest.values().map(|query| &query.record);
-        records.filter(|record| record.is_visible(owner)).cloned().collect()
+        state.list_since(0).filter(|record| record.is_visible(owner)).cloned().collect()
     }
 
     pub(crate) fn get_latencies(&self) -> LatencySeries {
         self.lock_state().latencies.clone()
     }
 
+    /// Returns what a copy that is at `position` lacks.
+    pub(crate) fn copy_since(&self, position: Position) -> HistoryCopy {
+        let state = self.lock_state();
+        let log_end = state.get_log_end();
+        let unlogged = (position.log_end..log_end).rev().zip(state.unlogged.iter().rev().cloned());
+        HistoryCopy {
+            position: Position {
+                query_count: state.query_count,
+                log_end,
+                first_unlogged: state.first_unlogged,
+                unix_micros: get_unix_micros(),
+            },
+            latencies: state.latencies.copy_since(position.unix_micros),
+            queries: state.list_since(position.query_count).cloned().collect(),
+            unlogged: unlogged.collect(),
+        }
+    }
+
     /// Returns the records that are not in the query log, and the sequence number after the last.
     pub(crate) fn list_unlogged(&self) -> (Vec<Arc<QueryRecord>>, u64) {
         let state = self.state.lock();
-        (state.unlogged.clone().into(), state.first_unlogged + state.unlogged.len() as u64)
+        (state.unlogged.clone().into(), state.get_log_end())
+    }
+
+    /// Makes this node responsible for writing another node's `records` to the query log.
+    pub(crate) fn adopt_unlogged(&self, records: impl IntoIterator<Item = Arc<QueryRecord>>) {
+        let mut state = self.state.lock();
+        records.into_iter().for_each(|record| state.add_unlogged(record));
     }
 
     /// Returns the sequence number of the oldest record that is not in the query log.
@@ -186,44 +241,70 @@ impl History {
 
     /// Removes what has expired before it returns the state.
     fn lock_state(&self) -> parking_lot::MutexGuard<'_, State> {
-        let first_minute = (get_unix_minute() + 1).saturating_sub(RETAINED_MINUTES);
+        let now_micros = get_unix_micros();
+        let is_expired = |unix_micros| unix_micros + RETENTION_MICROS < now_micros;
         let mut state = self.state.lock();
-        while state.remove_oldest_if(|query| query.unix_minute < first_minute) {}
-        state.slowest.retain(|&minute, _| minute >= first_minute);
-        state.latencies.remove_before(first_minute);
+        while state.accepted.remove_oldest_if(|query| is_expired(query.ended_at_micros)) {}
+        while state.rejected.remove_oldest_if(|query| is_expired(query.ended_at_micros)) {}
+        state.slowest.retain(|&start_micros, _| !is_expired(start_micros));
+        state.latencies.remove_expired(now_micros);
         state
     }
 }
 
-impl State {
-    fn add_latency(&mut self, query: &Arc<FinishedQuery>, max_slowest_bytes: usize) {
-        let QueryRecord { workload_class, elapsed_micros, .. } = *query.record;
-        match query.record.state {
-            RecordState::Succeeded => {
-                self.latencies.add_success(query.unix_minute, workload_class, elapsed_micros);
-            }
-            RecordState::Failed => self.latencies.add_failure(query.unix_minute, workload_class),
-            RecordState::Running | RecordState::Cancelled => return,
-        }
-        let slowest = self.slowest.get(&query.unix_minute);
-        if workload_class == WorkloadClass::Dashboard
-            && query.byte_count <= max_slowest_bytes
-            && slowest.is_none_or(|slowest| slowest.record.elapsed_micros < elapsed_micros)
-        {
-            self.slowest.insert(query.unix_minute, Arc::clone(query));
-        }
+impl RecentQueries {
+    /// `query` is kept whatever its size, since `EXPLAIN ANALYZE` may be about to read it.
+    fn add_query(&mut self, query: Arc<FinishedQuery>, limit_bytes: usize) {
+        while self.byte_count + query.byte_count > limit_bytes && self.remove_oldest_if(|_| true) {}
+        self.byte_count += query.byte_count;
+        self.queries.push_back(query);
     }
 
     fn remove_oldest_if(&mut self, is_selected: impl Fn(&FinishedQuery) -> bool) -> bool {
-        let removed = self.recent.pop_front_if(|query| is_selected(query));
-        removed.inspect(|query| self.recent_bytes -= query.byte_count).is_some()
+        let removed = self.queries.pop_front_if(|query| is_selected(query));
+        removed.inspect(|query| self.byte_count -= query.byte_count).is_some()
+    }
+}
+
+impl State {
+    fn list_since(&self, first_sequence: u64) -> impl Iterator<Item = &Arc<QueryRecord>> {
+        let is_new = move |query: &&Arc<FinishedQuery>| query.sequence >= first_sequence;
+        let recent = [&self.accepted, &self.rejected].into_iter();
+        let recent = recent.flat_map(move |it| it.queries.iter().rev().take_while(is_new));
+        recent.chain(self.slowest.values().flatten().filter(is_new)).map(|query| &query.record)
+    }
+
+    /// The queries of one minute use at most `limit_bytes`.
+    fn add_slowest(&mut self, query: &Arc<FinishedQuery>, limit_bytes: usize) {
+        let minute = round_down(query.ended_at_micros, MINUTE_MICROS);
+        let queries = self.slowest.entry(minute).or_default();
+        match queries.iter_mut().find(|other| other.record.user == query.record.user) {
+            _ if query.byte_count > limit_bytes => return,
+            Some(other) if other.record.elapsed_micros >= query.record.elapsed_micros => return,
+            Some(other) => *other = Arc::clone(query),
+            None => queries.push(Arc::clone(query)),
+        }
+        queries.sort_by_key(|query| Reverse(query.record.elapsed_micros));
+        while queries.iter().map(|query| query.byte_count).sum::<usize>() > limit_bytes {
+            queries.pop();
+        }
+    }
+
+    fn get_log_end(&self) -> u64 {
+        self.first_unlogged + self.unlogged.len() as u64
     }
 
     fn add_unlogged(&mut self, record: Arc<QueryRecord>) {
+        let report_drop =
+            || metrics::counter!("shoal_query_log_dropped_records_total").increment(1);
+        // Clients that retry in a tight loop must not displace the queries that ran.
+        if !record.state.is_accepted() && self.unlogged_bytes > MAX_UNLOGGED_BYTES / 2 {
+            return report_drop();
+        }
         self.unlogged_bytes += record.measure_bytes();
         self.unlogged.push_back(record);
         while self.unlogged_bytes > MAX_UNLOGGED_BYTES && self.remove_first_unlogged() {
-            metrics::counter!("shoal_query_log_dropped_records_total").increment(1);
+            report_drop();
         }
     }
 
@@ -232,6 +313,24 @@ impl State {
         self.unlogged_bytes -= record.measure_bytes();
         self.first_unlogged += 1;
         true
+    }
+}
+
+fn get_outcome_counter(class: WorkloadClass, state: RecordState) -> metrics::Counter {
+    metrics::counter!("shoal_queries_total", "class" => class.get_name(), "state" => state.get_name())
+}
+
+/// Prometheus sees no increase in a series that first appears with a value above zero.
+fn register_alert_metrics() {
+    use RecordState::{Cancelled, Failed, Refused, Rejected, Succeeded};
+    for class in [WorkloadClass::Dashboard, WorkloadClass::Analyst] {
+        _ = metrics::histogram!(LATENCY_METRIC, "class" => class.get_name());
+        for state in [Succeeded, Failed, Cancelled, Refused, Rejected] {
+            get_outcome_counter(class, state).increment(0);
+        }
+        for kind in [ErrorKind::Unavailable, ErrorKind::PermissionDenied] {
+            get_rejection_counter(class, kind).increment(0);
+        }
     }
 }
 
@@ -247,8 +346,4 @@ fn report_outcome(record: &QueryRecord) {
     let sqlstate = record.error.as_ref().map(|error| error.kind.get_sqlstate());
     let QueryRecord { query_id, user, .. } = record;
     tracing::debug!(%query_id, ?user, class, state, sqlstate, seconds, "a query finished");
-}
-
-fn get_unix_minute() -> u64 {
-    get_unix_micros() / MICROS_PER_MINUTE
 }

@@ -1,9 +1,11 @@
-//! Latency for each minute, in a form that can be merged across nodes.
+//! Latency and outcomes over time, in a form that can be merged across nodes.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use shoal_core::WorkloadClass;
+
+use crate::record::RecordState;
 
 /// The Prometheus histogram of the time from the start of planning to the durable manifest.
 pub const LATENCY_METRIC: &str = "shoal_query_duration_seconds";
@@ -16,7 +18,13 @@ pub const LATENCY_BUCKETS_SECONDS: &[f64] = &[
 /// The ratio of a bucket's bounds. A quantile is its bucket's upper bound, so up to 2% too high.
 const BUCKET_RATIO: f64 = 1.02;
 
-/// The queries that finished in each Unix minute and class.
+/// The resolution of a [`LatencySeries`].
+pub(crate) const INTERVAL_MICROS: u64 = 10_000_000;
+pub(crate) const MINUTE_MICROS: u64 = 60_000_000;
+/// How long the cluster remembers a finished query, memory permitting.
+pub(crate) const RETENTION_MICROS: u64 = 60 * MINUTE_MICROS;
+
+/// The queries that ended, by the Unix time at which their interval starts and by class.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct LatencySeries(BTreeMap<(u64, WorkloadClass), Histogram>);
 
@@ -26,71 +34,126 @@ struct Histogram {
     counts: BTreeMap<u16, u32>,
     failure_count: u32,
     refusal_count: u32,
+    cancellation_count: u32,
 }
 
-/// The queries of one class that finished in one minute.
+/// The queries of one class that ended in one period.
 #[derive(Debug, PartialEq, Serialize)]
-pub(crate) struct MinuteSummary {
-    pub(crate) unix_minute: u64,
+pub(crate) struct PeriodSummary {
+    /// Unix time.
+    pub(crate) start_micros: u64,
     pub(crate) workload_class: WorkloadClass,
     pub(crate) success_count: u32,
-    /// Includes the queries that failed before they were accepted, apart from refusals.
+    /// Includes the statements that were rejected.
     pub(crate) failure_count: u32,
     /// The number of busy errors.
     pub(crate) refusal_count: u32,
+    pub(crate) cancellation_count: u32,
     pub(crate) p50_micros: Option<u64>,
     pub(crate) p99_micros: Option<u64>,
 }
 
 impl LatencySeries {
-    pub(crate) fn add_success(&mut self, minute: u64, class: WorkloadClass, micros: u64) {
-        let bucket = (micros as f64).log(BUCKET_RATIO).ceil() as u16;
-        *self.0.entry((minute, class)).or_default().counts.entry(bucket).or_default() += 1;
+    /// Counts a query that ended in `state` at the Unix time `now_micros`.
+    pub(crate) fn add_query(
+        &mut self,
+        now_micros: u64,
+        class: WorkloadClass,
+        state: RecordState,
+        elapsed_micros: u64,
+    ) {
+        let histogram = self.0.entry((round_down(now_micros, INTERVAL_MICROS), class)).or_default();
+        match state {
+            RecordState::Succeeded => {
+                let bucket = (elapsed_micros as f64).log(BUCKET_RATIO).ceil() as u16;
+                *histogram.counts.entry(bucket).or_default() += 1;
+            }
+            RecordState::Failed | RecordState::Rejected => histogram.failure_count += 1,
+            RecordState::Refused => histogram.refusal_count += 1,
+            RecordState::Cancelled => histogram.cancellation_count += 1,
+            RecordState::Running => {}
+        }
     }
 
-    pub(crate) fn add_failure(&mut self, minute: u64, class: WorkloadClass) {
-        self.0.entry((minute, class)).or_default().failure_count += 1;
-    }
-
-    pub(crate) fn add_refusal(&mut self, minute: u64, class: WorkloadClass) {
-        self.0.entry((minute, class)).or_default().refusal_count += 1;
-    }
-
-    pub(crate) fn remove_before(&mut self, first_minute: u64) {
-        while self.0.first_key_value().is_some_and(|(&(minute, _), _)| minute < first_minute) {
+    pub(crate) fn remove_expired(&mut self, now_micros: u64) {
+        let is_expired = |&(start, _): &(u64, _)| start + RETENTION_MICROS < now_micros;
+        while self.0.keys().next().is_some_and(is_expired) {
             self.0.pop_first();
         }
     }
 
-    pub(crate) fn merge_series(&mut self, other: Self) {
-        for (key, histogram) in other.0 {
-            let merged = self.0.entry(key).or_default();
-            merged.failure_count += histogram.failure_count;
-            merged.refusal_count += histogram.refusal_count;
-            for (bucket, count) in histogram.counts {
-                *merged.counts.entry(bucket).or_default() += count;
+    /// Returns the interval that contains `unix_micros`, and the later ones.
+    pub(crate) fn copy_since(&self, unix_micros: u64) -> Self {
+        let intervals = self.0.iter().rev();
+        let recent = intervals.take_while(|((start, _), _)| start + INTERVAL_MICROS > unix_micros);
+        Self(recent.map(|(&key, histogram)| (key, histogram.clone())).collect())
+    }
+
+    /// Adds the queries of another node.
+    pub(crate) fn add_series(&mut self, other: &Self) {
+        for (&key, histogram) in &other.0 {
+            self.0.entry(key).or_default().add_histogram(histogram);
+        }
+    }
+
+    /// Merges an older or a newer copy of the same node's series.
+    pub(crate) fn merge_copy(&mut self, copy: Self) {
+        for (key, histogram) in copy.0 {
+            let current = self.0.entry(key).or_default();
+            if histogram.count_queries() > current.count_queries() {
+                *current = histogram;
             }
         }
     }
 
-    pub(crate) fn summarize_minutes(&self) -> Vec<MinuteSummary> {
-        let summaries = self.0.iter().map(|(&(unix_minute, workload_class), histogram)| {
-            let samples = || {
-                let bound = |bucket: u16| BUCKET_RATIO.powi(bucket.into()).round() as u64;
-                histogram.counts.iter().map(move |(&bucket, &count)| (bound(bucket), count))
-            };
-            MinuteSummary {
-                unix_minute,
-                workload_class,
-                success_count: histogram.counts.values().sum(),
-                failure_count: histogram.failure_count,
-                refusal_count: histogram.refusal_count,
-                p50_micros: find_percentile(samples(), 50),
-                p99_micros: find_percentile(samples(), 99),
+    /// `get_period_start` maps the start of each interval to that of the period which it belongs to.
+    pub(crate) fn summarize_periods(
+        &self,
+        get_period_start: impl Fn(u64) -> Option<u64>,
+    ) -> Vec<PeriodSummary> {
+        let mut periods = BTreeMap::<_, Histogram>::new();
+        for (&(start, class), histogram) in &self.0 {
+            if let Some(period_start) = get_period_start(start) {
+                periods.entry((period_start, class)).or_default().add_histogram(histogram);
             }
-        });
-        summaries.collect()
+        }
+        periods.iter().map(|(&(start, class), it)| it.create_summary(start, class)).collect()
     }
+}
+
+impl Histogram {
+    fn add_histogram(&mut self, other: &Self) {
+        self.failure_count += other.failure_count;
+        self.refusal_count += other.refusal_count;
+        self.cancellation_count += other.cancellation_count;
+        for (&bucket, count) in &other.counts {
+            *self.counts.entry(bucket).or_default() += count;
+        }
+    }
+
+    fn count_queries(&self) -> u32 {
+        let error_count = self.failure_count + self.refusal_count + self.cancellation_count;
+        self.counts.values().sum::<u32>() + error_count
+    }
+
+    fn create_summary(&self, start_micros: u64, workload_class: WorkloadClass) -> PeriodSummary {
+        let get_bound = |bucket: u16| BUCKET_RATIO.powi(bucket.into()).round() as u64;
+        let samples = self.counts.iter().map(|(&bucket, &count)| (get_bound(bucket), count));
+        PeriodSummary {
+            start_micros,
+            workload_class,
+            success_count: self.counts.values().sum(),
+            failure_count: self.failure_count,
+            refusal_count: self.refusal_count,
+            cancellation_count: self.cancellation_count,
+            p50_micros: find_percentile(samples.clone(), 50),
+            p99_micros: find_percentile(samples, 99),
+        }
+    }
+}
+
+pub(crate) fn round_down(micros: u64, period_micros: u64) -> u64 {
+    micros - micros % period_micros
 }
 
 /// Returns the nearest-rank percentile of `samples`: values in ascending order, with their counts.
@@ -113,21 +176,23 @@ mod tests {
 
     #[test]
     fn merged_quantiles_are_those_of_all_nodes_together() {
+        let (class, now_micros) = (WorkloadClass::Dashboard, 2 * RETENTION_MICROS);
         let mut nodes = vec![LatencySeries::default(); 7];
         for millis in 1..=1000 {
             // The last node has the slowest queries, so no mean of quantiles would be right.
-            nodes[millis / 143].add_success(5, WorkloadClass::Dashboard, 1000 * millis as u64);
+            let node = &mut nodes[millis as usize / 143];
+            node.add_query(now_micros, class, RecordState::Succeeded, 1000 * millis);
         }
-        nodes[0].add_failure(5, WorkloadClass::Dashboard);
-        nodes[0].add_success(4, WorkloadClass::Dashboard, 1);
+        nodes[0].add_query(now_micros, class, RecordState::Failed, 1);
+        nodes[0].add_query(0, class, RecordState::Succeeded, 1);
 
         let mut merged = LatencySeries::default();
-        nodes.into_iter().for_each(|series| merged.merge_series(series));
-        merged.remove_before(5);
+        nodes.iter().for_each(|series| merged.add_series(series));
+        merged.remove_expired(now_micros);
 
-        let [minute] = &merged.summarize_minutes()[..] else { panic!("expected one minute") };
-        assert_eq!((minute.success_count, minute.failure_count), (1000, 1));
-        assert!((500_000..510_000).contains(&minute.p50_micros.unwrap()));
-        assert!((990_000..1_009_800).contains(&minute.p99_micros.unwrap()));
+        let [period] = &merged.summarize_periods(Some)[..] else { panic!("expected one period") };
+        assert_eq!((period.success_count, period.failure_count), (1000, 1));
+        assert!((500_000..510_000).contains(&period.p50_micros.unwrap()));
+        assert!((990_000..1_009_800).contains(&period.p99_micros.unwrap()));
     }
 }

@@ -1,6 +1,6 @@
 //! What operators see of a cluster: its nodes, its queries and where their time went.
 //!
-//! Each node keeps a [`History`] of the queries that it drove, and sends nothing until it is asked.
+//! Each node keeps a [`History`] of the queries that it drove, and replicates it to two peers.
 //! A [`Monitor`] answers for the whole cluster with one request to each member, and a
 //! [`QueryLog`] writes all members' histories to one file for each interval. No query waits for
 //! any of this, and no answer depends on it.
@@ -11,9 +11,11 @@ mod history;
 mod latency;
 mod monitor;
 mod nodes;
+mod overview;
 mod query_log;
 mod record;
 mod rejections;
+mod replicas;
 mod tables;
 #[cfg(test)]
 mod tests;
@@ -21,8 +23,10 @@ mod tests;
 pub use analysis::QueryReport;
 pub use history::{History, PlanningTimes};
 pub use latency::{LATENCY_BUCKETS_SECONDS, LATENCY_METRIC};
-pub use monitor::{Monitor, MonitoredNode, Overview};
+pub use monitor::{Monitor, MonitoredNode};
 pub use nodes::{NodeCondition, NodeRecord, NodeStatus};
+pub use overview::Overview;
 pub use query_log::QueryLog;
-pub use record::{DrivenQuery, QueryRecord};
+pub use record::{DrivenQuery, QueryRecord, truncate_application_name};
+pub use rejections::Rejection;
 pub use tables::{create_empty_log_batch, create_node_batch, create_query_batch};

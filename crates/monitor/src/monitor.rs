@@ -17,26 +17,31 @@ use itertools::Itertools;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_core::{Error, ErrorKind, NodeId, QueryId, QueryProfile, QueryUsage, Result};
+use shoal_ledger::Manifest;
 
-use crate::latency::{LatencySeries, MinuteSummary};
-use crate::record::{RecordState, get_unix_micros, truncate_text};
+use crate::latency::LatencySeries;
+use crate::overview::{Departure, QueryLists, abbreviate_record};
+use crate::record::RecordState;
+use crate::replicas::{Position, Replica, ReplicaStore};
 use crate::{DrivenQuery, History, NodeRecord, NodeStatus, QueryRecord, QueryReport};
 
 /// A member that takes longer is left out, so that one paused node does not hide the others.
 const COLLECTION_TIMEOUT: Duration = Duration::from_secs(2);
-/// The most rows in `system.queries`.
+/// The most accepted queries in `system.queries`.
 const MAX_LISTED_QUERIES: usize = 5000;
-/// The length of each list of queries in an [`Overview`].
-const OVERVIEW_QUERY_COUNT: usize = 50;
-/// Queries are spread unevenly, so a member may send this multiple of an even share of that list.
-const OVERVIEW_SHARE_FACTOR: usize = 3;
-const OVERVIEW_TEXT_BYTES: usize = 300;
+/// The most refused and rejected statements there.
+const MAX_LISTED_REJECTIONS: usize = 1000;
+/// A paused driver delays a request for a profile by at most this.
+const DRIVER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What a [`Monitor`] needs from its node.
 #[async_trait]
 pub trait MonitoredNode: Send + Sync {
     /// Returns the live members, this node included, sorted by ID.
     fn list_members(&self) -> Vec<(NodeId, SocketAddr)>;
+
+    /// Returns the address at which peers reach this node.
+    fn get_peer_address(&self) -> SocketAddr;
 
     /// Returns the reply of [`Monitor::serve_request`] on another member.
     async fn send_request(&self, to: NodeId, request: Bytes) -> Result<Bytes>;
@@ -54,44 +59,42 @@ pub trait MonitoredNode: Send + Sync {
 /// One node's view of the cluster.
 pub struct Monitor {
     pub(crate) history: Arc<History>,
-    node: Box<dyn MonitoredNode>,
-    dashboard_objective: Duration,
-}
-
-/// Everything on the first page of the web UI.
-#[derive(Debug, Serialize)]
-pub struct Overview {
-    pub(crate) node_id: NodeId,
-    pub(crate) now_micros: u64,
-    pub(crate) dashboard_objective_micros: u64,
-    pub(crate) nodes: Vec<NodeRecord>,
-    /// Covers all users, whoever the owner is.
-    pub(crate) minutes: Vec<MinuteSummary>,
-    /// Oldest first.
-    pub(crate) running: Vec<QueryRecord>,
-    /// Newest first.
-    pub(crate) recent: Vec<QueryRecord>,
-    /// Slowest first.
-    pub(crate) slowest: Vec<QueryRecord>,
+    pub(crate) replicas: ReplicaStore,
+    pub(crate) node: Box<dyn MonitoredNode>,
+    pub(crate) dashboard_objective: Duration,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
     GetStatus,
-    ListQueries { owner: Option<String>, limit: usize },
+    ListQueries { owner: Option<String>, accepted_limit: usize, rejected_limit: usize },
     GetOverview { owner: Option<String>, limit: usize },
     FindRecord(QueryId),
     FindReport(QueryId),
+    GetUsage(QueryId),
     ListUnlogged,
     MarkLogged { end_sequence: u64 },
+    StoreReplica(Replica),
+    FindReplica(NodeId),
 }
 
+/// The reply to [`Request::ListQueries`] and [`Request::GetOverview`].
 #[derive(Serialize, Deserialize)]
-struct MemberOverview {
+struct MemberState {
     status: NodeStatus,
     latencies: LatencySeries,
-    /// Running, recent and slowest.
-    queries: [Vec<QueryRecord>; 3],
+    queries: Vec<Arc<QueryRecord>>,
+    accounts: Vec<(QueryId, QueryUsage)>,
+    replica_positions: HashMap<NodeId, Position>,
+}
+
+/// The sum of the members' states, and of the replicas of the nodes that did not answer.
+#[derive(Default)]
+pub(crate) struct ClusterState {
+    pub(crate) nodes: Vec<NodeRecord>,
+    pub(crate) departures: Vec<Departure>,
+    pub(crate) latencies: LatencySeries,
+    pub(crate) queries: Vec<Arc<QueryRecord>>,
 }
 
 impl Monitor {
@@ -101,7 +104,7 @@ impl Monitor {
         node: Box<dyn MonitoredNode>,
         dashboard_objective: Duration,
     ) -> Self {
-        Self { history, node, dashboard_objective }
+        Self { history, replicas: ReplicaStore::default(), node, dashboard_objective }
     }
 
     /// Returns this node's own finished queries.
@@ -116,53 +119,64 @@ impl Monitor {
         create_node_records(&members, statuses)
     }
 
-    /// Returns the running and recent queries of the members that answer, newest first.
-    pub async fn list_queries(&self, owner: Option<&str>) -> Vec<QueryRecord> {
-        let members = self.node.list_members();
-        let limit = MAX_LISTED_QUERIES.div_ceil(members.len().max(1));
-        let request = Request::ListQueries { owner: owner.map(Into::into), limit };
-        let replies = self.ask_members(&members, &request).await;
-        let (lists, accounts): (Vec<Vec<_>>, Vec<Vec<_>>) = replies.into_iter().flatten().unzip();
-        let mut totals = HashMap::<QueryId, QueryUsage>::new();
-        for (query_id, usage) in accounts.into_iter().flatten() {
-            *totals.entry(query_id).or_default() += usage;
-        }
-        let mut records = remove_duplicates(lists.into_iter().flatten());
-        for record in records.iter_mut().filter(|record| record.state == RecordState::Running) {
-            record.set_usage(totals.remove(&record.query_id).unwrap_or_default());
-        }
+    /// Returns the running and recent queries, newest first.
+    pub async fn list_queries(&self, owner: Option<&str>) -> Vec<Arc<QueryRecord>> {
+        let request = Request::ListQueries {
+            owner: owner.map(Into::into),
+            accepted_limit: self.compute_share(MAX_LISTED_QUERIES),
+            rejected_limit: self.compute_share(MAX_LISTED_REJECTIONS),
+        };
+        let mut records = self.collect_state(&request, owner).await.queries;
         records.sort_unstable_by_key(|record| Reverse(record.started_at_micros));
         records
     }
 
-    /// Returns the nodes, the latency of each minute and a few queries.
-    pub async fn get_overview(&self, owner: Option<&str>) -> Overview {
+    /// Returns one member's share of `total_count` rows.
+    pub(crate) fn compute_share(&self, total_count: usize) -> usize {
+        total_count.div_ceil(self.node.list_members().len().max(1))
+    }
+
+    /// `owner` is that of `request`.
+    pub(crate) async fn collect_state(
+        &self,
+        request: &Request,
+        owner: Option<&str>,
+    ) -> ClusterState {
         let members = self.node.list_members();
-        let share = (OVERVIEW_SHARE_FACTOR * OVERVIEW_QUERY_COUNT).div_ceil(members.len().max(1));
-        let limit = share.clamp(OVERVIEW_SHARE_FACTOR, OVERVIEW_QUERY_COUNT);
-        let request = Request::GetOverview { owner: owner.map(Into::into), limit };
-        let mut latencies = LatencySeries::default();
-        let mut lists: [Vec<QueryRecord>; 3] = Default::default();
-        let replies = self.ask_members::<MemberOverview>(&members, &request).await;
-        let statuses = replies.into_iter().map(|reply| {
-            let reply = reply?;
-            latencies.merge_series(reply.latencies);
-            lists.iter_mut().zip(reply.queries).for_each(|(list, queries)| list.extend(queries));
-            Some(reply.status)
-        });
+        let replies = self.ask_members::<MemberState>(&members, request).await;
+        let holders = (members.iter().zip(&replies))
+            .filter_map(|(&(id, _), reply)| Some((id, &reply.as_ref()?.replica_positions)))
+            .collect();
+        let replicas = self.fetch_absent_replicas(&holders).await;
+
+        let statuses = replies.iter().map(|reply| Some(reply.as_ref()?.status.clone()));
         let nodes = create_node_records(&members, statuses);
-        let [running, recent, slowest] =
-            select_overview_queries(lists.map(remove_duplicates), OVERVIEW_QUERY_COUNT);
-        Overview {
-            node_id: self.history.get_node_id(),
-            now_micros: get_unix_micros(),
-            dashboard_objective_micros: self.dashboard_objective.as_micros() as u64,
-            nodes,
-            minutes: latencies.summarize_minutes(),
-            running,
-            recent,
-            slowest,
+        let mut state = ClusterState { nodes, ..ClusterState::default() };
+        let mut totals = HashMap::<QueryId, QueryUsage>::new();
+        for MemberState { latencies, queries, accounts, .. } in replies.into_iter().flatten() {
+            state.latencies.add_series(&latencies);
+            state.queries.extend(queries);
+            accounts.into_iter().for_each(|(id, usage)| *totals.entry(id).or_default() += usage);
         }
+        for Replica { node_id, peer_address, has_drained, history } in replicas {
+            state.latencies.add_series(&history.latencies);
+            state.queries.extend(history.queries.into_iter().filter(|it| it.is_visible(owner)));
+            if members.iter().all(|&(id, _)| id != node_id) {
+                let last_seen_micros = history.position.unix_micros;
+                state.departures.push(Departure {
+                    node_id,
+                    peer_address,
+                    last_seen_micros,
+                    has_drained,
+                });
+            }
+        }
+        state.queries = remove_duplicates(state.queries);
+        for record in state.queries.iter_mut().filter(|it| it.state == RecordState::Running) {
+            let usage = totals.remove(&record.query_id).unwrap_or_default();
+            Arc::make_mut(record).set_usage(usage);
+        }
+        state
     }
 
     /// Returns whether the query finished on this node, which is then the `driver` to ask.
@@ -177,22 +191,60 @@ impl Monitor {
 
     /// Returns the analysis of a query. The caller checks that its client may see the query.
     pub async fn fetch_report(&self, driver: NodeId, query_id: QueryId) -> Result<QueryReport> {
-        self.ask_driver(driver, query_id, &Request::FindReport(query_id)).await
+        let mut report: QueryReport =
+            self.ask_driver(driver, query_id, &Request::FindReport(query_id)).await?;
+        if report.query.state == RecordState::Running {
+            let (members, request) = (self.node.list_members(), Request::GetUsage(query_id));
+            let mut total = QueryUsage::default();
+            for usage in
+                self.ask_members::<QueryUsage>(&members, &request).await.into_iter().flatten()
+            {
+                total += usage;
+            }
+            report.query.set_usage(total);
+        }
+        Ok(report)
+    }
+
+    /// Returns what is known of a finished query whose profile could not be fetched, for `cause`.
+    /// Without a replica of its record, its end is `written_at_micros`, the time of `manifest`.
+    pub fn create_outcome_report(
+        &self,
+        manifest: &Manifest,
+        written_at_micros: u64,
+        cause: Error,
+    ) -> QueryReport {
+        let (Manifest { header, driver, outcome }, profile) = (manifest, QueryProfile::default());
+        let mut records =
+            self.replicas.find_replica(*driver).into_iter().flat_map(|it| it.history.queries);
+        let record = records.find(|record| record.query_id == header.query_id);
+        let record = record.map(Arc::unwrap_or_clone).unwrap_or_else(|| {
+            let mut record = QueryRecord::new(header, *driver, None, &profile);
+            record.set_outcome(outcome, &profile);
+            record.elapsed_micros = written_at_micros.saturating_sub(record.started_at_micros);
+            record
+        });
+        QueryReport::without_profile(record, cause)
     }
 
     /// Answers another member's [`MonitoredNode::send_request`].
     pub async fn serve_request(&self, request: &[u8]) -> Result<Bytes> {
         match decode_message(request)? {
             Request::GetStatus => encode_message(&self.node.inspect_node().await?.0),
-            Request::ListQueries { owner, limit } => {
-                let (_, mut records) = self.inspect_local(owner.as_deref()).await?;
-                let recent = self.history.list_recent(owner.as_deref(), limit);
-                records.extend(recent.into_iter().map(Arc::unwrap_or_clone));
-                records.truncate(limit);
-                encode_message(&(records, self.node.list_usage()))
+            Request::ListQueries { owner, accepted_limit, rejected_limit } => {
+                let (owner, history) = (owner.as_deref(), &self.history);
+                let mut state = self.inspect_local(owner).await?;
+                let finished_limit = accepted_limit.saturating_sub(state.queries.len());
+                state.queries.extend(history.list_recent(owner, finished_limit, rejected_limit));
+                encode_message(&state)
             }
             Request::GetOverview { owner, limit } => {
-                encode_message(&self.create_member_overview(owner.as_deref(), limit).await?)
+                let mut state = self.inspect_local(owner.as_deref()).await?;
+                state.queries.extend(self.history.list_retained(owner.as_deref()));
+                let listed = QueryLists::new(state.queries, limit).into_records();
+                state.queries = listed.into_iter().map(abbreviate_record).collect();
+                state.latencies = self.history.get_latencies();
+                encode_message(&state)
             }
             Request::FindRecord(query_id) => {
                 encode_message(&self.find_local(query_id).await?.map(|(record, _)| record))
@@ -205,6 +257,15 @@ impl Monitor {
                 });
                 encode_message(&report)
             }
+            Request::GetUsage(query_id) => {
+                let account = self.node.list_usage().into_iter().find(|&(id, _)| id == query_id);
+                encode_message(&account.map(|(_, usage)| usage).unwrap_or_default())
+            }
+            Request::StoreReplica(replica) => {
+                self.replicas.store_replica(replica);
+                encode_message(&())
+            }
+            Request::FindReplica(node_id) => encode_message(&self.replicas.find_replica(node_id)),
             Request::ListUnlogged => encode_message(&self.history.list_unlogged()),
             Request::MarkLogged { end_sequence } => {
                 self.history.mark_logged(end_sequence);
@@ -223,9 +284,7 @@ impl Monitor {
         member: NodeId,
         request: &Request,
     ) -> Option<T> {
-        let is_local = member == self.history.get_node_id();
-        let timeout = if is_local { Duration::MAX } else { COLLECTION_TIMEOUT };
-        let reply = tokio::time::timeout(timeout, self.call_member(member, request)).await.ok()?;
+        let reply = self.call_member(member, request, COLLECTION_TIMEOUT).await;
         reply.inspect_err(|error| tracing::debug!(%member, %error, "a member did not answer")).ok()
     }
 
@@ -243,7 +302,7 @@ impl Monitor {
         query_id: QueryId,
         request: &Request,
     ) -> Result<T> {
-        let cause = match self.call_member(driver, request).await {
+        let cause = match self.call_member(driver, request, DRIVER_TIMEOUT).await {
             Ok(Some(reply)) => return Ok(reply),
             Ok(None) => format!("its driver {driver} does not have it in memory"),
             Err(error) => error.message,
@@ -252,21 +311,35 @@ impl Monitor {
         Err(Error::new(ErrorKind::Unavailable, message))
     }
 
-    async fn call_member<T: DeserializeOwned>(&self, to: NodeId, request: &Request) -> Result<T> {
+    /// `timeout` applies only to a peer.
+    async fn call_member<T: DeserializeOwned>(
+        &self,
+        to: NodeId,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<T> {
         let request = encode_message(request)?;
         if to == self.history.get_node_id() {
-            decode_message(&self.serve_request(&request).await?)
-        } else {
-            decode_message(&self.node.send_request(to, request).await?)
+            return decode_message(&self.serve_request(&request).await?);
         }
+        let reply = tokio::time::timeout(timeout, self.node.send_request(to, request)).await;
+        decode_message(&reply.map_err(|_| {
+            Error::new(ErrorKind::Unavailable, format!("node {to} did not answer in {timeout:?}"))
+        })??)
     }
 
-    /// Returns this node's status and its running queries.
-    async fn inspect_local(&self, owner: Option<&str>) -> Result<(NodeStatus, Vec<QueryRecord>)> {
+    /// Returns this node's state without its latencies and its finished queries.
+    async fn inspect_local(&self, owner: Option<&str>) -> Result<MemberState> {
         let (status, driven) = self.node.inspect_node().await?;
         let records =
             driven.iter().map(|(header, profile)| self.history.summarize_query(header, profile));
-        Ok((status, records.filter(|record| record.is_visible(owner)).collect()))
+        Ok(MemberState {
+            status,
+            latencies: LatencySeries::default(),
+            queries: records.filter(|record| record.is_visible(owner)).map(Arc::new).collect(),
+            accounts: self.node.list_usage(),
+            replica_positions: self.replicas.list_positions(),
+        })
     }
 
     /// Reads the running queries before the finished ones, so that it misses none that moves.
@@ -278,36 +351,12 @@ impl Monitor {
         let running = driven.into_iter().find(|(header, _)| header.query_id == query_id);
         Ok(running.map(|(header, it)| (self.history.summarize_query(&header, &it), it)))
     }
-
-    async fn create_member_overview(
-        &self,
-        owner: Option<&str>,
-        limit: usize,
-    ) -> Result<MemberOverview> {
-        let (status, running) = self.inspect_local(owner).await?;
-        let [recent, slowest] =
-            [self.history.list_recent(owner, limit), self.history.list_slowest(owner)]
-                .map(|records| records.into_iter().map(Arc::unwrap_or_clone).collect());
-        let mut queries = select_overview_queries([running, recent, slowest], limit);
-        for record in queries.iter_mut().flatten() {
-            record.sql = truncate_text(&record.sql, OVERVIEW_TEXT_BYTES);
-        }
-        Ok(MemberOverview { status, latencies: self.history.get_latencies(), queries })
-    }
-}
-
-fn select_overview_queries(
-    [mut running, mut recent, mut slowest]: [Vec<QueryRecord>; 3],
-    limit: usize,
-) -> [Vec<QueryRecord>; 3] {
-    running.sort_unstable_by_key(|record| record.started_at_micros);
-    recent.sort_unstable_by_key(|record| Reverse(record.started_at_micros + record.elapsed_micros));
-    slowest.sort_unstable_by_key(|record| Reverse(record.elapsed_micros));
-    [running, recent, slowest].map(|records| records.into_iter().take(limit).collect())
 }
 
 /// A query has two drivers during a hand-off. Its outcome, or else its latest driver, is kept.
-fn remove_duplicates(records: impl IntoIterator<Item = QueryRecord>) -> Vec<QueryRecord> {
+pub(crate) fn remove_duplicates(
+    records: impl IntoIterator<Item = Arc<QueryRecord>>,
+) -> Vec<Arc<QueryRecord>> {
     let groups = records.into_iter().into_grouping_map_by(|record| record.query_id);
     let latest = groups.max_by_key(|_, it| (it.state != RecordState::Running, it.takeover_count));
     latest.into_values().collect()

@@ -23,6 +23,8 @@ pub struct NodeStatus {
     pub condition: NodeCondition,
     /// Its engine version.
     pub version: String,
+    /// Where it serves the web UI.
+    pub http_address: SocketAddr,
     /// Unix time in microseconds.
     pub started_at_micros: u64,
     /// The number of compute threads.

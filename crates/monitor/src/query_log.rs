@@ -2,8 +2,9 @@
 //!
 //! The member with the lowest ID collects the new records of all members and writes one file for
 //! each interval, whatever the cluster's size. That role is only an economy: a member keeps its
-//! records until it hears that they are durable, and writes them itself if nobody else does. So a
-//! record is lost only if its node crashes first, and repeated only if a confirmation is lost.
+//! records until it hears that they are durable, and writes them itself if nobody else does. If
+//! it departs first, a peer adopts its replica of them. So a record is lost only if it was not yet
+//! replicated, and repeated only if a confirmation is lost.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -56,6 +57,7 @@ impl QueryLog {
         let (mut first_unlogged, mut skipped_count) = (None, 0);
         for interval_index in 0.. {
             tokio::time::sleep(WRITE_INTERVAL).await;
+            self.monitor.adopt_unlogged_records();
             let previous = std::mem::replace(&mut first_unlogged, history.find_first_unlogged());
             let is_skipped = previous.is_some() && previous == first_unlogged;
             skipped_count = if is_skipped { skipped_count + 1 } else { 0 };
@@ -79,7 +81,12 @@ impl QueryLog {
 
     /// Writes this node's new records at once. Call it before the node exits.
     pub async fn write_last_records(&self) {
-        if tokio::time::timeout(LAST_WRITE_TIMEOUT, self.write_local_records()).await.is_err() {
+        let write = async {
+            self.monitor.adopt_unlogged_records();
+            self.write_local_records().await;
+            self.monitor.send_last_replicas().await;
+        };
+        if tokio::time::timeout(LAST_WRITE_TIMEOUT, write).await.is_err() {
             tracing::warn!("cannot write the query log within {LAST_WRITE_TIMEOUT:?}");
         }
     }
@@ -95,7 +102,7 @@ impl QueryLog {
     /// Whatever fails stays with its member for a later interval.
     async fn write_records(&self, members: &[NodeId]) {
         let list_unlogged = async |&member: &NodeId| {
-            let reply: Option<(Vec<QueryRecord>, u64)> =
+            let reply: Option<(Vec<Arc<QueryRecord>>, u64)> =
                 self.monitor.ask_member(member, &Request::ListUnlogged).await;
             let (records, end_sequence) = reply.filter(|(records, _)| !records.is_empty())?;
             Some((records, (member, Request::MarkLogged { end_sequence })))
@@ -114,7 +121,7 @@ impl QueryLog {
             .await;
     }
 
-    async fn write_file(&self, mut records: Vec<QueryRecord>) -> Result<()> {
+    async fn write_file(&self, mut records: Vec<Arc<QueryRecord>>) -> Result<()> {
         records.sort_unstable_by_key(|record| record.started_at_micros);
         let encoded = tokio::task::spawn_blocking(move || encode_records(&records)).await;
         let encoded = encoded.map_err(report_encoding_error)?.map_err(report_encoding_error)?;
@@ -157,7 +164,7 @@ fn is_log_file_name(name: &str) -> bool {
     })
 }
 
-fn encode_records(records: &[QueryRecord]) -> Result<Vec<u8>, ParquetError> {
+fn encode_records(records: &[Arc<QueryRecord>]) -> Result<Vec<u8>, ParquetError> {
     let batch = create_log_batch(records);
     let properties =
         WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default()));

@@ -6,15 +6,16 @@ use std::time::SystemTime;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use shoal_core::{
-    AttemptKind, AttemptOutcome, AttemptProfile, Error, NodeId, QueryId, QueryProfile, QueryUsage,
-    WorkloadClass,
+    AttemptKind, AttemptOutcome, AttemptPhase, AttemptProfile, Error, ErrorKind, NodeId, QueryId,
+    QueryProfile, QueryUsage, WorkloadClass,
 };
 use shoal_ledger::{Outcome, QueryHeader};
 
-use crate::PlanningTimes;
+use crate::{PlanningTimes, Rejection};
 
 /// Longer SQL and error messages are truncated. The query's manifest has the full text.
 const MAX_TEXT_BYTES: usize = 8 << 10;
+const MAX_APPLICATION_NAME_BYTES: usize = 256;
 
 /// A query that a node drives, with its profile so far.
 pub type DrivenQuery = (Arc<QueryHeader>, QueryProfile);
@@ -24,6 +25,7 @@ pub type DrivenQuery = (Arc<QueryHeader>, QueryProfile);
 pub struct QueryRecord {
     pub(crate) query_id: QueryId,
     pub(crate) user: String,
+    pub(crate) application_name: String,
     pub(crate) workload_class: WorkloadClass,
     pub(crate) state: RecordState,
     pub(crate) sql: String,
@@ -49,8 +51,10 @@ pub struct QueryRecord {
     pub(crate) node_count: u32,
     pub(crate) takeover_count: u32,
     pub(crate) error: Option<Error>,
-    /// The sum of a running query's accounts on all nodes. Only `system.queries` collects it.
+    /// The sum of a running query's accounts on all nodes.
     pub(crate) usage: Option<QueryUsage>,
+    /// Set together with `usage`.
+    pub(crate) waiting_for: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,15 +64,25 @@ pub(crate) enum RecordState {
     Succeeded,
     Failed,
     Cancelled,
+    /// It got the busy error. The ledger does not know its ID.
+    Refused,
+    /// It got another error that is no outcome in the ledger, which does not know its ID.
+    Rejected,
 }
 
 impl RecordState {
+    pub(crate) fn is_accepted(self) -> bool {
+        !matches!(self, Self::Refused | Self::Rejected)
+    }
+
     pub(crate) fn get_name(self) -> &'static str {
         match self {
             Self::Running => "running",
             Self::Succeeded => "succeeded",
             Self::Failed => "failed",
             Self::Cancelled => "cancelled",
+            Self::Refused => "refused",
+            Self::Rejected => "rejected",
         }
     }
 }
@@ -88,9 +102,11 @@ impl QueryRecord {
         let started_at_micros = header.priority.accepted_at_micros;
         // After a takeover the two wall clocks may disagree.
         let elapsed_micros = get_unix_micros().saturating_sub(started_at_micros);
+        let application_name = header.settings.get("application_name").map_or("", String::as_str);
         Self {
             query_id: header.query_id,
             user: header.user.clone(),
+            application_name: truncate_application_name(application_name),
             workload_class: header.priority.class,
             state: RecordState::Running,
             sql: truncate_text(&header.sql, MAX_TEXT_BYTES),
@@ -116,12 +132,55 @@ impl QueryRecord {
             takeover_count: profile.takeover_count,
             error: None,
             usage: None,
+            waiting_for: None,
+        }
+    }
+
+    /// Summarises a statement that has just failed at `node_id`.
+    pub(crate) fn from_rejection(rejection: &Rejection<'_>, node_id: NodeId) -> Self {
+        let elapsed_micros = rejection.elapsed.as_micros() as u64;
+        let is_busy = rejection.error.kind == ErrorKind::Busy;
+        Self {
+            query_id: QueryId(rand::random()),
+            user: rejection.user.to_owned(),
+            application_name: rejection.application_name.to_owned(),
+            workload_class: rejection.class,
+            state: if is_busy { RecordState::Refused } else { RecordState::Rejected },
+            sql: truncate_text(rejection.sql, MAX_TEXT_BYTES),
+            tables: Vec::new(),
+            driver: node_id,
+            started_at_micros: get_unix_micros().saturating_sub(elapsed_micros),
+            elapsed_micros,
+            planning: None,
+            commit_micros: None,
+            compute_micros: 0,
+            input_bytes: 0,
+            row_count: None,
+            task_count: 0,
+            finished_task_count: 0,
+            stolen_task_count: 0,
+            copied_task_count: 0,
+            node_count: 0,
+            takeover_count: 0,
+            error: Some(truncate_error(rejection.error)),
+            usage: None,
+            waiting_for: None,
         }
     }
 
     pub(crate) fn set_usage(&mut self, usage: QueryUsage) {
         self.compute_micros = self.compute_micros.max(usage.compute_micros);
         self.usage = Some(usage);
+        let count_attempts = |phase: &AttemptPhase| usage.attempt_counts[*phase as usize];
+        let phases = AttemptPhase::ALL.into_iter().filter(|phase| count_attempts(phase) > 0);
+        let resource = match phases.max_by_key(count_attempts) {
+            Some(AttemptPhase::AwaitingMemory) => "memory",
+            Some(AttemptPhase::LoadingInput) => "input",
+            Some(AttemptPhase::Computing) => "cpu",
+            None if self.finished_task_count < self.task_count => "worker",
+            None => "commit",
+        };
+        self.waiting_for = Some(resource.to_owned());
     }
 
     pub(crate) fn set_outcome(&mut self, outcome: &Outcome, profile: &QueryProfile) {
@@ -137,8 +196,13 @@ impl QueryRecord {
             Outcome::Cancelled(error) => (RecordState::Cancelled, Some(error)),
         };
         self.state = state;
-        self.error =
-            error.map(|it| Error::new(it.kind, truncate_text(&it.message, MAX_TEXT_BYTES)));
+        self.error = error.map(truncate_error);
+    }
+
+    /// Returns whether the query can be among the slowest dashboard queries.
+    pub(crate) fn has_dashboard_latency(&self) -> bool {
+        self.workload_class == WorkloadClass::Dashboard
+            && matches!(self.state, RecordState::Succeeded | RecordState::Failed)
     }
 
     /// `owner` is `None` for a viewer who may see every user's queries.
@@ -149,7 +213,8 @@ impl QueryRecord {
     pub(crate) fn measure_bytes(&self) -> usize {
         let error_bytes = self.error.as_ref().map_or(0, |error| error.message.len());
         let table_bytes: usize = self.tables.iter().map(String::len).sum();
-        size_of::<Self>() + self.user.len() + self.sql.len() + table_bytes + error_bytes
+        let name_bytes = self.user.len() + self.application_name.len();
+        size_of::<Self>() + name_bytes + self.sql.len() + table_bytes + error_bytes
     }
 }
 
@@ -162,6 +227,15 @@ pub(crate) fn select_kind(
 
 pub(crate) fn count_tasks<'a>(attempts: impl Iterator<Item = &'a AttemptProfile>) -> u64 {
     attempts.map(|attempt| u64::from(attempt.task_count)).sum()
+}
+
+/// Returns as much of `name` as a record holds.
+pub fn truncate_application_name(name: &str) -> String {
+    truncate_text(name, MAX_APPLICATION_NAME_BYTES)
+}
+
+fn truncate_error(error: &Error) -> Error {
+    Error::new(error.kind, truncate_text(&error.message, MAX_TEXT_BYTES))
 }
 
 pub(crate) fn truncate_text(text: &str, max_bytes: usize) -> String {

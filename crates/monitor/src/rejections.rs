@@ -1,4 +1,4 @@
-//! The metric and the log lines for queries that fail before the cluster accepts them.
+//! The errors that clients get without the ledger recording them, with their metric and log lines.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -8,6 +8,27 @@ use shoal_core::{Error, ErrorKind, WorkloadClass};
 
 /// The minimum interval between two log lines for one SQLSTATE.
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
+
+/// A statement that was not accepted, or a request for a result that was not served.
+pub struct Rejection<'a> {
+    /// Who sent it.
+    pub user: &'a str,
+    /// The session's `application_name`.
+    pub application_name: &'a str,
+    /// The session's workload class.
+    pub class: WorkloadClass,
+    /// The statement.
+    pub sql: &'a str,
+    /// How long the client waited for `error`.
+    pub elapsed: Duration,
+    /// What the client got.
+    pub error: &'a Error,
+}
+
+pub(crate) fn get_rejection_counter(class: WorkloadClass, kind: ErrorKind) -> metrics::Counter {
+    let (class, sqlstate) = (class.get_name(), kind.get_sqlstate());
+    metrics::counter!("shoal_queries_rejected_total", "class" => class, "sqlstate" => sqlstate)
+}
 
 /// By SQLSTATE, so that frequent mistakes in SQL do not hide an outage.
 #[derive(Default)]
@@ -20,10 +41,9 @@ struct LogState {
 }
 
 impl RejectionLog {
-    pub(crate) fn report_rejection(&self, class: WorkloadClass, user: &str, error: &Error) {
+    pub(crate) fn report_rejection(&self, &Rejection { user, class, error, .. }: &Rejection<'_>) {
+        get_rejection_counter(class, error.kind).increment(1);
         let (class, sqlstate) = (class.get_name(), error.kind.get_sqlstate());
-        metrics::counter!("shoal_queries_rejected_total", "class" => class, "sqlstate" => sqlstate)
-            .increment(1);
         let Some(suppressed_count) = self.reserve_line(sqlstate) else { return };
         // Other messages may quote the query's literals.
         let is_loggable = error.kind.is_transient() || error.kind == ErrorKind::PermissionDenied;

@@ -11,22 +11,23 @@ use crate::query_log::PARTITION_COLUMN;
 use crate::{NodeRecord, NodeStatus, QueryRecord};
 
 /// Returns the rows of `system.queries`. The schema does not depend on `records`.
-pub fn create_query_batch(records: &[QueryRecord]) -> RecordBatch {
+pub fn create_query_batch(records: &[Arc<QueryRecord>]) -> RecordBatch {
     let table = Columns(records);
     create_batch(list_logged_columns(records).chain([
         ("memory_bytes", table.collect_counts(|it| Some(it.usage?.memory_bytes))),
         ("spill_bytes", table.collect_counts(|it| Some(it.usage?.spill_bytes))),
         ("network_bytes", table.collect_counts(|it| Some(it.usage?.network_bytes))),
         ("ledger_bytes", table.collect_counts(|it| Some(it.usage?.ledger_bytes))),
+        ("waiting_for", table.collect_text(|it| it.waiting_for.as_ref())),
     ]))
 }
 
 /// Returns the rows of a file of the query log.
-pub(crate) fn create_log_batch(records: &[QueryRecord]) -> RecordBatch {
+pub(crate) fn create_log_batch(records: &[Arc<QueryRecord>]) -> RecordBatch {
     create_batch(list_logged_columns(records))
 }
 
-fn list_logged_columns(records: &[QueryRecord]) -> impl Iterator<Item = NamedColumn> {
+fn list_logged_columns(records: &[Arc<QueryRecord>]) -> impl Iterator<Item = NamedColumn> {
     let table = Columns(records);
     IntoIterator::into_iter([
         ("query_id", table.collect_text(|it| Some(it.query_id))),
@@ -52,6 +53,7 @@ fn list_logged_columns(records: &[QueryRecord]) -> impl Iterator<Item = NamedCol
         ("takeover_count", table.collect_counts(|it| Some(it.takeover_count.into()))),
         ("error_code", table.collect_text(|it| Some(it.error.as_ref()?.kind.get_sqlstate()))),
         ("error_message", table.collect_text(|it| it.error.as_ref())),
+        ("application_name", table.collect_text(|it| Some(&it.application_name))),
     ])
 }
 

@@ -23,8 +23,10 @@ use shoal_core::{
 use shoal_ledger::Manifest;
 use tokio::time::sleep;
 
+use crate::overview::QueryLists;
 use crate::query_log::{MAX_SKIPPED_INTERVALS, WRITE_INTERVAL};
 use crate::record::get_unix_micros;
+use crate::replicas::REPLICATION_INTERVAL;
 use crate::*;
 
 const HISTORY_BYTES: u64 = 1 << 20;
@@ -33,6 +35,8 @@ struct TestCluster {
     monitors: Vec<Arc<Monitor>>,
     /// These nodes are members, but never answer.
     paused: Mutex<BTreeSet<NodeId>>,
+    /// These nodes are no longer members.
+    departed: Mutex<BTreeSet<NodeId>>,
     request_count: AtomicUsize,
     reply_bytes: AtomicUsize,
     store: Arc<InMemory>,
@@ -43,8 +47,14 @@ struct TestNode(Weak<TestCluster>);
 #[async_trait]
 impl MonitoredNode for TestNode {
     fn list_members(&self) -> Vec<(NodeId, SocketAddr)> {
-        let indexes = 0..self.0.upgrade().unwrap().monitors.len() as u64;
-        indexes.map(|index| (NodeId(index), ([127, 0, 0, 1], index as u16).into())).collect()
+        let cluster = self.0.upgrade().unwrap();
+        let ids = (0..cluster.monitors.len() as u64).map(NodeId);
+        let ids = ids.filter(|id| !cluster.departed.lock().contains(id));
+        ids.map(|id| (id, self.get_peer_address())).collect()
+    }
+
+    fn get_peer_address(&self) -> SocketAddr {
+        ([127, 0, 0, 1], 0).into()
     }
 
     async fn send_request(&self, to: NodeId, request: Bytes) -> Result<Bytes> {
@@ -62,6 +72,7 @@ impl MonitoredNode for TestNode {
         let status = NodeStatus {
             condition: NodeCondition::Active,
             version: String::new(),
+            http_address: self.get_peer_address(),
             started_at_micros: 0,
             thread_count: 1,
             running_query_count: 0,
@@ -95,6 +106,7 @@ impl TestCluster {
             Self {
                 monitors: (0..node_count).map(create_monitor).collect(),
                 paused: Mutex::default(),
+                departed: Mutex::default(),
                 request_count: AtomicUsize::new(0),
                 reply_bytes: AtomicUsize::new(0),
                 store: Arc::default(),
@@ -172,17 +184,19 @@ async fn overview_of_400_nodes_takes_one_small_reply_from_each() {
     assert_eq!(Vec::from_iter(unreachable.map(|node| node.node_id)), [NodeId(9)]);
     let success_count: u32 = overview.minutes.iter().map(|minute| minute.success_count).sum();
     assert_eq!(success_count, 399 * 30 + 1);
-    assert_eq!((overview.recent.len(), overview.slowest[0].query_id), (50, slowest_id));
+    let QueryLists { recent, slowest, .. } = overview.queries;
+    assert_eq!((recent.len(), slowest[0].query_id), (50, slowest_id));
     assert!(cluster.monitors[5].list_queries(None).await.len() <= 5200);
 }
 
 #[tokio::test]
 async fn owner_sees_no_query_of_another_user() {
     let cluster = TestCluster::start(2);
-    cluster.finish_query(0, "omar", 5);
+    cluster.finish_query(1, "omar", 5);
     let own_id = cluster.finish_query(1, "maria", 1);
 
-    let Overview { recent, slowest, .. } = cluster.monitors[0].get_overview(Some("maria")).await;
+    let QueryLists { recent, slowest, .. } =
+        cluster.monitors[0].get_overview(Some("maria")).await.queries;
 
     for records in [recent, slowest, cluster.monitors[0].list_queries(Some("maria")).await] {
         assert_eq!(Vec::from_iter(records.iter().map(|record| record.query_id)), [own_id]);
@@ -190,9 +204,10 @@ async fn owner_sees_no_query_of_another_user() {
 }
 
 #[tokio::test]
-async fn slowest_dashboard_query_outlasts_the_memory_limit() {
+async fn slowest_dashboard_query_of_each_user_outlasts_the_memory_limit() {
     let cluster = TestCluster::start(1);
     let slow_id = cluster.finish_query(0, "maria", 900);
+    cluster.finish_query(0, "omar", 1000);
     let fast_id = cluster.finish_query(0, "maria", 1);
     (0..HISTORY_BYTES / 1000).for_each(|_| _ = cluster.finish_query(0, "maria", 2));
 
@@ -228,6 +243,65 @@ async fn member_writes_its_own_records_when_the_collector_does_not() {
     sleep((MAX_SKIPPED_INTERVALS + 1) * WRITE_INTERVAL + Duration::from_secs(1)).await;
 
     assert_eq!(cluster.read_logged_ids().await, [query_id]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn history_and_log_rows_outlast_the_crashes_of_a_node_and_all_its_successors() {
+    let cluster = TestCluster::start(5);
+    let start_node = |index: usize| {
+        let replication = Arc::clone(&cluster.monitors[index]).run_replication();
+        tokio::spawn(futures::future::join(replication, cluster.create_log(index, 7).run_writer()))
+    };
+    let nodes = Vec::from_iter((0..5).map(start_node));
+
+    let mut ids = Vec::new();
+    for (index, node) in nodes.iter().enumerate().take(4) {
+        for user in ["maria", "omar"] {
+            ids.push(cluster.finish_query(index, user, 1));
+            sleep(2 * REPLICATION_INTERVAL).await;
+        }
+        node.abort();
+        cluster.departed.lock().insert(NodeId(index as u64));
+    }
+    sleep(3 * WRITE_INTERVAL).await;
+
+    let overview = cluster.monitors[4].get_overview(Some("maria")).await;
+    assert_eq!((overview.departures.len(), overview.last_hour[0].success_count), (4, 8));
+    assert_eq!(overview.queries.recent.len(), 4);
+    ids.sort();
+    assert_eq!(cluster.read_logged_ids().await, ids);
+}
+
+#[tokio::test(start_paused = true)]
+async fn queries_of_a_paused_member_count_once_during_and_after_the_pause() {
+    let cluster = TestCluster::start(5);
+    tokio::spawn(Arc::clone(&cluster.monitors[0]).run_replication());
+    cluster.finish_query(0, "maria", 1);
+    sleep(2 * REPLICATION_INTERVAL).await;
+
+    for paused in [BTreeSet::from([NodeId(0)]), BTreeSet::new()] {
+        *cluster.paused.lock() = paused;
+        let overview = cluster.monitors[4].get_overview(None).await;
+        assert_eq!((overview.departures.len(), overview.last_hour[0].success_count), (0, 1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_of_a_drained_node_are_logged_once() {
+    let cluster = TestCluster::start(2);
+    let replication = tokio::spawn(Arc::clone(&cluster.monitors[0]).run_replication());
+    tokio::spawn(cluster.create_log(1, 7).run_writer());
+    let query_id = cluster.finish_query(0, "maria", 1);
+    sleep(WRITE_INTERVAL - Duration::from_secs(1)).await;
+
+    replication.abort();
+    cluster.departed.lock().insert(NodeId(0));
+    sleep(Duration::from_secs(2)).await;
+    cluster.create_log(0, 7).write_last_records().await;
+    sleep(3 * WRITE_INTERVAL).await;
+
+    assert_eq!(cluster.read_logged_ids().await, [query_id]);
+    assert!(cluster.monitors[1].get_overview(None).await.departures[0].has_drained);
 }
 
 #[tokio::test]

@@ -27,6 +27,7 @@ mod peer_requests;
 mod planning;
 mod process;
 mod profiles;
+mod rejections;
 mod reservation;
 mod resolver;
 mod results;

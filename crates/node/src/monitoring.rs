@@ -24,6 +24,7 @@ pub(crate) struct NodeInspector {
     cluster: Cluster,
     control: ControlHandle,
     executor: Arc<Executor>,
+    http_address: SocketAddr,
     started_at_micros: u64,
     thread_count: u32,
     memory_limit_bytes: u64,
@@ -34,12 +35,17 @@ impl NodeInspector {
         cluster: Cluster,
         control: ControlHandle,
         executor: Arc<Executor>,
+        mut http_address: SocketAddr,
         options: &NodeOptions,
     ) -> Self {
+        if http_address.ip().is_unspecified() {
+            http_address.set_ip(cluster.get_local_member().address.ip());
+        }
         Self {
             cluster,
             control,
             executor,
+            http_address,
             started_at_micros: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros()
                 as u64,
             thread_count: options.thread_count as u32,
@@ -52,6 +58,10 @@ impl NodeInspector {
 impl MonitoredNode for NodeInspector {
     fn list_members(&self) -> Vec<(NodeId, SocketAddr)> {
         self.cluster.list_members().iter().map(|member| (member.id, member.address)).collect()
+    }
+
+    fn get_peer_address(&self) -> SocketAddr {
+        self.cluster.get_local_member().address
     }
 
     async fn send_request(&self, to: NodeId, request: Bytes) -> Result<Bytes> {
@@ -67,6 +77,7 @@ impl MonitoredNode for NodeInspector {
         let status = NodeStatus {
             condition,
             version: ENGINE_VERSION.clone(),
+            http_address: self.http_address,
             started_at_micros: self.started_at_micros,
             thread_count: self.thread_count,
             running_query_count: queries.len() as u32,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::{FutureExt, TryFutureExt};
@@ -39,6 +39,7 @@ use crate::peer_fetch::FetchClient;
 use crate::peer_requests::{BackendPeers, RequestRouter};
 use crate::planning::QueryPlanner;
 use crate::process::update_metrics;
+use crate::rejections::RejectionRecorder;
 use crate::results::ResultReader;
 use crate::service::NodeService;
 use crate::system_tables::{create_system_tables, format_query_log_url};
@@ -140,18 +141,19 @@ impl Node {
         );
         let control = control_loop.get_handle();
         let inspector =
-            NodeInspector::new(cluster.clone(), control.clone(), executor.clone(), &options);
+            NodeInspector::new(cluster.clone(), control.clone(), executor.clone(), http, &options);
         let objective = options.scheduler.dashboard_latency_objective;
         let monitor = Arc::new(Monitor::new(history, Box::new(inspector), objective));
         let query_log =
             Arc::new(QueryLog::new(monitor.clone(), query_log_directory, options.query_log_days));
-        let backends =
-            Arc::new(Backends::with_peers(BackendPeers { id, cluster: cluster.clone() }));
+        let weak_service = Arc::new(OnceLock::new());
+        let peers = BackendPeers { id, cluster: cluster.clone(), service: weak_service.clone() };
+        let backends = Arc::new(Backends::with_peers(peers));
         let service = Arc::new(NodeService {
             node_id: id,
             planner: QueryPlanner::new(
                 catalog,
-                create_system_tables(&monitor, storage, &options).await?,
+                create_system_tables(&monitor, storage.clone(), &options).await?,
                 backends.clone(),
             ),
             backends,
@@ -169,8 +171,11 @@ impl Node {
                 options.server.users.clone(),
             )),
             monitor: monitor.clone(),
+            rejections: Arc::new(RejectionRecorder::new(monitor.clone())),
+            storage,
             metrics: metrics.clone(),
         });
+        weak_service.get_or_init(|| Arc::downgrade(&service));
         cluster.set_request_handler(Arc::new(RequestRouter {
             executor: Arc::downgrade(&executor),
             monitor: Arc::downgrade(&monitor),
@@ -182,6 +187,7 @@ impl Node {
         tasks.spawn_on(control_loop.run(cluster_events).map(Ok), control_thread.get_handle());
         tasks.spawn(Arc::clone(&ledger).delete_unused_files().map(Ok));
         tasks.spawn(update_metrics(metrics).map(Ok));
+        tasks.spawn(monitor.run_replication().map(Ok));
         tasks.spawn(Arc::clone(&query_log).run_writer().map(Ok));
         tasks.spawn(maintain_registration(Arc::clone(&ledger), cluster.clone(), seeds).map(Ok));
         tasks.spawn(

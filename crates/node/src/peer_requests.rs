@@ -1,6 +1,6 @@
 //! Routes requests between peers by their first byte.
 
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -8,10 +8,11 @@ use bytes::Bytes;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use shoal_cluster::{Cluster, RequestHandler};
-use shoal_core::{Error, ErrorKind, NodeId, Result};
+use shoal_core::{Error, ErrorKind, NodeId, QueryId, QueryState, Result};
 use shoal_executor::Executor;
 use shoal_monitor::Monitor;
 use shoal_pgcatalog::Peers;
+use shoal_server::QueryService;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
@@ -46,6 +47,8 @@ pub(crate) async fn send_request(
 pub(crate) struct BackendPeers {
     pub(crate) id: NodeId,
     pub(crate) cluster: Cluster,
+    /// Set once the service, which owns this, exists.
+    pub(crate) service: Arc<OnceLock<Weak<NodeService>>>,
 }
 
 #[async_trait]
@@ -57,6 +60,11 @@ impl Peers for BackendPeers {
             timeout(BROADCAST_TIMEOUT, response)
         });
         join_all(responses).await.into_iter().flatten().flatten().collect()
+    }
+
+    async fn cancel_query(&self, user: &str, query_id: QueryId) -> Result<bool> {
+        let service = upgrade_target(self.service.wait())?;
+        Ok(matches!(service.cancel(user, query_id).await?.state, QueryState::Cancelled(_)))
     }
 }
 

@@ -1,21 +1,50 @@
-//! Finds the node that has a query's profile.
+//! Fetches a query's profile from the node that has it.
 
+use std::sync::Arc;
+
+use object_store::ObjectStoreExt;
 use shoal_core::{NodeId, QueryId, Result};
-use shoal_ledger::{Lookup, report_unknown_query};
+use shoal_ledger::{Lookup, Manifest, report_unknown_query};
+use shoal_monitor::{QueryRecord, QueryReport};
+use shoal_storage::classify_error;
 
 use crate::service::NodeService;
 
 impl NodeService {
-    /// Returns the latest driver of a query that `user` may see.
-    pub(crate) async fn locate_profile(&self, user: &str, query_id: QueryId) -> Result<NodeId> {
+    pub(crate) async fn fetch_record(&self, user: &str, query_id: QueryId) -> Result<QueryRecord> {
+        let (driver, _) = self.locate_profile(user, query_id).await?;
+        self.monitor.fetch_record(driver, query_id).await
+    }
+
+    /// If the driver of a finished query has stopped or forgotten it, the report has only its outcome.
+    pub(crate) async fn fetch_report(&self, user: &str, query_id: QueryId) -> Result<QueryReport> {
+        let (driver, manifest) = self.locate_profile(user, query_id).await?;
+        match (self.monitor.fetch_report(driver, query_id).await, manifest) {
+            (Err(cause), Some(manifest)) => {
+                let (store, path) =
+                    self.storage.resolve(&self.ledger.get_manifest_url(query_id))?;
+                let written_at = store.head(&path).await.map_err(classify_error)?.last_modified;
+                let written_at_micros = written_at.timestamp_micros() as u64;
+                Ok(self.monitor.create_outcome_report(&manifest, written_at_micros, cause))
+            }
+            (report, _) => report,
+        }
+    }
+
+    /// Returns the latest driver of a query that `user` may see, and its manifest if that was read.
+    async fn locate_profile(
+        &self,
+        user: &str,
+        query_id: QueryId,
+    ) -> Result<(NodeId, Option<Arc<Manifest>>)> {
         self.owners.check_owner(&self.ledger, user, query_id).await?;
         if self.monitor.has_finished_query(query_id) {
-            return Ok(self.node_id);
+            return Ok((self.node_id, None));
         }
         match self.ledger.look_up(query_id).await? {
             Lookup::Unknown => Err(report_unknown_query(query_id)),
-            Lookup::Running(query) => Ok(query.epoch.driver),
-            Lookup::Finished(manifest) => Ok(manifest.driver),
+            Lookup::Running(query) => Ok((query.epoch.driver, None)),
+            Lookup::Finished(manifest) => Ok((manifest.driver, Some(manifest))),
         }
     }
 }

@@ -1,12 +1,12 @@
 //! What the client protocols call: submit, look up, wait for and cancel a query.
 
 use std::sync::Arc;
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use arc_swap::ArcSwap;
 use arrow::datatypes::DataType;
 use async_trait::async_trait;
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use metrics_exporter_prometheus::PrometheusHandle;
 use sha2::{Digest, Sha256};
 use shoal_core::{
@@ -20,6 +20,7 @@ use shoal_planner::SplitOptions;
 use shoal_scheduler::{AdmissionRequest, Progress, Submission};
 use shoal_server::{QueryRequest, QueryResult, QueryService};
 use shoal_sql::{Description, Query, Session};
+use shoal_storage::Storage;
 use tokio_util::sync::CancellationToken;
 
 use crate::ENGINE_VERSION;
@@ -27,6 +28,7 @@ use crate::control::{ControlHandle, NodeState, report_shutdown};
 use crate::forwarding::Forwarder;
 use crate::owners::QueryOwners;
 use crate::planning::{PinnedPlan, QueryPlanner};
+use crate::rejections::RejectionRecorder;
 use crate::results::ResultReader;
 
 pub(crate) struct NodeService {
@@ -43,6 +45,8 @@ pub(crate) struct NodeService {
     /// Cancelled when the grace period of a drain ends.
     pub(crate) drain_expiry: CancellationToken,
     pub(crate) monitor: Arc<Monitor>,
+    pub(crate) rejections: Arc<RejectionRecorder>,
+    pub(crate) storage: Storage,
     pub(crate) backends: Arc<Backends>,
     pub(crate) metrics: PrometheusHandle,
 }
@@ -55,17 +59,21 @@ impl QueryService for NodeService {
         query: &Query,
         declared_types: &[Option<DataType>],
     ) -> Result<Description> {
-        let description = self.planner.describe_query(session, query, declared_types).await;
-        description.inspect_err(|error| self.record_rejection(session, error))
+        let description = self.planner.describe_query(session, query, declared_types);
+        self.observe_statement(session, query, description).await
     }
 
     async fn explain(&self, request: QueryRequest, _is_verbose: bool) -> Result<String> {
-        Ok(self.plan_query(&request).await?.stages.to_string())
+        let plan =
+            self.observe_statement(&request.session, &request.query, self.plan_query(&request));
+        Ok(plan.await?.stages.to_string())
     }
 
     async fn submit(&self, request: QueryRequest) -> Result<QueryStatus> {
-        let session = request.session.clone();
-        self.route_query(request).await.inspect_err(|error| self.record_rejection(&session, error))
+        let (session, query) = (request.session.clone(), request.query.clone());
+        let status = self.observe_statement(&session, &query, self.route_query(request)).await?;
+        self.rejections.record_accept(&session, status.query_id);
+        Ok(status)
     }
 
     async fn get_status(&self, user: &str, query_id: QueryId) -> Result<QueryStatus> {
@@ -74,14 +82,21 @@ impl QueryService for NodeService {
     }
 
     async fn wait_for_result(&self, user: &str, query_id: QueryId) -> Result<QueryResult> {
+        let record_error = {
+            let (rejections, user, start) =
+                (self.rejections.clone(), user.to_owned(), Instant::now());
+            move |error: &Error| {
+                rejections.record_delivery_error(&user, query_id, start.elapsed(), error)
+            }
+        };
         let expiry = self.drain_expiry.clone();
         let result = expiry.run_until_cancelled(self.open_result(user, query_id)).await;
-        let QueryResult { schema, batches } =
-            result.ok_or_else(|| report_drain_expiry(query_id))??;
+        let result = result.unwrap_or_else(|| Err(report_drain_expiry(query_id)));
+        let QueryResult { schema, batches } = result.inspect_err(&record_error)??;
         let batches = batches.map(move |batch| {
             if expiry.is_cancelled() { Err(report_drain_expiry(query_id)) } else { batch }
         });
-        Ok(QueryResult { schema, batches: batches.boxed() })
+        Ok(QueryResult { schema, batches: batches.inspect_err(record_error).boxed() })
     }
 
     async fn cancel(&self, user: &str, query_id: QueryId) -> Result<QueryStatus> {
@@ -95,12 +110,16 @@ impl QueryService for NodeService {
         Ok(self.describe_manifest(&manifest))
     }
 
+    fn record_rejection(&self, session: &Session, sql: &str, error: &Error) {
+        self.rejections.record_statement_error(session, sql, Duration::ZERO, error);
+    }
+
     async fn get_progress(&self, user: &str, query_id: QueryId) -> Result<QueryRecord> {
-        self.monitor.fetch_record(self.locate_profile(user, query_id).await?, query_id).await
+        self.fetch_record(user, query_id).await
     }
 
     async fn get_report(&self, user: &str, query_id: QueryId) -> Result<QueryReport> {
-        self.monitor.fetch_report(self.locate_profile(user, query_id).await?, query_id).await
+        self.fetch_report(user, query_id).await
     }
 
     async fn get_overview(&self, user: &str) -> Result<Overview> {
@@ -120,6 +139,7 @@ impl QueryService for NodeService {
     }
 
     fn render_metrics(&self) -> String {
+        metrics::gauge!("shoal_node_ready").set(u8::from(self.is_ready()));
         self.metrics.render()
     }
 }
@@ -147,9 +167,17 @@ impl NodeService {
         Ok(self.describe_progress(&progress))
     }
 
-    fn record_rejection(&self, session: &Session, error: &Error) {
-        let history = self.monitor.get_history();
-        history.record_rejection(session.get_workload_class(), session.get_user(), error);
+    /// Runs `work` for `query`, and records an error as a rejection.
+    async fn observe_statement<T>(
+        &self,
+        session: &Session,
+        query: &Query,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let (sql, start) = (query.get_text(), Instant::now());
+        work.await.inspect_err(|error| {
+            self.rejections.record_statement_error(session, sql, start.elapsed(), error);
+        })
     }
 
     /// Admits and plans a query, and makes this node its driver.
@@ -171,15 +199,16 @@ impl NodeService {
         self.control.submit_query(submission, reservation).await
     }
 
-    async fn open_result(&self, user: &str, query_id: QueryId) -> Result<QueryResult> {
+    /// The inner error is the query's saved outcome.
+    async fn open_result(&self, user: &str, query_id: QueryId) -> Result<Result<QueryResult>> {
         self.owners.check_owner(&self.ledger, user, query_id).await?;
         let manifest = self.forwarder.wait_for_outcome(query_id).await?;
         self.owners.check_tables(user, &manifest.header)?;
         match &manifest.outcome {
             Outcome::Succeeded(result) => {
-                self.results.read_result(user, result.clone(), &self.forwarder).await
+                self.results.read_result(user, result.clone(), &self.forwarder).await.map(Ok)
             }
-            Outcome::Failed(error) | Outcome::Cancelled(error) => Err(error.clone()),
+            Outcome::Failed(error) | Outcome::Cancelled(error) => Ok(Err(error.clone())),
         }
     }
 

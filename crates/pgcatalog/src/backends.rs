@@ -10,18 +10,21 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use shoal_core::{Error, ErrorKind, Result};
+use shoal_core::{Error, ErrorKind, QueryId, Result};
 use tokio::sync::{Semaphore, watch};
 
 /// A `CancelRequest` needs no login, so this bounds the peer traffic that clients can cause.
 const MAX_CONCURRENT_BROADCASTS: usize = 4;
 
-/// The other nodes of the cluster.
+/// The rest of the cluster.
 #[async_trait]
 pub trait Peers: Send + Sync + 'static {
     /// Passes `request` to [`Backends::serve_request`] at every other node. Returns the responses
     /// that arrived in time.
     async fn broadcast_request(&self, request: Bytes) -> Vec<Bytes>;
+
+    /// Cancels a query that `user` may manage. Returns false if it had another outcome first.
+    async fn cancel_query(&self, user: &str, query_id: QueryId) -> Result<bool>;
 }
 
 /// A connection.
@@ -82,6 +85,11 @@ impl Backends {
         let (process_id, secret) = (Some(process_id), Some(secret));
         self.run_request(BackendRequest { process_id, secret, user: None, is_cancellation: true })
             .await;
+    }
+
+    pub(crate) async fn cancel_query(&self, user: &str, query_id: QueryId) -> Result<bool> {
+        let error = || Error::new(ErrorKind::Unsupported, "cancel_query needs a cluster");
+        self.peers.as_ref().ok_or_else(error)?.cancel_query(user, query_id).await
     }
 
     /// Answers a peer's [`Peers::broadcast_request`].

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::datatypes::{Schema, SchemaRef};
 use futures::FutureExt;
 use itertools::Itertools;
-use shoal_core::{Error, ErrorKind, Result};
+use shoal_core::{Error, ErrorKind, QueryId, Result};
 use shoal_sql::Session;
 use shoal_sql::names::{parse_qualified_name, quote_identifier};
 use tokio::runtime::Handle;
@@ -207,6 +207,10 @@ impl Context {
     pub(crate) fn request_backends(&self, request: BackendRequest) -> Result<Vec<Backend>> {
         let user = self.session.get_grants().get_visible_owner().map(str::to_owned);
         self.wait_for(self.catalog.backends.run_request(BackendRequest { user, ..request }).map(Ok))
+    }
+
+    pub(crate) fn cancel_query(&self, query_id: QueryId) -> Result<bool> {
+        self.wait_for(self.catalog.backends.cancel_query(self.session.get_user(), query_id))
     }
 
     /// Returns the OID of the table that an unqualified `name` denotes.

@@ -64,6 +64,9 @@ pub(crate) fn find_function(name: &str, argument_count: usize) -> Option<Functio
     use ObjectKind::{Class, Namespace, Role};
     use SqlType::*;
     let (parameter_types, return_type, evaluate): (_, _, Implementation) = match name {
+        "cancel_query" => (vec![Text], Boolean, |context, arguments| {
+            Ok(context.cancel_query(get_text(arguments, 0).parse()?)?.into())
+        }),
         "current_schemas" => (vec![Boolean], Text.to_array(), list_current_schemas),
         "format_type" => (vec![Oid, Integer], Text, format_type),
         "parse_ident" => (vec![Text], Text.to_array(), parse_identifier),

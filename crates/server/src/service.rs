@@ -10,7 +10,7 @@ use futures::stream::{self, BoxStream};
 use shoal_core::{Error, ErrorKind, QueryId, QueryStatus, Result};
 use shoal_monitor::{Overview, QueryRecord, QueryReport};
 use shoal_pgcatalog::{Backends, SystemCatalog};
-use shoal_sql::{Description, Query, Session};
+use shoal_sql::{Description, Query, Session, Statement};
 
 /// A query to accept.
 #[derive(Clone, Debug)]
@@ -70,6 +70,14 @@ pub trait QueryService: Send + Sync + 'static {
 
     /// Cancels a query, unless it already has an outcome.
     async fn cancel(&self, user: &str, id: QueryId) -> Result<QueryStatus>;
+
+    /// Counts and logs an error for `sql` that no other method of this service returned.
+    fn record_rejection(&self, _session: &Session, _sql: &str, _error: &Error) {}
+
+    /// Parses `sql`, and records an error as a rejection.
+    fn parse_statements(&self, session: &Session, sql: &str) -> Result<Vec<Statement>> {
+        shoal_sql::parse(sql).inspect_err(|error| self.record_rejection(session, sql, error))
+    }
 
     /// Returns the summary of a running or recent query.
     async fn get_progress(&self, _user: &str, _id: QueryId) -> Result<QueryRecord> {

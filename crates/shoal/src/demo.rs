@@ -117,10 +117,14 @@ async fn serve_dashboards(
 
     let phase = (traffic.get_duration() / 4).min(MAX_PHASE_DURATION);
     let faults = plan_faults(phase, traffic.get_duration().min(MAX_SCENARIO_DURATION));
-    let announce_fault = |event: FaultEvent| match (event.action.as_str(), event.node_indexes[0]) {
-        ("slow", index) => println!("Slowing node {index} to 10% of its speed for {:?}", 2 * phase),
-        ("kill", index) => println!("Killing node {index}"),
-        (_, index) => println!("Replaced node {index} with a new one, whose caches are empty"),
+    let announce_fault = |event: FaultEvent| {
+        // The web UI abbreviates IDs in the same way.
+        let id = format!("{:.8}", cluster.get_directory().read()[event.node_indexes[0]].id);
+        match event.action.as_str() {
+            "slow" => println!("Slowing node {id} to 10% of its speed for {:?}", 2 * phase),
+            "kill" => println!("Killing node {id}"),
+            _ => println!("Replaced it with node {id}, whose caches are empty"),
+        }
     };
 
     let mut workload = Workload::new(&lake.spec, traffic.seed, WorkloadMode::Repeating);

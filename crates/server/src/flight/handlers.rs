@@ -40,7 +40,7 @@ impl FlightHandlers {
         session: &Session,
         command: Command,
     ) -> Result<FlightInfo> {
-        let status = match parse_command(&command).await? {
+        let status = match self.parse_command(session, &command).await? {
             Some((RowSource::Query(query), parameters)) => {
                 let session = session.clone();
                 let request = QueryRequest { session, query, parameters, idempotency_key: None };
@@ -66,7 +66,7 @@ impl FlightHandlers {
         session: &Session,
         command: Command,
     ) -> Result<Bytes> {
-        let schema = match parse_command(&command).await? {
+        let schema = match self.parse_command(session, &command).await? {
             Some((RowSource::Query(query), parameters)) => {
                 let types: Vec<_> = parameters.iter().map(get_declared_type).collect();
                 self.service.describe(session, &query, &types).await?.schema
@@ -99,15 +99,16 @@ impl FlightHandlers {
         request: ActionCreatePreparedStatementRequest,
     ) -> Result<ActionCreatePreparedStatementResult> {
         refuse_transaction(request.transaction_id.as_deref())?;
-        let (parameter_types, dataset_schema) = match parse_statement(&request.query)? {
-            RowSource::Query(query) => {
-                let description = self.service.describe(session, &query, &[]).await?;
-                (description.parameter_types, encode_schema(&description.schema)?)
-            }
-            // The columns are unknown until the query has finished.
-            RowSource::Reattach(Reattach::Id(_)) => (Vec::new(), Bytes::new()),
-            RowSource::Reattach(Reattach::Parameter) => (vec![DataType::Utf8], Bytes::new()),
-        };
+        let (parameter_types, dataset_schema) =
+            match self.parse_statement(session, &request.query)? {
+                RowSource::Query(query) => {
+                    let description = self.service.describe(session, &query, &[]).await?;
+                    (description.parameter_types, encode_schema(&description.schema)?)
+                }
+                // The columns are unknown until the query has finished.
+                RowSource::Reattach(Reattach::Id(_)) => (Vec::new(), Bytes::new()),
+                RowSource::Reattach(Reattach::Parameter) => (vec![DataType::Utf8], Bytes::new()),
+            };
         let parameters: Vec<_> = (parameter_types.into_iter().zip(1..))
             .map(|(data_type, number)| Field::new(format!("${number}"), data_type, true))
             .collect();
@@ -129,28 +130,35 @@ impl FlightHandlers {
             QueryState::Succeeded | QueryState::Failed(_) => CancelStatus::NotCancellable,
         })
     }
-}
 
-/// Returns the statement of `command` and its parameters, if it has SQL text.
-async fn parse_command(command: &Command) -> Result<Option<(RowSource, Vec<ScalarValue>)>> {
-    Ok(match command {
-        Command::CommandStatementQuery(command) => {
-            refuse_transaction(command.transaction_id.as_deref())?;
-            Some((parse_statement(&command.query)?, Vec::new()))
-        }
-        Command::CommandPreparedStatementQuery(command) => {
-            let handle = StatementHandle::parse(command.prepared_statement_handle.clone())?;
-            Some((parse_statement(&handle.sql)?, handle.decode_parameters().await?))
-        }
-        _ => None,
-    })
-}
+    /// Returns the statement of `command` and its parameters, if it has SQL text.
+    async fn parse_command(
+        &self,
+        session: &Session,
+        command: &Command,
+    ) -> Result<Option<(RowSource, Vec<ScalarValue>)>> {
+        Ok(match command {
+            Command::CommandStatementQuery(command) => {
+                refuse_transaction(command.transaction_id.as_deref())?;
+                Some((self.parse_statement(session, &command.query)?, Vec::new()))
+            }
+            Command::CommandPreparedStatementQuery(command) => {
+                let handle = StatementHandle::parse(command.prepared_statement_handle.clone())?;
+                Some((
+                    self.parse_statement(session, &handle.sql)?,
+                    handle.decode_parameters().await?,
+                ))
+            }
+            _ => None,
+        })
+    }
 
-fn parse_statement(sql: &str) -> Result<RowSource> {
-    match shoal_sql::parse(sql)?.as_slice() {
-        [Statement::Query(query)] => Ok(RowSource::Query(query.clone())),
-        [Statement::Reattach(reattach)] => Ok(RowSource::Reattach(*reattach)),
-        _ => Err(Error::new(ErrorKind::Unsupported, "the SQL text must be exactly one query")),
+    fn parse_statement(&self, session: &Session, sql: &str) -> Result<RowSource> {
+        match self.service.parse_statements(session, sql)?.as_slice() {
+            [Statement::Query(query)] => Ok(RowSource::Query(query.clone())),
+            [Statement::Reattach(reattach)] => Ok(RowSource::Reattach(*reattach)),
+            _ => Err(Error::new(ErrorKind::Unsupported, "the SQL text must be exactly one query")),
+        }
     }
 }
 

@@ -9,12 +9,12 @@ use std::net::IpAddr;
 
 use axum::extract::{Extension, Request, State};
 use axum::http::uri::Authority;
-use axum::http::{HeaderMap, HeaderValue, header};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::middleware::Next;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use shoal_core::{Error, ErrorKind, Result};
 
-use super::error::ApiError;
+use super::error::{ApiError, BASIC_CHALLENGE};
 use crate::ServerOptions;
 use crate::authorization::authenticate_header;
 use crate::listener::Admission;
@@ -22,6 +22,10 @@ use crate::tls::report_missing_tls;
 
 /// These need no credentials, so load balancers and scrapers may read them without TLS.
 const PLAINTEXT_PATHS: [&str; 2] = ["/health/ready", "/metrics"];
+
+/// What a browser shows when its login dialog is dismissed.
+const LOGIN_ERROR_TEXT: &str =
+    "Shoal needs a valid user name and password. Reload this page to enter them.\n";
 
 /// A request extension.
 #[derive(Clone)]
@@ -34,7 +38,13 @@ pub(super) async fn identify_user(
     next: Next,
 ) -> Result<Response, ApiError> {
     let header = request.headers().get(header::AUTHORIZATION).map(HeaderValue::as_bytes);
-    let user = authenticate_header(&options.users.load(), header)?;
+    let user = match authenticate_header(&options.users.load(), header) {
+        Err(_) if request.uri().path() == "/" => {
+            let challenge = [(header::WWW_AUTHENTICATE, BASIC_CHALLENGE)];
+            return Ok((StatusCode::UNAUTHORIZED, challenge, LOGIN_ERROR_TEXT).into_response());
+        }
+        result => result?,
+    };
     admission.check_user(&user)?;
     request.extensions_mut().insert(User(user));
     request.extensions_mut().insert(options);

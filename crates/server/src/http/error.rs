@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use shoal_core::{Error, ErrorKind};
 
 const RETRY_AFTER_SECONDS: HeaderValue = HeaderValue::from_static("1");
-const BASIC_CHALLENGE: HeaderValue =
+pub(super) const BASIC_CHALLENGE: HeaderValue =
     HeaderValue::from_static(r#"Basic realm="shoal", charset="UTF-8""#);
 
 /// Its body is `{"error": {"code", "message"}}`.

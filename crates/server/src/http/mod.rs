@@ -11,7 +11,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{DefaultBodyLimit, State};
+use axum::extract::{DefaultBodyLimit, Query, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::{from_fn, from_fn_with_state};
 use axum::response::IntoResponse;
@@ -20,6 +20,7 @@ use axum::{Extension, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use serde::Deserialize;
 use tokio::net::TcpListener;
 
 use self::error::ApiError;
@@ -94,11 +95,27 @@ async fn serve_connection(
     close.run_connection(connection, |it| it.graceful_shutdown()).await.map_err(io::Error::other)
 }
 
-async fn get_readiness(State(service): Service) -> impl IntoResponse {
-    if service.is_ready() {
-        (StatusCode::OK, "ready\n")
-    } else {
-        (StatusCode::SERVICE_UNAVAILABLE, "not ready\n")
+#[derive(Deserialize)]
+struct ReadinessParameters {
+    /// Some load balancers keep a server's sessions only for a particular status.
+    not_ready_status: Option<u16>,
+}
+
+async fn get_readiness(
+    State(service): Service,
+    Query(parameters): Query<ReadinessParameters>,
+) -> impl IntoResponse {
+    match parameters
+        .not_ready_status
+        .map_or(Ok(StatusCode::SERVICE_UNAVAILABLE), StatusCode::from_u16)
+    {
+        Ok(status) if status.is_client_error() || status.is_server_error() => {
+            match service.is_ready() {
+                true => (StatusCode::OK, "ready\n"),
+                false => (status, "not ready\n"),
+            }
+        }
+        _ => (StatusCode::BAD_REQUEST, "not_ready_status must be between 400 and 599\n"),
     }
 }
 

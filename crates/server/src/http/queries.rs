@@ -10,7 +10,7 @@ use axum::{Extension, Json};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use shoal_core::{Error, ErrorKind, QueryState, QueryStatus, WorkloadClass};
-use shoal_sql::{Query, Statement};
+use shoal_sql::{Query, Session, Statement};
 
 use super::Service;
 use super::access::User;
@@ -35,12 +35,7 @@ pub(super) struct Submission {
 }
 
 impl Submission {
-    fn create_request(
-        self,
-        options: &ServerOptions,
-        user: &str,
-        query: &Query,
-    ) -> Result<QueryRequest, Error> {
+    fn create_session(&self, options: &ServerOptions, user: &str) -> Result<Session, Error> {
         let mut session = options.create_session(user, DATABASE);
         for (name, value) in &self.settings {
             session.set(name, value)?;
@@ -48,8 +43,12 @@ impl Submission {
         if let Some(class) = self.workload_class {
             session.set("shoal.workload_class", class.get_name())?;
         }
+        Ok(session)
+    }
+
+    fn create_request(self, session: Session, query: &Query) -> QueryRequest {
         let idempotency_key = self.idempotency_key;
-        Ok(QueryRequest { session, query: query.clone(), parameters: Vec::new(), idempotency_key })
+        QueryRequest { session, query: query.clone(), parameters: Vec::new(), idempotency_key }
     }
 }
 
@@ -65,9 +64,10 @@ pub(super) async fn submit_query(
         let message = format!("idempotency_key is longer than {MAX_IDEMPOTENCY_KEY_BYTES} bytes");
         return Err(Error::new(ErrorKind::LimitExceeded, message).into());
     }
-    let status = match shoal_sql::parse(&submission.sql)?.as_slice() {
+    let session = submission.create_session(&options, &user)?;
+    let status = match service.parse_statements(&session, &submission.sql)?.as_slice() {
         [Statement::Query(query)] => {
-            service.submit(submission.create_request(&options, &user, query)?).await?
+            service.submit(submission.create_request(session, query)).await?
         }
         [Statement::Reattach(reattach)] => {
             service.get_status(&user, reattach.get_query_id(&[])?).await?
@@ -86,10 +86,12 @@ pub(super) async fn explain_query(
     submission: Result<Json<Submission>, JsonRejection>,
 ) -> Result<String, ApiError> {
     let Json(submission) = submission?;
-    let [Statement::Query(query)] = &shoal_sql::parse(&submission.sql)?[..] else {
+    let session = submission.create_session(&options, &user)?;
+    let [Statement::Query(query)] = &service.parse_statements(&session, &submission.sql)?[..]
+    else {
         return Err(report_other_statement());
     };
-    Ok(service.explain(submission.create_request(&options, &user, query)?, false).await?)
+    Ok(service.explain(submission.create_request(session, query), false).await?)
 }
 
 fn report_other_statement() -> ApiError {

@@ -174,7 +174,7 @@ impl Connection {
         // A simple query uses, and so replaces, the unnamed statement and portal.
         self.statements.remove("");
         self.portals.remove("");
-        let statements = shoal_sql::parse(sql)?;
+        let statements = self.service.parse_statements(self.transaction.get_session(), sql)?;
         if statements.is_empty() {
             self.wire.write_message(EmptyQueryResponse::new())?;
         }

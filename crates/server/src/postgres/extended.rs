@@ -39,7 +39,8 @@ impl Connection {
         let name = parse.name.unwrap_or_default();
         let (kind, limit) = (ErrorKind::DuplicateStatement, MAX_STATEMENTS_PER_CONNECTION);
         reserve_name(&mut self.statements, &name, "prepared statement", kind, limit)?;
-        let mut statements = shoal_sql::parse(&parse.query)?;
+        let mut statements =
+            self.service.parse_statements(self.transaction.get_session(), &parse.query)?;
         let statement = statements.pop();
         if !statements.is_empty() {
             let message = "cannot insert multiple commands into a prepared statement";

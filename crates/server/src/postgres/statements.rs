@@ -4,6 +4,7 @@ use std::pin::pin;
 
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::scalar::ScalarValue;
+use futures::TryFutureExt;
 use pgwire::messages::response::TransactionStatus;
 use shoal_core::{Error, ErrorKind, QueryId, Result};
 use shoal_pgcatalog::{CancelSignal, SettingChange};
@@ -173,6 +174,8 @@ impl Connection {
             (self.service.get_system_catalog(), self.transaction.get_session());
         let (process_id, _) = self.cancel.get_key();
         let run = catalog.run_query(session, query, parameters, Some(process_id));
+        let run =
+            run.inspect_err(|it| self.service.record_rejection(session, query.get_text(), it));
         let result = run_interruptibly(run, &mut self.wire, &mut self.cancel).await?;
         for SettingChange { name, value, is_local } in result.setting_changes {
             self.transaction.change_settings(is_local, |session| session.set(&name, &value))?;

@@ -68,7 +68,8 @@ fn is_catalog_function(name: &ObjectName) -> bool {
     let name = fold_object_name(name).pop().unwrap_or_default();
     [CATALOG_PREFIX, "to_reg"].iter().any(|prefix| name.starts_with(prefix))
         || ["_privilege", "_description"].iter().any(|suffix| name.ends_with(suffix))
-        || ["current_schemas", "format_type", "parse_ident", "set_config"].contains(&name.as_str())
+        || ["cancel_query", "current_schemas", "format_type", "parse_ident", "set_config"]
+            .contains(&name.as_str())
 }
 
 fn is_catalog_type(data_type: &DataType) -> bool {

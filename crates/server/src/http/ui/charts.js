@@ -1,74 +1,93 @@
 // The latency chart and the task timeline, as SVG.
 
 import {
+  OUTCOMES,
   abbreviateId,
+  countQueries,
   createShape,
   formatBytes,
-  formatCount,
   formatDuration,
+  formatOutcomes,
+  formatQuantity,
   formatTime,
 } from "./elements.js";
+import { getMeaning } from "./terms.js";
 
-const MIN_CHART_MINUTES = 10;
+const MINUTE_MICROS = 60e6;
+const MIN_CHART_MICROS = 5 * MINUTE_MICROS;
 const LANE_HEIGHT = 13;
 const STEP_NAMES = { earlier_drivers: "earlier drivers", run: "stage" };
 
-/** `minutes` are in ascending order, and those without a query are absent. `objective` may be null. */
-export function createLatencyChart(minutes, currentMinute, width, objective) {
-  const [height, left, right, top, bottom] = [250, 66, width - 28, 12, 220];
-  const first = Math.min(minutes[0]?.unix_minute ?? Infinity, currentMinute - MIN_CHART_MINUTES);
-  const latencies = minutes.map((minute) => minute.p99_micros ?? 0);
+/**
+ * Draws latency above the number of queries by outcome. `intervals` are in ascending order, and those
+ * without a query are absent. `objective` may be null.
+ */
+export function createLatencyChart(overview, intervals, objective, width) {
+  const { now_micros, interval_micros, departures } = overview;
+  const [height, left, right, top, bottom, barTop, barBottom] = [250, 66, width - 24, 12, 160, 178, 222];
+  const start = Math.min(intervals[0]?.start_micros ?? Infinity, now_micros - MIN_CHART_MICROS);
+  const scale = (right - left) / (now_micros + interval_micros - start);
+  const intervalWidth = scale * interval_micros;
+  const latencies = intervals.map((interval) => interval.p99_micros ?? 0);
   const ticks = listTicks(Math.max(...latencies, objective ?? 0, 1e5), 4);
-  const minuteWidth = (right - left) / (currentMinute - first);
-  const getX = (unixMinute) => left + (unixMinute - first) * minuteWidth;
+  const maxCount = Math.max(...intervals.map(countQueries), 1);
+  const getX = (unixMicros) => left + scale * (unixMicros - start);
   const getY = (micros) => bottom - ((bottom - top) * micros) / ticks.at(-1);
   const chart = createShape("svg", { width, height, role: "img", "aria-label": "Latency chart" });
+  const addLevel = (y, lineClass, label) => {
+    chart.append(createShape("line", { class: lineClass, x1: left, x2: right, y1: y, y2: y }));
+    chart.append(createText(left - 8, y + 4, label, { "text-anchor": "end" }));
+  };
 
-  for (const tick of ticks) {
-    const y = getY(tick);
-    chart.append(createShape("line", { class: "grid", x1: left, x2: right, y1: y, y2: y }));
-    chart.append(createText(left - 8, y + 4, formatDuration(tick), { "text-anchor": "end" }));
-  }
+  for (const tick of ticks) addLevel(getY(tick), "grid", formatDuration(tick));
+  addLevel(barTop, "grid", maxCount);
+  addLevel(barBottom, "grid", "queries");
   if (objective !== null) {
-    const y = getY(objective);
-    chart.append(createShape("line", { class: "objective", x1: left, x2: right, y1: y, y2: y }));
-    chart.append(createText(left + 4, y + 13, "objective", {}));
+    addLevel(getY(objective), "objective", "");
+    chart.append(createText(left + 4, getY(objective) + 13, "objective", {}));
   }
-  const labelStep = Math.max(Math.ceil(80 / minuteWidth), 1);
-  for (let minute = currentMinute; minute >= first; minute -= labelStep) {
-    const label = formatTime(minute * 60e6, "short");
-    chart.append(createText(getX(minute), bottom + 19, label, { "text-anchor": "middle" }));
+  const labelStep = Math.max(Math.ceil(80 / scale / MINUTE_MICROS), 1) * MINUTE_MICROS;
+  for (let time = now_micros - (now_micros % MINUTE_MICROS); time >= start; time -= labelStep) {
+    const label = formatTime(time, "short");
+    chart.append(createText(getX(time), barBottom + 17, label, { "text-anchor": "middle" }));
   }
-  const measured = minutes.filter((minute) => minute.success_count > 0);
+  const measured = intervals.filter((interval) => interval.success_count > 0);
   for (const series of ["p50", "p99"]) {
-    const commands = measured.map((minute, index) => {
-      const [cx, cy] = [getX(minute.unix_minute), getY(minute[`${series}_micros`])];
-      chart.append(createShape("circle", { class: series, cx, cy, r: 3 }));
-      const isConsecutive = measured[index - 1]?.unix_minute === minute.unix_minute - 1;
-      return `${isConsecutive ? "L" : "M"}${cx} ${cy}`;
+    const commands = measured.map(({ start_micros, [`${series}_micros`]: micros }, index) => {
+      const point = `${getX(start_micros) + intervalWidth / 2} ${getY(micros)}`;
+      const isConsecutive = measured[index - 1]?.start_micros === start_micros - interval_micros;
+      // A line of length zero is drawn as a dot.
+      return isConsecutive ? `L${point}` : `M${point}h0`;
     });
     chart.append(createShape("path", { class: series, d: commands.join("") }));
   }
-  for (const minute of minutes) {
-    const x = getX(minute.unix_minute);
-    if (minute.failure_count > 0) {
-      chart.append(createShape("circle", { class: "failed", cx: x, cy: bottom, r: 4 }));
+  for (const interval of intervals) {
+    const x = getX(interval.start_micros);
+    let y = barBottom;
+    for (const [name, field] of OUTCOMES.filter(([, field]) => interval[field] > 0)) {
+      // One failure among thousands is still visible.
+      const height = Math.max(((barBottom - barTop) * interval[field]) / maxCount, 2);
+      y -= height;
+      chart.append(createShape("rect", { class: name, x, y, width: 0.85 * intervalWidth, height }));
     }
-    if (minute.refusal_count > 0) {
-      chart.append(createShape("circle", { class: "refused", cx: x, cy: bottom - 9, r: 4 }));
-    }
-    const area = { x: x - minuteWidth / 2, y: top, width: minuteWidth, height: bottom - top };
-    chart.append(createBar({ class: "target", ...area }, describeMinute(minute)));
+    const area = { x, y: top, width: intervalWidth, height: barBottom - top };
+    chart.append(createBar({ class: "target", ...area }, describeInterval(interval)));
+  }
+  for (const { node_id, last_seen_micros, has_drained } of departures) {
+    if (last_seen_micros < start) continue;
+    const state = has_drained ? "drained" : "departed";
+    const area = { x: getX(last_seen_micros) - 1, y: top, width: 2, height: barBottom - top };
+    const tooltip = `Node ${abbreviateId(node_id)} ${state} at ${formatTime(last_seen_micros)}`;
+    chart.append(createBar({ class: state, ...area }, tooltip));
   }
   return chart;
 }
 
-function describeMinute(minute) {
+function describeInterval(interval) {
   return [
-    formatTime(minute.unix_minute * 60e6, "short"),
-    `p99 ${formatDuration(minute.p99_micros)}, p50 ${formatDuration(minute.p50_micros)}`,
-    `${formatCount(minute.success_count)} succeeded, ${formatCount(minute.failure_count)} failed`,
-    `${formatCount(minute.refusal_count)} refused`,
+    formatTime(interval.start_micros),
+    `p99 ${formatDuration(interval.p99_micros)}, p50 ${formatDuration(interval.p50_micros)}`,
+    formatOutcomes(interval),
   ].join("\n");
 }
 
@@ -88,7 +107,8 @@ export function createTimeline({ query, critical_path, attempts }, width) {
     const text = `${label} ${formatDuration(step.end_micros - step.start_micros)}`;
     const span = getSpan(step);
     const kind = step.kind === "run" ? step.attempt.kind : step.kind;
-    shapes.push(createBar({ class: kind, ...span, y: 27, height: 20 }, text));
+    const tooltip = `${text}\n${getMeaning(step.kind)}`;
+    shapes.push(createBar({ class: kind, ...span, y: 27, height: 20 }, tooltip));
     const fitting = [text, label].find((candidate) => 6.5 * candidate.length + 10 < span.width);
     const textClass = ["wait", "unfinished"].includes(step.kind) ? "" : "inside";
     if (fitting) shapes.push(createText(span.x + 6, 41, fitting, { class: textClass }));
@@ -143,11 +163,11 @@ function describeAttempt(attempt) {
   const duration = formatDuration(attempt.end_micros - attempt.start_micros);
   const lines = [
     `${attempt.kind} by ${attempt.node}: ${attempt.outcome} after ${duration}`,
-    `${attempt.task_count} tasks, ${formatBytes(attempt.input_bytes)} of input`,
+    `${formatQuantity(attempt.task_count, "task")}, ${formatBytes(attempt.input_bytes)} of input`,
   ];
   if (attempt.outcome === "won") {
-    const rows = formatCount(attempt.output_row_count);
-    lines.push(`${formatDuration(attempt.compute_micros)} of compute, ${rows} output rows`);
+    const rows = formatQuantity(attempt.output_row_count, "output row");
+    lines.push(`${formatDuration(attempt.compute_micros)} of compute, ${rows}`);
   }
   return lines.join("\n");
 }

@@ -1,5 +1,7 @@
 // Builds elements and formats values. A string becomes a text node, and is never parsed as markup.
 
+import { getMeaning } from "./terms.js";
+
 export function createElement(tag, attributes, ...children) {
   return fillElement(document.createElement(tag), attributes, children);
 }
@@ -50,7 +52,7 @@ export function createFigure(label, value, note, noteClass = "") {
 }
 
 export function createBadge(state) {
-  return createElement("span", { class: `badge ${state}` }, state);
+  return createElement("span", { class: `badge ${state}`, title: getMeaning(state) }, state);
 }
 
 export function createMeter(label, fraction) {
@@ -65,6 +67,32 @@ export function abbreviateId(id) {
 
 export function formatCount(count) {
   return count.toLocaleString("en-US");
+}
+
+export function formatQuantity(count, noun, pluralNoun = `${noun}s`) {
+  return `${formatCount(count)} ${count === 1 ? noun : pluralNoun}`;
+}
+
+/** Returns the threads that `query` has occupied on average since its `earlier` state, if any. */
+export function formatThreadUse(query, earlier) {
+  const getIncrease = (field) => Math.max(query[field] - (earlier?.[field] ?? 0), 0);
+  return `${(getIncrease("compute_micros") / (getIncrease("elapsed_micros") || 1)).toFixed(1)} cores`;
+}
+
+/** The name of each outcome, and the field of a period's summary that counts it. */
+export const OUTCOMES = [
+  ["succeeded", "success_count"],
+  ["failed", "failure_count"],
+  ["refused", "refusal_count"],
+  ["cancelled", "cancellation_count"],
+];
+
+export function formatOutcomes(period) {
+  return OUTCOMES.map(([name, field]) => `${formatCount(period?.[field] ?? 0)} ${name}`).join(", ");
+}
+
+export function countQueries(period) {
+  return OUTCOMES.reduce((sum, [, field]) => sum + (period?.[field] ?? 0), 0);
 }
 
 export function formatDuration(micros) {

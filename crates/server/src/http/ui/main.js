@@ -37,7 +37,7 @@ async function showPage() {
       showError(null);
       delay = page.getRefreshDelay(data);
     } catch (error) {
-      if (!signal.aborted) showError(error.message);
+      if (!signal.aborted) showError(error);
       delay = RETRY_DELAY_MILLIS;
     }
     await new Promise((resolve) => setTimeout(resolve, delay));

@@ -10,40 +10,55 @@ import {
   formatBytes,
   formatCount,
   formatDuration,
+  formatQuantity,
+  formatThreadUse,
   formatTime,
   setContent,
 } from "./elements.js";
 import { fetchDocument, showError } from "./requests.js";
+import { getMeaning } from "./terms.js";
 
 const REFRESH_DELAY_MILLIS = 2000;
 
 export function createQueryPage(queryId) {
+  /** The last two reports, between which CPU use is measured. */
+  let [previous, latest] = [null, null];
   return {
     id: "query",
     title: `Query ${abbreviateId(queryId)}`,
     url: `v1/queries/${queryId}/profile`,
     getRefreshDelay: ({ query }) => (query.state === "running" ? REFRESH_DELAY_MILLIS : null),
-    draw: drawReport,
+    draw(report) {
+      if (report !== latest) [previous, latest] = [latest, report];
+      drawReport(report, previous?.query);
+    },
   };
 }
 
-function drawReport(report) {
-  const { query, stages, attempts, attempt_count } = report;
+function drawReport(report, earlierQuery) {
+  const { query, stages, attempts, attempt_count, profile_error } = report;
   const origin = [
     query.user,
+    query.application_name,
     `${query.workload_class} class`,
     formatTime(query.started_at_micros),
     `driver ${abbreviateId(query.driver)}`,
     ...query.tables,
   ];
-  setContent("query-figures", ...createFigures(query, stages));
+  const figures = [createElapsedFigure(query)];
+  if (query.usage) figures.push(...createUsageFigures(query, earlierQuery));
+  if (!profile_error) figures.push(...createTaskFigures(query, stages));
+  setContent("query-figures", ...figures);
   setContent("query-title", `Query ${query.query_id} `, createBadge(query.state));
-  setContent("query-origin", origin.join(" · "));
+  setContent("query-origin", origin.filter(Boolean).join(" · "));
   const button = document.getElementById("cancel");
   button.hidden = query.state !== "running";
   button.onclick = () => cancelQuery(query.query_id);
   setContent("query-sql", query.sql);
   setContent("query-error", query.error ? `${query.error.kind}: ${query.error.message}` : "");
+  setContent("profile-error", profile_error?.message ?? "");
+  for (const section of document.querySelectorAll(".profile")) section.hidden = profile_error !== null;
+  if (profile_error) return;
   const omission = `${formatCount(attempts.length)} of ${formatCount(attempt_count)} attempts`;
   setContent("timeline-note", attempts.length < attempt_count ? omission : "");
   setContent("timeline", createTimeline(report, document.getElementById("timeline").clientWidth));
@@ -51,17 +66,28 @@ function drawReport(report) {
 }
 
 function cancelQuery(queryId) {
-  const request = fetchDocument(`v1/queries/${queryId}`, { method: "DELETE" });
-  request.catch((error) => showError(error.message));
+  fetchDocument(`v1/queries/${queryId}`, { method: "DELETE" }).catch(showError);
 }
 
-function createFigures(query, stages) {
-  const wonCopyCount = stages.reduce((sum, stage) => sum + stage.won_copy_count, 0);
-  const unit = query.row_count === 1 ? "row" : "rows";
-  const result = query.row_count === null ? "no result" : `${formatCount(query.row_count)} ${unit}`;
-  const takeovers = query.takeover_count > 0 ? `, ${query.takeover_count} takeovers` : "";
+function createElapsedFigure({ elapsed_micros, row_count, takeover_count }) {
+  const result = row_count === null ? "no result" : formatQuantity(row_count, "row");
+  const takeovers = takeover_count > 0 ? `, ${formatQuantity(takeover_count, "takeover")}` : "";
+  return createFigure("Elapsed", formatDuration(elapsed_micros), result + takeovers);
+}
+
+function createUsageFigures(query, earlierQuery) {
+  const { memory_bytes, spill_bytes } = query.usage;
+  const storage = `${formatBytes(memory_bytes)} of memory, ${formatBytes(spill_bytes)} spilled`;
   return [
-    createFigure("Elapsed", formatDuration(query.elapsed_micros), result + takeovers),
+    createFigure("Waits for", query.waiting_for, getMeaning(query.waiting_for)),
+    createFigure("Uses now", formatThreadUse(query, earlierQuery), storage),
+  ];
+}
+
+function createTaskFigures(query, stages) {
+  const wonCopyCount = stages.reduce((sum, stage) => sum + stage.won_copy_count, 0);
+  const wonCopies = formatQuantity(wonCopyCount, "copy", "copies");
+  return [
     createFigure(
       "Compute",
       formatDuration(query.compute_micros),
@@ -70,10 +96,10 @@ function createFigures(query, stages) {
     createFigure(
       "Finished tasks",
       `${formatCount(query.finished_task_count)} of ${formatCount(query.task_count)}`,
-      `on ${query.node_count} nodes`,
+      `on ${formatQuantity(query.node_count, "node")}`,
     ),
     createFigure("Stolen tasks", formatCount(query.stolen_task_count), "taken by idle nodes"),
-    createFigure("Copied tasks", formatCount(query.copied_task_count), `${wonCopyCount} copies won`),
+    createFigure("Copied tasks", formatCount(query.copied_task_count), `${wonCopies} won`),
   ];
 }
 

@@ -1,6 +1,18 @@
 // Requests to the node that served the page, and the banner for their errors.
 
+import { createElement, setContent } from "./elements.js";
+
 const REQUEST_TIMEOUT_MILLIS = 8000;
+const SUGGESTED_NODE_COUNT = 3;
+
+/** The HTTP addresses to suggest if this node stops answering. */
+let otherAddresses = [];
+
+class UnreachableError extends Error {}
+
+export function setOtherNodes(nodes) {
+  otherAddresses = nodes.slice(0, SUGGESTED_NODE_COUNT).map((node) => node.status.http_address);
+}
 
 /** `options` are those of `fetch`. The timeout includes the response's body. */
 export async function fetchDocument(url, options) {
@@ -14,7 +26,7 @@ export async function fetchDocument(url, options) {
     response = await fetch(new URL(url, base), { ...options, signal });
     body = await (response.ok ? response.json() : response.json().catch(() => null));
   } catch {
-    throw new Error("This node does not answer. Any other node serves this page.");
+    throw new UnreachableError("This node does not answer, so the figures below are out of date.");
   } finally {
     clearTimeout(timer);
   }
@@ -22,8 +34,11 @@ export async function fetchDocument(url, options) {
   throw new Error(body?.error?.message ?? `HTTP status ${response.status}`);
 }
 
-export function showError(message) {
-  const banner = document.getElementById("error");
-  banner.textContent = message;
-  banner.hidden = message === null;
+/** Null removes the banner. */
+export function showError(error) {
+  const createLink = (address) =>
+    createElement("a", { href: `//${address}/${location.hash}` }, address);
+  const advice = [" Any other node serves this page. ", ...otherAddresses.map(createLink)];
+  setContent("error", error?.message ?? "", ...(error instanceof UnreachableError ? advice : []));
+  document.getElementById("error").hidden = error === null;
 }

@@ -1,0 +1,61 @@
+//! Reports to the monitor the errors that this node's clients get, other than saved outcomes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quick_cache::sync::Cache;
+use shoal_core::{Error, QueryId, WorkloadClass};
+use shoal_monitor::{Monitor, Rejection, truncate_application_name};
+use shoal_sql::Session;
+
+/// Exceeds the number of results that one node's clients wait for at a time.
+const REMEMBERED_QUERY_COUNT: usize = 8192;
+
+pub(crate) struct RejectionRecorder {
+    monitor: Arc<Monitor>,
+    /// The class and the application name of the queries that were submitted here. They are needed
+    /// when the ledger cannot be read.
+    origins: Cache<QueryId, (WorkloadClass, String)>,
+}
+
+impl RejectionRecorder {
+    pub(crate) fn new(monitor: Arc<Monitor>) -> Self {
+        Self { monitor, origins: Cache::new(REMEMBERED_QUERY_COUNT) }
+    }
+
+    pub(crate) fn record_accept(&self, session: &Session, query_id: QueryId) {
+        self.origins.insert(query_id, get_origin(session));
+    }
+
+    pub(crate) fn record_statement_error(
+        &self,
+        session: &Session,
+        sql: &str,
+        elapsed: Duration,
+        error: &Error,
+    ) {
+        let (user, (class, ref application_name)) = (session.get_user(), get_origin(session));
+        let rejection = Rejection { user, application_name, class, sql, elapsed, error };
+        self.monitor.get_history().record_rejection(&rejection);
+    }
+
+    /// Records that `user` got `error` instead of the outcome of `query_id`.
+    pub(crate) fn record_delivery_error(
+        &self,
+        user: &str,
+        query_id: QueryId,
+        elapsed: Duration,
+        error: &Error,
+    ) {
+        let (class, ref application_name) =
+            self.origins.get(&query_id).unwrap_or((WorkloadClass::Analyst, String::new()));
+        let sql = &format!("SELECT * FROM query_result('{query_id}')");
+        let rejection = Rejection { user, application_name, class, sql, elapsed, error };
+        self.monitor.get_history().record_rejection(&rejection);
+    }
+}
+
+fn get_origin(session: &Session) -> (WorkloadClass, String) {
+    let name = session.show("application_name").map(|setting| setting.value).unwrap_or_default();
+    (session.get_workload_class(), truncate_application_name(&name))
+}

@@ -1,0 +1,104 @@
+// The first page's tables of nodes and queries.
+
+import {
+  abbreviateId,
+  createBadge,
+  createElement,
+  createMeter,
+  createTable,
+  formatBytes,
+  formatCount,
+  formatDuration,
+  formatThreadUse,
+  formatTime,
+} from "./elements.js";
+
+/** `node` is a member or a departure. */
+export function getNodeState(node) {
+  if (node.last_seen_micros) return node.has_drained ? "drained" : "departed";
+  return node.status?.condition ?? "unreachable";
+}
+
+/** `previous` is an earlier overview, or null. */
+export function createNodeTable(overview, previous) {
+  const earlier = new Map(previous?.nodes.map((node) => [node.node_id, node.status]));
+  const formatCpu = ({ node_id, status }) => {
+    if (!status || !earlier.get(node_id)) return null;
+    const seconds = (overview.now_micros - previous.now_micros) / 1e6;
+    const coreCount = (status.cpu_seconds - earlier.get(node_id).cpu_seconds) / seconds;
+    return createMeter(`${coreCount.toFixed(1)} cores`, coreCount / status.thread_count);
+  };
+  const formatState = (node) => {
+    const time = node.last_seen_micros ? ` at ${formatTime(node.last_seen_micros)}` : "";
+    return createElement("span", {}, createBadge(getNodeState(node)), time);
+  };
+  const formatMemory = ({ memory_bytes, memory_limit_bytes }) =>
+    createMeter(formatBytes(memory_bytes), memory_bytes / memory_limit_bytes);
+  const columns = [
+    ["Node", (node) => createElement("code", { title: node.node_id }, abbreviateId(node.node_id))],
+    ["State", formatState],
+    ["Peer address", (node) => node.peer_address],
+    ["Queries", (node) => node.status?.running_query_count, "number"],
+    ["CPU", formatCpu, "number"],
+    ["Memory", (node) => node.status && formatMemory(node.status), "number"],
+  ];
+  const isActive = (node) => getNodeState(node) === "active";
+  const { true: active = [], false: impaired = [] } = Object.groupBy(overview.nodes, isActive);
+  const { departed = [], drained = [] } = Object.groupBy(overview.departures, getNodeState);
+  return createTable(columns, [...impaired, ...departed, ...active, ...drained], "");
+}
+
+const QUERY_COLUMNS = [
+  ["Query", createQueryLink],
+  ["State", (query) => createBadge(query.state)],
+  ["User", (query) => query.user, "name"],
+  ["SQL", (query) => createElement("code", { title: query.sql }, query.sql), "fill"],
+  ["Application", ({ application_name: name }) => createElement("span", { title: name }, name), "name"],
+  ["Class", (query) => query.workload_class],
+  ["Started", (query) => formatTime(query.started_at_micros), "number"],
+  ["Elapsed", (query) => formatDuration(query.elapsed_micros), "number"],
+];
+
+const WORK_COLUMNS = [
+  ["Compute", (query) => formatDuration(query.compute_micros), "number"],
+  ["Tasks", createTaskMeter, "number"],
+];
+
+export function createRunningTable(queries, previousQueries) {
+  const earlier = new Map(previousQueries.map((query) => [query.query_id, query]));
+  const columns = [
+    ...QUERY_COLUMNS.with(1, ["Waits for", (query) => createBadge(query.waiting_for)]),
+    ["CPU", (query) => formatThreadUse(query, earlier.get(query.query_id)), "number"],
+    ["Memory", (query) => formatBytes(query.usage.memory_bytes), "number"],
+    ...WORK_COLUMNS,
+  ];
+  return createTable(columns, queries, "No query is running.");
+}
+
+export function createFinishedTable(queries) {
+  const columns = [
+    ...QUERY_COLUMNS,
+    ...WORK_COLUMNS,
+    ["Stolen", (query) => query.stolen_task_count || null, "number"],
+    ["Copied", (query) => query.copied_task_count || null, "number"],
+  ];
+  return createTable(columns, queries, "No such query finished in the last hour.");
+}
+
+export function createErrorTable(queries) {
+  const formatError = ({ error }) =>
+    createElement("span", { title: error.message }, `${error.kind}: ${error.message}`);
+  const columns = QUERY_COLUMNS.toSpliced(3, 0, ["Error", formatError, "message"]);
+  return createTable(columns, queries, "No statement got an error in the last hour.");
+}
+
+/** Only an accepted query has a page. */
+function createQueryLink({ query_id, state }) {
+  if (["refused", "rejected"].includes(state)) return null;
+  const label = createElement("code", {}, abbreviateId(query_id));
+  return createElement("a", { href: `#queries/${query_id}` }, label);
+}
+
+function createTaskMeter({ finished_task_count, task_count }) {
+  return createMeter(formatCount(task_count), finished_task_count / task_count);
+}
