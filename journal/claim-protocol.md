@@ -33,7 +33,7 @@ them. No partition count is chosen from an estimate, and a small final aggregate
 on the driver, which already has its inputs because small outputs travel with their reports.
 
 **Steals go through the lease table.** A worker claims only one batch ahead, so waiting tasks are
-still at the driver. Steals directly from peers have not been built or compared.
+still at the driver. Steals directly from peers were built in `a5e3c98` and removed in `cf1bc04`.
 
 **Grants are deduplicated by a sequence number.** A duplicated grant would run one attempt ID twice,
 and a nondeterministic stage would then store different rows under one name. Matching grants to

@@ -41,7 +41,7 @@ Measured on real processes: 20 single-threaded release nodes, the `s3` profile, 
 6 queries a second (`--nodes 20 --rate 6`). The 32-core machine was also compiling, with load
 averages from 23 to 116, so the times are upper bounds. Each run was made once.
 
-| | First: `baseline` | Second: after the fixes |
+| | First: `143c3ce` | Second: after the fixes |
 |---|---|---|
 | Duration, seed | 900 s, 1 | 360 s, 2 |
 | Commits to the lake | 240 | 109 |

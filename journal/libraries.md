@@ -18,8 +18,8 @@ those in the two entries named above, which have their own measurements.
 ## What it costs
 
 DataFusion dominates the build. A cold release build through sccache took 10 min 50 s on 32 shared
-cores. Only `sql`, `catalog`, `scan`, `planner`, `executor`, `server` and `node` depend on it, so the
-scheduler and the simulator rebuild in seconds.
+cores. Only `sql`, `pgcatalog`, `catalog`, `scan`, `fusion`, `planner`, `executor`, `server`, `node` and
+`shoal` depend on it, so the scheduler and the simulator rebuild in seconds.
 
 The first profile of dashboard load (four nodes, byte cache warm) had 30% of all CPU in zstd, a
 fifth of that in creating decompression contexts: the `parquet` crate makes one per column chunk.

@@ -42,3 +42,9 @@ engines and runs the closed loops, which need none of them.
 - In a second run of the same lake, on another machine, Trino still used 1.85 CPU-seconds a query
   after its warm-up, against 0.60 in the published run. DuckDB was under 20% slower there. The cause
   was not found, and the run was abandoned as unfair to Trino.
+
+## A second machine
+
+On another machine, Shoal at commit `861cac4` was slower. Warm, it had a never-repeating capacity of
+10,896, a p99 of 287 ms at half of it, 30.4 ms of CPU against DuckDB's 192 on Parquet, and 0.73 s on
+TPC-H. With a cache of a tenth these were 3,210, 746 ms, 83.7 ms and 1.70 s.

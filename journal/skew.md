@@ -91,7 +91,7 @@ for the percentile. Each row adds to the one above.
 ## Each remedy's gain and cost
 
 Each query uses one remedy that `--disable skew` turns off. The gain is the skewed tables' median time
-without it over that with it, from [the manual's runs](../docs/execution.md#a-hot-key) under load. The
+without it over that with it, from [the manual's runs](../docs/measurements/memory-and-skew.md#a-hot-key) under load. The
 cost is for uniform keys on the same cluster without load, at `0b79c5a`: medians of three alternating runs.
 
 | Remedy | Query | Gain | Seconds, off / on | Compute seconds, off / on |
@@ -116,3 +116,21 @@ cost is for uniform keys on the same cluster without load, at `0b79c5a`: medians
 
 A first attempt, on five machines of eight nodes, showed nothing: one tunnel for eight nodes limited
 every query, with or without a hot key.
+
+## With every key treated as hot
+
+```sh
+python -m shoal_verify --modes forced-skew --suites logic generated tpch tpcds --count 3000 --seed 5
+SHOAL_TEST_SWITCH=force-skew,shuffle-joins python -m shoal_faults --nodes 12 --duration 900 --seed 1
+```
+
+At `861cac4`, all 424 SQL records, 2,998 generated queries (two more were skipped), TPC-H and TPC-DS agree. TPC-DS ran
+on eight cores. On four shared cores its query 72 failed once, probably at the timeout of 120 s: it
+shuffles 21 GiB in this mode, and took 96 s there when repeated.
+
+The fault suite found no violation in 3,759 accepted queries, with 363 takeovers. Of the 3,568 that
+count towards its success share, one failed, with `58030`.
+
+The [measured ratios](../docs/measurements/memory-and-skew.md#a-hot-key) of skewed to uniform vary with the bursts of
+dashboards. A series on a build shortly before `861cac4` had 1.36 for `group_by`, 1.28 for `window`, and 1.20 for
+`hot_key_join` and `percentile`.
