@@ -9,6 +9,7 @@ from pathlib import Path
 from shoal_peers.comparison import MEASURES, Comparison
 from shoal_peers.duckdb_engine import DUCKDB_ENGINES
 from shoal_peers.engine import WrongAnswerError
+from shoal_peers.mixed import compare_mixed_throughput
 from shoal_peers.results import Results
 from shoal_peers.shoal_engine import SHOAL_ENGINES
 from shoal_peers.trino_engine import TRINO_ENGINES
@@ -65,7 +66,10 @@ def main() -> int:
     with open_workspace(arguments) as workspace:
         results = Results(workspace.directory / "results.jsonl")
         try:
-            Comparison(workspace, results).measure_engines()
+            if workspace.is_mixed:
+                compare_mixed_throughput(workspace, results)
+            else:
+                Comparison(workspace, results).measure_engines()
         except WrongAnswerError as error:
             print(f"error: {error}", file=sys.stderr)
             return 1

@@ -1,6 +1,7 @@
 """The queries that every engine runs, with DuckDB's answers on all local files."""
 
 import json
+import math
 import re
 import subprocess
 from collections.abc import Sequence
@@ -29,6 +30,8 @@ class Query:
 class Case:
     query: Query
     expected: ExpectedResult
+    is_approximated: bool = False
+    """Whether the engine estimates the floating-point columns, which are then not compared."""
 
     def check_answer(
         self, rows: Sequence[Sequence[Any]], relative_tolerance: float = RELATIVE_TOLERANCE
@@ -38,7 +41,7 @@ class Case:
             len(rows[0] if rows else self.expected.types),
             format_rows(rows),
             is_ordered=self.query.is_ordered,
-            relative_tolerance=relative_tolerance,
+            relative_tolerance=math.inf if self.is_approximated else relative_tolerance,
         )
         if difference:
             raise WrongAnswerError(f"{difference} for {self.query.sql}")

@@ -1,7 +1,6 @@
 """Which measurements each engine gets, and in which cache state."""
 
 import statistics
-import time
 from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from functools import cached_property, partial
@@ -198,13 +197,7 @@ class Comparison:
         return value
 
     def _warm_up_dashboards(self, engine: Engine, min_seconds: float = 0) -> None:
-        deadline = time.monotonic() + min_seconds
-        query_count = 2 * closed_loop.CLIENT_COUNT if min_seconds else self._options.query_count
-        for seed in self._warm_up_seeds:
-            queries = generate_dashboard_queries(self._workspace, query_count, seed)
-            closed_loop.run_dashboards(engine, queries)
-            if time.monotonic() >= deadline:
-                return
+        closed_loop.warm_up_dashboards(self._workspace, engine, self._warm_up_seeds, min_seconds)
 
     def _measure_cpu(self, name: str, open_engine: OpenEngine) -> None:
         for cases in self._dashboard_runs:

@@ -12,6 +12,7 @@ from typing import Any
 from urllib.request import Request, urlopen
 
 from shoal_check.cluster import find_free_address, run_server
+from shoal_peers.trino_dialect import translate_query
 from shoal_peers.workspace import CORE_COUNT, DUMMY_CREDENTIAL, REGION, WAREHOUSE_URL, Workspace
 
 TRINO_ENGINES = {"trino-none": "NONE", "trino-task": "TASK"}
@@ -84,6 +85,16 @@ class Trino:
         except (OSError, TrinoError):
             return False
         return rows == [[expected_count]]
+
+
+class TranslatingTrino:
+    """A Trino that takes PostgreSQL's dialect."""
+
+    def __init__(self, trino: Trino) -> None:
+        self._trino, self.pids = trino, trino.pids
+
+    def run_query(self, sql: str, namespace: str) -> list[list[Any]]:
+        return self._trino.run_query(translate_query(sql), namespace)
 
 
 @contextmanager

@@ -30,6 +30,10 @@ class Workspace:
         """The directory that the stand-in serves as `WAREHOUSE_URL`."""
         return self.directory / "store/lake/warehouse"
 
+    @property
+    def is_mixed(self) -> bool:
+        return "--mixed" in self.options.lake_arguments
+
     def get_bench_command(self, subcommand: str) -> list[str]:
         program = get_binary_directory() / "shoal-bench"
         return [str(program), subcommand, f"--lake={self.warehouse_directory}"]

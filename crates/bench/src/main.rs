@@ -163,7 +163,7 @@ async fn main() -> Result<ExitCode> {
             report_run(&output)?
         }
         Command::Queries { lake, count, seed } => {
-            for query in generate_dashboard_queries(&Lake::open(&lake)?, seed).take(count) {
+            for query in generate_dashboard_queries(&Lake::open(&lake)?, seed, count)? {
                 println!("{}", serde_json::to_string(&query)?);
             }
             true

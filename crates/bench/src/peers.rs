@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use shoal_lake::{
-    Lake, MixedWorkload, TemplateCase, TemplateSet, Workload, WorkloadMode, WorkloadQuery,
+    Benchmark, Lake, MixedWorkload, TemplateCase, TemplateSet, Workload, WorkloadMode,
+    WorkloadQuery,
 };
 use tokio::time::sleep_until;
 
@@ -58,10 +59,23 @@ pub async fn measure_trino(options: &TrinoOptions, output: &OutputDirectory) -> 
     output.write_summary(&summary)
 }
 
-/// Returns an endless sequence of never-repeating dashboard queries with one time range.
-pub fn generate_dashboard_queries(lake: &Lake, seed: u64) -> impl Iterator<Item = WorkloadQuery> {
-    let mut workload = Workload::new(&lake.spec, seed, WorkloadMode::NeverRepeating);
-    (0..).flat_map(move |index| workload.generate_refresh(index, Duration::ZERO))
+/// Returns `count` never-repeating dashboard queries of the benchmark that `lake` is for.
+pub fn generate_dashboard_queries(
+    lake: &Lake,
+    seed: u64,
+    count: usize,
+) -> Result<Vec<WorkloadQuery>> {
+    Ok(match lake.spec.benchmark {
+        Benchmark::First => {
+            let mut workload = Workload::new(&lake.spec, seed, WorkloadMode::NeverRepeating);
+            let queries = (0..).flat_map(|index| workload.generate_refresh(index, Duration::ZERO));
+            queries.take(count).collect()
+        }
+        Benchmark::Mixed => {
+            let workload = MixedWorkload::new(&lake.spec, TemplateSet::load_panels(None)?, seed)?;
+            (0..count).map(|index| workload.generate_panel_query(index, Duration::ZERO)).collect()
+        }
+    })
 }
 
 /// The options of `shoal-bench templates`.

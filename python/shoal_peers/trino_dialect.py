@@ -1,0 +1,42 @@
+"""Translates the mixed benchmark's PostgreSQL queries for Trino."""
+
+import re
+
+import sqlglot
+from sqlglot import exp
+
+TIMESTAMP_PATTERN = re.compile(r"\d{4}-\d\d-\d\d \d\d:\d\d:\d\d")
+DATE_COLUMN_SUFFIX = "_date"
+
+
+def translate_query(sql: str) -> str:
+    """Trino has no exact percentiles, so it gets the cheaper `approx_percentile`."""
+    return sqlglot.parse_one(sql, read="postgres").transform(_adapt_expression).sql("trino")
+
+
+def is_approximated(sql: str) -> bool:
+    return sqlglot.parse_one(sql, read="postgres").find(exp.PercentileCont) is not None
+
+
+def _adapt_expression(node: exp.Expr) -> exp.Expr:
+    """Rewrite what SQLGlot would leave with another meaning, or with none."""
+    match node:
+        case exp.Literal(parent=exp.Predicate()) if TIMESTAMP_PATTERN.fullmatch(node.name):
+            return exp.cast(node, "timestamp")
+        case exp.NullSafeEQ():
+            # Trino 434 would compare all pairs of rows. The lake's join keys have no NULL.
+            return node.left.eq(node.right)
+        case exp.Avg():
+            # Trino rounds the mean of decimals to their scale.
+            return exp.Avg(this=exp.cast(node.this.transform(_adapt_expression), "double"))
+        case exp.Extract() if node.name.upper() == "EPOCH":
+            # SQLGlot adds a cast that rounds to milliseconds.
+            return exp.Anonymous(this="to_unixtime", expressions=[node.expression])
+        case exp.Extract() if node.name.upper() == "DOW":
+            # Trino's Sunday is 7.
+            return exp.paren(node.copy() % 7)
+        case exp.Sub() if all(
+            it.name.endswith(DATE_COLUMN_SUFFIX) for it in node.iter_expressions()
+        ):
+            return exp.DateDiff(this=node.left, expression=node.right, unit=exp.var("DAY"))
+    return node
