@@ -27,7 +27,8 @@ def load_cases(path: Path, work_directory: Path) -> list[Case]:
 
 
 def format_counts(suite: str, counts: Counter[Verdict]) -> str:
-    share = counts[Verdict.AGREE] / max(1, counts.total() - counts[Verdict.REJECTED])
+    agreed_count = counts[Verdict.AGREE] + counts[Verdict.EQUIVALENT]
+    share = agreed_count / max(1, counts.total() - counts[Verdict.REJECTED])
     return f"{suite:14}{'  '.join(f'{counts[it]:4} {it}' for it in Verdict)}  {share:6.1%} agree"
 
 

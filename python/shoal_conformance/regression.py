@@ -14,6 +14,7 @@ import pyarrow.parquet as pq
 from psycopg.pq import TransactionStatus
 
 from shoal_conformance.cases import Case, Row, read_rows
+from shoal_conformance.variants import ROW_ORDERS, list_tie_breaks, reorder_derived_tables
 from shoal_verify.cases import Connection, connect
 from shoal_verify.postgres import run_postgres
 
@@ -65,7 +66,6 @@ ARROW_TYPES = {
 }
 #: Some queries that a script only explains are cross products.
 MAX_ROW_COUNT = 20_000
-ROW_ORDERS = ("row_number() OVER () DESC", "md5((row_number() OVER ())::text)")
 
 
 class ExportError(Exception):
@@ -102,7 +102,9 @@ def record_cases(path: Path, warehouse: Path, first_line: int = 0) -> Iterator[C
                 continue
             recorded_keys.add(key)
             try:
-                yield Case(path.stem, name, settings, sql, _list_results(connection, sql, tables))
+                results = _list_results(connection, sql, tables)
+                tie_orders = _list_tie_orders(connection, sql, results[0])
+                yield Case(path.stem, name, settings, sql, results, tie_orders)
             except psycopg.errors.QueryCanceled:
                 print(f"{name} is skipped: its result is too large or too slow", file=sys.stderr)
             except psycopg.DatabaseError as error:
@@ -141,7 +143,7 @@ def _replay_script(connection: Connection, path: Path) -> Iterator[tuple[int, st
 
 
 def _list_results(connection: Connection, sql: str, tables: list[str]) -> list[list[Row]]:
-    """Return the result of `sql`, and its results on copies of `tables` in each of ROW_ORDERS."""
+    """Return the result of `sql`, and its results when the same rows arrive in other orders."""
     with connection.transaction(force_rollback=True):
         connection.execute("SET LOCAL statement_timeout = '20s'")
         cursor = connection.execute(sql)
@@ -159,7 +161,19 @@ def _list_results(connection: Connection, sql: str, tables: list[str]) -> list[l
             connection.execute("SET LOCAL search_path = reordered, pg_temp")
             connection.execute("SET LOCAL statement_timeout = '2s'")
             results.append(read_rows(connection.execute(sql).pgresult))
+            # The order of hashed groups does not depend on that of their rows.
+            connection.execute("SET LOCAL enable_hashagg = off")
+            variant = reorder_derived_tables(sql, order)
+            results.append(read_rows(connection.execute(variant).pgresult))
     return results
+
+
+def _list_tie_orders(connection: Connection, sql: str, rows: list[Row]) -> list[list[Row]]:
+    variants = list_tie_breaks(sql, len(rows[0])) if len(rows) > 1 else ()
+    # Some types cannot be sorted.
+    with suppress(psycopg.DatabaseError), connection.transaction(force_rollback=True):
+        return [read_rows(connection.execute(variant).pgresult) for variant in variants]
+    return []
 
 
 def _export_table(connection: Connection, table: str, warehouse: Path) -> str:
