@@ -211,6 +211,29 @@ def test_parquet_types_that_iceberg_lacks_reach_the_client(run_query, stand_in):
     assert run_query("SELECT * FROM db.types") == convert_to_tuples(rows)
 
 
+def test_maps_and_lists_of_structs_become_rows_and_columns(run_query, catalog):
+    rows = pa.table(
+        {
+            "attributes": pa.array([[("owner", "x")], []], pa.map_(pa.string(), pa.string())),
+            "items": [[{"sku": "a", "qty": 1}], []],
+        }
+    )
+    table = create_table(catalog, "containers", rows.schema)
+    table.append(rows)
+    publish_table(table)
+    for columns, source, expected_rows in [
+        ("sku, i.qty", "unnest(items) i", [("a", 1)]),
+        ("i.*", "unnest(items) WITH ORDINALITY i", [("a", 1, 1)]),
+        ("(i).sku, i", "unnest(items) i", [("a", {"sku": "a", "qty": 1})]),
+        ("item.sku", "unnest(items) t (item)", [("a",)]),
+        ("b, a", "unnest(items) t (a, b)", [(1, "a")]),
+        ("k, v, attributes[k]", "unnest(attributes) t (k, v)", [("owner", "x", "x")]),
+        ("key, value", "unnest(map_entries(attributes))", [("owner", "x")]),
+        ("""attributes @> '{"owner": "x"}', items[1] - 'sku'""", "unnest(items)", [(True, '{"qty": 1}')]),
+    ]:
+        assert run_query(f"SELECT {columns} FROM db.containers, {source}") == expected_rows
+
+
 def test_page_with_a_wrong_checksum_is_an_error(run_query, stand_in):
     sink, value = pa.BufferOutputStream(), "a value that is stored as written"
     options = {"compression": "none", "write_statistics": False, "write_page_checksum": True}

@@ -229,10 +229,18 @@ impl Context {
     /// Returns the OID of the object that `text` names in SQL syntax.
     pub(crate) fn find_object(&self, kind: ObjectKind, text: &str) -> Result<Option<i64>> {
         let parts = parse_qualified_name(text).unwrap_or_default();
-        Ok(match (kind, &parts[..]) {
+        let parts = match (kind, &parts[..]) {
+            (ObjectKind::Class, [database, _, _]) | (ObjectKind::Namespace, [database, _])
+                if database == self.session.get_database() =>
+            {
+                &parts[1..]
+            }
+            (_, parts) => parts,
+        };
+        Ok(match (kind, parts) {
             (ObjectKind::Type, _) => find_type_by_name(text).map(|it| it.oid().into()),
             (ObjectKind::Class, [name]) => self.find_unqualified_table(name)?,
-            (ObjectKind::Class, [.., namespace, name]) => {
+            (ObjectKind::Class, [namespace, name]) => {
                 self.get_tables()?.oids.get(&(namespace.clone(), name.clone())).copied()
             }
             (ObjectKind::Namespace, [name]) => {

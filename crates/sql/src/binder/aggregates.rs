@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use arrow::compute::SortOptions;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType};
 use datafusion::common::{DFSchema, Result};
 use datafusion::functions_aggregate::approx_distinct::approx_distinct_udaf;
@@ -17,10 +18,11 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 
+use super::arrays::refuse_nested_keys;
 use super::clauses::get_text;
 use super::comparisons::get_constant_elements;
 use super::conversions::{lift_conversion, name_cast};
-use super::keys::{encode_interval, normalize_keys, select_interval};
+use super::keys::{encode_interval, has_comparison_key, normalize_keys, select_interval};
 use super::types::{
     BIGINT_SCALE, Category, INEXACT_SCALE, INTERVAL, Operand, TEXT, create_decimal_type,
 };
@@ -28,7 +30,7 @@ use super::{Binder, call_builtin, create_signature_error};
 use crate::context::get_shared_state;
 use crate::kernels::moving_frame::find_moving_variant;
 use crate::kernels::numeric::get_scale;
-use crate::kernels::{decimal, floats, interval, lists, ordered_sets};
+use crate::kernels::{collections, decimal, floats, interval, lists, ordered_sets};
 
 /// DataFusion's `sum` wraps. With this many digits, 128 bits hold the sum of 10^13 values, and
 /// any wider decimal is summed in 256 bits.
@@ -49,6 +51,9 @@ impl Binder {
                 if value.get_type(schema).is_ok_and(|it| it.is_binary()) =>
             {
                 return self.bind_bytes_concatenation(&call, [value, separator], schema);
+            }
+            ("array_agg", [value]) if has_comparison_key(&value.get_type(schema)?) => {
+                return bind_distinct_values(call, schema);
             }
             ("regr_r2", _) => return bind_determination(call),
             ("corr", _) => return bind_correlation(&call),
@@ -83,6 +88,12 @@ impl Binder {
                 INTERVAL => select_interval([argument.expr], |mut values| {
                     replace_function(&call, function, values.remove(0))
                 }),
+                DataType::List(ref element)
+                    if matches!(element.data_type(), DataType::Struct(_) | DataType::Map(..)) =>
+                {
+                    Err(create_signature_error(name, [&argument]))
+                }
+                DataType::Map(..) => Err(create_signature_error(name, [&argument])),
                 _ => Ok(call),
             };
         }
@@ -94,7 +105,7 @@ impl Binder {
                 let values = self.convert(argument.clone(), &DataType::Float64)?;
                 use_moving_variant(replace_function(&call, get_checked_aggregate("sum"), values))
             }
-            Category::Float if name == "sum" => call.clone(),
+            Category::Float if name == "sum" => restore_sign_of_sum(&call, &argument)?,
             _ => return Ok(call),
         };
         if name == "sum" {
@@ -190,6 +201,9 @@ impl Binder {
             DataType::List(field) if field.data_type().is_numeric() => {
                 (lists::PERCENTILE_CONTINUOUS, DataType::Float64)
             }
+            DataType::List(field) if *field.data_type() == INTERVAL => {
+                (lists::PERCENTILE_OF_INTERVALS, INTERVAL)
+            }
             _ => return Err(create_signature_error("a percentile", [&values])),
         };
         let value_count = substitute_function(&values.expr, "count");
@@ -242,13 +256,48 @@ impl Binder {
 }
 
 /// `values` is the list of a group's values.
-pub(super) fn bind_mode(mut values: Expr, direction: Expr, schema: &DFSchema) -> Result<Expr> {
+pub(super) fn bind_mode(values: Expr, direction: Expr, schema: &DFSchema) -> Result<Expr> {
     let operand = Operand::new(values.clone(), schema)?;
     let DataType::List(element) = &operand.data_type else {
         return Err(create_signature_error("mode", [&operand]));
     };
-    normalize_keys([&mut values], schema)?;
+    refuse_nested_keys(element.data_type())?;
     ordered_sets::MODE.call([values, direction], element.data_type())
+}
+
+/// `DISTINCT` drops the sign of a zero, but the sum of negative zeros is negative.
+fn restore_sign_of_sum(call: &Expr, argument: &Operand) -> Result<Expr> {
+    if !matches!(call, Expr::AggregateFunction(sum) if sum.params.distinct) {
+        return Ok(call.clone());
+    }
+    let signs = floats::HAS_SIGN.call([argument.expr.clone()], &DataType::Boolean)?;
+    let is_negative = replace_function(call, get_checked_aggregate("bool_and"), signs);
+    floats::SIGN_ZERO.call([call.clone(), is_negative], &DataType::Float64)
+}
+
+/// DataFusion's `array_agg(DISTINCT …)` removes only identical values, so those that compare as
+/// equal are removed from its result.
+fn bind_distinct_values(call: Expr, schema: &DFSchema) -> Result<Expr> {
+    let key = match &call {
+        Expr::AggregateFunction(it) if it.params.distinct => it.params.order_by.first(),
+        Expr::WindowFunction(it) if it.params.distinct => None,
+        _ => return Ok(use_moving_variant(call)),
+    };
+    let options = key.map(|key| SortOptions::new(!key.asc, key.nulls_first)).unwrap_or_default();
+    let data_type = call.get_type(schema)?;
+    collections::DISTINCT.call([use_moving_variant(call), lit(options.to_string())], &data_type)
+}
+
+/// `values` is the list of a group's values for a histogram, and otherwise of its keys and values.
+pub(super) fn bind_map_aggregate(is_histogram: bool, values: Operand) -> Option<Result<Expr>> {
+    let DataType::List(element) = &values.data_type else { return None };
+    let (kernel, key_type, value_type) = match element.data_type() {
+        key_type if is_histogram => (collections::HISTOGRAM, key_type, &DataType::Int64),
+        DataType::Struct(it) => (collections::BUILD_MAP, it[0].data_type(), it[1].data_type()),
+        _ => return None,
+    };
+    let map_type = collections::create_map_type(key_type, value_type);
+    Some(refuse_nested_keys(key_type).and_then(|()| kernel.call([values.expr], &map_type)))
 }
 
 /// Returns the type of an average or a variance of decimals of `argument_type`.

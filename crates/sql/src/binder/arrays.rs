@@ -17,6 +17,7 @@ use super::types::{
 };
 use super::{Binder, call_builtin, create_signature_error};
 use crate::error::wrap_error;
+use crate::kernels::json::binary::JSONB;
 use crate::kernels::{floats, lists, series};
 
 /// The functions whose first arguments share an element type. `a` is an array and `e` an element.
@@ -244,17 +245,17 @@ pub(super) fn normalize_searched_floats(
 }
 
 /// Refuses to compare values that hold intervals, which Arrow would compare field by field.
-pub(super) fn refuse_nested_intervals(data_type: &DataType) -> Result<()> {
+pub(super) fn refuse_nested_keys(data_type: &DataType) -> Result<()> {
     let fields = match data_type {
         DataType::List(field) => std::slice::from_ref(field),
         DataType::Struct(fields) => fields,
         _ => &[],
     };
     fields.iter().try_for_each(|field| match field.data_type() {
-        &INTERVAL => {
-            let message = "comparing arrays or rows that hold intervals is not supported";
+        &INTERVAL | &JSONB => {
+            let message = "comparing arrays or rows that hold intervals or jsonb is not supported";
             Err(wrap_error(ErrorKind::Unsupported, message))
         }
-        other => refuse_nested_intervals(other),
+        other => refuse_nested_keys(other),
     })
 }

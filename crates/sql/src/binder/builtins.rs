@@ -5,7 +5,7 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, Operator, cast, lit, when};
 use shoal_core::ErrorKind;
 
-use super::keys::select_interval;
+use super::keys::{has_comparison_key, select_interval};
 use super::types::{Category, INTERVAL, Operand, TEXT, create_decimal_type, find_common_type};
 use super::{Binder, call_builtin, create_signature_error, evaluate_constant};
 use crate::error::wrap_error;
@@ -125,9 +125,8 @@ impl Binder {
             _ => self.convert_like(value, &other)?,
         };
         // DataFusion's function returns the common type, and compares the bits of intervals and floats.
-        let needs_case = |common: DataType| {
-            common != value.data_type || common == INTERVAL || common.is_floating()
-        };
+        let needs_case =
+            |common: DataType| common != value.data_type || has_comparison_key(&common);
         if value.get_category() != Category::Text
             && find_common_type([&value, &other]).is_some_and(needs_case)
         {

@@ -5,7 +5,7 @@ use datafusion::logical_expr::{Expr, lit};
 use shoal_core::ErrorKind;
 
 use super::types::Operand;
-use super::{Binder, joins, markers, names};
+use super::{Binder, joins, markers, names, try_call};
 use crate::error::wrap_error;
 use crate::kernels::IDENTITY;
 
@@ -18,6 +18,7 @@ pub(super) const CLAUSE_MARKERS: &[&str] = &[
     markers::MODE,
     markers::ROW,
     markers::ROW_SUBQUERY,
+    markers::TRY,
 ];
 
 impl Binder {
@@ -49,6 +50,7 @@ impl Binder {
             }
             (markers::ROW_SUBQUERY, [Expr::Exists(rows), test, fields @ ..]) => self
                 .bind_row_subquery(fields.to_vec(), get_text(test), rows.subquery.clone(), schema),
+            (markers::TRY, [value]) => try_call::bind_try(value.clone(), schema),
             _ => Err(wrap_error(
                 ErrorKind::UndefinedFunction,
                 format!("function {name} does not exist"),

@@ -9,14 +9,13 @@ use datafusion::common::{DFSchema, Result, ScalarValue, plan_datafusion_err};
 use datafusion::logical_expr::{Between, Expr, Operator, binary_expr, cast, ident, lit};
 use itertools::Itertools;
 
-use super::arrays::refuse_nested_intervals;
+use super::arrays::refuse_nested_keys;
 use super::conversions::lift_conversion;
-use super::keys::measure_interval;
+use super::keys::extract_key;
 use super::types::{
-    BIGINT_SCALE, Category, INTERVAL, Operand, TEXT, TIMESTAMP, find_common_type, prefers_real,
+    BIGINT_SCALE, Category, Operand, TEXT, TIMESTAMP, find_common_type, prefers_real,
 };
 use super::{Binder, create_signature_error, evaluate_constant, is_constant};
-use crate::kernels::json::binary::{self, JSONB};
 use crate::kernels::numeric::get_scale;
 use crate::kernels::{datetime, lists, text};
 use crate::session::TimeZone;
@@ -100,20 +99,9 @@ impl Binder {
         if let Some(rows) = self.unify_fields(&operands)? {
             return Ok(rows);
         }
-        operands.iter().try_for_each(|operand| refuse_nested_intervals(&operand.data_type))?;
-        let is_interval = find_common_type(&operands) == Some(INTERVAL);
-        let is_jsonb = find_common_type(&operands) == Some(JSONB);
-        let exprs = self.unify_operands(operands)?;
-        if is_jsonb {
-            return exprs
-                .into_iter()
-                .map(|it| binary::GET_KEY.call([it], &DataType::Binary))
-                .collect();
-        }
-        if !is_interval {
-            return Ok(exprs);
-        }
-        exprs.into_iter().map(measure_interval).collect()
+        operands.iter().try_for_each(|operand| refuse_nested_keys(&operand.data_type))?;
+        let common = find_common_type(&operands).unwrap_or(DataType::Null);
+        self.unify_operands(operands)?.into_iter().map(|it| extract_key(it, &common)).collect()
     }
 
     pub(super) fn bind_between(&self, between: Between, schema: &DFSchema) -> Result<Expr> {
@@ -208,12 +196,9 @@ impl Binder {
         };
         let common =
             common.ok_or_else(|| create_signature_error("ANY or ALL", [&value, &array]))?;
-        let mut array = self.convert(array, &DataType::new_list(common.clone(), true))?;
-        let mut value = self.convert(value, &common)?;
-        if common == INTERVAL {
-            array = lift_conversion(measure_interval(ident("element"))?, array)?;
-            value = measure_interval(value)?;
-        }
+        let array = self.convert(array, &DataType::new_list(common.clone(), true))?;
+        let array = lift_conversion(extract_key(ident("element"), &common)?, array)?;
+        let value = extract_key(self.convert(value, &common)?, &common)?;
         lists::COMPARE_ANY.call([value, array, lit(operator.to_string())], &DataType::Boolean)
     }
 }

@@ -9,11 +9,12 @@ use datafusion::logical_expr::{Expr, Operator, ScalarUDF, cast, ident, lit};
 use itertools::Itertools;
 use shoal_core::ErrorKind;
 
+use super::aggregates::bind_map_aggregate;
 use super::arrays::{bind_array_subquery, normalize_searched_floats};
 use super::builtins::ADAPTED_FUNCTIONS;
 use super::clauses::CLAUSE_MARKERS;
 use super::conversions::name_cast;
-use super::json::JSON_FUNCTIONS;
+use super::json::{JSON_FUNCTIONS, is_json_value};
 use super::signatures::find_signature;
 use super::strings::truncate_text;
 use super::types::{
@@ -22,7 +23,7 @@ use super::types::{
 use super::{Binder, call_builtin, create_signature_error, markers};
 use crate::SERVER_VERSION;
 use crate::error::wrap_error;
-use crate::kernels::json::binary::{self, JSONB};
+use crate::kernels::json::binary;
 use crate::kernels::{Kernel, floats, lists, numeric, patterns, regex, strings};
 
 /// The names that [`Binder::bind_own_function`] handles. They hide DataFusion's functions.
@@ -41,7 +42,10 @@ const OWN_FUNCTIONS: &[&str] = &[
     markers::SERIES,
     "$contains",
     "$date_parse",
+    "$entries",
+    "$histogram",
     "$intersects",
+    "$map_agg",
     "$overlaps",
     "$parse_datetime",
     "$truncate",
@@ -69,6 +73,7 @@ const OWN_FUNCTIONS: &[&str] = &[
     "localtime",
     "localtimestamp",
     "log",
+    "map_entries",
     "mod",
     "now",
     "pg_advisory_unlock_all",
@@ -225,6 +230,12 @@ impl Binder {
             markers::NUMERIC => {
                 self.convert_to_decimal(value).map(|it| name_cast(it.expr, &it.data_type))
             }
+            "$entries" | "map_entries" if let DataType::Map(entries, _) = &value.data_type => {
+                lists::LIST_ENTRIES
+                    .call([value.expr], &DataType::new_list(entries.data_type().clone(), true))
+            }
+            "$entries" => Ok(value.expr),
+            "$histogram" | "$map_agg" => bind_map_aggregate(name == "$histogram", value)?,
             "age" => self.bind_now(&DataType::Date32).and_then(|expr| {
                 self.bind_age(Operand { expr, data_type: DataType::Date32 }, value)
             }),
@@ -246,7 +257,7 @@ impl Binder {
     fn bind_binary(&self, name: &str, first: Operand, second: Operand) -> Option<Result<Expr>> {
         Some(match name {
             markers::SERIES => self.bind_series_array(first, second, None),
-            "$contains" if first.data_type == JSONB || second.data_type == JSONB => {
+            "$contains" if is_json_value(&first.data_type) || is_json_value(&second.data_type) => {
                 self.bind_json_operator(binary::CONTAINS, [first, second], &DataType::Boolean)
             }
             "$contains" => self.bind_array_test("array_has_all", first, second),

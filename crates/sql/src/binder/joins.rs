@@ -20,6 +20,7 @@ use shoal_core::ErrorKind;
 use super::types::{INTERVAL, Operand};
 use super::{Binder, call_builtin, markers};
 use crate::error::wrap_error;
+use crate::kernels::json::binary::JSONB;
 
 /// In the qualifier of a merged column, precedes that of the column which it copies.
 const SOURCE_SEPARATOR: char = ':';
@@ -90,7 +91,9 @@ impl Binder {
                 Operand::new(left.clone(), join.left.schema())?,
                 Operand::new(right.clone(), join.right.schema())?,
             ];
-            if operands[0].data_type != operands[1].data_type || operands[0].data_type == INTERVAL {
+            if operands[0].data_type != operands[1].data_type
+                || matches!(operands[0].data_type, INTERVAL | JSONB)
+            {
                 let keys = self.unify_for_comparison(operands)?;
                 (*left, *right) = keys.into_iter().collect_tuple().unwrap_or_default();
             }

@@ -12,7 +12,7 @@ use super::{Binder, call_builtin, create_signature_error};
 use crate::error::wrap_error;
 use crate::kernels::Kernel;
 use crate::kernels::json::binary::{self, JSONB};
-use crate::kernels::json::{self, builders};
+use crate::kernels::json::{self, builders, operators};
 
 /// The names that [`Binder::bind_json_function`] handles.
 pub(super) const JSON_FUNCTIONS: &[&str] = &[
@@ -20,10 +20,15 @@ pub(super) const JSON_FUNCTIONS: &[&str] = &[
     "$json_agg",
     "$json_child",
     "$json_encode_all",
+    "$json_object_agg",
     "$json_path",
     "$json_text",
     "$json_unquote_all",
     "$jsonb",
+    "$jsonb_delete_path",
+    "$jsonb_encode_all",
+    "$jsonb_has_key",
+    "$jsonb_has_keys",
     "$typed_json",
     "json_build_array",
     "json_build_object",
@@ -42,7 +47,42 @@ impl Binder {
         let map_elements = |kernel: Kernel, array: &Operand, element_type| {
             lift_conversion(kernel.call([ident("element")], element_type)?, array.expr.clone())
         };
+        let apply = |kernel: Kernel, value: &Operand, keys: &Operand, mode, return_type| {
+            let value = self.convert(value.clone(), &JSONB)?;
+            kernel.call([value, self.convert_to_texts(keys.clone())?, mode], return_type)
+        };
+        let apply_step = |kernel: Kernel, value: &Operand, key: &Operand, mode, return_type| {
+            let value = self.convert(value.clone(), &JSONB)?;
+            kernel.call([value, self.convert_to_text(key.clone())?, lit(mode)], return_type)
+        };
+        let select_mode =
+            |key: &Operand| if key.data_type.is_integer() { "element" } else { "member" };
         match (name, &operands[..]) {
+            ("$typed_json", [value]) if value.data_type == JSONB => Ok(value.expr.clone()),
+            ("$json_child", [value, key]) if value.data_type == JSONB => {
+                apply_step(operators::SELECT, value, key, select_mode(key), &JSONB)
+            }
+            ("$json_path", [value, path]) if value.data_type == JSONB => {
+                apply(operators::SELECT, value, path, lit("path"), &JSONB)
+            }
+            ("$jsonb_subscript", [value, key]) => {
+                apply_step(operators::SELECT, value, key, "path", &JSONB)
+            }
+            ("$jsonb_has_key", [value, key]) => {
+                apply_step(operators::HAS_KEYS, value, key, "any", &DataType::Boolean)
+            }
+            ("$jsonb_delete", [value, keys]) if keys.data_type.is_list() => {
+                apply(operators::DELETE, value, keys, lit("member"), &JSONB)
+            }
+            ("$jsonb_delete", [value, key]) => {
+                apply_step(operators::DELETE, value, key, select_mode(key), &JSONB)
+            }
+            ("$jsonb_delete_path", [value, path]) => {
+                apply(operators::DELETE, value, path, lit("path"), &JSONB)
+            }
+            ("$jsonb_has_keys", [value, keys, mode]) => {
+                apply(operators::HAS_KEYS, value, keys, mode.expr.clone(), &DataType::Boolean)
+            }
             ("$json", [value]) if is_json(&value.data_type) => get_text(value),
             ("$json", [value]) => {
                 json::VALIDATE.call([self.convert_to_text(value.clone())?], &TEXT)
@@ -52,17 +92,19 @@ impl Binder {
             ("$json_child", [value, key]) => {
                 let kernel =
                     if key.data_type.is_integer() { json::GET_ELEMENT } else { json::GET_MEMBER };
-                let child =
-                    kernel.call([get_text(value)?, self.convert_to_text(key.clone())?], &TEXT)?;
-                if value.data_type == JSONB { encode(child) } else { Ok(child) }
+                kernel.call([get_text(value)?, self.convert_to_text(key.clone())?], &TEXT)
             }
             ("$json_path", [value, path]) => {
-                let path = self.convert(path.clone(), &DataType::new_list(TEXT, true))?;
+                let path = self.convert_to_texts(path.clone())?;
                 json::FOLLOW_PATH.call([get_text(value)?, path], &TEXT)
             }
             ("$json_encode_all", [array]) => map_elements(binary::ENCODE, array, &JSONB),
+            ("$jsonb_encode_all", [array]) => map_elements(binary::NORMALIZE, array, &JSONB),
             ("$json_unquote_all", [array]) => map_elements(json::UNQUOTE, array, &TEXT),
             ("$json_agg", [_]) => encode(self.build_json(builders::AGGREGATE, operands)?),
+            ("$json_object_agg", [_]) => {
+                encode(self.build_json(builders::AGGREGATE_OBJECT, operands)?)
+            }
             ("to_json", [_]) => encode(self.build_json(builders::CONVERT, operands)?),
             ("json_build_array" | "jsonb_build_array", _) => {
                 encode(self.build_json(builders::BUILD_ARRAY, operands)?)
@@ -131,10 +173,19 @@ impl Binder {
         }
     }
 
+    fn convert_to_texts(&self, array: Operand) -> Result<Expr> {
+        self.convert(array, &DataType::new_list(TEXT, true))
+    }
+
     fn build_json(&self, kernel: Kernel, operands: Vec<Operand>) -> Result<Expr> {
         let values = operands.into_iter().map(|operand| operand.expr);
         kernel.call(std::iter::once(self.get_zone_literal()).chain(values), &TEXT)
     }
+}
+
+/// Returns whether the operators that arrays or numbers also have are those of `jsonb` for `data_type`.
+pub(super) fn is_json_value(data_type: &DataType) -> bool {
+    matches!(data_type, &JSONB | DataType::Map(..) | DataType::Struct(_))
 }
 
 fn is_json(data_type: &DataType) -> bool {

@@ -1,8 +1,8 @@
 //! The keys of sorts, groups, windows and `JOIN … USING`, for which DataFusion's planner has no hook.
 //!
-//! Arrow compares intervals field by field, so an interval key is replaced by its length. It
-//! sorts floats by their bits, so a float key loses the sign of a zero or a NaN. Every operator
-//! keeps the names and types of its columns.
+//! Arrow compares intervals field by field, so an interval key is replaced by its length. A
+//! `jsonb` key loses its text, in which `1` and `1.0` differ. Arrow sorts floats by their bits, so
+//! a float key loses the sign of a zero or a NaN. Every operator keeps its schema.
 
 use std::mem;
 use std::sync::Arc;
@@ -20,11 +20,12 @@ use itertools::Itertools;
 use shoal_core::ErrorKind;
 
 use super::Binder;
-use super::arrays::refuse_nested_intervals;
+use super::arrays::refuse_nested_keys;
 use super::relations::list_columns;
 use super::signed_zeros::restore_signed_zeros;
 use super::types::{INTERVAL, create_decimal_type};
 use crate::error::wrap_error;
+use crate::kernels::json::binary::{self, JSONB};
 use crate::kernels::{floats, interval};
 
 impl Binder {
@@ -65,7 +66,7 @@ fn check_recursive_query(query: &RecursiveQuery) -> Result<()> {
         return Err(wrap_error(ErrorKind::InvalidQuery, message));
     }
     if query.is_distinct {
-        refuse_nested_intervals(&DataType::Struct(query.static_term.schema().fields().clone()))?;
+        refuse_nested_keys(&DataType::Struct(query.static_term.schema().fields().clone()))?;
     }
     Ok(())
 }
@@ -97,8 +98,23 @@ pub(super) fn encode_interval(value: Expr) -> Result<Expr> {
     interval::ENCODE.call([value], &interval::ENCODED_TYPE)
 }
 
-fn is_interval(expr: &Expr, schema: &DFSchema) -> bool {
-    expr.get_type(schema).is_ok_and(|data_type| data_type == INTERVAL)
+/// Returns whether values of `data_type` can be equal without being identical.
+pub(super) fn has_comparison_key(data_type: &DataType) -> bool {
+    matches!(*data_type, INTERVAL | JSONB) || floats::contains_floats(data_type)
+}
+
+/// Returns the key by which an interval or `jsonb` compares, and any other `value` itself.
+pub(super) fn extract_key(value: Expr, data_type: &DataType) -> Result<Expr> {
+    match *data_type {
+        INTERVAL => measure_interval(value),
+        JSONB => binary::GET_KEY.call([value], &DataType::Binary),
+        _ => Ok(value),
+    }
+}
+
+/// Returns whether [`extract_key`] changes the type of `expr`.
+fn needs_key(expr: &Expr, schema: &DFSchema) -> bool {
+    matches!(expr.get_type(schema), Ok(INTERVAL | JSONB))
 }
 
 pub(super) fn normalize_keys<'a>(
@@ -107,12 +123,12 @@ pub(super) fn normalize_keys<'a>(
 ) -> Result<()> {
     for key in keys {
         match key.get_type(schema) {
-            Ok(INTERVAL) => *key = measure_interval(mem::take(key))?,
+            Ok(data_type @ (INTERVAL | JSONB)) => *key = extract_key(mem::take(key), &data_type)?,
             Ok(data_type) if floats::contains_floats(&data_type) => {
-                refuse_nested_intervals(&data_type)?;
+                refuse_nested_keys(&data_type)?;
                 *key = floats::NORMALIZE.call([mem::take(key)], &data_type)?;
             }
-            Ok(data_type) => refuse_nested_intervals(&data_type)?,
+            Ok(data_type) => refuse_nested_keys(&data_type)?,
             Err(_) => {}
         }
     }
@@ -135,10 +151,14 @@ fn order_nested_nulls(keys: &mut Vec<SortExpr>, schema: &DFSchema) {
 fn bind_distinct_keys(distinct: &mut Distinct) -> Result<()> {
     if let Distinct::All(input) = distinct {
         let mut fields = input.schema().fields().iter();
-        fields.try_for_each(|field| refuse_nested_intervals(field.data_type()))?;
+        fields.try_for_each(|field| refuse_nested_keys(field.data_type()))?;
     }
     if let Distinct::All(input) = distinct
-        && input.schema().fields().iter().any(|field| *field.data_type() == INTERVAL)
+        && input
+            .schema()
+            .fields()
+            .iter()
+            .any(|field| matches!(*field.data_type(), INTERVAL | JSONB))
     {
         let columns = list_columns(input);
         *distinct =
@@ -155,6 +175,7 @@ fn bind_distinct_keys(distinct: &mut Distinct) -> Result<()> {
 fn bind_calls(plan: LogicalPlan) -> Result<LogicalPlan> {
     let (names, schema) = (NamePreserver::new(&plan), Arc::clone(plan.inputs()[0].schema()));
     let bind_call = |mut call: Expr| {
+        let is_aggregate = matches!(call, Expr::AggregateFunction(_));
         let (name, is_distinct, arguments, partition_keys, sort_keys) = match &mut call {
             Expr::AggregateFunction(aggregate) => {
                 let params = &mut aggregate.params;
@@ -178,9 +199,15 @@ fn bind_calls(plan: LogicalPlan) -> Result<LogicalPlan> {
             }
             _ => return Ok(Transformed::no(call)),
         };
-        if is_distinct {
-            if name != "count" && arguments.iter().any(|argument| is_interval(argument, &schema)) {
-                let message = format!("{name}(DISTINCT interval) is not supported");
+        if is_distinct && name == "array_agg" {
+            // It must return the values themselves: see `bind_distinct_values`.
+            refuse_nested_keys(&arguments[0].get_type(&schema)?)?;
+            if is_aggregate {
+                return Ok(Transformed::no(call));
+            }
+        } else if is_distinct && !matches!(name, "min" | "max") {
+            if name != "count" && arguments.iter().any(|argument| needs_key(argument, &schema)) {
+                let message = format!("{name}(DISTINCT …) of intervals or jsonb is not supported");
                 return Err(wrap_error(ErrorKind::Unsupported, message));
             }
             normalize_keys(arguments, &schema)?;
@@ -196,13 +223,13 @@ fn bind_calls(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.map_expressions(bind_expr).data()
 }
 
-/// Groups by the length of each interval key, and returns one of the group's intervals for it.
+/// Groups intervals and `jsonb` by their keys, and returns one of the group's values for each.
 fn bind_group_keys(aggregate: Aggregate) -> Result<LogicalPlan> {
     let input_schema = aggregate.input.schema();
     if let [Expr::GroupingSet(sets)] = &aggregate.group_expr[..]
-        && sets.distinct_expr().into_iter().any(|key| is_interval(key, input_schema))
+        && sets.distinct_expr().into_iter().any(|key| needs_key(key, input_schema))
     {
-        let message = "an interval key in ROLLUP, CUBE or GROUPING SETS is not supported";
+        let message = "an interval or jsonb key in ROLLUP, CUBE or GROUPING SETS is not supported";
         return Err(wrap_error(ErrorKind::Unsupported, message));
     }
     if matches!(&aggregate.group_expr[..], [Expr::GroupingSet(sets)] if sets.distinct_expr().is_empty())
@@ -213,20 +240,24 @@ fn bind_group_keys(aggregate: Aggregate) -> Result<LogicalPlan> {
         ));
     }
     let mut key_types = aggregate.group_expr.iter().flat_map(|key| key.get_type(input_schema));
-    key_types.try_for_each(|data_type| refuse_nested_intervals(&data_type))?;
+    key_types.try_for_each(|data_type| refuse_nested_keys(&data_type))?;
     let indices =
-        aggregate.group_expr.iter().positions(|key| is_interval(key, input_schema)).collect_vec();
+        aggregate.group_expr.iter().positions(|key| needs_key(key, input_schema)).collect_vec();
     if indices.is_empty() {
         return restore_signed_zeros(LogicalPlan::Aggregate(aggregate));
     }
     let Aggregate { input, mut group_expr, mut aggr_expr, schema, .. } = aggregate;
     let mut columns = schema.columns().into_iter().map(Expr::Column).collect_vec();
     for index in indices {
-        let (key, name) = (mem::take(&mut group_expr[index]), format!("interval#{index}"));
-        aggr_expr.push(min(encode_interval(key.clone())?).alias(&name));
-        group_expr[index] = measure_interval(key)?.alias(format!("length#{index}"));
+        let (key, name) = (mem::take(&mut group_expr[index]), format!("value#{index}"));
         let (qualifier, field) = schema.qualified_field(index);
-        let value = interval::DECODE.call([ident(name)], &INTERVAL)?;
+        group_expr[index] =
+            extract_key(key.clone(), field.data_type())?.alias(format!("key#{index}"));
+        let (encoded, value) = match *field.data_type() {
+            INTERVAL => (encode_interval(key)?, interval::DECODE.call([ident(&name)], &INTERVAL)?),
+            _ => (key, ident(&name)),
+        };
+        aggr_expr.push(min(encoded).alias(name));
         columns[index] = value.alias_qualified(qualifier.cloned(), field.name());
     }
     let grouped = LogicalPlan::Aggregate(Aggregate::try_new(input, group_expr, aggr_expr)?);

@@ -29,7 +29,9 @@ mod strings;
 mod structs;
 mod subqueries;
 mod subscripts;
+mod try_call;
 mod types;
+mod unnest;
 mod views;
 mod windows;
 
@@ -108,6 +110,10 @@ pub(crate) mod markers {
     pub(crate) const PRESENCE_PREFIX: &str = "$present#";
     /// `(EXISTS subquery, test, fields…)`: a comparison of a row with a subquery.
     pub(crate) const ROW_SUBQUERY: &str = "$row_subquery";
+    /// `(value)`: Trino's `try`.
+    pub(crate) const TRY: &str = "try";
+    /// Stands for the name of the column of `unnest` in an alias that gives it none.
+    pub(crate) const UNNAMED_COLUMN: &str = "$unnamed";
     /// The alias of a derived table that holds `VALUES` or a set operation.
     pub(crate) const UNIFY: &str = "$unify";
     /// The alias of a derived table that holds an operand of a recursive `UNION`.
@@ -271,6 +277,9 @@ impl ExprPlanner for Binder {
         let (left, right) = (Operand::new(raw.left, schema)?, Operand::new(raw.right, schema)?);
         let bound = match operator {
             Operator::StringConcat => self.bind_concatenation(left, right),
+            Operator::Minus if json::is_json_value(&left.data_type) => {
+                self.bind_json_function("$jsonb_delete", vec![left, right])
+            }
             _ if operator.is_numerical_operators() => self.bind_arithmetic(left, operator, right),
             _ if operator.negate().is_some() => self.bind_comparison(left, operator, right),
             _ => self.bind_bitwise(left, operator, right),

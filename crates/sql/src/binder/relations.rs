@@ -28,6 +28,7 @@ use super::types::{
     BIGINT_SCALE, Category, INEXACT_SCALE, INTERVAL, Operand, TEXT, TIMESTAMP, create_decimal_type,
     create_timestamptz_type, find_common_type, normalize_type,
 };
+use super::unnest::expand_structs;
 use super::{Binder, create_signature_error, evaluate_constant, markers};
 use crate::error::wrap_error;
 use crate::kernels::IDENTITY;
@@ -101,6 +102,9 @@ impl RelationPlanner for Binder {
                 let alias =
                     get_alias(&mut relation).and_then(|it| it.take_if(|it| !it.columns.is_empty()));
                 return Ok(match alias {
+                    Some(mut alias) if matches!(relation, TableFactor::UNNEST { .. }) => {
+                        apply_alias(expand_structs(context.plan(relation)?, &mut alias)?, alias)
+                    }
                     Some(alias) => apply_alias(context.plan(relation)?, alias),
                     None => RelationPlanning::Original(Box::new(relation)),
                 });

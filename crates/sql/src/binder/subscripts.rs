@@ -1,4 +1,4 @@
-//! Subscripts of arrays and maps.
+//! Subscripts of arrays, maps and `jsonb`.
 
 use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result};
@@ -7,6 +7,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, GetFieldAccess, lit, when};
 
 use super::types::{Category, Operand};
 use super::{Binder, call_builtin, create_signature_error};
+use crate::kernels::json::binary::JSONB;
 use crate::kernels::lists;
 
 impl Binder {
@@ -22,10 +23,10 @@ impl Binder {
             self.bind_element_at(map, Operand::new(key, schema)?).map(PlannerResult::Planned)
         };
         let bounds = match (&data_type, &mut raw.field_access) {
-            (DataType::Map(..), GetFieldAccess::ListIndex { key }) => {
+            (DataType::Map(..) | &JSONB, GetFieldAccess::ListIndex { key }) => {
                 return bind_key((**key).clone());
             }
-            (DataType::Map(..), GetFieldAccess::NamedStructField { name }) => {
+            (DataType::Map(..) | &JSONB, GetFieldAccess::NamedStructField { name }) => {
                 return bind_key(lit(name.clone()));
             }
             (DataType::List(_), GetFieldAccess::ListIndex { key }) => vec![(key, 0_i64)],
@@ -58,6 +59,7 @@ impl Binder {
                 let key = self.convert(key, fields[0].data_type())?;
                 lists::LOOK_UP_KEY.call([collection.expr, key], fields[1].data_type())
             }
+            &JSONB => self.bind_json_function("$jsonb_subscript", vec![collection, key]),
             _ => Err(create_signature_error("a subscript or element_at", [&collection, &key])),
         }
     }

@@ -130,6 +130,14 @@ fn decode(encoded: i256) -> Interval {
     Interval::new((fields >> 96) as i32, (fields >> 64) as i32, fields as i64)
 }
 
+/// Returns `lower + weight * (upper - lower)`. All three intervals are results of [`ENCODE`].
+pub(super) fn interpolate_encoded(lower: i256, upper: i256, weight: f64) -> Result<i256> {
+    let create_error = || create_range_error("interval");
+    let difference = decode(upper).checked_sub(decode(lower)).ok_or_else(create_error)?;
+    let offset = scale_interval(difference, |part| part * weight)?;
+    decode(lower).checked_add(offset).map(encode).ok_or_else(create_error)
+}
+
 /// The fraction of a month spills into days, and the fraction of a day into time.
 fn scale_interval(interval: Interval, scale: impl Fn(f64) -> f64) -> Result<Interval> {
     let round_to_millionths = |value: f64| (value * 1e6).round_ties_even() / 1e6;

@@ -9,7 +9,7 @@ use arrow::array::{
 };
 use arrow::buffer::NullBuffer;
 use arrow::compute::{SortOptions, cast, take};
-use arrow::datatypes::{DataType, Float64Type};
+use arrow::datatypes::{DataType, Decimal256Type, Field, Float64Type};
 use arrow::row::{RowConverter, SortField};
 use datafusion::common::cast::as_map_array;
 use datafusion::common::{Result, internal_err};
@@ -17,7 +17,7 @@ use datafusion::logical_expr::{ColumnarValue, Operator};
 use datafusion::physical_expr_common::datum::apply_cmp;
 use shoal_core::ErrorKind;
 
-use super::{Arguments, KERNELS, Kernel};
+use super::{Arguments, Kernel, find_kernel, interval};
 use crate::error::wrap_error;
 
 /// `(T, T[], literal operator) -> boolean`: `value <operator> ANY (list)`.
@@ -38,6 +38,9 @@ pub(crate) const COMPARE_NESTED: Kernel = Kernel::new("pg.compare_nested", |argu
 /// `(float8[], float8 fraction, literal ASC or DESC) -> float8`.
 pub(crate) const PERCENTILE_CONTINUOUS: Kernel =
     Kernel::new("pg.percentile_cont", interpolate_percentiles);
+/// As [`PERCENTILE_CONTINUOUS`], for the results of [`interval::ENCODE`].
+pub(crate) const PERCENTILE_OF_INTERVALS: Kernel =
+    Kernel::new("pg.percentile_of_intervals", interpolate_intervals);
 /// `(T[], float8 fraction, literal ASC or DESC) -> T`.
 pub(crate) const PERCENTILE_DISCRETE: Kernel =
     Kernel::new("pg.percentile_disc", select_percentiles);
@@ -76,6 +79,13 @@ pub(crate) const COUNT_FIELDS: Kernel = Kernel::new("pg.count_fields", |argument
     }
     Ok(Arc::new(Int32Array::from(counts)))
 });
+/// `(map) -> row(key, value)[]`. DataFusion's function panics on the field IDs of a table's map.
+pub(crate) const LIST_ENTRIES: Kernel = Kernel::new("pg.map_entries", |arguments| {
+    let (_, offsets, entries, nulls, _) =
+        as_map_array(&arguments.get_array(0)?)?.clone().into_parts();
+    let field = Arc::new(Field::new_list_field(entries.data_type().clone(), true));
+    Ok(cast(&ListArray::try_new(field, offsets, Arc::new(entries), nulls)?, arguments.return_type)?)
+});
 /// `(map, key) -> value`, which is NULL if the map lacks the key.
 pub(crate) const LOOK_UP_KEY: Kernel = Kernel::new("pg.look_up_key", |arguments| {
     let maps = arguments.get_array(0)?;
@@ -95,9 +105,7 @@ pub(crate) const MAP_ELEMENTS: Kernel = Kernel::new("pg.map_elements", map_eleme
 fn map_elements(arguments: &Arguments) -> Result<ArrayRef> {
     let name_index = arguments.values.len() - 2;
     let name = arguments.get_literal(name_index);
-    let (Some(kernel), DataType::List(field)) =
-        (KERNELS.iter().find(|kernel| kernel.name == name), arguments.return_type)
-    else {
+    let (Some(kernel), DataType::List(field)) = (find_kernel(name), arguments.return_type) else {
         return internal_err!("pg.map_elements cannot apply {name:?}");
     };
     let index = arguments.values.iter().position(|it| it.data_type().is_list()).unwrap_or(0);
@@ -195,6 +203,19 @@ fn interpolate_percentiles(arguments: &Arguments) -> Result<ArrayRef> {
         })
     })?;
     Ok(Arc::new(results))
+}
+
+fn interpolate_intervals(arguments: &Arguments) -> Result<ArrayRef> {
+    arguments.finish::<Decimal256Type>(map_percentiles(arguments, |_, list, fraction| {
+        let mut values = Vec::from_iter(list.as_primitive::<Decimal256Type>().iter().flatten());
+        values.sort_unstable();
+        if arguments.get_literal(2) == "DESC" {
+            values.reverse();
+        }
+        let position = fraction * (values.len() - 1) as f64;
+        let [lower, upper] = [position, position.ceil()].map(|index| values[index as usize]);
+        interval::interpolate_encoded(lower, upper, position.fract())
+    })?)
 }
 
 fn select_percentiles(arguments: &Arguments) -> Result<ArrayRef> {

@@ -8,9 +8,11 @@ pub(crate) mod buckets;
 pub(crate) mod bytes;
 pub(crate) mod calendar;
 pub(crate) mod characters;
+pub(crate) mod collections;
 pub(crate) mod constructors;
 pub(crate) mod datetime;
 pub(crate) mod decimal;
+pub(crate) mod fallible;
 pub(crate) mod float_aggregates;
 pub(crate) mod floats;
 pub(crate) mod interval;
@@ -67,6 +69,9 @@ const KERNELS: &[Kernel] = &[
     characters::LOWERCASE,
     characters::SPLIT,
     characters::TRUNCATE,
+    collections::BUILD_MAP,
+    collections::DISTINCT,
+    collections::HISTOGRAM,
     constructors::DATE,
     constructors::INTERVAL,
     constructors::TIME,
@@ -98,6 +103,7 @@ const KERNELS: &[Kernel] = &[
     decimal::POWER.kernel,
     decimal::SQUARE_ROOT.kernel,
     decimal::VARIANCE,
+    fallible::TRY,
     floats::ADD,
     floats::DIVIDE,
     floats::EXPECT_BETWEEN,
@@ -141,17 +147,23 @@ const KERNELS: &[Kernel] = &[
     json::binary::GET_KEY,
     json::binary::NORMALIZE,
     json::builders::AGGREGATE,
+    json::builders::AGGREGATE_OBJECT,
     json::builders::BUILD_ARRAY,
     json::builders::BUILD_OBJECT,
     json::builders::CONVERT,
+    json::operators::DELETE,
+    json::operators::HAS_KEYS,
+    json::operators::SELECT,
     lists::COMPARE_ANY,
     lists::COMPARE_NESTED,
     lists::COUNT_FIELDS,
     lists::ENCODE_KEY,
+    lists::LIST_ENTRIES,
     lists::LOOK_UP_KEY,
     lists::MAP_ELEMENTS,
     lists::PERCENTILE_CONTINUOUS,
     lists::PERCENTILE_DISCRETE,
+    lists::PERCENTILE_OF_INTERVALS,
     lists::SINGLE_ELEMENT,
     numeric::ADD,
     numeric::CLAMP_NEGATIVE,
@@ -197,6 +209,10 @@ const KERNELS: &[Kernel] = &[
 
 pub(crate) fn create_functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
     KERNELS.iter().map(|kernel| kernel.create_function())
+}
+
+pub(crate) fn find_kernel(name: &str) -> Option<Kernel> {
+    KERNELS.iter().copied().find(|kernel| kernel.name == name)
 }
 
 /// An immutable function, identified by its name.

@@ -3,14 +3,13 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use arrow::array::{
-    Array, ArrayRef, AsArray, Float64Array, ListArray, UInt64Array, make_comparator,
-};
-use arrow::compute::{SortOptions, cast, take};
+use arrow::array::{Array, ArrayRef, AsArray, Float64Array, ListArray, UInt64Array};
+use arrow::compute::{cast, take};
 use arrow::row::{RowConverter, SortField};
 use datafusion::common::Result;
 use itertools::Itertools;
 
+use super::collections::{Runs, parse_sort_options};
 use super::{Arguments, Kernel};
 
 /// `(T[], literal ASC or DESC) -> T`: the first of the most frequent values that are not NULL.
@@ -21,25 +20,20 @@ pub(crate) const HYPOTHETICAL_RANK: Kernel = Kernel::new("pg.hypothetical_rank",
 
 fn select_modes(arguments: &Arguments) -> Result<ArrayRef> {
     let lists = arguments.get_lists(0)?;
-    let values = lists.values();
-    let options = SortOptions::new(arguments.get_literal(1) == "DESC", false);
-    let compare = make_comparator(values, values, options)?;
-    let indices = (0..lists.len()).map(|row| {
-        let indices = list_elements(&lists, row).filter(|index| values.is_valid(*index));
-        let runs = indices
-            .sorted_unstable_by(|left, right| compare(*left, *right))
-            .dedup_by_with_count(|left, right| compare(*left, *right).is_eq());
-        runs.min_by_key(|(length, _)| Reverse(*length)).map(|(_, index)| index as u64)
+    let options = parse_sort_options(arguments.get_literal(1));
+    let runs = Runs::find(&lists, lists.values(), options, false)?;
+    let indices = runs.offsets.windows(2).map(|bounds| {
+        let indices = bounds[0] as usize..bounds[1] as usize;
+        Some(runs.starts.value(indices.min_by_key(|index| Reverse(runs.lengths.value(*index)))?))
     });
-    Ok(take(values, &indices.collect::<UInt64Array>(), None)?)
+    Ok(take(lists.values(), &indices.collect::<UInt64Array>(), None)?)
 }
 
 fn rank_rows(arguments: &Arguments) -> Result<ArrayRef> {
     let lists = arguments.get_lists(0)?;
     let keys = lists.values().as_struct().columns();
     let fields = keys.iter().zip(arguments.get_literal(3).split(',')).map(|(key, options)| {
-        let options = SortOptions::new(options.contains("DESC"), options.contains("FIRST"));
-        SortField::new_with_options(key.data_type().clone(), options)
+        SortField::new_with_options(key.data_type().clone(), parse_sort_options(options))
     });
     let converter = RowConverter::new(fields.collect())?;
     let rows = converter.convert_columns(keys)?;
@@ -59,7 +53,7 @@ fn rank_rows(arguments: &Arguments) -> Result<ArrayRef> {
 }
 
 /// Returns the indices in `lists.values()` of the list at `row`.
-fn list_elements(lists: &ListArray, row: usize) -> Range<usize> {
+pub(super) fn list_elements(lists: &ListArray, row: usize) -> Range<usize> {
     let offsets = lists.value_offsets();
     if lists.is_valid(row) { offsets[row] as usize..offsets[row + 1] as usize } else { 0..0 }
 }

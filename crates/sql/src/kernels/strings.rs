@@ -9,8 +9,10 @@ use arrow::compute::cast;
 use arrow::compute::kernels::concat_elements::concat_elements_dyn;
 use datafusion::common::{DataFusionError, Result};
 use itertools::Itertools;
+use num_bigint::BigUint;
 use shoal_core::ErrorKind;
 
+use super::numeric::parse_decimal;
 use super::text::format_each;
 use super::{Arguments, Kernel};
 use crate::bounded_functions::count_argument_bytes;
@@ -71,9 +73,21 @@ const KEYWORDS: &str = "\
     xmlattributes xmlconcat xmlelement xmlexists xmlforest xmlnamespaces xmlparse xmlpi xmlroot \
     xmlserialize xmltable";
 
+#[derive(Clone, Copy)]
+enum Conversion {
+    Text,
+    Identifier,
+    Literal,
+    /// Java's `%f`, which PostgreSQL lacks.
+    Number {
+        scale: u8,
+        has_separators: bool,
+    },
+}
+
 enum Item {
     Literal(String),
-    Specifier { conversion: char, argument_index: usize, width: u16, is_left_aligned: bool },
+    Specifier { conversion: Conversion, argument_index: usize, width: u16, is_left_aligned: bool },
 }
 
 fn write_identifier(output: &mut String, name: &str) -> Result<()> {
@@ -141,11 +155,19 @@ fn write_item(
         Item::Specifier { conversion, argument_index, width, is_left_aligned } => {
             let (column, start) = (&columns[argument_index], output.len());
             match (conversion, column.is_valid(row).then(|| column.value(row))) {
-                ('I', Some(name)) => write_identifier(output, name)?,
-                ('I', None) => return Err(create_format_error("NULL cannot be an identifier")),
-                ('L', Some(text)) => write_literal(output, text)?,
-                ('L', None) => output.push_str("NULL"),
-                (_, text) => output.push_str(text.unwrap_or_default()),
+                (Conversion::Identifier, Some(name)) => write_identifier(output, name)?,
+                (Conversion::Identifier, None) => {
+                    return Err(create_format_error("NULL cannot be an identifier"));
+                }
+                (Conversion::Literal, Some(text)) => write_literal(output, text)?,
+                (Conversion::Literal, None) => output.push_str("NULL"),
+                (Conversion::Text, text) => output.push_str(text.unwrap_or_default()),
+                (Conversion::Number { scale, .. }, None) => {
+                    output.extend("null".chars().take(scale.into()));
+                }
+                (Conversion::Number { scale, has_separators }, Some(text)) => {
+                    output.push_str(&format_number(text, scale, has_separators)?);
+                }
             }
             let padding = usize::from(width).saturating_sub(output[start..].chars().count());
             output.insert_str(
@@ -157,7 +179,27 @@ fn write_item(
     Ok(())
 }
 
-/// A specifier is `%[position$][-][width]conversion`.
+/// Rounds the number `text` to `scale` fractional digits, with halves away from zero.
+fn format_number(text: &str, scale: u8, has_separators: bool) -> Result<String> {
+    if matches!(text, "NaN" | "Infinity" | "-Infinity") {
+        return Ok(text.to_owned());
+    }
+    let (digits, _, input_scale) = parse_decimal(text).ok_or_else(|| {
+        create_format_error(&format!("{text:?} is not a number of up to 38 digits"))
+    })?;
+    let [unit, divisor] = [scale, input_scale as u8].map(|it| BigUint::from(10_u8).pow(it.into()));
+    let rounded = (digits.unsigned_abs() * &unit + &divisor / 2_u8) / divisor;
+    let mut result = (&rounded / &unit).to_string();
+    if has_separators {
+        (1..result.len()).rev().skip(2).step_by(3).for_each(|index| result.insert(index, ','));
+    }
+    if scale > 0 {
+        write!(result, ".{:01$}", rounded % unit, usize::from(scale))?;
+    }
+    Ok(if text.starts_with('-') { format!("-{result}") } else { result })
+}
+
+/// A specifier is `%[position$][-][width]conversion`. `f` also takes `,` and a precision.
 fn compile_pattern(mut pattern: &str, argument_count: usize) -> Result<Vec<Item>> {
     let (mut items, mut position) = (Vec::new(), 0);
     while let Some((literal, rest)) = pattern.split_once('%') {
@@ -167,9 +209,12 @@ fn compile_pattern(mut pattern: &str, argument_count: usize) -> Result<Vec<Item>
             pattern = rest;
             continue;
         }
-        let create_error =
-            || create_format_error("a specifier must be %[position$][-][width] and s, I or L");
-        let end = rest.find(['s', 'I', 'L']).ok_or_else(create_error)?;
+        let create_error = || {
+            create_format_error(
+                "a specifier must be %[position$][-][width] and s, I, L or [.precision]f",
+            )
+        };
+        let end = rest.find(['s', 'I', 'L', 'f']).ok_or_else(create_error)?;
         let options;
         (position, options) = match rest[..end].split_once('$') {
             Some((digits, options)) => (digits.parse().map_err(|_| create_error())?, options),
@@ -178,9 +223,22 @@ fn compile_pattern(mut pattern: &str, argument_count: usize) -> Result<Vec<Item>
         if !(1..=argument_count).contains(&position) {
             return Err(create_format_error(&format!("there is no argument {position}")));
         }
-        let digits = options.trim_start_matches('-');
+        let mut digits = options.trim_start_matches('-');
+        let conversion = match rest.as_bytes()[end] {
+            b's' => Conversion::Text,
+            b'I' => Conversion::Identifier,
+            b'L' => Conversion::Literal,
+            _ => {
+                let (width, scale) = digits.split_once('.').unwrap_or((digits, "6"));
+                digits = width.trim_start_matches(',');
+                // Java reads these as flags.
+                let has_flag = digits.starts_with(['0', '+']);
+                let scale = scale.parse().ok().filter(|_| !has_flag).ok_or_else(create_error)?;
+                Conversion::Number { scale, has_separators: width.starts_with(',') }
+            }
+        };
         items.push(Item::Specifier {
-            conversion: char::from(rest.as_bytes()[end]),
+            conversion,
             argument_index: position - 1,
             width: if digits.is_empty() {
                 0

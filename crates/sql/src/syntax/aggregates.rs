@@ -1,8 +1,12 @@
 //! The aggregates that are written in terms of DataFusion's.
 
+use std::mem;
+use std::num::NonZeroU32;
+
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr,
-    FunctionArgumentClause, FunctionArguments, OrderByExpr, OrderByOptions, OrderBySort, Value,
+    FunctionArgumentClause, FunctionArguments, Ident, OrderByExpr, OrderByOptions, OrderBySort,
+    Value,
 };
 use itertools::chain;
 use shoal_core::Result;
@@ -75,20 +79,60 @@ pub(super) fn normalize_approximate_percentile(function: Function) -> Result<Exp
 }
 
 /// Trino's `max_by(x, key)` is the first `x` by descending `key`, among the rows that have a `key`.
-pub(super) fn normalize_extremum(function: Function, direction: OrderBySort) -> Result<Expr> {
+/// With a count, it is an array of that many.
+pub(super) fn normalize_extremum(mut function: Function, direction: OrderBySort) -> Result<Expr> {
+    let count = match &mut function.args {
+        FunctionArguments::List(list) if list.args.len() == 3 => list.args.pop(),
+        _ => None,
+    };
+    let count = count.map(|it| it.to_string().parse::<NonZeroU32>()).transpose().map_err(|_| {
+        create_unsupported_error(&format!(
+            "{} with a count other than a positive literal",
+            function.name
+        ))
+    })?;
     let [value, key] = expect_arguments(&function)?;
     let has_key = Box::new(Expr::IsNotNull(Box::new(key.clone())));
     let filter = match function.filter {
         Some(left) => Box::new(Expr::BinaryOp { left, op: BinaryOperator::And, right: has_key }),
         None => has_key,
     };
-    let mut first = Function { filter: Some(filter), ..create_function("first_value", [value]) };
+    let name = if count.is_some() { "array_agg" } else { "first_value" };
+    let mut first = Function { filter: Some(filter), ..create_function(name, [value]) };
     if let FunctionArguments::List(list) = &mut first.args {
         let options = OrderByOptions { sort: Some(direction), nulls_first: None };
         let key = OrderByExpr { expr: key, options, with_fill: None };
         list.clauses.push(FunctionArgumentClause::OrderBy(vec![key]));
     }
-    Ok(Expr::Function(first))
+    Ok(count.into_iter().fold(Expr::Function(first), |values, count| {
+        create_call("array_slice", [values, create_number(1), create_number(count.get().into())])
+    }))
+}
+
+/// Replaces the key and the value that `function` aggregates with one row.
+pub(super) fn pair_arguments(function: &mut Function) {
+    let mut row = create_function("struct", []);
+    if let (FunctionArguments::List(list), FunctionArguments::List(fields)) =
+        (&mut function.args, &mut row.args)
+    {
+        fields.args = mem::take(&mut list.args);
+        list.args.push(FunctionArg::Unnamed(Expr::Function(row).into()));
+    }
+}
+
+/// `listagg(x[, separator]) WITHIN GROUP (ORDER BY …)` is an ordered `string_agg`.
+pub(super) fn convert_listagg(mut function: Function) -> Result<Function> {
+    match &mut function.args {
+        FunctionArguments::List(list) if list.clauses.is_empty() && function.over.is_none() => {
+            list.args.resize(2, FunctionArg::Unnamed(create_string("").into()));
+            if !function.within_group.is_empty() {
+                list.clauses
+                    .push(FunctionArgumentClause::OrderBy(mem::take(&mut function.within_group)));
+            }
+            Ok(Function { name: Ident::new("string_agg").into(), ..function })
+        }
+        _ => Err(create_unsupported_error("listagg with OVER or ON OVERFLOW")),
+    }
 }
 
 /// Trino's `count_if(condition)` counts the rows in which `nullif(condition, false)` is not NULL.

@@ -25,34 +25,36 @@ const POSTGRESQL: &str = "\
     decode degrees dense_rank div encode every exp extract factorial first_value floor format \
     gcd gen_random_uuid generate_series greatest grouping initcap json_agg json_array_elements \
     json_array_elements_text json_build_array json_build_object json_each json_each_text \
-    json_extract_path json_extract_path_text json_object_keys json_typeof jsonb_agg \
-    jsonb_array_elements jsonb_array_elements_text jsonb_array_length jsonb_build_array \
-    jsonb_build_object jsonb_each jsonb_each_text jsonb_extract_path jsonb_extract_path_text \
-    jsonb_object_keys jsonb_typeof justify_days justify_hours justify_interval lag last_value \
-    lcm lead least left length ln localtime localtimestamp log/1,2 log10 lower lpad/2,3 \
-    ltrim/1,2 make_date make_interval make_time make_timestamp make_timestamptz/6,7 max md5 \
-    min mod mode now nth_value ntile nullif octet_length overlay percent_rank percentile_cont \
-    percentile_disc pg_advisory_unlock_all pi position pow power quote_ident quote_literal \
-    quote_nullable radians random rank regexp_count regexp_instr regexp_like regexp_match \
-    regexp_matches regexp_replace regexp_split_to_array regexp_split_to_table regexp_substr \
-    regr_avgx regr_avgy regr_count regr_intercept regr_r2 regr_slope regr_sxx regr_sxy \
-    regr_syy repeat replace reverse right round/1,2 row_number row_to_json rpad/2,3 rtrim/1,2 \
-    session_user sha224 sha256 sha384 sha512 sign sin sinh split_part sqrt starts_with \
-    statement_timestamp stddev stddev_pop stddev_samp string_agg string_to_array/2,3 \
-    string_to_table strpos substr substring sum tan tanh timezone to_char to_date to_hex \
-    to_json to_jsonb to_number to_timestamp/1,2 transaction_timestamp translate trim trunc/1,2 \
-    unnest upper user var_pop var_samp variance version width_bucket/2,4";
+    json_extract_path json_extract_path_text json_object_agg/2 json_object_keys json_typeof \
+    jsonb_agg jsonb_array_elements jsonb_array_elements_text jsonb_array_length \
+    jsonb_build_array jsonb_build_object jsonb_each jsonb_each_text jsonb_extract_path \
+    jsonb_extract_path_text jsonb_object_agg/2 jsonb_object_keys jsonb_typeof justify_days \
+    justify_hours justify_interval lag last_value lcm lead least left length ln localtime \
+    localtimestamp log/1,2 log10 lower lpad/2,3 ltrim/1,2 make_date make_interval make_time \
+    make_timestamp make_timestamptz/6,7 max md5 min mod mode now nth_value ntile nullif \
+    octet_length overlay percent_rank percentile_cont percentile_disc pg_advisory_unlock_all \
+    pi position pow power quote_ident quote_literal quote_nullable radians random rank \
+    regexp_count regexp_instr regexp_like regexp_match regexp_matches regexp_replace \
+    regexp_split_to_array regexp_split_to_table regexp_substr regr_avgx regr_avgy regr_count \
+    regr_intercept regr_r2 regr_slope regr_sxx regr_sxy regr_syy repeat replace reverse right \
+    round/1,2 row_number row_to_json rpad/2,3 rtrim/1,2 session_user sha224 sha256 sha384 \
+    sha512 sign sin sinh split_part sqrt starts_with statement_timestamp stddev stddev_pop \
+    stddev_samp string_agg string_to_array/2,3 string_to_table strpos substr substring sum tan \
+    tanh timezone to_char to_date to_hex to_json to_jsonb to_number to_timestamp/1,2 \
+    transaction_timestamp translate trim trunc/1,2 unnest upper user var_pop var_samp variance \
+    version width_bucket/2,4";
 
 const TRINO: &str = "\
     approx_distinct approx_percentile arbitrary array_distinct array_except array_intersect \
     array_join/2,3 array_max array_min array_union arrays_overlap contains count_if \
     current_timezone date_add date_diff date_format date_parse day day_of_month day_of_week \
     day_of_year dow doy element_at flatten format_datetime from_iso8601_date \
-    from_iso8601_timestamp from_unixtime hour if/2,3 json_array_length json_extract \
-    json_extract_scalar json_format json_parse json_size last_day_of_month log2 map \
-    map_entries map_keys map_values max_by millisecond min_by minute month parse_datetime \
-    quarter rand regexp_extract/2,3 regexp_extract_all/2,3 second sequence/2,3 split/2,3 \
-    to_iso8601 to_unixtime uuid week week_of_year with_timezone year year_of_week yow";
+    from_iso8601_timestamp from_unixtime histogram/1 hour if/2,3 json_array_length \
+    json_extract json_extract_scalar json_format json_parse json_size last_day_of_month \
+    listagg/1,2 log2 map map_agg/2 map_entries map_keys map_values max_by millisecond min_by \
+    minute month parse_datetime quarter rand regexp_extract/2,3 regexp_extract_all/2,3 second \
+    sequence/2,3 split/2,3 to_iso8601 to_unixtime try/1 uuid week week_of_year with_timezone \
+    year year_of_week yow";
 
 const MANUAL: &str = "\
     approx_median approx_percentile_cont approx_percentile_cont_with_weight array_add \

@@ -75,18 +75,20 @@ const POSTGRESQL: &[Definition] = &[
     ("regexp_split_to_array", 3, r#""$regexp_split"(x1, x2, x3)"#),
 
     ("->", 2, r#""$json_child"(x1, x2)"#),
-    ("->>", 2, r#""$json_unquote"("$json_child"("$json_text"(x1), x2))"#),
+    ("->>", 2, r#""$json_unquote"("$json_text"("$json_child"(x1, x2)))"#),
     ("#>", 2, r#""$typed_json"("$json_path"(x1, x2))"#),
-    ("#>>", 2, r#""$json_unquote"("$json_path"(x1, x2))"#),
-    ("?", 2,
-        r#""$contains"(x1, to_json(x2::text)) OR "$json_child"("$json_text"(x1), x2) IS NOT NULL"#),
+    ("#>>", 2, r#""$json_unquote"("$json_text"("$json_path"(x1, x2)))"#),
+    ("?", 2, r#""$jsonb_has_key"(x1, x2)"#),
+    ("?|", 2, r#""$jsonb_has_keys"(x1, x2, 'any')"#),
+    ("?&", 2, r#""$jsonb_has_keys"(x1, x2, 'all')"#),
+    ("#-", 2, r#""$jsonb_delete_path"(x1, x2)"#),
     ("json_extract_path jsonb_extract_path", 2, r#""$typed_json"("$json_path"(x1, ARRAY[x2]))"#),
     ("json_extract_path jsonb_extract_path", 3,
         r#""$typed_json"("$json_path"(x1, ARRAY[x2, x3]))"#),
     ("json_extract_path_text jsonb_extract_path_text", 2,
-        r#""$json_unquote"("$json_path"(x1, ARRAY[x2]))"#),
+        r#""$json_unquote"("$json_text"("$json_path"(x1, ARRAY[x2])))"#),
     ("json_extract_path_text jsonb_extract_path_text", 3,
-        r#""$json_unquote"("$json_path"(x1, ARRAY[x2, x3]))"#),
+        r#""$json_unquote"("$json_text"("$json_path"(x1, ARRAY[x2, x3])))"#),
     ("json_typeof jsonb_typeof", 1, r#""$json_type"("$json_text"(x1))"#),
     ("jsonb_array_length", 1, r#"array_length("$json_elements"("$json_text"(x1)))::int"#),
     ("array_to_json row_to_json", 1, "to_json(x1)"),
@@ -223,7 +225,11 @@ pub(super) fn expand_macro(expr: &Expr) -> Result<Option<Expr>> {
         return Err(Error::new(ErrorKind::UndefinedFunction, message));
     };
     // The definition for `json` serves for `jsonb`, once the argument has that type.
-    let body = if name.starts_with("jsonb_") { &body.replace("x1", "x1::jsonb") } else { *body };
+    let body = if name.starts_with("jsonb_") {
+        &body.replace("x1", "x1::jsonb").replace("$json_encode", "$jsonb_encode")
+    } else {
+        *body
+    };
     substitute_arguments(body, &arguments.unwrap_or_default()).map(Some)
 }
 

@@ -16,11 +16,13 @@ mod foreign;
 mod grouping;
 mod joins;
 mod limits;
+mod listings;
 mod long_lists;
 mod macros;
 mod normalize;
 mod relations;
 mod rows;
+mod sampling;
 mod scalars;
 mod scope;
 mod sort_keys;
@@ -100,6 +102,9 @@ fn parse_statement(tokens: &[TokenWithSpan], text: &str) -> Result<Statement> {
     commands::refuse_writing_keyword(&tokens[0].token)?;
     if let Some(fetch) = cursors::parse_fetch(tokens) {
         return fetch;
+    }
+    if let Some(listing) = listings::parse_listing(tokens, text)? {
+        return Ok(listing);
     }
     commands::convert_statement(parse_tree(tokens)?, text)
 }

@@ -125,6 +125,19 @@ impl VisitorMut for Normalizer {
         ControlFlow::Continue(())
     }
 
+    /// The binder converts a literal as soon as it meets its cast, which is before it meets `try`.
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        if let Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) = expr
+            && let [FunctionArg::Unnamed(FunctionArgExpr::Expr(argument))] = &mut list.args[..]
+            && let Expr::Cast { kind, expr: operand, .. } = argument
+            && matches!(**operand, Expr::Value(_))
+            && fold_object_name(name) == [markers::TRY]
+        {
+            *kind = CastKind::TryCast;
+        }
+        ControlFlow::Continue(())
+    }
+
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         let expansion = if self.is_in_definition { None } else { expand_macro(expr).transpose() };
         let normalized = expansion.unwrap_or_else(|| normalize_expr(take_expr(expr)));
@@ -353,12 +366,18 @@ fn normalize_function(mut function: Function) -> Result<Expr> {
         "approx_distinct" => {
             Ok(create_call(markers::BIND, [aggregates::normalize_approximate_distinct(function)]))
         }
-        name @ ("json_agg" | "jsonb_agg") => {
-            let values =
-                normalize_function(Function { name: Ident::new("array_agg").into(), ..function })?;
-            let array = create_call("$json_agg", [values]);
-            Ok(if name == "json_agg" { array } else { create_call("$jsonb", [array]) })
+        name @ ("histogram" | "json_agg" | "json_object_agg" | "map_agg") => {
+            if matches!(name, "json_object_agg" | "map_agg") {
+                aggregates::pair_arguments(&mut function);
+            }
+            let values = Function { name: Ident::new("array_agg").into(), ..function };
+            Ok(create_call(&format!("${name}"), [normalize_function(values)?]))
         }
+        name @ ("jsonb_agg" | "jsonb_object_agg") => {
+            let name = Ident::new(name.replace("jsonb", "json")).into();
+            Ok(create_call("$jsonb", [normalize_function(Function { name, ..function })?]))
+        }
+        "listagg" => normalize_function(aggregates::convert_listagg(function)?),
         "make_interval" => scalars::order_interval_fields(function),
         "count_if" => aggregates::normalize_count_if(function),
         "approx_percentile" => aggregates::normalize_approximate_percentile(function),
@@ -378,7 +397,7 @@ fn normalize_function(mut function: Function) -> Result<Expr> {
         }
         _ if function.over.is_some()
             || aggregates::is_copying_aggregate(&name)
-            || matches!(name.as_str(), "max" | "min" | "string_agg" | "sum") =>
+            || matches!(name.as_str(), "array_agg" | "max" | "min" | "string_agg" | "sum") =>
         {
             Ok(create_call(markers::BIND, [Expr::Function(function)]))
         }

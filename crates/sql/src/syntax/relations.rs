@@ -14,7 +14,8 @@ use shoal_core::{Error, ErrorKind, Result};
 use super::commands::create_read_only_error;
 use super::ctes::CteScopes;
 use super::macros::list_result_columns;
-use super::normalize::{create_call, create_number};
+use super::normalize::{create_call, create_number, take_expr};
+use super::sampling::rewrite_sample;
 use super::{
     break_on_error, create_unsupported_error, fold_identifier, fold_object_name, time_travel,
 };
@@ -48,10 +49,6 @@ impl TableCollector {
     fn visit_factor(&mut self, factor: &mut TableFactor) -> Result<()> {
         convert_to_unnest(factor, &self.bare_names);
         match factor {
-            TableFactor::Table { sample: Some(_), .. }
-            | TableFactor::Derived { sample: Some(_), .. } => {
-                Err(create_unsupported_error("TABLESAMPLE"))
-            }
             TableFactor::Table { name, alias, args, .. } => {
                 let version = args.as_ref().and_then(|args| time_travel::decode_clause(&args.args));
                 if args.is_some() && version.is_none() {
@@ -80,7 +77,22 @@ impl TableCollector {
             TableFactor::Function { name, alias, .. } => check_table_function(name, alias),
             TableFactor::UNNEST { alias, array_exprs, with_ordinality, .. } => {
                 if array_exprs.len() == 1 {
-                    check_table_function(&mut Ident::new("unnest").into(), alias)?;
+                    let alias = alias.get_or_insert_with(|| create_alias("unnest"));
+                    if alias.columns.is_empty() {
+                        // An alias that is used as a value stands for the whole element.
+                        let is_value = self.bare_names.contains(&fold_identifier(&alias.name));
+                        let name = if is_value {
+                            alias.name.clone()
+                        } else {
+                            markers::UNNAMED_COLUMN.into()
+                        };
+                        alias.columns.push(ast::TableAliasColumnDef { name, data_type: None });
+                    }
+                }
+                if alias.as_ref().is_some_and(|alias| alias.columns.len() > array_exprs.len()) {
+                    for array in array_exprs.iter_mut() {
+                        *array = create_call("$entries", [take_expr(array)]);
+                    }
                 }
                 if mem::take(with_ordinality) {
                     add_ordinality(array_exprs, alias);
@@ -119,6 +131,10 @@ impl VisitorMut for TableCollector {
 
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
         break_on_error(self.visit_factor(factor))
+    }
+
+    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        break_on_error(rewrite_sample(factor))
     }
 }
 

@@ -1,4 +1,4 @@
-//! `jsonb`. A value is a key that sorts as PostgreSQL's type does, [`SEPARATOR`], and the JSON text.
+//! `jsonb`. A value is a key that sorts as PostgreSQL's type does, its [`Flavor`], and the JSON text.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -18,16 +18,21 @@ use crate::kernels::Kernel;
 use crate::kernels::text::create_input_error;
 
 pub(crate) const JSONB: DataType = DataType::LargeBinary;
-/// No UTF-8 text has this byte.
-const SEPARATOR: u8 = 0xFF;
 const MAX_DEPTH: usize = 128;
 /// A number is written without an exponent, so this limits its length.
 const MAX_EXPONENT: i32 = 400;
 
+/// The SQL type of an encoded value. No UTF-8 text has either byte.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Flavor {
+    Json = 0xFE,
+    Jsonb = 0xFF,
+}
+
 /// `(json) -> jsonb` that keeps the text as it is.
 pub(crate) const ENCODE: Kernel = Kernel::new("pg.jsonb_encode", |arguments| {
     Ok(Arc::new(arguments.map_rows::<LargeBinaryArray, _>(|row| {
-        Ok(Node::parse(row.get_text(0))?.encode_with_text(row.get_text(0)))
+        Ok(Node::parse(row.get_text(0))?.encode_with_text(row.get_text(0), Flavor::Json))
     })?))
 });
 /// `(json) -> jsonb` with sorted, distinct keys and uniform white space.
@@ -81,18 +86,20 @@ pub(super) fn decode_texts(values: &ArrayRef) -> Result<StringViewArray> {
     Ok(cast(values, &JSONB)?
         .as_binary::<i64>()
         .iter()
-        .map(|it| Some(split_value(it?)?.1))
+        .map(|it| Some(split_value(it?)?.2))
         .collect())
 }
 
-fn split_value(value: &[u8]) -> Option<(&[u8], &str)> {
-    let index = value.iter().rposition(|byte| *byte == SEPARATOR)?;
-    Some((&value[..index], str::from_utf8(&value[index + 1..]).ok()?))
+/// Returns the key, the flavor and the text of `value`.
+pub(super) fn split_value(value: &[u8]) -> Option<(&[u8], Flavor, &str)> {
+    let index = value.iter().rposition(|byte| *byte >= Flavor::Json as u8)?;
+    let flavor = if value[index] == Flavor::Json as u8 { Flavor::Json } else { Flavor::Jsonb };
+    Some((&value[..index], flavor, str::from_utf8(&value[index + 1..]).ok()?))
 }
 
 /// The first byte of a key.
 #[derive(Clone, Copy)]
-enum Rank {
+pub(super) enum Rank {
     EmptyRoot,
     Null,
     String,
@@ -105,7 +112,7 @@ enum Rank {
     Object,
 }
 
-enum Node {
+pub(super) enum Node {
     Scalar {
         rank: Rank,
         key: Vec<u8>,
@@ -117,7 +124,7 @@ enum Node {
 }
 
 impl Node {
-    fn parse(text: &str) -> Result<Self> {
+    pub(super) fn parse(text: &str) -> Result<Self> {
         Self::from_raw(parse_json(text)?, MAX_DEPTH)
             .ok_or_else(|| create_input_error("jsonb", text))
     }
@@ -181,17 +188,17 @@ impl Node {
         })
     }
 
-    fn encode_value(&self) -> Vec<u8> {
-        self.encode_with_text(&self.to_string())
+    pub(super) fn encode_value(&self) -> Vec<u8> {
+        self.encode_with_text(&self.to_string(), Flavor::Jsonb)
     }
 
-    fn encode_with_text(&self, text: &str) -> Vec<u8> {
+    pub(super) fn encode_with_text(&self, text: &str, flavor: Flavor) -> Vec<u8> {
         let mut bytes = Vec::new();
         match self {
             Self::Array(elements) if elements.is_empty() => bytes.push(Rank::EmptyRoot as u8),
             _ => self.write_key(&mut bytes),
         }
-        bytes.push(SEPARATOR);
+        bytes.push(flavor as u8);
         bytes.extend(text.as_bytes());
         bytes
     }
@@ -216,6 +223,11 @@ impl Node {
                 }
             }
         }
+    }
+
+    pub(super) fn is_string(&self, expected: &str) -> bool {
+        matches!(self, Self::Scalar { rank: Rank::String, key, .. }
+            if key.strip_suffix(&[0]) == Some(expected.as_bytes()))
     }
 
     fn contains_node(&self, part: &Self) -> bool {

@@ -8,7 +8,7 @@ use arrow::buffer::NullBuffer;
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
 use arrow::datatypes::TimeUnit::Microsecond;
-use datafusion::common::Result;
+use datafusion::common::{DataFusionError, Result};
 use itertools::Itertools;
 use shoal_core::ErrorKind;
 
@@ -34,6 +34,22 @@ pub(crate) const AGGREGATE: Kernel = Kernel::new("pg.json_agg", |arguments| {
         ))
     })
 });
+/// `(literal zone, row(key, value)[]) -> json` with the white space of `json_object_agg`.
+pub(crate) const AGGREGATE_OBJECT: Kernel = Kernel::new("pg.json_object_agg", |arguments| {
+    let (zone, lists) = (parse_zone(arguments.get_literal(0))?, arguments.get_lists(1)?);
+    let columns = lists.values().as_struct().columns();
+    let (keys, values) = (convert_values(&columns[0], &zone)?, convert_values(&columns[1], &zone)?);
+    write_rows(lists.len(), lists.nulls(), |row| {
+        let indexes = get_range(lists.value_offsets(), row);
+        if indexes.clone().any(|index| keys.is_null(index)) {
+            return Err(create_member_error());
+        }
+        Ok(format!(
+            "{{ {} }}",
+            indexes.map(|it| format_member(&keys, " : ", &values, it)).join(", ")
+        ))
+    })
+});
 /// `(literal zone, T, U, …) -> json`.
 pub(crate) const BUILD_ARRAY: Kernel = Kernel::new("pg.json_build_array", |arguments| {
     let columns = convert_arguments(arguments)?;
@@ -45,8 +61,7 @@ pub(crate) const BUILD_ARRAY: Kernel = Kernel::new("pg.json_build_array", |argum
 pub(crate) const BUILD_OBJECT: Kernel = Kernel::new("pg.json_build_object", |arguments| {
     let columns = convert_arguments(arguments)?;
     if columns.len() % 2 == 1 || columns.iter().step_by(2).any(|keys| keys.null_count() > 0) {
-        let message = "a JSON object needs pairs of a key that is not NULL and a value";
-        return Err(wrap_error(ErrorKind::InvalidParameter, message));
+        return Err(create_member_error());
     }
     write_rows(arguments.row_count, None, |row| {
         let mut members =
@@ -54,6 +69,11 @@ pub(crate) const BUILD_OBJECT: Kernel = Kernel::new("pg.json_build_object", |arg
         Ok(format!("{{{}}}", members.join(", ")))
     })
 });
+
+fn create_member_error() -> DataFusionError {
+    let message = "a JSON object needs pairs of a key that is not NULL and a value";
+    wrap_error(ErrorKind::InvalidParameter, message)
+}
 
 fn convert_arguments(arguments: &Arguments) -> Result<Vec<StringViewArray>> {
     let zone = parse_zone(arguments.get_literal(0))?;

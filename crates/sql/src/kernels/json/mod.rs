@@ -2,6 +2,7 @@
 
 pub(crate) mod binary;
 pub(crate) mod builders;
+pub(crate) mod operators;
 
 use std::fmt;
 use std::sync::Arc;
@@ -64,10 +65,7 @@ pub(crate) const FOLLOW_PATH: Kernel = Kernel::new("pg.json_path", |arguments| {
     let (texts, paths) = (arguments.get_texts(0)?, arguments.get_lists(1)?);
     let results = texts.iter().zip(paths.iter()).map(|row| {
         let (Some(text), Some(path)) = row else { return Ok(None) };
-        let value = path.as_string_view().iter().try_fold(parse_json(text)?, |parent, step| {
-            get_member(parent, step?).or_else(|| get_element(parent, step?))
-        });
-        Ok(value.map(RawValue::get))
+        Ok(follow_path(parse_json(text)?, path.as_string_view().iter()).map(RawValue::get))
     });
     Ok(Arc::new(results.collect::<Result<StringViewArray>>()?))
 });
@@ -166,6 +164,15 @@ fn get_element<'a>(value: &'a RawValue, index: &str) -> Option<&'a RawValue> {
     let (elements, index) = (list_elements(value)?, index.parse::<isize>().ok()?);
     let origin = if index < 0 { elements.len() } else { 0 };
     elements.get(origin.checked_add_signed(index)?).copied()
+}
+
+fn follow_path<'a, 'b>(
+    root: &'a RawValue,
+    mut steps: impl Iterator<Item = Option<&'b str>>,
+) -> Option<&'a RawValue> {
+    steps.try_fold(root, |parent, step| {
+        get_member(parent, step?).or_else(|| get_element(parent, step?))
+    })
 }
 
 /// Parses `$` followed by any of `.key`, `[index]`, `["key"]` and `['key']`.

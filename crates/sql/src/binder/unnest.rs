@@ -1,0 +1,33 @@
+//! The columns of `unnest` in `FROM`. An element that is a struct gives one for each of its fields.
+
+use arrow::datatypes::DataType;
+use datafusion::common::Result;
+use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, lit};
+use datafusion::sql::sqlparser::ast::{Ident, TableAlias, TableAliasColumnDef};
+
+use super::relations::list_columns;
+use super::{call_builtin, markers};
+
+/// Expands the structs of `plan` if `alias` leaves its column unnamed, or has more names than `plan`
+/// has columns. Otherwise a name stands for a whole struct.
+pub(super) fn expand_structs(plan: LogicalPlan, alias: &mut TableAlias) -> Result<LogicalPlan> {
+    let fields = plan.schema().fields();
+    if alias.columns[0].name.value == markers::UNNAMED_COLUMN {
+        let DataType::Struct(members) = fields[0].data_type() else {
+            alias.columns[0].name = alias.name.clone();
+            return Ok(plan);
+        };
+        let names = members.iter().map(|member| Ident::with_quote('"', member.name()));
+        alias.columns.splice(..1, names.map(|name| TableAliasColumnDef { name, data_type: None }));
+    } else if alias.columns.len() <= fields.len() {
+        return Ok(plan);
+    }
+    let exprs = list_columns(&plan).into_iter().zip(fields).flat_map(|(column, field)| {
+        let DataType::Struct(members) = field.data_type() else { return vec![column] };
+        let get_member = |name| call_builtin("get_field", vec![column.clone(), lit(name)]);
+        members.iter().map(|member| get_member(member.name())).collect()
+    });
+    let exprs: Vec<_> =
+        exprs.zip(0..).map(|(it, index)| it.alias(format!("field#{index}"))).collect();
+    LogicalPlanBuilder::from(plan).project(exprs)?.build()
+}
