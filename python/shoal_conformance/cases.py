@@ -102,7 +102,9 @@ def judge_rows(case: Case, rows: list[Row], types: list[int]) -> Verdict:
     if expected and len(expected[0]) != len(types):
         return Verdict.WRONG
 
-    def is_match(actual: list[Row], columns: Sequence[int], is_ordered: bool, reference: list[Row] = expected) -> bool:
+    def is_match(
+        actual: list[Row], columns: Sequence[int], is_ordered: bool, reference: list[Row] = expected
+    ) -> bool:
         left, right = (
             [[_parse_value(row[it], types[it]) for it in columns] for row in side]
             for side in (actual, reference)

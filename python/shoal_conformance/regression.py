@@ -14,7 +14,7 @@ import pyarrow.parquet as pq
 from psycopg.pq import TransactionStatus
 
 from shoal_conformance.cases import Case, Row, read_rows
-from shoal_conformance.variants import ROW_ORDERS, list_tie_breaks, reorder_derived_tables
+from shoal_conformance.variants import list_shuffles, list_tie_breaks
 from shoal_verify.cases import Connection, connect
 from shoal_verify.postgres import run_postgres
 
@@ -66,6 +66,7 @@ ARROW_TYPES = {
 }
 #: Some queries that a script only explains are cross products.
 MAX_ROW_COUNT = 20_000
+ROW_ORDERS = ("row_number() OVER () DESC", "md5((row_number() OVER ())::text)")
 
 
 class ExportError(Exception):
@@ -161,10 +162,10 @@ def _list_results(connection: Connection, sql: str, tables: list[str]) -> list[l
             connection.execute("SET LOCAL search_path = reordered, pg_temp")
             connection.execute("SET LOCAL statement_timeout = '2s'")
             results.append(read_rows(connection.execute(sql).pgresult))
-            # The order of hashed groups does not depend on that of their rows.
-            connection.execute("SET LOCAL enable_hashagg = off")
-            variant = reorder_derived_tables(sql, order)
-            results.append(read_rows(connection.execute(variant).pgresult))
+    with suppress(psycopg.DatabaseError), connection.transaction(force_rollback=True):
+        # The order of hashed groups does not depend on that of their rows.
+        connection.execute("SET LOCAL enable_hashagg = off; SET LOCAL statement_timeout = '2s'")
+        results.extend(read_rows(connection.execute(it).pgresult) for it in list_shuffles(sql))
     return results
 
 

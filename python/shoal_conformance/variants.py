@@ -6,7 +6,7 @@ They show what SQL leaves open in a result: PostgreSQL's own answers to them dif
 import re
 from collections.abc import Iterator
 
-ROW_ORDERS = ("row_number() OVER ()", "row_number() OVER () DESC", "md5((row_number() OVER ())::text)")
+SHUFFLE_COUNT = 16
 ORDER_BY = re.compile(r"\border\s+by\b", re.IGNORECASE)
 DERIVED_TABLE = re.compile(r"\b(?:from|join)\s*(\(\s*\))", re.IGNORECASE)
 
@@ -33,7 +33,13 @@ def list_tie_breaks(sql: str, column_count: int) -> Iterator[str]:
             yield sql + "".join(f", {index + 1} {direction}" for index in range(column_count))
 
 
-def reorder_derived_tables(sql: str, row_order: str) -> str:
+def list_shuffles(sql: str) -> list[str]:
+    """Return `sql` with the rows of its derived tables in several pseudorandom orders."""
+    orders = (f"md5(row_number() OVER () || '{seed}')" for seed in range(SHUFFLE_COUNT))
+    return list(dict.fromkeys(_reorder_derived_tables(sql, order) for order in orders))
+
+
+def _reorder_derived_tables(sql: str, row_order: str) -> str:
     """Sort each unordered subquery in the outermost `FROM` of `sql` by `row_order`."""
     for match in reversed(list(DERIVED_TABLE.finditer(_mask_nested_text(sql)))):
         start, end = match.span(1)

@@ -229,7 +229,11 @@ def test_maps_and_lists_of_structs_become_rows_and_columns(run_query, catalog):
         ("b, a", "unnest(items) t (a, b)", [(1, "a")]),
         ("k, v, attributes[k]", "unnest(attributes) t (k, v)", [("owner", "x", "x")]),
         ("key, value", "unnest(map_entries(attributes))", [("owner", "x")]),
-        ("""attributes @> '{"owner": "x"}', items[1] - 'sku'""", "unnest(items)", [(True, '{"qty": 1}')]),
+        (
+            """attributes @> '{"owner": "x"}', items[1] - 'sku'""",
+            "unnest(items)",
+            [(True, '{"qty": 1}')],
+        ),
     ]:
         assert run_query(f"SELECT {columns} FROM db.containers, {source}") == expected_rows
 
