@@ -43,6 +43,7 @@ mod stragglers;
 mod task_time;
 mod thread_priority;
 mod upload;
+mod view_buffers;
 mod window;
 mod writer;
 mod yielding;

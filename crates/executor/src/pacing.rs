@@ -33,6 +33,7 @@ use crate::resources::create_operator_context;
 use crate::row_width::{measure_largest_unnested_row, measure_widest_row};
 use crate::stage::replace_children;
 use crate::steps::StepSize;
+use crate::view_buffers::prune_buffers;
 use crate::window::list_repeated_values;
 use crate::yielding::yield_between_batches;
 
@@ -255,7 +256,7 @@ impl PacedReader {
             None => match self.input.try_next().await? {
                 Some(batch) if batch.num_rows() > 0 => {
                     consumer.check_width(&batch, self.consumer_batch_size)?;
-                    batch
+                    prune_buffers(batch)?
                 }
                 empty => return Ok(empty),
             },
