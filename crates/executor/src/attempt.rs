@@ -19,7 +19,7 @@ use shoal_core::{
 use shoal_planner::{
     BucketRule, Exchange, Fragment, PlanRef, RowSource, TaskDescriptor, is_deterministic,
 };
-use shoal_scan::{ReuseOptions, Split, TableScanExec, declare_ranges};
+use shoal_scan::{Split, TableScanExec, declare_ranges};
 use tokio::sync::OnceCell;
 
 use crate::memory::create_reservation;
@@ -27,7 +27,7 @@ use crate::output::{ALL_BUCKETS, BucketRange};
 use crate::pacing::BatchSizeLowered;
 use crate::pipeline::{Pipeline, Source, run_pipelines};
 use crate::resources::AttemptResources;
-use crate::reuse::{can_merge_outputs, prefetch_scans};
+use crate::reuse::AttemptReuse;
 use crate::run_queue::QueryShare;
 use crate::stage::{LeafScope, PreparedStage, Template, list_leaves};
 use crate::store::{QueryEntry, StoredOutput};
@@ -121,7 +121,7 @@ impl Attempt<'_> {
             shared.get_or_try_init(|| self.decode_stage()).await?;
         let tasks: Vec<_> =
             assignment.descriptors.iter().map(|it| TaskDescriptor::decode(it)).try_collect()?;
-        let task_lengths = tasks.iter().map(|task| task.splits.len()).collect_vec();
+        let mut reuse = AttemptReuse::new(executor, assignment, &tasks);
         let leaves = assign_splits(list_leaves(&fragment.plan, LeafScope::Attempt), tasks);
         let memory = &executor.store.memory;
         let mut phase = query.memory.account.enter_phase(AttemptPhase::AwaitingMemory);
@@ -140,7 +140,7 @@ impl Attempt<'_> {
         // The attempt's own reads do not wait for those that the stage shares.
         let (template, inputs) = futures::try_join!(
             template.get_or_try_init(|| self.load_template(fragment)),
-            self.load_inputs(fragment, &leaves, &task_lengths),
+            self.load_inputs(fragment, &leaves, &mut reuse),
         )?;
         let pipelines = (inputs.into_iter())
             .map(|input| {
@@ -183,6 +183,7 @@ impl Attempt<'_> {
             hot_row_count: resources.hot_keys.row_count.load(Relaxed),
         };
         query.insert_output(assignment.attempt_id, StoredOutput::new(written));
+        reuse.start_publication();
         Ok(summary)
     }
 
@@ -225,7 +226,7 @@ impl Attempt<'_> {
         &self,
         fragment: &Fragment,
         leaves: &[PlanRef],
-        task_lengths: &[usize],
+        reuse: &mut AttemptReuse<'_>,
     ) -> Result<Vec<Pipeline<Source>>> {
         let load_input = async |buckets: &[BucketRange], partitioner| {
             let source = Source::Leaves(self.load_leaves(leaves, buckets, None).await?);
@@ -246,13 +247,7 @@ impl Attempt<'_> {
         let Some((scan, fragment_key)) = scan.zip(fragment.cache_key) else {
             return Ok(vec![load_input(&runs, partitioner).await?]);
         };
-        let (context, query_id) = (&self.executor.scan, self.assignment.query_id);
-        let options =
-            ReuseOptions { fragment_key, query_id, can_merge: can_merge_outputs(&fragment.plan) };
-        let mut results = scan.plan_reuse(context, options, task_lengths);
-        prefetch_scans(context, &mut results)
-            .await
-            .map_err(|error| DataFusionError::External(error.into()))?;
+        let results = reuse.load_results(&fragment.plan, fragment_key, scan).await?;
         Ok(vec![Pipeline { source: Source::Results(results), partitioner }])
     }
 

@@ -27,6 +27,7 @@ mod pool;
 mod preemptible;
 mod resources;
 mod result;
+mod result_index;
 mod reuse;
 mod row_width;
 mod run_queue;
@@ -51,7 +52,7 @@ mod yielding;
 use std::error::Error as StdError;
 use std::io;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwap;
 use async_trait::async_trait;
@@ -70,6 +71,7 @@ use shoal_sql::{convert_error, create_session_config, create_task_context};
 
 use crate::fetch::{Fetcher, LostInputs};
 use crate::pool::ComputePool;
+pub use crate::result_index::{IndexPeers, ResultIndex};
 use crate::stepped_functions::wrap_scalar_functions;
 use crate::store::{QueryStore, StoredOutput};
 
@@ -126,6 +128,8 @@ pub struct Executor {
     scan: Arc<ScanContext>,
     store: Arc<QueryStore>,
     peers: Arc<dyn PeerFetcher>,
+    /// Set by [`ResultIndex::new`].
+    index_peers: OnceLock<Arc<dyn IndexPeers>>,
     results: Arc<dyn ResultStore>,
     result_limit_bytes: u64,
     limits: Arc<ArcSwap<LimitPolicy>>,
@@ -153,6 +157,7 @@ impl Executor {
             scan,
             store: Arc::new(QueryStore::new(&options, spill_limit_bytes)),
             peers,
+            index_peers: OnceLock::new(),
             results,
             result_limit_bytes: options.result_limit_bytes,
             limits: options.limits,

@@ -12,16 +12,93 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::sorts::sort::SortExec;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use shoal_core::Assignment;
 use shoal_planner::{
-    BatchStream, OperatorExec, PlanRef, RowSource, StreamOperator, cast_batch, compact_batch,
-    map_columns,
+    BatchStream, OperatorExec, PlanRef, RowSource, StreamOperator, TaskDescriptor, TaskReuse,
+    cast_batch, compact_batch, map_columns,
 };
-use shoal_scan::{PartialResult, ResultSlot, ScanContext, TableScanExec};
+use shoal_scan::{
+    PartialResult, ResultSlot, ReuseMode, ReuseOptions, ReusePlan, ScanContext, TableScanExec,
+    UnitResult,
+};
 
+use crate::packing::decode_page;
+use crate::result_index::publish_results;
 use crate::yielding::yield_between_batches;
+use crate::{Executor, wrap_error};
+
+/// The results that one attempt takes from the caches, and those that it adds to the result index.
+pub(crate) struct AttemptReuse<'a> {
+    executor: &'a Executor,
+    assignment: &'a Assignment,
+    task_lengths: Vec<usize>,
+    /// The union of what the attempt's tasks have.
+    indexed: TaskReuse,
+    /// The fragment's key and the results to publish under it.
+    publications: Option<(u128, Vec<UnitResult>)>,
+}
+
+impl<'a> AttemptReuse<'a> {
+    pub(crate) fn new(
+        executor: &'a Executor,
+        assignment: &'a Assignment,
+        tasks: &[TaskDescriptor],
+    ) -> Self {
+        let task_lengths = tasks.iter().map(|task| task.splits.len()).collect();
+        let indexed = tasks.iter().map(|task| &task.reuse).max_by_key(|it| it.rows.is_some());
+        let indexed = indexed.cloned().unwrap_or_default();
+        Self { executor, assignment, task_lengths, indexed, publications: None }
+    }
+
+    /// Returns results that together are the output of `fragment` for the attempt's tasks.
+    pub(crate) async fn load_results(
+        &mut self,
+        fragment: &PlanRef,
+        fragment_key: u128,
+        scan: &TableScanExec,
+    ) -> Result<Vec<PartialResult>> {
+        let mode = match self.indexed {
+            TaskReuse { index_node: Some(_), is_refresh, .. } => {
+                ReuseMode::Published { is_refresh }
+            }
+            _ if can_merge_outputs(fragment) => ReuseMode::Merged,
+            _ => ReuseMode::Separate,
+        };
+        let options = ReuseOptions { fragment_key, query_id: self.assignment.query_id, mode };
+        let ReusePlan { mut results, publications } =
+            scan.plan_reuse(&self.executor.scan, options, &self.task_lengths);
+        self.publications = (!publications.is_empty()).then_some((fragment_key, publications));
+        if let Some(rows) = self.indexed.rows.clone() {
+            results.push(PartialResult::Cached(decode_page::<()>(rows)?.0.into()));
+        }
+        // An aggregate without keys has an output even for no rows.
+        if results.is_empty() {
+            results.push(PartialResult::Computed(scan.with_splits(Vec::new()), None));
+        }
+        prefetch_scans(&self.executor.scan, &mut results).await.map_err(wrap_error)?;
+        Ok(results)
+    }
+
+    /// Publishes in the background. Call it after the results have been read.
+    pub(crate) fn start_publication(self) {
+        if let Some((fragment_key, units)) = self.publications
+            && let Some(node_id) = self.indexed.index_node
+            && let Some(peers) = self.executor.index_peers.get().cloned()
+        {
+            let context = Arc::clone(&self.executor.scan);
+            let fragment = (fragment_key, self.assignment.fragment.clone());
+            tokio::spawn(async move {
+                let results = units.iter().filter_map(|unit| unit.read_result(&context)).collect();
+                if let Err(error) = publish_results(&*peers, node_id, fragment, results).await {
+                    tracing::debug!(%error, %node_id, "cannot publish results");
+                }
+            });
+        }
+    }
+}
 
 /// Runs the load phase of all scans in `results`.
-pub(crate) async fn prefetch_scans(
+async fn prefetch_scans(
     context: &Arc<ScanContext>,
     results: &mut [PartialResult],
 ) -> shoal_core::Result<()> {
@@ -72,7 +149,7 @@ pub(crate) fn combine_results(
             }
             PartialResult::Merged(parts, slot) => {
                 let parts = combine_results(fragment, parts, create_pipeline)?;
-                concatenate(vec![merge_outputs(fragment, parts)?], Some(slot))
+                concatenate(vec![merge_outputs(fragment, parts)?], slot)
             }
         })
     };
@@ -133,7 +210,7 @@ impl fmt::Display for ResultRecorder {
 }
 
 /// Returns `batch` in buffers of its own size. An aggregate returns slices of its whole output.
-fn copy_batch(batch: &RecordBatch) -> Result<RecordBatch> {
+pub(crate) fn copy_batch(batch: &RecordBatch) -> Result<RecordBatch> {
     let indices = UInt32Array::from_iter_values(0..batch.num_rows() as u32);
     compact_batch(&map_columns(batch, |column| Ok(take(column, &indices, None)?))?)
 }

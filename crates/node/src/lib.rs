@@ -13,6 +13,7 @@ mod allocator;
 mod control;
 mod crash_markers;
 mod forwarding;
+mod index_peers;
 mod ledger_store;
 mod membership;
 mod memory_fluctuation;

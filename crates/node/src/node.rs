@@ -11,7 +11,7 @@ use serde::Serialize;
 use shoal_catalog::Catalog;
 use shoal_cluster::{Cluster, ClusterEvent, ClusterOptions};
 use shoal_core::{Error, ErrorKind, NodeId, Result};
-use shoal_executor::{Executor, ExecutorOptions};
+use shoal_executor::{Executor, ExecutorOptions, ResultIndex};
 use shoal_ledger::Ledger;
 use shoal_monitor::{History, Monitor, QueryLog};
 use shoal_pgcatalog::Backends;
@@ -29,6 +29,7 @@ use crate::NodeOptions;
 use crate::control::{ControlHandle, ControlLoop, NodeState};
 use crate::crash_markers::CrashMarkers;
 use crate::forwarding::Forwarder;
+use crate::index_peers::IndexClient;
 use crate::ledger_store::LedgerStore;
 use crate::membership::{collect_garbage, join_cluster, leave_cluster, maintain_registration};
 use crate::memory_fluctuation::start_memory_fluctuation;
@@ -127,6 +128,11 @@ impl Node {
         .await?;
         let scan = create_scan_context(&options, storage.clone());
         let executor = create_executor(id, &options, scan.clone(), &cluster, Arc::clone(&ledger))?;
+        let result_index = Arc::new_cyclic(|index| {
+            let client =
+                IndexClient { node_id: id, cluster: cluster.clone(), local_index: index.clone() };
+            ResultIndex::new(executor.clone(), Arc::new(client))
+        });
         let crash_markers = CrashMarkers::new(id, Arc::clone(&ledger));
         start_memory_guard(&options, &scan, &executor, crash_markers).map_err(report_failure)?;
         start_memory_fluctuation(&scan, options.get_scan_cache_bytes()).map_err(report_failure)?;
@@ -161,6 +167,7 @@ impl Node {
             limits: options.limits.clone(),
             ledger: Arc::clone(&ledger),
             results: ResultReader::new(options.get_read_ahead_bytes()),
+            result_index: result_index.clone(),
             owners: QueryOwners::new(options.server.users.clone()),
             control: control.clone(),
             drain_expiry: options.server.drain.expiry.clone(),
@@ -178,6 +185,7 @@ impl Node {
         weak_service.get_or_init(|| Arc::downgrade(&service));
         cluster.set_request_handler(Arc::new(RequestRouter {
             executor: Arc::downgrade(&executor),
+            result_index: Arc::downgrade(&result_index),
             monitor: Arc::downgrade(&monitor),
             service: Arc::downgrade(&service),
             runtime: Handle::current(),
@@ -186,6 +194,7 @@ impl Node {
         let mut tasks = JoinSet::new();
         tasks.spawn_on(control_loop.run(cluster_events).map(Ok), control_thread.get_handle());
         tasks.spawn(Arc::clone(&ledger).delete_unused_files().map(Ok));
+        tasks.spawn(result_index.run_replication().map(Ok));
         tasks.spawn(update_metrics(metrics).map(Ok));
         tasks.spawn(monitor.run_replication().map(Ok));
         tasks.spawn(Arc::clone(&query_log).run_writer().map(Ok));

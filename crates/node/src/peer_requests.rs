@@ -9,7 +9,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use shoal_cluster::{Cluster, RequestHandler};
 use shoal_core::{Error, ErrorKind, NodeId, QueryId, QueryState, Result};
-use shoal_executor::Executor;
+use shoal_executor::{Executor, ResultIndex};
 use shoal_monitor::Monitor;
 use shoal_pgcatalog::Peers;
 use shoal_server::QueryService;
@@ -30,6 +30,7 @@ pub(crate) enum RequestKind {
     Monitor,
     Forward,
     Backends,
+    ResultIndex,
 }
 
 pub(crate) async fn send_request(
@@ -72,6 +73,7 @@ impl Peers for BackendPeers {
 #[derive(Clone)]
 pub(crate) struct RequestRouter {
     pub(crate) executor: Weak<Executor>,
+    pub(crate) result_index: Weak<ResultIndex>,
     pub(crate) monitor: Weak<Monitor>,
     pub(crate) service: Weak<NodeService>,
     /// Encoding a response must not occupy the transfer threads, on which requests arrive.
@@ -86,6 +88,9 @@ impl RequestRouter {
         let body = request.slice_ref(body);
         match kind {
             RequestKind::Fetch => upgrade_target(&self.executor)?.serve_fetch(body).await,
+            RequestKind::ResultIndex => {
+                upgrade_target(&self.result_index)?.serve_request(body).await
+            }
             RequestKind::Monitor => upgrade_target(&self.monitor)?.serve_request(&body).await,
             RequestKind::Forward => upgrade_target(&self.service)?.serve_forwarded(&body).await,
             RequestKind::Backends => upgrade_target(&self.service)?.backends.serve_request(&body),
@@ -101,6 +106,6 @@ impl RequestHandler for RequestRouter {
     }
 }
 
-fn upgrade_target<T>(target: &Weak<T>) -> Result<Arc<T>> {
+pub(crate) fn upgrade_target<T>(target: &Weak<T>) -> Result<Arc<T>> {
     target.upgrade().ok_or_else(report_shutdown)
 }

@@ -13,6 +13,7 @@ use shoal_core::{
     Error, ErrorKind, LimitPolicy, NodeId, Priority, QueryId, QueryState, QueryStatus, Result,
     derive_user_key,
 };
+use shoal_executor::ResultIndex;
 use shoal_ledger::{Ledger, Lookup, Manifest, Outcome, QueryHeader, report_unknown_query};
 use shoal_monitor::{Monitor, Overview, PlanningTimes, QueryRecord, QueryReport};
 use shoal_pgcatalog::{Backends, SystemCatalog};
@@ -39,6 +40,7 @@ pub(crate) struct NodeService {
     pub(crate) limits: Arc<ArcSwap<LimitPolicy>>,
     pub(crate) ledger: Arc<Ledger>,
     pub(crate) results: ResultReader,
+    pub(crate) result_index: Arc<ResultIndex>,
     pub(crate) owners: QueryOwners,
     pub(crate) control: ControlHandle,
     pub(crate) forwarder: Arc<Forwarder>,
@@ -234,8 +236,10 @@ impl NodeService {
         let started_at = Instant::now();
         let PinnedPlan { stages, schema, catalog_time, snapshots, tables } =
             self.plan_query(&request).await?;
-        let graph = stages.encode_graph(&schema)?;
         let QueryRequest { session, query, parameters, .. } = request;
+        let (class, user) = (session.get_workload_class(), derive_user_key(session.get_user()));
+        let reused = self.result_index.look_up_stages(&stages, class, user).await;
+        let graph = stages.encode_remainder(&schema, &reused)?;
         let header = QueryHeader {
             query_id: keyed_id.unwrap_or_else(|| QueryId(rand::random())),
             user: session.get_user().to_owned(),

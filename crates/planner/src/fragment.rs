@@ -8,6 +8,7 @@ use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use datafusion::physical_expr::PhysicalExprRef;
 use serde::{Deserialize, Serialize};
+use shoal_core::NodeId;
 use shoal_scan::Split;
 
 use crate::PlanRef;
@@ -108,12 +109,25 @@ pub struct TaskDescriptor {
     pub scan_index: usize,
     /// The range of a file, or a group of small files.
     pub splits: Vec<Split>,
+    /// The task's part in the use of the result index.
+    pub reuse: TaskReuse,
+}
+
+/// What the driver has learnt from the result index.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TaskReuse {
+    /// The node to which the task's result is published if it recurs.
+    pub index_node: Option<NodeId>,
+    /// Whether that node has covered any split of the stage.
+    pub is_refresh: bool,
+    /// The fragment's output for the covered splits. One task has it, and adds it to its own.
+    pub rows: Option<Bytes>,
 }
 
 impl TaskDescriptor {
     /// Encodes a descriptor without copying `splits`.
-    pub(crate) fn encode(scan_index: usize, splits: &[&Split]) -> Result<Bytes> {
-        encode_value(&(scan_index, splits))
+    pub(crate) fn encode(scan_index: usize, splits: &[&Split], reuse: &TaskReuse) -> Result<Bytes> {
+        encode_value(&(scan_index, splits, reuse))
     }
 
     /// Decodes a [`shoal_core::ScanTask::descriptor`].

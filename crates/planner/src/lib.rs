@@ -18,6 +18,7 @@ mod nesting;
 mod normalize;
 mod operators;
 mod ordering;
+mod reuse;
 mod shape;
 mod skew;
 mod split;
@@ -33,13 +34,14 @@ use shoal_sql::convert_error;
 pub use analysis::{is_deterministic, is_reducing};
 pub use claims::add_claim_checks;
 pub use digest::compute_digest;
-pub use fragment::{BucketRule, Fragment, TaskDescriptor, decode_schema};
+pub use fragment::{BucketRule, Fragment, TaskDescriptor, TaskReuse, decode_schema};
 pub use hash::assign_buckets;
 pub use operators::{
     BatchStream, Exchange, OperatorExec, RowSource, StreamOperator, cast_batch, compact_batch,
     is_full_sort, map_columns, measure_batch, measure_column, specialize_operators,
 };
 pub use ordering::{has_order, hide_untrusted_claims};
+pub use reuse::{CacheableScan, IndexedResults, ReusedResults};
 pub use skew::HotKeyCounters;
 pub use split::get_builtin;
 pub use stages::StagedPlan;

@@ -8,14 +8,14 @@ use bytes::Bytes;
 use datafusion::common::Result;
 use datafusion::physical_plan::displayable;
 use itertools::Itertools;
-use shoal_core::{InputMode, QueryGraph, ScanTask, Stage, StageIndex, StageInput, Tasks};
-use shoal_scan::TaskSplits;
+use shoal_core::{InputMode, QueryGraph, Stage, StageIndex, StageInput, Tasks};
 use shoal_sql::convert_error;
 
 use crate::PlanRef;
 use crate::analysis::{is_deterministic, is_reducing, list_operators, list_scans};
-use crate::fragment::{BucketRule, Fragment, TaskDescriptor, encode_schema};
+use crate::fragment::{BucketRule, Fragment, encode_schema};
 use crate::operators::Exchange;
+use crate::reuse::{IndexedResults, ReusedResults, create_scan_tasks};
 use crate::shape::hash_shape;
 
 /// The stages of a query, each after its inputs. It displays as the text of `EXPLAIN`.
@@ -47,10 +47,20 @@ impl StagedPlan {
 
     /// Encodes the stages. `result_schema` has the client's column names.
     pub fn encode_graph(&self, result_schema: &Schema) -> shoal_core::Result<QueryGraph> {
+        self.encode_remainder(result_schema, &ReusedResults::new())
+    }
+
+    /// Like [`Self::encode_graph`], without tasks for the splits that `reused` covers.
+    pub fn encode_remainder(
+        &self,
+        result_schema: &Schema,
+        reused: &ReusedResults,
+    ) -> shoal_core::Result<QueryGraph> {
         let result_schema = encode_schema(result_schema).map_err(convert_error)?;
         let stages = (self.stages.iter().zip(0..)).map(|(stage, index)| {
             let conditions = self.results.get(&index);
-            let mut stage = stage.encode(conditions.map(|_| result_schema.clone()))?;
+            let mut stage =
+                stage.encode(conditions.map(|_| result_schema.clone()), reused.get(&index))?;
             stage.inputs.extend(conditions.into_iter().flatten());
             Ok(stage)
         });
@@ -60,13 +70,17 @@ impl StagedPlan {
 }
 
 impl PlannedStage {
-    fn encode(&self, result_schema: Option<Bytes>) -> Result<Stage> {
+    fn encode(
+        &self,
+        result_schema: Option<Bytes>,
+        indexed: Option<&IndexedResults>,
+    ) -> Result<Stage> {
         let inputs = list_operators(&self.fragment.plan)
             .filter_map(|operator| Exchange::from_plan(operator).map(Exchange::get_input))
             .unique_by(|input| input.stage)
             .collect();
         let tasks = match &self.tasks {
-            PlannedTasks::Scan(scans) => Tasks::Scan(create_scan_tasks(scans)?),
+            PlannedTasks::Scan(scans) => Tasks::Scan(create_scan_tasks(scans, indexed)?),
             PlannedTasks::Buckets(count) => Tasks::Buckets(*count),
         };
         let is_deterministic = is_deterministic(&self.fragment.plan);
@@ -80,20 +94,6 @@ impl PlannedStage {
             is_deterministic,
         })
     }
-}
-
-fn create_scan_tasks(scans: &[PlanRef]) -> Result<Vec<ScanTask>> {
-    let mut tasks = Vec::new();
-    for (scan_index, scan) in scans.iter().flat_map(list_scans).enumerate() {
-        for TaskSplits { locality_key, splits } in scan.list_tasks() {
-            tasks.push(ScanTask {
-                descriptor: TaskDescriptor::encode(scan_index, &splits)?,
-                locality_key,
-                cost_bytes: splits.iter().map(|split| scan.estimate_cost_bytes(split)).sum(),
-            });
-        }
-    }
-    Ok(tasks)
 }
 
 impl fmt::Display for StagedPlan {

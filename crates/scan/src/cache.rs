@@ -1,6 +1,7 @@
 //! The node's memory cache of footers, deletes, column chunks, vectors and partial results.
 
 use std::any::Any;
+use std::convert::Infallible;
 use std::hash::Hash;
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed, xxh3_128_with_seed};
 
 use crate::deletes::{DecodedDeletes, DeleteMask};
 use crate::footer::Footer;
-use crate::fragment_cache::CachedResult;
+use crate::fragment_cache::{CachedResult, SharedIndex, measure_result};
 use crate::{Constant, Split};
 
 /// A shard holds several of the largest columns. Smaller shards overflow while others have room.
@@ -86,6 +87,8 @@ enum Key {
     Masks(RowGroupKey),
     /// A hash of everything that a partial result depends on.
     Result(u128),
+    /// The key of the fragment whose results are indexed.
+    Index(u128),
     /// The key of the fragment that has the joins.
     JoinTables(u128),
 }
@@ -98,6 +101,7 @@ enum Entry {
     Deletes(Arc<DecodedDeletes>),
     Masks(Vec<Arc<DeleteMask>>),
     Result(CachedResult),
+    Index { index: SharedIndex, memory_bytes: usize },
     JoinTables { tables: Arc<dyn Any + Send + Sync>, memory_bytes: usize },
 }
 
@@ -159,10 +163,10 @@ impl Weighter<Key, Entry> for EntryWeighter {
             Entry::Vectors(vectors) => vectors.memory_bytes,
             Entry::Footer(footer) => footer.memory_bytes,
             Entry::Chunk(chunk) => chunk.len(),
-            Entry::JoinTables { memory_bytes, .. } => *memory_bytes,
-            Entry::Result(batches) => {
-                batches.iter().map(|batch| batch.get_array_memory_size()).sum()
+            Entry::JoinTables { memory_bytes, .. } | Entry::Index { memory_bytes, .. } => {
+                *memory_bytes
             }
+            Entry::Result(batches) => measure_result(batches),
             Entry::Deletes(deletes) => deletes.get_memory_bytes(),
             Entry::Masks(masks) => masks.iter().map(|mask| mask.get_memory_bytes()).sum(),
         };
@@ -250,6 +254,21 @@ impl ScanCache {
 
     pub(crate) fn insert_result(&self, key: u128, batches: CachedResult) {
         self.entries.insert(Key::Result(key), Entry::Result(batches));
+    }
+
+    pub(crate) fn get_index(&self, key: u128) -> Option<SharedIndex> {
+        self.entries.get(&Key::Index(key)).map(Entry::into_index)
+    }
+
+    pub(crate) fn get_or_create_index(&self, key: u128) -> SharedIndex {
+        let create_entry =
+            || Ok::<_, Infallible>(Entry::Index { index: Arc::default(), memory_bytes: 0 });
+        let Ok(entry) = self.entries.get_or_insert_with(&Key::Index(key), create_entry);
+        entry.into_index()
+    }
+
+    pub(crate) fn insert_index(&self, key: u128, index: SharedIndex, memory_bytes: usize) {
+        self.entries.insert(Key::Index(key), Entry::Index { index, memory_bytes });
     }
 
     pub(crate) fn get_join_tables(&self, key: u128) -> Option<Arc<dyn Any + Send + Sync>> {
@@ -381,6 +400,13 @@ impl Entry {
         match self {
             Self::Vectors(vectors) => vectors,
             _ => unreachable!("a vector key holds another kind of entry"),
+        }
+    }
+
+    fn into_index(self) -> SharedIndex {
+        match self {
+            Self::Index { index, .. } => index,
+            _ => unreachable!("an index key holds another kind of entry"),
         }
     }
 

@@ -62,7 +62,10 @@ pub use disk_cache::DiskCache;
 pub use exec::TableScanExec;
 pub use expression::{RowExpression, SegmentExpression};
 pub use filter::SegmentFilter;
-pub use fragment_cache::{PartialResult, ResultSlot, ReuseOptions};
+pub use fragment_cache::{
+    CachedResult, IndexLookup, PartialResult, ResultScope, ResultSlot, ReuseMode, ReuseOptions,
+    ReusePlan, ScanScope, ScopedResult, UnitResult,
+};
 pub use ranges::{declare_ranges, remove_split_details};
 pub use segment::Segment;
 pub use spec::{MappedField, ScanSpec, contains_field_id, get_field_id};

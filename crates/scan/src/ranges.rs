@@ -38,7 +38,7 @@ type PlanRef = Arc<dyn ExecutionPlan>;
 #[derive(Hash)]
 pub(crate) struct ColumnRange {
     pub(crate) column_index: usize,
-    bounds: RangeInclusive<i128>,
+    pub(crate) bounds: RangeInclusive<i128>,
     /// Whether nothing else reads the column.
     pub(crate) is_only_use: bool,
 }
@@ -147,6 +147,11 @@ fn find_ranges(filter: &FilterExec, scan: &TableScanExec) -> Vec<ColumnRange> {
     intersect_conjuncts(conjuncts, scan.get_spec()).into_iter().map(create_range).collect()
 }
 
+/// Returns whether every value of `inner` is in `outer`.
+pub(crate) fn contains_range(outer: &RangeInclusive<i128>, inner: &RangeInclusive<i128>) -> bool {
+    inner.is_empty() || intersect_ranges(outer, inner) == *inner
+}
+
 /// The rows of a segment that are provably in a range.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Coverage {
@@ -197,31 +202,35 @@ impl ColumnRange {
         }
     }
 
-    /// Returns whether all rows of `split` are provably in range.
-    pub(crate) fn is_proven(
+    /// Returns the column's least and greatest value in `split`, if all its rows are provably in range.
+    pub(crate) fn find_proven_bounds(
         &self,
         split: &Split,
         footer: &Footer,
         projection: &Projection,
-    ) -> bool {
+    ) -> Option<RangeInclusive<i128>> {
         if let Source::Absent { field_id } = projection.columns[self.column_index].source {
             let constant = split.constants.iter().find(|(id, _)| Some(*id) == field_id);
-            return matches!(constant, Some(&(_, Constant::Integer(value))) if self.bounds.contains(&value.into()));
+            let &(_, Constant::Integer(value)) = constant? else { return None };
+            return self.bounds.contains(&value.into()).then(|| value.into()..=value.into());
         }
-        footer
-            .list_row_groups(split)
-            .all(|index| self.find_proven_minimum(footer, index, projection).is_some())
+        let (mut min, mut max) = (i64::MAX, i64::MIN);
+        for index in footer.list_row_groups(split) {
+            let bounds = self.find_proven_row_group_bounds(footer, index, projection)?;
+            (min, max) = (min.min(bounds.0), max.max(bounds.1));
+        }
+        Some(min.into()..=max.into())
     }
 
-    /// Returns the column's least value in a row group, if all its values are provably in range.
-    fn find_proven_minimum(
+    /// Like [`Self::find_proven_bounds`], for one row group.
+    fn find_proven_row_group_bounds(
         &self,
         footer: &Footer,
         row_group_index: usize,
         projection: &Projection,
-    ) -> Option<i64> {
+    ) -> Option<(i64, i64)> {
         let bounds = self.find_bounds(footer, row_group_index, projection)?;
-        (self.compare_bounds(bounds) == Coverage::EveryRow).then_some(bounds.0)
+        (self.compare_bounds(bounds) == Coverage::EveryRow).then_some((bounds.0, bounds.1))
     }
 
     /// Returns the column's least and greatest value in a row group, and whether it may have NULLs.
@@ -244,7 +253,8 @@ impl ColumnRange {
     /// Returns vectors that the filter cannot tell from the column's, if the range is proven.
     pub(crate) fn create_placeholder(&self, row_group: &SelectedRowGroup) -> Option<CachedVectors> {
         let SelectedRowGroup { footer, key, projection, .. } = row_group;
-        let value = self.find_proven_minimum(footer, key.row_group_index, projection)?;
+        let (value, _) =
+            self.find_proven_row_group_bounds(footer, key.row_group_index, projection)?;
         let data_type = projection.columns[self.column_index].field.data_type();
         let repeat_value = |row_count| {
             CodedVector::repeat_integer(data_type.clone(), value, row_count).map(Vector::Coded)

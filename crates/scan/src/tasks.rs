@@ -21,13 +21,19 @@ pub struct TaskSplits<'a> {
 }
 
 impl TableScanExec {
-    /// Returns tasks that read each split once, in the order of their first splits.
-    pub fn list_tasks(&self) -> Vec<TaskSplits<'_>> {
-        let is_grouped = self.get_splits().len() >= MIN_GROUPED_SPLIT_COUNT
+    /// Returns tasks that read each split once, in the order of their first splits. They omit a split
+    /// if `is_covered`, which may be empty, is true at its index.
+    pub fn list_tasks(&self, is_covered: &[bool]) -> Vec<TaskSplits<'_>> {
+        // The few new files of a refresh are grouped too, so that few nodes take part.
+        let is_grouped = (self.get_splits().len() >= MIN_GROUPED_SPLIT_COUNT
+            || !is_covered.is_empty())
             && !TestSwitch::TinyTasks.is_enabled();
         let (mut tasks, mut task_indices) =
             (Vec::<TaskSplits>::new(), FxHashMap::<_, usize>::default());
-        for split in self.get_splits() {
+        for (index, split) in self.get_splits().iter().enumerate() {
+            if is_covered.get(index) == Some(&true) {
+                continue;
+            }
             let locality_key =
                 match split.group_id.filter(|_| is_grouped).map(|id| task_indices.entry(id)) {
                     None => split.get_locality_key(),

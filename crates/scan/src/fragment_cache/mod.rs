@@ -4,11 +4,13 @@
 //! splits, with their deletes; and those of the filter's `ranges` that the splits' statistics do
 //! not prove. A refresh whose time range has moved thus computes only the segments at its edges.
 //!
-//! The unit is a task, so no key depends on how tasks are batched. Above those results stands a tree
-//! of merged ones. Its shape follows from the keys, not from their positions, so a task that joins or
-//! leaves a batch invalidates only its ancestors.
+//! The unit is a task, so no key depends on how tasks are batched. Above those results stands a
+//! `tree` of merged ones, either on each worker or, for small results, in the `index`.
 
 mod history;
+mod index;
+mod scope;
+mod tree;
 mod units;
 
 use std::collections::BTreeMap;
@@ -18,7 +20,11 @@ use arrow::array::RecordBatch;
 use shoal_core::QueryId;
 
 pub(crate) use self::history::ReuseHistory;
-use self::units::{Unit, UnitBuilder, sum_keys};
+pub(crate) use self::index::SharedIndex;
+pub use self::index::{IndexLookup, ScopedResult};
+pub use self::scope::{ResultScope, ScanScope};
+use self::tree::find_results;
+use self::units::{Unit, UnitBuilder};
 use crate::{ScanContext, Split, TableScanExec};
 
 /// A unit's result is kept if it is about as small as the cached columns of its input and has fewer
@@ -28,8 +34,6 @@ const MIN_REDUCTION_FACTOR: u64 = 2;
 const SMALL_UNIT_ROW_COUNT: u64 = 32 << 10;
 const SMALL_RESULT_BYTES: u64 = 4 << 20;
 const MAX_RESULT_BYTES: u64 = 64 << 20;
-/// A merged result has two to this power parts, on average.
-const FAN_OUT_BITS: u32 = 2;
 
 /// The fragment for which [`TableScanExec::plan_reuse`] finds results.
 #[derive(Clone, Copy)]
@@ -39,8 +43,46 @@ pub struct ReuseOptions {
     pub fragment_key: u128,
     /// The query that runs it.
     pub query_id: QueryId,
-    /// Whether the caller can compute [`PartialResult::Merged`].
-    pub can_merge: bool,
+    /// What becomes of the results of the units.
+    pub mode: ReuseMode,
+}
+
+/// What becomes of the results of the units, apart from being cached.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ReuseMode {
+    /// Nothing.
+    Separate,
+    /// They are merged: the caller can compute [`PartialResult::Merged`].
+    Merged,
+    /// They are published to the result index.
+    Published {
+        /// Whether the index has covered other splits of the query, so that it is known to recur.
+        is_refresh: bool,
+    },
+}
+
+/// The answer of [`TableScanExec::plan_reuse`].
+#[derive(Default)]
+pub struct ReusePlan {
+    /// Together they cover each split once.
+    pub results: Vec<PartialResult>,
+    /// What to publish once `results` have been read.
+    pub publications: Vec<UnitResult>,
+}
+
+/// The cache entry that a unit's result is in, once it has been computed.
+pub struct UnitResult {
+    key: u128,
+    scan: TableScanExec,
+}
+
+impl UnitResult {
+    /// Returns the result, unless it was too large or has been evicted.
+    pub fn read_result(&self, context: &ScanContext) -> Option<ScopedResult> {
+        let rows = context.cache.get_result(self.key)?;
+        let scope = ResultScope::new(context, self.scan.get_shared_scan(), self.scan.get_splits());
+        Some(ScopedResult { scope, rows })
+    }
 }
 
 /// How to get the output of a fragment for some splits.
@@ -50,15 +92,22 @@ pub enum PartialResult {
     /// Run the fragment over this scan.
     Computed(TableScanExec, Option<ResultSlot>),
     /// Reduce the rows of these parts further.
-    Merged(Vec<Self>, ResultSlot),
+    Merged(Vec<Self>, Option<ResultSlot>),
 }
 
 impl PartialResult {
+    /// Returns the batches of all cached results in this one, without merging them.
+    pub fn list_cached_batches(&self) -> Vec<RecordBatch> {
+        match self {
+            Self::Cached(batches) => batches.to_vec(),
+            Self::Computed(..) => Vec::new(),
+            Self::Merged(parts, _) => parts.iter().flat_map(Self::list_cached_batches).collect(),
+        }
+    }
+
     fn measure_cached_bytes(&self) -> u64 {
         match self {
-            Self::Cached(batches) => {
-                batches.iter().map(|it| it.get_array_memory_size() as u64).sum()
-            }
+            Self::Cached(batches) => measure_result(batches) as u64,
             Self::Computed(..) => 0,
             Self::Merged(parts, _) => parts.iter().map(Self::measure_cached_bytes).sum(),
         }
@@ -77,10 +126,10 @@ pub struct ResultSlot {
 }
 
 impl ResultSlot {
-    fn for_unit(unit: &Unit, signature: u128) -> Self {
+    fn for_unit(unit: &Unit, signature: Option<u128>) -> Self {
         let row_count = unit.count_rows();
         Self {
-            signature: Some(signature),
+            signature,
             free_row_count: SMALL_UNIT_ROW_COUNT.max(row_count / MIN_REDUCTION_FACTOR),
             free_bytes: row_count
                 .saturating_mul(MAX_RESULT_BYTES_PER_ROW)
@@ -126,9 +175,10 @@ impl TableScanExec {
         context: &ScanContext,
         options: ReuseOptions,
         task_lengths: &[usize],
-    ) -> Vec<PartialResult> {
-        let ReuseOptions { fragment_key, query_id, can_merge } = options;
-        let is_recurring = context.history.record_signature(fragment_key, query_id);
+    ) -> ReusePlan {
+        let ReuseOptions { fragment_key, query_id, mode } = options;
+        let is_refresh = mode == ReuseMode::Published { is_refresh: true };
+        let is_recurring = context.history.record_signature(fragment_key, query_id) || is_refresh;
         let scan = &self.with_fragment_key(is_recurring.then_some(fragment_key));
         let mut builder = UnitBuilder::new(context, self.get_shared_scan(), fragment_key);
         let mut remaining = self.get_splits();
@@ -138,73 +188,61 @@ impl TableScanExec {
         }
         assert!(remaining.is_empty(), "{} splits belong to no task", remaining.len());
 
-        let (mut results, mut other_units) = (Vec::new(), Vec::new());
+        let (mut plan, mut other_units) = (ReusePlan::default(), Vec::new());
         for (signature, units) in builder.units {
-            let Some(signature) =
-                signature.filter(|&it| context.history.record_signature(it, query_id))
-            else {
+            if !signature.map_or(is_refresh, |it| context.history.record_signature(it, query_id)) {
                 other_units.extend(units);
                 continue;
-            };
+            }
+            if let ReuseMode::Published { .. } = mode {
+                let whole =
+                    units.iter().filter(|it| it.splits.iter().all(|it| it.segments.is_none()));
+                plan.publications.extend(
+                    whole.map(|it| UnitResult { key: it.key, scan: scan.with_units([it]) }),
+                );
+            }
             // New units change at every commit and small ones at the next compaction, so each kind has
             // a tree of its own.
             let mut trees = BTreeMap::<_, Vec<_>>::new();
-            for unit in units {
+            for unit in &units {
                 let kind = (
                     context.history.record_key(unit.key),
                     unit.count_rows() < SMALL_UNIT_ROW_COUNT,
                 );
-                trees.entry(kind).or_default().push(unit);
+                trees.entry(kind).or_default().push((unit.key, unit));
             }
-            for units in
-                trees.values().flat_map(|it| it.chunks(if can_merge { it.len() } else { 1 }))
-            {
-                results.extend(scan.find_results(context, signature, units));
+            let mut missed_count = 0;
+            let mut compute_unit = |&unit: &&Unit| {
+                missed_count += unit.splits.len();
+                PartialResult::Computed(
+                    scan.with_units([unit]),
+                    Some(ResultSlot::for_unit(unit, signature)),
+                )
+            };
+            for tree in trees.values() {
+                for leaves in tree.chunks(if mode == ReuseMode::Merged { tree.len() } else { 1 }) {
+                    plan.results.extend(find_results(context, leaves, &mut compute_unit));
+                }
             }
+            let split_count: usize = units.iter().map(|unit| unit.splits.len()).sum();
+            context.counters.result_hits.increment((split_count - missed_count) as u64);
+            context.counters.result_misses.increment(missed_count as u64);
         }
-        // An aggregate without keys has an output even for no rows.
-        if results.is_empty() || !other_units.is_empty() {
-            results.push(PartialResult::Computed(scan.with_units(&other_units), None));
+        if !other_units.is_empty() {
+            plan.results.push(PartialResult::Computed(scan.with_units(&other_units), None));
         }
-        results
+        plan
     }
 
-    fn with_units(&self, units: &[Unit]) -> Self {
-        self.with_splits(
-            units.iter().flat_map(|unit| &unit.splits).map(|it| Split::clone(it)).collect(),
-        )
-    }
-
-    fn find_results(
-        &self,
-        context: &ScanContext,
-        signature: u128,
-        units: &[Unit],
-    ) -> Vec<PartialResult> {
-        let split_count = units.iter().map(|unit| unit.splits.len() as u64).sum();
-        let key = sum_keys(units.iter().map(|unit| unit.key));
-        if let Some(rows) = context.cache.get_result(key) {
-            context.counters.result_hits.increment(split_count);
-            return vec![PartialResult::Cached(rows)];
-        }
-        let get_level = |unit: &Unit| unit.key.trailing_zeros() / FAN_OUT_BITS;
-        let Some(max_level) = units[1..].iter().map(get_level).max() else {
-            context.counters.result_misses.increment(split_count);
-            return vec![PartialResult::Computed(
-                self.with_units(units),
-                Some(ResultSlot::for_unit(&units[0], signature)),
-            )];
-        };
-        let runs = units.chunk_by(|_, next| get_level(next) < max_level);
-        let parts = Vec::from_iter(runs.flat_map(|run| self.find_results(context, signature, run)));
-        // Merging pays only if the same units are asked for again, and if the result can be kept.
-        let part_bytes: u64 = parts.iter().map(PartialResult::measure_cached_bytes).sum();
-        match context.history.record_key(key) && part_bytes <= MAX_RESULT_BYTES {
-            true => vec![PartialResult::Merged(parts, ResultSlot::new(key))],
-            false => parts,
-        }
+    fn with_units<'a>(&self, units: impl IntoIterator<Item = &'a Unit<'a>>) -> Self {
+        let splits = units.into_iter().flat_map(|unit| &unit.splits);
+        self.with_splits(splits.map(|split| Split::clone(split)).collect())
     }
 }
 
+pub(crate) fn measure_result(batches: &[RecordBatch]) -> usize {
+    batches.iter().map(RecordBatch::get_array_memory_size).sum()
+}
+
 /// The batches of a cached result.
-pub(crate) type CachedResult = Arc<[RecordBatch]>;
+pub type CachedResult = Arc<[RecordBatch]>;

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use crate::cache::{ColumnKey, FileKey, RowGroupKey, compute_hash};
 use crate::decoder::list_segment_row_counts;
@@ -55,21 +56,25 @@ impl<'a> UnitBuilder<'a> {
             by_signature.entry(signature).or_default().push(part);
         }
         for (signature, splits) in by_signature {
-            let key = sum_keys(splits.iter().map(|split| self.hash_split(signature, split)));
+            // Without a footer, no range is proven.
+            let ranges_hash = signature
+                .unwrap_or_else(|| self.compute_signature(&Vec::from_iter(&self.scan.ranges)));
+            let splits_hash = sum_keys(splits.iter().map(|split| hash_split(self.scan, split)));
+            let key = compute_hash((ranges_hash, splits_hash));
             self.units.entry(signature).or_default().push(Unit { key, splits });
         }
     }
 
     /// Returns parts that together have each row of `split` that may pass the filter.
     fn divide_split(&self, split: &'a Split) -> Vec<(Option<u128>, Cow<'a, Split>)> {
-        let footer = self.context.cache.get_footer(FileKey::new(split));
-        let projection =
-            footer.as_ref().and_then(|it| self.scan.get_projection(split, &it.schema, false).ok());
-        let Some((footer, projection)) = footer.zip(projection) else {
+        let Some((footer, projection)) = find_footer(self.context, self.scan, split) else {
             return vec![(None, Cow::Borrowed(split))];
         };
         let ranges = Vec::from_iter(
-            self.scan.ranges.iter().filter(|it| !it.is_proven(split, &footer, &projection)),
+            self.scan
+                .ranges
+                .iter()
+                .filter(|it| it.find_proven_bounds(split, &footer, &projection).is_none()),
         );
         if split.row_count < MIN_DIVIDED_ROW_COUNT || !ranges.iter().any(|it| self.is_sliding(it)) {
             return vec![(Some(self.compute_signature(&ranges)), Cow::Borrowed(split))];
@@ -135,18 +140,23 @@ impl<'a> UnitBuilder<'a> {
     fn compute_signature(&self, unproven_ranges: &[&ColumnRange]) -> u128 {
         compute_hash((self.fragment_key, unproven_ranges))
     }
+}
 
-    fn hash_split(&self, signature: Option<u128>, split: &Split) -> u128 {
-        let SharedScan { spec, group_keys, .. } = self.scan;
-        let deletes =
-            Vec::from_iter(split.deletes.iter().map(|it| group_keys.identify_deletes(spec, it)));
-        compute_hash((
-            signature,
-            FileKey::new(split),
-            &split.range,
-            &split.segments,
-            &split.constants,
-            deletes,
-        ))
-    }
+/// Returns the footer of the file of `split`, if it is cached, and where it has the scan's columns.
+pub(super) fn find_footer(
+    context: &ScanContext,
+    scan: &SharedScan,
+    split: &Split,
+) -> Option<(Arc<Footer>, Arc<Projection>)> {
+    let footer = context.cache.get_footer(FileKey::new(split))?;
+    let projection = scan.get_projection(split, &footer.schema, false).ok()?;
+    Some((footer, projection))
+}
+
+/// Returns a hash of all that decides which rows `scan` reads from `split`.
+pub(super) fn hash_split(scan: &SharedScan, split: &Split) -> u128 {
+    let SharedScan { spec, group_keys, .. } = scan;
+    let deletes =
+        Vec::from_iter(split.deletes.iter().map(|it| group_keys.identify_deletes(spec, it)));
+    compute_hash((FileKey::new(split), &split.range, &split.segments, &split.constants, deletes))
 }

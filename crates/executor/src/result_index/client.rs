@@ -1,0 +1,68 @@
+//! The lookups of a driver, between planning and encoding a query.
+
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use metrics::counter;
+use shoal_core::{NodeId, UserKey, WorkloadClass};
+use shoal_planner::{CacheableScan, IndexedResults, ReusedResults, StagedPlan};
+use tokio::time::timeout;
+
+use super::{LookupResponse, MERGE_TIMEOUT, Operation, Request, ResultIndex, send_request};
+use crate::message::decode_message;
+
+const LOOKUP_TIMEOUT: Duration = MERGE_TIMEOUT.saturating_add(Duration::from_millis(100));
+/// For this long after a failed lookup, the node's fragments are looked up at their backups.
+const SUSPICION_PERIOD: Duration = Duration::from_secs(10);
+
+impl ResultIndex {
+    /// Returns what the index holds for the cacheable stages of `plan`.
+    pub async fn look_up_stages(
+        &self,
+        plan: &StagedPlan,
+        class: WorkloadClass,
+        user: UserKey,
+    ) -> ReusedResults {
+        let lookups = plan.list_cacheable_scans().map(async |it| {
+            let CacheableScan { stage, fragment_key, scope: scan } = it;
+            let operation = Operation::LookUp { scan, class, user };
+            Some((stage, self.look_up_scan(Request { fragment_key, operation }).await?))
+        });
+        join_all(Vec::from_iter(lookups)).await.into_iter().flatten().collect()
+    }
+
+    async fn look_up_scan(&self, request: Request) -> Option<IndexedResults> {
+        let index_node = self.choose_index_node(request.fragment_key)?;
+        let response = send_request(&*self.peers, index_node, &[], request);
+        let Ok(Ok(response)) = timeout(LOOKUP_TIMEOUT, response).await else {
+            self.suspects.lock().insert(index_node, Instant::now() + SUSPICION_PERIOD);
+            count_lookup("failed");
+            return None;
+        };
+        match decode_message(response).ok()?.1 {
+            LookupResponse::Declined => {
+                count_lookup("declined");
+                None
+            }
+            LookupResponse::Miss => {
+                count_lookup("miss");
+                Some(IndexedResults { index_node, is_covered: Vec::new(), rows: None })
+            }
+            LookupResponse::Hit { is_covered, rows } => {
+                count_lookup("hit");
+                Some(IndexedResults { index_node, is_covered, rows: Some(rows) })
+            }
+        }
+    }
+
+    fn choose_index_node(&self, fragment_key: u128) -> Option<NodeId> {
+        let node_ids = self.peers.list_index_nodes(fragment_key);
+        let mut suspects = self.suspects.lock();
+        suspects.retain(|_, deadline| Instant::now() < *deadline);
+        node_ids.into_iter().find(|node_id| !suspects.contains_key(node_id))
+    }
+}
+
+fn count_lookup(outcome: &'static str) {
+    counter!("shoal_result_index_lookups_total", "outcome" => outcome).increment(1);
+}
