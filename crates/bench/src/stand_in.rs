@@ -41,7 +41,7 @@ pub(crate) struct StandInOptions {
     #[arg(long, value_name = "PATH")]
     store: Option<PathBuf>,
     /// The stand-in's profile
-    #[arg(long, default_value = "s3", value_parser = ["s3", "s3-cold", "express", "instant"])]
+    #[arg(long, default_value = "s3", value_parser = ["s3", "s3-cold", "s3-strict", "express", "instant"])]
     profile: String,
     /// The share of store requests that take 10 times as long, such as 0.01
     #[arg(long, value_name = "P", default_value_t = 0.0)]

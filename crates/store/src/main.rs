@@ -24,7 +24,7 @@ struct Arguments {
     /// Port 0 picks a free port.
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:9000")]
     listen: String,
-    /// One of s3, s3-cold, express and instant.
+    /// One of s3, s3-cold, s3-strict, express and instant.
     #[arg(long, default_value = "s3")]
     profile: Profile,
     /// Seeds the sequence of latencies and faults.

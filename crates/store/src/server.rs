@@ -146,6 +146,7 @@ async fn accept_connections(listener: TcpListener, service: Arc<Service>) {
         tokio::spawn(async move {
             // Both errors mean only that this connection is gone, which faults cause on purpose.
             let _ = stream.set_nodelay(true);
+            service.simulate_handshake().await;
             let handler = service_fn(|request| service.handle_request(request));
             let _ = http1::Builder::new().serve_connection(TokioIo::new(stream), handler).await;
         });

@@ -49,6 +49,11 @@ impl Service {
         Self { s3: builder.build(), backend, simulator, upstream }
     }
 
+    pub(crate) async fn simulate_handshake(&self) {
+        let delay = Duration::from_secs_f64(self.simulator.get_profile().handshake_ms / 1e3);
+        wait_until(Instant::now() + delay).await;
+    }
+
     pub(crate) async fn handle_request(&self, request: Request<Incoming>) -> Reply {
         let (head, body) = request.into_parts();
         if hyper::body::Body::size_hint(&body).lower() > MAX_BODY_BYTES as u64 {

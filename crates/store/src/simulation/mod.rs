@@ -122,7 +122,7 @@ impl Simulator {
 
         // Drawn first, so that throttling, which depends on timing, does not shift the sequence.
         let mut fault = state.sample_fault(&profile, request);
-        let latency = state.sample_latency(&profile, is_write);
+        let latency = state.sample_latency(&profile, request.operation);
         let stall = state.sample_stall(&profile);
         let is_stalled = state.rng.random_bool(profile.stall_probability);
         if profile.outage.is_some() {
@@ -170,11 +170,13 @@ impl State {
         .map(|(fault, ..)| fault)
     }
 
-    fn sample_latency(&mut self, profile: &Profile, is_write: bool) -> Duration {
-        let (median_ms, sigma) = if is_write {
-            (profile.write_median_ms, profile.write_sigma)
-        } else {
-            (profile.read_median_ms, profile.read_sigma)
+    fn sample_latency(&mut self, profile: &Profile, operation: Operation) -> Duration {
+        let (median_ms, sigma) = match operation {
+            Operation::ListObjects => {
+                (profile.listing_factor * profile.read_median_ms, profile.read_sigma)
+            }
+            _ if operation.is_write() => (profile.write_median_ms, profile.write_sigma),
+            _ => (profile.read_median_ms, profile.read_sigma),
         };
         let deviate: f64 = self.rng.sample(StandardNormal);
         let is_straggler = profile.straggler_probability > 0.0
@@ -201,7 +203,11 @@ impl State {
             profile.partition_reads_per_second
         };
         let Some(rate) = rate else { return true };
-        let partition_index = xxh3_64(request.key.as_bytes()) % u64::from(profile.partition_count);
+        let prefix = match request.key.rsplit_once('/') {
+            Some((directory, _)) if profile.is_partitioned_by_directory => directory,
+            _ => request.key,
+        };
+        let partition_index = xxh3_64(prefix.as_bytes()) % u64::from(profile.partition_count);
         let partition = (xxh3_64(request.bucket.as_bytes()), partition_index, is_write);
         let drain_time = self.drain_times.entry(partition).or_insert(now);
         let next_drain_time = now.max(*drain_time) + Duration::from_secs_f64(rate.recip());

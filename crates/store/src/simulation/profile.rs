@@ -12,10 +12,14 @@ const MAX_SIGMA: f64 = 2.0;
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Profile {
-    /// The median of the lognormal time to the first byte of a GET, HEAD or listing.
+    /// The median of the lognormal time to the first byte of a GET or HEAD.
     pub read_median_ms: f64,
     /// The standard deviation of that time's logarithm.
     pub read_sigma: f64,
+    /// How many times as long a page of a listing takes.
+    pub listing_factor: f64,
+    /// The delay of a new connection's first request, for the TCP and TLS handshakes.
+    pub handshake_ms: f64,
     /// The median of the lognormal latency of a write, without its upload time.
     pub write_median_ms: f64,
     /// The standard deviation of that latency's logarithm.
@@ -32,6 +36,8 @@ pub struct Profile {
     pub bytes_per_second: Option<f64>,
     /// The number of partitions in each bucket. A key's hash selects its partition.
     pub partition_count: u32,
+    /// Whether only the key's directory is hashed, so that its files share one partition's rate.
+    pub is_partitioned_by_directory: bool,
     /// The read rate above which a partition answers 503 SlowDown. `None` is unlimited.
     pub partition_reads_per_second: Option<f64>,
     /// The write rate above which a partition answers 503 SlowDown. `None` is unlimited.
@@ -67,6 +73,8 @@ impl Profile {
     pub const INSTANT: Self = Self {
         read_median_ms: 0.0,
         read_sigma: 0.0,
+        listing_factor: 1.0,
+        handshake_ms: 0.0,
         write_median_ms: 0.0,
         write_sigma: 0.0,
         straggler_probability: 0.0,
@@ -75,6 +83,7 @@ impl Profile {
         stall_max_ms: 10_000.0,
         bytes_per_second: None,
         partition_count: 1,
+        is_partitioned_by_directory: false,
         partition_reads_per_second: None,
         partition_writes_per_second: None,
         error_probability: 0.0,
@@ -107,6 +116,14 @@ impl Profile {
     /// S3 Standard, with a new bucket.
     pub const S3_COLD: Self = Self { partition_count: 1, ..Self::S3 };
 
+    /// [`Self::S3`] with assumed values for the costs that it omits, which matter to cold reads.
+    pub const S3_STRICT: Self = Self {
+        listing_factor: 4.0,
+        handshake_ms: 15.0,
+        is_partitioned_by_directory: true,
+        ..Self::S3
+    };
+
     /// S3 Express One Zone.
     pub const EXPRESS: Self = Self {
         read_median_ms: 5.0,
@@ -126,6 +143,8 @@ impl Profile {
         let fields = [
             ("read_median_ms", self.read_median_ms, 0.0..=MAX_MILLISECONDS),
             ("read_sigma", self.read_sigma, 0.0..=MAX_SIGMA),
+            ("listing_factor", self.listing_factor, 0.0..=1e3),
+            ("handshake_ms", self.handshake_ms, 0.0..=MAX_MILLISECONDS),
             ("write_median_ms", self.write_median_ms, 0.0..=MAX_MILLISECONDS),
             ("write_sigma", self.write_sigma, 0.0..=MAX_SIGMA),
             ("straggler_probability", self.straggler_probability, 0.0..=1.0),
@@ -156,9 +175,12 @@ impl FromStr for Profile {
         match name {
             "s3" => Ok(Self::S3),
             "s3-cold" => Ok(Self::S3_COLD),
+            "s3-strict" => Ok(Self::S3_STRICT),
             "express" => Ok(Self::EXPRESS),
             "instant" => Ok(Self::INSTANT),
-            _ => Err(format!("unknown profile {name:?}: expected s3, s3-cold, express or instant")),
+            _ => Err(format!(
+                "unknown profile {name:?}: expected s3, s3-cold, s3-strict, express or instant"
+            )),
         }
     }
 }

@@ -17,7 +17,7 @@ fn plan_requests(
 ) -> Vec<Plan> {
     let start = Instant::now();
     let plan_request = |index: u32| {
-        let key = &index.to_string();
+        let key = &format!("day/{index}");
         let request = RequestSummary { operation, bucket: "lake", key, is_conditional_write };
         let now = start + Duration::from_secs(index.into()) / requests_per_second;
         simulator.plan_request(&request, 0, now)
@@ -34,6 +34,7 @@ fn latency_quantiles_match_the_profiles() {
     for (profile, operation, expected_ms) in [
         (Profile::S3, Operation::GetObject, [27.0, 75.0, 115.0, 184.0]),
         (Profile::S3, Operation::PutObject, [65.0, 106.0, 131.0, 164.0]),
+        (Profile::S3_STRICT, Operation::ListObjects, [108.0, 300.0, 460.0, 736.0]),
         (Profile::EXPRESS, Operation::GetObject, [5.0, 5.4, 5.6, 5.8]),
         (Profile::EXPRESS, Operation::PutObject, [15.0, 16.8, 17.7, 18.6]),
         (Profile::INSTANT, Operation::PutObject, [0.0; 4]),
@@ -85,6 +86,7 @@ fn partitions_admit_their_rate_and_one_burst() {
     for (profile, operation, expected_count) in [
         (Profile::S3_COLD, Operation::GetObject, 5 * 5_500),
         (Profile::S3_COLD, Operation::PutObject, 5 * 3_500),
+        (Profile::S3_STRICT, Operation::GetObject, 5 * 5_500),
         (Profile::S3, Operation::GetObject, 5 * 27_500),
     ] {
         let plans = plan_requests(&create_simulator(profile, 1), operation, false, 50_000);
