@@ -2,13 +2,14 @@
 
 import argparse
 import json
+import shlex
 import sys
 from dataclasses import asdict
 from pathlib import Path
 
 from shoal_panels.cases import list_rounds
 from shoal_panels.measurement import measure_rounds
-from shoal_panels.report import format_report
+from shoal_panels.report import format_growth, format_report
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -24,8 +25,22 @@ def parse_arguments() -> argparse.Namespace:
     add("--panels", type=Path, help="a file of templates to use instead of the built-in panels")
     add("--templates", default="", help="a regular expression that selects templates by name")
     add("--print-sql", action="store_true", help="print the selected queries and exit")
-    add(
+    add("--ranges", help="such as 3d,30d: replaces the ranges of every template in --panels")
+    add_mode = parser.add_mutually_exclusive_group().add_argument
+    add_mode(
         "--refresh", action="store_true", help="compare repeating queries with never-repeating ones"
+    )
+    add_mode(
+        "--control",
+        type=shlex.split,
+        metavar="ARGUMENTS",
+        help="compare with a second cluster, whose nodes get these arguments instead",
+    )
+    add(
+        "--cache-dir",
+        type=Path,
+        help="give the measured nodes disk caches below this directory, and evict their files "
+        "from the kernel's page cache before each query",
     )
     add("--changes", type=int, default=3, help="live changes before each round of --refresh")
     add("--warm-up-rounds", type=int, default=2, help="neither measured nor checked")
@@ -41,6 +56,8 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if arguments.rounds < 1 or arguments.warm_up_rounds < 0:
         parser.error("--rounds must be at least 1, and --warm-up-rounds at least 0")
+    if arguments.ranges and not arguments.panels:
+        parser.error("--ranges requires --panels")
     return arguments
 
 
@@ -54,11 +71,13 @@ def main() -> int:
     samples = list(measure_rounds(options, rounds))
     if options.output:
         options.output.write_text("".join(json.dumps(asdict(it)) + "\n" for it in samples))
-    print(
-        format_report(
-            samples, ("Repeating", "Never-repeating") if options.refresh else ("Shoal", "DuckDB")
-        )
-    )
+    if options.refresh:
+        labels = ("Repeating", "Never-repeating")
+    else:
+        labels = ("Shoal", "DuckDB" if options.control is None else "Control")
+    print(format_report(samples, labels))
+    if options.ranges:
+        print(format_growth(samples, options.ranges.split(",")))
     return int(any(sample.get_failure() for sample in samples))
 
 

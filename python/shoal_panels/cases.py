@@ -6,6 +6,8 @@ import re
 import subprocess
 from dataclasses import dataclass
 from datetime import date
+from pathlib import Path
+from tempfile import TemporaryDirectory
 
 from shoal_check.cluster import get_binary_directory
 
@@ -41,12 +43,15 @@ def list_rounds(options: argparse.Namespace) -> list[list[Case]]:
     """Return the selected cases of each round, starting with the warm-up."""
     round_count = options.warm_up_rounds + options.rounds
     arguments = [f"--lake={options.lake}", f"--rounds={round_count}", f"--seed={options.seed}"]
-    arguments += [f"--panels={options.panels}"] if options.panels else []
     arguments += ["--live"] if options.refresh else []
-    cases = [
-        Case(**json.loads(line))
-        for line in run_bench(options, "templates", *arguments).splitlines()
-    ]
+    with TemporaryDirectory(prefix="shoal-panels-") as directory:
+        panels = options.panels
+        if options.ranges:
+            panels, line = Path(directory, panels.name), f"ranges = {options.ranges.split(',')}"
+            panels.write_text(re.sub(r"(?m)^ranges = .*", line, options.panels.read_text()))
+        arguments += [f"--panels={panels}"] if panels else []
+        lines = run_bench(options, "templates", *arguments).splitlines()
+    cases = [Case(**json.loads(line)) for line in lines]
     cases = [case for case in cases if re.search(options.templates, case.template)]
     if not cases:
         raise SystemExit(f"error: no template matches --templates {options.templates}")

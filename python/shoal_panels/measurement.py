@@ -37,7 +37,7 @@ class Execution:
 
 @dataclass(frozen=True)
 class Sample:
-    """Shoal against DuckDB or, with `--refresh`, a repeating against a never-repeating query."""
+    """Shoal against DuckDB or another cluster, or a repeating against a never-repeating query."""
 
     case: Case
     measured: Execution
@@ -59,6 +59,12 @@ class Engines:
         self._options, self._lake = options, root / "lake/warehouse"
         shutil.copytree(options.lake, self._lake, copy_function=_link_or_copy_file)
         (root / "ledger").mkdir()
+        node_arguments = [*options.node_arguments]
+        self._cache_directory = None
+        if options.cache_dir:
+            cache_directory = TemporaryDirectory(prefix="shoal-panels-", dir=options.cache_dir)
+            self._cache_directory = Path(stack.enter_context(cache_directory))
+            node_arguments.append(f"--cache-dir={self._cache_directory}/{{index}}")
         store_url = stack.enter_context(run_store(root, options.profile))
         cluster = stack.enter_context(
             run_cluster(
@@ -72,7 +78,7 @@ class Engines:
                     **os.environ,
                     **create_store_environment(store_url),
                 },
-                node_arguments=options.node_arguments,
+                node_arguments=node_arguments,
             )
         )
         self._pids = [node["pid"] for node in cluster.nodes]
@@ -121,6 +127,8 @@ class Engines:
 
     def run_shoal(self, sql: str, expected: ExpectedResult, *, is_ordered: bool) -> Execution:
         """The wall time includes the comparison of the rows."""
+        if self._cache_directory:
+            _evict_from_page_cache(self._cache_directory)
         start_cpu_seconds, start = measure_process_cpu_seconds(self._pids), time.monotonic()
         failure = check_query(next(self._connections), sql, expected, is_ordered=is_ordered)
         wall_seconds = time.monotonic() - start
@@ -134,21 +142,31 @@ def measure_rounds(
 ) -> Iterator[Sample]:
     with ExitStack() as stack:
         engines = Engines(options, stack)
+        control = None
+        if options.control is not None:
+            overrides = {"node_arguments": options.control, "cache_dir": None}
+            control = Engines(argparse.Namespace(**vars(options) | overrides), stack)
         for index, cases in enumerate(rounds):
             print(f"Round {index + 1} of {len(rounds)}", file=sys.stderr)
             if options.refresh:
                 engines.commit_changes()
             for case in cases:
-                if index >= options.warm_up_rounds:
-                    yield (_compare_refresh if options.refresh else _compare_engines)(engines, case)
-                    continue
-                engines.warm_up_shoal(case.sql)
-                if options.refresh:
-                    engines.warm_up_shoal(case.repeating_sql)
+                if index < options.warm_up_rounds:
+                    engines.warm_up_shoal(case.sql)
+                    if options.refresh:
+                        engines.warm_up_shoal(case.repeating_sql)
+                    elif control:
+                        control.warm_up_shoal(case.sql)
+                elif options.refresh:
+                    yield _compare_refresh(engines, case)
+                else:
+                    yield _compare_engines(engines, control, case)
 
 
-def _compare_engines(engines: Engines, case: Case) -> Sample:
+def _compare_engines(engines: Engines, control_engines: Engines | None, case: Case) -> Sample:
     control, expected = engines.run_duckdb(case.sql, engines.choose_last_day(case))
+    if control_engines:
+        control = control_engines.run_shoal(case.sql, expected, is_ordered=case.is_ordered)
     return Sample(case, engines.run_shoal(case.sql, expected, is_ordered=case.is_ordered), control)
 
 
@@ -159,6 +177,15 @@ def _compare_refresh(engines: Engines, case: Case) -> Sample:
         for sql in (case.repeating_sql, case.sql)
     )
     return Sample(case, repeating, never_repeating)
+
+
+def _evict_from_page_cache(directory: Path) -> None:
+    for path in directory.rglob("*.data"):
+        # A full cache deletes its oldest file at any time.
+        with suppress(FileNotFoundError), path.open("rb") as file:
+            # The kernel does not evict dirty pages.
+            os.fsync(file)
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 def _link_or_copy_file(source: str, target: str) -> None:

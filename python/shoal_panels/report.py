@@ -41,6 +41,18 @@ def format_report(samples: Sequence[Sample], labels: tuple[str, str]) -> str:
     return "\n".join(lines)
 
 
+def format_growth(samples: Sequence[Sample], ranges: Sequence[str]) -> str:
+    """Compare the measured CPU time of each template over the last and the first of `ranges`."""
+    seconds: defaultdict[tuple[str, str], float] = defaultdict(float)
+    for sample in samples:
+        seconds[sample.case.template, sample.case.range] += sample.measured.cpu_seconds
+    ratios = {name: seconds[name, ranges[-1]] / seconds[name, ranges[0]] for name, _ in seconds}
+    return "\n".join(
+        f"CPU over {ranges[-1]} against {ranges[0]}: {ratio:.2f}, {name}"
+        for name, ratio in ratios.items()
+    )
+
+
 def _compute_mean_cpu_millis(samples: Sequence[Sample]) -> tuple[float, float]:
     return (
         1e3 * fmean(sample.measured.cpu_seconds for sample in samples),
