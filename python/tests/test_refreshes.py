@@ -6,8 +6,10 @@ Each answer is compared with that of a node without caches. SHOAL_REFRESH_SEED s
 import os
 import shutil
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from datetime import UTC, datetime, timedelta
+from functools import partial
 from itertools import count
 from pathlib import Path
 from random import Random
@@ -37,6 +39,16 @@ PANELS = [
     "SELECT label, sum(amount) FROM db.facts JOIN db.kinds USING (kind) WHERE {range} GROUP BY 1",
     "SELECT label, count(*) FROM db.facts JOIN db.regions USING (kind) WHERE {range} GROUP BY 1",
 ]
+#: Results that the index merges, results that exceed its limit, and a second range.
+FURTHER_PANELS = [
+    "SELECT repeat('x', 150) || id % 500, sum(amount) FROM db.facts WHERE {range} GROUP BY 1",
+    "SELECT repeat('x', 900) || id, sum(amount) FROM db.facts WHERE {range} GROUP BY 1",
+    "SELECT count(DISTINCT amount), percentile_disc(0.5) WITHIN GROUP (ORDER BY id) FROM db.facts"
+    " WHERE {range} AND id < 700",
+]
+INDEX_HITS = 'shoal_result_index_lookups_total{outcome="hit"}'
+INDEXED_RESULTS = "shoal_result_index_received_total"
+WORKER_HITS = 'shoal_scan_cache_hits_total{entry="result"}'
 
 
 class Lake:
@@ -167,21 +179,32 @@ class Dashboard:
         self.nodes.pop(0)[1].close()
         self.nodes.append(self.start_node("ledger", grant))
 
-    def refresh_panels(self, panels: list[str] = PANELS, time_zone: str = "UTC") -> None:
+    def advance_range(self) -> str:
         start = START_TIME + timedelta(minutes=next(self.minutes))
-        condition = f"at >= '{start}' AND at < '{start + timedelta(hours=135)}'"
+        return f"at >= '{start}' AND at < '{start + timedelta(hours=135)}'"
+
+    def refresh_panels(self, panels: list[str], time_zone: str = "UTC") -> None:
+        condition = self.advance_range()
         for sql in (panel.format(range=condition) for panel in panels):
             node, _ = self.random.choice(self.nodes)
             assert run_query(node, sql, time_zone) == run_query(self.reference, sql, time_zone), sql
 
-    def count_hits(self) -> float:
-        name = 'shoal_scan_cache_hits_total{entry="result"}'
+    def sum_metric(self, name: str) -> float:
         return sum(get_metric(node, name) for node, _ in self.nodes)
+
+    def measure_refresh(self, panel: str, metric_name: str) -> float:
+        """Return by how much one refresh increases a metric."""
+        start_value = self.sum_metric(metric_name)
+        self.refresh_panels([panel])
+        return self.sum_metric(metric_name) - start_value
+
+
+def connect_viewer(node: dict) -> psycopg.Connection:
+    return psycopg.connect(f"postgresql://viewer:password@{node['pg']}/shoal", autocommit=True)
 
 
 def run_query(node: dict, sql: str, time_zone: str = "UTC") -> list[tuple]:
-    dsn = f"postgresql://viewer:password@{node['pg']}/shoal"
-    with psycopg.connect(dsn, autocommit=True) as connection:
+    with connect_viewer(node) as connection:
         connection.execute(f"SET TimeZone = '{time_zone}'")
         return sorted(connection.execute(sql).fetchall(), key=str)
 
@@ -194,9 +217,9 @@ def dashboard(binary_directory: Path, tmp_path: Path) -> Iterator[Dashboard]:
 
 def test_cached_answers_equal_uncached_ones_through_every_change(dashboard):
     lake = dashboard.lake
-    for panel in PANELS:
-        hit_count = dashboard.count_hits()
-        wait_until(lambda: dashboard.refresh_panels([panel]) or dashboard.count_hits() > hit_count)  # noqa: B023
+    for panel in PANELS + FURTHER_PANELS:
+        metric_name = WORKER_HITS if panel == FURTHER_PANELS[1] else INDEX_HITS
+        wait_until(partial(dashboard.measure_refresh, panel, metric_name))
     changes = [lake.append_late_rows, lake.delete_keys, lake.delete_keys, lake.delete_positions]
     changes += [lake.rewrite_file, lake.change_dimensions, dashboard.replace_node]
     dashboard.random.shuffle(changes)
@@ -210,7 +233,7 @@ def test_cached_answers_equal_uncached_ones_through_every_change(dashboard):
     for change in changes:
         change()
         lake.publish_table(lake.facts)
-        dashboard.refresh_panels()
+        dashboard.refresh_panels(PANELS + FURTHER_PANELS)
         dashboard.refresh_panels(dashboard.random.sample(PANELS, 3), "Asia/Kolkata")
 
     dashboard.replace_node(grant="db.facts")
@@ -218,9 +241,32 @@ def test_cached_answers_equal_uncached_ones_through_every_change(dashboard):
         run_query(dashboard.nodes[-1][0], PANELS[-1].format(range="true"))
 
 
+def test_indexed_results_survive_a_replaced_node_and_a_takeover(dashboard):
+    panel, nodes = PANELS[2], dashboard.nodes
+    max_row_count = FILE_COUNT * ROWS_PER_FILE // 10
+    wait_until(lambda: dashboard.measure_refresh(panel, "shoal_scan_rows_total") < max_row_count)
+    wait_until(lambda: dashboard.measure_refresh(panel, INDEX_HITS))
+    # No query runs meanwhile, so only replication can bring the results to both nodes.
+    wait_until(lambda: all(get_metric(node, INDEXED_RESULTS) for node, _ in nodes))
+    dashboard.replace_node()
+    wait_until(lambda: all(get_metric(node, INDEXED_RESULTS) for node, _ in nodes))
+
+    driver, process = dashboard.start_node("ledger", "db.*", "--test-switch=stall-driver")
+    wait_until(lambda: get_metric(driver, "shoal_cluster_members") == 3)
+    wait_until(lambda: all(get_metric(node, "shoal_cluster_members") == 3 for node, _ in nodes))
+    wait_until(lambda: dashboard.measure_refresh(panel, INDEX_HITS))
+    sql, notices = panel.format(range=dashboard.advance_range()), []
+    with connect_viewer(driver) as connection, ThreadPoolExecutor() as pool, process:
+        connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+        pool.submit(connection.execute, sql)
+        wait_until(lambda: notices)
+    result_sql = f"SELECT * FROM query_result('{notices[0].removeprefix('query_id=')}')"
+    assert run_query(nodes[0][0], result_sql) == run_query(dashboard.reference, sql)
+
+
 def test_change_that_no_key_names_is_caught(dashboard):
     """Overwriting live files in place has the effect of a key that omits a file's identity."""
-    wait_until(lambda: dashboard.refresh_panels(PANELS[:1]) or dashboard.count_hits())
+    wait_until(lambda: dashboard.measure_refresh(PANELS[0], INDEX_HITS))
     for hour in range(FILE_COUNT):
         dashboard.lake.write_facts(hour, hour)
     with pytest.raises(AssertionError, match="SELECT"):

@@ -56,7 +56,7 @@ pub struct ResultIndex {
     peers: Arc<dyn IndexPeers>,
     /// The nodes that have failed to answer, each with the time until which it is not asked.
     suspects: Mutex<FxHashMap<NodeId, Instant>>,
-    /// The fragments whose results this node has recently served.
+    /// The fragments whose results this node has recently served or received as a replica.
     replications: Mutex<FxHashMap<u128, ReplicationState>>,
 }
 

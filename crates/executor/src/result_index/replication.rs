@@ -49,14 +49,32 @@ impl ResultIndex {
     }
 
     pub(super) fn record_hit(&self, fragment_key: u128, started_at: Instant) {
-        let mut states = self.replications.lock();
-        if let Some(state) = states.get_mut(&fragment_key) {
-            if state.period_start < state.replicated_at {
+        self.update_state(fragment_key, started_at, |state| {
+            if state.period_start <= state.replicated_at {
                 state.period_start = started_at;
             }
-        } else if states.len() < MAX_REPLICATED_FRAGMENTS {
-            let (period_start, replicated_at, node_ids) = (started_at, started_at, Vec::new());
-            states.insert(fragment_key, ReplicationState { period_start, replicated_at, node_ids });
+        });
+    }
+
+    /// A node that has only received results passes them on when the members change.
+    pub(super) fn record_renewal(&self, fragment_key: u128) {
+        let (now, node_ids) = (Instant::now(), self.peers.list_index_nodes(fragment_key));
+        self.update_state(fragment_key, now, |state| {
+            *state = ReplicationState { period_start: now, replicated_at: now, node_ids };
+        });
+    }
+
+    fn update_state(
+        &self,
+        fragment_key: u128,
+        now: Instant,
+        update: impl FnOnce(&mut ReplicationState),
+    ) {
+        let mut states = self.replications.lock();
+        if states.len() < MAX_REPLICATED_FRAGMENTS || states.contains_key(&fragment_key) {
+            let initial =
+                ReplicationState { period_start: now, replicated_at: now, node_ids: Vec::new() };
+            update(states.entry(fragment_key).or_insert(initial));
         }
     }
 

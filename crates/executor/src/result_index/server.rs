@@ -7,6 +7,7 @@ use arrow::array::RecordBatch;
 use bytes::Bytes;
 use datafusion::common::Result;
 use datafusion::physical_plan::collect;
+use metrics::counter;
 use shoal_core::{Priority, UserKey, WorkloadClass};
 use shoal_planner::Fragment;
 use shoal_scan::{IndexLookup, PartialResult, ResultScope, ScanScope, ScopedResult};
@@ -39,9 +40,11 @@ impl ResultIndex {
                 return encode_message([], &response);
             }
             Operation::Renew(keys) => {
+                self.record_renewal(fragment_key);
                 return encode_message([], &context.renew_results(fragment_key, keys));
             }
             Operation::Publish { fragment, results } => {
+                counter!("shoal_result_index_received_total").increment(results.len() as u64);
                 context.index_results(fragment_key, fragment, divide_rows(rows.first(), results)?);
             }
             Operation::Exclude => context.exclude_from_index(fragment_key),
