@@ -213,11 +213,6 @@ impl ScanCache {
         self.entries.get(&Key::Column(key)).map(Entry::into_vectors)
     }
 
-    /// Like [`Self::get_column`], but it does not count as a use.
-    pub(crate) fn peek_column(&self, key: ColumnKey) -> Option<CachedVectors> {
-        self.entries.peek(&Key::Column(key)).map(Entry::into_vectors)
-    }
-
     /// Returns the most that a scan retains for the cache while it decodes a row group.
     pub(crate) fn get_max_retained_bytes(&self) -> usize {
         MAX_RETAINED_BYTES.min(self.entries.capacity() / 8) as usize

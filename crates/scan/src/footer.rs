@@ -49,9 +49,8 @@ impl Footer {
 
     /// Returns the indices of the row groups that `split` owns.
     pub(crate) fn list_row_groups(&self, split: &Split) -> impl Iterator<Item = usize> {
-        (0..self.row_group_offsets.len()).filter(|&index| {
-            split.owns_offset(self.row_group_offsets[index]) && split.includes_row_group(index)
-        })
+        (0..self.row_group_offsets.len())
+            .filter(|&index| split.owns_offset(self.row_group_offsets[index]))
     }
 }
 

@@ -66,7 +66,7 @@ pub use fragment_cache::{
     CachedResult, IndexLookup, PartialResult, ResultScope, ResultSlot, ReuseMode, ReuseOptions,
     ReusePlan, ScanScope, ScopedResult, UnitResult,
 };
-pub use ranges::{declare_ranges, remove_split_details};
+pub use ranges::{ColumnRange, declare_ranges, remove_split_details};
 pub use segment::Segment;
 pub use spec::{MappedField, ScanSpec, contains_field_id, get_field_id};
 pub use split::Split;

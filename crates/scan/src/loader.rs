@@ -67,11 +67,13 @@ impl SharedScan {
     fn find_columns(
         &self,
         context: &ScanContext,
+        split: &Split,
         row_group: &SelectedRowGroup,
     ) -> Vec<Option<CachedVectors>> {
         let find_column = |(index, column): (usize, &ProjectedColumn)| {
-            let range =
-                self.ranges.iter().find(|range| range.column_index == index && range.is_only_use);
+            // What is proven to be within the split's restriction is within the scan's range too.
+            let mut ranges = split.restriction.as_deref().into_iter().chain(&self.ranges);
+            let range = ranges.find(|range| range.column_index == index && range.is_only_use);
             (range.and_then(|range| range.create_placeholder(row_group)))
                 .or_else(|| context.cache.get_column(row_group.get_column_key(column)))
         };
@@ -245,7 +247,13 @@ impl Loader {
         for ((split, file), split_index) in splits.iter().zip(&files).zip(first_index..) {
             let projection = self.scan.get_projection(split, &file.footer.schema, false)?;
             let rows = file.key.with_constants(&split.constants);
-            row_groups.extend(file.footer.list_row_groups(split).map(|row_group_index| {
+            let indices = file.footer.list_row_groups(split).filter(|&index| {
+                split
+                    .restriction
+                    .as_ref()
+                    .is_none_or(|it| it.may_match(&file.footer, index, &projection))
+            });
+            row_groups.extend(indices.map(|row_group_index| {
                 let mut row_group = SelectedRowGroup {
                     split_index,
                     file: file.key,
@@ -263,7 +271,7 @@ impl Loader {
                     projection: projection.clone(),
                     row_filter: None,
                 };
-                row_group.cached_columns = self.scan.find_columns(context, &row_group);
+                row_group.cached_columns = self.scan.find_columns(context, split, &row_group);
                 row_group
             }));
         }
@@ -281,7 +289,7 @@ impl Loader {
                 let split = &self.splits[row_group.split_index];
                 row_group.projection =
                     self.scan.get_projection(split, &row_group.footer.schema, true)?;
-                row_group.cached_columns = self.scan.find_columns(context, row_group);
+                row_group.cached_columns = self.scan.find_columns(context, split, row_group);
             }
         }
         apply_indexes(context, &self.scan, &self.splits, &mut row_groups).await;

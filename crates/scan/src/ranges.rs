@@ -9,7 +9,10 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use arrow::datatypes::Schema;
+use arrow::array::{ArrayRef, AsArray, BooleanArray};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Int64Type, Schema};
+use arrow::error::ArrowError;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::physical_expr::expressions::Column;
@@ -19,9 +22,9 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::execution_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
 use datafusion::physical_plan::filter::{FilterExec, FilterExecBuilder};
 use shoal_core::TestSwitch;
-use shoal_vector::{CodedVector, Values, Vector};
+use shoal_vector::{CodedVector, Vector};
 
-use crate::cache::{CachedVectors, ColumnKey};
+use crate::cache::CachedVectors;
 use crate::conversion::Source;
 use crate::decoder::list_segment_row_counts;
 use crate::filter::{intersect_ranges, parse_range};
@@ -30,13 +33,13 @@ use crate::loader::SharedScan;
 use crate::projection::Projection;
 use crate::pruning::find_integer_bounds;
 use crate::row_group::SelectedRowGroup;
-use crate::{Constant, ScanContext, ScanSpec, Split, TableScanExec};
+use crate::{Constant, ScanSpec, Segment, Split, TableScanExec};
 
 type PlanRef = Arc<dyn ExecutionPlan>;
 
 /// The intersection of the comparisons of one column with literals.
-#[derive(Hash)]
-pub(crate) struct ColumnRange {
+#[derive(Debug, PartialEq, Hash)]
+pub struct ColumnRange {
     pub(crate) column_index: usize,
     pub(crate) bounds: RangeInclusive<i128>,
     /// Whether nothing else reads the column.
@@ -152,45 +155,36 @@ pub(crate) fn contains_range(outer: &RangeInclusive<i128>, inner: &RangeInclusiv
     inner.is_empty() || intersect_ranges(outer, inner) == *inner
 }
 
-/// The rows of a segment that are provably in a range.
+/// The rows of a row group that are provably in a range.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Coverage {
+enum Coverage {
     EveryRow,
     NoRow,
     Unknown,
 }
 
 impl ColumnRange {
-    /// Returns the coverage of each segment of the column `key`, by its statistics or cached vectors.
-    pub(crate) fn list_coverages(
+    /// Returns whether the statistics of a row group allow it to have rows in range.
+    pub(crate) fn may_match(
         &self,
-        context: &ScanContext,
         footer: &Footer,
+        row_group_index: usize,
         projection: &Projection,
-        key: ColumnKey,
-    ) -> Vec<Coverage> {
-        let row_group_index = key.row_group.row_group_index;
+    ) -> bool {
         let bounds = self.find_bounds(footer, row_group_index, projection);
-        let coverage = bounds.map_or(Coverage::Unknown, |bounds| self.compare_bounds(bounds));
-        if coverage == Coverage::Unknown
-            && let Some(column) = context.cache.peek_column(key)
-        {
-            let compare_vector = |vector: &Vector| match vector.as_coded() {
-                Some(&CodedVector {
-                    values: Values::Integers { base },
-                    max_code,
-                    has_nulls,
-                    ..
-                }) if max_code > 0 => self.compare_bounds((
-                    base + 1,
-                    base.saturating_add_unsigned(max_code),
-                    has_nulls,
-                )),
-                _ => Coverage::Unknown,
-            };
-            return column.vectors.iter().map(compare_vector).collect();
+        bounds.is_none_or(|bounds| self.compare_bounds(bounds) != Coverage::NoRow)
+    }
+
+    /// Deselects the rows of `segment` that are not in range. The column must not be a decimal.
+    pub(crate) fn retain_rows(&self, segment: &mut Segment) -> Result<(), ArrowError> {
+        let vector = &segment.columns[self.column_index];
+        if vector.as_coded().is_some_and(|it| segment.selection.retain_integers(it, &self.bounds)) {
+            return Ok(());
         }
-        vec![coverage; list_segment_row_counts(footer.metadata.row_group(row_group_index)).count()]
+        let values = cast(&vector.to_array()?, &DataType::Int64)?;
+        let is_in_range = |value: i64| self.bounds.contains(&value.into());
+        let mask = BooleanArray::from_unary(values.as_primitive::<Int64Type>(), is_in_range);
+        segment.selection.retain_true(&Vector::from_array(&(Arc::new(mask) as ArrayRef)))
     }
 
     fn compare_bounds(&self, (min, max, has_nulls): (i64, i64, bool)) -> Coverage {
@@ -234,7 +228,7 @@ impl ColumnRange {
     }
 
     /// Returns the column's least and greatest value in a row group, and whether it may have NULLs.
-    fn find_bounds(
+    pub(crate) fn find_bounds(
         &self,
         footer: &Footer,
         row_group_index: usize,

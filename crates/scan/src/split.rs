@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Constant, Deletes, Segment};
+use crate::{ColumnRange, Constant, Deletes};
 
 /// A byte range of one immutable Parquet file.
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
@@ -25,10 +25,10 @@ pub struct Split {
     /// Ranges that cover `0..file_size` without overlap read each row group exactly once, wherever
     /// their boundaries are.
     pub range: Range<u64>,
-    /// If set, the split has only these segments of those row groups, as ascending pairs of a row
-    /// group's and a segment's index. Only a worker sets it.
+    /// If set, the split has only those rows of its row groups that are in this range. Only a worker
+    /// sets it.
     #[serde(skip)]
-    pub segments: Option<Vec<(usize, usize)>>,
+    pub restriction: Option<Arc<ColumnRange>>,
     /// The estimated number of rows. It affects scheduling only.
     pub row_count: u64,
     /// The values of the file's identity partition fields, by source field ID.
@@ -52,7 +52,7 @@ impl Split {
             row_count,
             constants: Vec::new(),
             e_tag: None,
-            segments: None,
+            restriction: None,
             group_id: None,
             deletes: Vec::new(),
         }
@@ -61,18 +61,6 @@ impl Split {
     /// Returns a hash of the file and the range that is equal in all queries and on all nodes.
     pub(crate) fn get_locality_key(&self) -> u64 {
         xxh3_64_with_seed(self.url.as_bytes(), self.range.start)
-    }
-
-    /// Returns whether `segments` has any of the row group at `row_group_index`.
-    pub(crate) fn includes_row_group(&self, row_group_index: usize) -> bool {
-        self.segments
-            .as_ref()
-            .is_none_or(|it| it.binary_search_by_key(&row_group_index, |it| it.0).is_ok())
-    }
-
-    pub(crate) fn includes_segment(&self, segment: &Segment) -> bool {
-        let indices = (segment.row_group.row_group_index, segment.index);
-        self.segments.as_ref().is_none_or(|it| it.binary_search(&indices).is_ok())
     }
 
     /// Returns whether the row group that starts at `offset` belongs to this split.

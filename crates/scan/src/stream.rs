@@ -6,12 +6,13 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use arrow::array::RecordBatch;
+use arrow::error::ArrowError;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use shoal_core::{Error, Result};
 
 use crate::decoder::RowGroupDecoder;
 use crate::loader::Loader;
-use crate::{ScanContext, Segment};
+use crate::{ScanContext, ScanSpec, Segment};
 
 /// Returns the segments of the splits in `loader`. The stream ends after its first error.
 ///
@@ -38,9 +39,9 @@ pub(crate) fn create_batch_stream(
     let create_batches = move |segment: Result<Segment>| {
         let mut segment = segment?;
         scan.get_filter().apply_cheap_conditions(&context, &mut segment);
-        let batch = segment.to_batch(&scan.spec.schema).map_err(|error| {
-            Error::internal(format!("cannot read {}: {error}", scan.spec.table_name))
-        })?;
+        let batch = segment
+            .to_batch(&scan.spec.schema)
+            .map_err(|error| report_read_error(&scan.spec, &error))?;
         let row_count = batch.num_rows();
         let offsets = (0..row_count.max(1)).step_by(batch_size);
         let slice_batch = move |offset| Ok(batch.slice(offset, batch_size.min(row_count - offset)));
@@ -60,11 +61,7 @@ impl Scanner {
     async fn read_segment(&mut self) -> Result<Option<Segment>> {
         loop {
             if let Some(decoder) = self.take_decoder()? {
-                match self.decode_segment(decoder).await? {
-                    Some(segment) => return Ok(Some(segment)),
-                    None => yield_once().await,
-                }
-                continue;
+                return self.decode_segment(decoder).await.map(Some);
             }
             if !self.loader.has_input() {
                 return Ok(None);
@@ -86,18 +83,21 @@ impl Scanner {
         RowGroupDecoder::new(&self.context, split, loaded).map(Some)
     }
 
-    /// Returns `None` for a segment that the split does not include.
-    async fn decode_segment(&mut self, mut decoder: RowGroupDecoder) -> Result<Option<Segment>> {
+    async fn decode_segment(&mut self, mut decoder: RowGroupDecoder) -> Result<Segment> {
         let split = &self.loader.splits[decoder.loaded.row_group.split_index];
         let spec = &self.loader.scan.spec;
-        let segment = decoder.read_segment(&self.context, spec, split).await?;
+        let mut segment = decoder.read_segment(&self.context, spec, split).await?;
         self.decoder = (!decoder.is_finished()).then_some(decoder);
-        if !split.includes_segment(&segment) {
-            return Ok(None);
+        if let Some(range) = &split.restriction {
+            range.retain_rows(&mut segment).map_err(|error| report_read_error(spec, &error))?;
         }
         self.context.counters.rows.increment(segment.selection.get_selected_count() as u64);
-        Ok(Some(segment))
+        Ok(segment)
     }
+}
+
+fn report_read_error(spec: &ScanSpec, cause: &ArrowError) -> Error {
+    Error::internal(format!("cannot read {}: {cause}", spec.table_name))
 }
 
 /// Returns control to whichever executor polls the stream.

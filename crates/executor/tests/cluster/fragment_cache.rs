@@ -99,20 +99,26 @@ async fn never_caches_a_volatile_fragment() {
 }
 
 #[tokio::test]
-async fn reads_only_the_segments_at_the_edges_of_a_sliding_range() {
-    let (mut tables, mut cluster) = (Tables::new(), Cluster::start());
-    let columns = [("time", (0..320_000).collect()), ("kind", vec![1; 320_000])];
-    tables.add_table("events", &create_rows(columns), 1);
-    let mut hit_counts = Vec::new();
-    // A segment has 32,000 rows.
-    for (first, end) in
-        [(10, 250_000), (20, 250_010), (30, 250_020), (32_000, 256_000), (31_999, 256_001)]
-    {
-        let sql = format!("select sum(time) from events where time >= {first} and time < {end}");
-        let (sum, hit_count) =
-            run_repeatedly(&mut cluster, &tables, &sql, &SplitOptions::default()).await;
-        assert_eq!(sum, (first..end).sum::<i64>().to_string());
-        hit_counts.push(hit_count);
+async fn reuses_the_interior_of_a_sliding_range_within_one_file() {
+    let sorted = Vec::from_iter(0..320_000);
+    let shuffled = Vec::from_iter(sorted.iter().map(|index| index * 7919 % 320_000));
+    let wide = [&[i64::MIN, i64::MAX], &shuffled[..]].concat();
+    for times in [sorted, shuffled, wide] {
+        let (mut tables, mut cluster) = (Tables::new(), Cluster::start());
+        let kinds = times.iter().map(|time| time % 7).collect();
+        tables.add_table("events", &create_rows([("time", times), ("kind", kinds)]), 1);
+        let mut hit_counts = Vec::new();
+        // The bounds of the interior are multiples of 8,192.
+        for (first, end) in
+            [(10, 250_000), (20, 250_010), (8_192, 245_761), (8_193, 250_000), (8_191, 253_951)]
+        {
+            let sql =
+                format!("select sum(kind) from events where time >= {first} and time < {end}");
+            let (sum, hit_count) =
+                run_repeatedly(&mut cluster, &tables, &sql, &SplitOptions::default()).await;
+            assert_eq!(sum, (first..end).map(|time| time % 7).sum::<i64>().to_string());
+            hit_counts.push(hit_count);
+        }
+        assert_eq!(hit_counts, [0, 0, 1, 0, 1]);
     }
-    assert_eq!(hit_counts, [0, 0, 1, 0, 1]);
 }

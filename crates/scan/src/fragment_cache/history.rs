@@ -7,17 +7,12 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use quick_cache::sync::Cache;
 use shoal_core::QueryId;
 
-use crate::cache::compute_hash;
-use crate::ranges::ColumnRange;
-
-const SIGNATURE_COUNT: usize = 16 << 10;
+const SIGNATURE_COUNT: usize = 64 << 10;
 const KEY_SLOT_COUNT: usize = 256 << 10;
 
 pub(crate) struct ReuseHistory {
     /// A signature is a hash of a fragment and of the ranges that are not proven.
     signatures: Cache<u128, SignatureState>,
-    /// For a fragment and a column, a hash of its range, or `None` if that has changed.
-    ranges: Cache<(u128, usize), Option<u128>>,
     /// Parts of keys.
     keys: Box<[AtomicU32]>,
 }
@@ -31,7 +26,7 @@ enum SignatureState {
 impl Default for ReuseHistory {
     fn default() -> Self {
         let keys = (0..KEY_SLOT_COUNT).map(|_| AtomicU32::new(0)).collect();
-        Self { signatures: Cache::new(SIGNATURE_COUNT), ranges: Cache::new(SIGNATURE_COUNT), keys }
+        Self { signatures: Cache::new(SIGNATURE_COUNT), keys }
     }
 }
 
@@ -47,17 +42,6 @@ impl ReuseHistory {
 
     pub(super) fn record_large_result(&self, signature: u128) {
         self.signatures.insert(signature, SignatureState::HasLargeResults);
-    }
-
-    /// Returns whether the fragment has had other bounds for the column of `range`.
-    pub(super) fn record_range(&self, fragment_key: u128, range: &ColumnRange) -> bool {
-        let (key, hash) = ((fragment_key, range.column_index), Some(compute_hash(range)));
-        let known = self.ranges.get(&key);
-        let state = hash.filter(|_| known.is_none_or(|known| known == hash));
-        if known != Some(state) {
-            self.ranges.insert(key, state);
-        }
-        state.is_none()
     }
 
     /// Returns whether `key` was recorded before.

@@ -2,7 +2,7 @@
 //!
 //! A result is keyed by all that it depends on: the fragment, with its joined tables' files; the
 //! splits, with their deletes; and those of the filter's `ranges` that the splits' statistics do
-//! not prove. A refresh whose time range has moved thus computes only the segments at its edges.
+//! not prove. A refresh whose time range has moved thus computes only the rows at its edges.
 //!
 //! The unit is a task, so no key depends on how tasks are batched. Above those results stands a
 //! `tree` of merged ones, either on each worker or, for small results, in the `index`.
@@ -180,7 +180,7 @@ impl TableScanExec {
         let is_refresh = mode == ReuseMode::Published { is_refresh: true };
         let is_recurring = context.history.record_signature(fragment_key, query_id) || is_refresh;
         let scan = &self.with_fragment_key(is_recurring.then_some(fragment_key));
-        let mut builder = UnitBuilder::new(context, self.get_shared_scan(), fragment_key);
+        let mut builder = UnitBuilder::new(context, self.get_shared_scan(), options);
         let mut remaining = self.get_splits();
         for &length in task_lengths {
             builder
@@ -196,7 +196,7 @@ impl TableScanExec {
             }
             if let ReuseMode::Published { .. } = mode {
                 let whole =
-                    units.iter().filter(|it| it.splits.iter().all(|it| it.segments.is_none()));
+                    units.iter().filter(|it| it.splits.iter().all(|it| it.restriction.is_none()));
                 plan.publications.extend(
                     whole.map(|it| UnitResult { key: it.key, scan: scan.with_units([it]) }),
                 );

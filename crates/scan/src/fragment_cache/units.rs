@@ -2,18 +2,22 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use crate::cache::{ColumnKey, FileKey, RowGroupKey, compute_hash};
-use crate::decoder::list_segment_row_counts;
+use super::ReuseOptions;
+use crate::cache::{FileKey, compute_hash};
 use crate::footer::Footer;
 use crate::loader::SharedScan;
 use crate::projection::Projection;
-use crate::ranges::{ColumnRange, Coverage};
+use crate::ranges::ColumnRange;
 use crate::{ScanContext, Split};
 
-/// A smaller split has too few segments to be worth dividing.
-const MIN_DIVIDED_ROW_COUNT: u64 = 64 << 10;
+/// A smaller split is not worth reading twice.
+const MIN_DIVIDED_ROW_COUNT: u64 = 16 << 10;
+/// The bounds of an interior move in steps, of which a range and a split span at least this many.
+/// Larger steps leave more rows at the edges, and smaller ones invalidate the interior more often.
+const MIN_STEP_COUNT: i128 = 16;
 
 /// The rows of one task that have one signature. Their result is cached under `key`.
 pub(super) struct Unit<'a> {
@@ -35,19 +39,18 @@ pub(super) fn sum_keys(keys: impl Iterator<Item = u128>) -> u128 {
 pub(super) struct UnitBuilder<'a> {
     context: &'a ScanContext,
     scan: &'a SharedScan,
-    fragment_key: u128,
-    /// The columns whose ranges differ between queries.
-    sliding_indices: Vec<usize>,
+    options: ReuseOptions,
     /// By signature. The splits whose footers are not cached have none.
     pub units: BTreeMap<Option<u128>, Vec<Unit<'a>>>,
 }
 
 impl<'a> UnitBuilder<'a> {
-    pub(super) fn new(context: &'a ScanContext, scan: &'a SharedScan, fragment_key: u128) -> Self {
-        let sliding =
-            scan.ranges.iter().filter(|it| context.history.record_range(fragment_key, it));
-        let sliding_indices = sliding.map(|range| range.column_index).collect();
-        Self { context, scan, fragment_key, sliding_indices, units: BTreeMap::new() }
+    pub(super) fn new(
+        context: &'a ScanContext,
+        scan: &'a SharedScan,
+        options: ReuseOptions,
+    ) -> Self {
+        Self { context, scan, options, units: BTreeMap::new() }
     }
 
     pub(super) fn add_task(&mut self, splits: &'a [Split]) {
@@ -76,70 +79,83 @@ impl<'a> UnitBuilder<'a> {
                 .iter()
                 .filter(|it| it.find_proven_bounds(split, &footer, &projection).is_none()),
         );
-        if split.row_count < MIN_DIVIDED_ROW_COUNT || !ranges.iter().any(|it| self.is_sliding(it)) {
-            return vec![(Some(self.compute_signature(&ranges)), Cow::Borrowed(split))];
+        let signature = self.compute_signature(&ranges);
+        if split.row_count >= MIN_DIVIDED_ROW_COUNT
+            && !ranges.is_empty()
+            && !self.is_recurring(signature)
+            && let Some(parts) = (0..ranges.len())
+                .find_map(|index| self.separate_edges(split, &footer, &projection, &ranges, index))
+        {
+            return parts;
         }
-        let create_part = |(signature, (segments, row_count))| {
-            (
-                Some(signature),
-                Cow::Owned(Split { segments: Some(segments), row_count, ..split.clone() }),
-            )
-        };
-        self.classify_segments(split, &footer, &projection, &ranges)
-            .into_iter()
-            .map(create_part)
-            .collect()
+        vec![(Some(signature), Cow::Borrowed(split))]
     }
 
-    /// Returns the segments of each signature and their row count. Rows are usually written in order
-    /// of time, so a bound of a time range cuts only one segment of the file at its edge.
-    fn classify_segments(
+    /// Divides `split` into the interior and the edges of `ranges[index]`, if that interior recurs.
+    fn separate_edges(
         &self,
         split: &Split,
         footer: &Footer,
         projection: &Projection,
         ranges: &[&ColumnRange],
-    ) -> BTreeMap<u128, (Vec<(usize, usize)>, u64)> {
-        let (file, mut classes) = (
-            FileKey::new(split).with_constants(&split.constants),
-            BTreeMap::<_, (Vec<_>, u64)>::new(),
-        );
-        for row_group_index in footer.list_row_groups(split) {
-            let list_coverages = |range: &&ColumnRange| {
-                let definition = projection.columns[range.column_index].definition;
-                let key =
-                    ColumnKey { row_group: RowGroupKey { file, row_group_index }, definition };
-                self.is_sliding(range)
-                    .then(|| range.list_coverages(self.context, footer, projection, key))
-            };
-            let coverages = Vec::from_iter(ranges.iter().map(list_coverages));
-            for (index, row_count) in
-                list_segment_row_counts(footer.metadata.row_group(row_group_index)).enumerate()
-            {
-                let coverages = coverages
-                    .iter()
-                    .map(|it| it.as_ref().map_or(Coverage::Unknown, |it| it[index]));
-                if coverages.clone().any(|coverage| coverage == Coverage::NoRow) {
-                    continue;
-                }
-                let unproven = ranges.iter().zip(coverages).filter(|it| it.1 == Coverage::Unknown);
-                let class = classes
-                    .entry(self.compute_signature(&Vec::from_iter(unproven.map(|it| *it.0))))
-                    .or_default();
-                class.0.push((row_group_index, index));
-                class.1 += row_count as u64;
-            }
+        index: usize,
+    ) -> Option<Vec<(Option<u128>, Cow<'a, Split>)>> {
+        let range = ranges[index];
+        if self.scan.spec.schema.field(range.column_index).data_type().is_decimal() {
+            return None;
         }
-        classes
+        let (mut min, mut max) = (i64::MAX, i64::MIN);
+        for row_group_index in footer.list_row_groups(split) {
+            let bounds = range.find_bounds(footer, row_group_index, projection)?;
+            (min, max) = (min.min(bounds.0), max.max(bounds.1));
+        }
+        let restrict_range = |bounds| {
+            let restriction = ColumnRange { bounds, ..*range };
+            let mut ranges = ranges.to_vec();
+            ranges[index] = &restriction;
+            (self.compute_signature(&ranges), restriction)
+        };
+        let parts = divide_range(&range.bounds, min.into()..=max.into())?;
+        let parts = Vec::from_iter(parts.into_iter().map(restrict_range));
+        let create_part = |(signature, restriction)| {
+            let part = Split { restriction: Some(Arc::new(restriction)), ..split.clone() };
+            (Some(signature), Cow::Owned(part))
+        };
+        self.is_recurring(parts[0].0).then(|| parts.into_iter().map(create_part).collect())
     }
 
-    fn is_sliding(&self, range: &ColumnRange) -> bool {
-        self.sliding_indices.contains(&range.column_index)
+    fn is_recurring(&self, signature: u128) -> bool {
+        self.context.history.record_signature(signature, self.options.query_id)
     }
 
     fn compute_signature(&self, unproven_ranges: &[&ColumnRange]) -> u128 {
-        compute_hash((self.fragment_key, unproven_ranges))
+        compute_hash((self.options.fragment_key, unproven_ranges))
     }
+}
+
+/// Returns an interior and up to two edges, which together have each of `values` in `range` once,
+/// and no other of `values`. The interior stays the same while the bounds of `range` move a little.
+fn divide_range(
+    range: &RangeInclusive<i128>,
+    values: RangeInclusive<i128>,
+) -> Option<Vec<RangeInclusive<i128>>> {
+    let ((first, last), (min, max)) = (range.clone().into_inner(), values.into_inner());
+    let width = last.saturating_sub(first).min(max - min);
+    let step_mask = (1 << (width / MIN_STEP_COUNT).checked_ilog2()?) - 1;
+    let (mut interior, mut edges) = (i128::MIN..=i128::MAX, Vec::new());
+    if first > min {
+        let edge_end = (first - 1) | step_mask;
+        interior = edge_end + 1..=*interior.end();
+        edges.push(first..=edge_end);
+    }
+    if last < max {
+        let edge_start = (last + 1) & !step_mask;
+        interior = *interior.start()..=edge_start - 1;
+        edges.push(edge_start..=last);
+    }
+    edges.retain(|edge| !edge.is_empty());
+    let has_values = min.max(*interior.start()) <= max.min(*interior.end());
+    has_values.then(|| [vec![interior], edges].concat())
 }
 
 /// Returns the footer of the file of `split`, if it is cached, and where it has the scan's columns.
@@ -158,5 +174,27 @@ pub(super) fn hash_split(scan: &SharedScan, split: &Split) -> u128 {
     let SharedScan { spec, group_keys, .. } = scan;
     let deletes =
         Vec::from_iter(split.deletes.iter().map(|it| group_keys.identify_deletes(spec, it)));
-    compute_hash((FileKey::new(split), &split.range, &split.segments, &split.constants, deletes))
+    compute_hash((FileKey::new(split), &split.range, &split.restriction, &split.constants, deletes))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parts_of_a_range_have_each_of_its_values_once() {
+        let bounds = Vec::from_iter((-90..90).step_by(7).chain([i128::MIN, i128::MAX]));
+        let ranges = bounds.iter().flat_map(|&first| bounds.iter().map(move |&last| first..=last));
+        for range in ranges {
+            let Some(parts) = divide_range(&range, -69..=71) else { continue };
+            for value in -69..=71 {
+                let part_count = parts.iter().filter(|part| part.contains(&value)).count();
+                assert_eq!(part_count, usize::from(range.contains(&value)), "{value} in {range:?}");
+            }
+        }
+        assert_eq!(
+            divide_range(&(-61..=i128::MAX), -69..=71),
+            Some(vec![-56..=i128::MAX, -61..=-57])
+        );
+    }
 }
