@@ -22,6 +22,7 @@ use shoal_scan::{
     UnitResult,
 };
 
+use crate::aggregate::HashAggregate;
 use crate::packing::decode_page;
 use crate::result_index::publish_results;
 use crate::yielding::yield_between_batches;
@@ -162,14 +163,15 @@ fn merge_outputs(fragment: &PlanRef, outputs: PlanRef) -> Result<PlanRef> {
     }
     let aggregate: &AggregateExec = fragment.downcast_ref().expect("can_merge_outputs is true");
     let functions = aggregate.aggr_expr();
-    Ok(Arc::new(AggregateExec::try_new(
+    let merge: PlanRef = Arc::new(AggregateExec::try_new(
         AggregateMode::PartialReduce,
         aggregate.group_expr().as_final(),
         functions.to_vec(),
         vec![None; functions.len()],
         outputs,
         aggregate.input_schema(),
-    )?))
+    )?);
+    Ok(HashAggregate::wrap_aggregate(merge))
 }
 
 /// Returns the rows of its inputs in turn, and caches them in a slot once all have ended.
