@@ -44,14 +44,15 @@ spec:
             - --catalog=s3://lake/warehouse
             - --ledger=s3://ledger/shoal
             - --config=/etc/shoal/config/shoal.toml
-            - --pg-listen=0.0.0.0:5432
-            - --flight-listen=0.0.0.0:8815
-            - --http-listen=0.0.0.0:8080
-            - --peer-listen=0.0.0.0:7000
-            - --advertise=$(POD_IP)
+            # These accept IPv4 too. If the kernel has IPv6 disabled, use 0.0.0.0.
+            - --pg-listen=[::]:5432
+            - --flight-listen=[::]:8815
+            - --http-listen=[::]:8080
+            - --peer-listen=$(POD_IP):7000
             - --threads=8
             - --memory-limit=28GiB
             - --cache-dir=/var/cache/shoal
+            - --disk-cache-limit=100GiB
             - --log-format=json
           env:
             - name: POD_IP
@@ -67,7 +68,8 @@ spec:
             - { name: gossip, containerPort: 7000, protocol: UDP }
           # No CPU limit: a throttled node is a slow node.
           resources:
-            requests: { cpu: 8, memory: 32Gi }
+            # The disk cache and spill files. Under disk pressure, pods above their request go first.
+            requests: { cpu: 8, memory: 32Gi, ephemeral-storage: 200Gi }
             limits: { memory: 32Gi }
           # Fails while the node is slow, draining or cut off. None of these needs a restart.
           readinessProbe:

@@ -57,3 +57,22 @@ progress, and was told that its accepted query was unknown. The simulator's clie
 error as the end of their wait without judging it. They now do, yet 20,000 seeds still did not hit
 the race, so it has a unit test. "Unknown" is now given only to clients that were waiting before the
 lookup began. The first version of that fix let the driver of an expired query run on (seed 12154).
+
+## Delete markers
+
+In a versioned bucket each query leaves a marker under `active/`: 2.9 million a day at the target rate. A
+published report has 120 s for a listing over "millions". The sweep listed that prefix with a timeout of 8 s and
+doubled as the readiness probe, so every node became unready. The stand-in now charges 40 µs a marker. That rate
+is a model, and nothing here ran on S3.
+
+| Option | Why not, or its cost (computed) |
+|---|---|
+| Put the accept time in the key | A lookup has only the ID, and a keyed ID is a hash |
+| Delete by version ID, which leaves no marker | It needs another permission, `object_store` cannot, and old markers stay |
+| List 256 prefixes concurrently | 0.5 s each at three million, but 128 listings a second, and it grows with the ledger's age |
+| Always write a heartbeat in a directory for each period | A third PUT for each query, and the accept waits for the slower of two |
+| **Write heartbeats only while listings are slow** | Chosen. Every cluster pays one more listing a second |
+
+Sweeps always read both sources, so nodes need not agree on whether listings are slow. Only the short listing
+decides readiness. A node measures once before it serves, because among 400 its first sweep comes after 13 minutes
+on average. The long listing is hedged by the lesser of its last two latencies: one sample may be a pause.

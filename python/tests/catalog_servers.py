@@ -99,8 +99,8 @@ def run_postgres(store: S3Server, _: Path) -> Iterator[CatalogServer]:
         with run_server(command, is_ready, user=user):
             uri = f"postgresql+psycopg://shoal:{password}@{address}/postgres"
             writer = _create_sql_writer(store, uri)
-            environment = {**store.get_environment(), "SSL_CERT_FILE": str(certificate)}
-            options = {"password": password}
+            environment = store.get_environment()
+            options = {"password": password, "ca_file": str(certificate)}
             yield CatalogServer(writer, f"{url}?sslmode=verify-full", environment, options)
             writer.close()
 

@@ -35,6 +35,16 @@ class RestServer:
         self.intercept_request: Callable[[str], object] = lambda _: None
         self.token_lifetime_seconds: int | str = 3600
         self.is_token_endpoint_available = True
+        #: Further fields that a token request must have, and headers that all requests must have.
+        self.required_form_fields: dict[str, str] = {}
+        self.required_headers: dict[str, str] = {}
+        #: Further `overrides` of `/v1/config`.
+        self.overrides: dict[str, str] = {}
+        self.vended_endpoint = minio.endpoint
+        #: The status with which requests for credentials fail.
+        self.vending_error_status: int | None = None
+        #: Directories that the credentials of a table also read, by its name.
+        self.external_locations: dict[str, str] = {}
         #: Further members of the response for each table, by its name.
         self.table_members: dict[str, dict] = {}
         #: The metadata of each view, by its namespace and name.
@@ -68,6 +78,8 @@ class RestServer:
             server.shutdown()
 
     def _authenticate(self):
+        if any(request.headers.get(name) != it for name, it in self.required_headers.items()):
+            return _create_error(400, "a required header is missing")
         token = request.headers.get("Authorization", "").removeprefix("Bearer ")
         if request.method == "GET" and token not in self.valid_tokens:
             return _create_error(401, f"unknown token {token}")
@@ -82,6 +94,7 @@ class RestServer:
         if not self.is_token_endpoint_available:
             return {"error": "temporarily_unavailable"}, 503
         expected = {"client_id": CLIENT_ID, "client_secret": CLIENT_SECRET, "scope": "catalog"}
+        expected |= self.required_form_fields
         if request.form.to_dict() != {"grant_type": "client_credentials", **expected}:
             return {"error": "invalid_client", "error_description": str(request.form)}, 401
         token = secrets.token_hex()
@@ -96,7 +109,10 @@ class RestServer:
     def _get_config(self):
         if request.args.get("warehouse") != WAREHOUSE:
             return _create_error(400, "no such warehouse")
-        return {"defaults": {"prefix": "overridden"}, "overrides": {"prefix": PREFIX}}
+        return {
+            "defaults": {"prefix": "overridden"},
+            "overrides": {"prefix": PREFIX} | self.overrides,
+        }
 
     def _list_namespaces(self):
         parent = request.args.get("parent")
@@ -127,16 +143,19 @@ class RestServer:
         document = {"metadata-location": table.metadata_location, "metadata": metadata}
         if request.headers.get("X-Iceberg-Access-Delegation") == "vended-credentials":
             self.vend_counts[name] += 1
-            document["config"] = {"s3.endpoint": self._minio.endpoint}
-            document["storage-credentials"] = [self._vend_credentials(table.location())]
+            if self.vending_error_status:
+                return _create_error(self.vending_error_status, "cannot vend credentials")
+            locations = [table.location(), self.external_locations.get(name, table.location())]
+            document["config"] = {"s3.endpoint": self.vended_endpoint}
+            document["storage-credentials"] = [self._vend_credentials(locations)]
         response = jsonify(document | self.table_members.get(name, {}))
         response.add_etag()
         return response.make_conditional(request)
 
-    def _vend_credentials(self, location: str) -> dict:
-        """The prefix is wider than the credentials, which read only `location`."""
-        resource = f"arn:aws:s3:::{location.removeprefix('s3://')}/*"
-        statement = {"Effect": "Allow", "Action": ["s3:GetObject"], "Resource": [resource]}
+    def _vend_credentials(self, locations: list[str]) -> dict:
+        """The prefix is wider than the credentials, which read only `locations`."""
+        resources = [f"arn:aws:s3:::{it.removeprefix('s3://')}/*" for it in set(locations)]
+        statement = {"Effect": "Allow", "Action": ["s3:GetObject"], "Resource": resources}
         credentials = self._sts.assume_role(
             RoleArn="arn:aws:iam::000000000000:role/reader",
             RoleSessionName="shoal",

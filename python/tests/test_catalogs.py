@@ -63,12 +63,14 @@ class Lake:
         return table
 
 
-def create_command(binary_directory: Path, server: CatalogServer, directory: Path) -> list:
+def create_command(
+    binary_directory: Path, server: CatalogServer, directory: Path, ledger_url: str | None = None
+) -> list:
     (directory / "ledger").mkdir(exist_ok=True)
     entries = [f"catalog.{key} = {json.dumps(value)}\n" for key, value in server.options.items()]
     (directory / "shoal.toml").write_text("".join(entries))
     command = [binary_directory / "shoal", "node", "--config", directory / "shoal.toml"]
-    command += ["--catalog", server.url, "--ledger", (directory / "ledger").as_uri()]
+    command += ["--catalog", server.url, "--ledger", ledger_url or (directory / "ledger").as_uri()]
     return [*command, "--threads=2", "--pg-listen=127.0.0.1:0", "--http-listen=127.0.0.1:0"]
 
 
@@ -278,6 +280,20 @@ def test_store_refuses_reads_without_vended_credentials(get_lake, start_lake, na
         lake.create_table(namespace, "t", 1)
         with pytest.raises(psycopg.errors.InsufficientPrivilege, match="cannot read s3://"):
             lake.list_ids(f"{namespace}.t")
+
+
+def test_idle_connections_to_postgres_are_closed(get_lake, start_lake, namespace):
+    server = get_lake("postgres").server
+    with start_lake(replace(server, url=f"{server.url}&application_name=node")) as lake:
+        lake.create_table(namespace, "t", 1)
+        assert lake.list_ids(f"{namespace}.t") == [1]
+
+        def count_connections() -> int:
+            with server.writer.engine.connect() as connection:
+                sql = "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'node'"
+                return connection.exec_driver_sql(sql).scalar()
+
+        wait_until(lambda: count_connections() == 0)
 
 
 def test_glue_refuses_a_hive_table(get_lake, namespace):

@@ -1,21 +1,31 @@
-"""One node whose catalog, token endpoint, STS or name resolution misbehaves."""
+"""One node whose catalog, store, token endpoint, STS or name resolution misbehaves."""
 
+import itertools
+import secrets
 import subprocess
 import threading
 import time
-from contextlib import ExitStack
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
 from datetime import UTC, datetime, timedelta
 
 import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 import requests
 from catalog_servers import run_sqlite, run_vending_rest
 from certificates import create_certificate
+from http_mocks import run_http_server, run_s3_proxy
 from nodes import LOG_NAME, TIMEOUT_SECONDS, get_metric, run_node, wait_until
+from pyiceberg.manifest import DataFile
+from pyiceberg.typedef import Record
 from test_catalogs import Lake, create_command
 from werkzeug import Request, Response
 from werkzeug.serving import make_server
 
+CLIENT_COUNT = 4
+THROTTLING_SECONDS = 5
 STS_RESPONSE = """<AssumeRoleWithWebIdentityResponse><AssumeRoleWithWebIdentityResult><Credentials>
 <AccessKeyId>key</AccessKeyId><SecretAccessKey>secret</SecretAccessKey>
 <SessionToken>token</SessionToken><Expiration>{}</Expiration>
@@ -26,8 +36,9 @@ STS_RESPONSE = """<AssumeRoleWithWebIdentityResponse><AssumeRoleWithWebIdentityR
 def start_lake(binary_directory, tmp_path):
     with ExitStack() as stack:
 
-        def start(server) -> Lake:
-            command = create_command(binary_directory, server, tmp_path)
+        def start(server, *arguments: str, ledger_url: str | None = None) -> Lake:
+            command = create_command(binary_directory, server, tmp_path, ledger_url)
+            command += arguments
             node = stack.enter_context(run_node(command, tmp_path, server.environment))
             lake = Lake(server, tmp_path, [node])
             lake.create_table("db", "t", 1)
@@ -151,6 +162,182 @@ def test_sts_throttling_is_retried_and_keeps_valid_credentials(
             return len(statuses) > 2
 
         wait_until(has_refresh_failed)
+
+
+@contextmanager
+def run_dashboard_load(lake: Lake):
+    """Query `db.t` from several clients, none of which may fail."""
+    is_stopped, answer_times = threading.Event(), []
+
+    def run_client() -> None:
+        dsn = f"postgresql://dashboard@{lake.nodes[0]['pg']}/shoal"
+        with psycopg.connect(dsn, autocommit=True) as connection:
+            while not is_stopped.wait(0.05):
+                assert connection.execute("SELECT sum(id) FROM db.t").fetchall() == [(1,)]
+                answer_times.append(time.monotonic())
+
+    def wait_for_answers(start_time: float) -> None:
+        def has_answers() -> bool:
+            return sum(it > start_time for it in answer_times) > 2 * CLIENT_COUNT
+
+        wait_until(lambda: has_answers() or any(client.done() for client in clients))
+
+    with ThreadPoolExecutor(CLIENT_COUNT) as pool:
+        clients = [pool.submit(run_client) for _ in range(CLIENT_COUNT)]
+        try:
+            wait_for_answers(0)
+            yield wait_for_answers
+        finally:
+            is_stopped.set()
+        for client in clients:
+            client.result()
+
+
+def test_catalog_faults_fail_no_dashboard_query(start_lake, catalog):
+    server, request_numbers, release = catalog.rest_server, itertools.count(), threading.Event()
+    server.credential_lifetime_seconds = server.token_lifetime_seconds = 4
+    lake = start_lake(catalog)
+
+    def stall_or_throttle(_):
+        if next(request_numbers) == 10:
+            release.wait(TIMEOUT_SECONDS)
+        return ({}, 429) if time.monotonic() < end_time else None
+
+    with run_dashboard_load(lake) as wait_for_answers:
+        end_time = time.monotonic() + THROTTLING_SECONDS
+        server.intercept_request, server.is_token_endpoint_available = stall_or_throttle, False
+        time.sleep(THROTTLING_SECONDS)
+        server.is_token_endpoint_available = True
+        wait_for_answers(end_time)
+    release.set()
+    assert server.status_counts[429] > 0 and server.status_counts[503] > 0
+
+
+def test_key_service_throttling_fails_no_dashboard_query(start_lake, catalog, minio):
+    end_time, throttled_buckets, ledger_bucket = 0.0, set(), f"ledger-{secrets.token_hex(4)}"
+
+    def throttle_request(request):
+        if time.monotonic() < end_time:
+            throttled_buckets.add(request.path.split("?")[0].split("/")[1])
+            return "KMS.ThrottlingException"
+
+    minio.create_bucket(ledger_bucket)
+    with run_s3_proxy(minio, throttle_request) as proxy:
+        catalog.environment = proxy.get_environment()
+        catalog.rest_server.vended_endpoint = proxy.endpoint
+        lake = start_lake(catalog, "--test-switch=no-caches", ledger_url=f"s3://{ledger_bucket}")
+        with run_dashboard_load(lake) as wait_for_answers:
+            end_time = time.monotonic() + THROTTLING_SECONDS
+            assert lake.list_ids("db.t") == [1]
+            wait_for_answers(end_time)
+    assert len(throttled_buckets) == 2
+
+
+def test_vended_prefix_covers_files_outside_the_table(start_lake, catalog, minio):
+    lake, server = start_lake(catalog, "--test-switch=no-caches"), catalog.rest_server
+    for value, name in enumerate("ab"):
+        location = f"{catalog.writer.properties['warehouse']}/imported/{name}"
+        server.external_locations[name] = location
+        table = lake.create_table("db", name)
+        with table.io.new_output(f"{location}/0.parquet").create() as output:
+            pq.write_table(pa.table({"id": [value]}), output)
+        table.add_files([f"{location}/0.parquet"])
+
+    assert lake.run_query("SELECT * FROM db.a, db.b") == [(0, 1)]
+    server.vending_error_status = 403
+    assert lake.run_query("SELECT * FROM db.b, db.a") == [(1, 0)]
+
+
+def test_rejected_credentials_are_renewed_and_keep_their_connection(start_lake, catalog, minio):
+    expired_tokens, ports_by_token = set(), {}
+
+    def check_token(request):
+        token = request.headers["x-amz-security-token"]
+        ports_by_token.setdefault(token, set()).add(request.client_address[1])
+        return "ExpiredToken" if token in expired_tokens else None
+
+    with run_s3_proxy(minio, check_token) as proxy:
+        catalog.rest_server.vended_endpoint = proxy.endpoint
+        lake = start_lake(catalog, "--disable=hedging")
+        assert lake.list_ids("db.t") == [1]
+        expired_tokens.update(ports_by_token)
+        lake.append_ids(catalog.writer.load_table("db.t"), 2)
+        # A node renews the credentials of a table at most once a second.
+        time.sleep(1)
+        assert lake.list_ids("db.t") == [1, 2]
+    old_ports, new_ports = ports_by_token.values()
+    assert old_ports & new_ports
+
+
+@pytest.mark.parametrize("has_own_endpoint", [True, False])
+def test_node_credentials_are_used_if_the_catalog_cannot_vend(
+    start_lake, catalog, minio, has_own_endpoint
+):
+    with run_s3_proxy(minio, lambda _: "WrongEndpoint") as wrong_store:
+        if has_own_endpoint:
+            catalog.environment = minio.get_environment()
+            catalog.rest_server.vending_error_status = 400
+        else:
+            catalog.environment = wrong_store.get_environment()
+            catalog.rest_server.overrides = {"s3.endpoint": minio.endpoint}
+            catalog.rest_server.table_members["t"] = {"config": {}, "storage-credentials": []}
+        assert start_lake(catalog).list_ids("db.t") == [1]
+
+
+def test_headers_and_audience_are_sent(start_lake, catalog):
+    catalog.rest_server.required_headers = {"Polaris-Realm": "east"}
+    catalog.rest_server.required_form_fields = {"audience": "lake"}
+    catalog.options |= {'"header.Polaris-Realm"': "east", "audience": "lake"}
+    assert start_lake(catalog).list_ids("db.t") == [1]
+
+
+@pytest.mark.parametrize(
+    ("container_url", "size_error", "expected_methods"),
+    [
+        ("abfss://c@account.dfs.core.windows.net", 0, ["GET"]),
+        ("wasbs://c@account.blob.core.windows.net", -9, ["GET", "HEAD", "GET"]),
+        ("abfss://c@account.dfs.core.chinacloudapi.cn", 9, ["GET", "HEAD", "GET"]),
+    ],
+)
+def test_azure_file_needs_a_head_request_only_if_its_size_is_wrong(
+    start_lake, stand_in, tmp_path, container_url, size_error, expected_methods
+):
+    pq.write_table(pa.table({"id": [2]}), tmp_path / "0.parquet")
+    content, methods = (tmp_path / "0.parquet").read_bytes(), []
+
+    def read_blob(request, _):
+        methods.append(request.command)
+        headers = {"ETag": '"1"', "Last-Modified": "Wed, 01 Jan 2025 00:00:00 GMT"}
+        if request.command == "HEAD":
+            return 200, headers, content
+        first, last = map(int, request.headers["Range"].removeprefix("bytes=").split("-"))
+        headers["Content-Range"] = f"bytes {first}-{min(last, len(content) - 1)}/{len(content)}"
+        return 206, headers, content[first : last + 1]
+
+    with run_sqlite(stand_in, tmp_path) as server, run_http_server(read_blob) as url:
+        server.environment |= {
+            "AZURE_STORAGE_ENDPOINT": url,
+            "AZURE_MSI_ENDPOINT": url,
+            "AZURE_STORAGE_TOKEN": "dummy",
+            "AZURE_ALLOW_HTTP": "true",
+        }
+        lake = start_lake(server, "--disable=hedging")
+        file = DataFile.from_args(
+            content=0,
+            file_path=f"{container_url}/0.parquet",
+            file_format="PARQUET",
+            partition=Record(),
+            record_count=1,
+            file_size_in_bytes=len(content) + size_error,
+        )
+        file.spec_id = 0
+        with (
+            server.writer.load_table("db.t").transaction() as transaction,
+            transaction.update_snapshot().fast_append() as append,
+        ):
+            append.append_data_file(file)
+        assert lake.list_ids("db.t") == [1, 2]
+    assert methods == expected_methods
 
 
 def test_advertised_name_must_not_resolve_to_loopback(binary_directory, tmp_path_factory):

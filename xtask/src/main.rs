@@ -18,15 +18,15 @@ const USAGE: &str = "usage: cargo xtask <task>
   lint        Run rustfmt, clippy, ruff and mypy
   setup       Install the Python environment, MinIO and PostgreSQL under target/
   dist        Build the release archive under target/dist/
-  superset    Install Superset under target/ (0.8 GB), and check that it draws a chart
+  superset    Install Superset and Polars under target/ (1.2 GB), and check that they work
   plant-bugs  Check that the simulator catches each of six bugs planted in the protocol";
 
 /// The conda-forge packages of the servers that the Python tests start.
 const SERVER_PACKAGES: &str = "minio-server=2025.01.20.14.49.07 postgresql=18 seaweedfs=4.18";
 
 /// Superset imports rich and cachetools without declaring them, and fails with a later Flask-Caching.
-const SUPERSET_PACKAGES: &str =
-    "apache-superset==6.1.0 psycopg2-binary==2.9.13 flask-caching==2.3.1 rich cachetools";
+const SUPERSET_PACKAGES: &str = "apache-superset==6.1.0 psycopg2-binary==2.9.13 flask-caching==2.3.1 rich cachetools \
+     connectorx==0.4.6 polars==2.2.0";
 
 /// Each pytest worker starts clusters of its own.
 const CORES_PER_TEST_WORKER: usize = 12;

@@ -15,6 +15,15 @@ impl CatalogOptions {
         self.0.insert(key.to_owned(), value.to_owned());
     }
 
+    pub(crate) fn get_option(&self, key: &str) -> Option<String> {
+        self.0.get(key).cloned()
+    }
+
+    /// Removes and returns the options whose keys start with `prefix`.
+    pub(crate) fn take_prefixed(&mut self, prefix: &str) -> Vec<(String, String)> {
+        self.0.extract_if(.., |key, _| key.starts_with(prefix)).collect()
+    }
+
     /// Returns the values of `keys`, which are all the options that `catalog_kind` has.
     pub(crate) fn get_options<const N: usize>(
         &self,

@@ -1,7 +1,7 @@
 //! Runs foca's SWIM state machine on a UDP socket, and publishes the live members.
 
 use std::net::SocketAddr;
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -121,8 +121,11 @@ pub(crate) fn start(state: &Arc<State>, socket: UdpSocket) -> mpsc::UnboundedSen
 fn create_config(member_count: usize) -> foca::Config {
     // Below this size, foca retransmits an update too rarely for it to reach every member.
     const MIN_CONFIGURED_SIZE: NonZeroU32 = NonZeroU32::new(32).unwrap();
+    // With encryption and the IPv6 and UDP headers, a packet fits an overlay network's MTU of 1,400.
+    const MAX_GOSSIP_BYTES: NonZeroUsize = NonZeroUsize::new(1320).unwrap();
     let size = NonZeroU32::new(member_count as u32).unwrap_or(NonZeroU32::MIN);
     foca::Config {
+        max_packet_size: MAX_GOSSIP_BYTES,
         remove_down_after: Some(DOWN_MEMBER_RETENTION),
         ..foca::Config::new_lan(size.max(MIN_CONFIGURED_SIZE))
     }

@@ -12,6 +12,8 @@ pub(crate) const MEMBERS: &str = "members";
 pub(crate) const ACTIVE: &str = "active";
 /// Epochs and checkpoints, in one directory for each query.
 pub(crate) const PROGRESS: &str = "progress";
+/// An empty object for each query that a driver wrote for, in one directory for each period.
+pub(crate) const HEARTBEATS: &str = "heartbeats";
 /// Empty objects named after the times up to which results have expired.
 pub(crate) const WATERMARKS: &str = "watermarks";
 /// Manifests and result files, sharded so that one listing stays small.
@@ -24,6 +26,14 @@ pub(crate) fn format_accept(query_id: QueryId) -> String {
 
 pub(crate) fn format_progress_directory(query_id: QueryId) -> String {
     format!("{PROGRESS}/{query_id}")
+}
+
+pub(crate) fn format_heartbeat_directory(period: u64) -> String {
+    format!("{HEARTBEATS}/{period}")
+}
+
+pub(crate) fn format_heartbeat(period: u64, query_id: QueryId) -> String {
+    format!("{HEARTBEATS}/{period}/{query_id}")
 }
 
 pub(crate) fn format_epoch(query_id: QueryId, epoch: u32) -> String {
@@ -79,6 +89,7 @@ pub(crate) fn is_ledger_object(ListEntry { key, size_bytes, .. }: &ListEntry) ->
 fn reformat_query_key(key: &str) -> Option<String> {
     Some(match key.split(['/', '.', '-']).collect::<Vec<_>>()[..] {
         [ACTIVE, id] => format_accept(id.parse().ok()?),
+        [HEARTBEATS, period, id] => format_heartbeat(period.parse().ok()?, id.parse().ok()?),
         [PROGRESS, id, epoch, "epoch"] => format_epoch(id.parse().ok()?, epoch.parse().ok()?),
         [PROGRESS, id, epoch, "checkpoint"] => {
             format_checkpoint(id.parse().ok()?, epoch.parse().ok()?)
@@ -133,6 +144,7 @@ mod tests {
         let id = QueryId(u128::MAX / 3);
         for key in [
             format_accept(id),
+            format_heartbeat(9, id),
             format_epoch(id, 1),
             format_checkpoint(id, 12),
             format_release(id, 2),

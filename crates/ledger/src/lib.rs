@@ -13,6 +13,7 @@
 mod codec;
 mod keys;
 mod members;
+mod orphans;
 mod queries;
 mod records;
 mod requests;
@@ -28,7 +29,8 @@ use parking_lot::Mutex;
 use shoal_core::NodeId;
 
 pub use members::REGISTRATION_INTERVAL;
-pub use queries::{Lookup, Orphan, RELEASE_PERIOD, RunningQuery, report_unknown_query};
+pub use orphans::{Orphan, SweepScope};
+pub use queries::{Lookup, RELEASE_PERIOD, RunningQuery, report_unknown_query};
 pub use records::{
     Epoch, Manifest, Outcome, QueryHeader, ResultFile, SavedResult, StoreTime, TakeoverReason,
 };
@@ -36,6 +38,7 @@ pub use results::{ResultChunk, ResultPart};
 pub use retention::MIN_RETENTION;
 pub use store::{ListEntry, RecordStore};
 
+use crate::orphans::SweptDirectory;
 use crate::requests::HedgedStore;
 use crate::unused_files::WrittenFiles;
 
@@ -47,6 +50,7 @@ pub struct Ledger {
     clock_origin: Mutex<StoreTime>,
     result_file_count: AtomicU64,
     written_files: Mutex<WrittenFiles>,
+    swept_directories: [SweptDirectory; 2],
 }
 
 impl Ledger {
@@ -59,6 +63,7 @@ impl Ledger {
             clock_origin: Mutex::default(),
             result_file_count: AtomicU64::new(0),
             written_files: Mutex::default(),
+            swept_directories: SweptDirectory::create_all(),
         }
     }
 

@@ -1,6 +1,5 @@
 //! The protocol for one query: accept, look up, take over, checkpoint, commit, clean up.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +10,7 @@ use serde::de::DeserializeOwned;
 use shoal_core::{Error, ErrorKind, NodeId, QueryGraph, QueryId, Result};
 
 use crate::codec::{decode_body, decode_record, encode_body, encode_record};
-use crate::{Epoch, Ledger, ListEntry, Manifest, Outcome, QueryHeader, StoreTime, keys};
+use crate::{Epoch, Ledger, Manifest, Outcome, QueryHeader, keys};
 
 /// A replaced driver counts as lost unless it releases the query within this time.
 pub const RELEASE_PERIOD: Duration = Duration::from_secs(5);
@@ -55,15 +54,6 @@ impl RunningQuery {
     }
 }
 
-/// A query whose accept record exists, and for which no driver has written recently.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Orphan {
-    /// The query.
-    pub query_id: QueryId,
-    /// The time since the last write.
-    pub silence: Duration,
-}
-
 impl Ledger {
     /// Writes the accept record of a query whose ID is random, and so has no other writer.
     pub async fn accept(&self, header: &QueryHeader, graph: &QueryGraph) -> Result<()> {
@@ -92,7 +82,10 @@ impl Ledger {
     async fn create_accept_record(&self, header: &QueryHeader, graph: &QueryGraph) -> Result<bool> {
         count_write("accept");
         let record = encode_record(header, &encode_body(graph));
-        Ok(self.store.create(&keys::format_accept(header.query_id), record).await?.is_none())
+        let key = keys::format_accept(header.query_id);
+        let (other, ()) =
+            try_join!(self.store.create(&key, record), self.write_heartbeat(header.query_id))?;
+        Ok(other.is_none())
     }
 
     /// Returns the state that the query had at some moment during the call.
@@ -220,7 +213,11 @@ impl Ledger {
         count_write("checkpoint");
         let key = keys::format_checkpoint(query_id, epoch_number);
         let record = encode_record(&(), &encode_body(checkpoint));
-        let ((), manifest) = try_join!(self.store.put(&key, record), self.read_manifest(query_id))?;
+        let ((), (), manifest) = try_join!(
+            self.store.put(&key, record),
+            self.write_heartbeat(query_id),
+            self.read_manifest(query_id)
+        )?;
         Ok(manifest.is_some())
     }
 
@@ -247,31 +244,15 @@ impl Ledger {
     /// With `has_progress` false it saves a listing; retention deletes what that overlooks.
     pub async fn clean_up(&self, query_id: QueryId, has_progress: bool) -> Result<()> {
         let mut garbage = vec![keys::format_accept(query_id)];
-        if has_progress {
-            let progress = self.store.list(&keys::format_progress_directory(query_id)).await?;
-            garbage.extend(progress.into_iter().map(|entry| entry.key));
+        garbage.extend(self.list_heartbeat_keys(query_id));
+        if !has_progress {
+            return self.store.delete(&garbage).await;
         }
-        self.store.delete(&garbage).await
-    }
-
-    /// Returns the queries under `active/` that have had no write for `min_silence`.
-    pub async fn find_orphans(&self, min_silence: Duration) -> Result<Vec<Orphan>> {
-        let now = self.get_store_time();
-        let is_silent = |time: StoreTime| now.measure_since(time) >= min_silence;
-        let parse = |entry: ListEntry| Some((keys::parse_query_id(&entry.key)?, entry.modified_at));
-
-        let active = self.store.list(keys::ACTIVE).await?.into_iter().filter_map(parse);
-        let mut last_writes: BTreeMap<_, _> = active.filter(|&(_, time)| is_silent(time)).collect();
-        if !last_writes.is_empty() {
-            let progress = self.store.list(keys::PROGRESS).await?;
-            for (query_id, time) in progress.into_iter().filter_map(parse) {
-                last_writes.entry(query_id).and_modify(|last| *last = time.max(*last));
-            }
-        }
-        let orphans = last_writes.into_iter().filter(|&(_, time)| is_silent(time));
-        Ok(orphans
-            .map(|(query_id, time)| Orphan { query_id, silence: now.measure_since(time) })
-            .collect())
+        let directory = keys::format_progress_directory(query_id);
+        garbage.extend(self.store.list(&directory).await?.into_iter().map(|entry| entry.key));
+        self.store.delete(&garbage).await?;
+        self.store.remove_directory(&directory).await;
+        Ok(())
     }
 
     /// Returns the URL at which the query's manifest is, or will be, stored.

@@ -1,14 +1,13 @@
 //! Retries, hedging and timeouts around single store requests.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{Either, FutureExt, select};
-use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use shoal_core::{Error, ErrorKind, Result};
+use shoal_retry::{RetryPolicy, send_with_retries};
 
 use crate::{ListEntry, RecordStore, keys};
 
@@ -19,8 +18,6 @@ const BULK_OPERATION_TIMEOUT: Duration = Duration::from_secs(300);
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(20);
 const LATENCY_RESOLUTION: Duration = Duration::from_millis(10);
 const INITIAL_LATENCY: Duration = Duration::from_millis(70);
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A pessimistic rate for one connection, used to extend delays for large objects.
 const TRANSFER_BYTES_PER_SECOND: f64 = 20e6;
 
@@ -117,7 +114,8 @@ impl HedgedStore {
 
     pub(crate) async fn find_any_key(&self) -> Result<Option<String>> {
         let find = || self.store.find_any_key();
-        self.run("", OPERATION_TIMEOUT / 2, 2 * OPERATION_TIMEOUT, find).await
+        // A prefix that was emptied in a versioned bucket still has its delete markers.
+        self.run("", OPERATION_TIMEOUT / 2, BULK_OPERATION_TIMEOUT, find).await
     }
 
     /// Deletes a few objects.
@@ -146,6 +144,31 @@ impl HedgedStore {
         self.run(directory, BULK_OPERATION_TIMEOUT / 2, BULK_OPERATION_TIMEOUT, list).await
     }
 
+    /// Lists a directory that has few objects, but whose delete markers may delay the reply by
+    /// minutes. Also returns the latency of the request that succeeded.
+    pub(crate) async fn list_measured(
+        &self,
+        directory: &str,
+        expected_latency: Duration,
+    ) -> Result<(Vec<ListEntry>, Duration)> {
+        let list = || async {
+            let started_at = self.get_uptime();
+            Ok((self.list_once(directory).await?, self.get_uptime() - started_at))
+        };
+        let hedge_delay = 2 * expected_latency.max(self.read_latency.get_hedge_delay());
+        self.run(directory, hedge_delay, BULK_OPERATION_TIMEOUT, list).await
+    }
+
+    /// Returns whether `directory` can be listed within `timeout`.
+    pub(crate) async fn is_listed_within(&self, directory: &str, timeout: Duration) -> bool {
+        self.run(directory, timeout / 3, timeout, || self.list_once(directory)).await.is_ok()
+    }
+
+    /// See [`RecordStore::remove_directory`].
+    pub(crate) async fn remove_directory(&self, directory: &str) {
+        select(self.store.remove_directory(directory), self.store.sleep(OPERATION_TIMEOUT)).await;
+    }
+
     /// Every listing passes through here, so no other code sees an object of another writer.
     async fn list_once(&self, directory: &str) -> Result<Vec<ListEntry>> {
         let mut entries = self.store.list(directory).await?;
@@ -169,48 +192,40 @@ impl HedgedStore {
         Ok(value)
     }
 
-    /// Sends requests until one succeeds: the next one after an error, or when none has answered
-    /// within `hedge_delay`. Both delays double, so a failing store sees few extra requests.
-    ///
-    /// The timeout counts only completed sleeps, so a pause of the process does not exhaust it.
     async fn run<T, F: Future<Output = Result<T>>>(
         &self,
         key: &str,
-        mut hedge_delay: Duration,
+        hedge_delay: Duration,
         timeout: Duration,
         send_request: impl Fn() -> F,
     ) -> Result<T> {
-        let mut requests = FuturesUnordered::new();
-        let mut retry_delay = MIN_RETRY_DELAY;
-        let mut remaining = timeout;
-        let mut cause = String::from("no reply");
-        while !remaining.is_zero() {
-            requests.push(send_request());
-            let delay =
-                if self.is_hedging_enabled { hedge_delay.min(remaining) } else { remaining };
-            let started_at = self.get_uptime();
-            let reply = match select(requests.next(), pin!(self.store.sleep(delay))).await {
-                Either::Left((reply, _)) => reply,
-                Either::Right(_) => None,
-            };
-            remaining -= delay.min(self.get_uptime() - started_at);
-            match reply {
-                Some(Ok(value)) => return Ok(value),
-                Some(Err(error)) if !error.kind.is_transient() => return Err(error),
-                Some(Err(error)) => {
-                    cause = error.message;
-                    self.store.sleep(retry_delay).await;
-                    remaining = remaining.saturating_sub(retry_delay);
-                    retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
-                }
-                None => {
-                    metrics::counter!("shoal_ledger_hedges_total").increment(1);
-                    hedge_delay *= 2;
-                }
+        match send_with_retries(&mut &*self, hedge_delay, timeout, send_request).await {
+            Err(error) if error.kind.is_transient() => {
+                let message = format!("ledger request for {} failed: {error}", self.get_url(key));
+                Err(Error::new(ErrorKind::Unavailable, message))
             }
+            result => result,
         }
-        let message = format!("ledger request for {} failed: {cause}", self.get_url(key));
-        Err(Error::new(ErrorKind::Unavailable, message))
+    }
+}
+
+/// The ledger's requests are few, and each decides a query's latency, so they have no budget.
+impl RetryPolicy for &HedgedStore {
+    fn get_uptime(&self) -> Duration {
+        self.store.get_uptime()
+    }
+
+    fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send {
+        self.store.sleep(duration)
+    }
+
+    fn permit_hedge(&mut self) -> bool {
+        metrics::counter!("shoal_ledger_hedges_total").increment(self.is_hedging_enabled.into());
+        self.is_hedging_enabled
+    }
+
+    fn plan_retry(&mut self, backoff: Duration, _: usize) -> Option<Duration> {
+        Some(backoff)
     }
 }
 

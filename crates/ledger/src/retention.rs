@@ -54,10 +54,29 @@ impl Ledger {
         let active: BTreeSet<_> =
             active.iter().map(|entry| keys::parse_query_id(&entry.key)).collect();
         progress.retain(|entry| !active.contains(&keys::parse_query_id(&entry.key)));
-        self.delete_older(progress, now - MIN_RETENTION).await?;
+        self.delete_with_directories(progress, now - MIN_RETENTION).await?;
 
         let members = self.store.list_bulk(keys::MEMBERS).await?;
-        self.delete_older(members, now - REGISTRATION_LIFETIME).await
+        self.delete_older(members, now - REGISTRATION_LIFETIME).await?;
+
+        let heartbeats = self.store.list_bulk(keys::HEARTBEATS).await?;
+        self.delete_with_directories(heartbeats, watermark - CLOCK_MARGIN).await
+    }
+
+    /// Like [`Self::delete_older`], and also removes the directories that become empty.
+    async fn delete_with_directories(
+        &self,
+        entries: Vec<ListEntry>,
+        cutoff: StoreTime,
+    ) -> Result<()> {
+        let older = entries.iter().filter(|entry| entry.modified_at < cutoff);
+        let directories: BTreeSet<_> =
+            older.filter_map(|entry| Some(entry.key.rsplit_once('/')?.0.to_owned())).collect();
+        self.delete_older(entries, cutoff).await?;
+        for directory in directories {
+            self.store.remove_directory(&directory).await;
+        }
+        Ok(())
     }
 
     async fn list_watermarks(&self) -> Result<BTreeSet<StoreTime>> {

@@ -27,6 +27,9 @@ pub trait RecordStore: Send + Sync {
     /// Deletes those of the objects that exist.
     async fn delete(&self, keys: &[String]) -> Result<()>;
 
+    /// Tries to remove `directory` if it is empty, in a store that has real directories.
+    async fn remove_directory(&self, _directory: &str) {}
+
     /// Returns all objects under `directory`, at any depth.
     async fn list(&self, directory: &str) -> Result<Vec<ListEntry>>;
 

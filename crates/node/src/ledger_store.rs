@@ -15,6 +15,7 @@ use shoal_storage::{Storage, classify_error, is_failed_precondition};
 
 pub(crate) struct LedgerStore {
     store: Arc<dyn ObjectStore>,
+    storage: Storage,
     root: Path,
     url: String,
     started_at: Instant,
@@ -23,8 +24,10 @@ pub(crate) struct LedgerStore {
 impl LedgerStore {
     pub(crate) fn open(storage: &Storage, url: &str) -> Result<Self> {
         let (store, root) = storage.resolve(url)?;
+        storage.exclude_from_vending(url);
         Ok(Self {
             store,
+            storage: storage.clone(),
             root,
             url: url.trim_end_matches('/').to_owned(),
             started_at: Instant::now(),
@@ -83,6 +86,10 @@ impl RecordStore for LedgerStore {
             }
         }
         Ok(())
+    }
+
+    async fn remove_directory(&self, directory: &str) {
+        self.storage.remove_empty_directory(&self.get_url(directory)).await;
     }
 
     async fn list(&self, directory: &str) -> Result<Vec<ListEntry>> {

@@ -31,6 +31,7 @@ pub(crate) async fn join_cluster(ledger: &Ledger, cluster: &Cluster) -> Result<V
     let names = ledger.register_member(&format_member_name(&cluster.get_local_member())).await?;
     let seeds: Vec<_> = names.iter().filter_map(|name| parse_member_name(name)).collect();
     metrics::gauge!("shoal_cluster_other_version_members").set((names.len() - seeds.len()) as f64);
+    metrics::gauge!("shoal_ledger_slow_listings").set(u8::from(ledger.has_slow_listings()));
     cluster.announce(seeds.clone());
     Ok(seeds)
 }

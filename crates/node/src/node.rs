@@ -136,6 +136,7 @@ impl Node {
         let crash_markers = CrashMarkers::new(id, Arc::clone(&ledger));
         start_memory_guard(&options, &scan, &executor, crash_markers).map_err(report_failure)?;
         start_memory_fluctuation(&scan, options.get_scan_cache_bytes()).map_err(report_failure)?;
+        ledger.measure_listings().await;
         let seeds = join_cluster(&ledger, &cluster).await?;
         let history = Arc::new(History::new(id, options.get_history_bytes()));
         let control_loop = ControlLoop::new(

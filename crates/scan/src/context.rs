@@ -102,7 +102,12 @@ impl ScanContext {
     }
 
     pub(crate) async fn read_suffix(&self, split: &Split, length: u64) -> Result<Bytes> {
-        let read = self.storage.read_suffix_if_match(&split.url, length, split.e_tag.as_deref());
+        let read = self.storage.read_suffix_if_match(
+            &split.url,
+            length,
+            split.file_size,
+            split.e_tag.as_deref(),
+        );
         read.await.inspect(|response| self.counters.record_response(response))
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use shoal_core::{QueryGraph, QueryId, Result};
-use shoal_ledger::{Epoch, Ledger, Lookup, Manifest, Orphan, RunningQuery};
+use shoal_ledger::{Epoch, Ledger, Lookup, Manifest, Orphan, RunningQuery, SweepScope};
 
 use crate::Submission;
 use crate::lease_table::Checkpoint;
@@ -39,6 +39,7 @@ pub(crate) enum Request {
         has_progress: bool,
     },
     Sweep {
+        scope: SweepScope,
         min_silence: Duration,
     },
     Probe {
@@ -58,7 +59,7 @@ pub(crate) enum Response {
     Replaced(QueryId),
     Committed(QueryId, Result<Arc<Manifest>>),
     CleanedUp(Result<()>),
-    Swept(Result<Vec<Orphan>>),
+    Swept(SweepScope, Result<Vec<Orphan>>),
     Probed(Duration),
 }
 
@@ -116,8 +117,8 @@ impl LedgerRequest {
             Request::CleanUp { query_id, has_progress } => {
                 Response::CleanedUp(ledger.clean_up(query_id, has_progress).await)
             }
-            Request::Sweep { min_silence } => {
-                Response::Swept(ledger.find_orphans(min_silence).await)
+            Request::Sweep { scope, min_silence } => {
+                Response::Swept(scope, ledger.find_orphans(scope, min_silence).await)
             }
             Request::Probe { timeout } => Response::Probed(ledger.measure_latency(timeout).await),
         })
@@ -126,7 +127,7 @@ impl LedgerRequest {
 
 impl Response {
     /// Returns whether the store failed to answer, as opposed to answering with an error. A
-    /// probe shows neither.
+    /// probe or a complete sweep shows neither.
     pub(crate) fn is_store_failure(&self) -> Option<bool> {
         let error = match self {
             Self::Accepted(_, result) => result.as_ref().err(),
@@ -135,9 +136,9 @@ impl Response {
             Self::Checkpointed(_, result) => result.as_ref().err(),
             Self::Committed(_, result) => result.as_ref().err(),
             Self::CleanedUp(result) => result.as_ref().err(),
-            Self::Swept(result) => result.as_ref().err(),
+            Self::Swept(SweepScope::Recent, result) => result.as_ref().err(),
             Self::Replaced(_) => None,
-            Self::Probed(_) => return None,
+            Self::Probed(_) | Self::Swept(SweepScope::Complete, _) => return None,
         };
         Some(error.is_some_and(|error| error.kind.is_transient()))
     }

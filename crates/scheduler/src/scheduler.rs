@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use shoal_core::{
     AttemptError, Error, ErrorKind, NodeId, QueryId, QueryProfile, Result, WorkloadClass,
 };
-use shoal_ledger::{Lookup, Manifest, Outcome, QueryHeader, SavedResult, report_unknown_query};
+use shoal_ledger::{
+    Lookup, Manifest, Outcome, QueryHeader, SavedResult, SweepScope, report_unknown_query,
+};
 
 use crate::admission::check_admission;
 use crate::context::Context;
@@ -37,7 +39,7 @@ pub struct Scheduler {
     watchers: BTreeMap<QueryId, Watcher>,
     worker: Worker,
     warmer: Warmer,
-    sweeper: Sweeper,
+    sweepers: [Sweeper; 2],
     prober: HealthProber,
     /// The queries whose accept record is being written, each with its deferred clean-up.
     pending_accepts: BTreeMap<QueryId, Option<Request>>,
@@ -61,7 +63,8 @@ impl Scheduler {
             watchers: BTreeMap::new(),
             worker: Worker::new(&context),
             warmer: Warmer::new(now),
-            sweeper: Sweeper::new(&context),
+            sweepers: [SweepScope::Recent, SweepScope::Complete]
+                .map(|it| Sweeper::new(&context, it)),
             prober: HealthProber::new(now),
             pending_accepts: BTreeMap::new(),
             next_timeout: Some(now),
@@ -196,7 +199,9 @@ impl Scheduler {
         let now = self.context.now;
         let drivers = self.drivers.values().map(Driver::poll_timeout);
         let watchers = self.watchers.values().map(Watcher::poll_timeout);
-        let sweeper = self.sweeper.poll_timeout(&self.context, self.is_store_unreachable);
+        let sweeper = (self.sweepers.iter())
+            .filter_map(|it| it.poll_timeout(&self.context, self.is_store_unreachable))
+            .min();
         let due = drivers
             .chain(watchers)
             .chain([sweeper, self.worker.poll_timeout(), self.prober.poll_timeout(now)])
@@ -252,7 +257,9 @@ impl Scheduler {
                 self.watchers.values_mut().for_each(|watcher| watcher.handle_timeout(context));
                 self.worker.handle_timeout(context);
                 self.prober.handle_timeout(context, self.worker.has_attempts());
-                self.sweeper.handle_timeout(context, self.is_store_unreachable);
+                for sweeper in &mut self.sweepers {
+                    sweeper.handle_timeout(context, self.is_store_unreachable);
+                }
             }
         }
     }
@@ -473,8 +480,9 @@ impl Scheduler {
             Response::Probed(latency) => {
                 self.prober.handle_store_latency(self.context.now, latency)
             }
-            Response::Swept(orphans) => {
-                self.sweeper.handle_orphans(&mut self.context, orphans.unwrap_or_default());
+            Response::Swept(scope, orphans) => {
+                self.sweepers[scope as usize]
+                    .handle_orphans(&mut self.context, orphans.unwrap_or_default());
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use shoal_ledger::Orphan;
+use shoal_ledger::{Orphan, SweepScope};
 
 use crate::context::Context;
 use crate::driver::OVERDUE_DRIVER_SILENCE;
@@ -10,24 +10,27 @@ use crate::durable::Request;
 use crate::message::ToWatcher;
 use crate::peers::mix_bits;
 
-/// The mean time between two sweeps anywhere in the cluster, whatever its size.
+/// The mean time between two sweeps of one scope anywhere in the cluster, whatever its size.
 const CLUSTER_SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 /// An orphan this silent was already passed to its owner without effect, so the sweeper keeps it.
 const DELEGATION_LIMIT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Sweeper {
+    scope: SweepScope,
     /// `None` while a sweep is in progress.
     last_sweep_at: Option<Instant>,
     random_state: u64,
 }
 
 impl Sweeper {
-    pub(crate) fn new(context: &Context) -> Self {
-        Self { last_sweep_at: Some(context.now), random_state: mix_bits(context.node_id.0) }
+    pub(crate) fn new(context: &Context, scope: SweepScope) -> Self {
+        let random_state = mix_bits(context.node_id.0.wrapping_add(scope as u64));
+        Self { scope, last_sweep_at: Some(context.now), random_state }
     }
 
-    /// The sweep doubles as the probe of a store that has stopped answering.
+    /// A recent sweep doubles as the probe of a store that has stopped answering.
     pub(crate) fn poll_timeout(&self, context: &Context, is_probing: bool) -> Option<Instant> {
+        let is_probing = is_probing && self.scope == SweepScope::Recent;
         let sweeper_count = if is_probing { 1 } else { context.peers.get_member_count() };
         let jitter = 2.0 * (self.random_state as f64 / u64::MAX as f64);
         Some(self.last_sweep_at? + CLUSTER_SWEEP_INTERVAL.mul_f64(sweeper_count as f64 * jitter))
@@ -36,7 +39,10 @@ impl Sweeper {
     pub(crate) fn handle_timeout(&mut self, context: &mut Context, is_probing: bool) {
         if self.poll_timeout(context, is_probing).is_some_and(|due| due <= context.now) {
             self.last_sweep_at = None;
-            context.call_ledger(Request::Sweep { min_silence: OVERDUE_DRIVER_SILENCE });
+            context.call_ledger(Request::Sweep {
+                scope: self.scope,
+                min_silence: OVERDUE_DRIVER_SILENCE,
+            });
         }
     }
 

@@ -1,69 +1,65 @@
-//! Keeps temporary credentials in use while their issuer is failing.
+//! The node's own credentials, from the providers of `object_store`.
+//!
+//! Those fail as soon as a refresh does, and make all requests wait for one that is slow.
 
 use std::fmt::{self, Debug};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use object_store::CredentialProvider;
-use object_store::aws::{AmazonS3Builder, AwsCredential, AwsCredentialProvider};
-use parking_lot::Mutex;
+use object_store::aws::{AmazonS3Builder, AwsCredentialProvider};
+use tokio::runtime::Handle;
 
-/// `object_store` refreshes a credential five minutes before it expires, and does not reveal when
-/// that is. So one that it returned at most this long ago is taken to be valid.
-const FALLBACK_DURATION: Duration = Duration::from_secs(270);
-const REFRESH_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+use crate::request::apply_timeout;
+use crate::{IssuedSecret, RenewingSecret};
 
-/// Returns the AWS credential chain of `builder`. A failed refresh yields the previous credential.
+/// A provider refreshes a credential at least four minutes before it expires, and does not reveal
+/// when that is. So one that it returned at most this long ago is taken to be valid.
+const ASSUMED_LIFETIME: Duration = Duration::from_secs(230);
+/// Until its own refresh is due, a provider answers from its cache.
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+type Provider<T> = Arc<dyn CredentialProvider<Credential = T>>;
+
+/// Returns the AWS credential chain of `builder`, which is refreshed on `runtime`.
 pub fn create_aws_provider(
     builder: AmazonS3Builder,
+    runtime: &Handle,
 ) -> object_store::Result<AwsCredentialProvider> {
     // object_store exposes its credential chain only through a bucket's client.
-    let chain = builder.with_bucket_name("unused").with_s3_express(false).build()?;
-    Ok(Arc::new(FallbackProvider { chain: chain.credentials().clone(), latest: Mutex::default() }))
+    let client = builder.with_bucket_name("unused").with_s3_express(false).build()?;
+    Ok(wrap_provider(client.credentials().clone(), runtime))
 }
 
-struct FallbackProvider {
-    chain: AwsCredentialProvider,
-    latest: Mutex<Option<LatestCredential>>,
+pub(crate) fn wrap_provider<T: Send + Sync + 'static>(
+    provider: Provider<T>,
+    runtime: &Handle,
+) -> Provider<T> {
+    Arc::new(RenewingProvider(RenewingSecret::new(runtime.clone(), move || {
+        let provider = provider.clone();
+        async move {
+            let value = apply_timeout(provider.get_credential()).await?;
+            Ok(IssuedSecret { value, renewal_delay: POLL_INTERVAL, lifetime: ASSUMED_LIFETIME })
+        }
+    })))
 }
 
-struct LatestCredential {
-    credential: Arc<AwsCredential>,
-    valid_until: Instant,
-    /// The chain is not called before this time.
-    retry_at: Instant,
-}
+struct RenewingProvider<T>(RenewingSecret<Arc<T>>);
 
 #[async_trait]
-impl CredentialProvider for FallbackProvider {
-    type Credential = AwsCredential;
+impl<T: Send + Sync + 'static> CredentialProvider for RenewingProvider<T> {
+    type Credential = T;
 
-    async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
-        if let Some(latest) = self.latest.lock().as_ref().filter(|it| Instant::now() < it.retry_at)
-        {
-            return Ok(latest.credential.clone());
-        }
-        let result = self.chain.get_credential().await;
-        let (now, mut latest) = (Instant::now(), self.latest.lock());
-        if result.is_err()
-            && let Some(latest) = latest.as_mut().filter(|it| now < it.valid_until)
-        {
-            if latest.retry_at <= now {
-                tracing::warn!("cannot refresh the AWS credentials; using the previous ones");
-            }
-            latest.retry_at = now + REFRESH_RETRY_INTERVAL;
-            return Ok(latest.credential.clone());
-        }
-        result.inspect(|credential| {
-            let (credential, valid_until) = (credential.clone(), now + FALLBACK_DURATION);
-            *latest = Some(LatestCredential { credential, valid_until, retry_at: now });
-        })
+    async fn get_credential(&self) -> object_store::Result<Arc<T>> {
+        let wrap_error =
+            |error| object_store::Error::Generic { store: "credentials", source: Box::new(error) };
+        self.0.get_value().await.map_err(wrap_error)
     }
 }
 
-impl Debug for FallbackProvider {
+impl<T> Debug for RenewingProvider<T> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("FallbackProvider").finish_non_exhaustive()
+        formatter.debug_struct("RenewingProvider").finish_non_exhaustive()
     }
 }

@@ -29,6 +29,9 @@ const TRANSIENT_CODES: [&str; 12] = [
 /// Maps an error to its kind. Only [`ErrorKind::Unavailable`] is worth retrying.
 pub fn classify_error(error: object_store::Error) -> Error {
     use object_store::Error as Source;
+    if let Some(classified) = find_source::<Error>(&error) {
+        return classified.clone();
+    }
     let mut message = error.to_string();
     // The rest of S3's error document may repeat the request's session token.
     message.truncate(message.find("</Message>").unwrap_or(message.len()));

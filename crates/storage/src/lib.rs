@@ -7,31 +7,37 @@ mod error;
 mod listing;
 mod location;
 mod policy;
+mod renewal;
 mod request;
 mod vending;
 
+use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
+use futures::TryFutureExt;
 use object_store::aws::AmazonS3ConfigKey;
 use object_store::path::Path;
-use object_store::{ClientConfigKey, GetRange, ListResult, ObjectMeta, ObjectStore};
-use parking_lot::RwLock;
+use object_store::{
+    ClientConfigKey, GetRange, ListResult, ObjectMeta, ObjectStore, ObjectStoreExt,
+};
+use parking_lot::{Mutex, RwLock};
 use shoal_core::{Error, ErrorKind, Result};
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::client::Client;
+use crate::client::{Client, SharedConnector};
 pub use crate::credentials::create_aws_provider;
 pub use crate::error::{classify_error, is_failed_precondition};
 use crate::listing::ListScope;
 use crate::location::{Location, Provider};
 pub use crate::policy::{Policy, RequestClass, ServiceProfile};
+pub use crate::renewal::{IssuedSecret, RenewingSecret};
 pub use crate::request::get_e_tag;
 use crate::vending::Vending;
-pub use crate::vending::{CredentialVendor, Credentials, VendedCredentials};
+pub use crate::vending::{CredentialVendor, Credentials, StoreAccess, VendedCredentials};
 
 /// The object stores that a process reads. Clones share connections and limits.
 ///
@@ -47,21 +53,26 @@ struct Inner {
     is_hedging_enabled: AtomicBool,
     runtime: Handle,
     s3_options: Vec<(AmazonS3ConfigKey, String)>,
-    /// Searched linearly: a process uses a handful of buckets.
+    connector: SharedConnector,
+    /// The clients with the node's credentials. Searched linearly: a process uses a handful.
     buckets: RwLock<Vec<Arc<Bucket>>>,
+    /// By bucket name. All clients of a bucket share its limits and latency history.
+    policies: Mutex<HashMap<(Provider, String), Arc<Policy>>>,
     vending: Vending,
 }
 
 struct Bucket {
     provider: Provider,
     authority: String,
+    access: StoreAccess,
     client: Client,
-    policy: Policy,
+    policy: Arc<Policy>,
 }
 
 impl Bucket {
-    fn is_match(&self, location: &Location<'_>) -> bool {
-        self.provider == location.provider && self.authority == location.authority
+    fn is_match(&self, location: &Location<'_>, access: &StoreAccess) -> bool {
+        (self.provider, &*self.authority, &self.access)
+            == (location.provider, location.authority, access)
     }
 }
 
@@ -89,7 +100,9 @@ impl Storage {
         Self {
             inner: Arc::new(Inner {
                 is_hedging_enabled: true.into(),
+                connector: SharedConnector::new(runtime.clone()),
                 runtime,
+                policies: Mutex::default(),
                 s3_options,
                 buckets: RwLock::default(),
                 vending: Vending::default(),
@@ -117,7 +130,10 @@ impl Storage {
             let message = format!("invalid storage URL {url}: its key has an empty segment");
             return Err(Error::new(ErrorKind::InvalidParameter, message));
         }
-        Ok((self.get_bucket(&location)?.client.store.clone(), location.path))
+        Ok((
+            self.get_bucket(&location, &StoreAccess::default())?.client.store.clone(),
+            location.path,
+        ))
     }
 
     /// Reads a whole object.
@@ -163,15 +179,24 @@ impl Storage {
     }
 
     /// Reads the last `byte_count` bytes of an object, or all of a shorter one.
-    /// `e_tag` is as in [`Self::read_range_if_match`].
+    /// `e_tag` is as in [`Self::read_range_if_match`]. A wrong `expected_size` only costs time.
     pub async fn read_suffix_if_match(
         &self,
         url: &str,
         byte_count: u64,
+        expected_size: u64,
         e_tag: Option<&str>,
     ) -> Result<Bytes> {
         // Azure has no suffix ranges.
         if byte_count == 0 || Location::parse(url)?.provider == Provider::Azure {
+            // The reply to a range with one byte too many shows whether the object ends there.
+            let start = expected_size.saturating_sub(byte_count);
+            let range = GetRange::Bounded(start..expected_size.saturating_add(1));
+            match self.get_if_match(url, byte_count, range, e_tag).await {
+                Ok(bytes) if start + bytes.len() as u64 == expected_size => return Ok(bytes),
+                Err(error) if error.kind != ErrorKind::Corrupt => return Err(error),
+                _ => {}
+            }
             let size = self.head(url).await?.size;
             return self
                 .read_range_if_match(url, size.saturating_sub(byte_count)..size, e_tag)
@@ -236,6 +261,22 @@ impl Storage {
         names.map_err(|error| Error::new(ErrorKind::Unavailable, error.to_string()))
     }
 
+    /// Tries to remove the directory `url` if it is empty. Only a local disk and Azure's
+    /// hierarchical namespace have directories.
+    pub async fn remove_empty_directory(&self, url: &str) {
+        let (Ok(location), Ok((store, path))) = (Location::parse(url), self.resolve(url)) else {
+            return;
+        };
+        match location.provider {
+            Provider::Local => {
+                let remove = move || std::fs::remove_dir(format!("/{path}"));
+                drop(self.inner.runtime.spawn_blocking(remove).await);
+            }
+            Provider::Azure => drop(store.delete(&path).await),
+            Provider::S3 | Provider::Google => {}
+        }
+    }
+
     async fn head(&self, url: &str) -> Result<ObjectMeta> {
         self.spawn(url, |bucket, path| async move {
             bucket
@@ -267,44 +308,44 @@ impl Storage {
         class: RequestClass,
         range: Option<GetRange>,
     ) -> Result<(Bytes, Option<String>)> {
-        self.spawn(url, |bucket, path| async move {
-            bucket
-                .policy
-                .run(class, || request::get(&*bucket.client.store, &path, range.clone()))
-                .await
+        self.spawn(url, |bucket, path| {
+            let range = range.clone();
+            async move {
+                let send = || request::get(&*bucket.client.store, &path, range.clone());
+                bucket.policy.run(class, send).await
+            }
         })
         .await
     }
 
     /// Runs `operation` on the I/O runtime. Dropping the returned future cancels it.
-    async fn spawn<T, F>(
-        &self,
-        url: &str,
-        operation: impl FnOnce(Arc<Bucket>, Path) -> F,
-    ) -> Result<T>
+    async fn spawn<T, F>(&self, url: &str, operation: impl Fn(Arc<Bucket>, Path) -> F) -> Result<T>
     where
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
         let location = Location::parse(url)?;
-        let future = operation(self.get_bucket(&location)?, location.path);
-        let result = AbortOnDropHandle::new(self.inner.runtime.spawn(future)).await;
-        let result = result.unwrap_or_else(|error| {
-            let kind = if error.is_panic() { ErrorKind::Internal } else { ErrorKind::Unavailable };
-            Err(Error::new(kind, error.to_string()))
-        });
+        let read = |bucket| {
+            let task = self.inner.runtime.spawn(operation(bucket, location.path.clone()));
+            AbortOnDropHandle::new(task).unwrap_or_else(|error| {
+                let kind =
+                    if error.is_panic() { ErrorKind::Internal } else { ErrorKind::Unavailable };
+                Err(Error::new(kind, error.to_string()))
+            })
+        };
+        // Boxed, so that the futures of all callers stay small.
+        let result = Box::pin(self.read_authorized(url, &location, read)).await;
         result.map_err(|error| match error.kind {
             ErrorKind::MissingFile => Error::new(error.kind, format!("{url} does not exist")),
             _ => Error::new(error.kind, format!("cannot read {url}: {error}")),
         })
     }
 
-    fn get_bucket(&self, location: &Location<'_>) -> Result<Arc<Bucket>> {
-        if let Some(bucket) = self.inner.vending.find_bucket(location) {
-            return Ok(bucket);
-        }
-        let find_bucket =
-            |buckets: &[Arc<Bucket>]| buckets.iter().find(|it| it.is_match(location)).cloned();
+    /// `access` has no credentials.
+    fn get_bucket(&self, location: &Location<'_>, access: &StoreAccess) -> Result<Arc<Bucket>> {
+        let find_bucket = |buckets: &[Arc<Bucket>]| {
+            buckets.iter().find(|it| it.is_match(location, access)).cloned()
+        };
         if let Some(bucket) = find_bucket(&self.inner.buckets.read()) {
             return Ok(bucket);
         }
@@ -312,24 +353,24 @@ impl Storage {
         if let Some(bucket) = find_bucket(&buckets) {
             return Ok(bucket);
         }
-        let bucket = self.create_bucket(location, None)?;
+        let bucket = self.create_bucket(location, access)?;
         buckets.push(bucket.clone());
         Ok(bucket)
     }
 
-    fn create_bucket(
-        &self,
-        location: &Location<'_>,
-        credentials: Option<&Credentials>,
-    ) -> Result<Arc<Bucket>> {
-        let Inner { s3_options, runtime, .. } = &*self.inner;
-        Ok(Arc::new(Bucket {
-            provider: location.provider,
-            authority: location.authority.to_owned(),
-            client: client::create_client(location, s3_options, credentials, runtime)?,
-            // A second read of a slow disk only makes it slower.
-            policy: Policy::new(location.provider != Provider::Local && self.is_hedging_enabled()),
-        }))
+    fn create_bucket(&self, location: &Location<'_>, access: &StoreAccess) -> Result<Arc<Bucket>> {
+        let Inner { s3_options, connector, policies, .. } = &*self.inner;
+        let (provider, authority) = (location.provider, location.authority.to_owned());
+        // A second read of a slow disk only makes it slower.
+        let create_policy =
+            || Arc::new(Policy::new(provider != Provider::Local && self.is_hedging_enabled()));
+        let policy = policies
+            .lock()
+            .entry((provider, authority.clone()))
+            .or_insert_with(create_policy)
+            .clone();
+        let client = client::create_client(location, s3_options, access, connector.clone())?;
+        Ok(Arc::new(Bucket { provider, authority, access: access.clone(), client, policy }))
     }
 }
 

@@ -7,7 +7,7 @@ use object_store::path::{Path, PathPart};
 use shoal_core::{Error, ErrorKind, Result};
 
 /// The service that a URL's scheme selects.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Provider {
     Local,
     S3,
@@ -58,11 +58,11 @@ impl<'a> Location<'a> {
     }
 }
 
-fn get_provider(scheme: &str) -> Option<Provider> {
+pub(crate) fn get_provider(scheme: &str) -> Option<Provider> {
     match scheme {
         "s3" | "s3a" | "s3n" => Some(Provider::S3),
         "gs" => Some(Provider::Google),
-        "az" | "abfs" | "abfss" => Some(Provider::Azure),
+        "az" | "abfs" | "abfss" | "wasb" | "wasbs" => Some(Provider::Azure),
         _ => None,
     }
 }

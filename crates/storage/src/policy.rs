@@ -3,22 +3,18 @@
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use shoal_core::Result;
+use shoal_retry::{RetryPolicy, send_with_retries};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
 /// An operation is retried for this long.
 const RETRY_DURATION: Duration = Duration::from_secs(20);
 /// Covers an operation that spends all of [`RETRY_DURATION`] in the queue or in one long transfer.
 const MIN_RETRY_COUNT: u32 = 2;
-const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
-/// Kept short, because a long backoff turns a throttled request into a straggler.
-const MAX_BACKOFF: Duration = Duration::from_millis(500);
 
-/// When each hedge is sent, as a multiple of the p95 latency.
-const HEDGE_DELAY_FACTORS: [u32; 2] = [1, 3];
+/// The hedges of one request are sent at one and at three times the p95 latency.
+const MAX_HEDGE_COUNT: u32 = 2;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(5);
 /// Each operation earns one token, so hedges and retries add 10% to the request rate.
 const TOKENS_PER_HEDGE: i64 = 10;
@@ -126,74 +122,32 @@ impl Policy {
         &self,
         class: RequestClass,
         send: impl Fn() -> F,
-        get_retry_delay: impl Fn() -> Duration,
+        get_retry_delay: impl Fn() -> Duration + Sync,
     ) -> Result<T> {
         // The time in the queue counts, so that an outage fails queued operations together.
-        let deadline = Instant::now() + self.profile.retry_duration;
+        let started_at = Instant::now();
         let (permits, latency) = self.get_class_state(class);
         let _permit = permits.acquire().await.expect("the semaphore is never closed");
         self.add_tokens(1);
-        let mut backoff = INITIAL_BACKOFF;
-        let mut retry_count = 0;
-        loop {
-            let result = self.run_hedged(latency, &send).await;
-            let delay = get_retry_delay();
-            let may_retry = retry_count < MIN_RETRY_COUNT && delay.is_zero()
-                || delay < deadline.saturating_duration_since(Instant::now());
-            match result {
-                Err(error) if error.kind.is_transient() && may_retry => {
-                    retry_count += 1;
-                    tracing::debug!(%error, "retrying a request");
-                }
-                result => return result,
-            }
-            metrics::counter!(self.profile.retry_metric).increment(1);
-            // A retry is never refused, but its cost stops hedging while the store is failing.
-            self.add_tokens(-TOKENS_PER_HEDGE);
-            sleep(delay + backoff.mul_f64(rand::random_range(0.5..1.0))).await;
-            backoff = MAX_BACKOFF.min(backoff * 2);
-        }
-    }
-
-    /// Returns the first definite outcome of one request and its hedges, and cancels the others.
-    async fn run_hedged<T, F: Future<Output = Result<T>>>(
-        &self,
-        latency: &LatencyEstimate,
-        send: &impl Fn() -> F,
-    ) -> Result<T> {
-        let start_request = |is_hedge| async move {
-            metrics::counter!(self.profile.request_metric).increment(1);
-            (is_hedge, send().await)
+        let mut operation = Operation {
+            policy: self,
+            get_retry_delay: &get_retry_delay,
+            started_at,
+            sent_at: Instant::now(),
+            hedge_count: 0,
+            retry_count: 0,
         };
-        let start = Instant::now();
-        let p95 = latency.get_p95();
-        let mut hedge_times = HEDGE_DELAY_FACTORS.iter().map(|factor| start + p95 * *factor);
-        let mut hedge_time = hedge_times.next().filter(|_| self.is_hedging_enabled);
-        let mut requests = FuturesUnordered::from_iter([start_request(false)]);
-        loop {
-            tokio::select! {
-                biased;
-                Some((is_hedge, result)) = requests.next() => {
-                    if !result.as_ref().is_err_and(|error| error.kind.is_transient()) {
-                        latency.record(start.elapsed());
-                        if is_hedge {
-                            metrics::counter!(self.profile.won_hedge_metric).increment(1);
-                        }
-                        return result;
-                    }
-                    if requests.is_empty() {
-                        return result;
-                    }
-                }
-                () = sleep_until(hedge_time.unwrap_or(start)), if hedge_time.is_some() => {
-                    hedge_time = hedge_times.next();
-                    if self.try_pay_for_hedge() {
-                        metrics::counter!(self.profile.hedge_metric).increment(1);
-                        requests.push(start_request(true));
-                    }
-                }
-            }
+        let send = || {
+            metrics::counter!(self.profile.request_metric).increment(1);
+            send()
+        };
+        // Each request has timeouts of its own.
+        let result =
+            send_with_retries(&mut operation, latency.get_p95(), Duration::MAX, send).await;
+        if !result.as_ref().is_err_and(|error| error.kind.is_transient()) {
+            latency.record(operation.sent_at.elapsed());
         }
+        result
     }
 
     fn get_class_state(&self, class: RequestClass) -> (&Semaphore, &LatencyEstimate) {
@@ -217,6 +171,60 @@ impl Policy {
     fn try_pay_for_hedge(&self) -> bool {
         let pay = |tokens| (tokens >= TOKENS_PER_HEDGE).then_some(tokens - TOKENS_PER_HEDGE);
         self.tokens.try_update(Relaxed, Relaxed, pay).is_ok()
+    }
+}
+
+/// One call of [`Policy::run_with_delay`].
+struct Operation<'a> {
+    policy: &'a Policy,
+    get_retry_delay: &'a (dyn Fn() -> Duration + Sync),
+    started_at: Instant,
+    /// When the latest request other than a hedge was sent.
+    sent_at: Instant,
+    /// The hedges of that request that were due.
+    hedge_count: u32,
+    retry_count: u32,
+}
+
+impl RetryPolicy for Operation<'_> {
+    fn get_uptime(&self) -> Duration {
+        self.started_at.elapsed()
+    }
+
+    fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send {
+        sleep(duration)
+    }
+
+    fn permit_hedge(&mut self) -> bool {
+        self.hedge_count += 1;
+        let is_permitted = self.policy.is_hedging_enabled
+            && self.hedge_count <= MAX_HEDGE_COUNT
+            && self.policy.try_pay_for_hedge();
+        metrics::counter!(self.policy.profile.hedge_metric).increment(is_permitted.into());
+        is_permitted
+    }
+
+    fn plan_retry(&mut self, backoff: Duration, pending_count: usize) -> Option<Duration> {
+        let requested_delay = (self.get_retry_delay)();
+        let remaining = self.policy.profile.retry_duration.saturating_sub(self.get_uptime());
+        let is_guaranteed = self.retry_count < MIN_RETRY_COUNT && requested_delay.is_zero();
+        if !is_guaranteed && requested_delay >= remaining {
+            return None;
+        }
+        metrics::counter!(self.policy.profile.retry_metric).increment(1);
+        // A retry is never refused, but its cost stops hedging while the store is failing.
+        self.policy.add_tokens(-TOKENS_PER_HEDGE);
+        let delay = requested_delay + backoff.mul_f64(rand::random_range(0.5..1.0));
+        // Otherwise it replaces a hedge, and the first request may be stalled.
+        if pending_count == 0 {
+            (self.sent_at, self.hedge_count) = (Instant::now() + delay, 0);
+        }
+        self.retry_count += 1;
+        Some(delay)
+    }
+
+    fn record_hedge_win(&mut self) {
+        metrics::counter!(self.policy.profile.won_hedge_metric).increment(1);
     }
 }
 

@@ -1,27 +1,33 @@
 //! Short-lived credentials that a catalog issues for one table.
 //!
 //! Each node asks for its own, by table name, so credentials are never part of a plan, a message
-//! between nodes or a ledger record.
+//! between nodes or a ledger record. A read names only a URL. Within a table's directories that
+//! identifies the table. For an *external* file, such as an imported one, the tables in use are tried.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
 use async_trait::async_trait;
-use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
-use object_store::path::Path;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use parking_lot::{Mutex, RwLock};
-use shoal_core::{Error, Result};
+use shoal_core::{ErrorKind, Result};
 
-use crate::location::Location;
-use crate::{Bucket, Storage};
+use crate::client::get_endpoint;
+use crate::location::{Location, get_provider};
+use crate::{Bucket, IssuedSecret, RenewingSecret, Storage};
 
 /// Credentials are replaced halfway through their lifetime, and at least this often.
 const MAX_RENEWAL_INTERVAL: Duration = Duration::from_secs(600);
 
-/// Limits the requests for a table whose renewal fails, or that has files outside its directories.
+/// Limits the requests for a table whose credentials are rejected, or expire at once.
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The most tables whose credentials are tried for an external file.
+const MAX_CANDIDATE_COUNT: usize = 32;
+const MAX_EXTERNAL_DIRECTORY_COUNT: usize = 16_384;
 
 /// Issues credentials for tables.
 #[async_trait]
@@ -30,80 +36,149 @@ pub trait CredentialVendor: Send + Sync {
     async fn vend_credentials(&self, table_name: &str) -> Result<VendedCredentials>;
 }
 
-/// The access to one table. Outside its directories, the node's own credentials apply.
+/// The access to one table.
 #[derive(Default)]
 pub struct VendedCredentials {
-    /// URLs, and the credentials for the objects below each.
-    pub directories: Vec<(String, Credentials)>,
-    /// When the first of them expires, if that is known.
+    /// The URLs of the directories that belong to the table. Each ends with a slash.
+    pub directories: Vec<String>,
+    /// Prefixes of URLs, as short as a scheme. The longest that matches applies.
+    pub prefixes: Vec<(String, StoreAccess)>,
+    /// When the first credentials expire, if that is known.
     pub expires_at: Option<SystemTime>,
+}
+
+/// How to reach a store. Each `None` selects the node's own setting.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct StoreAccess {
+    /// The secrets that sign requests.
+    pub credentials: Option<Credentials>,
+    /// The URL of an S3 service.
+    pub s3_endpoint: Option<String>,
+    /// The region of an S3 bucket.
+    pub s3_region: Option<String>,
+}
+
+impl StoreAccess {
+    /// Returns the endpoint and the region that the `AWS_*` variables set.
+    pub fn from_environment() -> Self {
+        let builder = AmazonS3Builder::from_env();
+        let s3_region = builder.get_config_value(&AmazonS3ConfigKey::Region);
+        Self { credentials: None, s3_endpoint: get_endpoint(&builder), s3_region }
+    }
 }
 
 /// Secrets for one object store. It deliberately has no `Debug` and no `Serialize`.
 #[derive(Clone, PartialEq, Eq)]
 #[expect(missing_docs, reason = "the fields have the names that the stores give them")]
 pub enum Credentials {
-    S3 {
-        access_key_id: String,
-        secret_access_key: String,
-        session_token: Option<String>,
-        endpoint: Option<String>,
-        region: Option<String>,
-    },
-    Google {
-        token: String,
-    },
-    Azure {
-        sas_token: String,
-    },
+    S3 { access_key_id: String, secret_access_key: String, session_token: Option<String> },
+    Google { token: String },
+    Azure { sas_token: String },
 }
 
+/// Directories are in the form of [`normalize_url`].
 #[derive(Default)]
 pub(crate) struct Vending {
     vendor: RwLock<Option<Arc<dyn CredentialVendor>>>,
     /// By table name.
-    leases: Mutex<HashMap<String, Lease>>,
-    scopes: RwLock<Vec<Scope>>,
+    tables: Mutex<HashMap<String, Arc<VendedTable>>>,
+    /// The candidate that each directory belongs to.
+    owners: RwLock<HashMap<String, Candidate>>,
+    /// The candidate that last read an external file in each directory.
+    external_readers: RwLock<HashMap<String, Candidate>>,
 }
 
-type Outcome = Shared<BoxFuture<'static, Result<()>>>;
+/// A source of credentials. `None` is the node.
+type Candidate = Option<Arc<VendedTable>>;
 
-#[derive(Default)]
-struct Lease {
-    /// `None` until a request has succeeded.
-    term: Option<Term>,
-    /// The latest request, finished or not.
-    renewal: Option<Renewal>,
+struct VendedTable {
+    grant: RenewingSecret<Arc<Grant>>,
+    /// The time and the result of the latest [`Storage::authorize_table`].
+    last_use: Mutex<Option<(Instant, Arc<Grant>)>>,
+    has_external_files: AtomicBool,
 }
 
-struct Renewal {
-    outcome: Outcome,
-    started_at: Instant,
-    /// The file that was about to be read.
-    file_url: String,
+/// One reply of the vendor, with its URLs in the form of [`normalize_url`].
+struct Grant {
+    directories: Vec<String>,
+    prefixes: Vec<(String, StoreAccess)>,
+    issued_at: Instant,
+    /// By the index in `prefixes` and the bucket's name.
+    buckets: Mutex<HashMap<(usize, String), Arc<Bucket>>>,
 }
 
-struct Term {
-    has_credentials: bool,
-    renew_at: Instant,
-    expires_at: Option<SystemTime>,
-}
+impl Grant {
+    async fn request(
+        vendor: Arc<dyn CredentialVendor>,
+        table_name: String,
+    ) -> Result<IssuedSecret<Arc<Self>>> {
+        let VendedCredentials { directories, prefixes, expires_at } =
+            vendor.vend_credentials(&table_name).await?;
+        let lifetime = expires_at.map_or(Duration::MAX, |time| {
+            time.duration_since(SystemTime::now()).unwrap_or_default().max(MIN_RENEWAL_INTERVAL)
+        });
+        let value = Arc::new(Self {
+            directories: directories.iter().map(|url| normalize_url(url)).collect(),
+            prefixes: prefixes.into_iter().map(|(url, it)| (normalize_url(&url), it)).collect(),
+            issued_at: Instant::now(),
+            buckets: Mutex::default(),
+        });
+        Ok(IssuedSecret { value, renewal_delay: MAX_RENEWAL_INTERVAL.min(lifetime / 2), lifetime })
+    }
 
-/// A directory, and the client that holds its credentials.
-struct Scope {
-    directory: Path,
-    credentials: Credentials,
-    bucket: Arc<Bucket>,
+    fn is_external(&self, key: &str) -> bool {
+        !self.directories.iter().any(|directory| key.starts_with(directory))
+    }
+
+    fn find_prefix(&self, key: &str) -> Option<usize> {
+        let indexes = (0..self.prefixes.len()).filter(|&it| key.starts_with(&self.prefixes[it].0));
+        indexes.max_by_key(|&index| self.prefixes[index].0.len())
+    }
+
+    fn get_bucket(&self, storage: &Storage, location: &Location, key: &str) -> Result<Arc<Bucket>> {
+        let Some(index) = self.find_prefix(key) else {
+            return storage.get_bucket(location, &StoreAccess::default());
+        };
+        let access = &self.prefixes[index].1;
+        if access.credentials.is_none() {
+            return storage.get_bucket(location, access);
+        }
+        let (mut buckets, bucket_key) =
+            (self.buckets.lock(), (index, location.authority.to_owned()));
+        if let Some(bucket) = buckets.get(&bucket_key) {
+            return Ok(bucket.clone());
+        }
+        Ok(buckets.entry(bucket_key).or_insert(storage.create_bucket(location, access)?).clone())
+    }
 }
 
 impl Vending {
-    /// Returns the client of the innermost directory that has credentials and holds `location`.
-    pub(crate) fn find_bucket(&self, location: &Location<'_>) -> Option<Arc<Bucket>> {
-        let scopes = self.scopes.read();
-        let matches = scopes.iter().filter(|scope| {
-            scope.bucket.is_match(location) && location.path.prefix_matches(&scope.directory)
-        });
-        Some(matches.max_by_key(|scope| scope.directory.as_ref().len())?.bucket.clone())
+    /// Returns the owner of the innermost directory that holds `key`.
+    fn find_owner(&self, key: &str) -> Option<Candidate> {
+        let owners = self.owners.read();
+        key.rmatch_indices('/').find_map(|(index, _)| owners.get(&key[..=index]).cloned())
+    }
+
+    /// Returns the candidates for an external file, the likeliest first.
+    fn list_candidates(&self, key: &str) -> Vec<Candidate> {
+        let rank_table = |table: &Arc<VendedTable>| {
+            let (time, grant) = table.last_use.lock().clone()?;
+            let is_candidate =
+                table.has_external_files.load(Relaxed) || grant.find_prefix(key).is_some();
+            is_candidate.then(|| (Reverse(time), table.clone()))
+        };
+        let mut tables = Vec::from_iter(self.tables.lock().values().filter_map(rank_table));
+        tables.sort_unstable_by_key(|(rank, _)| *rank);
+        let tables = tables.into_iter().take(MAX_CANDIDATE_COUNT).map(|(_, table)| Some(table));
+        tables.chain([None]).collect()
+    }
+
+    fn record_external_reader(&self, directory: &str, reader: Candidate) {
+        let mut readers = self.external_readers.write();
+        if readers.len() >= MAX_EXTERNAL_DIRECTORY_COUNT {
+            readers.clear();
+        }
+        readers.insert(directory.to_owned(), reader);
     }
 }
 
@@ -113,78 +188,109 @@ impl Storage {
         *self.inner.vending.vendor.write() = Some(vendor);
     }
 
+    /// Makes reads below the directory `url` use only the node's own credentials.
+    pub fn exclude_from_vending(&self, url: &str) {
+        let directory = format!("{}/", normalize_url(url).trim_end_matches('/'));
+        self.inner.vending.owners.write().insert(directory, None);
+    }
+
     /// Prepares for reads of a table, one of whose files is `file_url`. It waits only if there is a
     /// vendor and the table's credentials are missing or expired.
     pub async fn authorize_table(&self, table_name: &str, file_url: &str) -> Result<()> {
-        match self.check_lease(table_name, file_url) {
-            Some(outcome) => outcome.await,
-            None => Ok(()),
+        let Some(table) = self.get_vended_table(table_name) else { return Ok(()) };
+        let key = normalize_url(file_url);
+        // A table that was dropped and created again may be in another directory.
+        let has_moved =
+            |it: &Arc<Grant>| it.is_external(&key) && !table.has_external_files.load(Relaxed);
+        let grant = table.grant.replace_value_if(has_moved).await?;
+        table.has_external_files.fetch_or(grant.is_external(&key), Relaxed);
+        let mut last_use = table.last_use.lock();
+        if last_use.as_ref().is_none_or(|(_, previous)| !Arc::ptr_eq(previous, &grant)) {
+            let entries = grant.directories.iter().map(|it| (it.clone(), Some(table.clone())));
+            self.inner.vending.owners.write().extend(entries);
         }
+        *last_use = Some((Instant::now(), grant));
+        Ok(())
     }
 
-    /// Starts a renewal if one is due, and returns it if reads must wait for it.
-    fn check_lease(&self, table_name: &str, file_url: &str) -> Option<Outcome> {
+    fn get_vended_table(&self, table_name: &str) -> Option<Arc<VendedTable>> {
+        let vendor = self.inner.vending.vendor.read().clone()?;
+        let mut tables = self.inner.vending.tables.lock();
+        let table = tables.entry(table_name.to_owned()).or_insert_with_key(|name| {
+            let name = name.clone();
+            let request_grant = move || Grant::request(vendor.clone(), name.clone());
+            Arc::new(VendedTable {
+                grant: RenewingSecret::new(self.inner.runtime.clone(), request_grant),
+                last_use: Mutex::default(),
+                has_external_files: false.into(),
+            })
+        });
+        Some(table.clone())
+    }
+
+    /// Calls `read` with each client that may have access to `url`, until one has.
+    pub(crate) async fn read_authorized<T, F: Future<Output = Result<T>>>(
+        &self,
+        url: &str,
+        location: &Location<'_>,
+        read: impl Fn(Arc<Bucket>) -> F,
+    ) -> Result<T> {
         let vending = &self.inner.vending;
-        let vendor = vending.vendor.read().clone()?;
-        let is_in_scope =
-            |url: &str| Location::parse(url).is_ok_and(|it| vending.find_bucket(&it).is_some());
-        let is_covered = is_in_scope(file_url);
-        let mut leases = vending.leases.lock();
-        let lease = leases.entry(table_name.to_owned()).or_default();
-        let usable_term = lease.term.as_ref().filter(|term| {
-            (is_covered || !term.has_credentials)
-                && term.expires_at.is_none_or(|time| SystemTime::now() < time)
-        });
-        let may_renew = lease.renewal.as_ref().is_none_or(|latest| {
-            // A table that was dropped and created again may be in another directory.
-            let has_moved = !is_covered && is_in_scope(&latest.file_url);
-            latest.outcome.clone().now_or_never().is_some()
-                && (has_moved || latest.started_at.elapsed() >= MIN_RENEWAL_INTERVAL)
-        });
-        if may_renew && usable_term.is_none_or(|term| term.renew_at <= Instant::now()) {
-            let renewal = self.clone().renew_lease(vendor, table_name.to_owned());
-            let task = self.inner.runtime.spawn(renewal);
-            let outcome = task.map(|it| it.map_err(|error| Error::internal(error.to_string()))?);
-            lease.renewal = Some(Renewal {
-                outcome: outcome.boxed().shared(),
-                started_at: Instant::now(),
-                file_url: file_url.to_owned(),
-            });
+        if vending.vendor.read().is_none() {
+            return self.read_as(&None, location, url, &read).await;
         }
-        let renewal = lease.renewal.as_ref().filter(|_| usable_term.is_none());
-        renewal.map(|renewal| renewal.outcome.clone())
+        let key = &normalize_url(url);
+        if let Some(owner) = vending.find_owner(key) {
+            return self.read_as(&owner, location, key, &read).await;
+        }
+        let directory = key.rsplit_once('/').unwrap_or_default().0;
+        let last_reader = vending.external_readers.read().get(directory).cloned();
+        let mut best_error = None;
+        let others = std::iter::once_with(|| vending.list_candidates(key)).flatten();
+        for candidate in last_reader.into_iter().chain(others) {
+            match self.read_as(&candidate, location, key, &read).await {
+                Ok(value) => {
+                    vending.record_external_reader(directory, candidate);
+                    return Ok(value);
+                }
+                Err(error) if error.kind == ErrorKind::MissingFile => best_error = Some(error),
+                Err(error) if !error.kind.is_transient() => {
+                    best_error.get_or_insert(error);
+                }
+                // A node need not have credentials of its own.
+                Err(error) => {
+                    return Err(best_error.filter(|_| candidate.is_none()).unwrap_or(error));
+                }
+            }
+        }
+        Err(best_error.expect("the node is always a candidate"))
     }
 
-    async fn renew_lease(
-        self,
-        vendor: Arc<dyn CredentialVendor>,
-        table_name: String,
-    ) -> Result<()> {
-        let VendedCredentials { directories, expires_at } =
-            vendor.vend_credentials(&table_name).await?;
-        let lifetime = expires_at.map_or(Duration::MAX, |time| {
-            time.duration_since(SystemTime::now()).unwrap_or_default()
-        });
-        let renew_at = Instant::now() + MAX_RENEWAL_INTERVAL.min(lifetime / 2);
-        let term = Term { has_credentials: !directories.is_empty(), renew_at, expires_at };
-        for (url, credentials) in directories {
-            self.set_scope(&url, credentials)?;
+    /// Vended credentials need not state their expiry, so a rejection renews them.
+    async fn read_as<T, F: Future<Output = Result<T>>>(
+        &self,
+        candidate: &Candidate,
+        location: &Location<'_>,
+        key: &str,
+        read: &impl Fn(Arc<Bucket>) -> F,
+    ) -> Result<T> {
+        let Some(table) = candidate else {
+            return read(self.get_bucket(location, &StoreAccess::default())?).await;
+        };
+        let grant = table.grant.get_value().await?;
+        match read(grant.get_bucket(self, location, key)?).await {
+            Err(error)
+                if error.kind == ErrorKind::PermissionDenied
+                    && grant.issued_at.elapsed() >= MIN_RENEWAL_INTERVAL => {}
+            result => return result,
         }
-        self.inner.vending.leases.lock().entry(table_name).or_default().term = Some(term);
-        Ok(())
+        let grant = table.grant.replace_value_if(|current| Arc::ptr_eq(current, &grant)).await?;
+        read(grant.get_bucket(self, location, key)?).await
     }
+}
 
-    fn set_scope(&self, url: &str, credentials: Credentials) -> Result<()> {
-        let (location, scopes) = (Location::parse(url)?, &self.inner.vending.scopes);
-        let is_same =
-            |scope: &Scope| scope.bucket.is_match(&location) && scope.directory == location.path;
-        if scopes.read().iter().any(|scope| is_same(scope) && scope.credentials == credentials) {
-            return Ok(());
-        }
-        let bucket = self.create_bucket(&location, Some(&credentials))?;
-        let mut scopes = scopes.write();
-        scopes.retain(|scope| !is_same(scope));
-        scopes.push(Scope { directory: location.path, credentials, bucket });
-        Ok(())
-    }
+/// Gives all schemes of one provider the same spelling. `url` may be only a scheme.
+fn normalize_url(url: &str) -> String {
+    let (scheme, rest) = url.split_once(':').unwrap_or((url, ""));
+    format!("{:?}/{}", get_provider(scheme), rest.trim_start_matches('/'))
 }

@@ -51,8 +51,8 @@ async fn escaped_keys_are_read_as_written() {
         assert_eq!(storage.read(url).await.unwrap(), CONTENT);
         assert_eq!(storage.read_range(url, 2..5).await.unwrap(), "234");
         assert_eq!(storage.read_range(url, 2..2).await.unwrap(), "");
-        assert_eq!(storage.read_suffix_if_match(url, 3, None).await.unwrap(), "789");
-        assert_eq!(storage.read_suffix_if_match(url, 99, None).await.unwrap(), CONTENT);
+        assert_eq!(storage.read_suffix_if_match(url, 3, 10, None).await.unwrap(), "789");
+        assert_eq!(storage.read_suffix_if_match(url, 99, 10, None).await.unwrap(), CONTENT);
         assert_eq!(storage.head_optional(url).await.unwrap().unwrap().size, 10);
     }
 }

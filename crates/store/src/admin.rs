@@ -5,6 +5,7 @@ use s3s::Body;
 use serde::Serialize;
 use serde_json::Value;
 
+use crate::backend::{DeleteMarkers, MarkerRange};
 use crate::simulation::{Profile, Simulator};
 
 /// A bucket name cannot start with an underscore, so these paths never hide a bucket.
@@ -12,6 +13,7 @@ pub(crate) const PATH_PREFIX: &str = "/_shoal/";
 
 pub(crate) fn handle_request(
     simulator: &Simulator,
+    delete_markers: &DeleteMarkers,
     method: &Method,
     endpoint: &str,
     body: &[u8],
@@ -23,9 +25,17 @@ pub(crate) fn handle_request(
             Ok(profile) => create_response(StatusCode::OK, profile),
             Err(error) => create_error_response(StatusCode::BAD_REQUEST, &error.to_string()),
         },
+        (&Method::PUT, "delete-markers") => match serde_json::from_slice::<MarkerRange>(body) {
+            Ok(range) => {
+                delete_markers.set_range(&range);
+                create_response(StatusCode::OK, range)
+            }
+            Err(error) => create_error_response(StatusCode::BAD_REQUEST, &error.to_string()),
+        },
         _ => create_error_response(
             StatusCode::NOT_FOUND,
-            "expected GET /_shoal/counters, GET /_shoal/profile or PUT /_shoal/profile",
+            "expected GET /_shoal/counters, GET /_shoal/profile, PUT /_shoal/profile or \
+             PUT /_shoal/delete-markers",
         ),
     }
 }

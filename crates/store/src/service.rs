@@ -65,7 +65,13 @@ impl Service {
         let body = Body::from(body).store_all_limited(MAX_BODY_BYTES).await;
         let body = body.map_err(io::Error::other)?;
         if let Some(endpoint) = head.uri.path().strip_prefix(admin::PATH_PREFIX) {
-            return Ok(admin::handle_request(&self.simulator, &head.method, endpoint, &body));
+            return Ok(admin::handle_request(
+                &self.simulator,
+                &self.backend.delete_markers,
+                &head.method,
+                endpoint,
+                &body,
+            ));
         }
 
         let arrival = Instant::now();

@@ -1,7 +1,7 @@
-"""A real Superset connects, lists the tables and draws a time-series chart in Chromium.
+"""A real Superset lists tables and draws charts in Chromium, and Polars reads with its defaults.
 
-pytest collects this file only when it is named. `cargo xtask superset` installs Superset and runs
-it. SUPERSET_SCREENSHOT names a file for a picture of the chart.
+pytest collects this file only when it is named. `cargo xtask superset` installs both and runs it.
+SUPERSET_SCREENSHOT names a file for a picture of the last chart.
 """
 
 import json
@@ -10,17 +10,46 @@ import secrets
 import subprocess
 from collections import Counter
 from collections.abc import Iterator
+from pathlib import Path
 from shutil import which
+from uuid import UUID
 
+import pyarrow as pa
 import pytest
+from iceberg_views import create_view_metadata, register_view
 from playwright.sync_api import Page, sync_playwright
+from pyiceberg.catalog.sql import SqlCatalog
 
 from shoal_check.cluster import find_free_address, is_healthy, run_server
 
-from .tables import SHIPMENTS
+from .tables import SAMPLE_ROW, SHIPMENTS
 
 PASSWORD = secrets.token_hex()
 HOUR_MILLIS = 3_600_000
+TAGGED_ROW_COUNT = 400
+POLARS_SCRIPT = """
+import sys, polars
+polars.read_database_uri(*sys.argv[1:]).write_ipc_stream(sys.stdout.buffer)
+"""
+
+
+@pytest.fixture
+def sql_catalog_cluster(start_cluster, tmp_path):
+    """Its catalog has a view, and a table with a tag, a struct and a map."""
+    catalog = SqlCatalog("main", uri=f"sqlite:///{tmp_path}/sqlite", warehouse=tmp_path.as_uri())
+    catalog.create_namespace("freight")
+    cities = SHIPMENTS.select(["city"]).to_pylist()
+    rows = SHIPMENTS.append_column("origin", pa.array(cities))
+    rows = rows.append_column("labels", pa.array(cities, pa.map_(pa.string(), pa.string())))
+    table = catalog.create_table("freight.loads", rows.schema)
+    table.append(rows[:TAGGED_ROW_COUNT])
+    table.manage_snapshots().create_tag(table.current_snapshot().snapshot_id, "audited").commit()
+    table.append(rows[TAGGED_ROW_COUNT:])
+    texts = {"trino": "SELECT shipped_at FROM iceberg.freight.loads WHERE (city = 'Oslo')"}
+    metadata = create_view_metadata("freight", texts, {"shipped_at": "timestamptz"})
+    register_view(catalog, "freight", "oslo", metadata)
+    with start_cluster(catalog.properties["uri"]) as cluster:
+        yield cluster
 
 
 @pytest.fixture(scope="module")
@@ -76,6 +105,54 @@ def test_superset_lists_tables_and_draws_a_time_series(cluster, page):
     columns = call_api(page, f"dataset/{dataset_id}")["result"]["columns"]
     assert [column["column_name"] for column in columns if column["is_dttm"]] == ["shipped_at"]
 
+    assert draw_chart(page, dataset_id, "count(*)") == count_by_hour(SHIPMENTS.to_pylist())
+
+
+def test_superset_charts_a_view_a_tag_and_nested_columns(sql_catalog_cluster, page):
+    database = {"database_name": "views", "sqlalchemy_uri": sql_catalog_cluster.get_dsn()}
+    database_id = call_api(page, "database/", database)["id"]
+    tables = call_api(page, f"database/{database_id}/tables/?q=(schema_name:freight)")["result"]
+    assert {it["value"]: it["type"] for it in tables} == {"oslo": "view", "loads": "table"}
+
+    def create_dataset(name: str, **options) -> int:
+        dataset = {"database": database_id, "schema": "freight", "table_name": name}
+        return call_api(page, "dataset/", dataset | options)["id"]
+
+    rows = SHIPMENTS.to_pylist()
+    oslo_counts = count_by_hour([row for row in rows if row["city"] == "Oslo"])
+    assert draw_chart(page, create_dataset("oslo"), "count(*)") == oslo_counts
+
+    tagged_id = create_dataset("tagged", sql="SELECT * FROM loads FOR VERSION AS OF 'audited'")
+    assert draw_chart(page, tagged_id, "count(*)") == count_by_hour(rows[:TAGGED_ROW_COUNT])
+
+    metric = "count(*) FILTER (WHERE (origin).city = 'Oslo' AND labels['city'] = origin.city)"
+    assert draw_chart(page, create_dataset("loads"), metric) == oslo_counts
+
+    columns = call_api(page, f"dataset/{create_dataset('loads$snapshots')}")["result"]["columns"]
+    assert [column["column_name"] for column in columns if column["is_dttm"]] == ["committed_at"]
+
+
+def test_polars_reads_with_its_defaults(cluster):
+    def read_rows(sql: str) -> list[dict]:
+        python = Path(which("superset")).with_name("python")
+        output = subprocess.check_output([python, "-c", POLARS_SCRIPT, sql, cluster.get_dsn()])
+        return pa.ipc.open_stream(output).read_all().to_pylist()
+
+    assert read_rows("SELECT * FROM freight.shipments ORDER BY id") == SHIPMENTS.to_pylist()
+    assert read_rows("SELECT city FROM freight.shipments WHERE id < 0") == []
+    sql = "SELECT count(*) AS n, sum(id) AS total, avg(id) AS mean FROM freight.shipments"
+    assert read_rows(sql) == [{"n": 1000, "total": 499_500, "mean": 499.5}]
+    [sample] = read_rows("SELECT * FROM billing.samples")
+    assert tuple((sample | {"token": UUID(sample["token"])}).values()) == SAMPLE_ROW
+
+
+def count_by_hour(rows: list[dict]) -> Counter:
+    times = [row["shipped_at"] for row in rows if row["shipped_at"].day in (2, 3)]
+    return Counter(time.timestamp() // 3600 * HOUR_MILLIS for time in times)
+
+
+def draw_chart(page: Page, dataset_id: int, metric_sql: str) -> Counter:
+    """Return the value of `metric_sql` in each hour of two days."""
     time_filter = {
         "expressionType": "SIMPLE",
         "clause": "WHERE",
@@ -88,7 +165,7 @@ def test_superset_lists_tables_and_draws_a_time_series(cluster, page):
         "viz_type": "echarts_timeseries_line",
         "x_axis": "shipped_at",
         "time_grain_sqla": "PT1H",
-        "metrics": ["count"],
+        "metrics": [{"expressionType": "SQL", "sqlExpression": metric_sql, "label": "value"}],
         "adhoc_filters": [time_filter],
     }
     chart = {"slice_name": "Shipments per hour", "viz_type": parameters["viz_type"]}
@@ -97,10 +174,9 @@ def test_superset_lists_tables_and_draws_a_time_series(cluster, page):
     with page.expect_response(lambda response: "/chart/data" in response.url) as response:
         page.goto(f"/explore/?slice_id={chart_id}")
     assert response.value.ok, response.value.text()
-    points = {row["shipped_at"]: row["count"] for row in response.value.json()["result"][0]["data"]}
-    times = [time for time in SHIPMENTS["shipped_at"].to_pylist() if time.day in (2, 3)]
-    assert points == Counter(time.timestamp() // 3600 * HOUR_MILLIS for time in times)
+    rows = response.value.json()["result"][0]["data"]
     page.wait_for_selector(".echarts_timeseries_line canvas")
     if path := os.environ.get("SUPERSET_SCREENSHOT"):
         page.wait_for_timeout(3000)
         page.screenshot(path=path)
+    return Counter({row["shipped_at"]: row["value"] for row in rows})

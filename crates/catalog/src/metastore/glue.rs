@@ -11,6 +11,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_storage::{classify_error, create_aws_provider};
+use tokio::runtime::Handle;
 
 use super::http::{Response, collect_pages, create_client, send_request};
 use super::{Lookup, Metastore, PreviousLookup, RetryPolicy, create_service_error};
@@ -83,10 +84,11 @@ impl GlueCatalog {
             return Err(create_url_error("expected glue:// or glue://<account ID>"));
         }
         Ok(Self {
-            client: create_client()?,
+            client: create_client(Default::default())?,
             endpoint: endpoint.parse().map_err(|error| create_option_error("endpoint", error))?,
             region,
-            credentials: create_aws_provider(builder).map_err(classify_error)?,
+            credentials: create_aws_provider(builder, &Handle::current())
+                .map_err(classify_error)?,
             catalog_id: (!catalog_id.is_empty()).then(|| catalog_id.to_owned()),
             lookup_policy: RetryPolicy::with_hedging(),
             listing_policy: RetryPolicy::without_hedging(),

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::{Bytes, BytesMut};
 use chrono::DateTime;
-use reqwest::header::{ETAG, RETRY_AFTER};
+use reqwest::header::{ETAG, HeaderMap, RETRY_AFTER};
 use reqwest::redirect::Policy;
 use reqwest::{Client, RequestBuilder, StatusCode};
 use serde::Deserialize;
@@ -50,9 +50,9 @@ impl Response {
 }
 
 /// The client follows no redirect, which could carry a request's credentials to another host.
-pub(super) fn create_client() -> Result<Client> {
+pub(super) fn create_client(headers: HeaderMap) -> Result<Client> {
     let builder = Client::builder().user_agent(concat!("shoal/", env!("CARGO_PKG_VERSION")));
-    builder.redirect(Policy::none()).build().map_err(convert_error)
+    builder.default_headers(headers).redirect(Policy::none()).build().map_err(convert_error)
 }
 
 /// Returns a response of any status.

@@ -42,7 +42,7 @@ impl RetryPolicy {
     pub(super) async fn send_with_delay<T, F>(
         &self,
         send: impl Fn() -> F,
-        get_retry_delay: impl Fn() -> Duration,
+        get_retry_delay: impl Fn() -> Duration + Sync,
     ) -> Result<T>
     where
         F: Future<Output = Result<T>>,

@@ -36,6 +36,21 @@ async fn second_hedge_rescues_two_stalled_requests() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn throttled_hedges_of_a_stalled_request_are_retried() {
+    let start = Instant::now();
+    let respond = |index| async move {
+        match index {
+            0 => pending().await,
+            1..5 => Err(Error::new(ErrorKind::Unavailable, "429")),
+            _ => Ok(()),
+        }
+    };
+    let outcome = run_operation(&Policy::new(true), RequestClass::Metadata, respond).await;
+    assert_eq!(outcome, (Ok(()), 6));
+    assert!(start.elapsed() < Duration::from_secs(1));
+}
+
+#[tokio::test(start_paused = true)]
 async fn budget_limits_hedges_when_every_request_is_slow() {
     const OPERATION_COUNT: usize = 5000;
     let policy = Policy::new(true);
@@ -54,7 +69,9 @@ async fn transient_errors_are_retried_until_the_deadline() {
     let respond = |_| std::future::ready(Err(error.clone()));
     let (result, _) = run_operation(&Policy::new(true), RequestClass::List, respond).await;
     assert_eq!(result, Err(error));
-    assert!((RETRY_DURATION..=RETRY_DURATION + MAX_BACKOFF * 2).contains(&start.elapsed()));
+    assert!(
+        (RETRY_DURATION..=RETRY_DURATION + shoal_retry::MAX_BACKOFF * 2).contains(&start.elapsed())
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,5 +1,6 @@
 //! The S3 operations, on files.
 
+mod delete_markers;
 mod files;
 mod listing;
 mod multipart;
@@ -17,6 +18,7 @@ use s3s::dto::*;
 use s3s::validation::NameValidation;
 use s3s::{Body, S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 
+pub(crate) use self::delete_markers::{DeleteMarkers, MarkerRange};
 pub(crate) use self::files::BucketNameValidation;
 use self::files::{Files, WriteCondition, compute_etag, convert_io_error, is_match};
 use self::listing::{ListQuery, encode_key};
@@ -32,11 +34,16 @@ type Reply<T> = S3Result<S3Response<T>>;
 pub(crate) struct Backend {
     files: Arc<Files>,
     uploads: Arc<Uploads>,
+    pub(crate) delete_markers: Arc<DeleteMarkers>,
 }
 
 impl Backend {
     pub(crate) fn open(root: PathBuf, has_aliases: bool) -> io::Result<Self> {
-        Ok(Self { files: Arc::new(Files::open(root, has_aliases)?), uploads: Arc::default() })
+        Ok(Self {
+            files: Arc::new(Files::open(root, has_aliases)?),
+            uploads: Arc::default(),
+            delete_markers: Arc::default(),
+        })
     }
 
     pub(crate) fn is_read_of_existing_object(&self, request: &RequestSummary<'_>) -> bool {
@@ -196,6 +203,7 @@ impl S3 for Backend {
         request: S3Request<DeleteObjectInput>,
     ) -> Reply<DeleteObjectOutput> {
         let DeleteObjectInput { bucket, key, if_match, .. } = request.input;
+        self.delete_markers.record_delete(&bucket, &key);
         let condition = WriteCondition { if_match, if_none_match: None };
         self.run_blocking(move |files| {
             files.delete(&bucket, &key, &condition).map(|()| Default::default())
@@ -208,6 +216,7 @@ impl S3 for Backend {
         request: S3Request<DeleteObjectsInput>,
     ) -> Reply<DeleteObjectsOutput> {
         let DeleteObjectsInput { bucket, delete, .. } = request.input;
+        delete.objects.iter().for_each(|it| self.delete_markers.record_delete(&bucket, &it.key));
         self.run_blocking(move |files| {
             files.find_bucket(&bucket)?;
             let (mut deleted, mut errors) = (Vec::new(), Vec::new());
@@ -230,6 +239,7 @@ impl S3 for Backend {
 
     async fn list_objects(&self, request: S3Request<ListObjectsInput>) -> Reply<ListObjectsOutput> {
         let input = request.input;
+        self.delete_markers.delay_listing(&input.bucket, input.prefix.as_deref()).await;
         self.run_blocking(move |files| {
             let query = ListQuery {
                 prefix: input.prefix.as_deref().unwrap_or(""),
@@ -261,6 +271,7 @@ impl S3 for Backend {
         request: S3Request<ListObjectsV2Input>,
     ) -> Reply<ListObjectsV2Output> {
         let input = request.input;
+        self.delete_markers.delay_listing(&input.bucket, input.prefix.as_deref()).await;
         self.run_blocking(move |files| {
             let token = input.continuation_token.as_deref();
             let last_key =

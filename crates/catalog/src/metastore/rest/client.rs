@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use reqwest::header::{HeaderMap, HeaderName, HeaderValue};
 use reqwest::{Client, StatusCode, Url};
 use serde::Deserialize;
 use serde_json::Value;
@@ -12,9 +13,10 @@ use shoal_core::{ErrorKind, Result};
 use tokio::sync::OnceCell;
 
 use super::oauth::TokenSource;
+use crate::CatalogOptions;
 use crate::metastore::http::{Response, create_client, send_request};
 use crate::metastore::{RetryPolicy, create_service_error};
-use crate::options::create_url_error;
+use crate::options::{create_option_error, create_url_error};
 
 const RESERVED_CHARACTERS: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
@@ -35,8 +37,8 @@ pub(super) struct RestClient {
 
 #[derive(Deserialize)]
 pub(super) struct ServerConfig {
-    defaults: Option<HashMap<String, Value>>,
-    overrides: Option<HashMap<String, Value>>,
+    pub(super) defaults: Option<HashMap<String, Value>>,
+    pub(super) overrides: Option<HashMap<String, Value>>,
     endpoints: Option<Vec<String>>,
 }
 
@@ -67,11 +69,7 @@ impl ServerConfig {
 
 impl RestClient {
     /// `url` may have a `warehouse` parameter, which takes precedence.
-    pub(super) fn new(
-        url: &str,
-        mut warehouse: Option<String>,
-        tokens: TokenSource,
-    ) -> Result<Self> {
+    pub(super) fn new(url: &str, options: &CatalogOptions, headers: HeaderMap) -> Result<Self> {
         let mut url = Url::parse(url).map_err(create_url_error)?;
         let has_other_parameter = url.query_pairs().any(|(key, _)| key != "warehouse");
         if has_other_parameter || !url.username().is_empty() || url.password().is_some() {
@@ -79,15 +77,16 @@ impl RestClient {
                 "credentials, and options other than warehouse, belong in [catalog] of --config";
             return Err(create_url_error(cause));
         }
-        warehouse = url.query_pairs().next().map(|(_, value)| value.into_owned()).or(warehouse);
+        let warehouse = url.query_pairs().next().map(|(_, value)| value.into_owned());
         url.set_query(None);
         url.set_fragment(None);
         let api_url = format!("{}/v1", url.as_str().trim_end_matches('/'));
+        let client = create_client(headers)?;
         Ok(Self {
-            client: create_client()?,
+            tokens: TokenSource::new(options, client.clone(), &api_url)?,
+            client,
             api_url,
-            warehouse,
-            tokens,
+            warehouse: warehouse.or(options.get_option("warehouse")),
             config: OnceCell::new(),
             default_policy: RetryPolicy::without_hedging(),
         })
@@ -132,7 +131,7 @@ impl RestClient {
         header: Option<(&str, &str)>,
     ) -> Result<Option<Response>> {
         let send_authenticated = async |rejected_token: Option<String>| {
-            let token = self.tokens.get_token(&self.client, &self.api_url, rejected_token).await?;
+            let token = self.tokens.get_token(rejected_token).await?;
             let mut request = self.client.get(url).query(query);
             if let Some((name, value)) = header {
                 request = request.header(name, value);
@@ -153,6 +152,18 @@ impl RestClient {
         };
         policy.send_with_delay(send, || std::mem::take(&mut *retry_delay.lock())).await
     }
+}
+
+/// Removes the options `header.<name>` from `options`, and returns them as headers.
+pub(super) fn take_headers(options: &mut CatalogOptions) -> Result<HeaderMap> {
+    const PREFIX: &str = "header.";
+    let parse_header = |(key, value): (String, String)| {
+        let name = HeaderName::try_from(&key[PREFIX.len()..]);
+        let mut value = HeaderValue::try_from(value).map_err(|it| create_option_error(&key, it))?;
+        value.set_sensitive(true);
+        Ok((name.map_err(|error| create_option_error(&key, error))?, value))
+    };
+    options.take_prefixed(PREFIX).into_iter().map(parse_header).collect()
 }
 
 fn check_status(response: Response, token: Option<&str>) -> Result<Option<Response>> {

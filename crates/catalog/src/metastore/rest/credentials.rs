@@ -5,7 +5,12 @@ use std::time::{Duration, SystemTime};
 
 use serde::Deserialize;
 use serde_json::Value;
-use shoal_storage::{Credentials, VendedCredentials};
+use shoal_storage::{Credentials, StoreAccess, VendedCredentials};
+
+use super::client::ServerConfig;
+
+const ENDPOINT_KEY: &str = "s3.endpoint";
+const REGION_KEYS: [&str; 2] = ["s3.region", "client.region"];
 
 /// The table properties that move files out of the table's location.
 const LOCATION_PROPERTIES: [&str; 2] = ["write.data.path", "write.metadata.path"];
@@ -18,7 +23,7 @@ const EXPIRY_KEYS: [&str; 4] = [
     "expiration-time",
 ];
 
-type Properties = BTreeMap<String, Value>;
+pub(super) type Properties = BTreeMap<String, Value>;
 
 #[derive(Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -41,48 +46,63 @@ struct PrefixCredentials {
     config: Properties,
 }
 
-/// A prefix may be as short as `s3`, although the credentials are valid for one table only. Such a
-/// prefix is narrowed to the table's directories, so that it does not capture other tables' reads.
-pub(super) fn parse_credentials(table: DelegatedTable) -> VendedCredentials {
+/// `properties` are the catalog's, which the table's override.
+pub(super) fn parse_credentials(
+    table: DelegatedTable,
+    mut properties: Properties,
+) -> VendedCredentials {
+    properties.extend(table.config.unwrap_or_default());
     let entries = table.storage_credentials.unwrap_or_default();
     let table_properties = table.metadata.properties.unwrap_or_default();
     let moved = LOCATION_PROPERTIES.iter().filter_map(|&key| table_properties.get(key)?.as_str());
     let format_directory = |url: &str| format!("{}/", url.trim_end_matches('/'));
-    let mut directories =
+    let directories =
         Vec::from_iter(moved.chain([&*table.metadata.location]).map(format_directory));
-    for entry in &entries {
-        if !directories.iter().any(|directory| directory.starts_with(&entry.prefix)) {
-            directories.push(format_directory(&entry.prefix));
-        }
-    }
 
+    // An Azure token is specific to an account, which a bare scheme does not name.
+    let containers = directories.iter().filter(|url| url.contains('@'));
+    let containers = containers.map(|url| url.split_inclusive('/').take(3).collect());
+    let prefixes = ["s3", "gs"].map(String::from).into_iter().chain(containers);
     let mut vended = VendedCredentials::default();
-    for directory in directories {
-        let matches = entries.iter().filter(|entry| directory.starts_with(&entry.prefix));
+    for prefix in prefixes.chain(entries.iter().map(|entry| entry.prefix.clone())) {
+        let matches = entries.iter().filter(|entry| prefix.starts_with(&entry.prefix));
         let best_match = matches.max_by_key(|entry| entry.prefix.len());
-        let mut properties = table.config.clone().unwrap_or_default();
+        let mut properties = properties.clone();
         properties.extend(best_match.into_iter().flat_map(|entry| entry.config.clone()));
-        if let Some(credentials) = select_credentials(&directory, &properties) {
-            vended.expires_at = vended.expires_at.into_iter().chain(find_expiry(&properties)).min();
-            vended.directories.push((directory, credentials));
-        }
+        let credentials = select_credentials(&prefix, &properties);
+        let expiry = credentials.as_ref().and(find_expiry(&properties));
+        vended.expires_at = vended.expires_at.into_iter().chain(expiry).min();
+        let get_property = |key| Some(properties.get(key)?.as_str()?.to_owned());
+        let s3_region = REGION_KEYS.into_iter().find_map(get_property);
+        let access =
+            StoreAccess { credentials, s3_endpoint: get_property(ENDPOINT_KEY), s3_region };
+        vended.prefixes.push((prefix, access));
     }
-    vended
+    VendedCredentials { directories, ..vended }
+}
+
+/// Returns the storage properties of `/v1/config`. The node's own settings replace its `defaults`.
+pub(super) fn merge_catalog_properties(config: &ServerConfig) -> Properties {
+    let node = StoreAccess::from_environment();
+    let defaults = config.defaults.iter().flatten().filter(|(key, _)| {
+        *key == ENDPOINT_KEY && node.s3_endpoint.is_none()
+            || REGION_KEYS.contains(&key.as_str()) && node.s3_region.is_none()
+    });
+    let properties = defaults.chain(config.overrides.iter().flatten());
+    properties.map(|(key, value)| (key.clone(), value.clone())).collect()
 }
 
 fn select_credentials(url: &str, properties: &Properties) -> Option<Credentials> {
     let get_property = |key: &str| Some(properties.get(key)?.as_str()?.to_owned());
-    let (scheme, address) = url.split_once("://")?;
+    let (scheme, address) = url.split_once("://").unwrap_or((url, ""));
     match scheme {
         "s3" | "s3a" | "s3n" => Some(Credentials::S3 {
             access_key_id: get_property("s3.access-key-id")?,
             secret_access_key: get_property("s3.secret-access-key")?,
             session_token: get_property("s3.session-token"),
-            endpoint: get_property("s3.endpoint"),
-            region: get_property("s3.region").or_else(|| get_property("client.region")),
         }),
         "gs" => Some(Credentials::Google { token: get_property("gcs.oauth2.token")? }),
-        "abfs" | "abfss" => {
+        "abfs" | "abfss" | "wasb" | "wasbs" => {
             let host = address.split('/').next()?.split_once('@')?.1;
             let mut names = [host, host.split('.').next()?].into_iter();
             let sas_token =
@@ -107,7 +127,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn each_directory_gets_the_credentials_of_its_longest_prefix() {
+    fn each_prefix_gets_the_credentials_of_its_longest_entry() {
         let table = json!({
             "metadata": {
                 "location": "gs://lake/t",
@@ -121,17 +141,20 @@ mod tests {
                 {"prefix": "s3", "config": {}},
             ],
         });
-        let vended = parse_credentials(serde_json::from_value(table).unwrap());
+        let vended = parse_credentials(serde_json::from_value(table).unwrap(), Properties::new());
         let google = |token: &str| Credentials::Google { token: token.to_owned() };
         let expected = [
             (
-                "abfss://c@account.dfs.core.windows.net/t/",
+                "abfss://c@account.dfs.core.windows.net/",
                 Credentials::Azure { sas_token: "sas".into() },
             ),
-            ("gs://lake/t/", google("long")),
+            ("gs", google("short")),
+            ("gs://lake/", google("long")),
             ("gs://imported/", google("other")),
         ];
-        assert!(vended.directories == expected.map(|(url, it)| (url.to_owned(), it)));
+        let actual =
+            vended.prefixes.iter().filter_map(|(url, it)| Some((&**url, it.credentials.clone()?)));
+        assert!(BTreeMap::from_iter(actual) == expected.into());
         assert_eq!(vended.expires_at, Some(SystemTime::UNIX_EPOCH + Duration::from_millis(9)));
     }
 
@@ -142,7 +165,10 @@ mod tests {
         for input in shoal_fuzz::generate_inputs(&[valid], 20_000) {
             if let Ok(table) = serde_json::from_slice(&input) {
                 assert!(
-                    parse_credentials(table).directories.iter().all(|(url, _)| url.ends_with('/'))
+                    parse_credentials(table, Properties::new())
+                        .directories
+                        .iter()
+                        .all(|url| url.ends_with('/'))
                 );
             }
         }

@@ -17,9 +17,8 @@ use shoal_core::{ErrorKind, Result};
 use shoal_storage::{CredentialVendor, Storage, VendedCredentials};
 use tokio::runtime::Handle;
 
-use self::client::RestClient;
-use self::credentials::parse_credentials;
-use self::oauth::{ClientCredentials, TokenSource};
+use self::client::{RestClient, take_headers};
+use self::credentials::{merge_catalog_properties, parse_credentials};
 use self::restrictions::{PLANNING_MODE_KEY, Restrictions};
 use super::http::{Response, collect_pages};
 use super::{Lookup, Metastore, PreviousLookup, RetryPolicy};
@@ -31,6 +30,19 @@ const LEVEL_SEPARATOR: &str = "\u{1f}";
 
 /// Bounds the listing of a server that invents a child for every namespace.
 const MAX_NAMESPACE_DEPTH: usize = 8;
+
+const OPTION_KEYS: [&str; 10] = [
+    "storage_credentials",
+    "warehouse",
+    "token",
+    "client_id",
+    "client_secret",
+    "token_url",
+    "scope",
+    "audience",
+    "resource",
+    "header.<name>",
+];
 
 pub(crate) struct RestCatalog {
     client: RestClient,
@@ -66,36 +78,11 @@ impl RestCatalog {
         options: &CatalogOptions,
         storage: &Storage,
     ) -> Result<Arc<Self>> {
-        let [warehouse, token, client_id, client_secret, token_url, scope, storage_credentials] =
-            options.get_options(
-                "a REST catalog",
-                [
-                    "warehouse",
-                    "token",
-                    "client_id",
-                    "client_secret",
-                    "token_url",
-                    "scope",
-                    "storage_credentials",
-                ],
-            )?;
-        let tokens = match (token, client_secret) {
-            (Some(_), Some(_)) => {
-                return Err(create_option_error("token", "conflicts with client_secret"));
-            }
-            (None, Some(client_secret)) => TokenSource::from_client(ClientCredentials::new(
-                client_id,
-                client_secret,
-                token_url,
-                scope,
-            )?),
-            (_, None) if client_id.or(token_url).or(scope).is_some() => {
-                return Err(create_option_error("client_secret", "missing key"));
-            }
-            (token, None) => TokenSource::Fixed(token),
-        };
+        let mut options = options.clone();
+        let headers = take_headers(&mut options)?;
+        let [storage_credentials, ..] = options.get_options("a REST catalog", OPTION_KEYS)?;
         let catalog = Arc::new(Self {
-            client: RestClient::new(url, warehouse, tokens)?,
+            client: RestClient::new(url, &options, headers)?,
             lookup_policy: RetryPolicy::with_hedging(),
         });
         match storage_credentials.as_deref() {
@@ -272,12 +259,19 @@ impl CredentialVendor for RestCatalog {
         // Both parts of the name may have dots, though a table's seldom does.
         for (index, _) in table_name.rmatch_indices('.') {
             let (namespace, name) = (&table_name[..index], &table_name[index + 1..]);
-            if let Some(response) =
-                self.load_table(policy, namespace, name, query, delegation).await?
-            {
+            let response = match self.load_table(policy, namespace, name, query, delegation).await {
+                // Polaris answers 400 for a store that has no STS.
+                Err(error) if error.kind == ErrorKind::InvalidParameter => {
+                    tracing::debug!(%error, table_name, "the catalog vends no credentials");
+                    self.load_table(policy, namespace, name, query, None).await?
+                }
+                response => response?,
+            };
+            if let Some(response) = response {
                 let planning_mode = self.get_planning_mode().await?;
                 response.parse_body::<Restrictions>()?.check_table(table_name, planning_mode)?;
-                return Ok(parse_credentials(response.parse_body()?));
+                let properties = merge_catalog_properties(self.client.load_config().await?);
+                return Ok(parse_credentials(response.parse_body()?, properties));
             }
         }
         Ok(VendedCredentials::default())

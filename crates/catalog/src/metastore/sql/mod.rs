@@ -44,9 +44,10 @@ impl SqlCatalog {
 
     /// `address` follows `postgres://`.
     pub(crate) fn open_postgres(address: &str, options: &CatalogOptions) -> Result<Self> {
-        let [name, password] = options.get_options("PostgreSQL", ["name", "password"])?;
+        let [name, password, ca_file] =
+            options.get_options("PostgreSQL", ["name", "password", "ca_file"])?;
         Ok(Self {
-            database: Box::new(PostgresDatabase::new(address, password)?),
+            database: Box::new(PostgresDatabase::new(address, password, ca_file)?),
             name,
             policy: RetryPolicy::without_hedging(),
         })

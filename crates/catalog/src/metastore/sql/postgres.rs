@@ -2,26 +2,34 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use rustls_platform_verifier::BuilderVerifierExt;
 use shoal_core::{Error, ErrorKind, Result};
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep_until};
 use tokio_postgres::config::{Host, SslMode};
 use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{Client, Config};
 use tokio_postgres_rustls::MakeRustlsConnect;
-use tokio_rustls::rustls::ClientConfig;
 use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
+use tokio_rustls::rustls::pki_types::CertificateDer;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Database, Row};
 use crate::metastore::{create_service_error, describe_error};
-use crate::options::create_url_error;
+use crate::options::{create_option_error, create_url_error};
 
 /// Small, because every node of a cluster connects.
 const MAX_CONNECTIONS: usize = 2;
+
+/// In a cluster of hundreds, a node's lookups are seconds apart, and PostgreSQL's default limit is
+/// 100 connections.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A client, and the task that owns its socket.
 type Connection = (Client, AbortOnDropHandle<Result<(), tokio_postgres::Error>>);
@@ -31,12 +39,17 @@ pub(super) struct PostgresDatabase {
     tls: MakeRustlsConnect,
     permits: Semaphore,
     /// A query returns its connection only if it succeeds, so that none is reused after a timeout.
-    idle_connections: Mutex<Vec<Connection>>,
+    /// Each has the time at which it is closed.
+    idle_connections: Arc<Mutex<Vec<(Connection, Instant)>>>,
 }
 
 impl PostgresDatabase {
     /// Unlike in libpq, a certificate is always verified, and a remote host needs TLS by default.
-    pub(super) fn new(address: &str, password: Option<String>) -> Result<Self> {
+    pub(super) fn new(
+        address: &str,
+        password: Option<String>,
+        ca_file: Option<String>,
+    ) -> Result<Self> {
         let url = format!("postgres://{address}").replace("sslmode=verify-full", "sslmode=require");
         // The parser's message may quote a part of the password.
         let mut config: Config = url.parse().map_err(|_| {
@@ -51,20 +64,35 @@ impl PostgresDatabase {
         if let Some(password) = password {
             config.password(password);
         }
+        let roots = ca_file.map(|path| read_roots(&path)).transpose();
+        let roots = roots.map_err(|error| create_option_error("ca_file", error))?;
         let tls = ClientConfig::builder_with_provider(Arc::new(default_provider()))
             .with_safe_default_protocol_versions()
-            .and_then(BuilderVerifierExt::with_platform_verifier)
+            .and_then(|builder| match roots {
+                Some(roots) => Ok(builder.with_root_certificates(roots)),
+                None => builder.with_platform_verifier(),
+            })
             .map_err(|error| create_service_error(ErrorKind::InvalidParameter, error))?;
         Ok(Self {
             config,
             tls: MakeRustlsConnect::new(tls.with_no_client_auth()),
             permits: Semaphore::new(MAX_CONNECTIONS),
-            idle_connections: Mutex::default(),
+            idle_connections: Arc::default(),
         })
     }
 
+    fn return_connection(&self, connection: Connection) {
+        let (connections, close_at) =
+            (self.idle_connections.clone(), Instant::now() + IDLE_TIMEOUT);
+        connections.lock().push((connection, close_at));
+        tokio::spawn(async move {
+            sleep_until(close_at).await;
+            connections.lock().retain(|(_, time)| *time > close_at);
+        });
+    }
+
     async fn take_connection(&self) -> Result<Connection> {
-        if let Some(connection) = self.idle_connections.lock().pop() {
+        if let Some((connection, _)) = self.idle_connections.lock().pop() {
             return Ok(connection);
         }
         let (client, socket) =
@@ -82,9 +110,17 @@ impl Database for PostgresDatabase {
             parameters.iter().map(|value| (value as &(dyn ToSql + Sync), Type::TEXT)).collect();
         // One round trip and no named statement, which also suits connection poolers.
         let rows = connection.0.query_typed(sql, &parameters).await.map_err(convert_error)?;
-        self.idle_connections.lock().push(connection);
+        self.return_connection(connection);
         Ok(rows.iter().map(convert_row).collect())
     }
+}
+
+fn read_roots(path: &str) -> Result<RootCertStore, Box<dyn std::error::Error>> {
+    let mut roots = RootCertStore::empty();
+    for certificate in CertificateDer::pem_file_iter(path)? {
+        roots.add(certificate?)?;
+    }
+    if roots.is_empty() { Err(format!("{path} has no PEM certificate").into()) } else { Ok(roots) }
 }
 
 fn convert_row(row: &tokio_postgres::Row) -> Row {
