@@ -122,6 +122,18 @@ def test_script_stops_at_the_first_error(run_shell, sql, expected):
     assert expected in result.stderr
 
 
+def test_script_may_start_with_a_byte_order_mark(run_shell):
+    result = run_shell("--format", "csv", input="\ufeffSELECT 1 AS a;")
+
+    assert (result.returncode, result.stdout) == (0, "a\n1\n")
+
+
+def test_syntax_error_names_its_line_in_the_script(run_shell):
+    result = run_shell(input="SELECT\n1;\nSELECT 2,\n  3 4;\n")
+
+    assert "Line: 4, Column: 5" in result.stderr
+
+
 def test_explain_prints_the_plan_and_analyze_also_the_profile(run_shell):
     plan = run_shell("-c", "EXPLAIN SELECT 1 / 0 + random()")
     profile = run_shell("-c", "EXPLAIN ANALYZE SELECT 6 * 7")

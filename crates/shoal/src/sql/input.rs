@@ -8,6 +8,7 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token, Tokenizer};
 use rustyline::DefaultEditor;
 use rustyline::error::ReadlineError;
+use shoal_core::Error;
 use tokio::io::{AsyncBufReadExt, BufReader};
 
 use super::progress::print_notice;
@@ -15,22 +16,39 @@ use super::shell::Shell;
 
 /// In the home directory.
 const HISTORY_FILE_NAME: &str = ".shoal_history";
+const BYTE_ORDER_MARK: char = '\u{feff}';
 const QUIT_COMMANDS: [&str; 3] = ["\\q", "quit", "exit"];
 
 /// Runs the statements on standard input as they arrive, and stops at the first error. The last
 /// one needs no semicolon.
 pub(super) async fn run_script(shell: &mut Shell) -> Result<()> {
     let mut input = BufReader::new(tokio::io::stdin());
-    let mut sql = String::new();
+    let (mut sql, mut finished_line_count) = (String::new(), 0);
     loop {
         let line_start = sql.len();
-        if shell.run_until_interrupt(input.read_line(&mut sql)).await?? == 0 {
-            return shell.run_statements(&sql).await;
+        let is_at_end = shell.run_until_interrupt(input.read_line(&mut sql)).await?? == 0;
+        if is_at_end || sql[line_start..].contains(';') && is_complete(&sql) {
+            let text = sql.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&sql);
+            let statements =
+                shoal_sql::parse(text).map_err(|it| shift_line(it, finished_line_count));
+            shell.run_parsed_statements(statements?).await?;
+            finished_line_count += std::mem::take(&mut sql).lines().count();
         }
-        if sql[line_start..].contains(';') && is_complete(&sql) {
-            shell.run_statements(&std::mem::take(&mut sql)).await?;
+        if is_at_end {
+            return Ok(());
         }
     }
+}
+
+/// Adds `line_count` to the line number at the end of a syntax error.
+fn shift_line(mut error: Error, line_count: usize) -> Error {
+    if let Some((start, location)) = error.message.rsplit_once("Line: ")
+        && let Some((line, column)) = location.split_once(',')
+        && let Ok(line) = line.parse::<usize>()
+    {
+        error.message = format!("{start}Line: {},{column}", line + line_count);
+    }
+    error
 }
 
 /// Runs the interactive shell, which reports an error and continues.

@@ -31,7 +31,11 @@ impl Shell {
 
     /// Stops at the first error. Runs nothing if any statement has a syntax error.
     pub(super) async fn run_statements(&mut self, sql: &str) -> Result<()> {
-        for statement in shoal_sql::parse(sql)? {
+        self.run_parsed_statements(shoal_sql::parse(sql)?).await
+    }
+
+    pub(super) async fn run_parsed_statements(&mut self, statements: Vec<Statement>) -> Result<()> {
+        for statement in statements {
             match statement {
                 Statement::Query(query) => self.run_query(query.get_text()).await?,
                 Statement::Explain { query, analyze, .. } => {
