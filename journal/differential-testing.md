@@ -123,3 +123,25 @@ Five safeguards could at first be removed without failing a test. Two of them on
 | A series always yields a column | The planner already moves the projection out of the series. | Deleted |
 | Dynamic filters are off | No scan accepts one, so we deleted all four settings. Then 5 of 12,000 generated queries failed: a join above a sort did get a filter, and could not swap its inputs. | The one for joins is back, with a test. |
 | Only inner and right joins share a hash table | A constant is a build side of the whole stage even if the join preserves it, so a second attempt would reuse its marks. | Kept, with a test |
+
+## The last errors in 100,000
+
+| Query | First guess | Cause | Fix |
+|---|---|---|---|
+| `XX000`: intervals of `Int32` and `Int64` | A fault in statistics | Merging nested unions dropped a qualifier, so a filter passed a cast unchanged. The estimate was only the first to notice. With a date and an instant, or two columns of one name, the rows were silently wrong. | The inputs are renamed first. |
+| A window's input "does not satisfy order requirements" | A missing sort | After `k % 4 = k`, DataFusion rewrites `k` to `k % 4` once more at each look. Two earlier workarounds had fed its final check sorts that nothing needed. | The check never sees the plan, and a window gets a barrier. |
+| Two timeouts | Deep correlation | Cross products below joins on keys. Unnesting also left `a.k = o.k AND b.k = o.k` as a product of `a` and `b`, grouped by both keys. | Products move up, and the second condition becomes `a.k = b.k`. |
+| A timeout on 1,400 rows | A lost task | Concatenated slices of a string array list its buffers once for each slice, and every window and join of a chain multiplied the list. | Long lists are pruned between operators. |
+
+Ignoring errors in estimates, which was the plan for the first, would have hidden a wrong answer. The generator saw only
+the error because the operands of its unions differ in nothing but the width of integers.
+
+## The sixteen differences in PostgreSQL's regression queries
+
+Eleven came from using the files of a later version than the server, which test fixes that it lacks. Four were ties. Reordered
+tables had not shown them: PostgreSQL's sort or hash table happened to give the same order, or the rows were inline. Three
+shuffles of a derived table were still too few for one query, so there are 16. The last was `3.0` for `3` inside a row, where the
+tool compared text and not, as for columns, values.
+
+A rerun after an unrelated change refused two more queries: equal subqueries were recognised by the address of their table
+source, which had become a new object for each mention.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
+use datafusion::datasource::source_as_provider;
 use datafusion::functions_aggregate::expr_fn::array_agg;
 use datafusion::logical_expr::expr::{SetQuantifier, in_subquery_tuple_values};
 use datafusion::logical_expr::utils::conjunction;
@@ -341,7 +342,8 @@ fn is_repetition(first: &Expr, second: &Expr) -> bool {
         let mut sources = Vec::new();
         let is_volatile = any_operator(&get_subquery(expr)?.subquery, |operator| {
             if let LogicalPlan::TableScan(scan) = operator {
-                sources.push(Arc::as_ptr(&scan.source).addr());
+                sources
+                    .push(source_as_provider(&scan.source).ok().map(|it| Arc::as_ptr(&it).addr()));
             }
             any_expression(operator, Expr::is_volatile)
         });

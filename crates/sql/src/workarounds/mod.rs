@@ -105,3 +105,14 @@ pub(crate) fn replace_rule<Rule: NamedRule>(
     let expand = |rule| if has_name(&rule) { replace(rule) } else { vec![rule] };
     *rules = rules.drain(..).flat_map(expand).collect();
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "no optimiser rule called \"renamed\"")]
+    fn guard_of_a_renamed_rule_fails() {
+        replace_rule(&mut Optimizer::new().rules, "renamed", |_| Vec::new());
+    }
+}
