@@ -8,7 +8,7 @@ from dataclasses import asdict
 from pathlib import Path
 
 from shoal_panels.cases import list_rounds
-from shoal_panels.measurement import measure_rounds
+from shoal_panels.measurement import measure_against_best_plan, measure_rounds
 from shoal_panels.report import format_growth, format_report
 
 
@@ -27,6 +27,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--print-sql", action="store_true", help="print the selected queries and exit")
     add("--ranges", help="such as 3d,30d: replaces the ranges of every template in --panels")
     add_mode = parser.add_mutually_exclusive_group().add_argument
+    add_mode("--best-plan", action="store_true", help="compare with the best fixed plan of joins")
     add_mode(
         "--refresh", action="store_true", help="compare repeating queries with never-repeating ones"
     )
@@ -68,11 +69,14 @@ def main() -> int:
         for case in rounds[0]:
             print(f"-- {case.template}, {case.range}\n{case.sql};\n")
         return 0
-    samples = list(measure_rounds(options, rounds))
+    measure = measure_against_best_plan if options.best_plan else measure_rounds
+    samples = list(measure(options, rounds))
     if options.output:
         options.output.write_text("".join(json.dumps(asdict(it)) + "\n" for it in samples))
     if options.refresh:
         labels = ("Repeating", "Never-repeating")
+    elif options.best_plan:
+        labels = ("Shoal", "Best plan")
     else:
         labels = ("Shoal", "DuckDB" if options.control is None else "Control")
     print(format_report(samples, labels))

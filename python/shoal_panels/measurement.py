@@ -1,6 +1,7 @@
 """Runs the cases on a cluster and on DuckDB, over a private copy of the lake."""
 
 import argparse
+import math
 import os
 import shutil
 import sys
@@ -9,6 +10,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass
 from datetime import date
+from functools import partial
 from itertools import cycle
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -26,6 +28,7 @@ from shoal_peers.workspace import WAREHOUSE_URL, create_store_environment, run_s
 
 # Nodes release a query's outputs and update the ledger after its last row. That CPU time counts.
 CLEANUP_SECONDS = 0.03
+FIXED_PLAN_SWITCHES = ("estimate-joins", "broadcast-left", "broadcast-right", "shuffle-joins")
 
 
 @dataclass(frozen=True)
@@ -161,6 +164,27 @@ def measure_rounds(
                     yield _compare_refresh(engines, case)
                 else:
                     yield _compare_engines(engines, control, case)
+
+
+def measure_against_best_plan(
+    options: argparse.Namespace, rounds: Sequence[Sequence[Case]]
+) -> Iterator[Sample]:
+    """The control of a template and range is the fixed plan with the least total wall time."""
+
+    def run_cluster_with(*arguments: str) -> list[Sample]:
+        values = vars(options) | {"node_arguments": [*options.node_arguments, *arguments]}
+        return list(measure_rounds(argparse.Namespace(**values), rounds))
+
+    def sum_wall_seconds(case: Case, run: list[Sample]) -> float:
+        group = [
+            it for it in run if (it.case.template, it.case.range) == (case.template, case.range)
+        ]
+        return sum(math.inf if it.get_failure() else it.measured.wall_seconds for it in group)
+
+    fixed_runs = [run_cluster_with(f"--test-switch={name}") for name in FIXED_PLAN_SWITCHES]
+    for index, sample in enumerate(run_cluster_with()):
+        best_run = min(fixed_runs, key=partial(sum_wall_seconds, sample.case))
+        yield Sample(sample.case, sample.measured, best_run[index].measured)
 
 
 def _compare_engines(engines: Engines, control_engines: Engines | None, case: Case) -> Sample:

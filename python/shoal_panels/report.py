@@ -14,8 +14,9 @@ def format_report(samples: Sequence[Sample], labels: tuple[str, str]) -> str:
         groups[sample.case.template + (" (hard)" if sample.case.is_hard else "")].append(sample)
     measured, control = labels
     lines = [
-        f"| Template | {measured}, CPU ms | {control}, CPU ms | Ratio | {measured}, wall ms |",
-        "|---|--:|--:|--:|--:|",
+        f"| Template | {measured}, CPU ms | {control}, CPU ms | Ratio | {measured}, wall ms "
+        f"| {control}, wall ms |",
+        "|---|--:|--:|--:|--:|--:|",
     ]
     ratios = {}
     for name, group in groups.items():
@@ -25,7 +26,8 @@ def format_report(samples: Sequence[Sample], labels: tuple[str, str]) -> str:
         ratio = f"{ratios[name]:.2f}" if name in ratios else "failed"
         wall_millis = 1e3 * fmean(sample.measured.wall_seconds for sample in group)
         cells = f"{measured_millis:6.0f} | {control_millis:6.0f} | {ratio:>6} | {wall_millis:6.0f}"
-        lines.append(f"| {name:36} | {cells} |")
+        control_wall_millis = 1e3 * fmean(sample.control.wall_seconds for sample in group)
+        lines.append(f"| {name:36} | {cells} | {control_wall_millis:6.0f} |")
 
     measured_millis, control_millis = _compute_mean_cpu_millis(samples)
     lines += ["", f"Mean CPU ms: {measured} {measured_millis:.0f}, {control} {control_millis:.0f}"]

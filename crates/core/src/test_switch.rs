@@ -26,6 +26,10 @@ pub enum TestSwitch {
     MeasureJoins,
     /// Joins choose their strategy by estimates alone.
     EstimateJoins,
+    /// Every join that can broadcast its left input does, whatever its size.
+    BroadcastLeft,
+    /// The same for the right input.
+    BroadcastRight,
     /// Scans skip no manifest, file or row group.
     NoPruning,
     /// No table data and no result is cached.
@@ -52,6 +56,8 @@ const NAMES: &[(&str, TestSwitch)] = &[
     ("force-join-rewrites", TestSwitch::ForceJoinRewrites),
     ("measure-joins", TestSwitch::MeasureJoins),
     ("estimate-joins", TestSwitch::EstimateJoins),
+    ("broadcast-left", TestSwitch::BroadcastLeft),
+    ("broadcast-right", TestSwitch::BroadcastRight),
     ("no-pruning", TestSwitch::NoPruning),
     ("no-caches", TestSwitch::NoCaches),
     ("no-fusion", TestSwitch::NoFusion),

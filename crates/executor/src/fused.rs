@@ -10,7 +10,7 @@ use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryConsumer;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use shoal_fusion::FusedPipeline;
+use shoal_fusion::{BuildSide, FusedPipeline};
 use shoal_planner::{BatchStream, OperatorExec, PlanRef, StreamOperator};
 use shoal_scan::{ScanContext, TableScanExec};
 use tokio::sync::OnceCell;
@@ -20,7 +20,7 @@ use crate::yielding::yield_between_batches;
 /// What the attempts of a stage share on a node.
 pub(crate) struct FusedStage {
     plan: PlanRef,
-    builds: Vec<PlanRef>,
+    builds: Vec<BuildSide>,
     /// `None` if the plan or a build side is not supported.
     fused: OnceCell<Option<FusedPipeline>>,
     /// Set by the first attempt that gives up, so that the others waste no time.
@@ -29,7 +29,7 @@ pub(crate) struct FusedStage {
 
 impl FusedStage {
     /// See [`FusedPipeline::prepare`].
-    pub(crate) fn new(plan: PlanRef, builds: Vec<PlanRef>) -> Arc<Self> {
+    pub(crate) fn new(plan: PlanRef, builds: Vec<BuildSide>) -> Arc<Self> {
         Arc::new(Self { plan, builds, fused: OnceCell::new(), has_declined: false.into() })
     }
 
@@ -48,13 +48,8 @@ impl FusedStage {
     ) -> Option<Vec<RecordBatch>> {
         let prepare = async || {
             self.check(
-                FusedPipeline::prepare(
-                    &self.plan,
-                    self.builds.clone(),
-                    scan.get_fragment_key(),
-                    context,
-                )
-                .await,
+                FusedPipeline::prepare(&self.plan, &self.builds, scan.get_fragment_key(), context)
+                    .await,
             )
         };
         let fused = self.fused.get_or_init(prepare).await.as_ref()?;

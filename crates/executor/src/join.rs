@@ -1,6 +1,5 @@
 //! A hash join that partitions both inputs on disk if its build side exceeds memory.
 
-use std::collections::VecDeque;
 use std::fmt;
 use std::sync::Arc;
 
@@ -13,6 +12,8 @@ use datafusion::physical_plan::joins::{HashJoinExec, PartitionMode};
 use datafusion::physical_plan::limit::LocalLimitExec;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
+use shoal_core::TestSwitch;
+use shoal_fusion::BatchJoin;
 use shoal_planner::{BatchStream, OperatorExec, PlanRef, StreamOperator, has_order};
 
 use crate::batches::{measure_batch, trim_batch};
@@ -58,16 +59,26 @@ impl SpillingJoin {
         let join_streams = async move {
             let consumer = MemoryConsumer::new("a hash join").with_can_spill(pass < MAX_PASS_COUNT);
             let reservation = consumer.register(context.memory_pool());
-            let mut buffered = VecDeque::new();
+            let mut buffered = Vec::new();
             let mut outcome = Ok(());
             while outcome.is_ok()
                 && let Some(batch) = build.try_next().await?.map(trim_batch)
             {
                 let size_bytes = batch.get_array_memory_size().min(2 * measure_batch(&batch));
                 outcome = reservation.try_grow(2 * size_bytes + TABLE_ROW_BYTES * batch.num_rows());
-                buffered.push_back(Ok(batch));
+                buffered.push(batch);
             }
-            let buffered = release_when_read(stream::iter(buffered).boxed(), reservation);
+            if outcome.is_ok()
+                && let Some(join) = compile_batch_join(&self.join)
+                && let table_reservation =
+                    MemoryConsumer::new("a join table").register(context.memory_pool())
+                && let Ok(table) = join.build_table(&buffered, &table_reservation)
+            {
+                let batches = join.probe_table(table, probe, context.session_config().batch_size());
+                // The closure holds the reservation as long as the stream holds the table.
+                return Ok(batches.inspect(move |_| _ = table_reservation.size()).boxed());
+            }
+            let buffered = release_when_read(stream::iter(buffered).map(Ok).boxed(), reservation);
             match outcome {
                 Ok(()) => self.join_in_memory([buffered, probe], context),
                 Err(error) if pass == MAX_PASS_COUNT => Err(error),
@@ -162,6 +173,11 @@ impl fmt::Display for SpillingJoin {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.write_str("SpillingJoin")
     }
+}
+
+/// Returns `None` if DataFusion must run `join`.
+pub(crate) fn compile_batch_join(join: &HashJoinExec) -> Option<Arc<BatchJoin>> {
+    BatchJoin::compile(join).ok().filter(|_| !TestSwitch::NoFusion.is_enabled()).map(Arc::new)
 }
 
 /// Releases `reservation` as soon as `batches` is read, because the reader then reserves the rows.

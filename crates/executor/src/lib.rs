@@ -32,6 +32,7 @@ mod reuse;
 mod row_width;
 mod run_queue;
 mod serve;
+mod shared_join;
 mod slowdown;
 mod spill;
 mod spilled_rows;

@@ -94,6 +94,15 @@ impl BatchSizes {
     }
 }
 
+/// Returns `plan` without the [`Pace`]s of its root and of the unary operators below.
+pub(crate) fn remove_pacing(plan: &PlanRef) -> Result<PlanRef> {
+    match plan.children()[..] {
+        [input] if plan.is::<OperatorExec<Pace>>() => remove_pacing(input),
+        [input] => replace_children(plan, vec![remove_pacing(input)?]),
+        _ => Ok(Arc::clone(plan)),
+    }
+}
+
 /// What an operator does with the rows of one input. `batch_size` is that of the operator.
 #[derive(Clone)]
 enum Consumer {

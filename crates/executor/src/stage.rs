@@ -17,6 +17,7 @@ use datafusion::physical_plan::limit::LocalLimitExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::work_table::WorkTableExec;
 use shoal_core::{InputMode, TestSwitch};
+use shoal_fusion::BuildSide;
 use shoal_planner::{Exchange, Fragment, PlanRef, add_claim_checks};
 use shoal_scan::TableScanExec;
 use tokio::sync::OnceCell;
@@ -24,7 +25,8 @@ use tokio::sync::OnceCell;
 use crate::aggregate::HashAggregate;
 use crate::fused::FusedStage;
 use crate::join::SpillingJoin;
-use crate::pacing::BatchSizes;
+use crate::pacing::{BatchSizes, remove_pacing};
+use crate::shared_join::SharedBuilds;
 use crate::window::PartitionedWindow;
 
 /// A larger top-N is a full sort, because DataFusion's heap can neither spill nor be preempted.
@@ -67,6 +69,7 @@ pub(crate) struct PreparedStage {
 pub(crate) struct Template {
     plan: PlanRef,
     fused: Option<Arc<FusedStage>>,
+    shared_builds: SharedBuilds,
     _broadcast_reservation: MemoryReservation,
 }
 
@@ -81,11 +84,13 @@ impl Template {
         let plan =
             if TestSwitch::CheckClaims.is_enabled() { &add_claim_checks(plan)? } else { plan };
         let paced = batch_sizes.pace_plan(plan)?;
-        let loaded = copy_plan(&paced, LeafScope::Stage, false, &mut leaves.into_iter())?;
-        let builds = shoal_planner::is_reducing(plan).then(|| copy_fusible_builds(&loaded));
+        let loaded = copy_plan(&paced, LeafScope::Stage, None, &mut leaves.into_iter())?;
+        let shared_builds = SharedBuilds::default();
+        let builds =
+            shoal_planner::is_reducing(plan).then(|| copy_fusible_builds(&loaded, &shared_builds));
         let fused =
             builds.transpose()?.flatten().map(|builds| FusedStage::new(Arc::clone(plan), builds));
-        Ok(Self { plan: loaded, fused, _broadcast_reservation: reservation })
+        Ok(Self { plan: loaded, fused, shared_builds, _broadcast_reservation: reservation })
     }
 
     /// `leaves` are the loaded forms of the leaves that have [`LeafScope::Attempt`].
@@ -95,8 +100,9 @@ impl Template {
         can_share_builds: bool,
     ) -> Result<PlanRef> {
         let scan = leaves.first().filter(|leaf| leaf.is::<TableScanExec>()).cloned();
+        let shared_builds = can_share_builds.then_some(&self.shared_builds);
         let pipeline =
-            copy_plan(&self.plan, LeafScope::Attempt, can_share_builds, &mut leaves.into_iter())?;
+            copy_plan(&self.plan, LeafScope::Attempt, shared_builds, &mut leaves.into_iter())?;
         Ok(match (&self.fused, scan) {
             (Some(fused), Some(scan)) if can_share_builds => fused.wrap_pipeline(pipeline, scan),
             _ => pipeline,
@@ -106,23 +112,28 @@ impl Template {
 
 /// If `plan` passes the splits of its tasks only through joins that share their build sides,
 /// returns a copy of each of those, lowest first.
-fn copy_fusible_builds(plan: &PlanRef) -> Result<Option<Vec<PlanRef>>> {
+fn copy_fusible_builds(plan: &PlanRef, shared: &SharedBuilds) -> Result<Option<Vec<BuildSide>>> {
     let probe_path = iter::successors(Some(plan), |operator| operator.children().pop());
     let joins: Vec<_> = probe_path.filter(|operator| operator.children().len() > 1).collect();
-    if TestSwitch::NoFusion.is_enabled() || !joins.iter().all(|join| has_shared_build(join)) {
+    if TestSwitch::NoFusion.is_enabled()
+        || !joins.iter().all(|join| is_shareable(join.children()[0]))
+    {
         return Ok(None);
     }
-    let copy_build = |join: &&PlanRef| {
-        copy_plan(join.children()[0], LeafScope::Attempt, true, &mut iter::empty())
-    };
-    joins.iter().rev().map(copy_build).collect::<Result<_>>().map(Some)
+    joins.iter().rev().map(|join| copy_build(join, shared)).collect::<Result<_>>().map(Some)
+}
+
+fn copy_build(join: &PlanRef, shared: &SharedBuilds) -> Result<BuildSide> {
+    let input = join.children()[0];
+    let executable = copy_plan(input, LeafScope::Attempt, Some(shared), &mut iter::empty())?;
+    Ok(BuildSide { plan: remove_pacing(input)?, executable })
 }
 
 /// Copies `plan`, replacing its leaves of `scope` by `leaves`.
 fn copy_plan(
     plan: &PlanRef,
     scope: LeafScope,
-    can_share_builds: bool,
+    shared_builds: Option<&SharedBuilds>,
     leaves: &mut impl Iterator<Item = PlanRef>,
 ) -> Result<PlanRef> {
     let children = plan.children();
@@ -132,11 +143,12 @@ fn copy_plan(
         }
         return Ok(leaves.next().expect("list_leaves returned one entry for each leaf"));
     }
-    if can_share_builds && has_shared_build(plan) {
-        let probe = copy_plan(children[1], scope, can_share_builds, leaves)?;
-        return replace_children(plan, vec![Arc::clone(children[0]), probe]);
+    if let Some(shared) = shared_builds.filter(|_| has_shared_build(plan)) {
+        let probe = copy_plan(children[1], scope, shared_builds, leaves)?;
+        let copy = replace_children(plan, vec![Arc::clone(children[0]), probe])?;
+        return shared.wrap_join(plan, copy, || copy_build(plan, shared));
     }
-    let copies = children.iter().map(|child| copy_plan(child, scope, can_share_builds, leaves));
+    let copies = children.iter().map(|child| copy_plan(child, scope, shared_builds, leaves));
     let copy = copy_operator(plan, copies.collect::<Result<_>>()?)?;
     match scope {
         LeafScope::Attempt => PartitionedWindow::wrap_window(SpillingJoin::wrap_join(
@@ -172,9 +184,13 @@ fn has_shared_build(plan: &PlanRef) -> bool {
     plan.downcast_ref::<HashJoinExec>().is_some_and(|join| {
         matches!(join.join_type, Inner | Right | RightSemi | RightAnti | RightMark)
             && !join.null_aware
-            && list_leaves(join.left(), LeafScope::Attempt).is_empty()
-            && !list_leaves(join.left(), LeafScope::Stage).iter().any(is_streamed)
+            && is_shareable(join.left())
     })
+}
+
+fn is_shareable(build: &PlanRef) -> bool {
+    list_leaves(build, LeafScope::Attempt).is_empty()
+        && !list_leaves(build, LeafScope::Stage).iter().any(is_streamed)
 }
 
 /// A broadcast input that is too large to load may also be too large for a table that cannot spill.

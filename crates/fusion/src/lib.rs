@@ -1,7 +1,7 @@
 //! Runs the stage that dominates dashboards in one pass over cached vectors.
 //!
-//! That stage is a partial aggregate or a top-N sort, over filters, projections and joins to small
-//! tables, over one scan. DataFusion copies the surviving rows at each of those operators, and
+//! That stage is a partial aggregate or a top-N sort, over filters, projections and broadcast
+//! joins, over one scan. DataFusion copies the surviving rows at each of those operators, and
 //! hashes every key. A [`FusedPipeline`] copies nothing: it narrows a selection, and indexes arrays
 //! by codes.
 //!
@@ -23,7 +23,6 @@ mod join;
 mod keys;
 mod pipeline;
 mod program;
-mod row_index;
 mod rows;
 mod top_rows;
 
@@ -41,11 +40,18 @@ use shoal_scan::{ScanContext, Segment};
 pub use crate::accumulators::{create_groups_accumulator, create_list_accumulator};
 pub use crate::group_index::GroupIndex;
 use crate::groups::GroupingSets;
-use crate::join::JoinTable;
-
+pub use crate::join::{BatchJoin, JoinTable};
 use crate::program::{Program, Root};
 use crate::rows::Rows;
 use crate::top_rows::TopRows;
+
+/// Two equivalent plans of a build side, with their leaves loaded.
+pub struct BuildSide {
+    /// It has only DataFusion's operators, and is compiled if it filters and projects a scan.
+    pub plan: Arc<dyn ExecutionPlan>,
+    /// It runs otherwise.
+    pub executable: Arc<dyn ExecutionPlan>,
+}
 
 /// A compiled stage and its join tables, which all attempts of the stage share on a node.
 pub struct FusedPipeline {
@@ -57,12 +63,12 @@ pub struct FusedPipeline {
 impl FusedPipeline {
     /// Compiles `plan` and builds its join tables.
     ///
-    /// `builds` are executable forms of the build sides of the joins between the root of `plan`
+    /// `builds` are the build sides of the joins between the root of `plan`
     /// and its scan, lowest first. With a `cache_key`, which must determine the joins and their
     /// build sides, later queries reuse the tables.
     pub async fn prepare(
         plan: &Arc<dyn ExecutionPlan>,
-        builds: Vec<Arc<dyn ExecutionPlan>>,
+        builds: &[BuildSide],
         cache_key: Option<u128>,
         context: &Arc<TaskContext>,
     ) -> Result<Self> {
@@ -74,10 +80,7 @@ impl FusedPipeline {
         }
         let mut tables = Vec::new();
         for (join, build) in program.joins.iter().zip(builds) {
-            tables.push(
-                JoinTable::load(join, build.execute(0, context.clone())?, &scan, &reservation)
-                    .await?,
-            );
+            tables.push(join.table.load_table(build, context, &reservation).await?);
         }
         let tables = Arc::new(tables);
         if let Some(key) = cache_key.filter(|_| !tables.is_empty()) {
@@ -114,10 +117,10 @@ impl FusedPipeline {
     ) -> Result<Vec<RecordBatch>> {
         let mut segments = pin!(segments);
         while let Some(mut segment) = segments.try_next().await? {
-            if let Some(mut rows) = Rows::select(&self.program, &self.tables, scan, &mut segment)? {
-                sink.add_rows(&mut rows)?;
-                reservation.try_resize(sink.get_memory_bytes())?;
-            }
+            Rows::select(&self.program, &self.tables, scan, &mut segment, &mut |rows| {
+                sink.add_rows(rows)?;
+                reservation.try_resize(sink.get_memory_bytes())
+            })?;
         }
         sink.finish()
     }

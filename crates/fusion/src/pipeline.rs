@@ -10,14 +10,14 @@ use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::{PhysicalExprRef, split_conjunction};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::filter::FilterExec;
-use datafusion::physical_plan::joins::HashJoinExec;
-use datafusion::physical_plan::joins::utils::ColumnIndex;
+use datafusion::physical_plan::joins::utils::{ColumnIndex, JoinFilter};
+use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::projection::ProjectionExec;
 use shoal_scan::{RowExpression, ScanSpec, TableScanExec};
 
 use crate::create_fallback_error;
 
-/// A plan as a function of each row of its scan. That holds because no join may repeat a row.
+/// A plan as a function of a row of its scan and of a row of each build side.
 pub(crate) struct Pipeline {
     pub(crate) spec: Arc<ScanSpec>,
     /// What the expressions refer to: the scan's columns, then each join's build columns.
@@ -25,17 +25,62 @@ pub(crate) struct Pipeline {
     pub(crate) joins: Vec<PipelineJoin>,
     /// A row is in the output if it passes the joins and all of these are true.
     pub(crate) conditions: Vec<PhysicalExprRef>,
-    outputs: Vec<PhysicalExprRef>,
+    pub(crate) outputs: Vec<PhysicalExprRef>,
 }
 
 pub(crate) struct PipelineJoin {
-    pub(crate) join_type: JoinType,
+    /// The original operator.
+    pub(crate) plan: Arc<dyn ExecutionPlan>,
     pub(crate) probe_keys: Vec<PhysicalExprRef>,
-    pub(crate) build_keys: Vec<PhysicalExprRef>,
-    /// Whether NULL keys are equal.
-    pub(crate) matches_nulls: bool,
+    /// What a pair must satisfy to match. That of an inner join is among the pipeline's conditions.
+    pub(crate) filter: Vec<PhysicalExprRef>,
     /// The build columns among the pipeline's fields.
     pub(crate) field_indices: Range<usize>,
+}
+
+/// What hash, nested-loop and cross joins have in common.
+pub(crate) struct JoinParts<'a> {
+    pub(crate) build: &'a Arc<dyn ExecutionPlan>,
+    pub(crate) probe: &'a Arc<dyn ExecutionPlan>,
+    pub(crate) join_type: JoinType,
+    /// Pairs of a build key and a probe key.
+    pub(crate) keys: &'a [(PhysicalExprRef, PhysicalExprRef)],
+    pub(crate) matches_nulls: bool,
+    pub(crate) filter: Option<&'a JoinFilter>,
+    projection: Option<&'a [usize]>,
+}
+
+impl<'a> JoinParts<'a> {
+    pub(crate) fn from_plan(plan: &'a Arc<dyn ExecutionPlan>) -> Result<Self> {
+        let (join_type, filter, projection) = if let Some(join) = plan.downcast_ref() {
+            return Self::from_hash_join(join);
+        } else if let Some(join) = plan.downcast_ref::<NestedLoopJoinExec>() {
+            (*join.join_type(), join.filter(), join.projection().as_deref())
+        } else if plan.is::<CrossJoinExec>() {
+            (JoinType::Inner, None, None)
+        } else {
+            return Err(create_fallback_error(
+                "an operator is not a filter, a projection or a join",
+            ));
+        };
+        let (build, probe) = (plan.children()[0], plan.children()[1]);
+        Ok(Self { build, probe, join_type, keys: &[], matches_nulls: false, filter, projection })
+    }
+
+    pub(crate) fn from_hash_join(join: &'a HashJoinExec) -> Result<Self> {
+        if join.null_aware {
+            return Err(create_fallback_error("a join is null-aware"));
+        }
+        Ok(Self {
+            build: join.left(),
+            probe: join.right(),
+            join_type: join.join_type,
+            keys: join.on(),
+            matches_nulls: join.null_equality == NullEquality::NullEqualsNull,
+            filter: join.filter(),
+            projection: join.projection.as_deref(),
+        })
+    }
 }
 
 impl Pipeline {
@@ -56,10 +101,9 @@ impl Pipeline {
             let pipeline = Self::flatten(projection.input())?;
             let outputs = projection.expr().iter().map(|output| pipeline.resolve(&output.expr));
             Ok(Self { outputs: outputs.collect::<Result<_>>()?, ..pipeline })
-        } else if let Some(join) = plan.downcast_ref::<HashJoinExec>() {
-            Self::flatten(join.right())?.add_join(join)
         } else {
-            Err(create_fallback_error("an operator is not a filter, a projection or a hash join"))
+            let join = JoinParts::from_plan(plan)?;
+            Self::flatten(join.probe)?.add_join(plan, &join)
         }
     }
 
@@ -68,48 +112,41 @@ impl Pipeline {
         substitute_columns(expression, &self.outputs)
     }
 
-    fn add_join(mut self, join: &HashJoinExec) -> Result<Self> {
+    fn add_join(mut self, plan: &Arc<dyn ExecutionPlan>, join: &JoinParts) -> Result<Self> {
         use JoinType::{Inner, Right, RightAnti, RightSemi};
-        if !matches!(join.join_type, Inner | Right | RightSemi | RightAnti)
-            || join.filter.is_some() && join.join_type != Inner
-            || join.null_aware
-            || join.on().is_empty()
-        {
+        if !matches!(join.join_type, Inner | Right | RightSemi | RightAnti) {
             return Err(create_fallback_error("a join is not a lookup of each probe row"));
         }
         let first_index = self.fields.len();
-        self.fields.extend_from_slice(join.left.schema().fields());
+        self.fields.extend_from_slice(join.build.schema().fields());
         let field_indices = first_index..self.fields.len();
         let build_columns = create_columns(field_indices.clone());
-        let (mut build_keys, mut probe_keys) = (Vec::new(), Vec::new());
-        for (build_key, probe_key) in join.on() {
-            if build_key.data_type(&join.left.schema())?
-                != probe_key.data_type(&join.right.schema())?
-            {
-                return Err(create_fallback_error("the keys of a join have different types"));
-            }
-            build_keys.push(substitute_columns(build_key, &build_columns)?);
-            probe_keys.push(self.resolve(probe_key)?);
-        }
-        if let Some(filter) = &join.filter {
+        let probe_keys =
+            join.keys.iter().map(|(_, key)| self.resolve(key)).collect::<Result<_>>()?;
+        let mut conjuncts = Vec::new();
+        if let Some(filter) = join.filter {
             let get_column = |column: &ColumnIndex| match column.side {
                 JoinSide::Left => build_columns[column.index].clone(),
                 _ => self.outputs[column.index].clone(),
             };
             let columns: Vec<_> = filter.column_indices().iter().map(get_column).collect();
-            self.conditions.push(substitute_columns(filter.expression(), &columns)?);
+            for conjunct in split_conjunction(filter.expression()) {
+                conjuncts.push(substitute_columns(conjunct, &columns)?);
+            }
+        }
+        if join.join_type == Inner {
+            self.conditions.append(&mut conjuncts);
         }
         if matches!(join.join_type, Inner | Right) {
             self.outputs.splice(..0, build_columns);
         }
         self.joins.push(PipelineJoin {
-            join_type: join.join_type,
+            plan: plan.clone(),
             probe_keys,
-            build_keys,
-            matches_nulls: join.null_equality == NullEquality::NullEqualsNull,
+            filter: conjuncts,
             field_indices,
         });
-        Ok(self.project(join.projection.as_deref()))
+        Ok(self.project(join.projection))
     }
 
     fn project(mut self, indices: Option<&[usize]>) -> Self {
@@ -121,7 +158,7 @@ impl Pipeline {
 }
 
 /// Returns `expression` with `columns[i]` instead of column `i`.
-fn substitute_columns(
+pub(crate) fn substitute_columns(
     expression: &PhysicalExprRef,
     columns: &[PhysicalExprRef],
 ) -> Result<PhysicalExprRef> {

@@ -16,7 +16,8 @@ use itertools::Itertools;
 use shoal_scan::{RowExpression, SegmentExpression, SegmentFilter};
 
 use crate::create_fallback_error;
-use crate::pipeline::{Pipeline, create_columns};
+use crate::join::TableSpec;
+use crate::pipeline::{JoinParts, Pipeline, create_columns, substitute_columns};
 
 /// Sorting more rows would take long without yielding.
 const MAX_LIMIT: usize = 16 << 10;
@@ -58,19 +59,11 @@ pub(crate) struct Ranking {
 pub(crate) struct Join {
     pub(crate) join_type: JoinType,
     pub(crate) probe_keys: Vec<Operand>,
-    pub(crate) build_keys: Vec<RowExpression>,
-    pub(crate) matches_nulls: bool,
-    /// The index among the pipeline's fields of the first build column.
-    pub(crate) first_field_index: usize,
-    /// The functions of a build row that the program needs.
-    pub(crate) attributes: Vec<Attribute>,
+    pub(crate) table: TableSpec,
+    /// What a pair of rows with equal keys must satisfy to match.
+    pub(crate) filter: Vec<Operand>,
     /// The conditions that can be tested once this join and those below it are done.
     pub(crate) conditions: Vec<Operand>,
-}
-
-pub(crate) struct Attribute {
-    pub(crate) expression: RowExpression,
-    pub(crate) usage: Usage,
 }
 
 /// What an operand is for, which decides the form in which it is cached.
@@ -120,23 +113,22 @@ impl Program {
         let pipeline = Pipeline::flatten(input)?;
         let mut compiler = Compiler { pipeline: &pipeline, joins: Vec::new() };
 
-        for join in &pipeline.joins {
+        for (join_index, join) in pipeline.joins.iter().enumerate() {
             let probe_keys = join
                 .probe_keys
                 .iter()
                 .map(|key| compiler.place_operand(key, Usage::Value))
                 .try_collect()?;
-            let build_keys =
-                join.build_keys.iter().map(|key| RowExpression::new(key, &pipeline.fields));
-            compiler.joins.push(Join {
-                join_type: join.join_type,
-                probe_keys,
-                build_keys: build_keys.try_collect()?,
-                matches_nulls: join.matches_nulls,
-                first_field_index: join.field_indices.start,
-                attributes: Vec::new(),
-                conditions: Vec::new(),
-            });
+            let parts = JoinParts::from_plan(&join.plan)?;
+            let (join_type, table) = (parts.join_type, TableSpec::new(&parts)?);
+            let (filter, conditions) = Default::default();
+            compiler.joins.push(Join { join_type, probe_keys, table, filter, conditions });
+            let filter = join
+                .filter
+                .iter()
+                .map(|it| compiler.place_operand(it, Usage::Value))
+                .try_collect()?;
+            compiler.joins[join_index].filter = filter;
         }
         let mut scan_conditions = Vec::new();
         for condition in &pipeline.conditions {
@@ -292,9 +284,13 @@ impl Compiler<'_> {
                 Operand::Scan(SegmentExpression::new_cached(resolved, &self.pipeline.spec)?)
             }
             [Some(join_index)] => {
-                let attributes = &mut self.joins[join_index].attributes;
-                attributes.push(Attribute { expression, usage });
-                Operand::Attribute { join_index, attribute_index: attributes.len() - 1 }
+                let first_index = self.pipeline.joins[join_index].field_indices.start;
+                let build_indices =
+                    (0..self.pipeline.fields.len()).map(|it| it.saturating_sub(first_index));
+                let expression = substitute_columns(resolved, &create_columns(build_indices))?;
+                let attribute_index =
+                    self.joins[join_index].table.add_attribute(&expression, usage)?;
+                Operand::Attribute { join_index, attribute_index }
             }
             _ => self.place_mixed_operand(resolved)?,
         })

@@ -5,13 +5,19 @@ use std::sync::Arc;
 
 use datafusion::common::{JoinType, Result};
 use shoal_scan::{ScanContext, Segment};
-use shoal_vector::{Codes, Selection, Vector};
+use shoal_vector::loops::update_pairs;
+use shoal_vector::{Codes, Selection, Vector, with_codes};
 
-use crate::join::JoinTable;
-use crate::program::{Operand, Program};
+use crate::check_preemption;
+use crate::join::{JoinTable, Matches};
+use crate::program::{Join, Operand, Program};
 
 /// Below this share of selected rows, copying those is cheaper than carrying the rest along.
 const MIN_SELECTED_PERCENT: usize = 40;
+/// A join that repeats rows passes them on in batches of this size.
+const MAX_PAIR_COUNT: usize = 8192;
+
+type Consumer<'a> = &'a mut dyn FnMut(&mut Rows) -> Result<()>;
 
 #[derive(Clone)]
 pub(crate) struct Rows<'a> {
@@ -26,16 +32,17 @@ pub(crate) struct Rows<'a> {
 }
 
 impl<'a> Rows<'a> {
-    /// Applies the program's filters and joins. Returns `None` if no row passes.
+    /// Applies the program's filters and joins, and passes the resulting rows, if any, to `consume`.
     pub(crate) fn select(
         program: &Program,
         tables: &'a [Arc<JoinTable>],
         context: &'a ScanContext,
         segment: &'a mut Segment,
-    ) -> Result<Option<Self>> {
+        consume: Consumer,
+    ) -> Result<()> {
         program.filter.apply(context, segment)?;
         let selection = segment.selection.clone();
-        let mut rows = Self {
+        let rows = Self {
             context,
             tables,
             segment,
@@ -43,29 +50,101 @@ impl<'a> Rows<'a> {
             selection,
             build_rows: Vec::new(),
         };
-        for (join, table) in program.joins.iter().zip(tables) {
-            if rows.selection.is_empty() {
-                return Ok(None);
-            }
-            rows.compact_if_sparse();
-            let keys = join.probe_keys.iter().map(|key| rows.evaluate(key));
-            let build_rows = table.index.find_rows(&keys.collect::<Result<Vec<_>>>()?)?;
+        rows.apply_joins(&[], &program.joins, consume)
+    }
+
+    /// Applies `conditions`, and then the remaining `joins` of the program.
+    fn apply_joins(
+        mut self,
+        conditions: &[Operand],
+        joins: &[Join],
+        consume: Consumer,
+    ) -> Result<()> {
+        self.apply_conditions(conditions)?;
+        if self.selection.is_empty() {
+            return Ok(());
+        }
+        self.compact_if_sparse();
+        let Some((join, later_joins)) = joins.split_first() else { return consume(&mut self) };
+        let (index, row_count) =
+            (&self.tables[self.build_rows.len()].index, self.selection.get_row_count());
+        let keys = join.probe_keys.iter().map(|key| self.evaluate(key));
+        let mut build_rows = index.find_rows(&keys.collect::<Result<Vec<_>>>()?, row_count)?;
+        if index.has_duplicates() {
+            let is_matched = self.join_pairs(joins, &build_rows, consume)?;
+            let expected = join.join_type == JoinType::RightSemi;
+            let is_inner = join.join_type == JoinType::Inner;
+            self.selection
+                .retain_values(&is_matched, |is_matched| !is_inner & (is_matched == expected));
+            build_rows = vec![0_u8; row_count].into();
+        } else {
+            build_rows = self.apply_join_filter(join, build_rows)?;
             match join.join_type {
                 JoinType::Right => {}
-                JoinType::RightAnti => rows.selection.retain_codes(&build_rows, 0..=0),
-                _ => rows.selection.retain_codes(&build_rows, 1..=u64::MAX),
-            }
-            rows.build_rows.push(build_rows);
-            for condition in &join.conditions {
-                let result = rows.evaluate(condition)?;
-                rows.selection.retain_true(&result)?;
+                JoinType::RightAnti => self.selection.retain_codes(&build_rows, 0..=0),
+                _ => self.selection.retain_codes(&build_rows, 1..=u64::MAX),
             }
         }
-        if rows.selection.is_empty() {
-            return Ok(None);
+        self.build_rows.push(build_rows);
+        self.apply_joins(&join.conditions, later_joins, consume)
+    }
+
+    /// Returns `build_rows`, with 0 where the pair fails the filter of `join`.
+    fn apply_join_filter(&self, join: &Join, build_rows: Codes) -> Result<Codes> {
+        if join.filter.is_empty() {
+            return Ok(build_rows);
         }
-        rows.compact_if_sparse();
-        Ok(Some(rows))
+        let mut pairs = self.clone();
+        pairs.selection.retain_codes(&build_rows, 1..=u64::MAX);
+        pairs.build_rows.push(build_rows.clone());
+        pairs.apply_conditions(&join.filter)?;
+        Ok(with_codes!(&build_rows, |rows| {
+            let mut rows = rows.to_vec();
+            update_pairs(&mut rows, &pairs.selection.get_mask(), |row, is_match| {
+                *row = if is_match { *row } else { 0 };
+            });
+            rows.into()
+        }))
+    }
+
+    /// Passes on each pair of the first of `joins`, unless it is a semi or an anti join. Returns
+    /// whether each row has a match.
+    fn join_pairs(
+        &self,
+        joins: &[Join],
+        last_rows: &Codes,
+        consume: Consumer,
+    ) -> Result<Vec<bool>> {
+        let (join, index) = (&joins[0], &self.tables[self.build_rows.len()].index);
+        let returns_pairs = matches!(join.join_type, JoinType::Inner | JoinType::Right);
+        let mut matches = Matches::new(last_rows, self.selection.clone());
+        let mut is_matched = vec![false; self.selection.get_row_count()];
+        while let Some([probe_rows, build_rows]) =
+            matches.take_pairs(index, MAX_PAIR_COUNT, if returns_pairs { &[] } else { &is_matched })
+        {
+            check_preemption()?;
+            let mut pairs = self.clone();
+            pairs.take_rows(probe_rows.clone().into());
+            pairs.build_rows.push(build_rows.into());
+            pairs.apply_conditions(&join.filter)?;
+            for (&row, &is_match) in probe_rows.iter().zip(&*pairs.selection.get_mask()) {
+                is_matched[row as usize] |= is_match;
+            }
+            if returns_pairs {
+                pairs.apply_joins(&join.conditions, &joins[1..], consume)?;
+            }
+        }
+        Ok(is_matched)
+    }
+
+    fn apply_conditions(&mut self, conditions: &[Operand]) -> Result<()> {
+        for condition in conditions {
+            if !self.selection.is_empty() {
+                let result = self.evaluate(condition)?;
+                self.selection.retain_true(&result)?;
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn get_selection(&self) -> &Selection {
@@ -124,11 +203,15 @@ impl<'a> Rows<'a> {
 
     /// Drops the rows that are not selected.
     pub(crate) fn compact(&mut self) {
-        let indices = self.selection.list_indices();
+        self.take_rows(self.selection.list_indices());
+    }
+
+    /// Keeps and selects the rows at `indices`, which may repeat.
+    fn take_rows(&mut self, indices: Codes) {
+        self.selection = Selection::new(indices.get_count());
         for rows in self.build_rows.iter_mut().chain(&mut self.segment_indices) {
             *rows = rows.take_rows(&indices);
         }
         self.segment_indices.get_or_insert(indices);
-        self.selection = Selection::new(self.selection.get_selected_count());
     }
 }

@@ -96,6 +96,8 @@ impl NodeOptions {
             options.broadcast_limit_bytes.min(self.memory_limit_bytes / 32);
         options.max_undivided_value_count =
             options.max_undivided_value_count.min(self.memory_limit_bytes / 256);
+        options.replicated_scan_limit_bytes =
+            options.replicated_scan_limit_bytes.min(self.memory_limit_bytes / 8);
         if !self.scheduler.is_enabled(Mechanism::Skew) {
             options.skew_handling = SkewHandling::Off;
         }

@@ -103,6 +103,10 @@ pub(crate) fn list_scans(plan: &PlanRef) -> impl Iterator<Item = &TableScanExec>
     list_operators(plan).filter_map(|operator| operator.downcast_ref())
 }
 
+pub(crate) fn count_splits(plan: &PlanRef) -> usize {
+    list_scans(plan).map(|scan| scan.get_splits().len()).sum()
+}
+
 pub(crate) fn read_integer(value: &ScalarValue) -> Option<i64> {
     value.data_type().is_integer().then(|| value.cast_to(&DataType::Int64).ok()?.try_into().ok())?
 }

@@ -44,6 +44,8 @@ const EQUALITY_SHARE: f64 = 0.1;
 const HAVING_SHARE: f64 = 0.25;
 /// The assumed share of rows that pass any other condition.
 const DEFAULT_SHARE: f64 = 0.75;
+/// A join table indexes an array by keys that are at least this dense.
+const MAX_DENSE_RANGE_PER_ROW: f64 = 16.0;
 
 /// Returns the decoded size of all that `plan` reads from tables.
 pub(crate) fn estimate_scanned_bytes(plan: &PlanRef) -> u64 {
@@ -120,6 +122,14 @@ impl Estimator {
     pub(crate) fn bound_group_count(&self, input: &PlanRef, keys: &[PhysicalExprRef]) -> f64 {
         let input = self.estimate(input);
         input.bound_value_count(keys).min(input.row_count)
+    }
+
+    /// Returns whether `keys` is one integer whose range is not much larger than the rows of `plan`.
+    pub(crate) fn has_dense_key(&self, plan: &PlanRef, keys: &[PhysicalExprRef]) -> bool {
+        let (input, [key]) = (self.estimate(plan), keys) else { return false };
+        let bounds = input.find_domain(key).bounds;
+        bounds
+            .is_some_and(|(lower, upper)| upper - lower < MAX_DENSE_RANGE_PER_ROW * input.row_count)
     }
 
     /// Returns the share of the rows on `side` of `join` that have a match.

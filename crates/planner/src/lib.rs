@@ -27,6 +27,7 @@ mod stages;
 use std::sync::Arc;
 
 use arrow::datatypes::Schema;
+use datafusion::common::JoinSide;
 use datafusion::physical_plan::ExecutionPlan;
 use shoal_core::{QueryGraph, Result, TestSwitch};
 use shoal_sql::convert_error;
@@ -60,6 +61,8 @@ pub struct SplitOptions {
     pub broadcast_limit_bytes: u64,
     /// The most table bytes that every node reads for itself to build a join's hash table.
     pub embedded_scan_limit_bytes: u64,
+    /// The same for a filtered table that would otherwise be shuffled.
+    pub replicated_scan_limit_bytes: u64,
     /// The smallest estimated input of a shuffle that is sampled. One task handles less in about
     /// the time that the sample would take.
     pub min_sampled_bytes: u64,
@@ -87,7 +90,7 @@ pub enum SkewHandling {
 }
 
 /// What decides the strategy of a join.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum JoinChoice {
     /// Estimates alone. It saves a sample where they are right, and is the control in
     /// journal/join-planning.md.
@@ -96,17 +99,21 @@ pub enum JoinChoice {
     Measured,
     /// Row counts at run time, with a limit of a few rows. It lets small tests run every alternative.
     Forced,
+    /// This input is broadcast whatever its size. It is a control of `shoal_panels --best-plan`.
+    Broadcast(JoinSide),
 }
 
 impl Default for SplitOptions {
     fn default() -> Self {
-        let (join_choice, embedded_bytes) = if TestSwitch::MeasureJoins.is_enabled() {
-            (JoinChoice::Forced, 0)
-        } else if TestSwitch::EstimateJoins.is_enabled() {
-            (JoinChoice::Estimated, 16 << 20)
-        } else {
-            (JoinChoice::Measured, 16 << 20)
-        };
+        let switches = [
+            (TestSwitch::MeasureJoins, JoinChoice::Forced),
+            (TestSwitch::EstimateJoins, JoinChoice::Estimated),
+            (TestSwitch::BroadcastLeft, JoinChoice::Broadcast(JoinSide::Left)),
+            (TestSwitch::BroadcastRight, JoinChoice::Broadcast(JoinSide::Right)),
+        ];
+        let switch = switches.into_iter().find(|(switch, _)| switch.is_enabled());
+        let join_choice = switch.map_or(JoinChoice::Measured, |(_, choice)| choice);
+        let embedded_bytes = if join_choice == JoinChoice::Forced { 0 } else { 16 << 20 };
         let limit_bytes = |bytes| if TestSwitch::ShuffleJoins.is_enabled() { 0 } else { bytes };
         Self {
             is_fragment_cache_enabled: true,
@@ -115,6 +122,7 @@ impl Default for SplitOptions {
             thread_count: 1,
             broadcast_limit_bytes: limit_bytes(64 << 20),
             embedded_scan_limit_bytes: limit_bytes(embedded_bytes),
+            replicated_scan_limit_bytes: limit_bytes(3 << 29),
             join_choice,
             min_sampled_bytes: 16 << 20,
             max_undivided_value_count: 20_000_000,

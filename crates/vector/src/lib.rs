@@ -6,6 +6,7 @@
 //! 4 bytes, and no loop needs a validity bitmap or more than one form for all logical types.
 
 mod codes;
+mod concat;
 mod decode;
 mod encode;
 mod key_table;

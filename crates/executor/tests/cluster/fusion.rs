@@ -221,7 +221,7 @@ async fn fuses_lookups_and_declines_the_rest() {
         (true, "select small, count(distinct text) from facts group by small"),
         // The division fails only for rows that the filter removes.
         (true, "select sum(1000 / id) from facts where id > 0"),
-        (false, "select count(f.id) from facts f join dimension d on d.small = f.small"),
+        (true, "select count(f.id) from facts f join dimension d on d.small = f.small"),
         (true, "select weight, count(*) from facts group by weight"),
         (false, "select sum(id + 9000000000000000000) from facts"),
         (false, "select count(id) from facts where random() < 2"),
@@ -290,6 +290,42 @@ async fn reuses_a_join_table_only_for_the_same_rows_and_expressions() {
              left join dimension d on d.{key} = f.medium and d.medium % 2 = {parity} group by 1"
         );
         assert!(check_query(&mut cluster, &tables, &sql).await, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn joins_repeated_keys_with_filters_and_without_keys() {
+    let (tables, mut cluster) = (create_tables(&mut StdRng::seed_from_u64(15)), Cluster::start());
+    let [embed, _, shuffle, ..] = crate::harness::list_strategies();
+    let few = "(select * from dimension where id between 3 and 4)";
+    for (dimension, condition) in [
+        ("dimension", "d.id = f.medium and d.small < f.small"),
+        ("dimension", "d.text = f.text and d.small is not distinct from f.small"),
+        ("dimension", "d.small = f.small and d.medium < f.medium and d.flag"),
+        ("dimension", "d.sparse = f.sparse and d.text is not distinct from f.text"),
+        ("dimension", "d.id::text = f.id::text"),
+        // Some probe keys have no code.
+        (
+            "dimension",
+            "d.id::numeric(30, 0) = (case when f.flag then f.id else 1e25 end)::numeric(30, 0)",
+        ),
+        (few, "f.small between d.small and d.id"),
+    ] {
+        let (outputs, subquery) =
+            ("f.flag, count(*), sum(f.id)", format!("select from {dimension} d where {condition}"));
+        for (kind, negation) in [("inner", ""), ("left", "not")] {
+            let join = format!(
+                "select {outputs}, sum(d.id) from facts f {kind} join {dimension} d on {condition} group by 1"
+            );
+            let exists = format!(
+                "select {outputs} from facts f where {negation} exists ({subquery}) group by 1"
+            );
+            assert!(check_query(&mut cluster, &tables, &join).await, "{join}");
+            cluster.check_strategies(&tables, &join, false, std::slice::from_ref(&shuffle)).await;
+            cluster
+                .check_strategies(&tables, &exists, false, &[embed.clone(), shuffle.clone()])
+                .await;
+        }
     }
 }
 

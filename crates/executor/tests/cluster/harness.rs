@@ -328,7 +328,8 @@ pub(crate) fn create_assignment(
 /// that also treat every sampled key as hot.
 pub(crate) fn list_strategies() -> [SplitOptions; 5] {
     let embed = SplitOptions::default();
-    let broadcast = SplitOptions { embedded_scan_limit_bytes: 0, ..embed };
+    let broadcast =
+        SplitOptions { embedded_scan_limit_bytes: 0, replicated_scan_limit_bytes: 0, ..embed };
     let shuffle = SplitOptions { broadcast_limit_bytes: 0, ..broadcast };
     let skewed = SplitOptions { skew_handling: SkewHandling::Forced, ..shuffle };
     let rewritten = SplitOptions { forces_join_rewrites: true, ..skewed };

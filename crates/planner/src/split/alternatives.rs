@@ -11,7 +11,7 @@ use shoal_core::{InputMode, StageIndex, StageInput};
 
 use super::Splitter;
 use super::shared_stages::SharedStages;
-use crate::analysis::list_scans;
+use crate::analysis::count_splits;
 use crate::stages::StagedPlan;
 use crate::{PlanRef, SplitOptions};
 
@@ -58,9 +58,8 @@ impl Assumptions {
 
 /// Splits a normalised plan.
 pub(crate) fn split_into_stages(plan: &PlanRef, options: &SplitOptions) -> Result<StagedPlan> {
-    let split_count: usize = list_scans(plan).map(|scan| scan.get_splits().len()).sum();
     let mut max_added_count =
-        MAX_ALTERNATIVE_COUNT.min(MAX_REPEATED_SPLIT_COUNT / split_count.max(1));
+        MAX_ALTERNATIVE_COUNT.min(MAX_REPEATED_SPLIT_COUNT / count_splits(plan).max(1));
     let (mut shared, mut roots) = (SharedStages::default(), Vec::new());
     let mut pending = VecDeque::from([Vec::new()]);
     while let Some(inherited) = pending.pop_front() {

@@ -4,16 +4,18 @@ use std::sync::Arc;
 
 use datafusion::common::{JoinSide, Result};
 use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::limit::LocalLimitExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use itertools::Itertools;
+use shoal_scan::TableScanExec;
 
-use super::columns::select_columns;
+use super::columns::{list_output_expressions, select_columns};
 use super::distribution::Distribution;
 use super::join::{Join, SIDES};
 use super::key_ranges::restrict_key_ranges;
 use super::sampling::Density;
 use super::{Splitter, Subplan};
-use crate::analysis::{is_deterministic, list_operators, list_scans};
+use crate::analysis::{count_splits, is_deterministic, list_operators};
 use crate::estimates::{Estimator, estimate_row_bytes, estimate_scanned_bytes};
 use crate::operators::Exchange;
 use crate::stages::PlannedStage;
@@ -24,6 +26,14 @@ use crate::{Fragment, JoinChoice, PlanRef};
 pub(super) const CHEAP_BROADCAST_BYTES: u64 = 8 << 20;
 /// Every node of a stage opens all embedded splits, and receives them in the fragment.
 const MAX_EMBEDDED_SPLIT_COUNT: usize = 32;
+const MAX_REPLICATED_SPLIT_COUNT: usize = 512;
+/// The costs of filtering a cached row, of hashing one and of shuffling one, if adding one to a table
+/// that its key indexes costs 1. See journal/join-planning.md.
+const HASHED_ROW_COST: f64 = 3.0;
+const SCANNED_ROW_COST: f64 = 0.2;
+const SHUFFLED_ROW_COST: f64 = 12.0;
+/// A shuffled byte is also partitioned, and is not probed in a fused stage.
+const BROADCAST_BYTES_PER_SHUFFLED_BYTE: u64 = 2;
 /// A shuffle would compute a finished input again, so that may exceed its limit by this factor.
 const FINISHED_INPUT_FACTOR: u64 = 2;
 /// The limit under [`JoinChoice::Forced`], which the inputs of small tests are on both sides of.
@@ -39,6 +49,10 @@ pub(super) struct Broadcast {
 impl Splitter<'_> {
     /// Returns the side to broadcast according to the estimates.
     pub(super) fn choose_broadcast_side(&self, join: &Join) -> Option<JoinSide> {
+        self.find_small_side(join).or_else(|| self.choose_replicated_side(join))
+    }
+
+    pub(super) fn find_small_side(&self, join: &Join) -> Option<JoinSide> {
         let estimate_bytes = |side| self.estimator.estimate_bytes(join.get_input(side));
         let side = self.list_build_sides(join).next()?;
         let is_small = estimate_bytes(side) < self.compute_limit_bytes(join, side, 1);
@@ -50,28 +64,66 @@ impl Splitter<'_> {
 
     /// Like [`Self::choose_broadcast_side`], but measures each input whose estimate could mislead.
     pub(super) fn choose_broadcast(&mut self, join: &Join) -> Result<Option<Broadcast>> {
-        let expected_side = self.choose_broadcast_side(join);
+        let expected_side = self.find_small_side(join);
         let is_adaptive = match self.options.join_choice {
             JoinChoice::Estimated => false,
             JoinChoice::Measured => {
                 estimate_scanned_bytes(join.plan) >= self.options.min_sampled_bytes
             }
             JoinChoice::Forced => true,
+            JoinChoice::Broadcast(side) => {
+                return Ok(Some(side)
+                    .filter(|&it| join.can_broadcast(it))
+                    .or(expected_side)
+                    .map(|side| Broadcast { side, rows: None }));
+            }
         };
+        let replicated = self
+            .choose_replicated_side(join)
+            .map(|side| Broadcast { side, rows: Some(Arc::clone(join.get_input(side))) });
         if !is_adaptive || !join.can_shuffle() || self.options.broadcast_limit_bytes == 0 {
-            return Ok(expected_side.map(|side| Broadcast { side, rows: None }));
+            return Ok(expected_side.map(|side| Broadcast { side, rows: None }).or(replicated));
         }
         for side in self.list_build_sides(join) {
             let broadcast = if Some(side) == expected_side {
                 self.confirm_small_input(join, side)?
             } else {
-                self.is_sample_small(join, side)?.then_some(Broadcast { side, rows: None })
+                // A replicated scan costs little if it keeps few rows.
+                let is_replicated = replicated.as_ref().is_some_and(|it| it.side == side);
+                (!is_replicated && self.is_sample_small(join, side)?)
+                    .then_some(Broadcast { side, rows: None })
             };
             if broadcast.is_some() {
                 return Ok(broadcast);
             }
         }
-        Ok(None)
+        Ok(replicated)
+    }
+
+    /// Returns a side that all nodes can read for themselves at less cost than a shuffle of both.
+    fn choose_replicated_side(&self, join: &Join) -> Option<JoinSide> {
+        let side = self.list_build_sides(join).next().filter(|_| join.can_shuffle())?;
+        let (build, probe) = (join.get_input(side), join.get_input(side.negate()));
+        let is_allowed = list_operators(build)
+            .all(|it| it.is::<TableScanExec>() || list_output_expressions(it).is_some())
+            && is_deterministic(build)
+            && estimate_scanned_bytes(build) < self.options.replicated_scan_limit_bytes
+            && count_splits(build) <= MAX_REPLICATED_SPLIT_COUNT
+            && !self.should_filter_by_keys(join, side);
+        let is_cheaper = || {
+            let [build_count, probe_count] =
+                [build, probe].map(|it| self.estimator.estimate_rows(it));
+            let row_cost = if self.estimator.has_dense_key(build, &join.get_keys(side)) {
+                1.0
+            } else {
+                HASHED_ROW_COST
+            };
+            let node_cost =
+                row_cost * build_count + SCANNED_ROW_COST * Estimator::bound_rows(build);
+            let node_count = self.options.node_count.min(count_splits(probe));
+            node_count as f64 * node_cost < SHUFFLED_ROW_COST * (build_count + probe_count)
+        };
+        (is_allowed && is_cheaper()).then_some(side)
     }
 
     /// Returns the sides that may be broadcast, the smaller first.
@@ -83,8 +135,10 @@ impl Splitter<'_> {
     /// Returns `factor` times the size at which a broadcast of `side` costs as much as a shuffle.
     fn compute_limit_bytes(&self, join: &Join, side: JoinSide, factor: u64) -> u64 {
         let probe_bytes = self.estimator.estimate_bytes(join.get_input(side.negate()));
-        let size_bytes =
-            CHEAP_BROADCAST_BYTES.max(probe_bytes / self.options.node_count.max(1) as u64);
+        let size_bytes = CHEAP_BROADCAST_BYTES.max(
+            probe_bytes.saturating_mul(BROADCAST_BYTES_PER_SHUFFLED_BYTE)
+                / self.options.node_count.max(1) as u64,
+        );
         size_bytes.saturating_mul(factor).min(self.options.broadcast_limit_bytes)
     }
 
@@ -138,10 +192,14 @@ impl Splitter<'_> {
             return Ok(false);
         }
         let (tasks, scale, _) = self.sample_tasks(&distribution, Density::Sparse);
-        let fragment = Fragment::new(select_columns(plan, 0..0)?);
-        let stage = self.push_stage(PlannedStage { fragment, tasks });
         let row_limit = self.compute_row_limit(join, side, 1);
-        let is_small = !self.assumptions.exceeds_row_limit(stage, (row_limit / scale) as u64, true);
+        let sample_limit = (row_limit / scale) as usize;
+        let fragment = Fragment::new(Arc::new(LocalLimitExec::new(
+            select_columns(plan, 0..0)?,
+            sample_limit + 1,
+        )));
+        let stage = self.push_stage(PlannedStage { fragment, tasks });
+        let is_small = !self.assumptions.exceeds_row_limit(stage, sample_limit as u64, true);
         if is_small {
             self.estimator.clamp_rows(input, 0.0, row_limit / 2.0);
         }
@@ -188,8 +246,7 @@ impl Splitter<'_> {
 
     /// Returns whether every node may compute `plan` for itself, which saves a stage.
     fn can_embed(&self, plan: &PlanRef) -> bool {
-        let split_count = list_scans(plan).map(|scan| scan.get_splits().len()).sum::<usize>();
-        let is_small = split_count <= MAX_EMBEDDED_SPLIT_COUNT
+        let is_small = count_splits(plan) <= MAX_EMBEDDED_SPLIT_COUNT
             && estimate_scanned_bytes(plan) < self.options.embedded_scan_limit_bytes;
         Exchange::from_plan(plan).is_some() || is_small && is_deterministic(plan)
     }

@@ -30,11 +30,9 @@ use crate::PlanRef;
 use crate::analysis::{has_limit, has_volatile_expression, is_order_independent};
 
 /// The least expected number of rows in a group.
-const MIN_REDUCTION: f64 = 2.0;
+const MIN_REDUCTION: f64 = 4.0;
 /// With more rows in a group, many tasks produce each group, and a merge before the join pays.
 const MIN_MERGED_REDUCTION: f64 = 8.0;
-/// A larger broadcast table misses the CPU's caches, and every node builds it.
-const MAX_CHEAP_BUILD_ROW_COUNT: u64 = 512 << 10;
 
 /// What the aggregate needs from a subplan, in terms of that subplan's columns.
 struct Demand {
@@ -151,14 +149,19 @@ impl Splitter<'_> {
                 .iter()
                 .all(|column| key_columns.contains(&(get_range(side).start + column)))
         });
-        let is_join_costly = self
-            .choose_broadcast_side(&join)
-            .is_none_or(|build| count_rows(&build) > MAX_CHEAP_BUILD_ROW_COUNT)
-            || (is_grouped_by_join_key && key_columns.len() > 1);
+        let min_reduction = if self.options.forces_join_rewrites {
+            0.0
+        } else if self.choose_broadcast_side(&join).is_none()
+            || (is_grouped_by_join_key && key_columns.len() > 1)
+        {
+            MIN_REDUCTION
+        } else if self.find_small_side(&join).is_none() {
+            MIN_MERGED_REDUCTION
+        } else {
+            f64::INFINITY
+        };
         let states = match self.push_down(aggregate, input, input_demand()?)? {
-            None if is_join_costly || self.options.forces_join_rewrites => {
-                self.aggregate_partially(aggregate, input, input_demand()?)?
-            }
+            None => self.aggregate_partially(aggregate, input, input_demand()?, min_reduction)?,
             states => states,
         };
         let Some(States { plan: states, partial }) = states else { return Ok(None) };
@@ -188,12 +191,12 @@ impl Splitter<'_> {
         aggregate: &AggregateExec,
         input: &PlanRef,
         demand: Demand,
+        min_reduction: f64,
     ) -> Result<Option<States>> {
         let reduction = self.estimator.estimate_rows(input)
             / self.estimator.bound_group_count(input, &demand.keys);
-        let is_forced = self.options.forces_join_rewrites;
         // The arguments are now also evaluated for the rows that a join drops.
-        if (reduction < MIN_REDUCTION && !is_forced)
+        if reduction < min_reduction
             || demand.arguments.iter().any(|it| can_fail(it, &input.schema()))
         {
             return Ok(None);

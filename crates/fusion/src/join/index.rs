@@ -1,0 +1,142 @@
+//! Finds the build rows that have a join key.
+
+use std::collections::VecDeque;
+use std::iter::zip;
+
+use datafusion::common::Result;
+use datafusion::execution::memory_pool::MemoryReservation;
+use itertools::Itertools;
+use shoal_vector::loops::update_pairs;
+use shoal_vector::{Code, Codes, Selection, Vector, with_codes};
+
+use super::integer_map::IntegerMap;
+use super::key_ids::KeyIds;
+use super::table::TableSpec;
+use crate::{check_preemption, create_fallback_error};
+
+/// Looking up each code once pays if a key has this many times more rows.
+const MIN_ROWS_PER_CODE: usize = 4;
+
+pub(crate) struct RowIndex {
+    keys: Vec<KeyIds>,
+    /// The last row of each combination of IDs. Without keys, there is one combination.
+    last_rows: IntegerMap,
+    /// For each row, the previous one that has its key. It is empty if no key has several.
+    previous_rows: Vec<u32>,
+}
+
+impl RowIndex {
+    /// Each of `keys` is a column in parts of `part_lengths`.
+    pub(super) fn build(
+        spec: &TableSpec,
+        keys: &[Vec<Vector>],
+        part_lengths: &[usize],
+        reservation: &MemoryReservation,
+    ) -> Result<Self> {
+        let create_ids =
+            |parts: &Vec<_>| KeyIds::new(parts, keys.len() > 1, spec.matches_nulls, reservation);
+        let key_ids: Vec<_> = keys.iter().map(create_ids).try_collect()?;
+        let max_id =
+            (key_ids.iter().try_fold(1, |product, ids| ids.max_id.checked_mul(product)))
+                .ok_or_else(|| create_fallback_error("a composite join key exceeds 64 bits"))?;
+        let row_count = part_lengths.iter().sum();
+        let last_rows = IntegerMap::new(row_count, max_id, spec.needs_rows, reservation)?;
+        reservation.try_grow(row_count * size_of::<u32>())?;
+        let mut index = Self { keys: key_ids, last_rows, previous_rows: Vec::new() };
+        let mut first_row = 1;
+        for (part_index, &length) in part_lengths.iter().enumerate() {
+            check_preemption()?;
+            let keys = keys.iter().map(|parts| parts[part_index].clone()).collect_vec();
+            let ids = index.combine_ids(&keys, length)?;
+            index.last_rows.insert_keys(&ids, first_row, |row, previous| {
+                if spec.needs_rows {
+                    index.previous_rows.resize(row_count + 1, 0);
+                    index.previous_rows[row as usize] = previous;
+                }
+            });
+            first_row += length as u32;
+        }
+        Ok(index)
+    }
+
+    pub(crate) fn has_duplicates(&self) -> bool {
+        !self.previous_rows.is_empty()
+    }
+
+    /// Returns the last build row that each of the `row_count` rows of `keys` matches.
+    pub(crate) fn find_rows(&self, keys: &[Vector], row_count: usize) -> Result<Codes> {
+        if let [Vector::Coded(key)] = keys
+            && let Some(domain) = key.list_domain(row_count / MIN_ROWS_PER_CODE)
+        {
+            let rows = self.last_rows.find_rows(&self.keys[0].find_ids(&domain)?);
+            let max_row = rows.iter().copied().max().unwrap_or(0);
+            return Ok(Codes::from_values(&rows, max_row.into(), u64::from).take_rows(&key.codes));
+        }
+        Ok(self.last_rows.find_rows(&self.combine_ids(keys, row_count)?).into())
+    }
+
+    /// Returns a mixed-radix number from 1 for each row, or 0 if any of its keys cannot match.
+    fn combine_ids(&self, keys: &[Vector], row_count: usize) -> Result<Vec<u64>> {
+        let mut keys = zip(&self.keys, keys);
+        let Some((first_ids, first_key)) = keys.next() else { return Ok(vec![1; row_count]) };
+        let mut combined = first_ids.find_ids(first_key)?;
+        for (ids, key) in keys {
+            let radix = ids.max_id;
+            update_pairs(&mut combined, &ids.find_ids(key)?, move |prefix, id| {
+                let number = prefix.wrapping_sub(1).wrapping_mul(radix).wrapping_add(id);
+                *prefix = if (*prefix == 0) | (id == 0) { 0 } else { number };
+            });
+        }
+        Ok(combined)
+    }
+
+    pub(super) fn get_memory_bytes(&self) -> usize {
+        let key_bytes: usize = self.keys.iter().map(KeyIds::get_memory_bytes).sum();
+        key_bytes + self.last_rows.get_memory_bytes() + size_of_val(&*self.previous_rows)
+    }
+}
+
+/// The pairs of a probe row and a build row that have not been returned yet. Probe rows take turns.
+#[derive(Default)]
+pub(crate) struct Matches(VecDeque<(u32, u32)>);
+
+impl Matches {
+    /// `last_rows` is the result of [`RowIndex::find_rows`] for the rows of `selection`.
+    pub(crate) fn new(last_rows: &Codes, mut selection: Selection) -> Self {
+        selection.retain_codes(last_rows, 1..=u64::MAX);
+        let indices = selection.list_indices();
+        let [probe_rows, build_rows] = [&indices, &last_rows.take_rows(&indices)].map(narrow_codes);
+        Self(zip(probe_rows, build_rows).collect())
+    }
+
+    /// Returns up to `max_count` probe rows and their build rows, or `None` at the end. The probe
+    /// rows that are true in `is_finished`, which may be empty, get no further pairs.
+    pub(crate) fn take_pairs(
+        &mut self,
+        index: &RowIndex,
+        max_count: usize,
+        is_finished: &[bool],
+    ) -> Option<[Vec<u32>; 2]> {
+        let mut pairs = (Vec::new(), Vec::new());
+        while pairs.0.len() < max_count && !self.0.is_empty() {
+            let start = pairs.0.len();
+            let round = self.0.drain(..self.0.len().min(max_count - start));
+            match is_finished {
+                [] => pairs.extend(round),
+                _ => pairs.extend(round.filter(|&(probe_row, _)| !is_finished[probe_row as usize])),
+            }
+            if index.has_duplicates() {
+                // A pass without branches, so that the loads wait for memory together.
+                let previous_rows =
+                    pairs.1[start..].iter().map(|&row| index.previous_rows[row as usize]);
+                let next_round = zip(pairs.0[start..].iter().copied(), previous_rows.collect_vec());
+                self.0.extend(next_round.filter(|&(_, build_row)| build_row != 0));
+            }
+        }
+        (!pairs.0.is_empty()).then(|| pairs.into())
+    }
+}
+
+fn narrow_codes(codes: &Codes) -> Vec<u32> {
+    with_codes!(codes, |codes| codes.iter().map(|code| code.widen() as u32).collect())
+}
