@@ -23,10 +23,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use shoal_core::{TestSwitch, check_preemption};
 use shoal_fusion::{GroupIndex, create_groups_accumulator, create_list_accumulator};
-use shoal_planner::{BatchStream, OperatorExec, PlanRef, RowSource, StreamOperator};
+use shoal_planner::{BatchStream, OperatorExec, PlanRef, StreamOperator};
 use shoal_vector::has_integer_form;
 use shoal_vector::loops::map_values;
 
+use crate::batches::stream_slices;
+use crate::spilled_rows::SingleUse;
 use crate::stage::replace_children;
 use crate::wrap_error;
 
@@ -231,14 +233,11 @@ impl Execution {
             }
         }
         self.has_emitted = true;
-        let (rows, reservation) = (RecordBatch::try_new(schema, columns)?, self.reservation.take());
-        reservation.shrink(reservation.size().saturating_sub(rows.get_array_memory_size()));
-        let (row_count, batch_size) = (rows.num_rows(), self.context.session_config().batch_size());
-        let slice_rows = move |start: usize| {
-            let _held_until_the_stream_drops = &reservation;
-            Ok(rows.slice(start, batch_size.min(row_count - start)))
-        };
-        Ok(stream::iter((0..row_count).step_by(batch_size)).map(slice_rows).boxed())
+        Ok(stream_slices(
+            RecordBatch::try_new(schema, columns)?,
+            &self.context,
+            self.reservation.take(),
+        ))
     }
 
     /// Returns DataFusion's final aggregate of the groups so far and the remaining input.
@@ -258,11 +257,11 @@ impl Execution {
             Ok(Arc::new(phase?))
         };
         let rows = std::mem::replace(&mut self.input, stream::empty().boxed());
-        let rows = RowSource::create_single_use_leaf(rows, aggregate.input().schema());
+        let rows = SingleUse::create_leaf(rows, aggregate.input());
         let partial = create_phase(AggregateMode::Partial, aggregate.group_expr().clone(), rows)?;
         let states = (self.emit_groups(AggregateOutputMode::Partial, partial.schema())?)
             .chain(partial.execute(0, Arc::clone(&self.context))?);
-        let states = RowSource::create_single_use_leaf(states.boxed(), partial.schema());
+        let states = SingleUse::create_leaf(states.boxed(), &partial);
         let merge = create_phase(AggregateMode::Final, aggregate.group_expr().as_final(), states)?;
         Ok(merge.execute(0, self.context)?.boxed())
     }
@@ -274,7 +273,7 @@ fn execute_over(
     rows: BatchStream,
     context: Arc<TaskContext>,
 ) -> Result<BatchStream> {
-    let leaf = RowSource::create_single_use_leaf(rows, operator.children()[0].schema());
+    let leaf = SingleUse::create_leaf(rows, operator.children()[0]);
     Ok(replace_children(operator, vec![leaf])?.execute(0, context)?.boxed())
 }
 

@@ -7,8 +7,13 @@ use arrow::buffer::Buffer;
 use arrow::compute::concat_batches;
 use arrow::datatypes::ByteViewType;
 use datafusion::common::Result;
-use shoal_planner::map_columns;
+use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::MemoryReservation;
+use futures::{StreamExt, stream};
 pub(crate) use shoal_planner::measure_batch;
+use shoal_planner::{BatchStream, map_columns};
+
+use crate::yielding::yield_between_batches;
 
 /// The buffers of a string column may exceed its values by this factor, plus a page.
 const MAX_CAPACITY_FACTOR: usize = 4;
@@ -62,6 +67,23 @@ pub(crate) fn divide_batch(
     let (row_count, slice_count) = (batch.num_rows(), measure_batch(&batch).div_ceil(size_bytes));
     let step = row_count.div_ceil(slice_count.max(1)).max(1);
     (0..row_count).step_by(step).map(move |start| batch.slice(start, step.min(row_count - start)))
+}
+
+/// Returns `rows` in slices of the batch size of `context`. As much of `reservation` as they need is
+/// held until the stream drops.
+pub(crate) fn stream_slices(
+    rows: RecordBatch,
+    context: &TaskContext,
+    reservation: MemoryReservation,
+) -> BatchStream {
+    reservation.shrink(reservation.size().saturating_sub(rows.get_array_memory_size()));
+    let (row_count, batch_size) = (rows.num_rows(), context.session_config().batch_size());
+    let step = row_count.div_ceil(row_count.div_ceil(batch_size).max(1)).max(1);
+    let slice_rows = move |start: usize| {
+        let _held_until_the_stream_drops = &reservation;
+        Ok(rows.slice(start, step.min(row_count - start)))
+    };
+    yield_between_batches(stream::iter((0..row_count).step_by(step)).map(slice_rows).boxed())
 }
 
 /// Returns `batch` with string buffers near the size that [`measure_batch`] counts, for those who

@@ -12,6 +12,7 @@ mod attempt;
 mod batches;
 mod distinct;
 mod fetch;
+mod frame_window;
 mod fused;
 mod join;
 mod large_window;

@@ -123,7 +123,12 @@ fn wrap_window_functions(
     let wrap_aggregate = |inner: &AggregateFunctionExpr| {
         let function = Arc::new(CheckedAggregate(inner.clone()).into());
         let builder = AggregateExprBuilder::new(function, inner.expressions());
-        builder.schema(Arc::clone(schema)).alias(inner.name()).build().map(Arc::new)
+        builder
+            .with_distinct(inner.is_distinct())
+            .schema(Arc::clone(schema))
+            .alias(inner.name())
+            .build()
+            .map(Arc::new)
     };
     let wrap_function = |function: &Arc<dyn WindowExpr>| -> Result<Arc<dyn WindowExpr>> {
         let (keys, order) = (function.partition_by(), function.order_by());

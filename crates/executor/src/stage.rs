@@ -23,6 +23,7 @@ use shoal_scan::TableScanExec;
 use tokio::sync::OnceCell;
 
 use crate::aggregate::HashAggregate;
+use crate::frame_window::FrameWindow;
 use crate::fused::FusedStage;
 use crate::join::SpillingJoin;
 use crate::pacing::{BatchSizes, remove_pacing};
@@ -151,11 +152,17 @@ fn copy_plan(
     let copies = children.iter().map(|child| copy_plan(child, scope, shared_builds, leaves));
     let copy = copy_operator(plan, copies.collect::<Result<_>>()?)?;
     match scope {
-        LeafScope::Attempt => PartitionedWindow::wrap_window(SpillingJoin::wrap_join(
-            HashAggregate::wrap_aggregate(copy),
-        )?),
+        LeafScope::Attempt if let Some(window) = FrameWindow::replace_window(&copy) => Ok(window),
+        LeafScope::Attempt => {
+            bound_window(SpillingJoin::wrap_join(HashAggregate::wrap_aggregate(copy))?)
+        }
         LeafScope::Stage => Ok(copy),
     }
+}
+
+/// Returns `plan`, with bounded memory if it is one of DataFusion's windows.
+pub(crate) fn bound_window(plan: PlanRef) -> Result<PlanRef> {
+    PartitionedWindow::wrap_window(plan)
 }
 
 /// Returns `operator` over `children`, sharing no state with the original.

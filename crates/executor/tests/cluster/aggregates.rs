@@ -1,6 +1,6 @@
-//! The hash aggregate and the lists of distinct values give DataFusion's rows.
+//! The hash aggregate, the lists of distinct values and the frame window give DataFusion's rows.
 
-use itertools::iproduct;
+use itertools::{Itertools, iproduct};
 use shoal_planner::{SplitOptions, plan_stages};
 
 use crate::harness::{Cluster, list_strategies};
@@ -81,5 +81,36 @@ async fn distinct_on_keeps_only_the_first_rows_before_its_shuffle() {
         );
         assert!(explain_skewed_plan(&tables, &sql).await.contains("TopPerKeyExec"), "{sql}");
         cluster.check_query(&tables, &sql, false).await;
+    }
+}
+
+#[tokio::test]
+async fn window_frames_of_many_partitions_match_datafusion() {
+    let (tables, mut cluster) = (Tables::create_scaled_sample(20), Cluster::start());
+    let calls = [
+        "count(s)",
+        "sum(d)",
+        "sum(k) filter (where id % 3 = 0)",
+        "avg(k::float8)",
+        "min(s)",
+        "max(d)",
+        "sum(k::numeric(38, 2))",
+        "rank()",
+    ];
+    let frames = [
+        "",
+        "order by k",
+        "order by k desc range between current row and unbounded following",
+        "order by id rows between 3 preceding and 1 following",
+        "order by id rows between 2 following and 5 following",
+        "order by id rows between unbounded preceding and 2 preceding",
+    ];
+    for (keys, frame) in iproduct!(["id / 3", "id / 9000"], frames) {
+        let positional = ["first_value(s)", "last_value(k)", "lag(d)"];
+        let calls = calls.iter().chain(positional.iter().filter(|_| frame.contains("rows")));
+        let calls = calls.map(|call| format!("{call} over w")).join(", ");
+        let sql =
+            format!("select id, {calls} from orders window w as (partition by {keys} {frame})");
+        cluster.check_strategies(&tables, &sql, false, &[SplitOptions::default()]).await;
     }
 }
