@@ -19,7 +19,7 @@ Only the last option was built. The figures of the others are arithmetic.
 
 Each member's share of a list shrinks with the cluster's size, so replies add up to a constant plus
 one status for each node. Latency travels as histograms with buckets 2% wide, because the p99s of nodes
-cannot be combined. The price is that a dead node's history is gone from the UI.
+cannot be combined.
 
 Measured on commit 273ae14, with `shoal cluster --nodes 400 --threads 1` on one VM of 8 EPYC cores and a
 file ledger, after 4,000 queries spread over the nodes. Each request ran 11 times, in one run.
@@ -38,6 +38,49 @@ only on request. Under callgrind (commit b1f2eee, one node, 101 group-by queries
 8 batches), recording took 11,000 instructions for each query, 0.1% of the process's total, and encoding
 the log's file another 0.4%. A plain ring buffer would have lost the slow queries within minutes, so the slowest
 dashboard query of each minute is kept apart.
+
+## Counting what clients see
+
+Everything was counted where a driver committed an outcome. So the page of `5fd0dc3` showed "p99 778 ms,
+0 failed" while 73% of dashboard queries were refused, and an outage of the catalog changed no metric.
+
+The first fix, `8a6f0b3`, added a counter for errors at submission. It missed parse errors, `pg_catalog`
+queries and results that could not be read, and it wrote no row. Its series also first appeared with the value
+of the first burst, in which Prometheus's `rate` sees no increase. Now every such error becomes a record,
+one function feeds the metric, the page and the log, and the series that alerts use start at zero.
+
+Counting successes at the client's node too was considered and not built. An HTTP client may fetch a result
+at another node, twice or never, and only the driver sees an outcome once. The price is that a query which
+succeeds while its client gets an error counts as both.
+
+Refusals can outnumber accepted queries many times over, so they have their own ring buffer, and only half of the
+log's queue.
+
+`shoal-bench load` drove four one-thread nodes, a debug build just after `c738ed9`, whose tables and ledger were on the
+stand-in. After each phase the metrics and the page's data equalled the driver's totals. At the end the log had
+3,072 rows with 3,072 IDs, in the same states.
+
+| Phase | Succeeded | Refused | `58030` |
+|---|---|---|---|
+| 9,000 a minute for 15 s, started cold | 278 | 2,218 | 0 |
+| 200 a minute; the store answers 503 for 75 s | 73 | 39 | 264 |
+| 200 a minute; the store hangs for 25 s | 93 | 83 | 24 |
+
+## A dead node's history
+
+The middle two options were not built, and their figures are arithmetic.
+
+| Option | Drawback |
+|---|---|
+| The browser remembers (`78e3c62`, for the list of nodes only) | Nobody has the page open before the alert |
+| Read it from the query log | 120 files for each view, the last 30 s are missing, and it fails in an outage of the store |
+| Broadcast it when the node departs | A copy to each of 400 nodes just when takeovers need the network |
+| **Send changes to two successors every second, and fetch on view** | Two small requests a second for each node, also when idle |
+
+Counts of an interval only grow, so copies merge by taking the larger. One rule covers a live node and a chain
+of crashes: whoever holds a history sends it to the current successors of its node. The copy also has the rows that are not yet in
+the log, which the first successor adopts after 10 s. A node that was only cut off then writes them a second
+time. Its cost was not measured, and it has not run on a large cluster.
 
 ## The query log
 

@@ -75,9 +75,9 @@ def test_demo_needs_only_its_binary_and_removes_its_files(binary_directory, tmp_
         "psql ",
         "curl ",
         "Slowing node",
-        "Killing node",
     ]:
         assert expected in result.stdout
+    assert re.search(r"Killing node [0-9a-f]{8}\n", result.stdout)
     assert re.match(r"In total: +[1-9]\d* queries, 0 failed", result.stdout.splitlines()[-1])
     assert list(tmp_path.iterdir()) == []
 

@@ -128,13 +128,17 @@ def test_running_query_shows_what_it_waits_for_and_is_cancelled_from_sql(cluster
     body = {"sql": ENDLESS_QUERY, "settings": {"application_name": "notebook"}}
     query_id = call_api(cluster, "omar", "POST", "/v1/queries", json=body).json()["query_id"]
     sql = f"SELECT application_name, waiting_for FROM system.queries WHERE query_id = '{query_id}'"
-    wait_for_rows(cluster, "root", sql, [("notebook", "cpu")])
+    wait_for_rows(
+        cluster, "root", f"{sql} AND compute_ms > 6000 AND elapsed_ms > 6000", [("notebook", "cpu")]
+    )
 
     with pytest.raises(psycopg.errors.UndefinedObject):
         run_query(cluster, "maria", f"SELECT cancel_query('{query_id}')")
     assert run_query(cluster, "root", f"SELECT cancel_query('{query_id}')", 1) == [(True,)]
 
-    wait_for_rows(cluster, "root", f"{sql} AND state = 'cancelled'", [("notebook", None)])
+    wait_for_rows(
+        cluster, "root", f"{sql} AND state = 'cancelled' AND compute_ms > 500", [("notebook", None)]
+    )
     finished_id = finish_query(cluster, "omar", "SELECT 1")
     result_id = submit_query(cluster, "omar", f"SELECT cancel_query('{finished_id}')")
     result = call_api(cluster, "omar", "GET", f"/v1/queries/{result_id}/result")
@@ -241,6 +245,12 @@ def test_log_has_fields_and_no_colours(binary_directory, tmp_path, log_format):
         assert json.loads(line).items() >= {"query_id": query_id, "state": "succeeded"}.items()
     else:
         assert f"query_id={query_id}" in line
+
+
+def test_later_flag_replaces_an_earlier_one(binary_directory, tmp_path):
+    with run_node(binary_directory / "shoal", tmp_path, "--threads=2") as url:
+        query_id = post_query(url, "SELECT thread_count FROM system.nodes")
+        assert fetch_result(url, query_id)["rows"] == [[2]]
 
 
 def test_nodes_of_two_builds_share_results_but_never_a_plan(binary_directory, tmp_path):

@@ -235,7 +235,7 @@ def test_killed_node_keeps_its_row_its_counts_and_its_queries(browser, start_clu
         page.goto(cluster.get_http_url(1))
 
         row = page.locator("#nodes tr", has_text=cluster.nodes[0]["id"][:8])
-        expect(row).to_contain_text(re.compile(r"departed at \d\d:\d\d:\d\d"))
+        expect(row).to_contain_text(re.compile(r"departed.*last seen \d\d:\d\d:\d\d"))
         expect(page.locator("#totals")).to_contain_text("1 departed")
         expect(page.locator("#latency .departed")).to_have_count(1)
         expect(page.locator("#last-hour")).to_contain_text(" 1 failed")

@@ -18,7 +18,7 @@ use crate::rejections::{Rejection, RejectionLog, get_rejection_counter};
 use crate::replicas::{HistoryCopy, Position};
 
 /// Exceeds the number of queries that one node drives at a time.
-const PLANNING_TIMES_CAPACITY: usize = 4096;
+const MAX_DRIVEN_QUERIES: usize = 4096;
 /// Records that wait for the query log beyond this size are dropped, oldest first.
 const MAX_UNLOGGED_BYTES: usize = 16 << 20;
 
@@ -46,6 +46,8 @@ pub struct History {
     node_id: NodeId,
     memory_limit_bytes: usize,
     planning_times: Cache<QueryId, PlanningTimes>,
+    /// The highest sample of each long query's compute time.
+    sampled_compute_micros: Cache<QueryId, u64>,
     rejections: RejectionLog,
     state: Mutex<State>,
 }
@@ -91,7 +93,8 @@ impl History {
         Self {
             node_id,
             memory_limit_bytes: memory_limit_bytes as usize,
-            planning_times: Cache::new(PLANNING_TIMES_CAPACITY),
+            planning_times: Cache::new(MAX_DRIVEN_QUERIES),
+            sampled_compute_micros: Cache::new(MAX_DRIVEN_QUERIES),
             rejections: RejectionLog::default(),
             state: Mutex::default(),
         }
@@ -100,6 +103,11 @@ impl History {
     /// Call it before the query is submitted to the scheduler.
     pub fn record_planning(&self, query_id: QueryId, times: PlanningTimes) {
         self.planning_times.insert(query_id, times);
+    }
+
+    pub(crate) fn record_compute_time(&self, query_id: QueryId, compute_micros: u64) {
+        let previous_micros = self.sampled_compute_micros.peek(&query_id).unwrap_or(0);
+        self.sampled_compute_micros.insert(query_id, compute_micros.max(previous_micros));
     }
 
     /// Adds a statement that has just failed. Call it at the client's node.
@@ -121,6 +129,11 @@ impl History {
         let mut record = self.summarize_query(&manifest.header, &profile);
         record.set_outcome(&manifest.outcome, &profile);
         self.planning_times.remove(&record.query_id);
+        if let Some((_, sampled_micros)) = self.sampled_compute_micros.remove(&record.query_id)
+            && record.state != RecordState::Succeeded
+        {
+            record.compute_micros = record.compute_micros.max(sampled_micros);
+        }
         report_outcome(&record);
         self.add_query(record, profile);
     }

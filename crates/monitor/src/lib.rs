@@ -19,6 +19,7 @@ mod replicas;
 mod tables;
 #[cfg(test)]
 mod tests;
+mod usage;
 
 pub use analysis::QueryReport;
 pub use history::{History, PlanningTimes};

@@ -23,6 +23,7 @@ use crate::latency::LatencySeries;
 use crate::overview::{Departure, QueryLists, abbreviate_record};
 use crate::record::RecordState;
 use crate::replicas::{Position, Replica, ReplicaStore};
+use crate::usage::sum_accounts;
 use crate::{DrivenQuery, History, NodeRecord, NodeStatus, QueryRecord, QueryReport};
 
 /// A member that takes longer is left out, so that one paused node does not hide the others.
@@ -71,7 +72,7 @@ pub(crate) enum Request {
     GetOverview { owner: Option<String>, limit: usize },
     FindRecord(QueryId),
     FindReport(QueryId),
-    GetUsage(QueryId),
+    ListUsage,
     ListUnlogged,
     MarkLogged { end_sequence: u64 },
     StoreReplica(Replica),
@@ -152,11 +153,11 @@ impl Monitor {
         let statuses = replies.iter().map(|reply| Some(reply.as_ref()?.status.clone()));
         let nodes = create_node_records(&members, statuses);
         let mut state = ClusterState { nodes, ..ClusterState::default() };
-        let mut totals = HashMap::<QueryId, QueryUsage>::new();
-        for MemberState { latencies, queries, accounts, .. } in replies.into_iter().flatten() {
+        let mut totals =
+            sum_accounts(replies.iter().flatten().flat_map(|it| &it.accounts).copied());
+        for MemberState { latencies, queries, .. } in replies.into_iter().flatten() {
             state.latencies.add_series(&latencies);
             state.queries.extend(queries);
-            accounts.into_iter().for_each(|(id, usage)| *totals.entry(id).or_default() += usage);
         }
         for Replica { node_id, peer_address, has_drained, history } in replicas {
             state.latencies.add_series(&history.latencies);
@@ -194,14 +195,8 @@ impl Monitor {
         let mut report: QueryReport =
             self.ask_driver(driver, query_id, &Request::FindReport(query_id)).await?;
         if report.query.state == RecordState::Running {
-            let (members, request) = (self.node.list_members(), Request::GetUsage(query_id));
-            let mut total = QueryUsage::default();
-            for usage in
-                self.ask_members::<QueryUsage>(&members, &request).await.into_iter().flatten()
-            {
-                total += usage;
-            }
-            report.query.set_usage(total);
+            let mut totals = self.fetch_usage(&self.list_member_ids()).await;
+            report.query.set_usage(totals.remove(&query_id).unwrap_or_default());
         }
         Ok(report)
     }
@@ -257,10 +252,7 @@ impl Monitor {
                 });
                 encode_message(&report)
             }
-            Request::GetUsage(query_id) => {
-                let account = self.node.list_usage().into_iter().find(|&(id, _)| id == query_id);
-                encode_message(&account.map(|(_, usage)| usage).unwrap_or_default())
-            }
+            Request::ListUsage => encode_message(&self.node.list_usage()),
             Request::StoreReplica(replica) => {
                 self.replicas.store_replica(replica);
                 encode_message(&())

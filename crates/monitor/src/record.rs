@@ -39,7 +39,7 @@ pub struct QueryRecord {
     pub(crate) planning: Option<PlanningTimes>,
     /// From the end of the last attempt to the durable manifest. `None` unless it succeeded.
     pub(crate) commit_micros: Option<u64>,
-    /// Like `input_bytes`, it counts only the attempts that won, unless there is a `usage`.
+    /// Once the query has succeeded, it counts only the attempts that won, as `input_bytes` does.
     pub(crate) compute_micros: u64,
     /// The estimated input of the stages that read tables.
     pub(crate) input_bytes: u64,

@@ -197,6 +197,7 @@ impl Node {
         tasks.spawn(Arc::clone(&ledger).delete_unused_files().map(Ok));
         tasks.spawn(result_index.run_replication().map(Ok));
         tasks.spawn(update_metrics(metrics).map(Ok));
+        tasks.spawn(monitor.clone().run_usage_sampling().map(Ok));
         tasks.spawn(monitor.run_replication().map(Ok));
         tasks.spawn(Arc::clone(&query_log).run_writer().map(Ok));
         tasks.spawn(maintain_registration(Arc::clone(&ledger), cluster.clone(), seeds).map(Ok));

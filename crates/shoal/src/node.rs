@@ -39,7 +39,9 @@ const RUNTIME_STACK_BYTES: usize = 16 << 20;
 /// The rest is for the kernel, its cache of spill files and other processes.
 const DEFAULT_MEMORY_PERCENT: u64 = 80;
 
+// A later flag replaces an earlier one, so that those of a wrapper script can be overridden.
 #[derive(clap::Args)]
+#[command(args_override_self = true)]
 pub(crate) struct NodeArguments {
     /// Where tables are found: s3://bucket/prefix, file:///directory, https://rest-catalog, glue://, sqlite:///file or postgres://host/database
     #[arg(long, value_name = "URL")]

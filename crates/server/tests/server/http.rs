@@ -164,6 +164,8 @@ async fn readiness_and_metrics_come_from_the_service() {
     assert_eq!(get_path(&server, "/health/ready").await.status(), 200);
     server.service.is_draining.store(true, Ordering::Relaxed);
     assert_eq!(get_path(&server, "/health/ready").await.status(), 503);
+    assert_eq!(get_path(&server, "/health/ready?not_ready_status=404").await.status(), 404);
+    assert_eq!(get_path(&server, "/health/ready?not_ready_status=200").await.status(), 400);
     assert_eq!(
         get_path(&server, "/metrics").await.text().await.unwrap(),
         "shoal_cluster_members 1\n"

@@ -52,7 +52,7 @@ function drawOverview(overview) {
   setContent(
     "totals",
     createLatencyFigure(workloadClass, lastMinute, selectPeriods("minutes"), objective),
-    createErrorFigure(workloadClass, lastMinute),
+    createErrorFigure(lastMinute),
     ...createClusterFigures(overview),
   );
   setContent("latency", createLatencyChart(overview, selectPeriods("intervals"), objective, width));
@@ -73,18 +73,18 @@ function createLatencyFigure(workloadClass, lastMinute, minutes, objective) {
   const isAboveObjective = objective !== null && lastMinute?.p99_micros > objective;
   const warning = isAboveObjective ? `above the objective of ${formatDuration(objective)}; ` : "";
   return createFigure(
-    `p99 of ${workloadClass} queries that succeeded, last minute`,
+    `p99 of ${workloadClass}s, last minute`,
     formatDuration(lastMinute?.p99_micros),
     `${warning}${formatDuration(worst)} in the hour's worst minute`,
     isAboveObjective ? "slow" : "",
   );
 }
 
-function createErrorFigure(workloadClass, lastMinute) {
+function createErrorFigure(lastMinute) {
   const errorCount = lastMinute ? lastMinute.failure_count + lastMinute.refusal_count : 0;
   const format = { style: "percent", maximumSignificantDigits: 2 };
   return createFigure(
-    `Failed or refused ${workloadClass} queries, last minute`,
+    `Failed or refused, last minute`,
     lastMinute ? (errorCount / countQueries(lastMinute)).toLocaleString("en-US", format) : "–",
     formatOutcomes(lastMinute),
     errorCount > 0 ? "failed" : "",

@@ -22,21 +22,18 @@ export function getNodeState(node) {
 /** `previous` is an earlier overview, or null. */
 export function createNodeTable(overview, previous) {
   const earlier = new Map(previous?.nodes.map((node) => [node.node_id, node.status]));
-  const formatCpu = ({ node_id, status }) => {
+  const formatCpu = ({ node_id, status, last_seen_micros }) => {
+    if (last_seen_micros) return `last seen ${formatTime(last_seen_micros)}`;
     if (!status || !earlier.get(node_id)) return null;
     const seconds = (overview.now_micros - previous.now_micros) / 1e6;
     const coreCount = (status.cpu_seconds - earlier.get(node_id).cpu_seconds) / seconds;
     return createMeter(`${coreCount.toFixed(1)} cores`, coreCount / status.thread_count);
   };
-  const formatState = (node) => {
-    const time = node.last_seen_micros ? ` at ${formatTime(node.last_seen_micros)}` : "";
-    return createElement("span", {}, createBadge(getNodeState(node)), time);
-  };
   const formatMemory = ({ memory_bytes, memory_limit_bytes }) =>
     createMeter(formatBytes(memory_bytes), memory_bytes / memory_limit_bytes);
   const columns = [
     ["Node", (node) => createElement("code", { title: node.node_id }, abbreviateId(node.node_id))],
-    ["State", formatState],
+    ["State", (node) => createBadge(getNodeState(node))],
     ["Peer address", (node) => node.peer_address],
     ["Queries", (node) => node.status?.running_query_count, "number"],
     ["CPU", formatCpu, "number"],
