@@ -66,6 +66,11 @@ stand-in. After each phase the metrics and the page's data equalled the driver's
 | 200 a minute; the store answers 503 for 75 s | 73 | 39 | 264 |
 | 200 a minute; the store hangs for 25 s | 93 | 83 | 24 |
 
+The overload test then found 272 failures where its clients had 268. When a statement timeout passed during a
+hand-off, the driver and a watching node both committed the failure, and both counted it. Letting only
+the driver count would miss the failures of dead drivers. So other nodes send a failure to the manifest's
+driver, or to its successor, which counts each ID once.
+
 ## A dead node's history
 
 The middle two options were not built, and their figures are arithmetic.

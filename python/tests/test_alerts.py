@@ -73,12 +73,17 @@ class Observer:
                 samples[f'{name}{{job="shoal",instance="{index}",{labels}}}'] = float(value)
         return samples
 
-    def assert_counts_match(self) -> None:
+    def count_by_metrics(self) -> Counter[str]:
         metric_counts = Counter()
         for series, value in self.scrape_metrics().items():
             if match := re.match(r'shoal_queries_total.*class="dashboard",state="(\w+)"', series):
                 metric_counts[match[1].replace("rejected", "failed")] += value
-        assert metric_counts == self.client_counts
+        return metric_counts
+
+    def assert_counts_match(self) -> None:
+        # A failure that another node than the driver committed is counted a second later.
+        wait_until(lambda: self.count_by_metrics().total() >= self.client_counts.total())
+        assert self.count_by_metrics() == self.client_counts
         self.page.reload()
         expected = ", ".join(f"{self.client_counts[name]:,} {name}" for name in OUTCOMES)
         expect(self.page.locator("#last-hour")).to_have_text(f"Last hour: {expected}, 0 cancelled")
@@ -128,7 +133,8 @@ def observer(start_cluster, catalog, store, tmp_path) -> Iterator[Observer]:
     entries = [f"catalog.{key} = {json.dumps(value)}" for key, value in catalog.options.items()]
     (tmp_path / "shoal.toml").write_text("\n".join(entries))
     options = {"ledger_url": f"s3://ledger/{tmp_path.name}", "node_count": NODE_COUNT}
-    options["node_arguments"] = ["--config", str(tmp_path / "shoal.toml")]
+    # On a loaded machine a slow node would forward queries, time out, and run them a second time.
+    options["node_arguments"] = [f"--config={tmp_path / 'shoal.toml'}", "--disable=avoidance"]
     with (
         start_cluster(catalog.url, store=store, thread_count=1, **options) as cluster,
         run_browser() as browser,
@@ -145,7 +151,7 @@ def test_overload_is_counted_and_alerts(observer):
     wait_until(lambda: observer.run_load([HEAVY_QUERY] * 200, timeout="4s")["refused"] >= 20)
 
     observer.assert_counts_match()
-    expect(observer.page.locator("#totals")).to_contain_text(re.compile(r"\d\d refused"))
+    expect(observer.page.locator("#totals")).to_contain_text(re.compile(r"\d\d\srefused"))
     expect(observer.page.locator("#latency .refused").first).to_be_visible()
     observer.assert_alerts_start(samples, "ShoalOverloaded")
 

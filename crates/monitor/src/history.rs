@@ -71,6 +71,8 @@ struct State {
     /// their entries in `accepted`.
     slowest: BTreeMap<u64, Vec<Arc<FinishedQuery>>>,
     latencies: LatencySeries,
+    /// Outcomes that their driver may not have counted.
+    foreign_outcomes: Vec<QueryRecord>,
     /// Oldest first.
     unlogged: VecDeque<Arc<QueryRecord>>,
     unlogged_bytes: usize,
@@ -121,11 +123,6 @@ impl History {
 
     /// Adds a query that has just finished. It takes time linear in the number of attempts.
     pub fn record_outcome(&self, manifest: &Manifest, profile: QueryProfile) {
-        // After a hand-off both drivers learn the outcome, and only one may count it. The profile
-        // has no stages if this node failed a query that had no driver.
-        if manifest.driver != self.node_id && !profile.stages.is_empty() {
-            return;
-        }
         let mut record = self.summarize_query(&manifest.header, &profile);
         record.set_outcome(&manifest.outcome, &profile);
         self.planning_times.remove(&record.query_id);
@@ -134,20 +131,40 @@ impl History {
         {
             record.compute_micros = record.compute_micros.max(sampled_micros);
         }
-        report_outcome(&record);
-        self.add_query(record, profile);
+        // Several nodes may learn an outcome, and only the manifest's driver counts it. That node
+        // commits every success itself, but it may be dead when another commits a failure.
+        if manifest.driver == self.node_id {
+            self.add_query(record, profile);
+        } else if record.state != RecordState::Succeeded {
+            self.state
+                .lock()
+                .foreign_outcomes
+                .push(QueryRecord { driver: manifest.driver, ..record });
+        }
+    }
+
+    pub(crate) fn list_foreign_outcomes(&self) -> Vec<QueryRecord> {
+        self.state.lock().foreign_outcomes.clone()
+    }
+
+    pub(crate) fn remove_foreign_outcome(&self, query_id: QueryId) {
+        self.state.lock().foreign_outcomes.retain(|record| record.query_id != query_id);
     }
 
     /// The one source of `shoal_queries_total`, the web UI's counts and the query log's rows.
-    fn add_query(&self, record: QueryRecord, profile: QueryProfile) {
+    pub(crate) fn add_query(&self, record: QueryRecord, profile: QueryProfile) {
         let QueryRecord { workload_class: class, state: outcome, elapsed_micros, .. } = record;
-        get_outcome_counter(class, outcome).increment(1);
         let fragment_bytes: usize = profile.stages.iter().map(|stage| stage.fragment.len()).sum();
         let attempt_bytes = profile.attempts.len() * size_of::<AttemptProfile>();
+        let record = Arc::new(record);
         let mut state = self.lock_state();
+        let may_be_repeated = matches!(outcome, RecordState::Failed | RecordState::Cancelled);
+        if may_be_repeated && state.find_query(record.query_id).is_some() {
+            return;
+        }
         let query = Arc::new(FinishedQuery {
             byte_count: record.measure_bytes() + fragment_bytes + attempt_bytes,
-            record: Arc::new(record),
+            record: Arc::clone(&record),
             profile,
             sequence: state.query_count,
             ended_at_micros: get_unix_micros(),
@@ -162,6 +179,11 @@ impl History {
         match outcome.is_accepted() {
             true => state.accepted.add_query(query, self.memory_limit_bytes),
             false => state.rejected.add_query(query, self.memory_limit_bytes / 4),
+        }
+        drop(state);
+        get_outcome_counter(class, outcome).increment(1);
+        if outcome.is_accepted() {
+            report_outcome(&record);
         }
     }
 
@@ -178,10 +200,7 @@ impl History {
     }
 
     pub(crate) fn find_query(&self, query_id: QueryId) -> Option<Arc<FinishedQuery>> {
-        let state = self.lock_state();
-        let mut queries =
-            state.accepted.queries.iter().rev().chain(state.slowest.values().flatten());
-        queries.find(|query| query.record.query_id == query_id).cloned()
+        self.lock_state().find_query(query_id).cloned()
     }
 
     /// Returns the newest queries of `owner`, or of all users.
@@ -280,6 +299,11 @@ impl RecentQueries {
 }
 
 impl State {
+    fn find_query(&self, query_id: QueryId) -> Option<&Arc<FinishedQuery>> {
+        let mut queries = self.accepted.queries.iter().rev().chain(self.slowest.values().flatten());
+        queries.find(|query| query.record.query_id == query_id)
+    }
+
     fn list_since(&self, first_sequence: u64) -> impl Iterator<Item = &Arc<QueryRecord>> {
         let is_new = move |query: &&Arc<FinishedQuery>| query.sequence >= first_sequence;
         let recent = [&self.accepted, &self.rejected].into_iter();

@@ -77,6 +77,7 @@ pub(crate) enum Request {
     MarkLogged { end_sequence: u64 },
     StoreReplica(Replica),
     FindReplica(NodeId),
+    CountOutcome(Box<QueryRecord>),
 }
 
 /// The reply to [`Request::ListQueries`] and [`Request::GetOverview`].
@@ -143,6 +144,7 @@ impl Monitor {
         request: &Request,
         owner: Option<&str>,
     ) -> ClusterState {
+        self.send_foreign_outcomes().await;
         let members = self.node.list_members();
         let replies = self.ask_members::<MemberState>(&members, request).await;
         let holders = (members.iter().zip(&replies))
@@ -258,6 +260,10 @@ impl Monitor {
                 encode_message(&())
             }
             Request::FindReplica(node_id) => encode_message(&self.replicas.find_replica(node_id)),
+            Request::CountOutcome(record) => {
+                self.history.add_query(*record, QueryProfile::default());
+                encode_message(&())
+            }
             Request::ListUnlogged => encode_message(&self.history.list_unlogged()),
             Request::MarkLogged { end_sequence } => {
                 self.history.mark_logged(end_sequence);

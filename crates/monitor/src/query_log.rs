@@ -82,6 +82,7 @@ impl QueryLog {
     /// Writes this node's new records at once. Call it before the node exits.
     pub async fn write_last_records(&self) {
         let write = async {
+            self.monitor.send_foreign_outcomes().await;
             self.monitor.adopt_unlogged_records();
             self.write_local_records().await;
             self.monitor.send_last_replicas().await;

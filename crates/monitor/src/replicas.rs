@@ -128,8 +128,26 @@ impl Monitor {
         let mut confirmations = Confirmations::new();
         loop {
             sleep(REPLICATION_INTERVAL).await;
-            confirmations = self.send_replicas(&confirmations, false).await;
+            let replication = self.send_replicas(&confirmations, false);
+            (confirmations, ()) = tokio::join!(replication, self.send_foreign_outcomes());
         }
+    }
+
+    /// Has each outcome of another driver counted once: by that node, or after its departure by its
+    /// first successor.
+    pub(crate) async fn send_foreign_outcomes(&self) {
+        let members = self.list_member_ids();
+        let send_outcome = async |record: QueryRecord| {
+            let driver = members.contains(&record.driver).then_some(record.driver);
+            let receiver = driver.or_else(|| list_successors(&members, record.driver).next());
+            let receiver = receiver.unwrap_or(self.history.get_node_id());
+            let query_id = record.query_id;
+            if self.ask_member(receiver, &Request::CountOutcome(Box::new(record))).await == Some(())
+            {
+                self.history.remove_foreign_outcome(query_id);
+            }
+        };
+        join_all(self.history.list_foreign_outcomes().into_iter().map(send_outcome)).await;
     }
 
     /// Tells the successors that this node has drained.

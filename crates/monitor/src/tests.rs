@@ -20,7 +20,7 @@ use shoal_core::{
     AttemptKind, AttemptOutcome, AttemptProfile, NodeId, QueryId, QueryProfile, Result,
     StageProfile,
 };
-use shoal_ledger::Manifest;
+use shoal_ledger::{Manifest, Outcome};
 use tokio::time::sleep;
 
 use crate::overview::QueryLists;
@@ -302,6 +302,22 @@ async fn records_of_a_drained_node_are_logged_once() {
 
     assert_eq!(cluster.read_logged_ids().await, [query_id]);
     assert!(cluster.monitors[1].get_overview(None).await.departures[0].has_drained);
+}
+
+#[tokio::test]
+async fn failure_counts_once_whichever_nodes_learn_of_it() {
+    for (informed_indexes, is_driver_dead) in [([0, 2], false), ([1, 2], false), ([1, 2], true)] {
+        let cluster = TestCluster::start(3);
+        cluster.departed.lock().extend(is_driver_dead.then_some(NodeId(0)));
+        let outcome = Outcome::Failed(shoal_core::Error::internal("expected by the test"));
+        let manifest = Manifest { outcome, ..create_manifest(NodeId(0), "maria") };
+        for monitor in informed_indexes.map(|index| &cluster.monitors[index]) {
+            monitor.history.record_outcome(&manifest, QueryProfile::default());
+            monitor.send_foreign_outcomes().await;
+        }
+
+        assert_eq!(cluster.monitors[2].get_overview(None).await.last_hour[0].failure_count, 1);
+    }
 }
 
 #[tokio::test]

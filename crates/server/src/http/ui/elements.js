@@ -88,7 +88,7 @@ export const OUTCOMES = [
 ];
 
 export function formatOutcomes(period) {
-  return OUTCOMES.map(([name, field]) => `${formatCount(period?.[field] ?? 0)} ${name}`).join(", ");
+  return OUTCOMES.map(([name, field]) => `${formatCount(period?.[field] ?? 0)}\u00a0${name}`).join(", ");
 }
 
 export function countQueries(period) {
