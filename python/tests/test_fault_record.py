@@ -326,3 +326,30 @@ def test_fault_log_resolves_addresses_and_hosts_to_the_nodes_of_that_time(tmp_pa
     assert [(reply.node_id, reply.driver) for reply in record.exchanges] == [("a", "a"), ("c", "d")]
     assert record.faults[0] == extended_pause
     assert [sorted(fault.node_ids) for fault in record.faults] == [["b"], ["a", "b"]]
+
+
+@pytest.mark.parametrize(
+    ("kill_seconds", "pause_seconds", "expected_node_id", "expected"),
+    [
+        (18, 10, "new", set()),
+        (18, 1, "new", {"replies"}),
+        (18, 0, "new", {"replies"}),
+        (20, 10, "old", {"replies"}),
+    ],
+)
+def test_only_the_faults_of_its_receiver_excuse_a_late_reply(
+    lake_directory, kill_seconds, pause_seconds, expected_node_id, expected
+):
+    record = create_record()
+    record.node_starts = [NodeStart("old", "host:1", 0), NodeStart("new", "host:1", 21 * SECOND)]
+    record.faults += [
+        Fault("kill", ["old"], kill_seconds * SECOND, 22 * SECOND),
+        Fault("pause", ["new"], 22 * SECOND, (22 + pause_seconds) * SECOND),
+    ]
+    request = create_exchange("result", "host:1", 20, error_code="connection")
+    record.exchanges.append(replace(request, received_micros=83 * SECOND))
+
+    merge_fault_logs(record, [])
+
+    assert record.exchanges[-1].node_id == expected_node_id
+    assert find_promises(record, lake_directory) == expected
