@@ -77,6 +77,11 @@ class QueryHistory:
     def driver_losses(self) -> list[DriverLoss]:
         return list(filter(None, map(self._find_driver_loss, self.concurrent_faults)))
 
+    def is_new_submission(self, reply: Exchange) -> bool:
+        """Return whether it is a submit that got no ID, and was sent before any other got one."""
+        is_accepted = self.accept and self.accept.received_micros < reply.sent_micros
+        return reply.operation == "submit" and not is_accepted and not reply.query_id
+
     def is_failed_by_outage(self) -> bool:
         has_outage = any(fault.kind == "store_outage" for fault in self.concurrent_faults)
         status = self.final_status

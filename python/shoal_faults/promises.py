@@ -74,7 +74,7 @@ def check_replies(history: QueryHistory, _audit: Audit) -> Iterator[str]:
     """No node forgets an accepted query, hangs, or gives an error that clients cannot handle."""
     for reply in history.exchanges:
         is_request_error = reply.error_code is not None and not reply.has_outcome()
-        is_failed_plan = reply.operation == "submit" and (
+        is_failed_plan = history.is_new_submission(reply) and (
             history.is_caused_by_expiry(reply)
             or history.is_caused_by_timeout(reply, reply.sent_micros)
         )
@@ -96,9 +96,7 @@ def check_replies(history: QueryHistory, _audit: Audit) -> Iterator[str]:
 def check_admission(history: QueryHistory, _audit: Audit) -> Iterator[str]:
     """Only a new query is refused: no reattach or repeated key of an accepted one is."""
     for reply in history.exchanges:
-        is_accepted = history.accept and history.accept.received_micros < reply.sent_micros
-        is_new = reply.operation == "submit" and not is_accepted and not reply.query_id
-        if reply.error_code == BUSY and not is_new:
+        if reply.error_code == BUSY and not history.is_new_submission(reply):
             yield f"busy error for an accepted query: {describe_exchange(reply)}"
 
 

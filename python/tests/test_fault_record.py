@@ -267,6 +267,13 @@ def test_submit_may_time_out_only_once_its_timeout_is_due(lake_directory, timeou
     assert find_promises(record, lake_directory) == expected
 
 
+def test_repeated_key_of_an_accepted_query_may_not_time_out(lake_directory):
+    record = create_record()
+    record.queries = [replace(record.queries[0], statement_timeout_millis=1)]
+    record.exchanges.append(create_exchange("submit", "c", 12, error_code="57014"))
+    assert find_promises(record, lake_directory) == {"replies"}
+
+
 def test_query_without_an_outcome_is_reported(lake_directory):
     record = create_record()
     del record.exchanges[READ:]
