@@ -64,15 +64,20 @@ pub(crate) struct OpenFile {
     _reservation: Reservation,
 }
 
-/// Opens the files of a prefix of `splits` concurrently: the first, and as many more as the memory
-/// for their footers allows. Only those whose footer is not cached need a future.
-pub(crate) async fn open_files(context: &ScanContext, splits: &[Split]) -> Result<Vec<OpenFile>> {
+/// Opens the files of a prefix of `splits` concurrently: `required_count`, and as many more as the
+/// memory for their footers allows. Only those whose footer is not cached need a future.
+pub(crate) async fn open_files(
+    context: &ScanContext,
+    splits: &[Split],
+    required_count: usize,
+) -> Result<Vec<OpenFile>> {
     let total_bytes = &AtomicU64::new(0);
     let (mut cached, mut loads) = (Vec::with_capacity(splits.len()), Vec::new());
     for (index, split) in splits.iter().enumerate() {
         let has_room = move |size_bytes| {
             let previous_bytes = total_bytes.fetch_add(size_bytes, Relaxed);
-            index == 0 || (previous_bytes < context.get_load_limit() && can_read_ahead(size_bytes))
+            index < required_count
+                || (previous_bytes < context.get_load_limit() && can_read_ahead(size_bytes))
         };
         let file = open_cached_file(context, split);
         if file.is_none() {

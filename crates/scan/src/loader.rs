@@ -164,7 +164,11 @@ impl Loader {
     /// Loads row groups for as long as there is spare memory.
     pub(crate) async fn read_ahead(&mut self, context: &Arc<ScanContext>) -> Result<()> {
         while self.selected.is_empty() && self.has_input() && self.has_room(context, 0) {
-            self.selected = self.select_row_groups(context).await?.into();
+            let opened_split_count = self.opened_split_count;
+            self.selected = self.select_row_groups(context, 0).await?.into();
+            if self.opened_split_count == opened_split_count {
+                break;
+            }
             self.load_selected(context, 0).await?;
         }
         Ok(())
@@ -174,7 +178,7 @@ impl Loader {
     /// none, if all were pruned. The loader is unusable if the future fails or is dropped.
     pub(crate) async fn load_row_groups(&mut self, context: &Arc<ScanContext>) -> Result<()> {
         if self.selected.is_empty() {
-            self.selected = self.select_row_groups(context).await?.into();
+            self.selected = self.select_row_groups(context, 1).await?.into();
         }
         // A probe decodes, so it is not part of the read-ahead, which has no compute thread.
         if self.selected.front().is_some_and(|row_group| should_probe(&self.scan, row_group)) {
@@ -228,10 +232,11 @@ impl Loader {
         Some(loaded)
     }
 
-    /// Opens the next splits, and returns the row groups that they own and that may match.
+    /// Opens at least `required_count` more splits, and returns their row groups that may match.
     async fn select_row_groups(
         &mut self,
         context: &Arc<ScanContext>,
+        required_count: usize,
     ) -> Result<Vec<SelectedRowGroup>> {
         let first_index = self.opened_split_count;
         let splits =
@@ -239,7 +244,7 @@ impl Loader {
         if let Some(split) = splits.first() {
             context.storage.authorize_table(&self.scan.spec.table_name, &split.url).await?;
         }
-        let files = open_files(context, splits).await?;
+        let files = open_files(context, splits, required_count).await?;
         self.opened_split_count += files.len();
         self.round_split_count = MAX_CONCURRENT_REQUESTS.min(files.len() + files.len() / 4 + 1);
 
