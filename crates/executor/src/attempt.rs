@@ -61,7 +61,7 @@ pub(crate) async fn run_attempt(
     }
 }
 
-async fn wait_for_stop(account: &QueryAccount) -> shoal_core::Error {
+pub(crate) async fn wait_for_stop(account: &QueryAccount) -> shoal_core::Error {
     loop {
         if let Some(cause) = account.get_stop_cause() {
             return cause.clone();

@@ -10,6 +10,7 @@
 mod aggregate;
 mod attempt;
 mod batches;
+mod disposal;
 mod distinct;
 mod fetch;
 mod frame_window;
@@ -24,6 +25,7 @@ mod pacing;
 mod packing;
 mod permits;
 mod pipeline;
+mod planning;
 mod pool;
 mod preemptible;
 mod resources;
@@ -48,6 +50,7 @@ mod thread_priority;
 mod upload;
 mod view_buffers;
 mod window;
+mod window_feed;
 mod writer;
 mod yielding;
 
@@ -65,7 +68,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use shoal_core::{
     Assignment, AttemptError, AttemptId, Error, ErrorKind, LimitPolicy, NodeId, OutputLocation,
-    OutputSummary, QueryAccount, QueryId, Result,
+    OutputSummary, QueryAccount, QueryId, Result, WorkloadClass,
 };
 use shoal_ledger::{Ledger, ResultChunk, ResultFile, ResultPart};
 use shoal_scan::ScanContext;
@@ -76,6 +79,7 @@ use crate::pool::ComputePool;
 pub use crate::result_index::{IndexPeers, ResultIndex};
 use crate::stepped_functions::wrap_scalar_functions;
 use crate::store::{QueryStore, StoredOutput};
+pub use crate::thread_priority::lower_thread_priority;
 
 /// The memory that each sort sets aside for merging. DataFusion's 10 MiB would let a few hundred
 /// small sorts exhaust a node.
@@ -205,6 +209,12 @@ impl Executor {
         serve::serve_fetch(&self.store, &request).await.map_err(convert_error)
     }
 
+    /// Returns whether `request`, an argument of [`Self::serve_fetch`], is for an analyst's query.
+    pub fn is_analyst_fetch(&self, request: &[u8]) -> bool {
+        let query = serve::peek_query_id(request).and_then(|id| self.store.get_query(id));
+        query.and_then(|it| Some(it.share.get()?.priority.class)) == Some(WorkloadClass::Analyst)
+    }
+
     /// Returns the rows of the last stage's `outputs`, in order, in at least one part. `schema`
     /// is the graph's [`result_schema`](shoal_core::QueryGraph::result_schema).
     pub fn read_result(
@@ -237,6 +247,12 @@ impl Executor {
     /// Frees a query's outputs and join builds, also those of attempts that are still running.
     pub fn release_query(&self, query_id: QueryId) {
         self.store.remove_query(query_id);
+    }
+
+    /// Returns whether, since the last call, a long query that failed or was cancelled has dropped
+    /// all of its work.
+    pub fn take_finished_abort(&self) -> bool {
+        self.store.take_finished_abort()
     }
 
     /// Returns the account of each query that has not been released.

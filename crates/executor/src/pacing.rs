@@ -3,7 +3,8 @@
 //! A [`Pace`] sits between an operator and its consumer, and is a preemption point. It passes on as
 //! many rows at a time as the consumer processes in a few milliseconds. It also measures the rows
 //! before a consumer repeats or collects them. A running operator cannot change its batch size, so if
-//! they are too wide for that, the size is lowered and the attempt starts again.
+//! they are too wide for that, the size is lowered and the attempt starts again. A projection that
+//! computes wide values only gets shorter steps.
 
 use std::fmt;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::TaskContext;
+use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
@@ -38,7 +40,7 @@ use crate::window::list_repeated_values;
 use crate::yielding::yield_between_batches;
 
 /// The most that an operator may put in one batch, unless that is one row.
-const MAX_BATCH_BYTES: usize = 32 << 20;
+pub(crate) const MAX_BATCH_BYTES: usize = 32 << 20;
 /// A lowered batch size leaves room for rows this many times as wide, so that restarts are few.
 const WIDTH_MARGIN: usize = 8;
 /// A step has at least one row for this many earlier ones. A window copies all the rows that it
@@ -78,10 +80,11 @@ impl BatchSizes {
             true => Arc::clone(plan),
             false => make_preemptible(replace_children(plan, children)?)?,
         };
-        if plan.is::<ProjectionExec>() && matches!(consumer, Consumer::Streaming) {
+        let is_widening = is_widening_projection(plan);
+        if plan.is::<ProjectionExec>() && !is_widening && matches!(consumer, Consumer::Streaming) {
             return Ok(operator);
         }
-        let pace = Pace { batch_size, consumer, step_size: Arc::default() };
+        let pace = Pace { batch_size, is_widening, consumer, step_size: Arc::default() };
         Ok(OperatorExec::create_replacement(pace, vec![operator], plan))
     }
 
@@ -103,12 +106,24 @@ pub(crate) fn remove_pacing(plan: &PlanRef) -> Result<PlanRef> {
     }
 }
 
+/// Returns whether `plan` is a projection that computes values of unbounded size.
+fn is_widening_projection(plan: &PlanRef) -> bool {
+    plan.downcast_ref::<ProjectionExec>().is_some_and(|projection| {
+        std::iter::zip(projection.expr(), plan.schema().fields())
+            .any(|(item, field)| !item.expr.is::<Column>() && !field.data_type().is_primitive())
+    })
+}
+
 /// What an operator does with the rows of one input. `batch_size` is that of the operator.
 #[derive(Clone)]
 enum Consumer {
     Streaming,
     /// It keeps the batches, and would count the whole buffers of each slice.
     Sort,
+    /// It computes values of unbounded size for each row.
+    Projection {
+        batch_size: Arc<AtomicUsize>,
+    },
     /// It collects rows until it has a full batch.
     Filter {
         batch_size: Arc<AtomicUsize>,
@@ -142,10 +157,20 @@ impl Consumer {
             Self::Unnest { batch_size, list_columns }
         } else if plan.is::<FilterExec>() {
             Self::Filter { batch_size }
+        } else if is_widening_projection(plan) {
+            Self::Projection { batch_size }
         } else if shoal_planner::is_full_sort(plan) {
             Self::Sort
         } else {
             Self::Streaming
+        }
+    }
+
+    fn get_max_step_row_count(&self) -> usize {
+        if let Self::Projection { batch_size } = self {
+            batch_size.load(Relaxed)
+        } else {
+            usize::MAX
         }
     }
 
@@ -156,7 +181,7 @@ impl Consumer {
     /// Fails if the consumer, whose batches have `row_count` rows, cannot hold such rows as `batch`.
     fn check_width(&self, batch: &RecordBatch, row_count: usize) -> Result<()> {
         let (batch_size, row_bytes) = match self {
-            Self::Streaming | Self::Sort => return Ok(()),
+            Self::Streaming | Self::Sort | Self::Projection { .. } => return Ok(()),
             Self::Filter { batch_size } => (batch_size, measure_batch(batch) / batch.num_rows()),
             Self::Repeater { batch_size, .. } => (batch_size, measure_widest_row(batch.columns())),
             Self::Unnest { batch_size, list_columns } => {
@@ -178,6 +203,8 @@ impl Consumer {
 struct Pace {
     /// The most rows in a batch of the operator below, if that is less than the default.
     batch_size: Arc<AtomicUsize>,
+    /// Whether that operator is a [`Consumer::Projection`].
+    is_widening: bool,
     consumer: Consumer,
     /// What the next execution starts with.
     step_size: Arc<StepSize>,
@@ -187,6 +214,14 @@ struct Pace {
 struct DefaultBatchSize(usize);
 
 impl Pace {
+    /// If a projection has returned `batch`, sizes its next inputs for rows of that width.
+    fn limit_projection(&self, batch: &RecordBatch) {
+        if self.is_widening {
+            let row_bytes = measure_batch(batch).div_ceil(batch.num_rows()).max(1);
+            self.batch_size.store((MAX_BATCH_BYTES / WIDTH_MARGIN / row_bytes).max(1), Relaxed);
+        }
+    }
+
     fn execute_input(&self, input: &PlanRef, mut context: Arc<TaskContext>) -> Result<BatchStream> {
         let config = context.session_config();
         let default_size =
@@ -264,6 +299,7 @@ impl PacedReader {
             Some(batch) => batch,
             None => match self.input.try_next().await? {
                 Some(batch) if batch.num_rows() > 0 => {
+                    self.pace.limit_projection(&batch);
                     consumer.check_width(&batch, self.consumer_batch_size)?;
                     prune_buffers(batch)?
                 }
@@ -271,7 +307,8 @@ impl PacedReader {
             },
         };
         let min_row_count = self.passed_row_count / EARLIER_ROWS_PER_STEP_ROW;
-        let row_count = step_size.get_row_count().max(min_row_count).min(self.consumer_batch_size);
+        let max_row_count = consumer.get_max_step_row_count().min(self.consumer_batch_size);
+        let row_count = step_size.get_row_count().max(min_row_count).min(max_row_count);
         if batch.num_rows() > row_count && consumer.accepts_slices() {
             self.remainder = Some(batch.slice(row_count, batch.num_rows() - row_count));
             batch = batch.slice(0, row_count);

@@ -17,7 +17,8 @@ use std::{io, thread};
 use async_task::{Runnable, ScheduleInfo, WithInfo};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use shoal_core::{
-    Error, ErrorKind, Priority, QueryAccount, Result, UserKey, set_preemption_handler,
+    Error, ErrorKind, Priority, QueryAccount, Result, UserKey, WorkloadClass,
+    set_preemption_handler,
 };
 use tokio::runtime;
 use tokio::sync::oneshot;
@@ -31,10 +32,14 @@ const TIME_SLICE: Duration = Duration::from_micros(500);
 const OVERRUN_TIME: Duration = Duration::from_millis(2);
 /// After this long, a slice that competes for a core also gets a lower priority in the kernel.
 const DEMOTION_TIME: Duration = Duration::from_millis(20);
+/// The same for a dashboard's slice. An ordinary panel is never demoted.
+const DASHBOARD_DEMOTION_TIME: Duration = Duration::from_secs(1);
 /// A cancelled job loses its slot if its slice lasts this long: it may be blocked for good.
 const ABANDONMENT_TIME: Duration = Duration::from_secs(1);
 /// The compute time on one node from which a query counts as long.
-const LONG_QUERY_TIME: Duration = Duration::from_millis(250);
+pub(crate) const LONG_QUERY_TIME: Duration = Duration::from_millis(250);
+/// An analyst's query with less compute time counts as new.
+const NEW_QUERY_TIME: Duration = Duration::from_millis(20);
 /// Plans and expressions are evaluated recursively. Untouched stack pages cost no memory.
 const STACK_BYTES: usize = 64 << 20;
 
@@ -112,11 +117,21 @@ impl Slice {
     /// Returns whether this slice overruns, and `job` is too urgent to wait for its end.
     fn yields_slot_to(&self, job: &Job, now: Instant) -> bool {
         let (own, other, elapsed) = (&self.job.query, &job.query, now - self.started_at);
+        let is_between =
+            |time| other.get_compute_time() < time && time <= own.get_compute_time() + elapsed;
         elapsed >= OVERRUN_TIME
+            && !Arc::ptr_eq(own, other)
             && (other.priority.class < own.priority.class
-                || (other.get_compute_time() < LONG_QUERY_TIME
-                    && own.get_compute_time() + elapsed >= LONG_QUERY_TIME
-                    && !Arc::ptr_eq(own, other)))
+                || is_between(LONG_QUERY_TIME)
+                || own.priority.class == WorkloadClass::Analyst && is_between(NEW_QUERY_TIME))
+    }
+
+    fn is_due_for_demotion(&self, now: Instant) -> bool {
+        now - self.started_at
+            >= match self.job.query.priority.class {
+                WorkloadClass::Dashboard => DASHBOARD_DEMOTION_TIME,
+                WorkloadClass::Analyst => DEMOTION_TIME,
+            }
     }
 }
 
@@ -243,7 +258,7 @@ impl Shared {
         while let Some((job, work)) = self.choose_work(state, now) {
             if state.running.len() >= self.slot_count {
                 let long_slices = state.running.iter().filter(|slice| {
-                    now - slice.started_at >= DEMOTION_TIME && slice.yields_slot_to(&job, now)
+                    slice.is_due_for_demotion(now) && slice.yields_slot_to(&job, now)
                 });
                 long_slices
                     .filter_map(|slice| slice.thread.priority.get())
@@ -394,7 +409,7 @@ impl Worker {
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
-    use shoal_core::WorkloadClass::{self, Analyst, Dashboard};
+    use shoal_core::WorkloadClass::{Analyst, Dashboard};
     use shoal_core::check_preemption;
 
     use super::*;

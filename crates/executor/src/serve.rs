@@ -49,6 +49,11 @@ pub(crate) enum Trailer {
 
 pub(crate) type Page = (Vec<RecordBatch>, Trailer);
 
+/// Returns the first field of an encoded [`Request`].
+pub(crate) fn peek_query_id(request: &[u8]) -> Option<QueryId> {
+    postcard::from_bytes(request).ok()
+}
+
 /// Answers a request of another node.
 pub(crate) async fn serve_fetch(store: &QueryStore, request: &[u8]) -> Result<Bytes> {
     let request = postcard::from_bytes(request).map_err(create_format_error)?;

@@ -11,11 +11,18 @@ use bytesize::ByteSize;
 use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::memory_pool::{MemoryPool, MemoryReservation};
 use parking_lot::Mutex;
-use shoal_planner::compact_batch;
+use shoal_core::check_preemption;
+use shoal_planner::{compact_batch, measure_batch};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::memory::create_reservation;
+use crate::disposal::dispose_value;
+use crate::memory::{check_allocation, create_reservation};
 use crate::message::{create_format_error, decode_message, encode_message};
+use crate::pacing::MAX_BATCH_BYTES;
+use crate::wrap_error;
+
+/// Writing a block makes this many copies of its rows: compacted, encoded twice and compressed twice.
+const BLOCK_COPY_COUNT: usize = 5;
 
 /// An append-only file, created by the first write. It has no name, so even a crash frees it.
 pub(crate) struct SpillFile {
@@ -51,6 +58,11 @@ impl SpillFile {
     ) -> Result<Vec<Block>> {
         let (mut blocks, mut buffer) = (Vec::new(), Vec::new());
         for batch in batches {
+            let size_bytes = measure_batch(&batch);
+            if size_bytes > MAX_BATCH_BYTES {
+                check_preemption().map_err(wrap_error)?;
+                check_allocation("spilling a large value", BLOCK_COPY_COUNT * size_bytes)?;
+            }
             let message = encode_message([&compact_batch(&batch)?], &())?;
             let compressed = lz4_flex::compress_prepend_size(&message);
             blocks.push(Block {
@@ -125,6 +137,12 @@ impl SpillFile {
 
     fn report_write_failure(&self, error: io::Error) -> DataFusionError {
         io::Error::new(error.kind(), format!("{}: {error}", self.directory.display())).into()
+    }
+}
+
+impl Drop for State {
+    fn drop(&mut self) {
+        dispose_value(self.file.take(), self.reservation.size() as u64);
     }
 }
 

@@ -29,6 +29,7 @@ use crate::join::SpillingJoin;
 use crate::pacing::{BatchSizes, remove_pacing};
 use crate::shared_join::SharedBuilds;
 use crate::window::PartitionedWindow;
+use crate::window_feed::WindowFeed;
 
 /// A larger top-N is a full sort, because DataFusion's heap can neither spill nor be preempted.
 const MAX_HEAP_ROW_COUNT: usize = 250_000;
@@ -162,7 +163,7 @@ fn copy_plan(
 
 /// Returns `plan`, with bounded memory if it is one of DataFusion's windows.
 pub(crate) fn bound_window(plan: PlanRef) -> Result<PlanRef> {
-    PartitionedWindow::wrap_window(plan)
+    PartitionedWindow::wrap_window(WindowFeed::wrap_window(plan))
 }
 
 /// Returns `operator` over `children`, sharing no state with the original.

@@ -2,7 +2,8 @@
 
 use std::path::Path;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, OnceLock};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -11,9 +12,11 @@ use shoal_core::{AttemptId, Fingerprint, QueryAccount, QueryId, StageIndex};
 use tokio::sync::OnceCell;
 
 use crate::ExecutorOptions;
+use crate::disposal::dispose_value;
 use crate::memory::{NodeMemory, QueryMemory};
 use crate::output::Output;
 use crate::pacing::BatchSizes;
+use crate::pool::LONG_QUERY_TIME;
 use crate::run_queue::QueryShare;
 use crate::spill::SpillFile;
 use crate::stage::PreparedStage;
@@ -23,6 +26,8 @@ pub(crate) struct QueryStore {
     pub(crate) memory: NodeMemory,
     pub(crate) spill_directory: Arc<Path>,
     queries: Mutex<FxHashMap<QueryId, Arc<QueryEntry>>>,
+    /// The accounts of long queries that did not finish. Each lives as long as any of their work.
+    aborted_accounts: Mutex<Vec<Weak<QueryAccount>>>,
 }
 
 impl QueryStore {
@@ -36,6 +41,7 @@ impl QueryStore {
             ),
             spill_directory,
             queries: Mutex::default(),
+            aborted_accounts: Mutex::default(),
         }
     }
 
@@ -60,7 +66,18 @@ impl QueryStore {
     }
 
     pub(crate) fn remove_query(&self, query_id: QueryId) {
-        let _dropped_after_unlock = self.queries.lock().remove(&query_id);
+        let Some(query) = self.queries.lock().remove(&query_id) else { return };
+        let (account, has_attempts) = (&query.memory.account, Arc::strong_count(&query) > 1);
+        let has_failed =
+            query.has_exhausted_memory.load(Relaxed) || account.get_stop_cause().is_some();
+        let is_long = query.share.get().is_some_and(|it| it.get_compute_time() >= LONG_QUERY_TIME);
+        if has_failed || has_attempts && is_long {
+            self.aborted_accounts.lock().push(Arc::downgrade(account));
+        }
+    }
+
+    pub(crate) fn take_finished_abort(&self) -> bool {
+        self.aborted_accounts.lock().extract_if(.., |it| it.strong_count() == 0).count() > 0
     }
 
     pub(crate) fn get_output(
@@ -118,6 +135,13 @@ impl QueryEntry {
 
     pub(crate) fn remove_stage(&self, key: StageKey) {
         let _dropped_after_unlock = self.stages.lock().remove(&key);
+    }
+}
+
+impl Drop for QueryEntry {
+    fn drop(&mut self) {
+        let contents = (std::mem::take(&mut self.outputs), std::mem::take(&mut self.stages));
+        dispose_value(contents, self.memory.account.get_usage().memory_bytes);
     }
 }
 

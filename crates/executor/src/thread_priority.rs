@@ -11,6 +11,11 @@ const COMPUTE_NICENESS: i32 = 5;
 /// Nine more levels leave a thread about an eighth of a core that it shares with another.
 const DEMOTION_NICENESS: i32 = 9;
 
+/// Gives the calling thread the priority of a compute thread.
+pub fn lower_thread_priority() {
+    ThreadPriority::lower_current();
+}
+
 /// The priority of one running thread.
 pub(crate) struct ThreadPriority {
     #[cfg(target_os = "linux")]
@@ -19,21 +24,21 @@ pub(crate) struct ThreadPriority {
 }
 
 impl ThreadPriority {
-    /// Gives the calling thread the priority of a compute thread.
+    /// Like [`lower_thread_priority`], for a thread that may be demoted later.
     pub(crate) fn lower_current() -> Self {
         let priority = Self {
             #[cfg(target_os = "linux")]
             thread_id: rustix::process::Pid::from_raw(nix::unistd::gettid().as_raw()),
             is_demoted: false.into(),
         };
-        priority.add_niceness(COMPUTE_NICENESS);
+        priority.set_niceness(COMPUTE_NICENESS);
         priority
     }
 
     /// Puts the thread below the other compute threads, for the rest of its life.
     pub(crate) fn demote(&self) {
         if !self.is_demoted.swap(true, Relaxed) {
-            self.add_niceness(DEMOTION_NICENESS);
+            self.set_niceness(COMPUTE_NICENESS + DEMOTION_NICENESS);
         }
     }
 
@@ -41,10 +46,11 @@ impl ThreadPriority {
         self.is_demoted.load(Relaxed)
     }
 
+    /// `increment` is relative to the main thread, because this thread's creator may be lowered.
     #[cfg(target_os = "linux")]
-    fn add_niceness(&self, increment: i32) {
-        use rustix::process::{getpriority_process, setpriority_process};
-        let outcome = getpriority_process(self.thread_id)
+    fn set_niceness(&self, increment: i32) {
+        use rustix::process::{getpid, getpriority_process, setpriority_process};
+        let outcome = getpriority_process(Some(getpid()))
             .and_then(|niceness| setpriority_process(self.thread_id, niceness + increment));
         if let Err(error) = outcome {
             tracing::debug!(%error, "cannot lower the priority of a compute thread");
@@ -52,5 +58,5 @@ impl ThreadPriority {
     }
 
     #[cfg(not(target_os = "linux"))]
-    fn add_niceness(&self, _: i32) {}
+    fn set_niceness(&self, _: i32) {}
 }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use shoal_cluster::{Cluster, ClusterEvent, Member};
 use shoal_core::{
     Assignment, AttemptError, AttemptId, Error, ErrorKind, NodeId, OutputLocation, QueryId, Result,
-    TestSwitch,
+    TestSwitch, WorkloadClass,
 };
 use shoal_executor::Executor;
 use shoal_ledger::{Ledger, Manifest, QueryHeader};
@@ -123,6 +123,7 @@ pub(crate) struct ControlLoop {
     ledger: Arc<Ledger>,
     history: Arc<History>,
     runtime: Handle,
+    analyst_runtime: Handle,
     handle: ControlHandle,
     commands: mpsc::Receiver<Command>,
     events: mpsc::UnboundedReceiver<Event>,
@@ -134,13 +135,14 @@ pub(crate) struct ControlLoop {
 }
 
 impl ControlLoop {
-    /// Call it on the main runtime, which will run the loop's tasks.
+    /// Call it on the main runtime, which will run the loop's tasks except analysts' attempts.
     pub(crate) fn new(
         cluster: Cluster,
         executor: Arc<Executor>,
         ledger: Arc<Ledger>,
         history: Arc<History>,
         options: SchedulerOptions,
+        analyst_runtime: Handle,
     ) -> Self {
         let local = convert_member(&cluster.get_local_member());
         let thread_count = local.thread_count as usize;
@@ -159,6 +161,7 @@ impl ControlLoop {
             ledger,
             history,
             runtime: Handle::current(),
+            analyst_runtime,
             handle: ControlHandle {
                 commands: command_sender,
                 events: event_sender,
@@ -333,11 +336,14 @@ impl ControlLoop {
 
     fn start_attempt(&mut self, assignment: Assignment, inline_limit_bytes: Option<u64>) {
         let attempt_id = assignment.attempt_id;
+        let runtime = match assignment.priority.class {
+            WorkloadClass::Dashboard => &self.runtime,
+            WorkloadClass::Analyst => &self.analyst_runtime,
+        };
         let attempt =
             run_attempt(&self.executor, self.handle.clone(), assignment, inline_limit_bytes);
-        let task =
-            self.spawn_task(async move { Event::AttemptFinished(attempt_id, attempt.await) });
-        self.attempts.insert(attempt_id, task);
+        let task = async move { Event::AttemptFinished(attempt_id, attempt.await) };
+        self.attempts.insert(attempt_id, self.tasks.spawn_on(task, runtime));
     }
 
     fn save_result(&mut self, query_id: QueryId, schema: Bytes, outputs: Vec<OutputLocation>) {

@@ -194,7 +194,7 @@ impl NodeService {
 
 impl EncodedRequest {
     fn new(
-        QueryRequest { session, query, parameters, idempotency_key }: &QueryRequest,
+        QueryRequest { session, query, parameters, idempotency_key, .. }: &QueryRequest,
     ) -> Result<Self> {
         Ok(Self {
             user: session.get_user().to_owned(),
@@ -216,7 +216,10 @@ impl EncodedRequest {
             return Err(Error::internal("a forwarded statement is not a query"));
         };
         let parameters = decode_parameters(&self.parameters).map_err(convert_error)?;
-        Ok(QueryRequest { session, query, parameters, idempotency_key: self.idempotency_key })
+        Ok(QueryRequest {
+            idempotency_key: self.idempotency_key,
+            ..QueryRequest::new(session, query, parameters)
+        })
     }
 }
 

@@ -25,8 +25,10 @@ use crate::process::read_resident_bytes;
 /// A smaller node, plus this much for each thread, has no room for what mimalloc retains.
 const MIN_SPACIOUS_BYTES: u64 = 1 << 30;
 const SPACIOUS_BYTES_PER_THREAD: u64 = 256 << 20;
-/// The share of the limit above which memory is reclaimed.
+/// The share of the limit above which memory is reclaimed every [`MAX_INTERVAL`].
 const HIGH_PERCENT: u64 = 75;
+/// The share above which it is reclaimed at once. It is less on a small node.
+const URGENT_PERCENT: u64 = 84;
 /// The share of the limit above which, after reclaiming, a query is stopped.
 const CRITICAL_PERCENT: u64 = 86;
 /// The share of the limit above which the allocator gives queries no more large blocks in memory.
@@ -94,7 +96,9 @@ impl MemoryGuard {
             .clamp(self.get_share(50), self.get_share(HIGH_PERCENT));
         let target_bytes = (limit_bytes.saturating_sub(2 * MIN_HEADROOM_BYTES))
             .clamp(high_bytes / 10 * 9, self.get_share(TARGET_PERCENT));
-        let mut threshold_bytes = high_bytes;
+        let urgent_bytes = (limit_bytes.saturating_sub(3 * MIN_HEADROOM_BYTES / 2))
+            .clamp(high_bytes, self.get_share(URGENT_PERCENT));
+        let mut threshold_bytes = urgent_bytes;
         let min_cache_bytes = max_cache_bytes / 100 * MIN_CACHE_PERCENT;
         let (mut cache_bytes, mut reclaimed_at) = (max_cache_bytes, Instant::now());
         loop {
@@ -104,13 +108,20 @@ impl MemoryGuard {
             self.stop_largest_query(&executor, measure_exactly, |_| {
                 self.get_share(MAX_QUERY_PERCENT) + scan.get_cached_bytes()
             });
+            // The allocator would free that memory a second later, on a thread that serves others.
+            if executor.take_finished_abort() {
+                release_free_memory();
+            }
             let mut demand_bytes = measure_demand()?;
             let is_due = demand_bytes > high_bytes || cache_bytes < max_cache_bytes;
             if demand_bytes > threshold_bytes || is_due && reclaimed_at.elapsed() >= MAX_INTERVAL {
-                enter_compact_mode(COMPACT_BLOCK_BYTES);
                 release_free_memory();
                 let (resident_bytes, cached_bytes) =
                     (read_resident_bytes()?, scan.get_cached_bytes());
+                // Retained free pages alone are no reason to give up the faster heap.
+                if resident_bytes > high_bytes / 10 * 9 {
+                    enter_compact_mode(COMPACT_BLOCK_BYTES);
+                }
                 cache_bytes = (cached_bytes + target_bytes)
                     .saturating_sub(resident_bytes)
                     .clamp(min_cache_bytes, max_cache_bytes);
@@ -126,10 +137,10 @@ impl MemoryGuard {
                 metrics::counter!("shoal_memory_reclaims_total").increment(1);
                 reclaimed_at = Instant::now();
                 threshold_bytes = (remaining_bytes + self.get_share(GROWTH_PERCENT))
-                    .clamp(high_bytes, self.get_share(CRITICAL_PERCENT));
+                    .clamp(urgent_bytes, self.get_share(CRITICAL_PERCENT));
             }
             drop((scan, executor));
-            let milliseconds = high_bytes.saturating_sub(demand_bytes)
+            let milliseconds = urgent_bytes.saturating_sub(demand_bytes)
                 / (MAX_GROWTH_BYTES_PER_MILLISECOND * self.thread_count);
             thread::park_timeout(
                 Duration::from_millis(milliseconds).clamp(MIN_INTERVAL, MAX_INTERVAL),

@@ -11,7 +11,7 @@ use serde::Serialize;
 use shoal_catalog::Catalog;
 use shoal_cluster::{Cluster, ClusterEvent, ClusterOptions};
 use shoal_core::{Error, ErrorKind, NodeId, Result};
-use shoal_executor::{Executor, ExecutorOptions, ResultIndex};
+use shoal_executor::{Executor, ExecutorOptions, ResultIndex, lower_thread_priority};
 use shoal_ledger::Ledger;
 use shoal_monitor::{History, Monitor, QueryLog};
 use shoal_pgcatalog::Backends;
@@ -46,6 +46,8 @@ use crate::service::NodeService;
 use crate::system_tables::{create_system_tables, format_query_log_url};
 use crate::version::derive_peer_cluster_id;
 
+/// Plans are built and dropped on runtime threads, recursively. Only touched pages use memory.
+pub const RUNTIME_STACK_BYTES: usize = 16 << 20;
 /// Dashboards that open a connection for each query connect in bursts.
 const LISTEN_BACKLOG: u32 = 4096;
 const COMPUTE_THREADS_PER_TRANSFER_THREAD: usize = 4;
@@ -66,7 +68,7 @@ pub struct Node {
     clients: Drain,
     /// None of these ends while the node is healthy.
     tasks: JoinSet<Result<()>>,
-    _runtimes: [DedicatedRuntime; 2],
+    _runtimes: [DedicatedRuntime; 3],
 }
 
 /// A node's ID and the addresses that it listens on.
@@ -114,10 +116,16 @@ impl Node {
 
         let query_log_directory = storage.resolve(&format_query_log_url(&options.ledger_url))?;
 
-        let control_thread = DedicatedRuntime::start("control", 1)?;
+        let control_thread = DedicatedRuntime::start("control", 1, || ())?;
         let transfer_thread_count =
             options.thread_count.div_ceil(COMPUTE_THREADS_PER_TRANSFER_THREAD);
-        let transfer_threads = DedicatedRuntime::start("transfer", transfer_thread_count)?;
+        let transfer_threads = DedicatedRuntime::start("transfer", transfer_thread_count, || ())?;
+        // Analysts' attempts decode footers and shuffled rows here, and so delay no client.
+        let analyst_threads = DedicatedRuntime::start(
+            "analyst-io",
+            1 + transfer_thread_count,
+            lower_thread_priority,
+        )?;
         let (cluster, cluster_events) = bind_cluster(
             id,
             &options,
@@ -145,6 +153,7 @@ impl Node {
             ledger.clone(),
             history.clone(),
             options.scheduler.clone(),
+            analyst_threads.get_handle().clone(),
         );
         let control = control_loop.get_handle();
         let inspector =
@@ -158,11 +167,12 @@ impl Node {
         let backends = Arc::new(Backends::with_peers(peers));
         let service = Arc::new(NodeService {
             node_id: id,
-            planner: QueryPlanner::new(
+            executor: executor.clone(),
+            planner: Arc::new(QueryPlanner::new(
                 catalog,
                 create_system_tables(&monitor, storage.clone(), &options).await?,
                 backends.clone(),
-            ),
+            )),
             backends,
             split_options: options.create_split_options(),
             limits: options.limits.clone(),
@@ -190,6 +200,7 @@ impl Node {
             monitor: Arc::downgrade(&monitor),
             service: Arc::downgrade(&service),
             runtime: Handle::current(),
+            analyst_runtime: analyst_threads.get_handle().clone(),
         }));
 
         let mut tasks = JoinSet::new();
@@ -227,7 +238,7 @@ impl Node {
             query_log,
             clients,
             tasks,
-            _runtimes: [control_thread, transfer_threads],
+            _runtimes: [control_thread, transfer_threads, analyst_threads],
         })
     }
 
@@ -290,8 +301,9 @@ async fn wait_until_idle(state: &mut watch::Receiver<NodeState>) {
 struct DedicatedRuntime(Option<Runtime>);
 
 impl DedicatedRuntime {
-    fn start(name: &str, thread_count: usize) -> Result<Self> {
+    fn start(name: &str, thread_count: usize, on_thread_start: fn()) -> Result<Self> {
         let mut builder = Builder::new_multi_thread();
+        builder.on_thread_start(on_thread_start).thread_stack_size(RUNTIME_STACK_BYTES);
         let runtime = builder.worker_threads(thread_count).thread_name(name).enable_all().build();
         Ok(Self(Some(runtime.map_err(report_failure)?)))
     }

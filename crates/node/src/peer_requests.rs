@@ -78,14 +78,11 @@ pub(crate) struct RequestRouter {
     pub(crate) service: Weak<NodeService>,
     /// Encoding a response must not occupy the transfer threads, on which requests arrive.
     pub(crate) runtime: Handle,
+    pub(crate) analyst_runtime: Handle,
 }
 
 impl RequestRouter {
-    async fn route_request(self, request: Bytes) -> Result<Bytes> {
-        let (kind, body) = postcard::take_from_bytes(&request).map_err(|error| {
-            Error::new(ErrorKind::ProtocolViolation, format!("malformed peer request: {error}"))
-        })?;
-        let body = request.slice_ref(body);
+    async fn route_request(self, kind: RequestKind, body: Bytes) -> Result<Bytes> {
         match kind {
             RequestKind::Fetch => upgrade_target(&self.executor)?.serve_fetch(body).await,
             RequestKind::ResultIndex => {
@@ -101,7 +98,13 @@ impl RequestRouter {
 #[async_trait]
 impl RequestHandler for RequestRouter {
     async fn handle_request(&self, request: Bytes) -> Result<Bytes> {
-        let task = self.runtime.spawn(self.clone().route_request(request));
+        let (kind, body) = postcard::take_from_bytes(&request).map_err(|error| {
+            Error::new(ErrorKind::ProtocolViolation, format!("malformed peer request: {error}"))
+        })?;
+        let is_for_analyst = matches!(kind, RequestKind::Fetch)
+            && upgrade_target(&self.executor)?.is_analyst_fetch(body);
+        let runtime = if is_for_analyst { &self.analyst_runtime } else { &self.runtime };
+        let task = runtime.spawn(self.clone().route_request(kind, request.slice_ref(body)));
         AbortOnDropHandle::new(task).await.map_err(|_| report_shutdown())?
     }
 }

@@ -6,14 +6,15 @@ use std::time::{Duration, Instant, SystemTime};
 use arc_swap::ArcSwap;
 use arrow::datatypes::DataType;
 use async_trait::async_trait;
+use datafusion::scalar::ScalarValue;
 use futures::{StreamExt, TryStreamExt};
 use metrics_exporter_prometheus::PrometheusHandle;
 use sha2::{Digest, Sha256};
 use shoal_core::{
     Error, ErrorKind, LimitPolicy, NodeId, Priority, QueryId, QueryState, QueryStatus, Result,
-    derive_user_key,
+    WorkloadClass, derive_user_key,
 };
-use shoal_executor::ResultIndex;
+use shoal_executor::{Executor, ResultIndex};
 use shoal_ledger::{Ledger, Lookup, Manifest, Outcome, QueryHeader, report_unknown_query};
 use shoal_monitor::{Monitor, Overview, PlanningTimes, QueryRecord, QueryReport};
 use shoal_pgcatalog::{Backends, SystemCatalog};
@@ -32,9 +33,13 @@ use crate::planning::{PinnedPlan, QueryPlanner};
 use crate::rejections::RejectionRecorder;
 use crate::results::ResultReader;
 
+/// A dashboard's statement with more text and parameters than this is planned like an analyst's.
+const MAX_INLINE_STATEMENT_BYTES: usize = 16 << 10;
+
 pub(crate) struct NodeService {
     pub(crate) node_id: NodeId,
-    pub(crate) planner: QueryPlanner,
+    pub(crate) planner: Arc<QueryPlanner>,
+    pub(crate) executor: Arc<Executor>,
     /// All but the cluster's size, which changes.
     pub(crate) split_options: SplitOptions,
     pub(crate) limits: Arc<ArcSwap<LimitPolicy>>,
@@ -61,14 +66,21 @@ impl QueryService for NodeService {
         query: &Query,
         declared_types: &[Option<DataType>],
     ) -> Result<Description> {
-        let description = self.planner.describe_query(session, query, declared_types);
-        self.observe_statement(session, query, description).await
+        let (planner, types) = (Arc::clone(&self.planner), declared_types.to_vec());
+        let request = QueryRequest::new(session.clone(), query.clone(), Vec::new());
+        let describe = |QueryRequest { session, query, .. }| async move {
+            planner.describe_query(&session, &query, &types).await
+        };
+        self.observe_statement(session, query, self.run_planning(request, describe)).await
     }
 
     async fn explain(&self, request: QueryRequest, _is_verbose: bool) -> Result<String> {
-        let plan =
-            self.observe_statement(&request.session, &request.query, self.plan_query(&request));
-        Ok(plan.await?.stages.to_string())
+        let (planner, options) = (Arc::clone(&self.planner), self.create_split_options(&request));
+        let explain = |request| async move {
+            Ok(planner.plan_query(&request, &options).await?.stages.to_string())
+        };
+        let (session, query) = (request.session.clone(), request.query.clone());
+        self.observe_statement(&session, &query, self.run_planning(request, explain)).await
     }
 
     async fn submit(&self, request: QueryRequest) -> Result<QueryStatus> {
@@ -214,15 +226,38 @@ impl NodeService {
         }
     }
 
-    async fn plan_query(&self, request: &QueryRequest) -> Result<PinnedPlan> {
+    fn create_split_options(&self, request: &QueryRequest) -> SplitOptions {
         let NodeState { member_count, thread_count, .. } = *self.control.state.borrow();
-        let options = SplitOptions {
+        SplitOptions {
             node_count: member_count,
             thread_count,
             is_fragment_cache_enabled: request.session.is_fragment_cache_enabled(),
             ..self.split_options
-        };
-        self.planner.plan_query(request, &options).await
+        }
+    }
+
+    /// Runs `plan` on the compute threads, where it can be preempted, cancelled and stopped for its
+    /// memory. Only catalog queries and dashboards' short statements are planned without a wait.
+    async fn run_planning<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        request: QueryRequest,
+        plan: impl FnOnce(QueryRequest) -> F,
+    ) -> Result<T> {
+        let QueryRequest { session, query, parameters, .. } = &request;
+        let (class, user) = (session.get_workload_class(), derive_user_key(session.get_user()));
+        let size_bytes =
+            query.get_text().len() + parameters.iter().map(ScalarValue::size).sum::<usize>();
+        if query.is_catalog_query()
+            || class == WorkloadClass::Dashboard && size_bytes <= MAX_INLINE_STATEMENT_BYTES
+        {
+            return plan(request).await;
+        }
+        let priority = Priority { class, accepted_at_micros: get_unix_micros() };
+        let (account_id, cancellation) = (QueryId(rand::random()), request.cancellation.clone());
+        let planning = self.executor.run_planning(account_id, priority, user, plan(request));
+        (cancellation.run_until_cancelled(planning).await).ok_or_else(|| {
+            Error::new(ErrorKind::Cancelled, "the query was cancelled in planning")
+        })?
     }
 
     async fn plan_submission(
@@ -230,21 +265,28 @@ impl NodeService {
         request: QueryRequest,
         keyed_id: Option<QueryId>,
     ) -> Result<Submission> {
-        let accepted_at_micros =
-            SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        let accepted_at_micros = get_unix_micros();
         let accepted_at = self.ledger.get_store_time();
         let started_at = Instant::now();
-        let PinnedPlan { stages, schema, catalog_time, snapshots, tables } =
-            self.plan_query(&request).await?;
-        let QueryRequest { session, query, parameters, .. } = request;
+        let (session, query) = (request.session.clone(), request.query.clone());
+        let (planner, options) = (Arc::clone(&self.planner), self.create_split_options(&request));
         let (class, user) = (session.get_workload_class(), derive_user_key(session.get_user()));
-        let reused = self.result_index.look_up_stages(&stages, class, user).await;
-        let graph = stages.encode_remainder(&schema, &reused)?;
+        let result_index = Arc::clone(&self.result_index);
+        let plan = |request: QueryRequest| async move {
+            let PinnedPlan { stages, schema, catalog_time, snapshots, tables } =
+                planner.plan_query(&request, &options).await?;
+            let parameters = request.parameters.iter().map(ToString::to_string).collect();
+            let reused = result_index.look_up_stages(&stages, class, user).await;
+            let graph = stages.encode_remainder(&schema, &reused)?;
+            Ok((graph, parameters, catalog_time, snapshots, tables))
+        };
+        let (graph, parameters, catalog_time, snapshots, tables) =
+            self.run_planning(request, plan).await?;
         let header = QueryHeader {
             query_id: keyed_id.unwrap_or_else(|| QueryId(rand::random())),
             user: session.get_user().to_owned(),
             sql: query.get_text().to_owned(),
-            parameters: parameters.iter().map(ToString::to_string).collect(),
+            parameters,
             settings: session.get_settings(),
             snapshots,
             tables,
@@ -298,6 +340,10 @@ impl NodeService {
         let manifest_url = Some(self.ledger.get_manifest_url(manifest.header.query_id));
         QueryStatus { state, manifest_url, ..describe_running(&manifest.header, manifest.driver) }
     }
+}
+
+fn get_unix_micros() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
 }
 
 fn report_drain_expiry(query_id: QueryId) -> Error {

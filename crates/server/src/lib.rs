@@ -8,6 +8,7 @@ mod drain;
 mod encoding;
 mod flight;
 mod http;
+mod large_input;
 mod listener;
 mod password;
 mod postgres;

@@ -11,6 +11,9 @@ use shoal_core::{Error, ErrorKind, QueryId, QueryStatus, Result};
 use shoal_monitor::{Overview, QueryRecord, QueryReport};
 use shoal_pgcatalog::{Backends, SystemCatalog};
 use shoal_sql::{Description, Query, Session, Statement};
+use tokio_util::sync::CancellationToken;
+
+use crate::large_input::decode_input;
 
 /// A query to accept.
 #[derive(Clone, Debug)]
@@ -23,6 +26,15 @@ pub struct QueryRequest {
     pub parameters: Vec<ScalarValue>,
     /// Requests of one user with the same key are the same query.
     pub idempotency_key: Option<String>,
+    /// Ends the planning of the query, which has no ID to cancel yet.
+    pub cancellation: CancellationToken,
+}
+
+impl QueryRequest {
+    /// Creates a request without an idempotency key.
+    pub fn new(session: Session, query: Query, parameters: Vec<ScalarValue>) -> Self {
+        Self { session, query, parameters, idempotency_key: None, cancellation: Default::default() }
+    }
 }
 
 /// The saved rows of a query.
@@ -75,8 +87,10 @@ pub trait QueryService: Send + Sync + 'static {
     fn record_rejection(&self, _session: &Session, _sql: &str, _error: &Error) {}
 
     /// Parses `sql`, and records an error as a rejection.
-    fn parse_statements(&self, session: &Session, sql: &str) -> Result<Vec<Statement>> {
-        shoal_sql::parse(sql).inspect_err(|error| self.record_rejection(session, sql, error))
+    async fn parse_statements(&self, session: &Session, sql: &str) -> Result<Vec<Statement>> {
+        let text = sql.to_owned();
+        let statements = decode_input(sql.len(), move || shoal_sql::parse(&text)).await;
+        statements.inspect_err(|error| self.record_rejection(session, sql, error))
     }
 
     /// Returns the summary of a running or recent query.

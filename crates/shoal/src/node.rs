@@ -33,9 +33,6 @@ use crate::telemetry::{LogFormat, install_logger, install_metrics_recorder};
 /// One runtime thread serves the clients and the store requests of this many compute threads.
 const COMPUTE_THREADS_PER_RUNTIME_THREAD: usize = 4;
 
-/// Plans are built and dropped on these threads, recursively. Only touched pages use memory.
-const RUNTIME_STACK_BYTES: usize = 16 << 20;
-
 /// The rest is for the kernel, its cache of spill files and other processes.
 const DEFAULT_MEMORY_PERCENT: u64 = 80;
 
@@ -169,7 +166,7 @@ pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     let runtime = Builder::new_multi_thread()
         .worker_threads(1 + options.thread_count.div_ceil(COMPUTE_THREADS_PER_RUNTIME_THREAD))
         .thread_name("runtime")
-        .thread_stack_size(RUNTIME_STACK_BYTES)
+        .thread_stack_size(shoal_node::RUNTIME_STACK_BYTES)
         .enable_all()
         .build()?;
     let result = runtime.block_on(serve_until_signal(options, arguments.config, files));

@@ -19,7 +19,7 @@ use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::ExecutionPlan;
 use nix::time::ClockId;
-use shoal_core::{Error, ErrorKind, Result};
+use shoal_core::{Error, ErrorKind, Result, check_preemption};
 
 use crate::result_size::FoldingLimit;
 
@@ -67,10 +67,12 @@ pub(crate) async fn run_with_timeout<T>(
     outcome.map_err(|_| report_timeout(statement_timeout))?
 }
 
-/// Fails if this thread is planning a query and has passed its deadline.
+/// Fails if this thread is planning a query and has passed its deadline. During planning, it is
+/// also a preemption point.
 pub(crate) fn check_deadline() -> DataFusionResult<()> {
     let Some(deadline) = DEADLINE.get() else { return Ok(()) };
-    let outcome = deadline.check_after(deadline.started_at.elapsed());
+    let outcome =
+        check_preemption().and_then(|()| deadline.check_after(deadline.started_at.elapsed()));
     outcome.map_err(|error| DataFusionError::External(error.into()))
 }
 

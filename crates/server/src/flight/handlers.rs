@@ -43,7 +43,7 @@ impl FlightHandlers {
         let status = match self.parse_command(session, &command).await? {
             Some((RowSource::Query(query), parameters)) => {
                 let session = session.clone();
-                let request = QueryRequest { session, query, parameters, idempotency_key: None };
+                let request = QueryRequest::new(session, query, parameters);
                 self.service.submit(request).await?
             }
             Some((RowSource::Reattach(reattach), parameters)) => {
@@ -100,7 +100,7 @@ impl FlightHandlers {
     ) -> Result<ActionCreatePreparedStatementResult> {
         refuse_transaction(request.transaction_id.as_deref())?;
         let (parameter_types, dataset_schema) =
-            match self.parse_statement(session, &request.query)? {
+            match self.parse_statement(session, &request.query).await? {
                 RowSource::Query(query) => {
                     let description = self.service.describe(session, &query, &[]).await?;
                     (description.parameter_types, encode_schema(&description.schema)?)
@@ -140,12 +140,12 @@ impl FlightHandlers {
         Ok(match command {
             Command::CommandStatementQuery(command) => {
                 refuse_transaction(command.transaction_id.as_deref())?;
-                Some((self.parse_statement(session, &command.query)?, Vec::new()))
+                Some((self.parse_statement(session, &command.query).await?, Vec::new()))
             }
             Command::CommandPreparedStatementQuery(command) => {
                 let handle = StatementHandle::parse(command.prepared_statement_handle.clone())?;
                 Some((
-                    self.parse_statement(session, &handle.sql)?,
+                    self.parse_statement(session, &handle.sql).await?,
                     handle.decode_parameters().await?,
                 ))
             }
@@ -153,8 +153,8 @@ impl FlightHandlers {
         })
     }
 
-    fn parse_statement(&self, session: &Session, sql: &str) -> Result<RowSource> {
-        match self.service.parse_statements(session, sql)?.as_slice() {
+    async fn parse_statement(&self, session: &Session, sql: &str) -> Result<RowSource> {
+        match self.service.parse_statements(session, sql).await?.as_slice() {
             [Statement::Query(query)] => Ok(RowSource::Query(query.clone())),
             [Statement::Reattach(reattach)] => Ok(RowSource::Reattach(*reattach)),
             _ => Err(Error::new(ErrorKind::Unsupported, "the SQL text must be exactly one query")),

@@ -48,7 +48,7 @@ impl Submission {
 
     fn create_request(self, session: Session, query: &Query) -> QueryRequest {
         let idempotency_key = self.idempotency_key;
-        QueryRequest { session, query: query.clone(), parameters: Vec::new(), idempotency_key }
+        QueryRequest { idempotency_key, ..QueryRequest::new(session, query.clone(), Vec::new()) }
     }
 }
 
@@ -65,7 +65,7 @@ pub(super) async fn submit_query(
         return Err(Error::new(ErrorKind::LimitExceeded, message).into());
     }
     let session = submission.create_session(&options, &user)?;
-    let status = match service.parse_statements(&session, &submission.sql)?.as_slice() {
+    let status = match service.parse_statements(&session, &submission.sql).await?.as_slice() {
         [Statement::Query(query)] => {
             service.submit(submission.create_request(session, query)).await?
         }
@@ -87,7 +87,7 @@ pub(super) async fn explain_query(
 ) -> Result<String, ApiError> {
     let Json(submission) = submission?;
     let session = submission.create_session(&options, &user)?;
-    let [Statement::Query(query)] = &service.parse_statements(&session, &submission.sql)?[..]
+    let [Statement::Query(query)] = &service.parse_statements(&session, &submission.sql).await?[..]
     else {
         return Err(report_other_statement());
     };

@@ -155,7 +155,7 @@ impl Connection {
     async fn handle_request(&mut self, request: Request) -> Result<(), Failure> {
         match request {
             Request::Query(query) => self.run_simple_query(&query.query).await,
-            Request::Parse(parse) => self.prepare_statement(parse),
+            Request::Parse(parse) => self.prepare_statement(parse).await,
             Request::Bind(bind) => self.bind_portal(bind).await,
             Request::Describe(describe) => self.describe_target(describe).await,
             Request::Execute(execute) => self.execute_portal(execute).await,
@@ -174,7 +174,7 @@ impl Connection {
         // A simple query uses, and so replaces, the unnamed statement and portal.
         self.statements.remove("");
         self.portals.remove("");
-        let statements = self.service.parse_statements(self.transaction.get_session(), sql)?;
+        let statements = self.service.parse_statements(self.transaction.get_session(), sql).await?;
         if statements.is_empty() {
             self.wire.write_message(EmptyQueryResponse::new())?;
         }

@@ -20,6 +20,7 @@ use super::portals::Portal;
 use super::rows::describe_rows;
 use super::wire::{Failure, create_protocol_error};
 use crate::encoding::Format;
+use crate::large_input::decode_input;
 use crate::types::{get_arrow_type, get_parameter_type};
 
 const MAX_STATEMENTS_PER_CONNECTION: usize = 10_000;
@@ -35,12 +36,12 @@ pub(super) struct PreparedStatement {
 }
 
 impl Connection {
-    pub(super) fn prepare_statement(&mut self, parse: Parse) -> Result<(), Failure> {
+    pub(super) async fn prepare_statement(&mut self, parse: Parse) -> Result<(), Failure> {
         let name = parse.name.unwrap_or_default();
         let (kind, limit) = (ErrorKind::DuplicateStatement, MAX_STATEMENTS_PER_CONNECTION);
         reserve_name(&mut self.statements, &name, "prepared statement", kind, limit)?;
         let mut statements =
-            self.service.parse_statements(self.transaction.get_session(), &parse.query)?;
+            self.service.parse_statements(self.transaction.get_session(), &parse.query).await?;
         let statement = statements.pop();
         if !statements.is_empty() {
             let message = "cannot insert multiple commands into a prepared statement";
@@ -87,19 +88,15 @@ impl Connection {
 
         let parser = LiteralParser::new(self.transaction.get_session())?;
         let prepared = self.get_statement(&statement_name)?;
-        let parameters = (bind.parameters.iter().enumerate())
-            .map(|(index, value)| {
-                let parameter_type =
-                    prepared.parameter_types[index].as_ref().unwrap_or(&Type::TEXT);
-                decode_parameter(
-                    index + 1,
-                    parameter_type,
-                    formats[index],
-                    value.as_deref(),
-                    &parser,
-                )
-            })
-            .collect::<Result<_>>()?;
+        let (types, values) = (prepared.parameter_types.clone(), bind.parameters);
+        let size_bytes = values.iter().flatten().map(|value| value.len()).sum();
+        let decode = move |index: usize| {
+            let (value_type, value) =
+                (types[index].as_ref().unwrap_or(&Type::TEXT), &values[index]);
+            decode_parameter(index + 1, value_type, formats[index], value.as_deref(), &parser)
+        };
+        let parameters =
+            decode_input(size_bytes, move || (0..actual).map(decode).collect()).await?;
         let portal = Portal {
             statement,
             described_schema: prepared.described_schema.clone(),

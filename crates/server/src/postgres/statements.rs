@@ -149,7 +149,7 @@ impl Connection {
 
     fn create_request(&self, query: &Query, parameters: Vec<ScalarValue>) -> QueryRequest {
         let session = self.transaction.get_session().clone();
-        QueryRequest { session, query: query.clone(), parameters, idempotency_key: None }
+        QueryRequest::new(session, query.clone(), parameters)
     }
 
     pub(super) async fn run_query(
@@ -188,7 +188,17 @@ impl Connection {
         query: &Query,
         parameters: Vec<ScalarValue>,
     ) -> Result<QueryId, Failure> {
-        let status = self.service.submit(self.create_request(query, parameters)).await?;
+        let request = self.create_request(query, parameters);
+        let cancellation = request.cancellation.clone();
+        let mut submission = self.service.submit(request);
+        let status = tokio::select! {
+            status = &mut submission => status?,
+            () = self.cancel.wait_for_request() => {
+                cancellation.cancel();
+                let user = self.transaction.get_session().get_user();
+                self.service.cancel(user, submission.await?.query_id).await?
+            }
+        };
         // The client needs the ID to reattach if this node dies before the result.
         self.wire.write_notice(&format!("query_id={}", status.query_id))?;
         Ok(status.query_id)
