@@ -5,115 +5,127 @@ Prints one JSON line for each trial and a summary. The exit status is 1 if there
 
 import argparse
 import json
+import math
+import multiprocessing
+import os
+import resource
+import shutil
 import statistics
 import sys
-import time
+from collections import defaultdict
 from collections.abc import Sequence
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 
-from shoal_careless.bystanders import run_bystanders
-from shoal_careless.environment import LAKE_PATH, run_watched_cluster
+from shoal_careless.environment import LAKE_PATH
 from shoal_careless.queries import QUERIES, Query
-from shoal_careless.trial import Trial, list_violations, open_reference, run_trial
-from shoal_careless.watchdog import measure_used_cores
-from shoal_check.cluster import Cluster
+from shoal_careless.reference import list_wrong_answers
+from shoal_careless.series import PROFILE_FILE, Series, run_series
 
-ORDINARY_TIMEOUT_SECONDS = 300
 MAX_SLOWDOWN = 1.5
-MAX_ANALYST_SECONDS = 1.0
-# One second after its last query has ended, a cluster uses no more than this.
-MAX_IDLE_CORES = 0.2
+MAX_PRINTED_VIOLATIONS = 30
+#: It exists once the lake is complete.
+LAKE_MARKER_FILE = "lake-complete"
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python -m shoal_careless", description=__doc__)
     add = parser.add_argument
-    add("--root", type=Path, required=True, help=f"has the freight lake in {LAKE_PATH}")
+    add("--root", type=Path, required=True, help="for 4 GB of tables, which later runs reuse")
     add("--nodes", type=int, default=3)
     add("--threads", type=int, default=2)
     add("--memory-mib", type=int, default=2048, help="a node is killed above this")
     add("--result-limit", default="512MiB", help="as for `shoal node`")
-    add("--seconds", type=float, default=15, help="a careless query is cancelled after this")
+    add("--seconds", type=float, default=15, help="a careless query is ended after this")
+    add("--single-seconds", type=float, help="the same if it runs alone [default: --seconds]")
+    add("--baseline-seconds", type=float, default=60, help="the time without careless queries")
     add("--at-once", type=int, nargs="+", default=[1, 20], help="the sizes of the trials")
     add("--queries", nargs="+", choices=[query.name for query in QUERIES], metavar="NAME")
-    return parser.parse_args()
+    add("--clusters", type=int, default=1, help="divide the trials among this many clusters")
+    add("--pin", action="store_true", help="give each node --threads cores of its own")
+    arguments = parser.parse_args()
+    core_count = arguments.clusters * arguments.nodes * arguments.threads
+    if arguments.pin and core_count >= len(os.sched_getaffinity(0)):
+        parser.error(f"--pin needs {core_count} cores for the nodes, and more for their clients")
+    arguments.root = arguments.root.resolve()
+    return arguments
+
+
+def prepare_root(root: Path) -> None:
+    if not (root / LAKE_MARKER_FILE).exists():
+        # Only this needs PyArrow and pyiceberg.
+        from shoal_careless.tables import write_lake
+
+        shutil.rmtree(root / LAKE_PATH / "shapes", ignore_errors=True)
+        write_lake(root)
+        (root / LAKE_MARKER_FILE).touch()
+    (root / PROFILE_FILE).unlink(missing_ok=True)
+
+
+def create_groups(queries: list[Query], size: int) -> list[list[Query]]:
+    """Return groups of `size` queries that together have all of `queries`."""
+    starts = range(0, len(queries), size)
+    return [(2 * queries)[start : start + min(size, len(queries))] for start in starts]
+
+
+def assign_cores(arguments: argparse.Namespace) -> list[list[int]]:
+    """Return the cores of each cluster, and leave the others to this process and its children."""
+    cores = sorted(os.sched_getaffinity(0))
+    count = arguments.nodes * arguments.threads if arguments.pin else 0
+    os.sched_setaffinity(0, cores[arguments.clusters * count :])
+    return [cores[index * count :][:count] for index in range(arguments.clusters)]
+
+
+def run_clusters(arguments: argparse.Namespace) -> list[Series]:
+    queries = [it for it in QUERIES if not arguments.queries or it.name in arguments.queries]
+    groups = [group for size in arguments.at_once for group in create_groups(queries, size)]
+    parts = [groups[index :: arguments.clusters] for index in range(arguments.clusters)]
+    all_cores = os.sched_getaffinity(0)
+    with ProcessPoolExecutor(arguments.clusters, multiprocessing.get_context("spawn")) as pool:
+        all_series = list(pool.map(partial(run_series, arguments), parts, assign_cores(arguments)))
+    os.sched_setaffinity(0, all_cores)
+    return all_series
 
 
 def compute_p99(seconds: Sequence[float]) -> float:
-    return statistics.quantiles(seconds, n=100, method="inclusive")[-1]
-
-
-def measure_dashboards_alone(cluster: Cluster, seconds: float) -> list[float]:
-    with run_bystanders(cluster) as observations:
-        time.sleep(seconds)
-    return observations.seconds["dashboard"]
-
-
-def report_trial(trial: Trial, idle_cores: float, violations: list[str]) -> int:
-    """Print `trial` with `violations` and those of timing, and return their number."""
-    slowest = {user: round(max(it), 3) for user, it in trial.bystanders.seconds.items()}
-    if max(slowest["small"], slowest["listing"]) > MAX_ANALYST_SECONDS:
-        violations = [*violations, "another analyst waited"]
-    if idle_cores > MAX_IDLE_CORES:
-        violations = [*violations, "the CPU is still in use"]
-    outcomes = {
-        it.query.name: f"{it.sqlstate} after {it.seconds:.1f} s {it.message[:160]}".strip()
-        for it in trial.outcomes
-    }
-    line = {
-        "outcomes": outcomes,
-        "peak_mib": [it and it >> 20 for it in trial.peak_bytes],
-        "slowest_seconds": slowest,
-        "idle_cores": round(idle_cores, 2),
-        "violations": violations[:5],
-    }
-    print(json.dumps(line), flush=True)
-    return len(violations)
-
-
-def run_trials(cluster: Cluster, groups: list[list[Query]], arguments: argparse.Namespace) -> bool:
-    """Return whether there is no violation."""
-    pids, reference = (
-        [node["pid"] for node in cluster.nodes],
-        open_reference(arguments.root / LAKE_PATH),
-    )
-    measure_dashboards_alone(cluster, 5)
-    alone, beside, violation_count = measure_dashboards_alone(cluster, 5), [], 0
-    for group in groups:
-        is_ordinary = len(group) == 1 and group[0].is_ordinary
-        trial = run_trial(
-            cluster, group, ORDINARY_TIMEOUT_SECONDS if is_ordinary else arguments.seconds
-        )
-        is_alive = all(trial.peak_bytes)
-        time.sleep(1)
-        idle_cores = measure_used_cores(pids) if is_alive else 0
-        violation_count += report_trial(trial, idle_cores, list_violations(trial, reference))
-        if not is_alive:
-            return False
-        beside += trial.bystanders.seconds["dashboard"]
-        alone += measure_dashboards_alone(cluster, 1)
-    p99 = {"alone": compute_p99(alone), "beside": compute_p99(beside)}
-    violation_count += p99["beside"] > MAX_SLOWDOWN * p99["alone"]
-    print(json.dumps({"dashboard_p99_seconds": p99, "violation_count": violation_count}))
-    return violation_count == 0
+    return sorted(seconds)[math.ceil(0.99 * len(seconds)) - 1]
 
 
 def main() -> int:
     arguments = parse_arguments()
-    queries = [it for it in QUERIES if not arguments.queries or it.name in arguments.queries]
-    groups = [
-        (2 * queries)[start : start + min(size, len(queries))]
-        for size in arguments.at_once
-        for start in range(0, len(queries), size)
+    _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
+    prepare_root(arguments.root)
+    all_series = run_clusters(arguments)
+
+    latencies: defaultdict[str, list[float]] = defaultdict(list)
+    violations, outcomes = [], []
+    for series in all_series:
+        latencies["baseline"] += series.baseline_seconds
+        violations += series.violations
+        for trial in series.trials:
+            latencies[f"beside {len(trial.outcomes)}"] += trial.bystanders.seconds["dashboard"]
+            outcomes += trial.outcomes
+    violations[:0] = list_wrong_answers(outcomes, arguments.root / LAKE_PATH) + [
+        f"dashboard p99 {name} is {slowdown:.2f} times the baseline"
+        for name, it in latencies.items()
+        if (slowdown := compute_p99(it) / compute_p99(latencies["baseline"])) > MAX_SLOWDOWN
     ]
-    with run_watched_cluster(
-        arguments.root,
-        node_count=arguments.nodes,
-        thread_count=arguments.threads,
-        memory_mib=arguments.memory_mib,
-        node_arguments=["--result-limit", arguments.result_limit],
-    ) as cluster:
-        return 0 if run_trials(cluster, groups, arguments) else 1
+    summary = {
+        "dashboard_seconds": {
+            name: {
+                "count": len(it),
+                "p50": round(statistics.median(it), 3),
+                "p99": round(compute_p99(it), 3),
+            }
+            for name, it in latencies.items()
+        },
+        "violation_count": len(violations),
+        "violations": violations[:MAX_PRINTED_VIOLATIONS],
+    }
+    print(json.dumps(summary))
+    return 1 if violations else 0
 
 
 if __name__ == "__main__":

@@ -1,8 +1,8 @@
-"""Careless queries on the freight lake."""
+"""Careless queries on the freight lake and on the tables of `tables.py`."""
 
 from dataclasses import dataclass
 
-from shoal_careless import independent_queries
+from shoal_careless import clients, independent_queries
 
 
 @dataclass(frozen=True)
@@ -16,6 +16,7 @@ class Query:
     sql: str
     is_ordinary: bool = False
     reference: str | None = None
+    client: clients.Client = clients.Session.run_query
 
 
 def _join_columns(template: str, columns: str) -> str:
@@ -32,6 +33,8 @@ BY_SHIPPER = "PARTITION BY shipper_id ORDER BY created_at, shipment_id"
 
 ORDINARY = {
     "distinct_beside_avg": "SELECT count(DISTINCT tracking_number), avg(weight_kg) FROM shipments",
+    "two_distincts_beside_avg": """SELECT count(DISTINCT tracking_number),
+        count(DISTINCT consignee_id), avg(weight_kg) FROM shipments""",
     "distinct_beside_stddev": """SELECT status, count(DISTINCT tracking_number),
         count(DISTINCT consignee_id), stddev(weight_kg), bool_or(is_hazardous)
         FROM shipments GROUP BY 1""",
@@ -54,6 +57,21 @@ ORDINARY = {
         FROM shipments GROUP BY 1, 2, 3 HAVING count(*) = 1) t""",
     "not_in": """SELECT count(*) FROM invoices
         WHERE shipment_id + 1 NOT IN (SELECT shipment_id FROM shipments WHERE carrier_id < 50)""",
+    "large_peer_groups": """SELECT min(total), max(total) FROM
+        (SELECT sum(piece_count) OVER (ORDER BY shipment_id / 2000000) total FROM shipments) t""",
+    "null_column_by_day": """SELECT count(*), avg(transit_hours) FROM shipments
+        WHERE created_at >= '2026-06-30'""",
+    "null_column_by_id": "SELECT transit_hours, status FROM shipments WHERE shipment_id = 19999000",
+    "null_column_in_file": "SELECT * FROM shapes.all_null WHERE id = 1",
+    "huge_row_groups": "SELECT * FROM shapes.huge_row_groups ORDER BY c0 LIMIT 10",
+    "huge_row_groups_sample": f"""SELECT count({" + ".join(f"c{it}" for it in range(32))})
+        FROM (SELECT * FROM shapes.huge_row_groups LIMIT 10) t""",
+    "large_row_groups": "SELECT * FROM shapes.large_row_groups WHERE c1 % 1000000 = 7",
+    "wide_files": "SELECT sum(c0) FROM shapes.wide_files",
+    "wide_row_groups": "SELECT * FROM shapes.wide_row_groups ORDER BY c0 LIMIT 10",
+    "tiny_files": "SELECT count(*), sum(c0) FROM shapes.tiny_files",
+    "long_strings": "SELECT count(DISTINCT md5(body)) FROM shapes.long_strings",
+    "equality_deletes": "SELECT count(*), sum(id) FROM shapes.equality_deletes",
 }
 
 CARELESS = {
@@ -62,6 +80,18 @@ CARELESS = {
         FROM shipments, locations, carriers""",
     "hot_join": """SELECT status, sum(amount) FROM shipments JOIN invoices USING (shipper_id)
         GROUP BY 1""",
+    "huge_peer_group": """SELECT min(total), max(total) FROM
+        (SELECT sum(piece_count) OVER (ORDER BY status) total FROM shipments) t""",
+    "hot_join_filter": """SELECT count(*) FROM shipments s JOIN invoices i
+        ON s.shipper_id = i.shipper_id AND s.freight_charge + i.amount = 0.01""",
+    "or_chain": f"""SELECT count(*) FROM generate_series(1, 10000) t (g)
+        WHERE {" OR ".join(f"g % {it + 2} = {it + 1}" for it in range(4096))}""",
+    "string_by_status": """SELECT status, length(string_agg(tracking_number, ','))
+        FROM shipments GROUP BY 1""",
+    "window_array_of_series": """SELECT max(cardinality(a))
+        FROM (SELECT array_agg(g) OVER () a FROM generate_series(1, 20000) t (g)) u""",
+    "costly_constant": """SELECT levenshtein(repeat('ab', 15000), repeat('ba', 15000))
+        + levenshtein(repeat('cd', 15000), repeat('dc', 15000))""",
     "or_join": """SELECT count(*) FROM shipments s JOIN invoices i
         ON s.shipment_id = i.shipment_id OR s.tracking_number = i.invoice_number""",
     "latest_per_key": """SELECT count(*) FROM shipments a WHERE NOT EXISTS (SELECT 1
@@ -131,6 +161,25 @@ CARELESS = {
         SELECT max(length(t)) FROM r""",
 }
 
+CLIENTS: dict[str, tuple[clients.Client, str]] = {
+    "abandoned_cross_join": (clients.abandon_query, CARELESS["triple_cross_join"]),
+    "stalled_readers": (
+        clients.stall_readers,
+        f"SELECT shipment_id, repeat(tracking_number, 12) FROM {RECENT}",
+    ),
+    "idle_connections": (clients.hold_idle_connections, "SELECT count(*) FROM carriers"),
+    "concurrent_ntiles": (clients.send_six_copies, ORDINARY["ntile"]),
+    "large_array_parameters": (
+        clients.bind_large_arrays,
+        "SELECT count(*) FROM invoices WHERE shipment_id = ANY(%s::bigint[])",
+    ),
+    "oversized_parameter": (clients.bind_oversized_text, "SELECT length(%s)"),
+    "lookup_after_pressure": (
+        clients.follow_memory_pressure,
+        "SELECT * FROM shapes.customers WHERE id IN (42, 999999)",
+    ),
+}
+
 RECENT_COUNTS = f"(SELECT shipper_id, count(*) n FROM {RECENT} GROUP BY 1) a"
 REFERENCES = {
     "cross_join": """SELECT status, count(*) * (SELECT sum(amount) FROM invoices)
@@ -147,6 +196,14 @@ REFERENCES = {
         (SELECT sum(length(status) + 1) - 1 n FROM {RECENT} GROUP BY shipper_id) t""",
     "window_first_array": f"SELECT max(n) * count(*) FROM {RECENT_COUNTS}",
     "array_per_row": "SELECT 1",
+    "window_array_of_series": "SELECT 20000",
+    "costly_constant": "SELECT 4",
+    "or_chain": """SELECT count(DISTINCT g) FROM generate_series(1, 10000) t (g),
+        range(4096) u (n) WHERE g % (n + 2) = n + 1""",
+    "null_column_in_file": "SELECT 1, NULL::int",
+    "equality_deletes": "SELECT count(*), sum(id) FROM range(30000000, 31000000) t (id)",
+    "large_array_parameters": """SELECT count(*) FROM invoices
+        WHERE shipment_id % 7 = 0 AND shipment_id < 7000000""",
 }
 
 ORDINARY |= independent_queries.ORDINARY
@@ -154,4 +211,7 @@ CARELESS |= independent_queries.CARELESS
 QUERIES = [
     Query(name, sql, name in ORDINARY, REFERENCES.get(name))
     for name, sql in (ORDINARY | CARELESS).items()
+]
+QUERIES += [
+    Query(name, sql, False, REFERENCES.get(name), it) for name, (it, sql) in CLIENTS.items()
 ]

@@ -5,6 +5,7 @@ import sysconfig
 from itertools import pairwise
 from pathlib import Path
 from unittest.mock import patch
+from uuid import uuid4
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -74,9 +75,22 @@ def publish_table(table: Table) -> None:
             output.write(content)
 
 
-def commit_deletes(table: Table, rows: pa.Table, equality_ids: list[int] | None = None) -> None:
-    """Commit a delete file, which pyiceberg has no public interface for."""
-    url = f"{table.location()}/data/deletes-{len(table.snapshots())}.parquet"
+def commit_deletes(
+    table: Table, rows: pa.Table, equality_ids: list[int] | None = None, file_count: int = 1
+) -> None:
+    """Commit `rows` in `file_count` delete files, which pyiceberg has no public interface for."""
+    offsets = (rows.num_rows * index // file_count for index in range(file_count + 1))
+    with (
+        patch.object(ManifestWriterV2, "content", return_value=ManifestContent.DELETES),
+        table.transaction() as transaction,
+        transaction.update_snapshot().fast_append() as append,
+    ):
+        for start, end in pairwise(offsets):
+            append.append_data_file(_write_delete_file(table, rows[start:end], equality_ids))
+
+
+def _write_delete_file(table: Table, rows: pa.Table, equality_ids: list[int] | None) -> DataFile:
+    url = f"{table.location()}/data/deletes-{uuid4()}.parquet"
     with table.io.new_output(url).create() as output:
         pq.write_table(rows, output)
     is_equality = equality_ids is not None
@@ -92,9 +106,4 @@ def commit_deletes(table: Table, rows: pa.Table, equality_ids: list[int] | None 
         equality_ids=equality_ids,
     )
     delete_file.spec_id = 0
-    with (
-        patch.object(ManifestWriterV2, "content", return_value=ManifestContent.DELETES),
-        table.transaction() as transaction,
-        transaction.update_snapshot().fast_append() as append,
-    ):
-        append.append_data_file(delete_file)
+    return delete_file

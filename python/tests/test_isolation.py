@@ -2,6 +2,8 @@
 
 import os
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import psycopg
 import pytest
@@ -10,8 +12,9 @@ from nodes import get_metric, wait_until
 
 from shoal_careless.environment import LAKE_PATH, run_watched_cluster
 from shoal_careless.queries import QUERIES
-from shoal_careless.trial import list_violations, open_reference, run_trial
-from shoal_careless.watchdog import measure_used_cores, read_peak_bytes
+from shoal_careless.reference import list_wrong_answers
+from shoal_careless.trial import list_violations, run_trial
+from shoal_careless.watchdog import measure_used_cores, read_cpu_seconds, read_peak_bytes
 
 CORE_COUNT = len(os.sched_getaffinity(0))
 ENDLESS_SQL = "SELECT max(g % 7) FROM generate_series(1, 1000000000000) t (g)"
@@ -48,12 +51,12 @@ def test_careless_queries_fail_alone_and_free_the_cpu(cluster, root):
     names = ("or_join", "fuzzy_join", "costly_filter", "array_join_back", "window_array")
     queries = [it for it in QUERIES if it.name in (*names, "unnest_keep", "any_series")]
 
-    trial = run_trial(cluster, queries, cancel_after_seconds=3)
+    trial = run_trial(cluster, queries, timeout_seconds=3)
 
     # A machine that other tests keep busy may be too slow for the bystanders alone.
-    violations = list_violations(trial, open_reference(root / LAKE_PATH))
+    violations = list_violations(trial) + list_wrong_answers(trial.outcomes, root / LAKE_PATH)
     assert not [it for it in violations if "53000" not in it]
-    wait_until(lambda: measure_used_cores([node["pid"] for node in cluster.nodes]) < 0.2)
+    wait_until(lambda: measure_used_cores(cluster.list_pids()) < 0.2)
 
 
 def test_memory_that_no_operator_reports_stops_only_its_query(cluster):
@@ -61,11 +64,38 @@ def test_memory_that_no_operator_reports_stops_only_its_query(cluster):
     sql = """SELECT max(length(a)), max(n) FROM (SELECT string_agg(repeat('x', 100), '') OVER w a,
         ntile(2) OVER w n FROM generate_series(1, 20000) t (g) WINDOW w AS (ORDER BY g)) t"""
     with psycopg.connect(cluster.get_dsn(), autocommit=True) as connection:
+        with ThreadPoolExecutor() as pool:
+            query = pool.submit(connection.execute, sql)
+            wait_until(lambda: any(cluster.ledger_directory.glob("progress/*/endangered-*")))
         with pytest.raises(psycopg.errors.OutOfMemory, match="--memory-limit"):
-            connection.execute(sql)
+            query.result()
         assert connection.execute("SELECT count(*) FROM freight.carriers").fetchone() == (200,)
     assert all(read_peak_bytes(node["pid"]) for node in cluster.nodes)
     assert any(get_metric(node, "shoal_memory_stopped_queries_total") for node in cluster.nodes)
+
+
+def test_planning_blocks_no_other_query_and_can_be_cancelled(cluster):
+    calls = (f"levenshtein(repeat('a', {2000 + it}), repeat('b', 8000))" for it in range(900))
+    with ExitStack() as stack, ThreadPoolExecutor() as pool:
+        *connections, other = (
+            stack.enter_context(psycopg.connect(cluster.get_dsn(), autocommit=True))
+            for _ in range(4)
+        )
+        sql = f"SELECT {', '.join(calls)}"
+        queries = [pool.submit(connection.execute, sql) for connection in connections]
+        start_seconds = read_cpu_seconds(cluster.list_pids())
+        wait_until(lambda: read_cpu_seconds(cluster.list_pids()) > start_seconds + 1)
+        assert other.execute("SELECT count(*) FROM freight.carriers").fetchone() == (200,)
+        for connection, query in zip(connections, queries, strict=True):
+            connection.cancel_safe()
+            assert "cancelled in planning" in str(query.exception())
+
+
+def test_projection_of_wide_values_makes_small_batches(cluster):
+    sql = """SELECT max(length(text)), min(ascii(text)) FROM
+        (SELECT repeat('x', 40000 + g % 2) AS text FROM generate_series(1, 40000) t (g)) u"""
+    with psycopg.connect(cluster.get_dsn(), autocommit=True) as connection:
+        assert connection.execute(sql).fetchone() == (40001, 120)
 
 
 def test_window_that_holds_many_peer_rows_is_not_fed_single_rows(cluster):
@@ -106,4 +136,4 @@ def test_limits_of_class_and_user_end_a_query_and_its_files_are_deleted(start_cl
             ):
                 connection.execute(sql)
         assert get_metric(cluster.nodes[0], r'shoal_ledger_writes_total\{\w+="result"\}')
-        wait_until(lambda: not list(ledger.glob("results/*/*.arrows")))
+        wait_until(lambda: not list(ledger.rglob("*.arrows")))
