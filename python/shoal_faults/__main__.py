@@ -33,6 +33,7 @@ def parse_arguments() -> argparse.Namespace:
     add = parser.add_argument
     add("--nodes", type=int, default=6, help="single-threaded nodes")
     add_load_arguments(parser)
+    add("--drains", type=int, default=2, help="SIGTERMs under pooled clients, after the faults")
     add("--binaries", type=Path, default=binary_directory, help="has shoal and shoal-store")
     add("--output", type=Path, help="an empty directory for the run; a temporary one if omitted")
     add("--check-only", action="store_true", help="check the run that is already in --output")
@@ -60,7 +61,7 @@ def main() -> int:
             print(f"recording the run in {directory}", file=sys.stderr)
             directory.mkdir(parents=True, exist_ok=True)
             options = create_load_options(arguments)
-            record_run(arguments.binaries, directory, arguments.nodes, options)
+            record_run(arguments.binaries, directory, arguments.nodes, arguments.drains, options)
         record = read_record(directory / RECORD_FILE)
         merge_fault_logs(record, arguments.fault_log)
     except OSError as error:

@@ -7,7 +7,7 @@ from pathlib import Path
 from shoal_faults.answers import check_answers
 from shoal_faults.history import FATAL_KINDS, QueryHistory, build_histories
 from shoal_faults.promises import QUERY_CHECKS
-from shoal_faults.record import Record
+from shoal_faults.record import BUSY, CORRECT_ROWS, FIRST_BURST_INDEX, SHUTDOWN, Record
 
 MIN_SUCCESS_SHARE = 0.99
 
@@ -36,6 +36,7 @@ def find_violations(
         for query_id in record.recovery.active_query_ids
     ]
     violations += _check_nodes(record)
+    violations += _check_isolation(record)
     violations += _check_success_share(histories)
     violations += _check_coverage(record, histories, min_takeover_count)
     violations += [
@@ -87,6 +88,16 @@ def _check_nodes(record: Record) -> Iterator[Violation]:
             yield Violation("no_crash", f"{name} logged {node_exit.panic_lines[0]}")
 
 
+def _check_isolation(record: Record) -> Iterator[Violation]:
+    for client in record.pooled_clients:
+        allowed_errors = {SHUTDOWN} if client.validation_sql is None else set()
+        if client.outcome_counts.keys() - allowed_errors != {CORRECT_ROWS}:
+            yield Violation("drain", f"a rolling restart gave {client}")
+    for query in record.careless_queries:
+        if query.error_code != query.expected_error_code or query.remaining_file_names:
+            yield Violation("careless", str(query))
+
+
 def _check_success_share(histories: list[QueryHistory]) -> Iterator[Violation]:
     for name, group in group_by_driver_loss(histories).items():
         success_count, expected_count = count_successes(group)
@@ -104,3 +115,6 @@ def _check_coverage(
         yield Violation("coverage", f"{count} drivers were replaced, expected {min_takeover_count}")
     if not any(exchange.result_digest for exchange in record.exchanges):
         yield Violation("coverage", "no query returned rows")
+    has_burst = any(query.index >= FIRST_BURST_INDEX for query in record.queries)
+    if has_burst and not any(exchange.error_code == BUSY for exchange in record.exchanges):
+        yield Violation("coverage", "no query was refused, so --burst is too small")

@@ -9,7 +9,14 @@ from random import Random
 
 from shoal_faults.client import Client
 from shoal_faults.endpoint import Endpoint
-from shoal_faults.record import PROTOCOLS, RETRYABLE_ERRORS, Exchange, Query, Recorder
+from shoal_faults.record import (
+    FIRST_BURST_INDEX,
+    PROTOCOLS,
+    RETRYABLE_ERRORS,
+    Exchange,
+    Query,
+    Recorder,
+)
 from shoal_faults.tasks import TaskGroup
 from shoal_faults.workload import create_query
 
@@ -20,8 +27,6 @@ DETACHED_SHARE = 0.4
 POLL_INTERVAL_SECONDS = 0.05
 RETRY_DELAY_SECONDS = 0.2
 BURST_INTERVAL_SECONDS = 60
-#: Bursts have indexes of their own, so that they do not change the other queries of a seed.
-FIRST_BURST_INDEX = 1_000_000_000
 
 
 @dataclass(eq=False)

@@ -17,10 +17,15 @@ BUSY = "53000"
 UNAVAILABLE = "58030"
 CANCELLED = "57014"
 DRIVER_LOST = "57P02"
+SHUTDOWN = "57P01"
 UNKNOWN_QUERY = "42704"
 MISSING_FILE = "58P01"
 #: Errors that say nothing about a query's outcome: the client repeats its request.
 RETRYABLE_ERRORS = frozenset({CONNECTION_ERROR, UNAVAILABLE, BUSY, "53300"})
+#: The outcome of a pooled client's query that returned the expected number of rows.
+CORRECT_ROWS = "correct"
+#: Bursts have indexes of their own, so that they do not change the other queries of a seed.
+FIRST_BURST_INDEX = 1_000_000_000
 
 Protocol = Literal["postgres", "http", "flight"]
 PROTOCOLS: tuple[Protocol, ...] = get_args(Protocol)
@@ -154,6 +159,24 @@ class Recovery:
 
 
 @dataclass(frozen=True)
+class PooledClient:
+    """How often the queries of a client that reuses connections had each outcome or error code."""
+
+    validation_sql: str | None
+    outcome_counts: dict[str, int]
+
+
+@dataclass(frozen=True)
+class CarelessQuery:
+    """A query that must fail, and the result files that it left in the ledger."""
+
+    sql: str
+    expected_error_code: str
+    error_code: str | None
+    remaining_file_names: list[str]
+
+
+@dataclass(frozen=True)
 class Audit:
     """When each manifest was written, by the stand-in's files, and when all nodes were new."""
 
@@ -161,7 +184,19 @@ class Audit:
     replaced_micros: int
 
 
-Event = Query | Exchange | Result | Fault | Expiry | NodeStart | NodeExit | Recovery | Audit
+Event = (
+    Query
+    | Exchange
+    | Result
+    | Fault
+    | Expiry
+    | NodeStart
+    | NodeExit
+    | Recovery
+    | PooledClient
+    | CarelessQuery
+    | Audit
+)
 
 
 @dataclass
@@ -175,6 +210,8 @@ class Record:
     expiries: list[Expiry] = field(default_factory=list)
     node_starts: list[NodeStart] = field(default_factory=list)
     node_exits: list[NodeExit] = field(default_factory=list)
+    pooled_clients: list[PooledClient] = field(default_factory=list)
+    careless_queries: list[CarelessQuery] = field(default_factory=list)
     recovery: Recovery | None = None
     audit: Audit | None = None
 
@@ -201,6 +238,10 @@ def read_record(path: Path) -> Record:
                     record.recovery = Recovery(**fields)
                 case "NodeExit":
                     record.node_exits.append(NodeExit(**fields))
+                case "PooledClient":
+                    record.pooled_clients.append(PooledClient(**fields))
+                case "CarelessQuery":
+                    record.careless_queries.append(CarelessQuery(**fields))
                 case "Audit":
                     record.audit = Audit(**fields)
                 case other:

@@ -1,4 +1,4 @@
-"""One run on this machine: load and faults, recovery, and the audit on new nodes."""
+"""One run on this machine: load and faults, recovery, isolation, and the audit on new nodes."""
 
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -9,6 +9,7 @@ from pathlib import Path
 from shoal_faults.audit import AUDIT_THREAD_COUNT, audit_results
 from shoal_faults.client import WAIT_TIMEOUT_SECONDS
 from shoal_faults.injector import FAULTS, Injector
+from shoal_faults.isolation import record_careless_queries, record_rolling_restart
 from shoal_faults.lake import LakeWriter
 from shoal_faults.load import AcceptedQuery, Load
 from shoal_faults.options import LoadOptions
@@ -23,7 +24,7 @@ FIRST_ROUND_TIMEOUT_SECONDS = 120
 
 
 def record_run(
-    binary_directory: Path, directory: Path, node_count: int, options: LoadOptions
+    binary_directory: Path, directory: Path, node_count: int, drain_count: int, options: LoadOptions
 ) -> None:
     """Write the record, the lake and the nodes' logs to `directory`."""
     seed = options.seed
@@ -44,6 +45,8 @@ def record_run(
 
         _run_load(options, writer, load, Injector(cluster, store, load, recorder, seed))
         await_recovery(directory, load, recorder)
+        record_careless_queries(cluster, recorder, directory)
+        record_rolling_restart(cluster, recorder, drain_count)
         cluster.replace_nodes_and_disks(cluster.kill_all_nodes())
         audit_results(directory, cluster.nodes, recorder)
 

@@ -1,15 +1,11 @@
 """A drain fails no request, and one user's clients cannot exhaust a node.
 
-SHOAL_DRAIN_COUNT sets the number of nodes that are replaced under pooled clients.
+The fault suite has the rolling restart under pooled clients.
 """
 
 import os
-import random
 import signal
-import threading
 import time
-from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -45,48 +41,6 @@ def connect(node, user="analyst"):
 
 def has_exited(node):
     return os.waitid(os.P_PID, node["pid"], os.WEXITED | os.WNOHANG | os.WNOWAIT) is not None
-
-
-def run_pooled_client(nodes, ping, seed, stop):
-    """Return the counts of outcomes. As a pool would, it validates its connection with `ping`."""
-    generator, outcomes, connection = random.Random(seed), Counter(), None
-    while not stop.wait(generator.expovariate(50)):
-        try:
-            if connection and ping is not None:
-                connection.execute(ping)
-        except psycopg.errors.AdminShutdown:
-            connection = None
-        if not connection:
-            hosts = ",".join(node["pg"] for node in generator.sample(nodes[-3:], 3))
-            connection = connect({"pg": hosts})
-        try:
-            sql = "SELECT count(*) FROM data.items WHERE id < %s"
-            outcomes[connection.execute(sql, [7]).fetchone()[0]] += 1
-        except psycopg.Error as error:
-            outcomes[error.sqlstate or str(error)] += 1
-            connection = None
-    return outcomes
-
-
-def test_rolling_restart_fails_no_query_of_a_validating_pool(start_node):
-    nodes, stop = [start_node() for _ in range(3)], threading.Event()
-    pings = ["", ";", "SELECT 1", None] * 2
-    with ThreadPoolExecutor(len(pings)) as pool:
-        clients = [
-            pool.submit(run_pooled_client, nodes, ping, seed, stop)
-            for seed, ping in enumerate(pings)
-        ]
-        try:
-            for index in range(int(os.environ.get("SHOAL_DRAIN_COUNT", 2))):
-                time.sleep(1)
-                os.kill(nodes[index]["pid"], signal.SIGTERM)
-                wait_until(lambda index=index: has_exited(nodes[index]))
-                nodes.append(start_node())
-        finally:
-            stop.set()
-    for ping, client in zip(pings, clients, strict=True):
-        print(repr(ping), client.result())
-        assert {7} <= client.result().keys() <= ({7, "57P01"} if ping is None else {7})
 
 
 def test_drain_waits_for_transfers_and_ends_idle_sessions(start_node):

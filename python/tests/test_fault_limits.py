@@ -5,14 +5,20 @@ import signal
 import subprocess
 import threading
 import time
+from contextlib import ExitStack, closing
+from functools import partial
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 
+import psycopg
 import pytest
 import requests
 from conftest import S3Server
 
 from shoal_check.cluster import Cluster
+from shoal_faults import processes
+from shoal_faults.record import Recorder
 from shoal_faults.tasks import wait_until
 
 TIMEOUT_SECONDS = 120
@@ -99,20 +105,76 @@ def test_query_that_crashes_its_drivers_spares_the_other_nodes(start_cluster, tm
     assert "died" in error["message"]
 
 
+def write_crash_marker(ledger: Path, query_id: str, node_id: str) -> None:
+    directory = ledger / "progress" / query_id
+    directory.mkdir(parents=True, exist_ok=True)
+    (directory / f"endangered-{node_id}").touch()
+
+
 def test_query_fails_after_two_crashes_that_name_it(start_cluster, tmp_path_factory):
     catalog, ledger = map(tmp_path_factory.mktemp, ["catalog", "ledger"])
-
-    def write_crash_marker(query_id: str, node_id: str) -> None:
-        directory = ledger / "progress" / query_id
-        directory.mkdir(parents=True, exist_ok=True)
-        (directory / f"endangered-{node_id}").touch()
-
     options = {"ledger_url": ledger.as_uri(), "node_count": 4, "thread_count": 1}
     with start_cluster(catalog.as_uri(), **options) as cluster:
-        error = kill_drivers(cluster, {}, 2, write_crash_marker)
+        error = kill_drivers(cluster, {}, 2, partial(write_crash_marker, ledger))
 
     assert error["code"] == "53200"
     assert error["message"].startswith("2 nodes died")
+
+
+@pytest.fixture
+def proxied_cluster(binary_directory, tmp_path):
+    """Three nodes of the fault suite, each with its own proxy to the store."""
+    with ExitStack() as stack:
+        recorder = stack.enter_context(closing(Recorder(tmp_path / "record.jsonl")))
+        store = stack.enter_context(closing(processes.Store(binary_directory, tmp_path, 1)))
+        options = processes.NodeOptions(
+            binary_directory / "shoal", store.address, tmp_path / "caches", tmp_path / "logs"
+        )
+        cluster = stack.enter_context(closing(processes.Cluster(options, recorder)))
+        cluster.start_nodes(3)
+        yield cluster
+
+
+def request_status(node: processes.Node, path: str = "", body: dict | None = None) -> dict:
+    url = f"http://{node.addresses['http']}/v1/queries{path}"
+    return requests.request(
+        "POST" if body else "GET", url, json=body, timeout=TIMEOUT_SECONDS
+    ).json()
+
+
+def test_driver_without_the_store_starts_the_timeout_and_its_client_is_served(proxied_cluster):
+    node = proxied_cluster.nodes[0]
+    dsn = f"postgresql://analyst@{node.addresses['postgres']}/shoal"
+    options = f"-c shoal.takeover_timeout=5s -c statement_timeout={TIMEOUT_SECONDS}s"
+    with psycopg.connect(dsn, autocommit=True, options=options) as connection:
+        proxy = node.proxies["store_partition"]
+        connection.add_notice_handler(lambda _: proxy.send_signal(signal.SIGUSR1))
+        with pytest.raises(psycopg.errors.CrashShutdown, match="takeover_timeout"):
+            connection.execute(ENDLESS_QUERY)
+
+
+def test_two_losses_of_all_nodes_stop_only_the_query_that_markers_name(proxied_cluster, tmp_path):
+    nodes = proxied_cluster.nodes
+    body = {"sql": ENDLESS_QUERY, "settings": {"shoal.takeover_timeout": "off"}}
+    query_ids = [request_status(nodes[0], body=body)["query_id"] for _ in range(2)]
+    ledger = processes.get_object_path(tmp_path, processes.LEDGER_URL)
+
+    def list_statuses() -> list[dict]:
+        return [request_status(nodes[0], f"/{query_id}") for query_id in query_ids]
+
+    def has_live_drivers() -> bool:
+        drivers = {it["driver"] for it in list_statuses() if it["state"] == "running"}
+        return drivers <= {node.id for node in nodes}
+
+    for _ in range(2):
+        assert [it["state"] for it in list_statuses()] == ["running", "running"]
+        write_crash_marker(ledger, query_ids[0], nodes[0].id)
+        proxied_cluster.replace_nodes_and_disks(proxied_cluster.kill_all_nodes())
+        assert wait_until(has_live_drivers, TIMEOUT_SECONDS)
+
+    assert wait_until(lambda: list_statuses()[0]["state"] == "failed", TIMEOUT_SECONDS)
+    marked, unmarked = list_statuses()
+    assert (marked["error"]["code"], unmarked["state"]) == ("53200", "running")
 
 
 class UnconditionalStore(BaseHTTPRequestHandler):

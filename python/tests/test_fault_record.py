@@ -12,12 +12,15 @@ from shoal_faults.check import find_violations
 from shoal_faults.fault_log import merge_fault_logs
 from shoal_faults.figures import compute_figures
 from shoal_faults.record import (
+    FIRST_BURST_INDEX,
     Audit,
+    CarelessQuery,
     Exchange,
     Expiry,
     Fault,
     NodeExit,
     NodeStart,
+    PooledClient,
     Query,
     Record,
     Recorder,
@@ -293,6 +296,34 @@ def test_crash_is_reported(lake_directory, fields):
     record = create_record()
     record.node_exits = [replace(record.node_exits[0], **fields)]
     assert find_promises(record, lake_directory) == {"no_crash"}
+
+
+@pytest.mark.parametrize(
+    ("validation_sql", "outcomes", "expected"),
+    [
+        (None, ["correct", "57P01"], set()),
+        ("", ["correct", "57P01"], {"drain"}),
+        (None, ["correct", "58030"], {"drain"}),
+        (None, ["57P01"], {"drain"}),
+    ],
+)
+def test_error_of_a_pooled_client_is_reported(lake_directory, validation_sql, outcomes, expected):
+    record = create_record()
+    record.pooled_clients = [PooledClient(validation_sql, dict.fromkeys(outcomes, 1))]
+    assert find_promises(record, lake_directory) == expected
+
+
+@pytest.mark.parametrize(("error_code", "file_names"), [("XX000", []), ("57014", ["a.arrows"])])
+def test_careless_query_must_fail_and_leave_no_file(lake_directory, error_code, file_names):
+    record = create_record()
+    record.careless_queries = [CarelessQuery("SELECT 1", "57014", error_code, file_names)]
+    assert find_promises(record, lake_directory) == {"careless"}
+
+
+def test_burst_without_a_refusal_proves_nothing(lake_directory):
+    record = create_record()
+    record.queries.append(Query(FIRST_BURST_INDEX, "template", "SELECT 1"))
+    assert find_promises(record, lake_directory) == {"coverage"}
 
 
 def test_run_that_lost_no_driver_proves_nothing(lake_directory):
