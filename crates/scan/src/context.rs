@@ -10,6 +10,7 @@ use arrow::datatypes::Fields;
 use bytes::Bytes;
 use datafusion::common::internal_datafusion_err;
 use datafusion::execution::TaskContext;
+use futures::FutureExt;
 use metrics::{Counter, counter};
 use shoal_core::Result;
 use shoal_storage::Storage;
@@ -21,6 +22,7 @@ use crate::disk_cache::DiskCache;
 use crate::file_schema::FileSchemaInterner;
 use crate::footer::open_file;
 use crate::fragment_cache::ReuseHistory;
+use crate::memory::wait_for_room;
 use crate::sharing::{SMALL_FILE_BYTES, SharedColumn, SmallFile, WeakMap};
 
 const MAX_LOADED_BYTES: u64 = 64 << 20;
@@ -156,7 +158,8 @@ impl ScanContext {
 
     /// Reads the footer of the file that `split` is a part of.
     pub async fn read_file_summary(&self, split: &Split) -> Result<FileSummary> {
-        let footer = open_file(self, split, |_| true).await?.expect("no size is rejected").footer;
+        let has_room = |size_bytes| wait_for_room(self, size_bytes).map(|()| true);
+        let footer = open_file(self, split, has_room).await?.expect("no size is rejected").footer;
         let created_by = footer.get_writer_name().into();
         Ok(FileSummary {
             fields: footer.schema.fields.clone(),

@@ -1,5 +1,6 @@
 //! Reads and decodes Parquet footers.
 
+use std::future::ready;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -76,8 +77,10 @@ pub(crate) async fn open_files(
     for (index, split) in splits.iter().enumerate() {
         let has_room = move |size_bytes| {
             let previous_bytes = total_bytes.fetch_add(size_bytes, Relaxed);
-            index < required_count
-                || (previous_bytes < context.get_load_limit() && can_read_ahead(size_bytes))
+            ready(
+                index < required_count
+                    || (previous_bytes < context.get_load_limit() && can_read_ahead(size_bytes)),
+            )
         };
         let file = open_cached_file(context, split);
         if file.is_none() {
@@ -101,21 +104,23 @@ fn open_cached_file(context: &ScanContext, split: &Split) -> Option<OpenFile> {
 /// `has_room` rejects the estimated size of the decoded footer.
 ///
 /// All reads are relative to the real end of the file, so `file_size` may be wrong.
-pub(crate) async fn open_file(
+pub(crate) async fn open_file<F: Future<Output = bool>>(
     context: &ScanContext,
     split: &Split,
-    has_room: impl Fn(u64) -> bool,
+    has_room: impl Fn(u64) -> F,
 ) -> Result<Option<OpenFile>> {
     let (key, url) = (FileKey::new(split), &*split.url);
     let small_file = context.share_small_file(key, split);
     let mut counter = &context.counters.footer_hits;
     let mut reservation = Reservation::default();
-    let mut reserve_memory = |encoded_bytes: usize| {
+    let reserve_memory = |encoded_bytes: usize| {
         let size_bytes = encoded_bytes as u64 * FOOTER_EXPANSION;
-        if has_room(size_bytes) {
-            reservation.grow_to("a Parquet footer", size_bytes).map_err(Some)
-        } else {
-            Err(None)
+        let has_room = has_room(size_bytes);
+        async move {
+            match has_room.await {
+                true => Reservation::new("a Parquet footer", size_bytes).map_err(Some),
+                false => Err(None),
+            }
         }
     };
     let load_footer = async {
@@ -123,7 +128,7 @@ pub(crate) async fn open_file(
         if let Some(disk_cache) = &context.disk_cache
             && let Some(encoded) = disk_cache.read_footer(context, key).await
         {
-            reserve_memory(encoded.len())?;
+            reservation = reserve_memory(encoded.len()).await?;
             return Ok(Arc::new(decode_or_repair_footer(context, url, &encoded)?));
         }
         let is_first_read = small_file.as_ref().is_none_or(|file| !file.is_loaded());
@@ -132,7 +137,7 @@ pub(crate) async fn open_file(
             None => context.read_suffix(split, FOOTER_READ_BYTES).await?,
         };
         let length = parse_footer_length(url, &suffix)?;
-        reserve_memory(length.min(split.file_size as usize))?;
+        reservation = reserve_memory(length.min(split.file_size as usize)).await?;
         let encoded = read_encoded_footer(context, split, &suffix, length).await?;
         let footer = decode_or_repair_footer(context, url, &encoded)?;
         if is_first_read {

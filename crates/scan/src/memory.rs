@@ -37,13 +37,7 @@ impl Reservation {
                 Err(_) if Some(size_bytes) <= limit_bytes => {}
                 outcome => return outcome,
             }
-            // A compute thread has no timer.
-            context
-                .storage
-                .get_runtime()
-                .spawn(async { tokio::time::sleep(RETRY_INTERVAL).await })
-                .await
-                .ok();
+            wait_before_retry(context).await;
         }
         Self::new(consumer, size_bytes)
     }
@@ -59,6 +53,22 @@ impl Reservation {
         }
         Ok(())
     }
+}
+
+/// Waits until the query could read `size_bytes` ahead, or holds no memory. Whatever it holds must
+/// be released without the caller.
+pub(crate) async fn wait_for_room(context: &ScanContext, size_bytes: u64) {
+    let holds_memory =
+        || QueryAccount::get_current().is_some_and(|it| it.get_used(Resource::WorkingMemory) > 0);
+    while holds_memory() && !can_read_ahead(size_bytes) {
+        wait_before_retry(context).await;
+    }
+}
+
+/// A compute thread has no timer.
+async fn wait_before_retry(context: &ScanContext) {
+    let runtime = context.storage.get_runtime();
+    runtime.spawn(async { tokio::time::sleep(RETRY_INTERVAL).await }).await.ok();
 }
 
 /// Returns whether the query, after reading `size_bytes` ahead, holds at most a third of its limit
