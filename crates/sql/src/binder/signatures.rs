@@ -56,6 +56,7 @@ const SIGNATURES: &[Signature] = &[
     ("justify_days", &[Interval], Interval, interval::JUSTIFY_DAYS),
     ("justify_hours", &[Interval], Interval, interval::JUSTIFY_HOURS),
     ("justify_interval", &[Interval], Interval, interval::JUSTIFY),
+    ("levenshtein", &[Text, Text], Integer, strings::EDIT_DISTANCE),
     ("make_date", &[Integer, Integer, Integer], Date, constructors::DATE),
     ("make_interval", &[Integer, Integer, Integer, Integer, Integer, Integer, Float], Interval,
         constructors::INTERVAL),

@@ -196,6 +196,7 @@ const KERNELS: &[Kernel] = &[
     series::GENERATE,
     series::GENERATE_MULTIPLES,
     strings::CONCATENATE,
+    strings::EDIT_DISTANCE,
     strings::FORMAT,
     strings::QUOTE_IDENTIFIER,
     strings::QUOTE_LITERAL,

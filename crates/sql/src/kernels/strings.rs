@@ -1,23 +1,24 @@
-//! `||`, `format`, the quoting functions, the escapes of `LIKE`, and the lines of `encode`.
+//! `||`, `format`, `levenshtein`, the quoting functions, the escapes of `LIKE`, and the lines of `encode`.
 
 use std::collections::HashSet;
 use std::fmt::Write;
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{Array, ArrayRef, StringViewArray, StringViewBuilder};
+use arrow::array::{Array, ArrayRef, Int32Array, StringViewArray, StringViewBuilder};
 use arrow::compute::cast;
 use arrow::compute::kernels::concat_elements::concat_elements_dyn;
 use datafusion::common::{DataFusionError, Result};
 use itertools::Itertools;
 use num_bigint::BigUint;
-use shoal_core::ErrorKind;
+use shoal_core::{ErrorKind, check_preemption};
 
 use super::numeric::parse_decimal;
 use super::text::format_each;
-use super::{Arguments, Kernel};
+use super::{Arguments, Kernel, get_row};
 use crate::bounded_functions::count_argument_bytes;
 use crate::error::wrap_error;
 use crate::result_size::{check_allocation, check_result_bytes};
+use crate::timeout::check_deadline;
 
 /// `(T, T) -> T` for text or bytes.
 pub(crate) const CONCATENATE: Kernel = Kernel::new("pg.concatenate", |arguments| {
@@ -27,6 +28,14 @@ pub(crate) const CONCATENATE: Kernel = Kernel::new("pg.concatenate", |arguments|
         Ok::<_, DataFusionError>(cast(&arguments.get_array(index)?, arguments.return_type)?)
     };
     Ok(concat_elements_dyn(&get_operand(0)?, &get_operand(1)?)?)
+});
+/// `(text, text) -> integer`.
+pub(crate) const EDIT_DISTANCE: Kernel = Kernel::new("pg.levenshtein", |arguments| {
+    let columns = arguments.get_text_columns()?;
+    let distances = (0..arguments.row_count).map(|row| {
+        get_row(&columns, row).map(|[left, right]| measure_edit_distance(left, right)).transpose()
+    });
+    Ok(Arc::new(distances.collect::<Result<Int32Array>>()?))
 });
 /// `(pattern, text…) -> text`.
 pub(crate) const FORMAT: Kernel = Kernel::new("pg.format", format_rows);
@@ -54,6 +63,8 @@ pub(crate) const WRAP_LINES: Kernel = Kernel::new("pg.wrap_lines", |arguments| {
 });
 
 const BASE64_LINE_LENGTH: usize = 76;
+/// The most pairs of characters that are compared between two preemption points.
+const MAX_UNCHECKED_PAIR_COUNT: usize = 1 << 20;
 
 /// The keywords that PostgreSQL doesn't accept as a name in every position.
 const KEYWORDS: &str = "\
@@ -255,4 +266,27 @@ fn compile_pattern(mut pattern: &str, argument_count: usize) -> Result<Vec<Item>
 
 fn create_format_error(reason: &str) -> DataFusionError {
     wrap_error(ErrorKind::InvalidParameter, format!("invalid call of format: {reason}"))
+}
+
+/// One pair of long values takes hours, so unlike DataFusion's function this one is preemptible.
+fn measure_edit_distance(left: &str, right: &str) -> Result<i32> {
+    let right = right.chars().collect_vec();
+    // From the characters of `left` so far to each prefix of `right`.
+    let (mut distances, mut pair_count) = ((0..=right.len() as i32).collect_vec(), 0);
+    for character in left.chars() {
+        pair_count += right.len();
+        if pair_count > MAX_UNCHECKED_PAIR_COUNT {
+            pair_count = 0;
+            check_deadline()?;
+            check_preemption().map_err(|error| DataFusionError::External(error.into()))?;
+        }
+        let (mut diagonal, mut previous) = (distances[0], distances[0] + 1);
+        distances[0] = previous;
+        for (distance, &other) in std::iter::zip(&mut distances[1..], &right) {
+            previous =
+                (diagonal + i32::from(character != other)).min(*distance + 1).min(previous + 1);
+            diagonal = std::mem::replace(distance, previous);
+        }
+    }
+    Ok(distances[right.len()])
 }
