@@ -21,8 +21,8 @@ IDLE_DELAY_SECONDS = 1.0
 #: What a cluster without queries may use, for gossip and its periodic tasks.
 MAX_IDLE_CORES = 0.2
 SUCCESS = "00000"
-# Out of memory, past a limit, cancelled, and out of disk space.
-CLEAR_ERRORS = ("53200", "54000", "57014", "58030")
+# Busy, out of memory, past a limit, cancelled, and out of disk space.
+CLEAR_ERRORS = ("53000", "53200", "54000", "57014", "58030")
 
 
 @dataclass(frozen=True)

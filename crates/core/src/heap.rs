@@ -51,7 +51,12 @@ impl HeapTag {
         self.get_counters().large_bytes.fetch_add(size_bytes, Relaxed);
     }
 
-    /// The same for any other block, and the current tag.
+    /// Returns the total of [`Self::add_bytes`], also for the tag's earlier queries.
+    pub fn get_large_bytes(self) -> u64 {
+        self.get_counters().large_bytes.load(Relaxed).max(0) as u64
+    }
+
+    /// Like [`Self::add_bytes`], for any other block and the current tag.
     #[inline]
     pub fn add_small_bytes(size_bytes: i64) {
         let balance_bytes = UNPUBLISHED_BYTES.get() + size_bytes;

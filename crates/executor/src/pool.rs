@@ -23,7 +23,7 @@ use shoal_core::{
 use tokio::runtime;
 use tokio::sync::oneshot;
 
-use crate::run_queue::{Job, QueryShare, RunQueue};
+use crate::run_queue::{Job, NEW_QUERY_TIME, QueryShare, RunQueue};
 use crate::slowdown::SlowdownMeter;
 use crate::thread_priority::ThreadPriority;
 
@@ -38,8 +38,6 @@ const DASHBOARD_DEMOTION_TIME: Duration = Duration::from_secs(1);
 const ABANDONMENT_TIME: Duration = Duration::from_secs(1);
 /// The compute time on one node from which a query counts as long.
 pub(crate) const LONG_QUERY_TIME: Duration = Duration::from_millis(250);
-/// An analyst's query with less compute time counts as new.
-const NEW_QUERY_TIME: Duration = Duration::from_millis(20);
 /// Plans and expressions are evaluated recursively. Untouched stack pages cost no memory.
 const STACK_BYTES: usize = 64 << 20;
 

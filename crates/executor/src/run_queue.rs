@@ -18,6 +18,11 @@ const MAX_CREDIT_NANOS: i64 = 100_000_000;
 const USER_HEAD_START_NANOS: i64 = 100_000_000;
 /// The same for a query among those of its user. It bounds how long an old query is passed over.
 const QUERY_HEAD_START_NANOS: i64 = 1_000_000_000;
+/// An analyst's query with less compute time counts as new.
+pub(crate) const NEW_QUERY_TIME: Duration = Duration::from_millis(20);
+/// A new query is ranked as if its user had had this much less time, so that it does not wait for
+/// the others to catch up with a slice of that user that overran.
+const NEW_QUERY_CREDIT_NANOS: i64 = 2_000_000_000;
 
 /// The standing of one query on a node's compute threads.
 pub(crate) struct QueryShare {
@@ -37,6 +42,11 @@ struct UserShare {
 impl QueryShare {
     pub(crate) fn get_compute_time(&self) -> Duration {
         Duration::from_nanos(self.account.get_used(Resource::ComputeNanos))
+    }
+
+    fn rank_user(&self) -> i64 {
+        let is_new = self.get_compute_time() < NEW_QUERY_TIME;
+        self.user.virtual_nanos.load(Relaxed) - i64::from(is_new) * NEW_QUERY_CREDIT_NANOS
     }
 }
 
@@ -113,8 +123,7 @@ impl<T> RunQueue<T> {
         let (job, work) = self.entries.swap_remove(index);
         let query = &job.query;
         if query.priority.class == WorkloadClass::Analyst && !job.is_cancelled.load(Relaxed) {
-            self.user_clock_nanos =
-                self.user_clock_nanos.max(query.user.virtual_nanos.load(Relaxed));
+            self.user_clock_nanos = self.user_clock_nanos.max(query.rank_user());
             query.user.query_clock_nanos.fetch_max(query.virtual_nanos.load(Relaxed), Relaxed);
         }
         Some((job, work))
@@ -125,7 +134,7 @@ impl<T> RunQueue<T> {
         let query = &job.query;
         let is_analyst = query.priority.class == WorkloadClass::Analyst;
         let service = if is_analyst {
-            (query.user.virtual_nanos.load(Relaxed), query.virtual_nanos.load(Relaxed))
+            (query.rank_user(), query.virtual_nanos.load(Relaxed))
         } else {
             (0, query.priority.compute_rank(query.get_compute_time() / self.thread_count) as i64)
         };
@@ -205,6 +214,18 @@ mod tests {
         (0..9).for_each(|_| add_query(&mut queue, "many", Analyst, 1));
         add_query(&mut queue, "one", Analyst, 2);
         assert_eq!(run_slices(&mut queue, 1000).iter().counts()[&"one"], 500);
+    }
+
+    #[test]
+    fn new_query_does_not_wait_for_an_overrun_of_its_user() {
+        let mut queue = Queue::new(1);
+        add_query(&mut queue, "overrunning", Analyst, 1);
+        let (job, _) = queue.pop(|_| true).unwrap();
+        queue.charge_time(&job, Duration::from_secs(1));
+        add_query(&mut queue, "other", Analyst, 2);
+        run_slices(&mut queue, 100);
+        add_query(&mut queue, "new", Analyst, 1);
+        assert_eq!(run_slices(&mut queue, 21)[19..], ["new", "other"]);
     }
 
     #[test]

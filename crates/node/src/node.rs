@@ -21,7 +21,7 @@ use shoal_server::{Drain, serve_flight, serve_http, serve_postgres};
 use shoal_storage::Storage;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -42,7 +42,7 @@ use crate::planning::QueryPlanner;
 use crate::process::update_metrics;
 use crate::rejections::RejectionRecorder;
 use crate::results::ResultReader;
-use crate::service::NodeService;
+use crate::service::{MAX_PLANNED_MIB, NodeService};
 use crate::system_tables::{create_system_tables, format_query_log_url};
 use crate::version::derive_peer_cluster_id;
 
@@ -168,6 +168,7 @@ impl Node {
         let service = Arc::new(NodeService {
             node_id: id,
             executor: executor.clone(),
+            planning_permits: Semaphore::new(MAX_PLANNED_MIB).into(),
             planner: Arc::new(QueryPlanner::new(
                 catalog,
                 create_system_tables(&monitor, storage.clone(), &options).await?,

@@ -23,6 +23,7 @@ use shoal_scheduler::{AdmissionRequest, Progress, Submission};
 use shoal_server::{QueryRequest, QueryResult, QueryService};
 use shoal_sql::{Description, Query, Session};
 use shoal_storage::Storage;
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::ENGINE_VERSION;
@@ -35,11 +36,16 @@ use crate::results::ResultReader;
 
 /// A dashboard's statement with more text and parameters than this is planned like an analyst's.
 const MAX_INLINE_STATEMENT_BYTES: usize = 16 << 10;
+/// Planning takes tens of times a statement's size in memory, so a node plans statements of only
+/// this many MiB at once. Those under 1 MiB never wait.
+pub(crate) const MAX_PLANNED_MIB: usize = 16;
 
 pub(crate) struct NodeService {
     pub(crate) node_id: NodeId,
     pub(crate) planner: Arc<QueryPlanner>,
     pub(crate) executor: Arc<Executor>,
+    /// It has [`MAX_PLANNED_MIB`] permits.
+    pub(crate) planning_permits: Arc<Semaphore>,
     /// All but the cluster's size, which changes.
     pub(crate) split_options: SplitOptions,
     pub(crate) limits: Arc<ArcSwap<LimitPolicy>>,
@@ -254,7 +260,13 @@ impl NodeService {
         }
         let priority = Priority { class, accepted_at_micros: get_unix_micros() };
         let (account_id, cancellation) = (QueryId(rand::random()), request.cancellation.clone());
-        let planning = self.executor.run_planning(account_id, priority, user, plan(request));
+        let permit_count = (size_bytes >> 20).min(MAX_PLANNED_MIB) as u32;
+        let permit = Arc::clone(&self.planning_permits).acquire_many_owned(permit_count);
+        let planning = plan(request);
+        let planning = self.executor.run_planning(account_id, priority, user, async {
+            let _permit = permit.await;
+            planning.await
+        });
         (cancellation.run_until_cancelled(planning).await).ok_or_else(|| {
             Error::new(ErrorKind::Cancelled, "the query was cancelled in planning")
         })?

@@ -29,6 +29,9 @@ const PURGE_DELAY_MILLIS: c_long = 30_000;
 /// mimalloc's default.
 const COMPACT_PURGE_DELAY_MILLIS: c_long = 1_000;
 
+/// The C library maps a larger block by itself, and resizes it without a copy.
+const MIN_MAPPED_BYTES: usize = 32 << 20;
+
 /// Never raised. A thread that frees a block is ordered after the one that allocated it, so it
 /// sees no higher value than that one did.
 static MAX_MIMALLOC_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
@@ -91,7 +94,8 @@ unsafe impl GlobalAlloc for Heaps {
             if !prefers_system(layout.size().max(size)) {
                 return MiMalloc.realloc(block, layout, size);
             }
-            if prefers_system(layout.size().min(size)) && !mi_is_in_heap_region(block.cast()) {
+            // The C library would copy a smaller block while it holds the lock of its only heap.
+            if layout.size().min(size) >= MIN_MAPPED_BYTES && !mi_is_in_heap_region(block.cast()) {
                 return System.realloc(block, layout, size);
             }
             let moved = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
@@ -125,9 +129,9 @@ pub(crate) fn enter_compact_mode(block_bytes: usize) {
     {
         use nix::libc::{M_MMAP_THRESHOLD, M_TRIM_THRESHOLD, mallopt};
         // The heap reuses free blocks instead of unmapping each.
-        for (option, value) in [(M_MMAP_THRESHOLD, 32 << 20), (M_TRIM_THRESHOLD, 32 << 20)] {
+        for option in [M_MMAP_THRESHOLD, M_TRIM_THRESHOLD] {
             // SAFETY: it takes the heap's lock, and changes only how later blocks are placed.
-            unsafe { mallopt(option, value) };
+            unsafe { mallopt(option, MIN_MAPPED_BYTES as i32) };
         }
     }
 }

@@ -33,6 +33,9 @@ const MAX_SIZE_FACTOR: u64 = 2;
 const MIN_WRITTEN_BYTES_PER_MICROSECOND: u64 = 512;
 /// A smaller block than the limit divided by this is assumed to be resident at once.
 const HUGE_BLOCK_DIVISOR: u64 = 32;
+/// A query that holds less than the limit divided by this, as a dashboard does, may exceed the limit by
+/// twice that. It is then not slowed down by the queries that have filled the node.
+const SMALL_QUERY_DIVISOR: u64 = 64;
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 static OVERFLOW: OnceLock<Overflow> = OnceLock::new();
@@ -112,7 +115,7 @@ impl Overflow {
     /// Without room on disk either, it waits for memory. If there can never be enough, the thread
     /// and what it holds are lost, but its query fails and the node lives.
     fn divert_block(&self, tag: HeapTag, size_bytes: u64) -> Option<*mut u8> {
-        if self.claim_memory(size_bytes) {
+        if self.claim_memory(size_bytes) || self.fits_in_reserve(tag, size_bytes) {
             return None;
         }
         // The guard must see who is asking.
@@ -133,6 +136,13 @@ impl Overflow {
         }
         tag.add_bytes(-(size_bytes as i64));
         block
+    }
+
+    fn fits_in_reserve(&self, tag: HeapTag, size_bytes: u64) -> bool {
+        let small_bytes = self.limit_bytes / SMALL_QUERY_DIVISOR;
+        tag.get_large_bytes() + size_bytes < small_bytes
+            && read_resident_bytes()
+                .is_some_and(|it| it + size_bytes < self.limit_bytes + 2 * small_bytes)
     }
 
     /// Returns whether `size_bytes` more fit in the limit.
