@@ -319,6 +319,22 @@ answer was wrong and every error was clear. The nodes of 8 threads and 8 GiB wer
     in which the memory guard stopped six queries in half a second, and 1.14, 1.71 and 1.25 times its value
     alone in three at `8475433`. Split into groups of 7 and 13 they passed. I did not find the cause.
 
+## The violation of `replies` at `7cfc61c`
+
+The host's fault log has the incident: a kill 3.0 s before the replacement's start, a pause from 0.4 s after
+it, and a power loss at 9.3 s. With one real node that starts 0.7 s after a Flight request:
+
+| The request's connection | Reply |
+|---|---|
+| Is refused | An error after 0.01 s |
+| Loses its first SYN | The new node's answer after 1.05 s |
+| The same, and the node is paused before the HTTP/2 handshake | An error after 12.1 s |
+| The same, and the node is paused after it | "ping timeout" after 61.05 s |
+
+The last row is the run's symptom, and a process that was killed cannot hold a request. So the check was wrong: it now
+attributes a request that was sent to a dead node to the next node at that address. Why the connection was
+late in the run is unknown, since the log has no partition at that time.
+
 ## Bugs planted in the engine
 
 Five of the simulator's six bugs, each in a dev build, on 8 nodes for 60 s with 160,000 rows. The

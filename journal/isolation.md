@@ -71,7 +71,7 @@ measuring of batches.
 
 ## Not done
 
-- Planning runs outside any account.
+- A dashboard's short statement is planned outside any account.
 - Freeing millions of small values, or one long step of a window, can use CPU for over a second after a cancel.
 - A query that runs out of memory is retried on other nodes, and may shrink their caches too.
 
@@ -81,5 +81,36 @@ Steps shrink until they take 5 ms, which assumes that a step's cost follows its 
 copies and searches all the rows of an unfinished peer group for each batch. Past about 100,000 peers no step was
 short enough, so they fell to one row, and a generated query of 3 s ran into its timeout of 2 minutes. A step now has at
 least 1/128 of the rows before it, so under a uniform cost it takes that share of the time so far. Two groups of a
-million peers take 12.8 s in a debug build, against 6.6 s in the release of `5fd0dc3`. Both are quadratic: the remedy is
-a window that resumes its search.
+million peers take 12.8 s in a debug build, against 6.6 s in the release of `5fd0dc3`. Both were quadratic. Each batch now has half
+as many rows as wait in the window, which makes the copies a geometric series for every kind of frame.
+Ten groups of two million peers finish on 2 GiB nodes. One of 18 million fails with `53200`, because the window cannot spill.
+
+## Twenty at once
+
+Beside 20 careless queries another analyst waited up to 1.9 s, and dashboards once 6.5 s. The runner now keeps
+the profiles of slow bystanders. The load average was 30 to 120, so the figures are shares and CPU times, and
+no change's gain in latency was measured apart.
+
+| Evidence | Cause | Change |
+|---|---|---|
+| Up to 89% of the analyst's wait was "until the lease" | A worker counted only finished batches as service, so users with endless ones ranked first | A short analyst's query always gets a batch |
+| The guard had 12% as many `perf` samples as the compute threads, two thirds in `malloc_trim`. One reclaim took up to 155 ms of CPU | It reclaimed after each 5% of growth above 75%, holding the lock of the only C heap | It reclaims once a second below 84%, and small queries bypass that heap during a trim. `realloc` copies outside the lock |
+| Runtime threads had 23% as many, partly in decoding deletes and encoding pages | Analysts' loads shared two threads with all clients, above the priority of dashboards' compute | A runtime for analysts, at the priority of compute |
+| From reading the code | Planning, parsing, and freeing a query's outputs ran on the clients' or the control thread | Planning is a job with an account. Large inputs are parsed, and large outputs freed, on other threads |
+| One run had dashboards of 8 s, at a peak of 91% of the limit, with slices that held a slot and got no CPU | Probably their blocks went to files, or waited for the heap's lock. Twelve statements with a million-element parameter were in planning, at 77 MiB each | Small queries have a reserve above the overflow limit, and 16 MiB of statements are planned at once |
+
+`block_in_place` was rejected for parsing: it turns a blocking thread into a worker, and such a thread may have
+inherited the niceness of a demoted compute thread.
+
+With an account, planning 500 files of 2,000 columns failed: the catalog decoded their footers concurrently,
+which nothing had counted. My first guess, the scans' read-ahead, was a real gap but not this one.
+
+## CPU after the end
+
+| Query | `perf` after its end | Change |
+|---|---|---|
+| `tautological_join` | mimalloc's delayed purge, on a runtime thread | The guard purges as soon as an aborted query has dropped its work |
+| `one_csv_string` | Spilling one huge row, which is copied five times, into overflow files | The copies are checked against the account first |
+| `text_bar_chart` | A sample of 4,096 long sort keys was copied repeatedly | Samples and the batches of projections are bounded in bytes |
+
+The test of a failed query's files had always passed, because its pattern missed a level of directories.
