@@ -71,6 +71,11 @@ hand-off, the driver and a watching node both committed the failure, and both co
 the driver count would miss the failures of dead drivers. So other nodes send a failure to the manifest's
 driver, or to its successor, which counts each ID once.
 
+One difference remains. A slow node that forwards a query plans it itself after 2 s, and if the peer was already writing
+its accept record, both run under different IDs. Two of nine overloads of 804 queries on a busy machine had 9 and 23
+such copies, and the other seven matched exactly. So the test turns avoidance off. A shared ID would remove the
+copies, but each forwarded query would then wait for its accept record before it starts. That was not built.
+
 ## A dead node's history
 
 The middle two options were not built, and their figures are arithmetic.

@@ -102,8 +102,9 @@ def deployment(binary_directory, tmp_path_factory) -> Iterator[Deployment]:
     command = [program, "node", "--config", directory / "shoal.toml", "--threads=2"]
     command += ["--catalog", (directory / "warehouse").as_uri()]
     command += ["--ledger", (directory / "ledger").as_uri()]
-    # A loaded machine would otherwise cause refusals.
-    command += ["--pg-listen=127.0.0.1:0", "--http-listen=127.0.0.1:0", "--disable=admission"]
+    command += ["--pg-listen=127.0.0.1:0", "--http-listen=127.0.0.1:0"]
+    # A loaded machine would otherwise cause hand-offs and refusals.
+    command += ["--disable=avoidance,admission"]
     with ExitStack() as stack:
         deployment.nodes += [stack.enter_context(run_node(command, directory)) for _ in range(2)]
         wait_until(lambda: deployment.get_metrics("shoal_cluster_members") == [2, 2])
