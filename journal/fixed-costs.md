@@ -30,3 +30,15 @@ means over the templates, against the first cluster.
 
 The delay is now 30 s, and 1 s in compact mode. Two earlier trials had found no gain, because they compared runs
 in sequence, whose noise is larger than the gain. Huge pages stay off: what they used to gain was these page faults.
+
+## Link-time optimisation
+
+A flat profile in a program of 200 MB suggested instruction cache misses. Thin LTO, with one code generation
+unit for each dependency, gave 0.98 on easy panels and 1.01 on hard ones in the same paired test. Its last step
+took 19 minutes at low priority. The release profile stays at Cargo's defaults.
+
+## What else the comparison counts
+
+After the two warm-up rounds of `shoal_panels`, an easy panel still missed 7.5 columns in the cache, and took
+121 ms. After four it took 70 to 76. The misses are probably the first uses of secondary replicas. Health probes
+and table polling add about 70 ms a second over six nodes, whatever the rate of queries.
