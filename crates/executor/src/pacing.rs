@@ -97,12 +97,15 @@ impl BatchSizes {
     }
 }
 
-/// Returns `plan` without the [`Pace`]s of its root and of the unary operators below.
+/// Returns `plan` without the [`Pace`]s between its root and its last leaf.
 pub(crate) fn remove_pacing(plan: &PlanRef) -> Result<PlanRef> {
-    match plan.children()[..] {
-        [input] if plan.is::<OperatorExec<Pace>>() => remove_pacing(input),
-        [input] => replace_children(plan, vec![remove_pacing(input)?]),
-        _ => Ok(Arc::clone(plan)),
+    let mut children: Vec<_> = plan.children().into_iter().cloned().collect();
+    let Some(last) = children.last_mut() else { return Ok(Arc::clone(plan)) };
+    *last = remove_pacing(last)?;
+    if plan.is::<OperatorExec<Pace>>() {
+        Ok(children.remove(0))
+    } else {
+        replace_children(plan, children)
     }
 }
 

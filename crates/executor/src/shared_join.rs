@@ -15,6 +15,7 @@ use shoal_planner::{BatchStream, OperatorExec, PlanRef, StreamOperator, has_orde
 use tokio::sync::OnceCell;
 
 use crate::join::compile_batch_join;
+use crate::stage::replace_children;
 
 /// The builds of a template, by the address of their join.
 #[derive(Default)]
@@ -56,23 +57,21 @@ impl SharedBuilds {
             }
         };
         let Some(build) = build else { return Ok(copy) };
-        Ok(OperatorExec::create_replacement(
-            SharedJoin { build, fallback: Arc::clone(&copy) },
-            Vec::new(),
-            &copy,
-        ))
+        // A recursive query must find its work table among the children.
+        let (probe, fallback) = (Arc::clone(copy.children()[1]), Arc::clone(join));
+        Ok(OperatorExec::create_replacement(SharedJoin { build, fallback }, vec![probe], &copy))
     }
 }
 
 #[derive(Clone)]
 struct SharedJoin {
     build: Arc<SharedBuild>,
-    /// DataFusion's join. It also reports the errors of the build side.
+    /// The template's join. It also reports the errors of the build side.
     fallback: PlanRef,
 }
 
 impl SharedJoin {
-    async fn start(self, context: Arc<TaskContext>) -> Result<BatchStream> {
+    async fn start(self, probe: PlanRef, context: Arc<TaskContext>) -> Result<BatchStream> {
         let SharedBuild { join, input, table } = &*self.build;
         let load_table = async || {
             let reservation = MemoryConsumer::new("a join table").register(context.memory_pool());
@@ -82,10 +81,11 @@ impl SharedJoin {
             Some((table.ok()?, reservation))
         };
         let Some((table, _)) = table.get_or_init(load_table).await else {
-            return Ok(self.fallback.execute(0, context)?.boxed());
+            let children = vec![Arc::clone(self.fallback.children()[0]), probe];
+            return Ok(replace_children(&self.fallback, children)?.execute(0, context)?.boxed());
         };
         let batch_size = context.session_config().batch_size();
-        let probe = self.fallback.children()[1].execute(0, context)?.boxed();
+        let probe = probe.execute(0, context)?.boxed();
         Ok(Arc::clone(join).probe_table(Arc::clone(table), probe, batch_size))
     }
 }
@@ -93,11 +93,11 @@ impl SharedJoin {
 impl StreamOperator for SharedJoin {
     fn execute(
         &self,
-        _: &[PlanRef],
+        inputs: &[PlanRef],
         _: SchemaRef,
         context: Arc<TaskContext>,
     ) -> Result<BatchStream> {
-        Ok(self.clone().start(context).try_flatten_stream().boxed())
+        Ok(self.clone().start(Arc::clone(&inputs[0]), context).try_flatten_stream().boxed())
     }
 }
 

@@ -115,20 +115,25 @@ impl Template {
 /// If `plan` passes the splits of its tasks only through joins that share their build sides,
 /// returns a copy of each of those, lowest first.
 fn copy_fusible_builds(plan: &PlanRef, shared: &SharedBuilds) -> Result<Option<Vec<BuildSide>>> {
+    let is_fusible = !TestSwitch::NoFusion.is_enabled()
+        && list_probed_joins(plan).iter().all(|join| is_shareable(join.children()[0]));
+    is_fusible.then(|| copy_builds(plan, shared)).transpose()
+}
+
+/// Returns the operators with several inputs between `plan` and its last leaf.
+fn list_probed_joins(plan: &PlanRef) -> Vec<&PlanRef> {
     let probe_path = iter::successors(Some(plan), |operator| operator.children().pop());
-    let joins: Vec<_> = probe_path.filter(|operator| operator.children().len() > 1).collect();
-    if TestSwitch::NoFusion.is_enabled()
-        || !joins.iter().all(|join| is_shareable(join.children()[0]))
-    {
-        return Ok(None);
-    }
-    joins.iter().rev().map(|join| copy_build(join, shared)).collect::<Result<_>>().map(Some)
+    probe_path.filter(|operator| operator.children().len() > 1).collect()
+}
+
+fn copy_builds(plan: &PlanRef, shared: &SharedBuilds) -> Result<Vec<BuildSide>> {
+    list_probed_joins(plan).into_iter().rev().map(|join| copy_build(join, shared)).collect()
 }
 
 fn copy_build(join: &PlanRef, shared: &SharedBuilds) -> Result<BuildSide> {
     let input = join.children()[0];
     let executable = copy_plan(input, LeafScope::Attempt, Some(shared), &mut iter::empty())?;
-    Ok(BuildSide { plan: remove_pacing(input)?, executable })
+    Ok(BuildSide { plan: remove_pacing(input)?, builds: copy_builds(input, shared)?, executable })
 }
 
 /// Copies `plan`, replacing its leaves of `scope` by `leaves`.

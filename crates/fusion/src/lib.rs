@@ -47,9 +47,11 @@ use crate::top_rows::TopRows;
 
 /// Two equivalent plans of a build side, with their leaves loaded.
 pub struct BuildSide {
-    /// It has only DataFusion's operators, and is compiled if it filters and projects a scan.
+    /// It has only DataFusion's operators, and is compiled if it is a pipeline over a scan.
     pub plan: Arc<dyn ExecutionPlan>,
-    /// It runs otherwise.
+    /// The build sides of the joins between the root of `plan` and its last leaf, lowest first.
+    pub builds: Vec<BuildSide>,
+    /// It runs if `plan` is not compiled.
     pub executable: Arc<dyn ExecutionPlan>,
 }
 
@@ -78,11 +80,7 @@ impl FusedPipeline {
         if let Some(tables) = cache_key.and_then(|key| scan.get_join_tables(key)) {
             return Ok(Self { program, tables, _table_reservation: reservation });
         }
-        let mut tables = Vec::new();
-        for (join, build) in program.joins.iter().zip(builds) {
-            tables.push(join.table.load_table(build, context, &reservation).await?);
-        }
-        let tables = Arc::new(tables);
+        let tables = Arc::new(program.load_tables(builds, context, &reservation).await?);
         if let Some(key) = cache_key.filter(|_| !tables.is_empty()) {
             scan.insert_join_tables(key, tables.clone(), reservation.size());
         }

@@ -6,6 +6,8 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{JoinType, Result};
+use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::{CaseExpr, Column, Literal, is_not_null, lit};
 use datafusion::physical_expr::{LexOrdering, PhysicalExprRef};
@@ -15,18 +17,18 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use itertools::Itertools;
 use shoal_scan::{RowExpression, SegmentExpression, SegmentFilter};
 
-use crate::create_fallback_error;
-use crate::join::TableSpec;
+use crate::join::{JoinTable, TableSpec};
 use crate::pipeline::{JoinParts, Pipeline, create_columns, substitute_columns};
+use crate::{BuildSide, create_fallback_error};
 
 /// Sorting more rows would take long without yielding.
 const MAX_LIMIT: usize = 16 << 10;
 
-pub(crate) struct Program {
+pub(crate) struct Program<R = Root> {
     /// The conditions on the scan's columns alone.
     pub(crate) filter: SegmentFilter,
     pub(crate) joins: Vec<Join>,
-    pub(crate) root: Root,
+    pub(crate) root: R,
     pub(crate) schema: SchemaRef,
 }
 
@@ -110,9 +112,27 @@ impl Program {
         let [input] = plan.children()[..] else {
             return Err(create_fallback_error("the root is not unary"));
         };
-        let pipeline = Pipeline::flatten(input)?;
-        let mut compiler = Compiler { pipeline: &pipeline, joins: Vec::new() };
+        Self::compile_pipeline(&Pipeline::flatten(input)?, plan.schema(), |compiler| {
+            compiler.compile_root(plan)
+        })
+    }
+}
 
+impl Program<Vec<Operand>> {
+    /// Compiles a program whose root is the output columns of `pipeline`.
+    pub(crate) fn compile_outputs(pipeline: &Pipeline, schema: SchemaRef) -> Result<Self> {
+        let columns = create_columns(0..schema.fields().len());
+        Self::compile_pipeline(pipeline, schema, |compiler| compiler.compile_operands(&columns))
+    }
+}
+
+impl<R> Program<R> {
+    fn compile_pipeline(
+        pipeline: &Pipeline,
+        schema: SchemaRef,
+        compile_root: impl FnOnce(&mut Compiler) -> Result<R>,
+    ) -> Result<Self> {
+        let mut compiler = Compiler { pipeline, joins: Vec::new() };
         for (join_index, join) in pipeline.joins.iter().enumerate() {
             let probe_keys = join
                 .probe_keys
@@ -141,9 +161,23 @@ impl Program {
                 }
             }
         }
-        let root = compiler.compile_root(plan)?;
+        let root = compile_root(&mut compiler)?;
         let filter = SegmentFilter::new(&scan_conditions, &pipeline.spec)?;
-        Ok(Self { filter, joins: compiler.joins, root, schema: plan.schema() })
+        Ok(Self { filter, joins: compiler.joins, root, schema })
+    }
+
+    /// `builds` correspond to the program's joins.
+    pub(crate) async fn load_tables(
+        &self,
+        builds: &[BuildSide],
+        context: &Arc<TaskContext>,
+        reservation: &MemoryReservation,
+    ) -> Result<Vec<Arc<JoinTable>>> {
+        let mut tables = Vec::new();
+        for (join, build) in self.joins.iter().zip(builds) {
+            tables.push(Box::pin(join.table.load_table(build, context, reservation)).await?);
+        }
+        Ok(tables)
     }
 }
 

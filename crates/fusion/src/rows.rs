@@ -33,8 +33,8 @@ pub(crate) struct Rows<'a> {
 
 impl<'a> Rows<'a> {
     /// Applies the program's filters and joins, and passes the resulting rows, if any, to `consume`.
-    pub(crate) fn select(
-        program: &Program,
+    pub(crate) fn select<R>(
+        program: &Program<R>,
         tables: &'a [Arc<JoinTable>],
         context: &'a ScanContext,
         segment: &'a mut Segment,

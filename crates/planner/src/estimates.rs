@@ -45,7 +45,7 @@ const HAVING_SHARE: f64 = 0.25;
 /// The assumed share of rows that pass any other condition.
 const DEFAULT_SHARE: f64 = 0.75;
 /// A join table indexes an array by keys that are at least this dense.
-const MAX_DENSE_RANGE_PER_ROW: f64 = 16.0;
+const MAX_DENSE_RANGE_PER_ROW: f64 = 64.0;
 
 /// Returns the decoded size of all that `plan` reads from tables.
 pub(crate) fn estimate_scanned_bytes(plan: &PlanRef) -> u64 {
@@ -170,11 +170,15 @@ impl Estimator {
     fn guess_group_count(&self, plan: &PlanRef) -> f64 {
         if let Some(aggregate) = plan.downcast_ref::<AggregateExec>() {
             let input = self.estimate(aggregate.input());
-            let guess_key = |(key, _): &(PhysicalExprRef, _)| match input.find_domain(key) {
-                Domain { max_value_count, bounds: Some(_), .. } => max_value_count,
-                Domain { bounds: None, .. } => TYPICAL_KEY_COUNT,
-            };
-            return aggregate.group_expr().expr().iter().map(guess_key).product();
+            // A text key beside an ID is usually an attribute of it.
+            let mut counts = [1.0, 1.0];
+            for (key, _) in aggregate.group_expr().expr() {
+                match input.find_domain(key) {
+                    Domain { max_value_count, bounds: Some(_), .. } => counts[0] *= max_value_count,
+                    Domain { bounds: None, .. } => counts[1] *= TYPICAL_KEY_COUNT,
+                }
+            }
+            return f64::max(counts[0], counts[1]);
         }
         let guess_child = |child| run_with_stack(|| self.guess_group_count(child));
         plan.children().into_iter().map(guess_child).reduce(f64::max).unwrap_or(f64::INFINITY)

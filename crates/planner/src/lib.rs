@@ -113,7 +113,7 @@ impl Default for SplitOptions {
         ];
         let switch = switches.into_iter().find(|(switch, _)| switch.is_enabled());
         let join_choice = switch.map_or(JoinChoice::Measured, |(_, choice)| choice);
-        let embedded_bytes = if join_choice == JoinChoice::Forced { 0 } else { 16 << 20 };
+        let limit_scan_bytes = |bytes| if join_choice == JoinChoice::Forced { 0 } else { bytes };
         let limit_bytes = |bytes| if TestSwitch::ShuffleJoins.is_enabled() { 0 } else { bytes };
         Self {
             is_fragment_cache_enabled: true,
@@ -121,8 +121,8 @@ impl Default for SplitOptions {
             node_count: 1,
             thread_count: 1,
             broadcast_limit_bytes: limit_bytes(64 << 20),
-            embedded_scan_limit_bytes: limit_bytes(embedded_bytes),
-            replicated_scan_limit_bytes: limit_bytes(3 << 29),
+            embedded_scan_limit_bytes: limit_bytes(limit_scan_bytes(16 << 20)),
+            replicated_scan_limit_bytes: limit_bytes(limit_scan_bytes(3 << 29)),
             join_choice,
             min_sampled_bytes: 16 << 20,
             max_undivided_value_count: 20_000_000,

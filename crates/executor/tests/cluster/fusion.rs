@@ -303,6 +303,11 @@ async fn joins_repeated_keys_with_filters_and_without_keys() {
         ("dimension", "d.text = f.text and d.small is not distinct from f.small"),
         ("dimension", "d.small = f.small and d.medium < f.medium and d.flag"),
         ("dimension", "d.sparse = f.sparse and d.text is not distinct from f.text"),
+        ("dimension", "d.medium * 500 + d.id / 100 = f.medium * 500"),
+        (
+            "(select a.*, b.text as other from dimension a left join dimension b on b.id = a.small)",
+            "d.id = f.medium and d.other <> f.text",
+        ),
         ("dimension", "d.id::text = f.id::text"),
         // Some probe keys have no code.
         (

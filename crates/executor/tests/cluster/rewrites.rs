@@ -122,6 +122,21 @@ async fn small_relation_of_one_input_filters_the_aggregate_of_the_other() {
 }
 
 #[tokio::test]
+async fn every_node_scans_a_large_build_side_within_its_limit() {
+    let sql = "select o.id, t.s from orders o left join \
+               (select i.id, i.s from items i where i.g > 1) t on t.id = o.k";
+    for (limit_bytes, expected_stage_count) in [(1 << 20, 1), (100, 3)] {
+        let options = SplitOptions {
+            broadcast_limit_bytes: 1,
+            replicated_scan_limit_bytes: limit_bytes,
+            ..SplitOptions::default()
+        };
+        let stages = check_and_explain(sql, options).await;
+        assert_eq!(stages.matches("Stage ").count(), expected_stage_count, "{stages}");
+    }
+}
+
+#[tokio::test]
 async fn selective_join_runs_first() {
     let sql = "select o.id, i.s from orders o join items i on o.id = i.id \
                join customers c on c.id = o.k where c.g = 1";

@@ -12,7 +12,7 @@ use shoal_vector::{Code, Codes, Selection, Vector, with_codes};
 use super::integer_map::IntegerMap;
 use super::key_ids::KeyIds;
 use super::table::TableSpec;
-use crate::{check_preemption, create_fallback_error};
+use crate::create_fallback_error;
 
 /// Looking up each code once pays if a key has this many times more rows.
 const MIN_ROWS_PER_CODE: usize = 4;
@@ -40,23 +40,21 @@ impl RowIndex {
             (key_ids.iter().try_fold(1, |product, ids| ids.max_id.checked_mul(product)))
                 .ok_or_else(|| create_fallback_error("a composite join key exceeds 64 bits"))?;
         let row_count = part_lengths.iter().sum();
-        let last_rows = IntegerMap::new(row_count, max_id, spec.needs_rows, reservation)?;
+        let batches = part_lengths.iter().enumerate().map(|(part_index, &length)| {
+            combine_ids(
+                &key_ids,
+                &keys.iter().map(|parts| parts[part_index].clone()).collect_vec(),
+                length,
+            )
+        });
         reservation.try_grow(row_count * size_of::<u32>())?;
-        let mut index = Self { keys: key_ids, last_rows, previous_rows: Vec::new() };
-        let mut first_row = 1;
-        for (part_index, &length) in part_lengths.iter().enumerate() {
-            check_preemption()?;
-            let keys = keys.iter().map(|parts| parts[part_index].clone()).collect_vec();
-            let ids = index.combine_ids(&keys, length)?;
-            index.last_rows.insert_keys(&ids, first_row, |row, previous| {
-                if spec.needs_rows {
-                    index.previous_rows.resize(row_count + 1, 0);
-                    index.previous_rows[row as usize] = previous;
-                }
-            });
-            first_row += length as u32;
-        }
-        Ok(index)
+        let mut previous_rows = Vec::new();
+        let link_rows = spec.needs_rows.then_some(|row: u32, previous: u32| {
+            previous_rows.resize(row_count + 1, 0);
+            previous_rows[row as usize] = previous;
+        });
+        let last_rows = IntegerMap::build(batches, row_count, max_id, link_rows, reservation)?;
+        Ok(Self { keys: key_ids, last_rows, previous_rows })
     }
 
     pub(crate) fn has_duplicates(&self) -> bool {
@@ -72,28 +70,28 @@ impl RowIndex {
             let max_row = rows.iter().copied().max().unwrap_or(0);
             return Ok(Codes::from_values(&rows, max_row.into(), u64::from).take_rows(&key.codes));
         }
-        Ok(self.last_rows.find_rows(&self.combine_ids(keys, row_count)?).into())
-    }
-
-    /// Returns a mixed-radix number from 1 for each row, or 0 if any of its keys cannot match.
-    fn combine_ids(&self, keys: &[Vector], row_count: usize) -> Result<Vec<u64>> {
-        let mut keys = zip(&self.keys, keys);
-        let Some((first_ids, first_key)) = keys.next() else { return Ok(vec![1; row_count]) };
-        let mut combined = first_ids.find_ids(first_key)?;
-        for (ids, key) in keys {
-            let radix = ids.max_id;
-            update_pairs(&mut combined, &ids.find_ids(key)?, move |prefix, id| {
-                let number = prefix.wrapping_sub(1).wrapping_mul(radix).wrapping_add(id);
-                *prefix = if (*prefix == 0) | (id == 0) { 0 } else { number };
-            });
-        }
-        Ok(combined)
+        Ok(self.last_rows.find_rows(&combine_ids(&self.keys, keys, row_count)?).into())
     }
 
     pub(super) fn get_memory_bytes(&self) -> usize {
         let key_bytes: usize = self.keys.iter().map(KeyIds::get_memory_bytes).sum();
         key_bytes + self.last_rows.get_memory_bytes() + size_of_val(&*self.previous_rows)
     }
+}
+
+/// Returns a mixed-radix number from 1 for each row, or 0 if any of its keys cannot match.
+fn combine_ids(key_ids: &[KeyIds], keys: &[Vector], row_count: usize) -> Result<Vec<u64>> {
+    let mut keys = zip(key_ids, keys);
+    let Some((first_ids, first_key)) = keys.next() else { return Ok(vec![1; row_count]) };
+    let mut combined = first_ids.find_ids(first_key)?;
+    for (ids, key) in keys {
+        let radix = ids.max_id;
+        update_pairs(&mut combined, &ids.find_ids(key)?, move |prefix, id| {
+            let number = prefix.wrapping_sub(1).wrapping_mul(radix).wrapping_add(id);
+            *prefix = if (*prefix == 0) | (id == 0) { 0 } else { number };
+        });
+    }
+    Ok(combined)
 }
 
 /// The pairs of a probe row and a build row that have not been returned yet. Probe rows take turns.

@@ -11,7 +11,7 @@ use shoal_vector::{Code, CodedVector, Values, Vector, with_codes};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::integer_map::IntegerMap;
-use crate::{check_preemption, create_fallback_error};
+use crate::create_fallback_error;
 
 /// A wider range leaves no room in 64 bits for the other parts of a composite key.
 const MAX_COMPOSITE_RANGE: u64 = 1 << 31;
@@ -64,13 +64,14 @@ impl KeyIds {
                 if max_offset == u64::MAX || is_composite && max_offset > MAX_COMPOSITE_RANGE =>
             {
                 let row_count = parts.iter().map(Vector::get_row_count).sum();
-                let mut ids = IntegerMap::new(row_count, max_offset, true, reservation)?;
-                let mut first_id = 1;
-                for part in parts {
-                    check_preemption()?;
-                    ids.insert_keys(&compute_offsets(part, base, max_offset)?, first_id, |_, _| ());
-                    first_id += part.get_row_count() as u32;
-                }
+                let offsets = parts.iter().map(|part| compute_offsets(part, base, max_offset));
+                let ids = IntegerMap::build(
+                    offsets,
+                    row_count,
+                    max_offset,
+                    Some(|_, _| ()),
+                    reservation,
+                )?;
                 (KeyValues::Integers { base, max_offset, renumbering: Some(ids) }, row_count as u64)
             }
             Some((base, max_offset)) => {
@@ -187,15 +188,15 @@ fn index_strings(
     strings: StringViewArray,
     reservation: &MemoryReservation,
 ) -> Result<(KeyValues, u64)> {
-    let mut ids_by_hash = IntegerMap::new(strings.len(), u64::MAX, true, reservation)?;
+    let batches = (0..strings.len()).step_by(STRING_BATCH_SIZE).map(|start| {
+        Ok(hash_strings(&strings.slice(start, STRING_BATCH_SIZE.min(strings.len() - start))))
+    });
     let mut has_collision = false;
-    for start in (0..strings.len()).step_by(STRING_BATCH_SIZE) {
-        check_preemption()?;
-        let batch = strings.slice(start, STRING_BATCH_SIZE.min(strings.len() - start));
-        ids_by_hash.insert_keys(&hash_strings(&batch), start as u32 + 1, |id, previous| {
-            has_collision |= strings.value(id as usize - 1) != strings.value(previous as usize - 1);
-        });
-    }
+    let compare_strings = |id: u32, previous: u32| {
+        has_collision |= strings.value(id as usize - 1) != strings.value(previous as usize - 1);
+    };
+    let ids_by_hash =
+        IntegerMap::build(batches, strings.len(), u64::MAX, Some(compare_strings), reservation)?;
     if has_collision {
         return Err(create_fallback_error("two join keys have the same hash"));
     }

@@ -1,18 +1,23 @@
-//! Reads a build side that filters and projects a table straight from its cached vectors.
+//! Reads a build side that filters, joins and projects a table straight from its cached vectors.
 
 use std::hash::Hash;
+use std::pin::pin;
 use std::sync::Arc;
 
 use datafusion::common::{DataFusionError, Result};
-use datafusion::physical_plan::ExecutionPlan;
-use futures::{Stream, StreamExt};
+use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::MemoryReservation;
+use futures::TryStreamExt;
 use itertools::Itertools;
-use shoal_scan::{RowExpression, ScanContext, SegmentExpression, SegmentFilter, TableScanExec};
+use shoal_scan::{RowExpression, ScanContext, TableScanExec};
 use shoal_vector::Vector;
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::create_fallback_error;
+use super::JoinTable;
 use crate::pipeline::Pipeline;
+use crate::program::{Operand, Program};
+use crate::rows::Rows;
+use crate::{BuildSide, check_preemption, create_fallback_error};
 
 /// Some rows of a build side.
 pub(super) struct BuildPart {
@@ -23,54 +28,69 @@ pub(super) struct BuildPart {
 pub(super) struct ScanSource<'a> {
     scan: &'a TableScanExec,
     pipeline: Pipeline,
-    filter: SegmentFilter,
-    columns: Vec<SegmentExpression>,
+    program: Program<Vec<Operand>>,
+    tables: Vec<Arc<JoinTable>>,
+    _table_reservation: MemoryReservation,
 }
 
 impl<'a> ScanSource<'a> {
-    pub(super) fn compile(plan: &'a Arc<dyn ExecutionPlan>) -> Result<Self> {
-        let mut leaf = plan;
-        while let [input] = leaf.children()[..] {
+    pub(super) async fn prepare(
+        build: &'a BuildSide,
+        context: &Arc<TaskContext>,
+        reservation: MemoryReservation,
+    ) -> Result<Self> {
+        let mut leaf = &build.plan;
+        while let Some(input) = leaf.children().pop() {
             leaf = input;
         }
         let scan = leaf
             .downcast_ref()
-            .ok_or_else(|| create_fallback_error("a build side is not one scan"))?;
-        let pipeline = Pipeline::flatten(plan)?;
-        let filter = SegmentFilter::new(&pipeline.conditions, &pipeline.spec)?;
-        let columns =
-            pipeline.outputs.iter().map(|it| SegmentExpression::new_cached(it, &pipeline.spec));
-        Ok(Self { scan, filter, columns: columns.try_collect()?, pipeline })
+            .ok_or_else(|| create_fallback_error("a build side reads no table"))?;
+        let pipeline = Pipeline::flatten(&build.plan)?;
+        let program = Program::compile_outputs(&pipeline, build.plan.schema())?;
+        let tables = program.load_tables(&build.builds, context, &reservation).await?;
+        Ok(Self { scan, pipeline, program, tables, _table_reservation: reservation })
     }
 
-    /// Hashes all that determines the rows.
-    pub(super) fn hash_definition(&self, hasher: &mut Xxh3Default) -> Result<()> {
-        let Pipeline { spec, fields, conditions, outputs, .. } = &self.pipeline;
+    /// Hashes the plan and its inputs. Returns whether that determines the rows.
+    pub(super) fn hash_definition(&self, hasher: &mut Xxh3Default) -> Result<bool> {
+        let Pipeline { spec, fields, joins, conditions, outputs } = &self.pipeline;
         let spec =
             postcard::to_stdvec(spec).map_err(|error| DataFusionError::External(error.into()))?;
-        (spec, self.scan.get_splits(), conditions.len(), outputs.len()).hash(hasher);
-        for expression in conditions.iter().chain(outputs).chain(self.scan.get_predicate()) {
-            let expression = RowExpression::new(expression, fields)?;
-            (expression.compute_definition()?, expression.get_input_indices()).hash(hasher);
+        (spec, self.scan.get_splits(), joins.len()).hash(hasher);
+        for (join, table) in self.program.joins.iter().zip(&self.tables) {
+            (join.join_type, table.cache_key).hash(hasher);
         }
-        Ok(())
+        let predicate = Vec::from_iter(self.scan.get_predicate().cloned());
+        let join_expressions = joins.iter().flat_map(|join| [&join.probe_keys, &join.filter]);
+        for expressions in join_expressions.chain([conditions, outputs, &predicate]) {
+            expressions.len().hash(hasher);
+            for expression in expressions {
+                let expression = RowExpression::new(expression, fields)?;
+                (expression.compute_definition()?, expression.get_input_indices()).hash(hasher);
+            }
+        }
+        Ok(self.tables.iter().all(|table| table.cache_key.is_some()))
     }
 
-    pub(super) fn read_parts(
+    pub(super) async fn read_parts(
         &self,
         context: &Arc<ScanContext>,
-    ) -> impl Stream<Item = Result<BuildPart>> {
-        self.scan.read_segments(Arc::clone(context)).map(|segment| {
-            let mut segment = segment.map_err(|error| DataFusionError::External(error.into()))?;
-            self.filter.apply(context, &mut segment)?;
-            let row_count = segment.selection.get_selected_count();
-            let indices = (!segment.selection.is_full()).then(|| segment.selection.list_indices());
-            let columns =
-                self.columns.iter().filter(|_| row_count > 0).map(|column| match &indices {
-                    Some(indices) => column.evaluate_at(context, &segment, indices),
-                    None => column.evaluate(context, &segment),
-                });
-            Ok(BuildPart { columns: columns.try_collect()?, row_count })
-        })
+        mut add_part: impl FnMut(&BuildPart) -> Result<()>,
+    ) -> Result<()> {
+        let segments = self.scan.read_segments(Arc::clone(context));
+        let mut segments = pin!(segments.map_err(|error| DataFusionError::External(error.into())));
+        while let Some(mut segment) = segments.try_next().await? {
+            Rows::select(&self.program, &self.tables, context, &mut segment, &mut |rows| {
+                if !rows.get_selection().is_full() {
+                    rows.compact();
+                }
+                let columns =
+                    self.program.root.iter().map(|column| rows.evaluate(column)).try_collect()?;
+                add_part(&BuildPart { columns, row_count: rows.get_selection().get_row_count() })
+            })?;
+            check_preemption()?;
+        }
+        Ok(())
     }
 }

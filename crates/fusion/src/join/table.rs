@@ -1,7 +1,6 @@
 //! Collects the build side of a join.
 
 use std::hash::Hash;
-use std::pin::pin;
 use std::sync::Arc;
 
 use arrow::array::{Array, AsArray, RecordBatch, new_null_array};
@@ -10,7 +9,7 @@ use datafusion::common::{JoinType, Result};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::physical_expr::PhysicalExprRef;
-use futures::{Stream, StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use shoal_scan::{RowExpression, ScanContext};
 use shoal_vector::Vector;
@@ -46,6 +45,8 @@ pub struct JoinTable {
     /// The value of each attribute for each row number. Row 0 has that of a row of NULLs.
     pub(crate) attributes: Vec<Vector>,
     pub(super) row_count: usize,
+    /// Set if the table is cached. It determines the contents.
+    pub(super) cache_key: Option<u128>,
 }
 
 impl TableSpec {
@@ -90,14 +91,14 @@ impl TableSpec {
         reservation: &MemoryReservation,
     ) -> Result<Arc<JoinTable>> {
         let (scan, mut hasher) = (ScanContext::find(context)?, self.create_hasher()?);
-        let (mut builder, source) =
-            (TableBuilder::new(self, reservation)?, ScanSource::compile(&build.plan));
-        if let Ok(source) = &source {
-            source.hash_definition(&mut hasher)?;
+        let mut builder = TableBuilder::new(self, reservation)?;
+        let mut is_cacheable = true;
+        if let Ok(source) = ScanSource::prepare(build, context, reservation.new_empty()).await {
+            is_cacheable = source.hash_definition(&mut hasher)?;
             if let Some(table) = scan.get_join_tables(hasher.digest128()) {
                 return Ok(table);
             }
-            builder.add_parts(source.read_parts(&scan)).await?;
+            source.read_parts(&scan, |part| builder.add_part(part)).await?;
         } else {
             let mut input = build.executable.execute(0, Arc::clone(context))?.fuse();
             let (mut batches, mut row_count) = (Vec::new(), 0);
@@ -116,11 +117,15 @@ impl TableSpec {
             }
             batches.into_iter().try_for_each(|batch| builder.add_part(&encode_batch(&batch)))?;
             drop(batch_reservation);
-            builder.add_parts(input.map_ok(|batch| encode_batch(&batch))).await?;
+            while let Some(batch) = input.try_next().await? {
+                builder.add_part(&encode_batch(&batch))?;
+            }
         }
-        let table = Arc::new(builder.finish(reservation)?);
-        if table.row_count <= MAX_SMALL_ROW_COUNT {
-            scan.insert_join_tables(hasher.digest128(), table.clone(), table.get_memory_bytes());
+        let cache_key =
+            (is_cacheable && builder.row_count <= MAX_SMALL_ROW_COUNT).then(|| hasher.digest128());
+        let table = Arc::new(JoinTable { cache_key, ..builder.finish(reservation)? });
+        if let Some(key) = cache_key {
+            scan.insert_join_tables(key, table.clone(), table.get_memory_bytes());
         }
         Ok(table)
     }
@@ -191,14 +196,6 @@ impl<'a> TableBuilder<'a> {
         })
     }
 
-    async fn add_parts(&mut self, parts: impl Stream<Item = Result<BuildPart>>) -> Result<()> {
-        let mut parts = pin!(parts);
-        while let Some(part) = parts.try_next().await? {
-            self.add_part(&part)?;
-        }
-        Ok(())
-    }
-
     fn add_part(&mut self, part: &BuildPart) -> Result<()> {
         check_preemption()?;
         self.row_count += part.row_count;
@@ -232,7 +229,7 @@ impl<'a> TableBuilder<'a> {
         });
         let attributes = attributes.try_collect()?;
         let index = RowIndex::build(spec, &self.columns, &self.part_lengths, &self.reservation)?;
-        let table = JoinTable { index, attributes, row_count };
+        let table = JoinTable { index, attributes, row_count, cache_key: None };
         drop(self);
         reservation.try_grow(table.get_memory_bytes())?;
         Ok(table)

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{JoinSide, Result};
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::limit::LocalLimitExec;
@@ -34,6 +35,8 @@ const SCANNED_ROW_COST: f64 = 0.2;
 const SHUFFLED_ROW_COST: f64 = 12.0;
 /// A shuffled byte is also partitioned, and is not probed in a fused stage.
 const BROADCAST_BYTES_PER_SHUFFLED_BYTE: u64 = 2;
+/// A small input that keeps this share of its table costs each node less to read than to receive.
+const MIN_REPLICATED_SHARE: f64 = 0.3;
 /// A shuffle would compute a finished input again, so that may exceed its limit by this factor.
 const FINISHED_INPUT_FACTOR: u64 = 2;
 /// The limit under [`JoinChoice::Forced`], which the inputs of small tests are on both sides of.
@@ -78,34 +81,57 @@ impl Splitter<'_> {
                     .map(|side| Broadcast { side, rows: None }));
             }
         };
-        let replicated = self
-            .choose_replicated_side(join)
-            .map(|side| Broadcast { side, rows: Some(Arc::clone(join.get_input(side))) });
-        if !is_adaptive || !join.can_shuffle() || self.options.broadcast_limit_bytes == 0 {
-            return Ok(expected_side.map(|side| Broadcast { side, rows: None }).or(replicated));
+        let replicated_side = self.choose_replicated_side(join);
+        if let Some(side) = expected_side.filter(|_| expected_side == replicated_side)
+            && let input = join.get_input(side)
+            && self.estimator.estimate_rows(input)
+                >= MIN_REPLICATED_SHARE * Estimator::bound_rows(input)
+            && !self.can_embed(input)
+        {
+            return self.replicate_input(join, side).map(Some);
         }
-        for side in self.list_build_sides(join) {
-            let broadcast = if Some(side) == expected_side {
-                self.confirm_small_input(join, side)?
-            } else {
-                // A replicated scan costs little if it keeps few rows.
-                let is_replicated = replicated.as_ref().is_some_and(|it| it.side == side);
-                (!is_replicated && self.is_sample_small(join, side)?)
-                    .then_some(Broadcast { side, rows: None })
-            };
-            if broadcast.is_some() {
-                return Ok(broadcast);
+        if is_adaptive && join.can_shuffle() && self.options.broadcast_limit_bytes > 0 {
+            for side in self.list_build_sides(join) {
+                let broadcast = if Some(side) == expected_side {
+                    self.confirm_small_input(join, side)?
+                } else {
+                    // A replicated scan costs little if it keeps few rows.
+                    (Some(side) != replicated_side && self.is_sample_small(join, side)?)
+                        .then_some(Broadcast { side, rows: None })
+                };
+                if broadcast.is_some() {
+                    return Ok(broadcast);
+                }
             }
+        } else if let Some(side) = expected_side {
+            return Ok(Some(Broadcast { side, rows: None }));
         }
-        Ok(replicated)
+        replicated_side.map(|side| self.replicate_input(join, side)).transpose()
+    }
+
+    fn replicate_input(&self, join: &Join, side: JoinSide) -> Result<Broadcast> {
+        let build_small_side = |operator: PlanRef| {
+            let join = Join::from_plan(&operator)
+                .filter(|it| self.find_small_side(it) == Some(JoinSide::Right));
+            let Some(join) = join else { return Ok(Transformed::no(operator)) };
+            let [probe, build] = SIDES.map(|side| Arc::clone(join.get_input(side)));
+            join.replace_inputs(JoinSide::Right, build, probe).map(Transformed::yes)
+        };
+        let rows = Arc::clone(join.get_input(side)).transform_up(build_small_side)?.data;
+        Ok(Broadcast { side, rows: Some(rows) })
     }
 
     /// Returns a side that all nodes can read for themselves at less cost than a shuffle of both.
     fn choose_replicated_side(&self, join: &Join) -> Option<JoinSide> {
         let side = self.list_build_sides(join).next().filter(|_| join.can_shuffle())?;
         let (build, probe) = (join.get_input(side), join.get_input(side.negate()));
-        let is_allowed = list_operators(build)
-            .all(|it| it.is::<TableScanExec>() || list_output_expressions(it).is_some())
+        let is_fusible = |operator: &PlanRef| match Join::from_plan(operator) {
+            Some(join) => {
+                self.find_small_side(&join).is_some_and(|it| self.can_embed(join.get_input(it)))
+            }
+            None => operator.is::<TableScanExec>() || list_output_expressions(operator).is_some(),
+        };
+        let is_allowed = list_operators(build).all(is_fusible)
             && is_deterministic(build)
             && estimate_scanned_bytes(build) < self.options.replicated_scan_limit_bytes
             && count_splits(build) <= MAX_REPLICATED_SPLIT_COUNT

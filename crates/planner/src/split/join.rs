@@ -15,7 +15,8 @@ use super::key_ranges::restrict_key_ranges;
 use super::{Splitter, Subplan};
 use crate::PlanRef;
 use crate::analysis::{has_volatile_expression, list_operators};
-use crate::ordering::{rebuild_plan, requires_child_order};
+use crate::operators::{Concat, OperatorExec};
+use crate::ordering::{has_order, rebuild_plan, requires_child_order};
 
 pub(crate) const SIDES: [JoinSide; 2] = [JoinSide::Left, JoinSide::Right];
 
@@ -244,7 +245,12 @@ impl Splitter<'_> {
         if let Some(subplan) = self.find_split_input(input) {
             return Ok(subplan.clone());
         }
-        let subplan = self.split(input, false)?;
+        let mut subplan = self.split(input, false)?;
+        if has_order(&subplan.plan) {
+            // A join that must keep an order cannot spill, so this one is hidden.
+            let schema = subplan.plan.schema();
+            subplan.plan = OperatorExec::create_plan(Concat, vec![subplan.plan], schema);
+        }
         self.split_inputs.push((Arc::clone(input), subplan.clone()));
         Ok(subplan)
     }
