@@ -18,7 +18,8 @@ use crate::backends::{Backend, BackendRequest};
 use crate::constants::Constants;
 use crate::definitions::{DEFINITIONS, Definition, INFORMATION_SCHEMA, PG_CATALOG};
 use crate::type_catalog::{
-    ARRAY_INPUT_FUNCTION, find_type_by_name, find_type_by_oid, format_catalog_type,
+    ARRAY_INPUT_FUNCTION, find_function_name, find_type_by_name, find_type_by_oid,
+    format_catalog_type,
 };
 use crate::value::{ObjectKind, Row, Value};
 use crate::{SettingChange, SystemCatalog, TableEntry, TableKind};
@@ -292,9 +293,7 @@ impl Context {
             ObjectKind::Role => {
                 self.list_roles().iter().find(|role| role.0 == oid).map(|role| role.1.to_owned())
             }
-            ObjectKind::Function => {
-                (oid == ARRAY_INPUT_FUNCTION.0).then(|| ARRAY_INPUT_FUNCTION.1.to_owned())
-            }
+            ObjectKind::Function => find_function_name(oid),
         };
         Ok(name.unwrap_or_else(|| oid.to_string()))
     }

@@ -6,8 +6,11 @@ use crate::definitions::Definition;
 use crate::types::{SCALAR_TYPES, format_type, get_array_element, get_type_size};
 use crate::value::Row;
 
-/// The OID and name of the only function that a client looks for: JDBC recognises arrays by it.
+/// The OID and name of the function by which JDBC recognises arrays.
 pub(crate) const ARRAY_INPUT_FUNCTION: (i64, &str) = (750, "array_in");
+
+/// Added to a type's OID, it gives that of its `typreceive`, by whose name ADBC selects a decoder.
+const RECEIVE_FUNCTION_OID_OFFSET: i64 = 10_000;
 
 /// Names that are neither a type's own name nor its SQL name.
 const TYPE_ALIASES: [(&str, Type); 6] = [
@@ -37,6 +40,18 @@ pub(crate) fn find_type_by_name(name: &str) -> Option<Type> {
     alias.or_else(|| list_types().find(|it| it.name() == name || format_type(it, -1) == name))
 }
 
+pub(crate) fn find_function_name(oid: i64) -> Option<String> {
+    if oid == ARRAY_INPUT_FUNCTION.0 {
+        return Some(ARRAY_INPUT_FUNCTION.1.to_owned());
+    }
+    let received_type = find_type_by_oid(oid.checked_sub(RECEIVE_FUNCTION_OID_OFFSET)?)?;
+    let name =
+        if get_array_element(&received_type).is_some() { "array" } else { received_type.name() };
+    let has_underscore = matches!(get_category(&received_type), "D" | "T" | "U") && name != "bytea"
+        || name == "numeric";
+    Some(format!("{name}{}recv", if has_underscore { "_" } else { "" }))
+}
+
 fn find_array_type(element: &Type) -> Option<Type> {
     list_types().find(|array| get_array_element(array).as_ref() == Some(element))
 }
@@ -62,6 +77,7 @@ pub(crate) fn list_type_rows(table: &Definition) -> Vec<Row> {
                 if element.is_some() { "A" } else { get_category(&postgres_type) }.into(),
             ),
             ("typinput", if element.is_some() { ARRAY_INPUT_FUNCTION.0 } else { 0 }.into()),
+            ("typreceive", (i64::from(postgres_type.oid()) + RECEIVE_FUNCTION_OID_OFFSET).into()),
             ("typelem", element.map_or(0, |element| element.oid()).into()),
             ("typarray", find_array_type(&postgres_type).map_or(0, |array| array.oid()).into()),
         ])

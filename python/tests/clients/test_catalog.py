@@ -155,3 +155,11 @@ def test_catalog_query_may_have_a_long_list(connection):
     oids = ", ".join(map(str, [23, *range(9000, 9100)]))
     rows = connection.execute(f"SELECT typname FROM pg_type WHERE oid IN ({oids})").fetchall()
     assert rows == [("int4",)]
+
+
+def test_types_have_the_receive_functions_that_adbc_decodes_by(connection, postgres_dsn):
+    sql = "SELECT oid, typreceive::text FROM pg_type WHERE typreceive != 0"
+    with psycopg.connect(postgres_dsn) as postgres:
+        expected = dict(postgres.execute(sql).fetchall())
+    oids = [oid for (oid,) in connection.execute("SELECT oid FROM pg_type")]
+    assert dict(connection.execute(sql).fetchall()) == {oid: expected[oid] for oid in oids}
