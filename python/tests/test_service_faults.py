@@ -1,6 +1,7 @@
 """One node whose catalog, store, token endpoint, STS or name resolution misbehaves."""
 
 import itertools
+import re
 import secrets
 import subprocess
 import threading
@@ -8,13 +9,14 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from datetime import UTC, datetime, timedelta
+from pathlib import Path
 
 import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import requests
-from catalog_servers import run_sqlite, run_vending_rest
+from catalog_servers import CatalogServer, run_sqlite, run_vending_rest
 from certificates import create_certificate
 from http_mocks import run_http_server, run_s3_proxy
 from nodes import LOG_NAME, TIMEOUT_SECONDS, get_metric, run_node, wait_until
@@ -338,6 +340,34 @@ def test_azure_file_needs_a_head_request_only_if_its_size_is_wrong(
             append.append_data_file(file)
         assert lake.list_ids("db.t") == [1, 2]
     assert methods == expected_methods
+
+
+def test_glue_error_with_status_400_is_retried(binary_directory, stand_in, tmp_path):
+    error_types = ["FederationSourceRetryableException"]
+
+    def call_action(request, _):
+        is_failure = request.headers["x-amz-target"] == "AWSGlue.GetTable" and error_types
+        error_type = error_types.pop() if is_failure else "EntityNotFoundException"
+        return 400, {}, f'{{"__type": "{error_type}"}}'.encode()
+
+    with run_http_server(call_action) as url:
+        server = CatalogServer(None, "glue://", stand_in.get_environment(), {"endpoint": url})
+        command = create_command(binary_directory, server, tmp_path)
+        with (
+            run_node(command, tmp_path, server.environment) as node,
+            pytest.raises(psycopg.errors.UndefinedTable),
+        ):
+            Lake(server, tmp_path, [node]).list_ids("db.t")
+    assert not error_types
+
+
+@pytest.mark.skipif(not Path("/proc/net/tcp").exists(), reason="it reads Linux's socket table")
+def test_client_connection_has_tcp_keepalive(start_lake, catalog):
+    address = start_lake(catalog).nodes[0]["pg"]
+    # An established socket of the node, whose pending timer is that of keepalive.
+    pattern = rf": \w+:{int(address.split(':')[1]):04X} \S+ 01 \S+ 02:"
+    with psycopg.connect(f"postgresql://analyst@{address}/shoal"):
+        wait_until(lambda: re.search(pattern, Path("/proc/net/tcp").read_text()))
 
 
 def test_advertised_name_must_not_resolve_to_loopback(binary_directory, tmp_path_factory):
