@@ -5,13 +5,14 @@ use std::sync::Arc;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use datafusion::common::{DFSchema, DataFusionError, Result};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
-use datafusion::logical_expr::{Expr, lit};
+use datafusion::logical_expr::{Expr, cast, lit};
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 use itertools::Itertools;
 
 use super::types::Category::{self, Date, Decimal, Float, Integer, Interval, Null, Text};
-use super::types::{Operand, create_decimal_type, format_type};
+use super::types::{Operand, TEXT, create_decimal_type, format_type};
 use super::{Binder, call_builtin};
+use crate::kernels::characters;
 use crate::syntax::ForeignDialect::{self, Spark, Trino};
 
 /// Spark's average of decimals has this many more fractional digits than they have.
@@ -35,13 +36,15 @@ impl ExprPlanner for ForeignBinder {
     ) -> Result<PlannerResult<RawBinaryExpr>> {
         let (mut left, mut right) = (Operand::new(left, schema)?, Operand::new(right, schema)?);
         let types = [left.data_type.clone(), right.data_type.clone()];
+        let name = op.to_string();
+        let construct = name.strip_prefix(ForeignDialect::MARKER_PREFIX);
         let create_refusal = || {
             let types = types.iter().filter(|it| !it.is_null()).map(format_type).join(" and ");
             DataFusionError::External(Box::new(
-                self.dialect.create_refusal(format!("{op} with {types}")),
+                self.dialect.create_refusal(format!("{} with {types}", construct.unwrap_or(&name))),
             ))
         };
-        if let BinaryOperator::Custom(construct) = &op {
+        if let Some(construct) = construct {
             let bound = self.bind_marked_operand(construct, left, right);
             return bound.ok_or_else(create_refusal)?.map(PlannerResult::Planned);
         }
@@ -70,6 +73,12 @@ impl ForeignBinder {
         let target = match (construct, &value.data_type, &other.data_type) {
             ("CAST", ..) => return self.bind_cast_operand(value, &other.data_type),
             ("round", ..) => return self.bind_round(value, other),
+            ("lower" | "upper", ..) => {
+                let text = self.binder.convert(value, &TEXT);
+                return Some(
+                    text.and_then(|it| characters::MAP_CASE.call([it, lit(construct)], &TEXT)),
+                );
+            }
             ("a float function", ..) => DataType::Float64,
             ("avg" | "sum", ..) if is_real(&other) => return None,
             ("avg", _, &DataType::Decimal128(_, scale)) => match self.dialect {
@@ -83,7 +92,11 @@ impl ForeignBinder {
                     "sum" => true,
                     "IS NULL" => !matches!(data_type, DataType::Struct(_)),
                     "a comparison" => !data_type.is_nested() && !is_real(&value),
-                    "ceil or floor" => !data_type.is_integer(),
+                    "concat_ws" => matches!(value.get_category(), Text | Null),
+                    "cardinality" => {
+                        !matches!(data_type, DataType::List(it) if matches!(it.data_type(), DataType::List(_)))
+                    }
+                    "ceil or floor" | "sign" => !data_type.is_integer(),
                     "CAST to timestamp(3)" => matches!(value.get_category(), Date | Null),
                     "UNNEST" => {
                         matches!(data_type, DataType::List(it) if !it.data_type().is_nested())
@@ -119,6 +132,11 @@ impl ForeignBinder {
         let is_whole = scale.data_type.is_null();
         let scale = if is_whole { Operand::from_value(0_i32.into()) } else { scale };
         match value.data_type {
+            // Trino keeps the scale of the type.
+            DataType::Decimal128(_, type_scale) if self.dialect == Trino && !is_whole => {
+                let rounded = self.binder.bind_builtin("round", vec![value, scale]);
+                Some(rounded.map(|it| cast(it, create_decimal_type(type_scale))))
+            }
             DataType::Decimal128(..) => Some(self.binder.bind_builtin("round", vec![value, scale])),
             // Spark rounds the decimal digits of a float, and Trino its multiple of a power of ten.
             DataType::Float64 if self.dialect == Trino || scale.expr == lit(0_i32) => {

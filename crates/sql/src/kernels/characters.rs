@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ListBuilder, StringViewArray, StringViewBuilder};
 use arrow::datatypes::Int32Type;
+use itertools::Itertools;
 use shoal_core::ErrorKind;
 
 use super::text::format_each;
@@ -43,6 +44,17 @@ pub(crate) const CAPITALIZE: Kernel = Kernel::new("pg.initcap", |arguments| {
 /// `(text) -> text`: `lower`, for the elements of an array.
 pub(crate) const LOWERCASE: Kernel = Kernel::new("pg.lower", |arguments| {
     arguments.map_texts(|[text]| Ok(Some(text.to_lowercase())))
+});
+/// `(text, literal name) -> text`: Trino's `lower` or `upper`, which map each character to one.
+pub(crate) const MAP_CASE: Kernel = Kernel::new("pg.map_case", |arguments| {
+    let map_character: fn(char) -> char = match arguments.get_literal(1) {
+        "upper" => |it| it.to_uppercase().exactly_one().unwrap_or(it),
+        _ => |it| it.to_lowercase().next().unwrap_or(it),
+    };
+    format_each(&arguments.get_texts(0)?, |output, text| {
+        output.extend(text.chars().map(map_character));
+        Ok(())
+    })
 });
 /// `(text, literal length) -> text`: the cast to `varchar(length)`.
 pub(crate) const TRUNCATE: Kernel = Kernel::new("pg.truncate_text", |arguments| {

@@ -67,6 +67,7 @@ const KERNELS: &[Kernel] = &[
     characters::CAPITALIZE,
     characters::FROM_CODE_POINT,
     characters::LOWERCASE,
+    characters::MAP_CASE,
     characters::SPLIT,
     characters::TRUNCATE,
     collections::BUILD_MAP,

@@ -259,9 +259,18 @@ fn list_arguments(function: &Function) -> Option<Vec<&Expr>> {
 }
 
 fn substitute_arguments(body: &str, arguments: &[&Expr]) -> Result<Expr> {
-    let parsed = Parser::new(&DIALECT).try_with_sql(body).and_then(|mut it| it.parse_expr());
-    let mut expansion = parsed.map_err(|error| Error::internal(format!("{body}: {error}")))?;
+    let mut expansion = parse_definition(body)?;
     normalize_definition(&mut expansion)?;
+    Ok(replace_parameters(expansion, arguments))
+}
+
+pub(super) fn parse_definition(body: &str) -> Result<Expr> {
+    let parsed = Parser::new(&DIALECT).try_with_sql(body).and_then(|mut it| it.parse_expr());
+    parsed.map_err(|error| Error::internal(format!("{body}: {error}")))
+}
+
+/// Replaces `x1`, `x2` and so on in `expansion`.
+pub(super) fn replace_parameters(mut expansion: Expr, arguments: &[&Expr]) -> Expr {
     let _: ControlFlow<()> = visit_expressions_mut(&mut expansion, |node| {
         if let Expr::Identifier(name) = node
             && let Some(Ok(number)) = name.value.strip_prefix('x').map(str::parse::<usize>)
@@ -270,5 +279,5 @@ fn substitute_arguments(body: &str, arguments: &[&Expr]) -> Result<Expr> {
         }
         ControlFlow::Continue(())
     });
-    Ok(expansion)
+    expansion
 }

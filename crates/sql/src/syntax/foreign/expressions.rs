@@ -68,10 +68,15 @@ pub(super) fn translate_expr(dialect: ForeignDialect, expr: &mut Expr) -> Option
             *expr = create_cast(expr.clone(), DataType::BigInt(None));
         }
         Expr::Interval(interval) => translate_interval(interval)?,
-        Expr::Cast { expr: operand, data_type, kind, format: None } => {
-            let construct = match (&*kind, &*data_type) {
-                (CastKind::TryCast, DataType::Date | DataType::Timestamp(..)) => return None,
-                (_, DataType::Timestamp(None, _)) if dialect == Trino => "CAST to timestamp(3)",
+        // The engines' `TRY_CAST`s differ in which texts they accept.
+        Expr::Cast {
+            expr: operand,
+            data_type,
+            kind: CastKind::Cast | CastKind::DoubleColon,
+            format: None,
+        } => {
+            let construct = match data_type {
+                DataType::Timestamp(None, _) if dialect == Trino => "CAST to timestamp(3)",
                 _ => "CAST",
             };
             *data_type = translate_type(dialect, data_type)?;

@@ -8,23 +8,50 @@ use super::ForeignDialect::{self, Spark, Trino};
 use super::expressions::get_string;
 use super::mark_operand;
 use crate::syntax::fold_object_name;
+use crate::syntax::macros::{parse_definition, replace_parameters};
 use crate::syntax::normalize::{create_call, create_string};
 
 /// These mean in Trino and Spark what they mean in Shoal.
 const COMMON_FUNCTIONS: &str = "\
     abs bool_and bool_or coalesce count/0 count/1 count_if cume_dist current_date \
     current_timestamp/0 day dense_rank every first_value/1 grouping/1 hour if lag last_value/1 \
-    lead length lower lpad/3 max/1 max_by/2 min/1 min_by/2 minute mod month now nth_value ntile \
-    nullif percent_rank pi quarter rank replace/3 reverse row_number rpad/3 sign upper year";
+    lead length lpad/3 max/1 max_by/2 min/1 min_by/2 minute mod month now nth_value ntile \
+    nullif percent_rank pi quarter rank reverse row_number rpad/3 year";
 
 const TRINO_FUNCTIONS: &str = "\
     any_value approx_distinct approx_percentile/2 arbitrary array_agg array_distinct array_max \
-    array_min cardinality contains date date_add date_diff date_format date_parse day_of_month \
-    day_of_week day_of_year dow doy element_at format_datetime from_iso8601_date \
+    array_min contains date date_add date_diff date_parse day_of_month \
+    day_of_week day_of_year dow doy element_at from_iso8601_date \
     from_unixtime/1 json_array_length json_extract_scalar last_day_of_month map_keys map_values \
     regexp_extract second split starts_with strpos/2 to_unixtime week week_of_year year_of_week yow";
 
-const SPARK_FUNCTIONS: &str = "char_length greatest ifnull instr least nvl nvl2";
+const SPARK_FUNCTIONS: &str =
+    "char_length greatest ifnull instr least lower nvl nvl2 replace/3 split_part upper";
+
+/// An entry, and its meaning in Shoal's dialect. Each argument occurs once.
+const TRINO_DEFINITIONS: [(&str, &str); 4] = [
+    // Trino rounds a timestamp to milliseconds before it formats it.
+    (
+        "date_format/2",
+        "date_format(date_trunc('milliseconds', x1 + interval '500 microseconds'), x2)",
+    ),
+    ("format_datetime/2", "format_datetime(x1 + interval '500 microseconds', x2)"),
+    ("regexp_like/2", "cardinality(regexp_extract_all(x1, x2)) > 0"),
+    ("replace/2", "replace(x1, x2, '')"),
+];
+
+const SPARK_DEFINITIONS: [(&str, &str); 10] = [
+    ("date/1", "x1::date"),
+    ("date_add/2", "x1::date + x2"),
+    ("date_sub/2", "x1::date - x2"),
+    ("datediff/2", "date_diff('day', x2::date, x1::date)"),
+    ("dayofmonth/1", "day(x1)"),
+    ("dayofweek/1", "day_of_week(x1) % 7 + 1"),
+    ("last_day/1", "last_day_of_month(x1)"),
+    ("replace/2", "replace(x1, x2, '')"),
+    ("to_date/1", "x1::date"),
+    ("weekofyear/1", "week(x1)"),
+];
 
 /// These compute in `double`, where PostgreSQL may compute in `numeric`.
 const FLOAT_FUNCTIONS: &str = "\
@@ -47,6 +74,12 @@ pub(super) fn translate_call(dialect: ForeignDialect, expr: &mut Expr) -> Option
     let mut arguments = list_arguments(call);
     let entry = format!("{name}/{}", arguments.len());
     let is_in = |list: &str| list.split_whitespace().any(|it| it == name || it == entry);
+    let definitions = if dialect == Trino { &TRINO_DEFINITIONS[..] } else { &SPARK_DEFINITIONS };
+    if let Some((_, body)) = definitions.iter().find(|(other, _)| *other == entry) {
+        let arguments = Vec::from_iter(arguments.iter().map(|argument| &**argument));
+        *expr = replace_parameters(parse_definition(body).ok()?, &arguments);
+        return Some(());
+    }
     match (name.as_str(), dialect, &mut arguments[..]) {
         _ if is_in(COMMON_FUNCTIONS) => {}
         (_, Trino, _) if is_in(TRINO_FUNCTIONS) => {}
@@ -70,6 +103,20 @@ pub(super) fn translate_call(dialect: ForeignDialect, expr: &mut Expr) -> Option
             // The operands form a chain, which must respect the limit on nesting.
             let texts = Some(texts).filter(|texts| texts.len() < crate::MAX_NESTING_DEPTH)?;
             *expr = texts.iter().map(|text| Expr::clone(text)).reduce(concatenate)?;
+        }
+        ("replace", Trino, [_, pattern, _]) if !get_string(pattern)?.is_empty() => {}
+        // It is NULL beyond the last part.
+        ("split_part", Trino, [text, delimiter, index]) if !get_string(delimiter)?.is_empty() => {
+            let parts = create_call("split", [text.clone(), delimiter.clone()]);
+            *expr = create_call("element_at", [parts, index.clone()]);
+        }
+        ("lower" | "upper", Trino, [text]) => {
+            mark_operand(text, &name, None);
+            *expr = text.clone();
+        }
+        ("sign", Spark, [value]) => mark_operand(value, "a float function", None),
+        ("cardinality" | "sign", Trino, values) | ("concat_ws", _, values) => {
+            values.iter_mut().for_each(|value| mark_operand(value, &name, None));
         }
         ("ceiling", _, [value]) => mark_operand(value, "ceil or floor", None),
         ("round", _, [value, scale @ ..]) if scale.len() <= 1 => {

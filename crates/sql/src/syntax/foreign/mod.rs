@@ -30,6 +30,9 @@ pub(crate) enum ForeignDialect {
 }
 
 impl ForeignDialect {
+    /// Starts the operators of [`mark_operand`], so that none has the name of a macro.
+    pub(crate) const MARKER_PREFIX: &str = "$foreign ";
+
     pub(crate) fn find_by_name(name: &str) -> Option<Self> {
         [Trino, Spark].into_iter().find(|it| format!("{it:?}").eq_ignore_ascii_case(name))
     }
@@ -192,7 +195,7 @@ fn mark_operand(operand: &mut Expr, construct: &str, example: Option<Expr>) {
     let create_null = || Expr::value(Value::Null);
     *operand = Expr::BinaryOp {
         left: Box::new(std::mem::replace(operand, create_null())),
-        op: BinaryOperator::Custom(construct.to_owned()),
+        op: BinaryOperator::Custom(format!("{}{construct}", ForeignDialect::MARKER_PREFIX)),
         right: Box::new(example.unwrap_or_else(create_null)),
     };
 }
