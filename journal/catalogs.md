@@ -44,3 +44,17 @@ SDK. The read-only part of each protocol is three requests. Glue is signed by `o
 No package of Polaris, Lakekeeper or Nessie's server was found. conda-forge's SeaweedFS has a REST
 catalog without OAuth2 or vending, and accepts no write in its first 15 s, so the suite starts it
 first and tests it last.
+
+## One retry loop and one renewal
+
+The ledger had a loop of its own, because the simulator needs one without a clock. Both now use `retry`, and keep
+only their budgets. Three renewals (the node's provider, OAuth2, vended keys) became `RenewingSecret`.
+
+A load test that stalled one lookup during throttling found a gap in the store's version of the loop: both hedges
+got 429, none was retried while the first request was pending, and all queries of the table waited for its 10 s
+timeout. A failed hedge is now retried like any request.
+
+A vended prefix may be as short as `s3` although its keys read one table. Narrowing it to the table's directories
+lost imported files, and applying it globally lets one table's keys replace another's. Reads name only a URL, so a
+file outside every table's directories tries the tables in use, the latest first, and its directory remembers the
+one that worked. Passing the table with each read would be exact, but touches every reader.

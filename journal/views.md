@@ -16,7 +16,22 @@ much of that text also parses as PostgreSQL with another meaning: `ORDER BY x DE
 
 Syntax alone cannot decide: `avg(x)` is rounded in Trino only if `x` is a decimal. The translator wraps such
 operands in a private operator, and a planner ahead of the binder converts or refuses them once types are known.
-Neither engine was available, so the expected values in the tests follow their documented behaviour.
+
+## Against the engines
+
+The first list was written from knowledge of the dialects, and passed its own tests. About 200 expressions over
+five rows were then run once in Trino 434 and Spark 4.0.1, and as views in Shoal. The list was wrong for Trino's
+`upper('ß')`, `replace` with an empty pattern, `cardinality` of nested arrays, the scale that `round` keeps, the
+rounding in `date_format`, the type of Spark's `sign`, and the texts that `TRY_CAST` accepts. After the fixes:
+
+| | Equal | Refused | Other error | Different |
+|---|---|---|---|---|
+| Trino | 171 | 24 | 2 | 1: `approx_percentile` |
+| Spark | 164 | 33 | 1 | 1: `NOT IN` in a select list, where Spark turns NULL into false |
+
+The errors are `%` of floats, and one wrong type name in the comparison's script. The refusal that users will
+meet most is a quotient of decimals, as in `100.0 * a / b`. Its scale follows from precisions that Shoal does not
+derive as those engines do.
 
 ## Other choices
 
