@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use bytes::{Buf, BufMut};
@@ -21,6 +21,14 @@ const MAX_FILE_BYTES: u64 = 256 << 20;
 const MIN_ENTRY_BYTES: u64 = 8 << 10;
 const RECORD_BYTES: usize = 32;
 const MIN_CAPACITY_BYTES: u64 = 1 << 20;
+/// The offset, length and address of a direct read are multiples of this.
+const BLOCK_BYTES: usize = 4 << 10;
+/// Reads bypass the page cache. Filling it, copying from it and evicting from it cost more CPU than
+/// all the rest of a scan, and the memory cache already holds what is read often.
+#[cfg(target_os = "linux")]
+const DIRECT_READ_FLAGS: i32 = nix::libc::O_DIRECT;
+#[cfg(not(target_os = "linux"))]
+const DIRECT_READ_FLAGS: i32 = 0;
 /// The files of an earlier format would take the cache's space for good.
 const OBSOLETE_FILE_PREFIX: &str = "foyer-storage-";
 
@@ -43,34 +51,58 @@ fn compute_checksum(key: u128, value: &[u8]) -> u64 {
     xxh3_64_with_seed(value, key as u64 ^ (key >> 64) as u64)
 }
 
+fn open_file(path: &Path, flags: i32) -> io::Result<File> {
+    File::options().read(true).custom_flags(flags).open(path)
+}
+
 /// The part of a log that readers share.
 pub(super) struct LogIndex {
     directory: PathBuf,
+    /// Without [`DIRECT_READ_FLAGS`] if the file system refuses them.
+    read_flags: i32,
     records: RwLock<FxHashMap<u128, Record>>,
 }
 
 impl LogIndex {
     pub(super) fn new(directory: &Path) -> Self {
-        Self { directory: directory.into(), records: RwLock::default() }
+        Self { directory: directory.into(), read_flags: 0, records: RwLock::default() }
     }
 
     pub(super) fn get_length(&self, key: u128) -> Option<u64> {
         self.records.read().get(&key).map(|record| record.length.into())
     }
 
-    /// Replaces `value` by that of `key`, and returns the number of its file. An entry that cannot
-    /// be read is removed.
-    pub(super) fn read_entry(&self, key: u128, value: &mut Vec<u8>) -> Option<u32> {
+    /// Reads the value of `key` into `buffer`, and returns it with the number of its file. An entry
+    /// that cannot be read is removed.
+    pub(super) fn read_entry<'a>(
+        &self,
+        key: u128,
+        buffer: &'a mut Vec<u8>,
+    ) -> Option<(&'a [u8], u32)> {
         let record = *self.records.read().get(&key)?;
-        value.resize(record.length as usize, 0);
-        let file = File::open(self.format_path(record.file_number, "data"));
-        if file.and_then(|file| file.read_exact_at(value, record.offset.into())).is_ok()
-            && compute_checksum(key, value) == record.checksum
-        {
-            return Some(record.file_number);
+        match self.read_value(record, buffer) {
+            Some(value) if compute_checksum(key, value) == record.checksum => {
+                Some((value, record.file_number))
+            }
+            _ => {
+                self.remove_record(key, record);
+                None
+            }
         }
-        self.remove_record(key, record);
-        None
+    }
+
+    fn read_value<'a>(&self, record: Record, buffer: &'a mut Vec<u8>) -> Option<&'a [u8]> {
+        let start = record.offset as usize % BLOCK_BYTES;
+        let end = start + record.length as usize;
+        let block_bytes = end.next_multiple_of(BLOCK_BYTES);
+        buffer.resize(buffer.len().max(block_bytes + BLOCK_BYTES), 0);
+        let padding = buffer.as_ptr().align_offset(BLOCK_BYTES);
+        let blocks = &mut buffer[padding..padding + block_bytes];
+        let file =
+            open_file(&self.format_path(record.file_number, "data"), self.read_flags).ok()?;
+        // The read is short if the last block extends past the end of the file.
+        let read_bytes = file.read_at(blocks, u64::from(record.offset) - start as u64).ok()?;
+        blocks[..read_bytes].get(start..end)
     }
 
     fn remove_record(&self, key: u128, record: Record) {
@@ -119,7 +151,7 @@ struct Output {
 
 impl LogWriter {
     /// Fills `index` from its directory. The log leaves half of the disk's free space to others.
-    pub(super) fn open(index: &LogIndex, limit_bytes: u64) -> io::Result<Self> {
+    pub(super) fn open(index: &mut LogIndex, limit_bytes: u64) -> io::Result<Self> {
         fs::create_dir_all(&index.directory)?;
         let locked_directory = File::open(&index.directory)?;
         locked_directory.try_lock()?;
@@ -160,7 +192,10 @@ impl LogWriter {
         writer.make_room(index, 0)?;
         // Opening the files of an earlier process writes nothing, so it would not notice a full quota.
         let probe_path = index.directory.join("probe");
-        fs::write(&probe_path, [0]).and(fs::remove_file(&probe_path))?;
+        let probe_outcome = fs::write(&probe_path, [0]);
+        index.read_flags =
+            open_file(&probe_path, DIRECT_READ_FLAGS).map_or(0, |_| DIRECT_READ_FLAGS);
+        probe_outcome.and(fs::remove_file(&probe_path))?;
         Ok(writer)
     }
 
@@ -254,17 +289,17 @@ mod tests {
 
     #[test]
     fn evicts_the_oldest_entries_also_when_reopened_with_a_lower_limit() {
-        let (directory, mut value) = (tempfile::tempdir().unwrap(), Vec::new());
+        let (directory, mut buffer) = (tempfile::tempdir().unwrap(), Vec::new());
         for (limit_bytes, keys) in [(4 << 20, 0..100), (1 << 20, 0..0)] {
-            let index = LogIndex::new(directory.path());
-            let mut writer = LogWriter::open(&index, limit_bytes).unwrap();
-            assert!(LogWriter::open(&index, limit_bytes).is_err());
+            let mut index = LogIndex::new(directory.path());
+            let mut writer = LogWriter::open(&mut index, limit_bytes).unwrap();
+            assert!(LogWriter::open(&mut index, limit_bytes).is_err());
             keys.for_each(|key| writer.append_entry(&index, key, &[key as u8; 100_000]).unwrap());
             let files = fs::read_dir(&directory).unwrap();
             let used_bytes: u64 = files.map(|file| file.unwrap().metadata().unwrap().len()).sum();
             assert!((limit_bytes / 4 * 3..=limit_bytes).contains(&used_bytes), "{used_bytes}");
-            assert!(index.read_entry(0, &mut value).is_none());
-            assert!(index.read_entry(95, &mut value).is_some() && value == [95; 100_000]);
+            assert!(index.read_entry(0, &mut buffer).is_none());
+            assert!(index.read_entry(95, &mut buffer).unwrap().0 == [95; 100_000]);
         }
     }
 }

@@ -78,8 +78,8 @@ impl DiskCache {
     /// Opens or creates a cache of at most `limit_bytes` in `directory`. It leaves half of the
     /// disk's free space to others.
     pub fn open(directory: &Path, limit_bytes: u64) -> io::Result<Self> {
-        let index = LogIndex::new(directory);
-        let log = LogWriter::open(&index, limit_bytes)?;
+        let mut index = LogIndex::new(directory);
+        let log = LogWriter::open(&mut index, limit_bytes)?;
         let shared = Arc::new(Shared {
             index,
             queued_bytes: watch::Sender::new(0),
@@ -241,12 +241,13 @@ impl Drop for DiskCache {
 impl Shared {
     fn read_value<T>(&self, key: u128, decode: impl FnOnce(&[u8]) -> Option<T>) -> Hit<T> {
         READ_BUFFER.with_borrow_mut(|buffer| {
-            let file_number = self.index.read_entry(key, buffer);
-            let value = file_number.and_then(|_| decode(buffer));
+            let hit = self.index.read_entry(key, buffer).and_then(|(value, file_number)| {
+                Some((decode(value)?, file_number < self.eviction_horizon.load(Relaxed)))
+            });
             if buffer.capacity() as u64 > 2 * JOB_BYTES {
                 *buffer = Vec::new();
             }
-            value.zip(file_number.map(|number| number < self.eviction_horizon.load(Relaxed)))
+            hit
         })
     }
 
