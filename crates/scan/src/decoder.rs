@@ -266,8 +266,9 @@ fn open_array_reader(
     let SelectedRowGroup { projection, pages, .. } = &loaded.row_group;
     let levels = projection.get_levels(column_index)?;
     if let Some(pages) = pages {
-        let skipped_row_count =
-            pages.columns[&projection.columns[column_index].column_indices[0]].skipped_row_count;
+        let skipped_row_count = pages.columns[&projection.columns[column_index].column_indices[0]]
+            .skipped_row_count
+            + (segment_index - pages.segments.start) * segment_row_count;
         let row_counts = list_segment_row_counts(loaded.row_group.get_metadata());
         let row_count = row_counts.take(pages.segments.end).skip(segment_index).sum();
         let rows = vec![RowSelector::skip(skipped_row_count), RowSelector::select(row_count)];

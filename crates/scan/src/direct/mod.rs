@@ -42,7 +42,7 @@ pub(crate) fn open_direct_reader(
     use DataType::*;
     let column_index = column.find_unconverted_index()?;
     let data_type = column.field.data_type().clone();
-    if loaded.row_group.pages.is_some() || TestSwitch::NoDirectDecoding.is_enabled() {
+    if TestSwitch::NoDirectDecoding.is_enabled() {
         return None;
     }
     let chunk = loaded.row_group.get_metadata().columns().get(column_index)?;

@@ -21,7 +21,7 @@ pub(super) fn open_reader(
     format: impl Format + 'static,
 ) -> Option<Box<dyn DirectReader>> {
     let descriptor = loaded.row_group.get_metadata().column(column_index).column_descr();
-    Some(Box::new(ChunkReader {
+    let mut reader = ChunkReader {
         format,
         pages: loaded.open_pages(column_index).ok()?,
         has_levels: descriptor.max_def_level() > 0,
@@ -32,7 +32,14 @@ pub(super) fn open_reader(
             value_index: 0,
             row_index: 0,
         },
-    }))
+    };
+    let selection = loaded.row_group.pages.as_ref();
+    let mut skipped_row_count =
+        selection.map_or(0, |it| it.columns[&column_index].skipped_row_count);
+    while skipped_row_count > 0 {
+        skipped_row_count -= reader.take_rows(skipped_row_count)?.1.len();
+    }
+    Some(Box::new(reader))
 }
 
 struct ChunkReader<F: Format> {
@@ -68,10 +75,7 @@ impl<F: Format> DirectReader for ChunkReader<F> {
     fn read_vector(&mut self, row_count: usize) -> Option<Vector> {
         let (mut values, mut validity) = (Vec::new(), Vec::new());
         while validity.len() < row_count {
-            while self.page.row_index == self.page.validity.len() {
-                self.read_page()?;
-            }
-            let (value_range, row_range) = self.page.take_rows(row_count - validity.len());
+            let (value_range, row_range) = self.take_rows(row_count - validity.len())?;
             let (page_values, page_validity) =
                 (&self.page.values[value_range], &self.page.validity[row_range]);
             if page_validity.len() == row_count {
@@ -86,6 +90,14 @@ impl<F: Format> DirectReader for ChunkReader<F> {
 }
 
 impl<F: Format> ChunkReader<F> {
+    /// Like [`DecodedPage::take_rows`], from the next page that has unread rows.
+    fn take_rows(&mut self, max_row_count: usize) -> Option<(Range<usize>, Range<usize>)> {
+        while self.page.row_index == self.page.validity.len() {
+            self.read_page()?;
+        }
+        Some(self.page.take_rows(max_row_count))
+    }
+
     fn create_vector(&self, values: &[F::Value], validity: &[bool]) -> Option<Vector> {
         Some(Vector::Coded(self.format.create_vector(values)?.insert_nulls(validity)))
     }

@@ -52,7 +52,11 @@ async fn check_indexes(
     split: &Split,
     row_group: &mut SelectedRowGroup,
 ) -> bool {
-    if !is_large(row_group) {
+    let is_on_disk = |(_, column)| {
+        let key = row_group.get_column_key(column);
+        context.disk_cache.as_ref().is_some_and(|disk| disk.get_column_bytes(key).is_some())
+    };
+    if !is_large(row_group) || row_group.list_missing_columns().all(is_on_disk) {
         return true;
     }
     let indexes = Indexes { context, split, row_group };

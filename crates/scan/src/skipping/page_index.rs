@@ -18,8 +18,10 @@ use crate::footer::get_chunk_range;
 use crate::loader::SharedScan;
 use crate::pruning::find_integer_bounds;
 use crate::ranges::list_column_ranges;
+use crate::row_group::measure_chunks;
 
-/// Part of a column cannot be cached, so it is read only if it is at most one in this many segments.
+/// Part of a column cannot be cached, so it is read only if it is at most one in this many segments,
+/// or if the caches have no room for the whole either.
 const MIN_SEGMENT_DIVISOR: usize = 4;
 
 /// The part of a row group that a scan reads.
@@ -61,7 +63,7 @@ impl Indexes<'_> {
             find_integer_bounds(&row_group.footer, row_group.key.row_group_index, index)?;
         // A range that covers much of the row group's own will not exclude enough of its pages.
         let overlap = last.min(max.into()).saturating_sub(first.max(min.into()));
-        if overlap >= (i128::from(max) - i128::from(min)) / MIN_SEGMENT_DIVISOR as i128 {
+        if overlap >= (i128::from(max) - i128::from(min)) / self.get_segment_divisor() as i128 {
             return None;
         }
         let chunk = row_group.get_metadata().column(index);
@@ -101,9 +103,12 @@ impl Indexes<'_> {
     /// Returns the pages of `segments` in all missing columns, unless whole chunks should be read.
     pub(super) async fn select_pages(&self, segments: Range<usize>) -> Option<Arc<PageSelection>> {
         let metadata = self.row_group.get_metadata();
+        let segment_count = list_segment_row_counts(metadata).count();
         // A row group that is asked for again is worth caching.
-        if segments.len() * MIN_SEGMENT_DIVISOR > list_segment_row_counts(metadata).count()
-            || self.context.history.record_key(compute_hash(self.row_group.key))
+        if segments.len() == segment_count
+            || segments.len() * self.get_segment_divisor() > segment_count
+            || self.can_cache_chunks()
+                && self.context.history.record_key(compute_hash(self.row_group.key))
         {
             return None;
         }
@@ -121,6 +126,15 @@ impl Indexes<'_> {
             columns.values().flat_map(|it| &it.ranges).map(|it| it.end - it.start).sum();
         (size_bytes <= self.context.get_load_limit())
             .then(|| Arc::new(PageSelection { segments, columns }))
+    }
+
+    fn can_cache_chunks(&self) -> bool {
+        measure_chunks(self.row_group.list_required_chunks())
+            <= self.context.get_max_retained_bytes() as u64
+    }
+
+    fn get_segment_divisor(&self) -> usize {
+        if self.can_cache_chunks() { MIN_SEGMENT_DIVISOR } else { 1 }
     }
 
     async fn select_column_pages(
