@@ -136,11 +136,6 @@ impl Node {
         .await?;
         let scan = create_scan_context(&options, storage.clone());
         let executor = create_executor(id, &options, scan.clone(), &cluster, Arc::clone(&ledger))?;
-        let result_index = Arc::new_cyclic(|index| {
-            let client =
-                IndexClient { node_id: id, cluster: cluster.clone(), local_index: index.clone() };
-            ResultIndex::new(executor.clone(), Arc::new(client))
-        });
         let crash_markers = CrashMarkers::new(id, Arc::clone(&ledger));
         start_memory_guard(&options, &scan, &executor, crash_markers).map_err(report_failure)?;
         start_memory_fluctuation(&scan, options.get_scan_cache_bytes()).map_err(report_failure)?;
@@ -156,6 +151,11 @@ impl Node {
             analyst_threads.get_handle().clone(),
         );
         let control = control_loop.get_handle();
+        let result_index = Arc::new_cyclic(|index| {
+            let (cluster, control) = (cluster.clone(), control.clone());
+            let client = IndexClient { node_id: id, cluster, control, local_index: index.clone() };
+            ResultIndex::new(executor.clone(), Arc::new(client))
+        });
         let inspector =
             NodeInspector::new(cluster.clone(), control.clone(), executor.clone(), http, &options);
         let objective = options.scheduler.dashboard_latency_objective;

@@ -106,6 +106,11 @@ impl Scheduler {
         self.context.peers.find_substitute(key)
     }
 
+    /// Returns whether `node_id` is a member that is not known to be slow, silent or draining.
+    pub fn is_eligible(&self, node_id: NodeId) -> bool {
+        self.context.peers.is_eligible(node_id)
+    }
+
     /// Returns whether this node drives no query, runs no attempt and awaits no outcome for a client.
     pub fn is_idle(&self) -> bool {
         self.drivers.is_empty()

@@ -32,7 +32,7 @@ impl ResultIndex {
     }
 
     async fn look_up_scan(&self, request: Request) -> Option<IndexedResults> {
-        let index_node = self.choose_index_node(request.fragment_key)?;
+        let index_node = self.choose_index_node(request.fragment_key).await?;
         let response = send_request(&*self.peers, index_node, &[], request);
         let Ok(Ok(response)) = timeout(LOOKUP_TIMEOUT, response).await else {
             self.suspects.lock().insert(index_node, Instant::now() + SUSPICION_PERIOD);
@@ -55,11 +55,19 @@ impl ResultIndex {
         }
     }
 
-    fn choose_index_node(&self, fragment_key: u128) -> Option<NodeId> {
-        let node_ids = self.peers.list_index_nodes(fragment_key);
+    async fn choose_index_node(&self, fragment_key: u128) -> Option<NodeId> {
+        for node_id in self.peers.list_index_nodes(fragment_key) {
+            if !self.is_suspected(node_id) && self.peers.is_eligible(node_id).await {
+                return Some(node_id);
+            }
+        }
+        None
+    }
+
+    fn is_suspected(&self, node_id: NodeId) -> bool {
         let mut suspects = self.suspects.lock();
         suspects.retain(|_, deadline| Instant::now() < *deadline);
-        node_ids.into_iter().find(|node_id| !suspects.contains_key(node_id))
+        suspects.contains_key(&node_id)
     }
 }
 

@@ -42,6 +42,9 @@ pub trait IndexPeers: Send + Sync {
     /// Returns the primary and, if there is another member, the backup of `fragment_key`.
     fn list_index_nodes(&self, fragment_key: u128) -> Vec<NodeId>;
 
+    /// Returns whether queries may wait for `node_id`: it is not known to be slow or silent.
+    async fn is_eligible(&self, node_id: NodeId) -> bool;
+
     /// Returns the response of [`ResultIndex::serve_request`] on `node_id`, which may be this node.
     async fn send_index_request(
         &self,
