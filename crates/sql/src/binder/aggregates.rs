@@ -83,6 +83,7 @@ impl Binder {
         };
         let argument = Operand::new(argument.clone(), schema)?;
         if let "min" | "max" = name {
+            refuse_nested_keys(&argument.data_type)?;
             let function = if name == "min" { min_udaf() } else { max_udaf() };
             return match argument.data_type {
                 INTERVAL => select_interval([argument.expr], |mut values| {

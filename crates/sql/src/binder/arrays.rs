@@ -31,6 +31,10 @@ const ARRAY_PARAMETERS: [(&str, &str); 4] = [
     ("ea", "array_prepend"),
 ];
 
+/// The functions that compare the elements of their first argument, without their prefix `array_`.
+const COMPARING_VERBS: &str = "distinct except has has_all has_any intersect max min position \
+    positions remove remove_all remove_n replace replace_all replace_n sort union";
+
 impl Binder {
     /// Gives the arguments of the function `name` one element type. DataFusion would convert
     /// timestamps without the session's zone.
@@ -40,6 +44,11 @@ impl Binder {
         arguments: &mut Vec<Expr>,
         schema: &DFSchema,
     ) -> Result<()> {
+        if let (Some(verb), Some(array)) = (name.strip_prefix("array_"), arguments.first())
+            && COMPARING_VERBS.split(' ').any(|other| other == verb)
+        {
+            refuse_nested_keys(&array.get_type(schema).unwrap_or(DataType::Null))?;
+        }
         let entry =
             ARRAY_PARAMETERS.iter().find(|(_, names)| names.split(' ').any(|it| it == name));
         let Some((roles, _)) = entry.filter(|(roles, _)| roles.len() <= arguments.len()) else {
@@ -82,6 +91,7 @@ impl Binder {
         right: Operand,
     ) -> Result<Expr> {
         let (left, right) = self.convert_alike(left, right)?;
+        refuse_nested_keys(&left.data_type)?;
         let is_known = left.expr.clone().is_not_null().and(right.expr.clone().is_not_null());
         let has_floats = [&left, &right].iter().any(|it| floats::contains_floats(&it.data_type));
         let mut arrays = self.unify_elements(vec![left, right])?;

@@ -31,7 +31,10 @@ pub(super) fn bind_try(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     Ok(match expr {
         // An aggregate is identified by the name of its argument.
         Expr::Alias(alias) => alias.expr.alias(format!("try({})", alias.name)),
-        Expr::Cast(cast) => try_cast(*cast.expr, cast.field.data_type().clone()),
+        // `TRY_CAST` of an array would replace only the invalid elements.
+        Expr::Cast(cast) if !cast.field.data_type().is_nested() => {
+            try_cast(*cast.expr, cast.field.data_type().clone())
+        }
         Expr::BinaryExpr(mut binary)
             if matches!(binary.op, Operator::Divide | Operator::Modulo) =>
         {

@@ -129,7 +129,8 @@ impl VisitorMut for Normalizer {
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         if let Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) = expr
             && let [FunctionArg::Unnamed(FunctionArgExpr::Expr(argument))] = &mut list.args[..]
-            && let Expr::Cast { kind, expr: operand, .. } = argument
+            && let Expr::Cast { kind, expr: operand, data_type, .. } = argument
+            && !matches!(data_type, DataType::Array(_) | DataType::JSON | DataType::JSONB)
             && matches!(**operand, Expr::Value(_))
             && fold_object_name(name) == [markers::TRY]
         {
