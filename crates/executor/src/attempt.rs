@@ -117,7 +117,7 @@ impl Attempt<'_> {
         let Self { executor, query, share, assignment, input_reservation } = self;
         let stage_key = (assignment.stage, assignment.fingerprint);
         let shared = query.open_stage(stage_key);
-        let PreparedStage { fragment, template } =
+        let PreparedStage { fragment, template, attempts } =
             shared.get_or_try_init(|| self.decode_stage()).await?;
         let tasks: Vec<_> =
             assignment.descriptors.iter().map(|it| TaskDescriptor::decode(it)).try_collect()?;
@@ -166,7 +166,7 @@ impl Attempt<'_> {
             AssertUnwindSafe(run_pipelines(pipelines, context, writer, uploader)).catch_unwind();
         #[cfg(feature = "stragglers")]
         let compute = crate::stragglers::inject_straggler(assignment.attempt_id, compute);
-        let compute = record_task_cpu_time(assignment, compute);
+        let compute = record_task_cpu_time(assignment, attempts.clone().run_attempt(compute));
         let (outcome, compute_time) = executor.pool.run_job(Arc::clone(share), compute).await;
         let written = outcome
             .unwrap_or_else(|panic| Err(describe_panic(&*panic)))
@@ -190,7 +190,7 @@ impl Attempt<'_> {
     async fn decode_stage(&self) -> Result<PreparedStage> {
         let mut fragment = Fragment::decode(&self.assignment.fragment, &self.executor.context)?;
         fragment.plan = declare_ranges(fragment.plan)?;
-        Ok(PreparedStage { fragment, template: OnceCell::new() })
+        Ok(PreparedStage { fragment, template: OnceCell::new(), attempts: Default::default() })
     }
 
     /// A scan holds compressed columns and a few decoded batches, and unless it aggregates them,

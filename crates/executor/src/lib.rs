@@ -49,6 +49,7 @@ mod task_time;
 mod thread_priority;
 mod upload;
 mod view_buffers;
+mod wakeups;
 mod window;
 mod window_feed;
 mod writer;

@@ -28,6 +28,7 @@ use crate::fused::FusedStage;
 use crate::join::SpillingJoin;
 use crate::pacing::{BatchSizes, remove_pacing};
 use crate::shared_join::SharedBuilds;
+use crate::wakeups::WakeGroup;
 use crate::window::PartitionedWindow;
 use crate::window_feed::WindowFeed;
 
@@ -65,6 +66,7 @@ pub(crate) fn list_leaves(plan: &PlanRef, scope: LeafScope) -> Vec<PlanRef> {
 pub(crate) struct PreparedStage {
     pub(crate) fragment: Fragment,
     pub(crate) template: OnceCell<Template>,
+    pub(crate) attempts: WakeGroup,
 }
 
 /// A fragment's plan, with its leaves of [`LeafScope::Stage`] loaded.
