@@ -15,6 +15,8 @@ use libmimalloc_sys::{
 };
 use mimalloc::MiMalloc;
 
+use super::trimming::{defer_deallocation, should_bypass_system, trim_system_heap};
+
 /// The largest block that mimalloc serves in compact mode: one column of a full record batch of
 /// 64-bit values.
 pub(crate) const COMPACT_BLOCK_BYTES: usize = 64 << 10;
@@ -57,11 +59,16 @@ fn prefers_system(size: usize) -> bool {
     size > MAX_MIMALLOC_BYTES.load(Relaxed)
 }
 
+/// The smallest nodes have no room for mimalloc's large pages, even during a trim.
+fn chooses_system(size: usize) -> bool {
+    prefers_system(size) && (prefers_system(COMPACT_BLOCK_BYTES) || !should_bypass_system())
+}
+
 // SAFETY: each block is returned to the allocator that it came from, with its layout.
 unsafe impl GlobalAlloc for Heaps {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         unsafe {
-            if prefers_system(layout.size()) {
+            if chooses_system(layout.size()) {
                 System.alloc(layout)
             } else {
                 MiMalloc.alloc(layout)
@@ -71,7 +78,7 @@ unsafe impl GlobalAlloc for Heaps {
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         unsafe {
-            if prefers_system(layout.size()) {
+            if chooses_system(layout.size()) {
                 System.alloc_zeroed(layout)
             } else {
                 MiMalloc.alloc_zeroed(layout)
@@ -81,10 +88,12 @@ unsafe impl GlobalAlloc for Heaps {
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         unsafe {
-            if prefers_system(layout.size()) && !mi_is_in_heap_region(block.cast()) {
-                System.dealloc(block, layout);
-            } else {
+            if !prefers_system(layout.size()) || mi_is_in_heap_region(block.cast()) {
                 MiMalloc.dealloc(block, layout);
+            } else if layout.size() < MIN_MAPPED_BYTES && should_bypass_system() {
+                defer_deallocation(block);
+            } else {
+                System.dealloc(block, layout);
             }
         }
     }
@@ -138,12 +147,9 @@ pub(crate) fn enter_compact_mode(block_bytes: usize) {
 
 /// Returns free pages to the operating system. Using them again costs a page fault each.
 pub(crate) fn release_free_memory() {
-    // SAFETY: both may be called from any thread at any time.
-    unsafe {
-        mi_collect(true);
-        #[cfg(all(target_os = "linux", target_env = "gnu"))]
-        nix::libc::malloc_trim(0);
-    }
+    trim_system_heap();
+    // SAFETY: it may be called from any thread at any time.
+    unsafe { mi_collect(true) };
 }
 
 #[cfg(test)]

@@ -10,6 +10,7 @@
 mod heaps;
 mod overflow;
 mod owners;
+mod trimming;
 
 use std::alloc::{GlobalAlloc, Layout};
 
