@@ -99,8 +99,12 @@ no change's gain in latency was measured apart.
 | From reading the code | Planning, parsing, and freeing a query's outputs ran on the clients' or the control thread | Planning is a job with an account. Large inputs are parsed, and large outputs freed, on other threads |
 | One run had dashboards of 8 s, at a peak of 91% of the limit, with slices that held a slot and got no CPU | Probably their blocks went to files, or waited for the heap's lock. Twelve statements with a million-element parameter were in planning, at 77 MiB each | Small queries have a reserve above the overflow limit, and 16 MiB of statements are planned at once |
 
+A thread whose slice overran used to be demoted by nine levels of niceness, which is removed. It made the threads of heavy
+panels exit and start again, and such a thread may hold the allocator's lock. One node stopped answering clients for 8 s
+on the busy machine; I suspect that inversion, but three more runs did not reproduce it.
+
 `block_in_place` was rejected for parsing: it turns a blocking thread into a worker, and such a thread may have
-inherited the niceness of a demoted compute thread.
+inherited the niceness of a compute thread.
 
 With an account, planning 500 files of 2,000 columns failed: the catalog decoded their footers concurrently,
 which nothing had counted. My first guess, the scans' read-ahead, was a real gap but not this one.

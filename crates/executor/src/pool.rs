@@ -8,9 +8,9 @@
 //! 3. Code that reaches neither *overruns*. More urgent work then starts on another thread beside it.
 
 use std::cell::RefCell;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -25,15 +25,11 @@ use tokio::sync::oneshot;
 
 use crate::run_queue::{Job, NEW_QUERY_TIME, QueryShare, RunQueue};
 use crate::slowdown::SlowdownMeter;
-use crate::thread_priority::ThreadPriority;
+use crate::thread_priority::lower_thread_priority;
 
 const TIME_SLICE: Duration = Duration::from_micros(500);
 /// A slice that lasts longer overruns.
 const OVERRUN_TIME: Duration = Duration::from_millis(2);
-/// After this long, a slice that competes for a core also gets a lower priority in the kernel.
-const DEMOTION_TIME: Duration = Duration::from_millis(20);
-/// The same for a dashboard's slice. An ordinary panel is never demoted.
-const DASHBOARD_DEMOTION_TIME: Duration = Duration::from_secs(1);
 /// A cancelled job loses its slot if its slice lasts this long: it may be blocked for good.
 const ABANDONMENT_TIME: Duration = Duration::from_secs(1);
 /// The compute time on one node from which a query counts as long.
@@ -102,7 +98,6 @@ type Grant = (Arc<Job>, Option<Runnable>);
 
 struct ThreadHandle {
     grants: Sender<Option<Grant>>,
-    priority: OnceLock<ThreadPriority>,
 }
 
 struct Slice {
@@ -122,14 +117,6 @@ impl Slice {
             && (other.priority.class < own.priority.class
                 || is_between(LONG_QUERY_TIME)
                 || own.priority.class == WorkloadClass::Analyst && is_between(NEW_QUERY_TIME))
-    }
-
-    fn is_due_for_demotion(&self, now: Instant) -> bool {
-        now - self.started_at
-            >= match self.job.query.priority.class {
-                WorkloadClass::Dashboard => DASHBOARD_DEMOTION_TIME,
-                WorkloadClass::Analyst => DEMOTION_TIME,
-            }
     }
 }
 
@@ -243,7 +230,7 @@ impl State {
 
     fn add_thread(&mut self) -> Arc<ThreadHandle> {
         let (grants, receiver) = mpsc::channel();
-        let thread = Arc::new(ThreadHandle { grants, priority: OnceLock::new() });
+        let thread = Arc::new(ThreadHandle { grants });
         self.unstarted_threads.push((Arc::clone(&thread), receiver));
         thread
     }
@@ -254,14 +241,6 @@ impl Shared {
     fn dispatch(&self, state: &mut State) {
         let now = Instant::now();
         while let Some((job, work)) = self.choose_work(state, now) {
-            if state.running.len() >= self.slot_count {
-                let long_slices = state.running.iter().filter(|slice| {
-                    slice.is_due_for_demotion(now) && slice.yields_slot_to(&job, now)
-                });
-                long_slices
-                    .filter_map(|slice| slice.thread.priority.get())
-                    .for_each(ThreadPriority::demote);
-            }
             let (thread, runnable) = match work {
                 Work::Poll(runnable) => {
                     (state.idle_threads.pop().unwrap_or_else(|| state.add_thread()), Some(runnable))
@@ -329,7 +308,7 @@ impl Worker {
     fn start(self, runtime: runtime::Handle) {
         let run = move || {
             let _runtime = runtime.enter();
-            self.thread.priority.get_or_init(ThreadPriority::lower_current);
+            lower_thread_priority();
             WORKER.set(Some(self));
             set_preemption_handler(|| Self::with_current(Self::handle_preemption));
             while let Some((job, Some(runnable))) = Self::with_current(Self::wait_for_runnable) {
@@ -348,16 +327,11 @@ impl Worker {
         WORKER.with_borrow_mut(|worker| operation(worker.as_mut().expect("set by the thread")))
     }
 
-    /// Ends the previous slice, if there is one. Returns `None` if the thread must end: the pool is
-    /// closed, or the thread was demoted, which it has no permission to undo.
+    /// Ends the previous slice, if there is one. Returns `None` if the pool is closed.
     fn wait_for_runnable(&mut self) -> Option<Grant> {
-        let is_reusable = self.slice.is_none()
-            || self.end_slice(|state, thread, _| {
-                let is_reusable = !thread.priority.get().is_some_and(ThreadPriority::is_demoted);
-                state.idle_threads.extend(is_reusable.then_some(thread));
-                is_reusable
-            });
-        is_reusable.then(|| self.wait_for_slot())?
+        let is_open = self.slice.is_none()
+            || self.end_slice(|state, thread, _| state.idle_threads.push(thread));
+        is_open.then(|| self.wait_for_slot())?
     }
 
     fn handle_preemption(&mut self) -> Result<()> {
@@ -374,27 +348,21 @@ impl Worker {
 
     /// Blocks until the job is the most urgent one again. Returns false if the pool is closed.
     fn suspend(&mut self) -> bool {
-        self.end_slice(|state, thread, job| {
-            state.queue.push(job, Work::Resume(thread));
-            true
-        }) && self.wait_for_slot().is_some()
+        self.end_slice(|state, thread, job| state.queue.push(job, Work::Resume(thread)))
+            && self.wait_for_slot().is_some()
     }
 
-    /// Gives up the slot after calling `enqueue`, and returns its result, or false if the pool is
-    /// closed.
-    fn end_slice(
-        &mut self,
-        enqueue: impl FnOnce(&mut State, Arc<ThreadHandle>, Arc<Job>) -> bool,
-    ) -> bool {
+    /// Gives up the slot after calling `enqueue`. Returns false if the pool is closed.
+    fn end_slice(&mut self, enqueue: impl FnOnce(&mut State, Arc<ThreadHandle>, Arc<Job>)) -> bool {
         let mut state = self.shared.state.lock();
         let Some((job, started_at)) = self.slice.take_if(|_| !state.is_closed) else {
             return false;
         };
         state.running.retain(|slice| !Arc::ptr_eq(&slice.thread, &self.thread));
         state.queue.charge_time(&job, started_at.elapsed());
-        let result = enqueue(&mut state, Arc::clone(&self.thread), job);
+        enqueue(&mut state, Arc::clone(&self.thread), job);
         self.shared.dispatch(&mut state);
-        result
+        true
     }
 
     fn wait_for_slot(&mut self) -> Option<Grant> {
