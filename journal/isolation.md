@@ -116,5 +116,6 @@ which nothing had counted. My first guess, the scans' read-ahead, was a real gap
 | `tautological_join` | mimalloc's delayed purge, on a runtime thread | The guard purges as soon as an aborted query has dropped its work |
 | `one_csv_string` | Spilling one huge row, which is copied five times, into overflow files | The copies are checked against the account first |
 | `text_bar_chart` | A sample of 4,096 long sort keys was copied repeatedly | Samples and the batches of projections are bounded in bytes |
+| Distinct counts of text, beside 19 others | Each spilled block of a list column held the strings of its whole chunk | Compaction cuts lists to their elements, and each block is a preemption point |
 
 The test of a failed query's files had always passed, because its pattern missed a level of directories.

@@ -58,9 +58,9 @@ impl SpillFile {
     ) -> Result<Vec<Block>> {
         let (mut blocks, mut buffer) = (Vec::new(), Vec::new());
         for batch in batches {
+            check_preemption().map_err(wrap_error)?;
             let size_bytes = measure_batch(&batch);
             if size_bytes > MAX_BATCH_BYTES {
-                check_preemption().map_err(wrap_error)?;
                 check_allocation("spilling a large value", BLOCK_COPY_COUNT * size_bytes)?;
             }
             let message = encode_message([&compact_batch(&batch)?], &())?;

@@ -2,8 +2,12 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, make_array};
-use arrow::datatypes::DataType;
+use arrow::array::{
+    Array, ArrayRef, AsArray, GenericListArray, OffsetSizeTrait, RecordBatch, RecordBatchOptions,
+    make_array,
+};
+use arrow::buffer::OffsetBuffer;
+use arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::Result;
 
 /// Copies the strings that `batch` refers to. A view array otherwise keeps whole Parquet pages in
@@ -16,6 +20,8 @@ fn compact_column(column: &ArrayRef) -> Result<ArrayRef> {
     Ok(match column.data_type() {
         DataType::Utf8View => Arc::new(column.as_string_view().gc()),
         DataType::BinaryView => Arc::new(column.as_binary_view().gc()),
+        DataType::List(field) => compact_lists(field, column.as_list::<i32>())?,
+        DataType::LargeList(field) => compact_lists(field, column.as_list::<i64>())?,
         data_type if data_type.is_nested() => {
             let data = column.to_data();
             let children = (data.child_data().iter())
@@ -25,6 +31,18 @@ fn compact_column(column: &ArrayRef) -> Result<ArrayRef> {
         }
         _ => Arc::clone(column),
     })
+}
+
+/// A slice of lists still has the elements of all the others.
+fn compact_lists<T: OffsetSizeTrait>(
+    field: &FieldRef,
+    lists: &GenericListArray<T>,
+) -> Result<ArrayRef> {
+    let [start, end] = [0, lists.len()].map(|index| lists.offsets()[index].as_usize());
+    let elements = compact_column(&lists.values().slice(start, end - start))?;
+    let offsets = OffsetBuffer::<T>::from_lengths(lists.offsets().lengths());
+    let nulls = lists.nulls().cloned();
+    Ok(Arc::new(GenericListArray::try_new(Arc::clone(field), offsets, elements, nulls)?))
 }
 
 /// Returns `batch` with each column replaced by one of the same type and length.
