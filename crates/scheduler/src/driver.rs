@@ -17,6 +17,8 @@ use crate::message::{QueryLabel, ToDriver, ToWatcher, ToWorker};
 
 /// Most dashboard queries end before their first checkpoint.
 const FIRST_CHECKPOINT_DELAY: Duration = Duration::from_secs(1);
+/// A node that has written a crash marker may be dead before this one learns of it.
+const MARKER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Checkpoints are also the driver's heartbeat in the ledger, so they never stop.
 const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(3);
 /// A driver that has written nothing for this long is presumed dead.
@@ -134,7 +136,9 @@ impl Driver {
     pub(crate) fn apply_loss_limits(&mut self, context: &mut Context, query: &RunningQuery) {
         match check_attributed_crashes(&context.peers, query).and(check_takeover_deadline(query)) {
             Ok(remaining) => {
-                self.next_lookup_at = remaining.and_then(|it| context.now.checked_add(it));
+                let recheck = (query.endangered_nodes.len() > 1).then_some(MARKER_CHECK_INTERVAL);
+                let delay = remaining.into_iter().chain(recheck).min();
+                self.next_lookup_at = delay.and_then(|it| context.now.checked_add(it));
             }
             Err(error) => self.fail(context, error),
         }
