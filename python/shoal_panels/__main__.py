@@ -9,6 +9,7 @@ from pathlib import Path
 
 from shoal_panels.cases import list_rounds
 from shoal_panels.measurement import measure_against_best_plan, measure_rounds
+from shoal_panels.outputs import report_outputs
 from shoal_panels.report import format_growth, format_report
 
 
@@ -43,6 +44,7 @@ def parse_arguments() -> argparse.Namespace:
         help="give the measured nodes disk caches below this directory, and evict their files "
         "from the kernel's page cache before each query",
     )
+    add("--outputs-by-threads", dest="outputs", type=int, nargs="+", metavar="THREADS", help="print the number and size of stage outputs for these threads a node, and exit")
     add("--changes", type=int, default=3, help="live changes before each round of --refresh")
     add("--warm-up-rounds", type=int, default=2, help="neither measured nor checked")
     add("--rounds", type=int, default=2, help="measured executions of each range")
@@ -68,6 +70,9 @@ def main() -> int:
     if options.print_sql:
         for case in rounds[0]:
             print(f"-- {case.template}, {case.range}\n{case.sql};\n")
+        return 0
+    if options.outputs:
+        print(report_outputs(options, rounds))
         return 0
     measure = measure_against_best_plan if options.best_plan else measure_rounds
     samples = list(measure(options, rounds))

@@ -128,6 +128,9 @@ class Engines:
         with suppress(psycopg.Error):
             next(self._connections).execute(sql)
 
+    def analyze_query(self, sql: str) -> str:
+        return "\n".join(line for (line,) in next(self._connections).execute(f"EXPLAIN ANALYZE {sql}"))
+
     def run_shoal(self, sql: str, expected: ExpectedResult, *, is_ordered: bool) -> Execution:
         """The wall time includes the comparison of the rows."""
         if self._cache_directory:

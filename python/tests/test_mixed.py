@@ -76,6 +76,9 @@ def test_cpu_comparison_checks_the_selected_templates(binary_directory: Path, tm
         report = subprocess.check_output(command + mode, text=True, timeout=TIMEOUT_SECONDS)
         assert "Geometric mean of 1 ratios" in report
         assert "Correct: 2 of 2 samples" in report
+    command += ["--outputs-by-threads", "1"]
+    report = subprocess.check_output(command, text=True, timeout=TIMEOUT_SECONDS)
+    assert float(report.splitlines()[-1].split("|")[2]) >= 2
     assert (lake / "commits.jsonl").read_text() == commit_log
 
 

@@ -6,9 +6,10 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, DictionaryArray, PrimitiveArray, RecordBatch, RecordBatchOptions,
+    Array, ArrayRef, AsArray, DictionaryArray, ListArray, PrimitiveArray, RecordBatch,
+    RecordBatchOptions,
 };
-use arrow::buffer::{NullBuffer, ScalarBuffer};
+use arrow::buffer::{NullBuffer, OffsetBuffer, ScalarBuffer};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Fields, Schema};
 use bytes::Bytes;
@@ -16,18 +17,21 @@ use datafusion::common::Result;
 use itertools::Itertools;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shoal_planner::compact_batch;
-use shoal_vector::{Code, CodedVector, Values, Vector, create_integer_array, with_codes};
+use shoal_planner::{compact_batch, measure_batch};
+use shoal_vector::{
+    Code, CodedVector, Values, Vector, create_integer_array, has_integer_form, with_codes,
+};
 
 use crate::message::{create_format_error, decode_message, encode_message};
 
-/// Fewer rows are hardly larger than their schema.
-const MIN_PACKED_ROW_COUNT: usize = 256;
+/// Rows of fewer bytes are hardly larger than their schema.
+const MIN_PACKED_BYTES: usize = 8 << 10;
 
 /// What restores one column.
 #[derive(Serialize, Deserialize)]
 struct PackedColumn {
     index: usize,
+    /// For a list, that of its elements.
     data_type: String,
     /// See [`Values::Integers`]. A dictionary has none.
     base: Option<i64>,
@@ -37,13 +41,16 @@ struct PackedColumn {
 pub(crate) fn encode_page(rows: Option<RecordBatch>, trailer: &impl Serialize) -> Result<Bytes> {
     let mut packed_columns = Vec::new();
     let pack_batch = |rows: RecordBatch| {
-        if rows.num_rows() < MIN_PACKED_ROW_COUNT {
+        if measure_batch(&rows) < MIN_PACKED_BYTES {
             return compact_batch(&rows);
         }
         let mut columns = rows.columns().to_vec();
         for (index, column) in columns.iter_mut().enumerate() {
             if let Some((packed, base)) = pack_column(column) {
-                let data_type = std::mem::replace(column, packed).data_type().to_string();
+                let data_type = match std::mem::replace(column, packed).data_type() {
+                    DataType::List(element) => element.data_type().to_string(),
+                    other => other.to_string(),
+                };
                 packed_columns.push(PackedColumn { index, data_type, base });
             }
         }
@@ -75,6 +82,12 @@ pub(crate) fn decode_page<T: DeserializeOwned>(message: Bytes) -> Result<(Vec<Re
 fn pack_column(column: &ArrayRef) -> Option<(ArrayRef, Option<i64>)> {
     let vector = match column.data_type() {
         DataType::Boolean | DataType::Float64 => return None,
+        DataType::List(element) if has_integer_form(element.data_type()) => {
+            let lists = column.as_list::<i32>();
+            let [start, end] = [0, lists.len()].map(|row| lists.offsets()[row] as usize);
+            let (codes, base) = pack_column(&lists.values().slice(start, end - start))?;
+            return Some((replace_elements(lists, codes).ok()?, base));
+        }
         // The tags and cells of routed rows, which are mostly zero.
         DataType::UInt32 => Vector::from_array(&cast(column, &DataType::Int64).ok()?),
         _ => Vector::from_array(column),
@@ -99,6 +112,9 @@ fn pack_codes<C: Code<Arrow: arrow::datatypes::ArrowDictionaryKeyType>>(
 }
 
 fn unpack_column(packed: &ArrayRef, data_type: &DataType, base: Option<i64>) -> Result<ArrayRef> {
+    if let Some(lists) = packed.as_list_opt() {
+        return replace_elements(lists, unpack_column(lists.values(), data_type, base)?);
+    }
     let coded_type = if *data_type == DataType::UInt32 { &DataType::Int64 } else { data_type };
     let values = match (packed.data_type(), base) {
         (DataType::Dictionary(_, value_type), None) => cast(packed, value_type)?,
@@ -115,6 +131,18 @@ fn add_base<C: Code>(codes: &ArrayRef, data_type: &DataType, base: i64) -> Resul
     let codes = codes.as_primitive::<C::Arrow>();
     let get_integer = move |code: C| base.wrapping_add_unsigned(code.widen());
     Ok(create_integer_array(data_type, codes.values(), codes.nulls().cloned(), get_integer)?)
+}
+
+/// Returns lists of the same lengths as `lists`, which are filled from the start of `elements`.
+fn replace_elements(lists: &ListArray, elements: ArrayRef) -> Result<ArrayRef> {
+    let (field, offsets, _, nulls) = lists.clone().into_parts();
+    let field = Arc::new(Field::clone(&field).with_data_type(elements.data_type().clone()));
+    Ok(Arc::new(ListArray::try_new(
+        field,
+        OffsetBuffer::from_lengths(offsets.lengths()),
+        elements,
+        nulls,
+    )?))
 }
 
 /// Returns `rows` with other `columns`, which may have other types.
@@ -147,6 +175,7 @@ mod tests {
         let types = [
             [Boolean, Int16, Int32, Int64, UInt32, UInt64, Float64, Date32, Utf8, Utf8View]
                 .to_vec(),
+            vec![DataType::new_list(Int64, true), DataType::new_list(Decimal128(12, 2), true)],
             vec![Decimal128(12, 2), Decimal128(38, 10), Time64(Microsecond)],
             [None, Some("+00:00".into())].map(|zone| Timestamp(Microsecond, zone)).to_vec(),
         ];

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use shoal_core::{AttemptId, QueryId};
 use shoal_planner::compact_batch;
 
-use crate::batches::concatenate_batches;
+use crate::batches::{concatenate_batches, measure_batch};
 use crate::message::create_format_error;
 use crate::output::{BucketRange, Output, OutputPart, Slice};
 use crate::packing::encode_page;
@@ -58,9 +58,9 @@ pub(crate) fn peek_query_id(request: &[u8]) -> Option<QueryId> {
 pub(crate) async fn serve_fetch(store: &QueryStore, request: &[u8]) -> Result<Bytes> {
     let request = postcard::from_bytes(request).map_err(create_format_error)?;
     let (batches, trailer) = read_page(store, request).await?;
-    let value_count: usize = batches.iter().map(|rows| rows.num_rows() * rows.num_columns()).sum();
+    let size_bytes: usize = batches.iter().map(measure_batch).sum();
     let encode = move || encode_page(concatenate_batches(&batches)?, &trailer);
-    run_blocking_if(value_count * size_of::<u128>() > MAX_INLINE_PAGE_BYTES, encode).await
+    run_blocking_if(size_bytes > MAX_INLINE_PAGE_BYTES, encode).await
 }
 
 /// Answers a request from this node's outputs.
@@ -156,7 +156,6 @@ mod tests {
     use arrow::array::StringViewArray;
 
     use super::*;
-    use crate::batches::measure_batch;
 
     #[test]
     fn merged_slices_do_not_keep_their_blocks() {

@@ -16,6 +16,7 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::sorts::sort::SortExec;
 use itertools::Itertools;
 use shoal_scan::{RowExpression, SegmentExpression, SegmentFilter};
+use shoal_vector::has_integer_form;
 
 use crate::join::{JoinTable, TableSpec};
 use crate::pipeline::{JoinParts, Pipeline, create_columns, substitute_columns};
@@ -23,6 +24,8 @@ use crate::{BuildSide, create_fallback_error};
 
 /// Sorting more rows would take long without yielding.
 const MAX_LIMIT: usize = 16 << 10;
+/// With more decimal places, everyday values exceed 64 bits.
+const MAX_CODED_SCALE: i8 = 10;
 
 pub(crate) struct Program<R = Root> {
     /// The conditions on the scan's columns alone.
@@ -266,9 +269,8 @@ impl Compiler<'_> {
         if let [argument] = &mut arguments[..]
             && function.fun().name() == "count"
             && !function.is_distinct()
-            && argument.data_type(input_schema)?.is_string()
+            && !is_usually_coded(&argument.data_type(input_schema)?)
         {
-            // Mostly distinct strings have no codes.
             *argument = filter_argument(lit(true), is_not_null(argument.clone())?)?;
         }
         if let [argument] = &arguments[..]
@@ -376,22 +378,30 @@ fn filter_argument(
     Ok(Arc::new(CaseExpr::try_new(None, vec![(condition, argument)], None)?))
 }
 
+/// Returns whether vectors of `data_type` hold integers or floats, unless a value is huge. Mostly
+/// distinct strings have no codes, and a quotient has so many decimal places that 1 exceeds 64 bits.
+fn is_usually_coded(data_type: &DataType) -> bool {
+    match *data_type {
+        DataType::Decimal128(_, scale) => scale <= MAX_CODED_SCALE,
+        _ => has_integer_form(data_type) || *data_type == DataType::Float64,
+    }
+}
+
 fn choose_native_function(
     function: &AggregateFunctionExpr,
     argument_type: &DataType,
     state_fields: &[FieldRef],
 ) -> Option<NativeFunction> {
-    use DataType::{Boolean, Date32, Decimal128, Float64, Int16, Int32, Int64, Timestamp, UInt64};
+    use DataType::{Decimal128, Float64, Int64, UInt64};
     let state_types: Vec<_> = state_fields.iter().map(|field| field.data_type()).collect();
-    let is_coded = matches!(
-        argument_type,
-        Boolean | Float64 | Int16 | Int32 | Int64 | Date32 | Timestamp(..) | Decimal128(..)
-    );
+    let is_coded = is_usually_coded(argument_type);
     Some(match (function.fun().name(), argument_type, &state_types[..]) {
         _ if function.is_distinct() => return None,
         ("count", _, [Int64]) if is_coded => NativeFunction::Count,
         ("sum", Int64, [Int64]) => NativeFunction::SumIntegers,
-        ("sum", Decimal128(_, scale), [Decimal128(_, sum_scale)]) if scale == sum_scale => {
+        ("sum", Decimal128(_, scale), [Decimal128(_, sum_scale)])
+            if is_coded && scale == sum_scale =>
+        {
             NativeFunction::SumIntegers
         }
         ("sum", Float64, [Float64]) => NativeFunction::SumFloats,

@@ -66,7 +66,7 @@ pub struct SplitOptions {
     /// The smallest estimated input of a shuffle that is sampled. One task handles less in about
     /// the time that the sample would take.
     pub min_sampled_bytes: u64,
-    /// The most estimated values of a percentile that are not divided into ranges.
+    /// The most estimated values of a percentile or a `DISTINCT` aggregate whose groups are not divided.
     pub max_undivided_value_count: u64,
     /// Which shuffles divide their hot keys.
     pub skew_handling: SkewHandling,

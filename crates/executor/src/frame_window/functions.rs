@@ -30,7 +30,7 @@ const FRAMELESS_FUNCTIONS: [&str; 8] =
 #[derive(Clone)]
 pub(super) enum Function {
     Frameless(Arc<dyn WindowExpr>),
-    Framed(FramedFunction),
+    Framed(Arc<FramedFunction>),
 }
 
 #[derive(Clone)]
@@ -87,9 +87,9 @@ impl Function {
             ("last_value", _) if get_builtin(call).is_some() => Kind::LastValue,
             _ => return None,
         };
-        let bounds = Bound::from_frame(call.get_window_frame())?;
+        let bounds = Bound::from_call(call.as_ref())?;
         let argument = call.expressions().into_iter().exactly_one().ok()?;
-        Some(Self::Framed(FramedFunction { kind, bounds, argument, filter, result_type }))
+        Some(Self::Framed(FramedFunction { kind, bounds, argument, filter, result_type }.into()))
     }
 
     pub(super) fn uses_frames(&self) -> bool {
@@ -101,7 +101,7 @@ impl Function {
     pub(super) fn evaluate(&self, rows: &RecordBatch, partitions: &Partitions) -> Option<ArrayRef> {
         match self {
             Self::Framed(function) => {
-                function.evaluate(rows, &partitions.list_frames(function.bounds))
+                function.evaluate(rows, &partitions.list_frames(&function.bounds, rows)?)
             }
             Self::Frameless(call) => {
                 let evaluate_partition = |range: &Range<usize>| {

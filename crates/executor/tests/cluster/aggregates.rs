@@ -100,6 +100,7 @@ async fn window_frames_of_many_partitions_match_datafusion() {
     let frames = [
         "",
         "order by k",
+        "order by k desc nulls last range between 2 preceding and 1 following",
         "order by k desc range between current row and unbounded following",
         "order by id rows between 3 preceding and 1 following",
         "order by id rows between 2 following and 5 following",
@@ -111,6 +112,18 @@ async fn window_frames_of_many_partitions_match_datafusion() {
         let calls = calls.map(|call| format!("{call} over w")).join(", ");
         let sql =
             format!("select id, {calls} from orders window w as (partition by {keys} {frame})");
+        cluster.check_strategies(&tables, &sql, false, &[SplitOptions::default()]).await;
+    }
+}
+
+#[tokio::test]
+async fn extrema_of_strings_with_common_prefixes_match_datafusion() {
+    let (tables, mut cluster) = (Tables::create_sample(), Cluster::start());
+    let text = "left('abcdefghijé' || id * 7 % 11 || 'klm' || id % 5, nullif(id % 19, 3)::int)";
+    for key in ["id % 2", "id % 100", "id"] {
+        let sql = format!(
+            "select {key}, min({text}), max({text}), min({text}) filter (where id % 19 > 10) from orders group by 1"
+        );
         cluster.check_strategies(&tables, &sql, false, &[SplitOptions::default()]).await;
     }
 }

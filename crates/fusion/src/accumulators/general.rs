@@ -1,15 +1,18 @@
 //! Feeds the selected rows to any of DataFusion's aggregates.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, UInt32Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::take_arrays;
+use arrow::datatypes::DataType;
 use datafusion::common::Result;
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 use datafusion::physical_expr::GroupsAccumulatorAdapter;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 
+use super::strings::StringExtrema;
 use super::{Assignment, SPARE_ENTRY_COUNT, create_list_accumulator};
 use crate::program::Operand;
 use crate::rows::Rows;
@@ -20,12 +23,31 @@ pub fn create_groups_accumulator(
 ) -> Result<Box<dyn GroupsAccumulator>> {
     if let Some(accumulator) = create_list_accumulator(function) {
         Ok(accumulator)
+    } else if let name @ ("min" | "max") = function.fun().name()
+        && *function.field().data_type() == DataType::Utf8View
+    {
+        Ok(Box::new(StringExtrema::new(if name == "min" {
+            Ordering::Less
+        } else {
+            Ordering::Greater
+        })))
     } else if function.groups_accumulator_supported() {
         function.create_groups_accumulator()
     } else {
         let function = function.clone();
         Ok(Box::new(GroupsAccumulatorAdapter::new(move || function.create_accumulator())))
     }
+}
+
+/// Returns the states of an empty `accumulator` in which each row is a group.
+pub(super) fn convert_rows_to_states(
+    mut accumulator: impl GroupsAccumulator,
+    arguments: &[ArrayRef],
+    filter: Option<&BooleanArray>,
+) -> Result<Vec<ArrayRef>> {
+    let groups = Vec::from_iter(0..arguments[0].len());
+    accumulator.update_batch(arguments, &groups, filter, groups.len())?;
+    accumulator.state(EmitTo::All)
 }
 
 pub(super) struct GeneralAccumulator<'a> {

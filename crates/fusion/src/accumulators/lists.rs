@@ -21,6 +21,7 @@ use shoal_vector::has_integer_form;
 use shoal_vector::loops::map_values;
 
 use super::deduplication::{Integer, remove_duplicates};
+use super::general::convert_rows_to_states;
 use crate::check_preemption;
 use crate::dictionary::Dictionary;
 
@@ -298,10 +299,7 @@ impl<T: Integer> GroupsAccumulator for ValueLists<T> {
         arguments: &[ArrayRef],
         filter: Option<&BooleanArray>,
     ) -> Result<Vec<ArrayRef>> {
-        let groups = Vec::from_iter(0..arguments[0].len());
-        let mut lists = Self::new(self.kind, &self.data_type);
-        lists.update_batch(arguments, &groups, filter, groups.len())?;
-        lists.state(EmitTo::All)
+        convert_rows_to_states(Self::new(self.kind, &self.data_type), arguments, filter)
     }
 
     fn state(&mut self, emit_to: EmitTo) -> Result<Vec<ArrayRef>> {

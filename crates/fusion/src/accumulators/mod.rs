@@ -6,6 +6,7 @@ mod deduplication;
 mod general;
 mod lists;
 mod native;
+mod strings;
 
 use std::borrow::Cow;
 use std::iter::zip;

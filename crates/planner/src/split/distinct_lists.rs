@@ -56,6 +56,14 @@ impl Splitter<'_> {
         } else if has_whole_groups(&input, keys) {
             return input.append(plan);
         }
+        let (rows, functions) = (aggregate.input(), aggregate.aggr_expr().iter());
+        let has_fixed_width = (functions
+            .filter(|it| it.is_distinct())
+            .flat_map(|it| it.expressions()))
+        .all(|argument| argument.data_type(&rows.schema()).is_ok_and(|it| has_integer_form(&it)));
+        if !keys.is_empty() && has_fixed_width && self.has_few_values(rows) {
+            return self.aggregate_in_two_phases(aggregate, input);
+        }
         let parts = Self::create_phases(aggregate, input, |states| {
             let plan =
                 self.add_exchange(states, Vec::new(), self.bucket_count, InputMode::Partitioned);

@@ -207,9 +207,9 @@ impl<'a> PercentileQuery<'a> {
 }
 
 impl Splitter<'_> {
-    /// Returns whether one task could collect the values of all rows of `input`. That is several
-    /// times cheaper than routing them.
-    fn has_few_values(&self, input: &PlanRef) -> bool {
+    /// Returns whether one task could collect the values of all rows of `input`. That is much
+    /// cheaper than dividing them.
+    pub(super) fn has_few_values(&self, input: &PlanRef) -> bool {
         self.options.skew_handling != SkewHandling::Forced
             && self.estimator.estimate_rows(input) < self.options.max_undivided_value_count as f64
     }
