@@ -70,5 +70,5 @@ The histogram is thus still eight times its roofline, the fixed cost of a query 
 
 ## What remains
 
-Stages that read a shuffle are not fused. Distinct counts shuffle every pair of group and value, and
-percentiles collect their values through DataFusion's `array_agg`.
+Stages that read a shuffle are not fused. [aggregation.md](aggregation.md) continues with those, with
+distinct counts and with percentiles.

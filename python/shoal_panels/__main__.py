@@ -44,7 +44,14 @@ def parse_arguments() -> argparse.Namespace:
         help="give the measured nodes disk caches below this directory, and evict their files "
         "from the kernel's page cache before each query",
     )
-    add("--outputs-by-threads", dest="outputs", type=int, nargs="+", metavar="THREADS", help="print the number and size of stage outputs for these threads a node, and exit")
+    add(
+        "--outputs-by-threads",
+        dest="outputs",
+        type=int,
+        nargs="+",
+        metavar="THREADS",
+        help="print the number and size of stage outputs for these threads a node, and exit",
+    )
     add("--changes", type=int, default=3, help="live changes before each round of --refresh")
     add("--warm-up-rounds", type=int, default=2, help="neither measured nor checked")
     add("--rounds", type=int, default=2, help="measured executions of each range")

@@ -129,7 +129,9 @@ class Engines:
             next(self._connections).execute(sql)
 
     def analyze_query(self, sql: str) -> str:
-        return "\n".join(line for (line,) in next(self._connections).execute(f"EXPLAIN ANALYZE {sql}"))
+        return "\n".join(
+            line for (line,) in next(self._connections).execute(f"EXPLAIN ANALYZE {sql}")
+        )
 
     def run_shoal(self, sql: str, expected: ExpectedResult, *, is_ordered: bool) -> Execution:
         """The wall time includes the comparison of the rows."""
