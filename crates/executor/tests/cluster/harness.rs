@@ -1,6 +1,7 @@
 //! A stand-in for the scheduler, which batches and places tasks at random.
 
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use arrow::ipc::reader::StreamReader;
@@ -33,6 +34,7 @@ use tempfile::TempDir;
 use crate::tables::Tables;
 
 const EXECUTOR_COUNT: usize = 3;
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) const QUERY_ID: QueryId = QueryId(1);
 
 /// The finished attempts of each stage so far.
@@ -221,8 +223,14 @@ impl Cluster {
             rows.extend(chunk_rows);
         }
         self.release_query();
+        // Another thread frees large outputs.
+        let deadline = Instant::now() + RELEASE_TIMEOUT;
         for executor in &self.executors {
-            assert_eq!((executor.get_reserved_bytes(), executor.get_spilled_bytes()), (0, 0));
+            let get_held_bytes = || (executor.get_reserved_bytes(), executor.get_spilled_bytes());
+            while get_held_bytes() != (0, 0) && Instant::now() < deadline {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+            assert_eq!(get_held_bytes(), (0, 0));
         }
         Ok(rows)
     }
