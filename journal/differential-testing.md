@@ -132,6 +132,7 @@ Five safeguards could at first be removed without failing a test. Two of them on
 | A window's input "does not satisfy order requirements" | A missing sort | After `k % 4 = k`, DataFusion rewrites `k` to `k % 4` once more at each look. Two earlier workarounds had fed its final check sorts that nothing needed. | The check never sees the plan, and a window gets a barrier. |
 | Two timeouts | Deep correlation | Cross products below joins on keys. Unnesting also left `a.k = o.k AND b.k = o.k` as a product of `a` and `b`, grouped by both keys. | Products move up, and the second condition becomes `a.k = b.k`. |
 | A timeout on 1,400 rows | A lost task | Concatenated slices of a string array list its buffers once for each slice, and every window and join of a chain multiplied the list. | Long lists are pruned between operators. |
+| A timeout on an ordered `array_agg` of a product, with batches of 13 rows | | A sort visits each input batch for each output batch, and the aggregate measures all its batches after each one. | Their inputs grow to 1/128 of the rows so far. |
 | A timeout with idle nodes, in about 1 of 60 runs with `duplicate-tasks` | A cancelled scan that still held a lock | Attempts share DataFusion's join builds as `futures::Shared`. One that is woken while another polls goes back to sleep, and the other was then cancelled. | An attempt that ends wakes the rest of its stage. None of 627 runs then hung. |
 
 Ignoring errors in estimates, which was the plan for the first, would have hidden a wrong answer. The generator saw only

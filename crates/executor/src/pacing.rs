@@ -13,11 +13,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
+use arrow::compute::concat_batches;
 use arrow::datatypes::SchemaRef;
 use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::TaskContext;
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::projection::ProjectionExec;
@@ -46,6 +48,9 @@ const WIDTH_MARGIN: usize = 8;
 /// A step has at least one row for this many earlier ones. A window copies all the rows that it
 /// holds in each step, so shorter steps would take no less time, and would shrink to one row.
 const EARLIER_ROWS_PER_STEP_ROW: usize = 128;
+/// Small batches are concatenated only until they reach either size.
+const MAX_COALESCED_ROW_COUNT: usize = 2048;
+const MAX_COALESCED_BYTES: usize = 1 << 20;
 
 /// The error with which an attempt ends in order to start again.
 #[derive(Debug, thiserror::Error)]
@@ -123,6 +128,8 @@ enum Consumer {
     Streaming,
     /// It keeps the batches, and would count the whole buffers of each slice.
     Sort,
+    /// It keeps the batches, and measures all of them after each one.
+    OrderedAggregate,
     /// It computes values of unbounded size for each row.
     Projection {
         batch_size: Arc<AtomicUsize>,
@@ -164,16 +171,20 @@ impl Consumer {
             Self::Projection { batch_size }
         } else if shoal_planner::is_full_sort(plan) {
             Self::Sort
+        } else if let Some(aggregate) = plan.downcast_ref::<AggregateExec>()
+            && aggregate.aggr_expr().iter().any(|function| !function.order_bys().is_empty())
+        {
+            Self::OrderedAggregate
         } else {
             Self::Streaming
         }
     }
 
-    fn get_max_step_row_count(&self) -> usize {
-        if let Self::Projection { batch_size } = self {
-            batch_size.load(Relaxed)
-        } else {
-            usize::MAX
+    fn get_max_step_row_count(&self, default_count: usize) -> usize {
+        match self {
+            Self::Projection { batch_size } => batch_size.load(Relaxed).min(default_count),
+            Self::OrderedAggregate => default_count.max(2 * MAX_COALESCED_ROW_COUNT),
+            _ => default_count,
         }
     }
 
@@ -184,7 +195,9 @@ impl Consumer {
     /// Fails if the consumer, whose batches have `row_count` rows, cannot hold such rows as `batch`.
     fn check_width(&self, batch: &RecordBatch, row_count: usize) -> Result<()> {
         let (batch_size, row_bytes) = match self {
-            Self::Streaming | Self::Sort | Self::Projection { .. } => return Ok(()),
+            Self::Streaming | Self::Sort | Self::OrderedAggregate | Self::Projection { .. } => {
+                return Ok(());
+            }
             Self::Filter { batch_size } => (batch_size, measure_batch(batch) / batch.num_rows()),
             Self::Repeater { batch_size, .. } => (batch_size, measure_widest_row(batch.columns())),
             Self::Unnest { batch_size, list_columns } => {
@@ -257,7 +270,7 @@ impl StreamOperator for Pace {
         let reader = PacedReader {
             pace: self.clone(),
             consumer_batch_size: context.session_config().batch_size(),
-            input: self.execute_input(&inputs[0], context)?,
+            input: self.execute_input(&inputs[0], context)?.fuse().boxed(),
             remainder: None,
             step_size: StepSize::default(),
             last_step: None,
@@ -290,29 +303,52 @@ struct PacedReader {
 }
 
 impl PacedReader {
+    /// A consumer whose time is quadratic in its number of batches gets ever larger ones.
+    async fn read_batch(&mut self) -> Result<Option<RecordBatch>> {
+        let min_row_count = match self.pace.consumer {
+            Consumer::Sort | Consumer::OrderedAggregate => {
+                self.passed_row_count / EARLIER_ROWS_PER_STEP_ROW
+            }
+            _ => return self.input.try_next().await,
+        };
+        let (mut batches, mut row_count, mut size_bytes) = (Vec::new(), 0, 0);
+        while let Some(batch) = self.input.try_next().await? {
+            row_count += batch.num_rows();
+            let is_enough = row_count >= min_row_count.min(MAX_COALESCED_ROW_COUNT);
+            size_bytes += if is_enough { 0 } else { measure_batch(&batch) };
+            batches.push(batch);
+            if is_enough || size_bytes >= MAX_COALESCED_BYTES {
+                break;
+            }
+        }
+        Ok(match &batches[..] {
+            [first, _, ..] => Some(concat_batches(first.schema_ref(), &batches)?),
+            _ => batches.pop(),
+        })
+    }
+
     async fn read_step(&mut self) -> Result<Option<RecordBatch>> {
-        let (consumer, step_size) = (&self.pace.consumer, &self.step_size);
         if let Some((row_count, start_time)) = self.last_step.take() {
             // Another attempt, with another compute time, may continue a shared build.
-            step_size.record_step(row_count, get_compute_time().saturating_sub(start_time));
-            self.pace.step_size.copy_from(step_size);
+            self.step_size.record_step(row_count, get_compute_time().saturating_sub(start_time));
+            self.pace.step_size.copy_from(&self.step_size);
             self.passed_row_count += row_count;
         }
         let mut batch = match self.remainder.take() {
             Some(batch) => batch,
-            None => match self.input.try_next().await? {
+            None => match self.read_batch().await? {
                 Some(batch) if batch.num_rows() > 0 => {
                     self.pace.limit_projection(&batch);
-                    consumer.check_width(&batch, self.consumer_batch_size)?;
+                    self.pace.consumer.check_width(&batch, self.consumer_batch_size)?;
                     prune_buffers(batch)?
                 }
                 empty => return Ok(empty),
             },
         };
         let min_row_count = self.passed_row_count / EARLIER_ROWS_PER_STEP_ROW;
-        let max_row_count = consumer.get_max_step_row_count().min(self.consumer_batch_size);
-        let row_count = step_size.get_row_count().max(min_row_count).min(max_row_count);
-        if batch.num_rows() > row_count && consumer.accepts_slices() {
+        let max_row_count = self.pace.consumer.get_max_step_row_count(self.consumer_batch_size);
+        let row_count = self.step_size.get_row_count().max(min_row_count).min(max_row_count);
+        if batch.num_rows() > row_count && self.pace.consumer.accepts_slices() {
             self.remainder = Some(batch.slice(row_count, batch.num_rows() - row_count));
             batch = batch.slice(0, row_count);
         }
