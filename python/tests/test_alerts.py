@@ -133,8 +133,7 @@ def observer(start_cluster, catalog, store, tmp_path) -> Iterator[Observer]:
     entries = [f"catalog.{key} = {json.dumps(value)}" for key, value in catalog.options.items()]
     (tmp_path / "shoal.toml").write_text("\n".join(entries))
     options = {"ledger_url": f"s3://ledger/{tmp_path.name}", "node_count": NODE_COUNT}
-    # On a loaded machine a slow node would forward queries, time out, and run them a second time.
-    options["node_arguments"] = [f"--config={tmp_path / 'shoal.toml'}", "--disable=avoidance"]
+    options["node_arguments"] = [f"--config={tmp_path / 'shoal.toml'}"]
     with (
         start_cluster(catalog.url, store=store, thread_count=1, **options) as cluster,
         run_browser() as browser,

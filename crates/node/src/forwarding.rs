@@ -5,6 +5,7 @@
 //! Such a node also asks a peer for the outcomes and result files that its clients wait for.
 
 use std::io::Cursor;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,7 +34,7 @@ use crate::control::ControlHandle;
 use crate::peer_requests::{RequestKind, send_request};
 use crate::service::NodeService;
 
-/// After this time the node plans the query itself. The peer may then run a second, unused copy.
+/// After this time the node plans the query itself. The accept record decides whose plan runs.
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// After this time the node also watches the query through the ledger, in case the peer is lost.
 const WATCH_DELAY: Duration = Duration::from_secs(1);
@@ -44,7 +45,7 @@ const REMEMBERED_QUERY_COUNT: usize = 4096;
 
 #[derive(Serialize, Deserialize)]
 enum Request {
-    Submit(EncodedRequest),
+    Submit(QueryId, EncodedRequest),
     WaitForOutcome(QueryId),
     ReadResultFile(ResultFile),
 }
@@ -87,20 +88,18 @@ impl Forwarder {
         Self { cluster, control, ledger, users, substitutes: Cache::new(REMEMBERED_QUERY_COUNT) }
     }
 
-    /// Returns a peer's answer to the submission, or `None` if this node must submit it.
-    pub(crate) async fn forward_query(&self, request: &QueryRequest) -> Result<Option<Progress>> {
+    /// Returns the peer that should run `request`, or `None` if this node must.
+    async fn choose_substitute(&self, request: &QueryRequest) -> Option<NodeId> {
         if self.control.state.borrow().is_available || !request.query.has_tables() {
-            return Ok(None);
+            return None;
         }
-        let Some(substitute) = self.find_substitute().await else { return Ok(None) };
-        let request = Request::Submit(EncodedRequest::new(request)?);
-        let progress = match timeout(SUBMIT_TIMEOUT, self.call_peer(substitute, &request)).await {
-            Ok(Ok(progress)) => progress,
-            Ok(Err(error)) if error.kind != ErrorKind::Unavailable => return Err(error),
-            Ok(Err(_)) | Err(_) => return Ok(None),
-        };
+        self.find_substitute().await
+    }
+
+    async fn forward_query(&self, substitute: NodeId, request: Request) -> Result<Progress> {
+        let progress = self.call_peer(substitute, &request).await?;
         metrics::counter!("shoal_queries_forwarded_total").increment(1);
-        Ok(Some(match progress {
+        Ok(match progress {
             EncodedProgress::Accepted { header, driver } => {
                 let header = QueryHeader::decode(&header)?;
                 self.substitutes.insert(header.query_id, substitute);
@@ -109,7 +108,7 @@ impl Forwarder {
             EncodedProgress::Finished(manifest) => {
                 Progress::Finished(Arc::new(Manifest::decode(&manifest)?))
             }
-        }))
+        })
     }
 
     /// Returns the committed outcome of any query, from its substitute if it was forwarded.
@@ -170,12 +169,34 @@ impl Forwarder {
 }
 
 impl NodeService {
+    /// Submits a query at a peer if this node is unavailable, and here if that peer fails or is late.
+    pub(crate) async fn submit_or_forward(&self, request: QueryRequest) -> Result<Progress> {
+        let Some(substitute) = self.forwarder.choose_substitute(&request).await else {
+            return self.submit_locally(request, None).await;
+        };
+        let query_id = QueryId(rand::random());
+        let submission = Request::Submit(query_id, EncodedRequest::new(&request)?);
+        let mut answer = pin!(self.forwarder.forward_query(substitute, submission));
+        let is_pending = match timeout(SUBMIT_TIMEOUT, &mut answer).await {
+            Ok(Err(error)) if error.kind == ErrorKind::Unavailable => false,
+            Ok(outcome) => return outcome,
+            Err(_) => true,
+        };
+        match self.submit_locally(request, Some(query_id)).await {
+            // The peer may have admitted the query that this node refuses.
+            Err(refusal) if is_pending && refusal.kind == ErrorKind::Busy => {
+                timeout(SUBMIT_TIMEOUT, answer).await.ok().and_then(Result::ok).ok_or(refusal)
+            }
+            outcome => outcome,
+        }
+    }
+
     /// Answers a peer's [`Forwarder`]. A query is never forwarded twice.
     pub(crate) async fn serve_forwarded(&self, request: &[u8]) -> Result<Bytes> {
         Ok(match decode_value(request)? {
-            Request::Submit(request) => {
+            Request::Submit(query_id, request) => {
                 let request = request.decode(&self.forwarder.users.load_full())?;
-                encode_value(&match self.submit_locally(request).await? {
+                encode_value(&match self.submit_locally(request, Some(query_id)).await? {
                     Progress::Accepted { header, driver } => {
                         EncodedProgress::Accepted { header: header.encode(), driver }
                     }

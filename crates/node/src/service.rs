@@ -171,10 +171,7 @@ impl NodeService {
             return Err(report_shutdown());
         }
         let keyed_query = request.idempotency_key.is_some().then(|| request.query.clone());
-        let progress = match self.forwarder.forward_query(&request).await? {
-            Some(progress) => progress,
-            None => self.submit_locally(request).await?,
-        };
+        let progress = self.submit_or_forward(request).await?;
         let header = progress.get_header();
         if keyed_query.is_some_and(|query| query.get_text() != header.sql) {
             let message = format!(
@@ -200,8 +197,13 @@ impl NodeService {
         })
     }
 
-    /// Admits and plans a query, and makes this node its driver.
-    pub(crate) async fn submit_locally(&self, request: QueryRequest) -> Result<Progress> {
+    /// Admits and plans a query, and makes this node its driver. Another node may submit
+    /// `forwarded_id` too; an idempotency key takes precedence over it.
+    pub(crate) async fn submit_locally(
+        &self,
+        request: QueryRequest,
+        forwarded_id: Option<QueryId>,
+    ) -> Result<Progress> {
         request.session.get_grants().check_workload_class(request.session.get_workload_class())?;
         let keyed_id = request
             .idempotency_key
@@ -215,7 +217,7 @@ impl NodeService {
         let session = &request.session;
         let (class, user) = (session.get_workload_class(), session.get_user().to_owned());
         let reservation = self.control.start_planning(AdmissionRequest { class, user }).await?;
-        let submission = self.plan_submission(request, keyed_id).await?;
+        let submission = self.plan_submission(request, keyed_id.or(forwarded_id)).await?;
         self.control.submit_query(submission, reservation).await
     }
 
