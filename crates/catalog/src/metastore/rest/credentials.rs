@@ -150,7 +150,7 @@ mod tests {
             ),
             ("gs", google("short")),
             ("gs://lake/", google("long")),
-            ("gs://imported/", google("other")),
+            ("gs://imported", google("other")),
         ];
         let actual =
             vended.prefixes.iter().filter_map(|(url, it)| Some((&**url, it.credentials.clone()?)));
