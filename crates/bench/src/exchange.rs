@@ -23,6 +23,8 @@ pub(crate) const RECORD_PATH: &str = "bench/requests.jsonl";
 const DOCUMENT_TIMEOUT: Duration = Duration::from_secs(2);
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(600);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The time in which a machine repeats a request whose reply was lost.
+pub(crate) const RETRY_PERIOD: Duration = DOCUMENT_TIMEOUT.saturating_add(POLL_INTERVAL);
 /// How long the stand-in may be unreachable once it has answered. It ends with the load driver.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long machines wait for each other to start, which includes generating the lake.

@@ -9,7 +9,7 @@ use shoal_lake::Lake;
 use tokio::time::{sleep, sleep_until};
 
 use crate::driver::StartTime;
-use crate::exchange::{Exchange, MachineState, RECORD_PATH, RunState};
+use crate::exchange::{Exchange, MachineState, RECORD_PATH, RETRY_PERIOD, RunState};
 use crate::host::{Host, HostUsage, assign_cpus};
 use crate::lake::copy_lake;
 use crate::launcher::Machine;
@@ -111,6 +111,8 @@ impl Run<'_> {
         }
         exchange.publish_run(RunState { start_micros, has_ended: true }).await?;
         let machines = exchange.wait_for_machines(count, |state| state.usage.is_some()).await?;
+        // The stand-in ends next, and a machine that still waits for its reply would fail.
+        sleep(RETRY_PERIOD).await;
         Ok((summary, machines.into_iter().filter_map(|state| state.usage).collect()))
     }
 
