@@ -35,7 +35,7 @@ pub(crate) struct AttemptReuse<'a> {
     task_lengths: Vec<usize>,
     /// The union of what the attempt's tasks have.
     indexed: TaskReuse,
-    /// The fragment's key and the results to publish under it.
+    /// The index key and the results to publish under it.
     publications: Option<(u128, Vec<UnitResult>)>,
 }
 
@@ -68,7 +68,8 @@ impl<'a> AttemptReuse<'a> {
         let options = ReuseOptions { fragment_key, query_id: self.assignment.query_id, mode };
         let ReusePlan { mut results, publications } =
             scan.plan_reuse(&self.executor.scan, options, &self.task_lengths);
-        self.publications = (!publications.is_empty()).then_some((fragment_key, publications));
+        self.publications =
+            (!publications.is_empty()).then(|| (scan.derive_index_key(fragment_key), publications));
         if let Some(rows) = self.indexed.rows.clone() {
             results.push(PartialResult::Cached(decode_page::<()>(rows)?.0.into()));
         }
@@ -82,12 +83,12 @@ impl<'a> AttemptReuse<'a> {
 
     /// Publishes in the background. Call it after the results have been read.
     pub(crate) fn start_publication(self) {
-        if let Some((fragment_key, units)) = self.publications
+        if let Some((index_key, units)) = self.publications
             && let Some(node_id) = self.indexed.index_node
             && let Some(peers) = self.executor.index_peers.get().cloned()
         {
             let context = Arc::clone(&self.executor.scan);
-            let fragment = (fragment_key, self.assignment.fragment.clone());
+            let fragment = (index_key, self.assignment.fragment.clone());
             tokio::spawn(async move {
                 let results = units.iter().filter_map(|unit| unit.read_result(&context)).collect();
                 if let Err(error) = publish_results(&*peers, node_id, fragment, results).await {

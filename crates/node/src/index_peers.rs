@@ -22,9 +22,9 @@ pub(crate) struct IndexClient {
 #[async_trait]
 impl IndexPeers for IndexClient {
     /// They are the top two members by rendezvous hash.
-    fn list_index_nodes(&self, fragment_key: u128) -> Vec<NodeId> {
+    fn list_index_nodes(&self, index_key: u128) -> Vec<NodeId> {
         let mut node_ids = Vec::from_iter(self.cluster.list_members().iter().map(|it| it.id));
-        node_ids.sort_by_cached_key(|id| xxh3_64_with_seed(&fragment_key.to_le_bytes(), id.0));
+        node_ids.sort_by_cached_key(|id| xxh3_64_with_seed(&index_key.to_le_bytes(), id.0));
         node_ids.iter().rev().take(2).copied().collect()
     }
 

@@ -16,8 +16,8 @@ use crate::{PlanRef, StagedPlan};
 pub struct CacheableScan {
     /// The stage.
     pub stage: StageIndex,
-    /// Its cache key.
-    pub fragment_key: u128,
+    /// See [`shoal_scan::TableScanExec::derive_index_key`].
+    pub index_key: u128,
     /// All the rows that its tasks would read.
     pub scope: ScanScope,
 }
@@ -44,9 +44,10 @@ impl StagedPlan {
             };
             let splits = list_scans(scans.first()?).next()?.get_splits();
             let plan = declare_ranges(fragment.plan.clone()).ok()?;
-            let scope =
-                list_scans(&plan).find(|it| it.get_splits().is_empty())?.describe_scope(splits);
-            (!splits.is_empty()).then_some(CacheableScan { stage, fragment_key, scope })
+            let scan = list_scans(&plan).find(|it| it.get_splits().is_empty())?;
+            let (index_key, scope) =
+                (scan.derive_index_key(fragment_key), scan.describe_scope(splits));
+            (!splits.is_empty()).then_some(CacheableScan { stage, index_key, scope })
         })
     }
 }

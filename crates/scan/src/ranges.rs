@@ -164,6 +164,11 @@ enum Coverage {
 }
 
 impl ColumnRange {
+    /// Returns whether the column may hold times or IDs, so that a refresh moves the range.
+    pub(crate) fn can_slide(&self, spec: &ScanSpec) -> bool {
+        !spec.schema.field(self.column_index).data_type().is_decimal()
+    }
+
     /// Returns whether the statistics of a row group allow it to have rows in range.
     pub(crate) fn may_match(
         &self,

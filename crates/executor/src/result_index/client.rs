@@ -24,15 +24,15 @@ impl ResultIndex {
         user: UserKey,
     ) -> ReusedResults {
         let lookups = plan.list_cacheable_scans().map(async |it| {
-            let CacheableScan { stage, fragment_key, scope: scan } = it;
+            let CacheableScan { stage, index_key, scope: scan } = it;
             let operation = Operation::LookUp { scan, class, user };
-            Some((stage, self.look_up_scan(Request { fragment_key, operation }).await?))
+            Some((stage, self.look_up_scan(Request { index_key, operation }).await?))
         });
         join_all(Vec::from_iter(lookups)).await.into_iter().flatten().collect()
     }
 
     async fn look_up_scan(&self, request: Request) -> Option<IndexedResults> {
-        let index_node = self.choose_index_node(request.fragment_key).await?;
+        let index_node = self.choose_index_node(request.index_key).await?;
         let response = send_request(&*self.peers, index_node, &[], request);
         let Ok(Ok(response)) = timeout(LOOKUP_TIMEOUT, response).await else {
             self.suspects.lock().insert(index_node, Instant::now() + SUSPICION_PERIOD);
@@ -55,8 +55,8 @@ impl ResultIndex {
         }
     }
 
-    async fn choose_index_node(&self, fragment_key: u128) -> Option<NodeId> {
-        for node_id in self.peers.list_index_nodes(fragment_key) {
+    async fn choose_index_node(&self, index_key: u128) -> Option<NodeId> {
+        for node_id in self.peers.list_index_nodes(index_key) {
             if !self.is_suspected(node_id) && self.peers.is_eligible(node_id).await {
                 return Some(node_id);
             }

@@ -1,6 +1,6 @@
 //! The protocol of the result index, which lets a refresh create tasks only for its new data.
 //!
-//! Each fragment key has a *primary* and a *backup* node. A driver looks its scan up at the primary,
+//! Each index key has a *primary* and a *backup* node. A driver looks its scan up at the primary,
 //! and embeds the merged rows in one task, so the query needs that node no further and survives a
 //! takeover. Workers publish the results of the remaining tasks there. The primary replicates what
 //! queries use to the backup.
@@ -39,8 +39,8 @@ const MERGE_TIMEOUT: Duration = Duration::from_millis(200);
 /// Finds and reaches the nodes that hold the result index.
 #[async_trait]
 pub trait IndexPeers: Send + Sync {
-    /// Returns the primary and, if there is another member, the backup of `fragment_key`.
-    fn list_index_nodes(&self, fragment_key: u128) -> Vec<NodeId>;
+    /// Returns the primary and, if there is another member, the backup of `index_key`.
+    fn list_index_nodes(&self, index_key: u128) -> Vec<NodeId>;
 
     /// Returns whether queries may wait for `node_id`: it is not known to be slow or silent.
     async fn is_eligible(&self, node_id: NodeId) -> bool;
@@ -66,7 +66,7 @@ pub struct ResultIndex {
 /// The trailer of a page.
 #[derive(Serialize, Deserialize)]
 struct Request {
-    fragment_key: u128,
+    index_key: u128,
     operation: Operation,
 }
 
@@ -105,7 +105,7 @@ impl ResultIndex {
 pub(crate) async fn publish_results(
     peers: &dyn IndexPeers,
     node_id: NodeId,
-    (fragment_key, fragment): (u128, Bytes),
+    (index_key, fragment): (u128, Bytes),
     results: Vec<ScopedResult>,
 ) -> Result<()> {
     let mut remaining = results.into_iter();
@@ -116,7 +116,7 @@ pub(crate) async fn publish_results(
         {
             let size_bytes: usize = rows.iter().map(measure_batch).sum();
             if size_bytes > MAX_EMBEDDED_BYTES {
-                let request = Request { fragment_key, operation: Operation::Exclude };
+                let request = Request { index_key, operation: Operation::Exclude };
                 return send_request(peers, node_id, &[], request).await.map(drop);
             }
             total_bytes += size_bytes;
@@ -127,7 +127,7 @@ pub(crate) async fn publish_results(
             return Ok(());
         }
         let operation = Operation::Publish { fragment: fragment.clone(), results };
-        send_request(peers, node_id, &batches, Request { fragment_key, operation }).await?;
+        send_request(peers, node_id, &batches, Request { index_key, operation }).await?;
     }
 }
 

@@ -38,8 +38,8 @@ impl ResultIndex {
     pub async fn run_replication(self: Arc<Self>) {
         loop {
             sleep(CHECK_INTERVAL).await;
-            let replicate = async |(fragment_key, period_start, node_id)| {
-                let transfer = self.replicate_results(fragment_key, period_start, node_id);
+            let replicate = async |(index_key, period_start, node_id)| {
+                let transfer = self.replicate_results(index_key, period_start, node_id);
                 // The next period repeats a failed transfer.
                 _ = timeout(TRANSFER_TIMEOUT, transfer).await;
             };
@@ -48,8 +48,8 @@ impl ResultIndex {
         }
     }
 
-    pub(super) fn record_hit(&self, fragment_key: u128, started_at: Instant) {
-        self.update_state(fragment_key, started_at, |state| {
+    pub(super) fn record_hit(&self, index_key: u128, started_at: Instant) {
+        self.update_state(index_key, started_at, |state| {
             if state.period_start <= state.replicated_at {
                 state.period_start = started_at;
             }
@@ -57,24 +57,24 @@ impl ResultIndex {
     }
 
     /// A node that has only received results passes them on when the members change.
-    pub(super) fn record_renewal(&self, fragment_key: u128) {
-        let (now, node_ids) = (Instant::now(), self.peers.list_index_nodes(fragment_key));
-        self.update_state(fragment_key, now, |state| {
+    pub(super) fn record_renewal(&self, index_key: u128) {
+        let (now, node_ids) = (Instant::now(), self.peers.list_index_nodes(index_key));
+        self.update_state(index_key, now, |state| {
             *state = ReplicationState { period_start: now, replicated_at: now, node_ids };
         });
     }
 
     fn update_state(
         &self,
-        fragment_key: u128,
+        index_key: u128,
         now: Instant,
         update: impl FnOnce(&mut ReplicationState),
     ) {
         let mut states = self.replications.lock();
-        if states.len() < MAX_REPLICATED_FRAGMENTS || states.contains_key(&fragment_key) {
+        if states.len() < MAX_REPLICATED_FRAGMENTS || states.contains_key(&index_key) {
             let initial =
                 ReplicationState { period_start: now, replicated_at: now, node_ids: Vec::new() };
-            update(states.entry(fragment_key).or_insert(initial));
+            update(states.entry(index_key).or_insert(initial));
         }
     }
 
@@ -82,13 +82,13 @@ impl ResultIndex {
         let (mut states, mut transfers) = (self.replications.lock(), Vec::new());
         let now = Instant::now();
         states.retain(|_, state| now - state.period_start < IDLE_TIMEOUT);
-        for (&fragment_key, state) in states.iter_mut() {
-            let node_ids = self.peers.list_index_nodes(fragment_key);
+        for (&index_key, state) in states.iter_mut() {
+            let node_ids = self.peers.list_index_nodes(index_key);
             let is_due = state.period_start > state.replicated_at
                 && now - state.replicated_at >= REPLICATION_INTERVAL;
             if is_due || node_ids != state.node_ids {
                 let peers = node_ids.iter().filter(|&&id| id != self.executor.node_id);
-                transfers.extend(peers.map(|&id| (fragment_key, state.period_start, id)));
+                transfers.extend(peers.map(|&id| (index_key, state.period_start, id)));
                 (state.replicated_at, state.node_ids) = (now, node_ids);
             }
         }
@@ -97,18 +97,18 @@ impl ResultIndex {
 
     async fn replicate_results(
         &self,
-        fragment_key: u128,
+        index_key: u128,
         period_start: Instant,
         node_id: NodeId,
     ) -> Result<()> {
-        let used = self.executor.scan.list_used_results(fragment_key, period_start);
+        let used = self.executor.scan.list_used_results(index_key, period_start);
         let Some((fragment, mut results)) = used else { return Ok(()) };
         let operation = Operation::Renew(results.iter().map(|(key, _)| *key).collect());
-        let request = Request { fragment_key, operation };
+        let request = Request { index_key, operation };
         let (_, missing_keys): (_, FxHashSet<u128>) =
             decode_message(send_request(&*self.peers, node_id, &[], request).await?)?;
         results.retain(|(key, _)| missing_keys.contains(key));
         let results = results.into_iter().map(|(_, result)| result).collect();
-        publish_results(&*self.peers, node_id, (fragment_key, fragment), results).await
+        publish_results(&*self.peers, node_id, (index_key, fragment), results).await
     }
 }

@@ -32,43 +32,43 @@ impl ResultIndex {
     }
 
     async fn handle_request(&self, request: Bytes) -> Result<Bytes> {
-        let (rows, Request { fragment_key, operation }) = decode_page(request)?;
+        let (rows, Request { index_key, operation }) = decode_page(request)?;
         let context = &self.executor.scan;
         match operation {
             Operation::LookUp { scan, class, user } => {
-                let response = self.serve_lookup(fragment_key, scan, class, user).await;
+                let response = self.serve_lookup(index_key, scan, class, user).await;
                 return encode_message([], &response);
             }
             Operation::Renew(keys) => {
-                self.record_renewal(fragment_key);
-                return encode_message([], &context.renew_results(fragment_key, keys));
+                self.record_renewal(index_key);
+                return encode_message([], &context.renew_results(index_key, keys));
             }
             Operation::Publish { fragment, results } => {
                 counter!("shoal_result_index_received_total").increment(results.len() as u64);
-                context.index_results(fragment_key, fragment, divide_rows(rows.first(), results)?);
+                context.index_results(index_key, fragment, divide_rows(rows.first(), results)?);
             }
-            Operation::Exclude => context.exclude_from_index(fragment_key),
+            Operation::Exclude => context.exclude_from_index(index_key),
         }
         Ok(Bytes::new())
     }
 
     async fn serve_lookup(
         &self,
-        fragment_key: u128,
+        index_key: u128,
         scan: ScanScope,
         class: WorkloadClass,
         user: UserKey,
     ) -> LookupResponse {
         let (executor, started_at) = (Arc::clone(&self.executor), Instant::now());
-        match executor.scan.look_up_results(fragment_key, &scan) {
+        match executor.scan.look_up_results(index_key, &scan) {
             IndexLookup::Miss => LookupResponse::Miss,
             IndexLookup::Excluded => LookupResponse::Declined,
             IndexLookup::Hit { fragment, is_covered, results } => {
-                self.record_hit(fragment_key, started_at);
+                self.record_hit(index_key, started_at);
                 let merge = tokio::spawn(async move {
                     let batches = merge_results(&executor, &fragment, results, class, user).await?;
                     if batches.iter().map(measure_batch).sum::<usize>() > MAX_EMBEDDED_BYTES {
-                        executor.scan.exclude_from_index(fragment_key);
+                        executor.scan.exclude_from_index(index_key);
                         return Ok(None);
                     }
                     encode_page(concatenate_batches(&batches)?, &()).map(Some)

@@ -48,7 +48,7 @@ pub enum IndexLookup {
     },
 }
 
-/// The part of the index that belongs to one fragment key. It is one entry of the memory cache.
+/// The part of the index that belongs to one index key. It is one entry of the memory cache.
 #[derive(Default)]
 pub(crate) struct FragmentIndex {
     fragment: Bytes,
@@ -82,8 +82,8 @@ impl FragmentIndex {
 
 impl ScanContext {
     /// Returns the indexed results of the fragment that are valid for `scan`.
-    pub fn look_up_results(&self, fragment_key: u128, scan: &ScanScope) -> IndexLookup {
-        let Some(index) = self.cache.get_index(fragment_key) else { return IndexLookup::Miss };
+    pub fn look_up_results(&self, index_key: u128, scan: &ScanScope) -> IndexLookup {
+        let Some(index) = self.cache.get_index(index_key) else { return IndexLookup::Miss };
         let mut index = index.lock();
         if index.is_excluded() {
             return IndexLookup::Excluded;
@@ -102,8 +102,8 @@ impl ScanContext {
     }
 
     /// Adds `results` of the encoded `fragment` to the index.
-    pub fn index_results(&self, fragment_key: u128, fragment: Bytes, results: Vec<ScopedResult>) {
-        self.update_index(fragment_key, |index| {
+    pub fn index_results(&self, index_key: u128, fragment: Bytes, results: Vec<ScopedResult>) {
+        self.update_index(index_key, |index| {
             if index.is_excluded() {
                 return;
             }
@@ -111,7 +111,7 @@ impl ScanContext {
             let mut keys = FxHashSet::from_iter(index.entries.iter().map(|entry| entry.key));
             let used_at = Instant::now();
             for result in results {
-                let key = compute_hash((fragment_key, &result.scope));
+                let key = compute_hash((index_key, &result.scope));
                 let memory_bytes = RESULT_OVERHEAD_BYTES
                     + result.scope.get_memory_bytes()
                     + measure_result(&result.rows);
@@ -130,25 +130,25 @@ impl ScanContext {
     }
 
     /// Drops the fragment's results from the index, and refuses new ones for some time.
-    pub fn exclude_from_index(&self, fragment_key: u128) {
-        self.update_index(fragment_key, FragmentIndex::exclude_fragment);
+    pub fn exclude_from_index(&self, index_key: u128) {
+        self.update_index(index_key, FragmentIndex::exclude_fragment);
     }
 
     /// Returns the encoded fragment, and the results that were used after `start`, with their keys.
     pub fn list_used_results(
         &self,
-        fragment_key: u128,
+        index_key: u128,
         start: Instant,
     ) -> Option<(Bytes, Vec<(u128, ScopedResult)>)> {
-        let index = self.cache.get_index(fragment_key)?;
+        let index = self.cache.get_index(index_key)?;
         let index = index.lock();
         let used = index.entries.iter().filter(|entry| entry.used_at >= start);
         Some((index.fragment.clone(), used.map(|it| (it.key, it.result.clone())).collect()))
     }
 
     /// Marks the results with `keys` as used, and returns those of `keys` that the index lacks.
-    pub fn renew_results(&self, fragment_key: u128, mut keys: FxHashSet<u128>) -> FxHashSet<u128> {
-        if let Some(index) = self.cache.get_index(fragment_key) {
+    pub fn renew_results(&self, index_key: u128, mut keys: FxHashSet<u128>) -> FxHashSet<u128> {
+        if let Some(index) = self.cache.get_index(index_key) {
             let (mut index, now) = (index.lock(), Instant::now());
             for entry in index.entries.iter_mut().filter(|entry| keys.remove(&entry.key)) {
                 entry.used_at = now;
@@ -157,10 +157,10 @@ impl ScanContext {
         keys
     }
 
-    fn update_index(&self, fragment_key: u128, update: impl FnOnce(&mut FragmentIndex)) {
-        let shared = self.cache.get_or_create_index(fragment_key);
+    fn update_index(&self, index_key: u128, update: impl FnOnce(&mut FragmentIndex)) {
+        let shared = self.cache.get_or_create_index(index_key);
         let mut index = shared.lock();
         update(&mut index);
-        self.cache.insert_index(fragment_key, Arc::clone(&shared), index.get_memory_bytes());
+        self.cache.insert_index(index_key, Arc::clone(&shared), index.get_memory_bytes());
     }
 }

@@ -179,6 +179,9 @@ impl TableScanExec {
         let ReuseOptions { fragment_key, query_id, mode } = options;
         let is_refresh = mode == ReuseMode::Published { is_refresh: true };
         let is_recurring = context.history.record_signature(fragment_key, query_id) || is_refresh;
+        let is_published = matches!(mode, ReuseMode::Published { .. })
+            && (is_refresh
+                || context.history.record_signature(self.derive_index_key(fragment_key), query_id));
         let scan = &self.with_fragment_key(is_recurring.then_some(fragment_key));
         let mut builder = UnitBuilder::new(context, self.get_shared_scan(), options);
         let mut remaining = self.get_splits();
@@ -194,7 +197,7 @@ impl TableScanExec {
                 other_units.extend(units);
                 continue;
             }
-            if let ReuseMode::Published { .. } = mode {
+            if is_published {
                 let whole =
                     units.iter().filter(|it| it.splits.iter().all(|it| it.restriction.is_none()));
                 plan.publications.extend(

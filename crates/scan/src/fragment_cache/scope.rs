@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::units::{find_footer, hash_split};
+use crate::cache::compute_hash;
 use crate::loader::SharedScan;
 use crate::ranges::{ColumnRange, contains_range};
 use crate::{ScanContext, Split, TableScanExec};
@@ -34,6 +35,14 @@ enum RangeCondition {
 }
 
 impl TableScanExec {
+    /// Returns the key under which the result index holds this scan's results. It adds the ranges of
+    /// decimals, which do not slide, so that dashboards that differ only in those share no entry.
+    pub fn derive_index_key(&self, fragment_key: u128) -> u128 {
+        let scan = self.get_shared_scan();
+        let ranges = scan.ranges.iter().filter(|range| !range.can_slide(&scan.spec));
+        compute_hash((Vec::from_iter(ranges), fragment_key))
+    }
+
     /// Returns the scope of this scan over `splits`. Its ranges must have been
     /// [declared](crate::declare_ranges).
     pub fn describe_scope(&self, splits: &[Split]) -> ScanScope {

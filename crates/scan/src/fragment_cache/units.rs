@@ -101,7 +101,7 @@ impl<'a> UnitBuilder<'a> {
         index: usize,
     ) -> Option<Vec<(Option<u128>, Cow<'a, Split>)>> {
         let range = ranges[index];
-        if self.scan.spec.schema.field(range.column_index).data_type().is_decimal() {
+        if !range.can_slide(&self.scan.spec) {
             return None;
         }
         let (mut min, mut max) = (i64::MAX, i64::MIN);
