@@ -105,6 +105,21 @@ a blocking thread for each entry. That variant was not built. The log is append-
 memory and a checksum, and one job reads up to 2 MiB of entries. Vectors are copied out of the read
 buffer: slices of it would each report the whole buffer's size to DataFusion's memory pool.
 
+### Reads that reach the disk
+
+With the files evicted from the page cache before each query, eight cheap panels on two nodes with 40 MiB
+caches cost **7.2 times** the CPU of the same panels in memory. The earlier 2 to 2.7 had hidden the kernel's work.
+
+| Change | Without | With |
+|---|---|---|
+| `O_DIRECT`: the kernel's share in the reader threads | 44% | 15% |
+| The same, CPU ms in one paired run with 60 MiB caches, whose builds differ in other ways too | 353 | 334 |
+
+So the target of 2 is missed by far for cheap panels. They read 25 bytes a row, and their warm form takes a few
+nanoseconds a row. Of what remains, 36% is computation, mostly of derived columns such as time buckets, which
+only memory holds. Validating strings takes 5%, and checksums 3%. These scans also sent 45 requests a query to
+the store, although nearly every column was on disk. They asked for page indexes first, and no longer do.
+
 ## Selective scans
 
 `SELECT *` of one row, on a cold node. The first three tables have ten files of 600,000 rows.
@@ -117,10 +132,15 @@ buffer: slices of it would each report the whole buffer's size to DataFusion's m
 | Filter columns first, alone | The same; 30 files without indexes | 5,854, 5,009, 4,982; 661 | 1,357, 1,126, 1,118; 115 |
 
 Part of a column cannot be cached, so a dashboard that always read pages would wait for the store at
-every refresh. Only the first request for a row group reads pages.
+every refresh. Only the first request for a row group reads pages, unless its chunks are too large for the
+caches. Selected pages are decoded directly too.
+
+Without caches, 14 cheap panels cost 1.57 times DuckDB's CPU on local files before those two changes. zstd took
+over a quarter of that, and receiving from the store about a sixth.
 
 ## What remains
 
 Claiming batches by file across the queries of a refresh would approach the last column of the
-roofline. Footers should outlive vectors in a very small cache. Page selection takes one span from the
+roofline. Derived columns should be on disk too, and the files of a compaction loaded before a query asks.
+Footers should outlive vectors in a very small cache. Page selection takes one span from the
 first match to the last, and uses no string bounds.

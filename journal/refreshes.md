@@ -46,12 +46,57 @@ not grouped, because a costly operator over few files needs the tasks.
 A node is merged only when the same units are asked for twice. Merging at once would redo the path to the
 newest group at every commit.
 
-**Not built:** merged results at the driver, so that unchanged partitions create no task. Any node may drive
-a refresh, so each would need its own copy, and would warm up only after as many refreshes as there are
-nodes. Also not built: a plan cache, sharing identical concurrent queries, and incremental joins of two large
-tables.
+## The result index
+
+A cached refresh still ran a task for every file group, on every node. The options for removing those:
+
+| Option | Verdict |
+|---|---|
+| Merged results at each driver | Any node may drive a refresh, so the caches would fill only after as many refreshes as there are nodes |
+| One large task for all old files, placed where their result is | If that node is lost, one thread reads the whole range from the store |
+| Forwarding each query to a node chosen by its SQL | Every never-repeating query would pay for the hop, and sliding bounds cannot be told from other literals before planning |
+| **One node for each fragment holds the results, and the driver embeds them in the graph** | One request for each cacheable stage. The scheduler, the ledger's format and takeover are unchanged |
+
+The index node opens no file. Each result carries its splits' hashes and, for each range, either the bounds of
+its data or the exact range. So a group that grows needs only its new files computed.
+
+Covered files are no longer read, so their columns may be evicted. That is why the results have a backup:
+without one, replacing a node would make its share of the dashboards start cold.
+
+Each row is one run on a machine that others kept busy. CPU times are a guide; the counts are exact.
+
+| Load | Change | Without | With |
+|---|---|---|---|
+| Twelve cheap panels of the mixed benchmark, six nodes, both builds in turn | The index alone | 57 ms | 53 ms, and 2% to 3% of the rows of a never-repeating query |
+| The first benchmark on 1,750 small files, three nodes, 1,000 queries a minute | The index, with the interiors below and a longer purge delay in the allocator | 40 ms, 119 tasks, 1,054,000 rows | 34 ms, 51 tasks with the buckets, 193,000 rows |
+| Never-repeating cheap panels, `shoal.fragment_cache` off and on in turn | The whole fragment cache, with its lookups | 47 ms | 3% more by medians, 7% by means |
+
+The gain is small because a quarter of such a refresh is computation. The rest is planning, decoding fragments
+(7%), mostly empty buckets, polling tables and probes. A cheap panel cannot reach a quarter of its
+never-repeating cost until those shrink, or its range is several times as large.
+
+Dashboards that differ only in a range of decimals have one fragment key. At first they shared one entry of
+the index, and with it one node and one memory limit. The index key now includes those ranges.
+
+## Interiors instead of segments
+
+Classifying segments by their bounds helped only sorted files whose column was cached, and the key changed
+whenever a bound crossed a segment. Now the range is rounded inwards to a power of two, and the split is read
+once for that interior and once for each edge. The gain was not measured apart. The mixed lake's files are
+sorted, and its refreshes read no fewer rows than before. A test shows the hits on a shuffled file.
+
+## Not built
+
+Ten panels with large intermediate results or changing joins cost 0.64 to 0.99 of their never-repeating form.
+
+- **Incremental joins of facts.** Deletes hit one of eight days in most refreshes, so results would have to be
+  kept for each pair of partitions, by a join that carries both. My estimate was a gain of 2 to 3 on two templates.
+- **Stages after a shuffle.** One new file changes nearly every bucket, so content keys would never recur.
+- **Keys from the rows of a broadcast input,** which would cover a join with a top-5 subquery.
+- **Running identical concurrent queries once,** and a plan cache.
 
 ## Wrong guesses
 
 - I expected the edges to be negligible. With a file for each day, a range of one day is all edge.
 - I expected the cost for each file to limit a cached refresh. The fixed cost of a query does.
+- I expected that removing most tasks would halve a refresh on six nodes. It saved 6%.
