@@ -22,11 +22,11 @@ shipments, and TPC-H is at scale factor 5. [docs/measurements/benchmarks.md](../
 | Option | Verdict |
 |---|---|
 | Keep DataFusion's, with a floor on selectivity | It has no counts of keys, which ordering joins needs |
-| Choose broadcast or shuffle at run time | Not built. The graph is fixed at the accept, so both plans would have to be in it, and the tasks of the one not chosen would still be leased |
 | Estimates that err upwards, and a Bloom filter that makes a needless shuffle cheap | Chosen |
 
 It does not bound a wrong plan. An equality on the hot shipper keeps 30% and is estimated at 10%, and
-TPC-H 21 broadcasts 3.7 million rows that were estimated at 750,000.
+TPC-H 21 broadcast 3.7 million rows that were estimated at 750,000. [join-execution.md](join-execution.md)
+adds choices at run time.
 
 ## Each step
 
@@ -56,8 +56,3 @@ Skipping by key range has no figure: every template filters both facts by date.
 - **A purge delay of 10 s in the allocator,** against 1 s, saved a quarter of the page faults and 0 to 12% of
   CPU on four queries, in two alternating pairs, and kept 130 MiB more on each node. It stays at 1 s: a node
   that nears its limit moves to the slower compact heap for good.
-
-## What is left
-
-A shuffled join of two facts is still over ten times its roofline. DataFusion's hash table is a sixth of it,
-the kernel a quarter, and most of the rest is copies between Arrow arrays.

@@ -10,11 +10,13 @@ use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryConsumer;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use shoal_core::check_preemption;
 use shoal_fusion::{BuildSide, FusedPipeline};
 use shoal_planner::{BatchStream, OperatorExec, PlanRef, StreamOperator};
 use shoal_scan::{ScanContext, TableScanExec};
 use tokio::sync::OnceCell;
 
+use crate::wrap_error;
 use crate::yielding::yield_between_batches;
 
 /// What the attempts of a stage share on a node.
@@ -45,17 +47,17 @@ impl FusedStage {
         scan: &TableScanExec,
         scan_context: &Arc<ScanContext>,
         context: &Arc<TaskContext>,
-    ) -> Option<Vec<RecordBatch>> {
+    ) -> Result<Option<Vec<RecordBatch>>> {
         let prepare = async || {
             self.check(
                 FusedPipeline::prepare(&self.plan, &self.builds, scan.get_fragment_key(), context)
                     .await,
             )
         };
-        let fused = self.fused.get_or_init(prepare).await.as_ref()?;
-        if self.has_declined.load(Ordering::Relaxed) {
-            return None;
-        }
+        let fused = self.fused.get_or_try_init(prepare).await?.as_ref();
+        let Some(fused) = fused.filter(|_| !self.has_declined.load(Ordering::Relaxed)) else {
+            return Ok(None);
+        };
 
         let segments = scan.read_segments(Arc::clone(scan_context));
         let segments = segments.map_err(|error| DataFusionError::External(error.into()));
@@ -65,12 +67,14 @@ impl FusedStage {
         )
     }
 
-    fn check<T>(&self, outcome: Result<T>) -> Option<T> {
+    /// Fails only if the attempt was cancelled, which is no reason for the others to give up.
+    fn check<T>(&self, outcome: Result<T>) -> Result<Option<T>> {
+        check_preemption().map_err(wrap_error)?;
         let record_decline = |cause: &DataFusionError| {
             tracing::debug!(%cause, "a stage is not fused");
             self.has_declined.store(true, Ordering::Relaxed);
         };
-        outcome.inspect_err(record_decline).ok()
+        Ok(outcome.inspect_err(record_decline).ok())
     }
 }
 
@@ -85,7 +89,7 @@ impl FusedAttempt {
     async fn start(self, context: Arc<TaskContext>) -> Result<BatchStream> {
         let scan_context = ScanContext::find(&context)?;
         let scan = self.scan.downcast_ref().expect("the leaf of a fusible stage is a scan");
-        let rows = self.stage.run(scan, &scan_context, &context).await;
+        let rows = self.stage.run(scan, &scan_context, &context).await?;
         scan_context.record_reduction(rows.is_some());
         Ok(match rows {
             Some(rows) => stream::iter(rows).map(Ok).boxed(),

@@ -10,12 +10,14 @@ use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use futures::{StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use shoal_core::check_preemption;
 use shoal_fusion::{BatchJoin, BuildSide, JoinTable};
 use shoal_planner::{BatchStream, OperatorExec, PlanRef, StreamOperator, has_order};
 use tokio::sync::OnceCell;
 
 use crate::join::compile_batch_join;
 use crate::stage::replace_children;
+use crate::wrap_error;
 
 /// The builds of a template, by the address of their join.
 #[derive(Default)]
@@ -78,9 +80,10 @@ impl SharedJoin {
             let table = join.load_table(input, &context, &reservation).await;
             let table =
                 table.inspect_err(|cause| tracing::debug!(%cause, "DataFusion runs a join"));
-            Some((table.ok()?, reservation))
+            // If this attempt was cancelled, the next one builds the table.
+            check_preemption().map(|()| table.ok().zip(Some(reservation)))
         };
-        let Some((table, _)) = table.get_or_init(load_table).await else {
+        let Some((table, _)) = table.get_or_try_init(load_table).await.map_err(wrap_error)? else {
             let children = vec![Arc::clone(self.fallback.children()[0]), probe];
             return Ok(replace_children(&self.fallback, children)?.execute(0, context)?.boxed());
         };

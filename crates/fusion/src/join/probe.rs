@@ -4,11 +4,10 @@ use std::iter::zip;
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayRef, AsArray, RecordBatch, RecordBatchOptions, StringViewArray, UInt32Array,
-    new_null_array,
+    ArrayRef, AsArray, RecordBatch, RecordBatchOptions, UInt32Array, new_null_array,
 };
 use arrow::compute::{prep_null_mask_filter, take};
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::SchemaRef;
 use datafusion::common::{JoinSide, JoinType, Result};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryReservation;
@@ -19,15 +18,12 @@ use datafusion::physical_plan::joins::utils::{ColumnIndex, build_join_schema};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use shoal_vector::{CodedVector, Codes, Selection, Values, Vector};
+use shoal_vector::{Codes, Selection, Vector};
 
 use super::{JoinTable, Matches, TableSpec};
 use crate::pipeline::{JoinParts, create_columns};
 use crate::program::Usage;
 use crate::{BuildSide, check_preemption, create_fallback_error};
-
-/// A batch that repeats a longer string needs a lower batch size, which DataFusion's join is given.
-const MAX_STRING_BYTES: u32 = 2048;
 
 /// A hash join of record batches, for integer and text keys.
 pub struct BatchJoin {
@@ -63,21 +59,11 @@ impl BatchJoin {
         };
         let mut table = TableSpec::new(&JoinParts::from_hash_join(join)?)?;
         let mut create_layout = |schema: &SchemaRef, mut columns: Vec<ColumnIndex>| {
-            for (column, field) in zip(&mut columns, schema.fields()) {
-                let data_type = field.data_type();
-                if column.side != JoinSide::Left {
-                    continue;
-                } else if !data_type.is_primitive()
-                    && !matches!(data_type, DataType::Boolean | DataType::Utf8View)
-                {
-                    return Err(create_fallback_error(
-                        "the type of a build column is not supported",
-                    ));
-                }
+            for column in columns.iter_mut().filter(|it| it.side == JoinSide::Left) {
                 column.index =
                     table.add_attribute(&create_columns([column.index])[0], Usage::Value)?;
             }
-            Ok(Layout { schema: Arc::clone(schema), columns })
+            Result::<_>::Ok(Layout { schema: Arc::clone(schema), columns })
         };
         let (_, mut columns) =
             build_join_schema(&join.left.schema(), &join.right.schema(), &join.join_type);
@@ -109,7 +95,7 @@ impl BatchJoin {
         context: &Arc<TaskContext>,
         reservation: &MemoryReservation,
     ) -> Result<Arc<JoinTable>> {
-        check_string_lengths(self.table.load_table(build, context, reservation).await?)
+        self.table.load_table(build, context, reservation).await
     }
 
     /// Like [`Self::load_table`], for the build side of one attempt.
@@ -118,7 +104,7 @@ impl BatchJoin {
         batches: &[RecordBatch],
         reservation: &MemoryReservation,
     ) -> Result<Arc<JoinTable>> {
-        check_string_lengths(Arc::new(self.table.build_table(batches, reservation)?))
+        self.table.build_table(batches, reservation).map(Arc::new)
     }
 
     /// Returns the join of `table` and `input`, at most `batch_size` pairs at a time.
@@ -155,20 +141,6 @@ impl BatchJoin {
             Ok(output.map(|output| (output, (prober, input))))
         });
         batches.try_filter(|batch| std::future::ready(batch.num_rows() > 0)).fuse().boxed()
-    }
-}
-
-fn check_string_lengths(table: Arc<JoinTable>) -> Result<Arc<JoinTable>> {
-    let is_long = |strings: &StringViewArray| strings.lengths().max() > Some(MAX_STRING_BYTES);
-    let has_long_string = table.attributes.iter().any(|attribute| match attribute {
-        Vector::Coded(CodedVector { values: Values::Strings(strings), .. }) => is_long(strings),
-        Vector::Coded(_) => false,
-        Vector::Plain(array) => array.as_string_view_opt().is_some_and(is_long),
-    });
-    if has_long_string {
-        Err(create_fallback_error("a build side has a long string"))
-    } else {
-        Ok(table)
     }
 }
 

@@ -12,7 +12,7 @@ use datafusion::physical_expr::PhysicalExprRef;
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use shoal_scan::{RowExpression, ScanContext};
-use shoal_vector::Vector;
+use shoal_vector::{CodedVector, Values, Vector};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::index::RowIndex;
@@ -26,6 +26,8 @@ use crate::{BuildSide, check_preemption, create_fallback_error};
 /// A larger table is not cached, and gives its distinct strings no dictionary.
 const MAX_SMALL_ROW_COUNT: usize = 1 << 20;
 const MAX_ROW_COUNT: usize = 1 << 30;
+/// A batch that repeats a longer string needs a lower batch size, which DataFusion's join is given.
+const MAX_STRING_BYTES: usize = 2048;
 /// DataFusion's nested loops cost less for each pair of rows.
 const MAX_KEYLESS_ROW_COUNT: usize = 2;
 
@@ -78,6 +80,10 @@ impl TableSpec {
         expression: &PhysicalExprRef,
         usage: Usage,
     ) -> Result<usize> {
+        let data_type = expression.data_type(&self.schema)?;
+        if !data_type.is_primitive() && !KeyIds::supports_type(&data_type) {
+            return Err(create_fallback_error("the type of a build column is not supported"));
+        }
         self.attributes.push((RowExpression::new(expression, self.schema.fields())?, usage));
         Ok(self.attributes.len() - 1)
     }
@@ -221,7 +227,10 @@ impl<'a> TableBuilder<'a> {
         let attributes = columns.zip(&spec.attributes).map(|(parts, (_, usage))| {
             check_preemption()?;
             let vector = Vector::concat(&parts)?;
-            Result::<_>::Ok(match usage {
+            if measure_longest_string(&vector) > Some(MAX_STRING_BYTES) {
+                return Err(create_fallback_error("a build side has a long string"));
+            }
+            Ok(match usage {
                 Usage::Value => vector,
                 Usage::GroupKey if row_count > MAX_SMALL_ROW_COUNT => vector.encode_group_key(),
                 Usage::GroupKey => vector.encode_strings().encode_group_key(),
@@ -234,6 +243,18 @@ impl<'a> TableBuilder<'a> {
         reservation.try_grow(table.get_memory_bytes())?;
         Ok(table)
     }
+}
+
+fn measure_longest_string(vector: &Vector) -> Option<usize> {
+    let views = match vector {
+        Vector::Coded(CodedVector { values: Values::Strings(strings), .. }) => strings,
+        Vector::Coded(_) => return None,
+        Vector::Plain(array) => match array.as_string_opt::<i32>() {
+            Some(strings) => return strings.offsets().lengths().max(),
+            None => array.as_string_view_opt()?,
+        },
+    };
+    views.lengths().max().map(|length| length as usize)
 }
 
 fn encode_batch(batch: &RecordBatch) -> BuildPart {

@@ -177,10 +177,13 @@ impl Transform for RowFilter {
         let mut rows = batch.project(&Vec::from_iter(0..self.column_count))?;
         if !self.words.is_empty() {
             let hashes = hash_rows(batch.project(&self.keys)?.columns(), batch.num_rows());
-            let passes = BooleanBuffer::collect_bool(hashes.len(), |row| {
-                let (index, bits) = locate_bits(hashes[row], self.words.len());
-                self.words[index] & bits == bits
-            });
+            let locate_hash = |hash| locate_bits(hash, self.words.len());
+            let locations: Vec<_> = hashes.into_iter().map(locate_hash).collect();
+            // The loads have a short loop of their own, so that many wait for memory together.
+            let missing_bits: Vec<_> =
+                locations.iter().map(|&(index, bits)| bits & !self.words[index]).collect();
+            let passes =
+                BooleanBuffer::collect_bool(missing_bits.len(), |row| missing_bits[row] == 0);
             rows = filter_record_batch(&rows, &BooleanArray::from(passes))?;
         }
         let (_, arrays, row_count) = rows.into_parts();

@@ -33,6 +33,8 @@ const MAX_REPLICATED_SPLIT_COUNT: usize = 512;
 const HASHED_ROW_COST: f64 = 3.0;
 const SCANNED_ROW_COST: f64 = 0.2;
 const SHUFFLED_ROW_COST: f64 = 12.0;
+/// An index of dense keys fits in what the columns save by being coded. A hash table does not.
+const HASHED_ROW_BYTES: u64 = 40;
 /// A shuffled byte is also partitioned, and is not probed in a fused stage.
 const BROADCAST_BYTES_PER_SHUFFLED_BYTE: u64 = 2;
 /// A small input that keeps this share of its table costs each node less to read than to receive.
@@ -95,8 +97,7 @@ impl Splitter<'_> {
                 let broadcast = if Some(side) == expected_side {
                     self.confirm_small_input(join, side)?
                 } else {
-                    // A replicated scan costs little if it keeps few rows.
-                    (Some(side) != replicated_side && self.is_sample_small(join, side)?)
+                    self.is_sample_small(join, side, Some(side) == replicated_side)?
                         .then_some(Broadcast { side, rows: None })
                 };
                 if broadcast.is_some() {
@@ -131,19 +132,22 @@ impl Splitter<'_> {
             }
             None => operator.is::<TableScanExec>() || list_output_expressions(operator).is_some(),
         };
+        let (row_cost, index_row_bytes) =
+            match self.estimator.has_dense_key(build, &join.get_keys(side)) {
+                true => (1.0, 0),
+                false => (HASHED_ROW_COST, HASHED_ROW_BYTES),
+            };
+        let size_bytes = estimate_scanned_bytes(build).saturating_add(
+            index_row_bytes * self.estimator.estimate_rows(build).min(u32::MAX.into()) as u64,
+        );
         let is_allowed = list_operators(build).all(is_fusible)
             && is_deterministic(build)
-            && estimate_scanned_bytes(build) < self.options.replicated_scan_limit_bytes
+            && size_bytes < self.options.replicated_scan_limit_bytes
             && count_splits(build) <= MAX_REPLICATED_SPLIT_COUNT
             && !self.should_filter_by_keys(join, side);
         let is_cheaper = || {
             let [build_count, probe_count] =
                 [build, probe].map(|it| self.estimator.estimate_rows(it));
-            let row_cost = if self.estimator.has_dense_key(build, &join.get_keys(side)) {
-                1.0
-            } else {
-                HASHED_ROW_COST
-            };
             let node_cost =
                 row_cost * build_count + SCANNED_ROW_COST * Estimator::bound_rows(build);
             let node_count = self.options.node_count.min(count_splits(probe));
@@ -197,7 +201,12 @@ impl Splitter<'_> {
     }
 
     /// Counts the rows of a few tasks of the input on `side`, which is expected to be large.
-    fn is_sample_small(&mut self, join: &Join, side: JoinSide) -> Result<bool> {
+    fn is_sample_small(
+        &mut self,
+        join: &Join,
+        side: JoinSide,
+        can_replicate: bool,
+    ) -> Result<bool> {
         let input = join.get_input(side);
         let is_exact =
             list_operators(input).all(|it| it.children().is_empty() || it.is::<ProjectionExec>());
@@ -218,7 +227,10 @@ impl Splitter<'_> {
             return Ok(false);
         }
         let (tasks, scale, _) = self.sample_tasks(&distribution, Density::Sparse);
-        let row_limit = self.compute_row_limit(join, side, 1);
+        let mut row_limit = self.compute_row_limit(join, side, 1);
+        if can_replicate {
+            row_limit = row_limit.min(MIN_REPLICATED_SHARE * Estimator::bound_rows(input));
+        }
         let sample_limit = (row_limit / scale) as usize;
         let fragment = Fragment::new(Arc::new(LocalLimitExec::new(
             select_columns(plan, 0..0)?,
