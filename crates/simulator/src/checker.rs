@@ -35,6 +35,10 @@ pub struct Statistics {
     pub attempt_count: u64,
     /// Processes that ended.
     pub death_count: u64,
+    /// Submissions that admission refused.
+    pub refused_count: u64,
+    /// Result files that attempts wrote.
+    pub upload_count: u64,
 }
 
 impl AddAssign for Statistics {
@@ -45,6 +49,8 @@ impl AddAssign for Statistics {
         self.takeover_count += other.takeover_count;
         self.attempt_count += other.attempt_count;
         self.death_count += other.death_count;
+        self.refused_count += other.refused_count;
+        self.upload_count += other.upload_count;
     }
 }
 
@@ -58,6 +64,7 @@ pub(crate) struct Checker {
     /// The first manifest of each query.
     manifests: BTreeMap<QueryId, Manifest>,
     takeover_count: u64,
+    pub(crate) refused_count: u64,
     last_collection_at: Option<Time>,
     long_pauses_end: Time,
 }
@@ -236,6 +243,8 @@ impl World {
             takeover_count: self.checker.takeover_count,
             attempt_count: self.checker.attempts.len() as u64,
             death_count: self.checker.deaths.len() as u64,
+            refused_count: self.checker.refused_count,
+            upload_count: self.uploaded_files.len() as u64,
             ..Statistics::default()
         };
         for (query_id, manifest) in self.checker.manifests.clone() {

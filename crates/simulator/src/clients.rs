@@ -103,15 +103,7 @@ impl World {
         let query = &mut self.queries[index];
         let query_id = query.id;
         match step {
-            ClientStep::Submit => {
-                let submission = self.plan_submission(index, node_id);
-                let now = self.get_now();
-                let node = self.nodes.get_mut(&node_id).expect("the chosen node is alive");
-                if node.scheduler.check_planned_query(node.read_clock(now), &submission).is_err() {
-                    return Err(format!("query {query_id} was refused without an overload"));
-                }
-                self.run_step(node_id, Step::Event(Event::Submitted(submission)))
-            }
+            ClientStep::Submit => self.submit_query(index, node_id),
             ClientStep::Reattach if query.acknowledged.is_none() => Ok(()),
             ClientStep::Reattach => {
                 query.waiting_at.insert(node_id);
@@ -128,13 +120,27 @@ impl World {
         }
     }
 
+    fn submit_query(&mut self, index: usize, node_id: NodeId) -> Result<(), String> {
+        let (submission, now) = (self.plan_submission(index, node_id), self.get_now());
+        let node = self.nodes.get_mut(&node_id).expect("the chosen node is alive");
+        let query = &mut self.queries[index];
+        if node.scheduler.check_planned_query(node.read_clock(now), &submission).is_err() {
+            self.checker.refused_count += 1;
+            return match self.scenario.has_query_limit() {
+                true => Ok(()),
+                false => Err(format!("query {} was refused without an overload", query.id)),
+            };
+        }
+        query.submitted_at.get_or_insert(now);
+        query.waiting_at.insert(node_id);
+        self.run_step(node_id, Step::Event(Event::Submitted(submission)))
+    }
+
     fn plan_submission(&mut self, index: usize, node_id: NodeId) -> Submission {
         let now = self.get_now();
         let snapshot = (now.as_millis() / SNAPSHOT_INTERVAL.as_millis()) as u8;
         let node = &self.nodes[&node_id];
-        let query = &mut self.queries[index];
-        query.submitted_at.get_or_insert(now);
-        query.waiting_at.insert(node_id);
+        let query = &self.queries[index];
         // The wall clock may be anything.
         let priority = Priority { class: query.class, accepted_at_micros: self.random.random() };
         let header = QueryHeader {

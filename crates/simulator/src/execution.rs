@@ -9,7 +9,7 @@ use shoal_core::{
     Assignment, AttemptError, AttemptId, Error, ErrorKind, InputMode, NodeId, OutputLocation,
     OutputSummary, QueryId, StageInput, TaskIndex,
 };
-use shoal_ledger::{ResultChunk, ResultPart};
+use shoal_ledger::{ResultChunk, ResultFile, ResultPart};
 use shoal_scheduler::{Event, FinishedAttempt};
 
 use crate::node::Step;
@@ -136,7 +136,49 @@ impl World {
         if lost.is_empty() { Ok(rows) } else { Err(AttemptError::InputsLost(lost)) }
     }
 
+    /// Some attempts of a result stage first upload their rows, as those with a large output do.
     pub(crate) fn finish_attempt(
+        &mut self,
+        node_id: NodeId,
+        attempt_id: AttemptId,
+        buckets: Vec<Vec<Row>>,
+    ) -> Result<(), String> {
+        let node = &self.nodes[&node_id];
+        let Some(&(Assignment { query_id, stage, .. }, _)) = node.attempts.get(&attempt_id) else {
+            return Ok(());
+        };
+        let shape = &self.queries[self.find_query_index(query_id)].shape;
+        if !(shape.is_result_stage(stage) && self.random.random_bool(0.1)) {
+            return self.store_output(node_id, attempt_id, buckets);
+        }
+        node.spawn_task(|ledger| async move {
+            let file = ledger.write_result_file(query_id, encode_chunk(&buckets.concat())).await;
+            Step::Uploaded(attempt_id, buckets, file)
+        });
+        Ok(())
+    }
+
+    pub(crate) fn finish_upload(
+        &mut self,
+        node_id: NodeId,
+        attempt_id: AttemptId,
+        buckets: Vec<Vec<Row>>,
+        file: Result<ResultFile, Error>,
+    ) -> Result<(), String> {
+        match file {
+            Ok(file) => {
+                self.uploaded_files.insert(attempt_id, file);
+                self.store_output(node_id, attempt_id, buckets)
+            }
+            Err(error) => {
+                let node = self.nodes.get_mut(&node_id).expect("the acting node is alive");
+                node.attempts.remove(&attempt_id);
+                self.handle_event(node_id, Event::AttemptFinished(attempt_id, Err(error.into())))
+            }
+        }
+    }
+
+    fn store_output(
         &mut self,
         node_id: NodeId,
         attempt_id: AttemptId,
@@ -171,16 +213,20 @@ impl World {
         query_id: QueryId,
         locations: &[OutputLocation],
     ) {
-        // A result of two chunks is stored in files, and one of a single chunk in its manifest.
-        let chunks: Vec<_> = match self.fetch_rows(node_id, query_id, locations, None) {
-            Ok(rows) if self.random.random_bool(0.7) => vec![Ok(rows)],
-            Ok(mut rows) => vec![Ok(rows.split_off(rows.len() / 2)), Ok(rows)],
-            Err(error) => vec![Err(error)],
+        let read_part = |location: &OutputLocation| {
+            let rows = self.fetch_rows(node_id, query_id, &[*location], None)?;
+            Ok(match self.uploaded_files.get(&location.attempt_id) {
+                Some(file) => ResultPart::File(file.clone()),
+                None => ResultPart::Rows(encode_chunk(&rows)),
+            })
         };
-        let encode_part = |rows: Vec<Row>| {
-            ResultPart::Rows(ResultChunk { ipc: encode_rows(&rows), row_count: rows.len() as u64 })
-        };
-        let chunks = chunks.into_iter().map(move |rows| rows.map(encode_part));
+        // A result of several parts is stored in files, and one of a single chunk in its manifest.
+        let mut chunks: Vec<_> = locations.iter().map(read_part).collect();
+        let has_files = chunks.iter().any(|part| matches!(part, Ok(ResultPart::File(_))));
+        if chunks.is_empty() || (!has_files && self.random.random_bool(0.7)) {
+            let rows = self.fetch_rows(node_id, query_id, locations, None);
+            chunks = vec![rows.map(|rows| ResultPart::Rows(encode_chunk(&rows)))];
+        }
         self.nodes[&node_id].spawn_task(|ledger| async move {
             Step::Event(Event::ResultSaved(
                 query_id,
@@ -188,6 +234,10 @@ impl World {
             ))
         });
     }
+}
+
+fn encode_chunk(rows: &[Row]) -> ResultChunk {
+    ResultChunk { ipc: encode_rows(&rows), row_count: rows.len() as u64 }
 }
 
 fn encode_rows(rows: &impl serde::Serialize) -> Bytes {

@@ -31,6 +31,8 @@ pub(crate) enum Step {
     StoreReply(ReplySender, Result<Reply>),
     LoadInputs(AttemptId),
     FinishAttempt(AttemptId, Vec<Vec<Row>>),
+    /// An attempt of a result stage has written its rows to the ledger, or has failed to.
+    Uploaded(AttemptId, Vec<Vec<Row>>, Result<shoal_ledger::ResultFile>),
     /// A client's status request returned.
     LookedUp(QueryId, Result<Lookup>, LookupPurpose),
     ResultRead(QueryId, Result<Vec<Row>>),

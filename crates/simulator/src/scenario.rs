@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::rngs::SmallRng;
+use shoal_scheduler::SchedulerOptions;
 
 use crate::timeline::Time;
 
@@ -14,6 +15,7 @@ use crate::timeline::Time;
 pub(crate) const ACTIVE_PERIOD: Time = Duration::from_secs(12);
 /// Every fault has ended by this time, except a [`FaultKind::LongPause`].
 pub(crate) const FAULTS_END: Time = Duration::from_secs(30);
+const MAX_QUERY_COUNT: usize = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum FaultKind {
@@ -94,7 +96,7 @@ impl Scenario {
             straggler_rate: draw_rate(0.2),
             max_clock_drift: draw_rate(0.01),
             node_count: random.random_range(if has_groups { 128..=132 } else { 1..=8 }),
-            query_count: random.random_range(1..=10),
+            query_count: random.random_range(1..=MAX_QUERY_COUNT),
             faults,
         }
     }
@@ -117,6 +119,16 @@ impl Scenario {
     /// In half of the scenarios, the nodes of all machines but one start with warm caches.
     pub(crate) fn starts_warm(&self, machine: usize) -> bool {
         self.query_count.is_multiple_of(2) && machine != 2
+    }
+
+    /// In the scenarios with the most queries, admission allows the user only two at a time.
+    pub(crate) fn has_query_limit(&self) -> bool {
+        self.query_count == MAX_QUERY_COUNT
+    }
+
+    pub(crate) fn create_options(&self) -> SchedulerOptions {
+        let limit = self.has_query_limit().then_some((String::new(), 2));
+        SchedulerOptions { user_query_limits: limit.into_iter().collect(), ..Default::default() }
     }
 
     pub(crate) fn has_fault(&self, kind: FaultKind) -> bool {

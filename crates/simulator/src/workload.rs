@@ -126,6 +126,10 @@ impl QueryShape {
         shape
     }
 
+    pub(crate) fn is_result_stage(&self, stage: StageIndex) -> bool {
+        self.stages.iter().flat_map(|(.., inputs)| inputs).all(|input| input.stage != stage)
+    }
+
     /// Adds a second result stage over the same inputs, and a sample that chooses between the two.
     fn add_alternative_plan(&mut self, random: &mut SmallRng, max_task_millis: f64) {
         let (fragment, tasks, inputs) = self.stages.pop().expect("a graph has a stage");

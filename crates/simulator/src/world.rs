@@ -49,6 +49,8 @@ pub(crate) struct World {
     pub(crate) outages: Outages,
     pub(crate) queries: Vec<Query>,
     pub(crate) checker: Checker,
+    /// The file that stands for the rows of an output, wherever that is held.
+    pub(crate) uploaded_files: BTreeMap<shoal_core::AttemptId, shoal_ledger::ResultFile>,
     /// The time at which the last message on each link arrives, which keeps links in order.
     link_arrivals: BTreeMap<(NodeId, NodeId), Time>,
     all_ended_at: Option<Time>,
@@ -83,6 +85,7 @@ impl World {
             outages: Outages::default(),
             queries,
             checker: Checker::default(),
+            uploaded_files: BTreeMap::new(),
             link_arrivals: BTreeMap::new(),
             all_ended_at: None,
             is_traced,
@@ -161,7 +164,8 @@ impl World {
             thread_count: self.random.random_range(1..=3),
         };
         let clock_rate = 1.0 + self.scenario.max_clock_drift * self.random.random_range(-1.0..1.0);
-        let mut node = Node::new(peer, machine, Default::default(), self.get_now(), clock_rate);
+        let options = self.scenario.create_options();
+        let mut node = Node::new(peer, machine, options, self.get_now(), clock_rate);
         if self.scenario.starts_warm(machine) {
             node.scheduler.assume_warm_cache();
         }
@@ -207,6 +211,10 @@ impl World {
             Step::Event(event) => self.handle_event(node_id, event)?,
             Step::Registered(Ok(())) => {
                 node.is_serving = true;
+                node.spawn_task(|ledger| async move {
+                    ledger.delete_unused_files().await;
+                    Step::CollectedGarbage
+                });
                 self.handle_event(node_id, Event::Timeout)?;
                 self.exchange_gossip(node_id)?;
             }
@@ -222,6 +230,9 @@ impl World {
             Step::LoadInputs(attempt_id) => self.load_inputs(node_id, attempt_id)?,
             Step::FinishAttempt(attempt_id, buckets) => {
                 self.finish_attempt(node_id, attempt_id, buckets)?
+            }
+            Step::Uploaded(attempt_id, buckets, file) => {
+                self.finish_upload(node_id, attempt_id, buckets, file)?
             }
             Step::LookedUp(query_id, lookup, purpose) => {
                 self.handle_lookup(node_id, query_id, lookup, purpose)?
