@@ -9,10 +9,10 @@ use arrow::array::RecordBatch;
 use datafusion::common::{DataFusionError, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use shoal_core::{AttemptId, NodeId, OutputLocation, QueryId, Resource};
+use shoal_core::{AttemptId, NodeId, OutputLocation, QueryId, Resource, WorkloadClass};
 use shoal_planner::{BatchStream, RowSource};
 use tokio::runtime::Handle;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::PeerFetcher;
@@ -126,28 +126,46 @@ impl Fetcher {
     ) -> BatchStream {
         let selection = Selection::Rows { buckets: buckets.to_vec(), first_slice: 0, page_bytes };
         let fetcher = self.clone();
+        let permits = Arc::new(Semaphore::new(if self.must_yield() { 1 } else { holder_count }));
         stream::iter(self.create_requests(outputs, &selection))
             .flat_map_unordered(holder_count, move |(holder, request)| {
-                fetcher.clone().read_pages(holder, request)
+                fetcher.clone().read_pages(holder, request, Arc::clone(&permits))
             })
             .map_ok(|batches| stream::iter(batches).map(Ok))
             .try_flatten()
             .boxed()
     }
 
+    /// Returns whether this is an analyst's query beside dashboards. A link has no priorities, so
+    /// their fetches and messages wait behind every byte that it has requested.
+    fn must_yield(&self) -> bool {
+        let query = self.store.get_query(self.query_id);
+        query.is_some_and(|it| it.has_class(WorkloadClass::Analyst))
+            && self.store.has_dashboard_query()
+    }
+
+    /// Each request needs one of the read's own `permits`, or one that all reads share.
     fn read_pages(
         self,
         holder: NodeId,
         request: Request,
+        permits: Arc<Semaphore>,
     ) -> stream::BoxStream<'static, Result<Vec<RecordBatch>>> {
-        let pages = stream::try_unfold(Some((self, request)), move |state| async move {
-            let Some((fetcher, mut request)) = state else { return Ok(None) };
-            let (batches, trailer) = fetcher.fetch_page(holder, &request).await?;
+        let pages = stream::try_unfold(Some((self, request, permits)), move |state| async move {
+            let Some((fetcher, mut request, permits)) = state else { return Ok(None) };
+            let (batches, trailer) = {
+                let _permit = tokio::select! {
+                    biased;
+                    permit = permits.acquire() => permit,
+                    permit = fetcher.store.analyst_fetch_permits.acquire() => permit,
+                };
+                fetcher.fetch_page(holder, &request).await?
+            };
             match (trailer, &mut request.selection) {
                 (Trailer::LastPage, _) => Ok(Some((batches, None))),
                 (Trailer::NextPage { first_slice: next }, Selection::Rows { first_slice, .. }) => {
                     *first_slice = next;
-                    Ok(Some((batches, Some((fetcher, request)))))
+                    Ok(Some((batches, Some((fetcher, request, permits)))))
                 }
                 _ => Err(create_format_error("the reply has no rows")),
             }

@@ -8,8 +8,8 @@ use std::sync::{Arc, OnceLock, Weak};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use shoal_core::{AttemptId, Fingerprint, QueryAccount, QueryId, StageIndex};
-use tokio::sync::OnceCell;
+use shoal_core::{AttemptId, Fingerprint, QueryAccount, QueryId, StageIndex, WorkloadClass};
+use tokio::sync::{OnceCell, Semaphore};
 
 use crate::ExecutorOptions;
 use crate::disposal::dispose_value;
@@ -25,6 +25,8 @@ use crate::writer::{OutputMemory, WrittenOutput};
 pub(crate) struct QueryStore {
     pub(crate) memory: NodeMemory,
     pub(crate) spill_directory: Arc<Path>,
+    /// For the requests that analysts' reads have in flight beyond one each, while dashboards run.
+    pub(crate) analyst_fetch_permits: Semaphore,
     queries: Mutex<FxHashMap<QueryId, Arc<QueryEntry>>>,
     /// The accounts of long queries that did not finish. Each lives as long as any of their work.
     aborted_accounts: Mutex<Vec<Weak<QueryAccount>>>,
@@ -40,6 +42,7 @@ impl QueryStore {
                 spill_limit_bytes,
             ),
             spill_directory,
+            analyst_fetch_permits: Semaphore::new(options.thread_count),
             queries: Mutex::default(),
             aborted_accounts: Mutex::default(),
         }
@@ -99,6 +102,10 @@ impl QueryStore {
         queries.iter().map(|(&id, query)| (id, Arc::clone(&query.memory.account))).collect()
     }
 
+    pub(crate) fn has_dashboard_query(&self) -> bool {
+        self.queries.lock().values().any(|query| query.has_class(WorkloadClass::Dashboard))
+    }
+
     pub(crate) fn get_query(&self, query_id: QueryId) -> Option<Arc<QueryEntry>> {
         self.queries.lock().get(&query_id).cloned()
     }
@@ -121,6 +128,11 @@ pub(crate) struct QueryEntry {
 }
 
 impl QueryEntry {
+    /// It has none before its first attempt.
+    pub(crate) fn has_class(&self, class: WorkloadClass) -> bool {
+        self.share.get().is_some_and(|share| share.priority.class == class)
+    }
+
     pub(crate) fn insert_output(&self, attempt_id: AttemptId, output: StoredOutput) {
         self.outputs.lock().entry(attempt_id).or_insert_with(|| Arc::new(output));
     }

@@ -16,8 +16,8 @@ use crate::window::{SlidingWindow, find_median};
 const TASK_OVERHEAD_BYTES: u64 = 32 << 10;
 /// The same for planning a query and recording it in the ledger.
 const QUERY_OVERHEAD_BYTES: u64 = 2 << 20;
-/// Assumed until queries have finished: for an aggregate of cached columns, and for a shuffle of rows.
-const INITIAL_QUERY_NANOS_PER_BYTE: [f64; 2] = [1.0, 12.0];
+/// Assumed until queries have finished: for an aggregate of partly cached columns, and for a shuffle of rows.
+const INITIAL_QUERY_NANOS_PER_BYTE: [f64; 2] = [2.0, 12.0];
 /// The first query of a shape also fills the caches, so the next is expected to cost this share.
 const FIRST_QUERY_SHARE: f64 = 0.3;
 /// The weight that the earlier samples of a shape keep when one is added.

@@ -46,7 +46,7 @@ pub(crate) struct QueryQueue {
     pub(crate) planning_count: usize,
     /// The factor by which queued work has taken longer than its CPU time, and when that was last
     /// confirmed. It covers whatever else is scarce, such as the network, the store or one busy node.
-    correction: (f64, Instant),
+    correction: Option<(f64, Instant)>,
     /// The recent share of this node's threads that a higher class has used.
     competing_share: f64,
     refused_at: Option<Instant>,
@@ -95,7 +95,7 @@ impl QueryQueue {
             },
             entries: BTreeMap::new(),
             planning_count: 0,
-            correction: (MIN_CORRECTION, context.now),
+            correction: None,
             competing_share: 0.0,
             refused_at: None,
         }
@@ -158,15 +158,26 @@ impl QueryQueue {
             // late queries, or very late ones, lead to refusals.
             let raised = correction * latency_seconds / limit;
             let sample = (latency_seconds / entry.predicted_seconds).min(MAX_CORRECTION);
-            self.correction = (correction.max(raised.min(sample)), now);
+            self.correction = Some((correction.max(raised.min(sample)), now));
         }
     }
 
     fn get_correction(&self, now: Instant) -> f64 {
-        let (correction, confirmed_at) = self.correction;
+        let Some((correction, confirmed_at)) = self.correction else { return MIN_CORRECTION };
         let age = self.measure_age(now, confirmed_at);
         let decay = (age / CORRECTION_LIFETIME).max(age / UNCONFIRMED_LIFETIME - 1.0);
         MIN_CORRECTION + (correction - MIN_CORRECTION) * (-decay).exp()
+    }
+
+    /// Returns whether this node has recently refused a query.
+    pub(crate) fn is_overloaded(&self, now: Instant) -> bool {
+        self.refused_at.is_some_and(|time| self.measure_age(now, time) < OVERLOAD_LIFETIME)
+    }
+
+    /// Returns whether queries are being refused, or a backlog has just made one nearly late.
+    pub(crate) fn is_congested(&self, now: Instant) -> bool {
+        self.is_overloaded(now)
+            || self.correction.is_some_and(|(_, time)| self.measure_age(now, time) < 1.0)
     }
 
     /// Returns the time since `time`, as a multiple of the latency limit.
@@ -183,8 +194,7 @@ impl QueryQueue {
     ) -> Result<()> {
         let (now, limit) = (context.now, self.max_latency_seconds);
         self.entries.retain(|_, entry| now < entry.heard_at + MAX_DRIVER_SILENCE);
-        let is_overloaded =
-            self.refused_at.is_some_and(|time| self.measure_age(now, time) < OVERLOAD_LIFETIME);
+        let is_overloaded = self.is_overloaded(now);
         let backlog = self.measure_backlog(context, own_seconds.unwrap_or(0.0));
         let correction = (self.get_correction(now).max(context.costs.estimate_drift()))
             .max((MIN_CORRECTION / (1.0 - self.competing_share)).min(MAX_CORRECTION));

@@ -249,7 +249,11 @@ impl Worker {
             .collect();
         runnable.sort_unstable();
         runnable.truncate(self.thread_count as usize);
-        let dashboard_share = runnable.len() as f64 / f64::from(self.thread_count.max(1));
+        let dashboard_share =
+            match self.queues[WorkloadClass::Dashboard as usize].is_overloaded(now) {
+                true => 1.0,
+                false => runnable.len() as f64 / f64::from(self.thread_count.max(1)),
+            };
         self.queues[WorkloadClass::Analyst as usize].record_competition(dashboard_share, elapsed);
         for (_, attempt_id) in runnable {
             self.attempts.entry(attempt_id).and_modify(|it| it.served_time += elapsed);
@@ -374,15 +378,24 @@ impl Worker {
             .map(|(&key, open)| (open.rank, key))
             .collect();
         candidates.sort_unstable();
+        // Dashboards preempt an analyst's compute time, but not its transfers or its memory.
+        let must_yield = class == WorkloadClass::Analyst
+            && self.queues[WorkloadClass::Dashboard as usize].is_congested(context.now);
+        let class_limit = if must_yield { self.thread_count.div_ceil(2) } else { u32::MAX };
         for (rank, key) in candidates {
             let (batch_count, idle_thread_count) =
                 compute_room(self.thread_count, occupancy, rank, kind);
+            let in_class = occupancy
+                .iter()
+                .filter(|it| it.rank.class == class && (it.is_fetching || !it.is_long));
+            let class_room = class_limit.saturating_sub(in_class.map(|it| it.batch_count).sum());
             let has_batches = occupancy.iter().any(|entry| entry.rank == rank);
             // Ranks count only finished batches, so endless ones would outrank a small query.
             let is_analyst_offer = (class, kind) == (WorkloadClass::Analyst, OfferKind::Preferred);
             let is_small = self.queries[&key.query_id].compute_time < SMALL_QUERY_TIME;
-            let batch_count =
-                batch_count.max((is_analyst_offer && is_small && !has_batches).into());
+            let batch_count = batch_count
+                .min(class_room)
+                .max((is_analyst_offer && is_small && !has_batches).into());
             if batch_count == 0 {
                 // Unless the query's own batches are the obstacle, no later dashboard has room.
                 if has_batches || is_analyst_offer {
