@@ -14,6 +14,8 @@ use crate::message::QueryLabel;
 /// The rest of the objective is for the catalog, the ledger and the error of the estimate.
 const QUEUE_SHARE_OF_OBJECTIVE: f64 = 0.75;
 const MAX_ANALYST_LATENCY_SECONDS: f64 = 20.0;
+/// A smaller query is admitted behind any queue, if its user has little of that.
+const SMALL_ANALYST_QUERY_SECONDS: f64 = 0.1;
 /// The panels of one dashboard are admitted however heavy they are, unless an overload is under way.
 const MIN_QUERY_LIMIT: usize = 16;
 /// Bounds the memory of waiting queries, however light they are.
@@ -213,10 +215,12 @@ impl QueryQueue {
             }
             Some(_) => {}
         }
+        let is_small = own_seconds < Some(SMALL_ANALYST_QUERY_SECONDS);
         let has_room = query_count < if is_overloaded { 1 } else { MIN_QUERY_LIMIT }
             || latency_seconds < limit
             || self.can_overtake(context, own_seconds.unwrap_or(0.0), correction)
-            || (latency_seconds < 2.0 * limit && self.is_below_fair_share(context, user));
+            || ((is_small || latency_seconds < 2.0 * limit)
+                && self.is_below_fair_share(context, user));
         if has_room && query_count < MAX_QUERY_LIMIT {
             return Ok(());
         }

@@ -89,6 +89,10 @@ fn one_analyst_cannot_lock_out_another() {
     let mut node = TestNode::new();
     node.fill_queue(WorkloadClass::Analyst, "maria", 1000);
     assert!(node.fill_queue(WorkloadClass::Analyst, "omar", 1000) > 0);
+    node.context.now += Duration::from_secs(5);
+    node.queues[1].record_competition(1.0, Duration::from_secs(5));
+    assert_eq!(node.fill_queue(WorkloadClass::Analyst, "wei", 1000), 0);
+    assert!(node.fill_queue(WorkloadClass::Analyst, "wei", 50) > 0);
 }
 
 #[test]
