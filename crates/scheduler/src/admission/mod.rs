@@ -3,6 +3,7 @@
 //! A driver tells its whole group of any query that is not trivial, as soon as it has admitted it
 //! and again when it finishes. So each node knows the group's backlog, and decides alone.
 
+mod corrections;
 mod queue;
 #[cfg(test)]
 mod tests;

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use shoal_core::{Error, ErrorKind, NodeId, Priority, QueryId, Result, UserKey, WorkloadClass};
 
+use super::corrections::{Corrections, MAX_CORRECTION, MIN_CORRECTION};
 use crate::context::Context;
 use crate::costs::compute_yield_seconds;
 use crate::message::QueryLabel;
@@ -21,16 +22,6 @@ const MIN_QUERY_LIMIT: usize = 16;
 /// Bounds the memory of waiting queries, however light they are.
 const MAX_QUERY_LIMIT: usize = 2048;
 const PLANNING_SECONDS: f64 = 0.004;
-/// The bounds of [`QueryQueue::correction`]. The lower one leaves room for the other class.
-const MIN_CORRECTION: f64 = 1.15;
-const MAX_CORRECTION: f64 = 8.0;
-/// The time constant of its decay, as a multiple of the latency limit.
-const CORRECTION_LIFETIME: f64 = 12.0;
-/// A queued query that takes this share of the limit confirms the correction.
-const NEAR_LIMIT_SHARE: f64 = 0.7;
-/// After this multiple of the limit without one, it decays quickly: its cause, such as a cold cache,
-/// has passed.
-const UNCONFIRMED_LIFETIME: f64 = 2.0;
 /// An overload lasts until this multiple of the latency limit after the last refusal.
 const OVERLOAD_LIFETIME: f64 = 3.0;
 /// A query is light if it costs less than this share of the latency limit.
@@ -46,9 +37,7 @@ pub(crate) struct QueryQueue {
     entries: BTreeMap<QueryId, Entry>,
     /// The number of queries that this node is planning.
     pub(crate) planning_count: usize,
-    /// The factor by which queued work has taken longer than its CPU time, and when that was last
-    /// confirmed. It covers whatever else is scarce, such as the network, the store or one busy node.
-    correction: Option<(f64, Instant)>,
+    corrections: Corrections,
     /// The recent share of this node's threads that a higher class has used.
     competing_share: f64,
     refused_at: Option<Instant>,
@@ -89,15 +78,16 @@ impl Backlog {
 impl QueryQueue {
     pub(crate) fn new(context: &Context, class: WorkloadClass) -> Self {
         let objective_seconds = context.options.dashboard_latency_objective.as_secs_f64();
+        let max_latency_seconds = match class {
+            WorkloadClass::Dashboard => QUEUE_SHARE_OF_OBJECTIVE * objective_seconds,
+            WorkloadClass::Analyst => MAX_ANALYST_LATENCY_SECONDS,
+        };
         Self {
             class,
-            max_latency_seconds: match class {
-                WorkloadClass::Dashboard => QUEUE_SHARE_OF_OBJECTIVE * objective_seconds,
-                WorkloadClass::Analyst => MAX_ANALYST_LATENCY_SECONDS,
-            },
+            max_latency_seconds,
             entries: BTreeMap::new(),
             planning_count: 0,
-            correction: None,
+            corrections: Corrections::new(max_latency_seconds),
             competing_share: 0.0,
             refused_at: None,
         }
@@ -149,42 +139,27 @@ impl QueryQueue {
     /// Removes a query. If it was late because of a backlog, that was underestimated.
     pub(crate) fn finish_query(&mut self, context: &Context, id: QueryId) {
         let Some(entry) = self.entries.remove(&id) else { return };
-        let (now, limit) = (context.now, self.max_latency_seconds);
-        let (latency_seconds, correction) =
-            ((now - entry.arrived_at).as_secs_f64(), self.get_correction(now));
-        let own_seconds = entry.estimate_total_seconds(context);
-        let has_queued = correction * (entry.predicted_seconds - own_seconds) > limit / 4.0;
-        let is_near_limit = latency_seconds > NEAR_LIMIT_SHARE * limit;
-        if is_near_limit && has_queued && now < entry.heard_at + MAX_DRIVER_SILENCE {
-            // A heavy panel may be a little late while half of the threads are idle, so only many
-            // late queries, or very late ones, lead to refusals.
-            let raised = correction * latency_seconds / limit;
-            let sample = (latency_seconds / entry.predicted_seconds).min(MAX_CORRECTION);
-            self.correction = Some((correction.max(raised.min(sample)), now));
+        let now = context.now;
+        if now < entry.heard_at + MAX_DRIVER_SILENCE {
+            self.corrections.record_query(
+                now,
+                entry.estimate_total_seconds(context),
+                entry.predicted_seconds,
+                (now - entry.arrived_at).as_secs_f64(),
+            );
         }
-    }
-
-    fn get_correction(&self, now: Instant) -> f64 {
-        let Some((correction, confirmed_at)) = self.correction else { return MIN_CORRECTION };
-        let age = self.measure_age(now, confirmed_at);
-        let decay = (age / CORRECTION_LIFETIME).max(age / UNCONFIRMED_LIFETIME - 1.0);
-        MIN_CORRECTION + (correction - MIN_CORRECTION) * (-decay).exp()
     }
 
     /// Returns whether this node has recently refused a query.
     pub(crate) fn is_overloaded(&self, now: Instant) -> bool {
-        self.refused_at.is_some_and(|time| self.measure_age(now, time) < OVERLOAD_LIFETIME)
+        self.refused_at.is_some_and(|time| {
+            (now - time).as_secs_f64() < OVERLOAD_LIFETIME * self.max_latency_seconds
+        })
     }
 
     /// Returns whether queries are being refused, or a backlog has just made one nearly late.
     pub(crate) fn is_congested(&self, now: Instant) -> bool {
-        self.is_overloaded(now)
-            || self.correction.is_some_and(|(_, time)| self.measure_age(now, time) < 1.0)
-    }
-
-    /// Returns the time since `time`, as a multiple of the latency limit.
-    fn measure_age(&self, now: Instant, time: Instant) -> f64 {
-        (now - time).as_secs_f64() / self.max_latency_seconds
+        self.is_overloaded(now) || self.corrections.is_near_limit(now)
     }
 
     /// Returns the busy error unless a query of `own_seconds` fits. That is `None` before planning.
@@ -198,8 +173,11 @@ impl QueryQueue {
         self.entries.retain(|_, entry| now < entry.heard_at + MAX_DRIVER_SILENCE);
         let is_overloaded = self.is_overloaded(now);
         let backlog = self.measure_backlog(context, own_seconds.unwrap_or(0.0));
-        let correction = (self.get_correction(now).max(context.costs.estimate_drift()))
-            .max((MIN_CORRECTION / (1.0 - self.competing_share)).min(MAX_CORRECTION));
+        let correction = (self
+            .corrections
+            .get_factor(now, own_seconds.unwrap_or(0.0))
+            .max(context.costs.estimate_drift()))
+        .max((MIN_CORRECTION / (1.0 - self.competing_share)).min(MAX_CORRECTION));
         let mut latency_seconds = backlog.predict_latency(correction);
         let mut query_count = self.entries.len();
         match own_seconds {
