@@ -11,7 +11,7 @@ import psycopg
 
 from shoal_faults.client import USER
 from shoal_faults.node_faults import fail_node
-from shoal_faults.processes import LEDGER_URL, Cluster, get_object_path
+from shoal_faults.processes import LEDGER_URL, Cluster, Node, get_object_path
 from shoal_faults.record import CORRECT_ROWS, CarelessQuery, PooledClient, Recorder
 from shoal_faults.tasks import TaskGroup, wait_until
 
@@ -39,7 +39,10 @@ DELETION_TIMEOUT_SECONDS = 30
 
 def _connect(cluster: Cluster, random: Random) -> psycopg.Connection:
     """Try the nodes in a random order, as libpq does with several hosts."""
-    nodes = random.sample(cluster.nodes, len(cluster.nodes))
+    return _connect_in_order(random.sample(cluster.nodes, len(cluster.nodes)))
+
+
+def _connect_in_order(nodes: list[Node]) -> psycopg.Connection:
     hosts = ",".join(node.addresses["postgres"] for node in nodes)
     return psycopg.connect(f"postgresql://{USER}@{hosts}/shoal", autocommit=True)
 
@@ -68,7 +71,8 @@ def _run_pooled_client(
     row_count: int,
 ) -> None:
     outcomes: Counter[str] = Counter()
-    connection = _connect(cluster, random)
+    # The first node is drained first, so each client meets a drain in a cluster of any size.
+    connection = _connect_in_order(cluster.nodes)
     while not stop.wait(random.expovariate(POOLED_QUERIES_PER_SECOND)) or not outcomes:
         try:
             try:
