@@ -335,6 +335,42 @@ The last row is the run's symptom, and a process that was killed cannot hold a r
 attributes a request that was sent to a dead node to the next node at that address. Why the connection was
 late in the run is unknown, since the log has no partition at that time.
 
+## The fifth checker
+
+A fifth model, which wrote no engine code, checked what had changed since `3aea8ae`.
+
+### Review of changed fault tests
+
+| Change | Verdict |
+|---|---|
+| `45453d2` attributes a request that was sent to a dead node to its replacement | Accepted. The old rule subtracted the faults of a process that could not have held the request. The limit is the same, one node's faults are subtracted, and its test rejects a shorter pause and a request that the old node received. As before, any kind of fault of that node is subtracted, even a full disk |
+| `441737e` allows `57014` and `58P01` at submit only for a new submission | Stricter. It closes the gap that the fourth checker noted |
+| `test_alerts.py` waits until the metrics reach the clients' total | Accepted. The counts must still be equal, and no page promises that they are immediate. A second count that arrives after that moment would pass, as before |
+| The same commit ran that test with `--disable=avoidance` | Weaker: it hid forwarded queries that ran twice. The engine now gives both nodes one ID, and the option is gone |
+| `e85537e` moves the rolling restart from `test_drain.py` into the suite | Weaker. It still drained two nodes, but of up to eight instead of three, and with eight only two of the nine clients, of one kind, ever met a drain. Now all start on the node that is drained first. I wrote that change, and nobody has reviewed it |
+| `shoal_careless` counts `53000` as a clear error | The same in `test_isolation.py`, which already ignored it. The command is weaker: it passes if admission refuses the careless queries, so its figures need the count of refusals |
+| The simulator's scenarios with groups have 128 nodes instead of 64, and 30% of its queries have alternative plans | As strict. Fewer nodes no longer form groups, and a seventh planted bug covers the new plans |
+| The executor's test harness waits for memory to be released | Accepted. Another thread now frees it, and the count must still reach zero |
+
+### New promises
+
+| Promise | Under faults |
+|---|---|
+| The result index is never stale, and a query survives the loss of its index node | `rows`, on the new `sliding_lists`, `sliding_edges` and `sliding_top_rows`, and the older repeating queries |
+| Every alternative plan is right, whichever a later driver chooses | `rows`. On 16 nodes and 2 million rows, `EXPLAIN` shows two plans for the new `measured_join` and for three older templates |
+| Joins of large tables without a shuffle, merged stages and list states change no result | `rows`, on `replicated_join`, `equal_stages` and `shared_stage`, whose plans I inspected |
+| A forwarded query has one ID and one outcome | `single_identity` and `single_outcome`. A second run under an ID that no client received is visible only to `test_alerts.py` |
+| Planning on the compute threads fails no query | `replies` and `failure_cause`. The long queries are analysts' |
+| Views; heartbeats in a versioned bucket; the history of a dead node | Not checked. Its catalog has no views, its bucket no delete markers, and its clients read no system table |
+
+I read the index, the choice of plans, the merging of stages, the hash aggregate, forwarding and the heartbeats, and
+found no way to a wrong answer. Without faults, 80 templates of repeated ranges, unions, outer joins and shared
+subqueries ran 3,920 times on 16 nodes, with 1,639 hits of the index. All matched DuckDB.
+
+20. **A busy error does not always mean that nothing was written.** A node that forwards a query, gets no answer
+    for 4 s and refuses it itself returns `53000`, and the peer may still accept it. That wastes work and changes no
+    answer. I found it by reading, and did not reproduce it.
+
 ## Bugs planted in the engine
 
 Five of the simulator's six bugs, each in a dev build, on 8 nodes for 60 s with 160,000 rows. The

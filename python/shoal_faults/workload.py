@@ -75,6 +75,37 @@ SHORT_TEMPLATES = {
                 AND region = {region} + 1 ORDER BY id DESC LIMIT 1) newest ON true
         WHERE p.shipper_id <= {bound} ORDER BY 1""",
     ),
+    # The result index merges lists of distinct values and of percentile inputs.
+    "sliding_lists": (
+        4,
+        """SELECT amount % 3, count(DISTINCT shipper_id % 50), count(DISTINCT amount),
+            percentile_disc(0.5) WITHIN GROUP (ORDER BY order_id)
+        FROM faults.shipments WHERE region >= {region} AND region < {region} + 11 AND amount < 9
+        GROUP BY 1 ORDER BY 1""",
+    ),
+    # The range of `id` divides the initial files, and contains those that were appended.
+    "sliding_edges": (
+        4,
+        """SELECT count(*), sum(amount), min(id), max(id) FROM faults.shipments
+        WHERE id >= {bound} % 12 * 150 AND region <= {region} + 10""",
+    ),
+    "sliding_top_rows": (
+        3,
+        """SELECT id, amount, region FROM faults.shipments
+        WHERE region > {region} AND region <= {region} + 12
+        ORDER BY amount DESC, id DESC LIMIT 40""",
+    ),
+    # The first two branches are one stage. The third differs from them only in its files.
+    "equal_stages": (
+        3,
+        "SELECT branch, count(*), sum(total * (shipper_id + branch)) FROM ("
+        + " UNION ALL ".join(
+            f"""SELECT {branch} AS branch, shipper_id, sum(amount) AS total FROM faults.shipments
+            WHERE region BETWEEN {{region}} AND {{region}} + {width} GROUP BY shipper_id"""
+            for branch, width in enumerate([4, 4, 5])
+        )
+        + ") AS branches GROUP BY 1 ORDER BY 1",
+    ),
     "division_by_zero": (
         1,
         "SELECT sum(amount / shipper_id) FROM faults.shipments WHERE amount >= {bound}",
@@ -209,6 +240,34 @@ LONG_TEMPLATES = {
         JOIN faults.shippers p ON a.shipper_id = p.shipper_id
         WHERE b.amount >= {bound} AND a.amount + {bound} <
             (SELECT max(c.amount) FROM faults.shipments c WHERE c.order_id = a.order_id)
+        GROUP BY 1 ORDER BY 1""",
+    ),
+    # No estimate knows the filter's share, which is between 0 and 1, so a sample chooses the plan.
+    "measured_join": (
+        4,
+        """SELECT a.region % 5, count(*), sum(a.amount * b.amount), sum(a.id - b.id),
+            sum(a.shipper_id + b.shipper_id)
+        FROM faults.shipments a JOIN faults.shipments b ON a.order_id * 977 = b.order_id * 977
+        WHERE (b.id + b.amount) % 1000 < {bound} * {bound} * 0.1 GROUP BY 1 ORDER BY 1""",
+    ),
+    # Each node builds the table of a dense key from its own scan, without a shuffle.
+    "replicated_join": (
+        3,
+        """SELECT a.amount % 6, count(*), count(b.id), sum(a.amount * b.amount)
+        FROM faults.shipments a LEFT JOIN faults.shipments b
+            ON a.order_id = b.id AND b.region BETWEEN {region} % 3 AND {region} % 3 + 17
+        WHERE a.amount >= {bound} GROUP BY 1 ORDER BY 1""",
+    ),
+    # One stage has several consumers, which may need its lost outputs at different times.
+    "shared_stage": (
+        3,
+        """WITH orders AS (
+            SELECT order_id, sum(amount) AS total, count(DISTINCT shipper_id) AS shipper_count
+            FROM faults.shipments WHERE amount >= {bound} GROUP BY order_id
+        )
+        SELECT a.shipper_count, count(*), sum(a.total * b.shipper_count), sum(b.total)
+        FROM orders a JOIN orders b ON a.order_id + a.total = b.order_id
+        WHERE a.total * 8 > (SELECT max(total + shipper_count) FROM orders)
         GROUP BY 1 ORDER BY 1""",
     ),
     # With a million rows or more, the result is saved in files and not inside the manifest.

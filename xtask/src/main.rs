@@ -19,7 +19,7 @@ const USAGE: &str = "usage: cargo xtask <task>
   setup       Install the Python environment, MinIO and PostgreSQL under target/
   dist        Build the release archive under target/dist/
   superset    Install Superset and Polars under target/ (1.2 GB), and check that they work
-  plant-bugs  Check that the simulator catches each of six bugs planted in the protocol";
+  plant-bugs  Check that the simulator catches each bug planted in the protocol";
 
 /// The conda-forge packages of the servers that the Python tests start.
 const SERVER_PACKAGES: &str = "minio-server=2025.01.20.14.49.07 postgresql=18 seaweedfs=4.18";
