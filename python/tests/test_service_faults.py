@@ -81,6 +81,15 @@ def test_stalled_lookup_is_hedged(start_lake, catalog):
     assert get_metric(lake.nodes[0], "shoal_catalog_hedges_won_total") >= 1
 
 
+def test_lookup_that_always_takes_over_five_seconds_succeeds(start_lake, catalog):
+    lake = start_lake(catalog)
+    assert lake.list_ids("db.t") == [1]
+
+    catalog.rest_server.intercept_request = lambda _: time.sleep(5.5)
+
+    assert lake.list_ids("db.t") == [1]
+
+
 def test_forbidden_namespace_has_no_tables(start_lake, catalog):
     lake = start_lake(catalog)
     lake.create_table("hidden", "u")

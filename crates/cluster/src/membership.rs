@@ -277,3 +277,17 @@ impl Membership {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn encrypted_gossip_fits_the_mtu_of_an_overlay_network() {
+        let (encryption_bytes, udp_header_bytes, ipv6_header_bytes) = (28, 8, 40);
+        let overhead_bytes = encryption_bytes + udp_header_bytes + ipv6_header_bytes;
+        for member_count in [1, 1000] {
+            assert!(create_config(member_count).max_packet_size.get() + overhead_bytes <= 1400);
+        }
+    }
+}

@@ -203,3 +203,15 @@ fn derive_endpoint(region: &str) -> String {
 fn get_first_line(text: &str) -> &str {
     text.lines().next().unwrap_or_default()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn endpoint_has_the_domain_of_the_regions_partition() {
+        assert_eq!(derive_endpoint("eu-west-1"), "https://glue.eu-west-1.amazonaws.com");
+        assert_eq!(derive_endpoint("cn-north-1"), "https://glue.cn-north-1.amazonaws.com.cn");
+        assert_eq!(derive_endpoint("eusc-de-east-1"), "https://glue.eusc-de-east-1.amazonaws.eu");
+    }
+}
