@@ -75,6 +75,10 @@ The gain is small because a quarter of such a refresh is computation. The rest i
 (7%), mostly empty buckets, polling tables and probes. A cheap panel cannot reach a quarter of its
 never-repeating cost until those shrink, or its range is several times as large.
 
+Over all 32 templates, the ratio of repeating to never-repeating CPU went from 0.77 to 0.59, together with changes
+to joins, aggregation and the allocator. Covered panels on `shipments` and `invoices` mostly have 0.25 to 0.55. Short
+ranges of `tracking_events` stay near 1, because most of their files cross a bound of the range.
+
 Dashboards that differ only in a range of decimals have one fragment key. At first they shared one entry of
 the index, and with it one node and one memory limit. The index key now includes those ranges.
 
@@ -87,7 +91,8 @@ sorted, and its refreshes read no fewer rows than before. A test shows the hits 
 
 ## Not built
 
-Ten panels with large intermediate results or changing joins cost 0.64 to 0.99 of their never-repeating form.
+Panels with large intermediate results or changing joins cost 0.8 to 1.4 of their never-repeating form, which runs
+second and so finds the new files cached.
 
 - **Incremental joins of facts.** Deletes hit one of eight days in most refreshes, so results would have to be
   kept for each pair of partitions, by a join that carries both. My estimate was a gain of 2 to 3 on two templates.
