@@ -28,7 +28,7 @@ INTERNAL_DETAILS = re.compile(
 
 class Verdict(StrEnum):
     AGREE = auto()
-    #: The results differ only where PostgreSQL's own changes with the order of rows.
+    #: The results differ only where PostgreSQL's own changes between runs or row orders.
     EQUIVALENT = auto()
     REFUSED = auto()
     #: Shoal answers a query whose text PostgreSQL rejects.
