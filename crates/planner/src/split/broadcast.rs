@@ -39,6 +39,8 @@ const HASHED_ROW_BYTES: u64 = 40;
 const BROADCAST_BYTES_PER_SHUFFLED_BYTE: u64 = 2;
 /// A small input that keeps this share of its table costs each node less to read than to receive.
 const MIN_REPLICATED_SHARE: f64 = 0.3;
+/// One thread of each node builds the table, so most of the work must be in the probe.
+const MAX_REPLICATED_ROWS_PER_PROBE_ROW: f64 = 2.0;
 /// A shuffle would compute a finished input again, so that may exceed its limit by this factor.
 const FINISHED_INPUT_FACTOR: u64 = 2;
 /// The limit under [`JoinChoice::Forced`], which the inputs of small tests are on both sides of.
@@ -151,7 +153,8 @@ impl Splitter<'_> {
             let node_cost =
                 row_cost * build_count + SCANNED_ROW_COST * Estimator::bound_rows(build);
             let node_count = self.options.node_count.min(count_splits(probe));
-            node_count as f64 * node_cost < SHUFFLED_ROW_COST * (build_count + probe_count)
+            build_count <= MAX_REPLICATED_ROWS_PER_PROBE_ROW * probe_count
+                && node_count as f64 * node_cost < SHUFFLED_ROW_COST * (build_count + probe_count)
         };
         (is_allowed && is_cheaper()).then_some(side)
     }
