@@ -16,8 +16,10 @@ use shoal_planner::map_columns;
 
 /// A column with up to this many buffers is left as it is.
 const MAX_UNCHECKED_BUFFER_COUNT: usize = 64;
+/// Many buffers that are smaller than this on average are copied into one.
+const MIN_MEAN_BUFFER_BYTES: usize = 4096;
 
-/// Removes the repeated and the unused buffers of each column that has many. No string is copied.
+/// Removes the repeated and the unused buffers of each column that has many.
 pub(crate) fn prune_buffers(batch: RecordBatch) -> Result<RecordBatch> {
     if batch.columns().iter().any(has_many_buffers) {
         map_columns(&batch, prune_column)
@@ -70,6 +72,12 @@ fn prune_views<T: ByteViewType>(array: &GenericByteViewArray<T>) -> Result<Array
         parts.with_buffer_index(*index).as_u128()
     };
     let views = array.views().iter().map(redirect_view).collect();
+    // An aggregate gives each group a buffer, and a function of lists copies their list for each row.
+    if buffers.len() > MAX_UNCHECKED_BUFFER_COUNT
+        && array.total_buffer_bytes_used() < MIN_MEAN_BUFFER_BYTES * buffers.len()
+    {
+        return Ok(Arc::new(array.gc()));
+    }
     // A new array is validated, which is not worth a small gain.
     if 2 * buffers.len() > array.data_buffers().len() {
         return Ok(Arc::new(array.clone()));
@@ -83,6 +91,19 @@ mod tests {
     use arrow::compute::concat_batches;
 
     use super::*;
+
+    #[test]
+    fn small_buffers_are_merged() {
+        let create_batch = |index| {
+            let texts = StringViewArray::from_iter_values([format!("the text of group {index}")]);
+            RecordBatch::try_from_iter([("text", Arc::new(texts) as ArrayRef)]).unwrap()
+        };
+        let batches = Vec::from_iter((0..100).map(create_batch));
+        let batch = concat_batches(batches[0].schema_ref(), &batches).unwrap();
+        let pruned = prune_buffers(batch.clone()).unwrap();
+        assert_eq!(pruned, batch);
+        assert!(has_many_buffers(batch.column(0)) && !has_many_buffers(pruned.column(0)));
+    }
 
     #[test]
     fn repeated_buffers_are_listed_once() {

@@ -11,7 +11,7 @@ use datafusion::functions_aggregate::expr_fn::first_value;
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan};
 
 use super::plans::{convert_columns, create_projection, name_expression};
-use super::{Unnester, create_unsupported_error};
+use super::{NAME_PREFIX, Unnester, create_unsupported_error};
 use crate::kernels::floats::contains_floats;
 use crate::kernels::lists::ENCODE_KEY;
 
@@ -49,7 +49,7 @@ pub(super) fn create_domain(
         let data_type = outer_rows.schema().qualified_field_from_column(column)?.1.data_type();
         // Grouping drops the sign of a zero.
         if contains_floats(data_type) {
-            calls.push(first_value(Expr::Column(value.clone()), Vec::new()).alias(&value.name));
+            calls.push(select_value(value));
         } else {
             group_keys.push(Expr::Column(value.clone()));
         }
@@ -57,6 +57,17 @@ pub(super) fn create_domain(
     let input = Arc::new(create_projection(outer_rows.clone(), exprs)?);
     let domain = LogicalPlan::Aggregate(Aggregate::try_new(input, group_keys, calls)?);
     Ok((domain, Bindings { key, values }))
+}
+
+/// Returns whether `call` is an aggregate of [`create_domain`]. Its group's values are identical, so
+/// it does not depend on their order.
+pub(super) fn is_domain_value(call: &Expr) -> bool {
+    matches!(call, Expr::Alias(alias)
+        if alias.name.starts_with(NAME_PREFIX) && *call == select_value(&Column::new_unqualified(&alias.name)))
+}
+
+fn select_value(column: &Column) -> Expr {
+    first_value(Expr::Column(column.clone()), Vec::new()).alias(&column.name)
 }
 
 /// An iteration of a recursive query can read the rows of the previous one only once.

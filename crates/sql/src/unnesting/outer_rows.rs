@@ -13,6 +13,7 @@ use datafusion::logical_expr::{
 
 use super::Unnester;
 use super::decorrelation::{Decorrelator, Relation};
+use super::domain::is_domain_value;
 use super::plans::{
     add_filter, add_sort, add_window, any_expression, any_operator, convert_columns, create_join,
     create_projection, find_order_source, inline_cte, is_volatile, list_columns, name_expression,
@@ -171,7 +172,7 @@ fn can_copy(plan: &LogicalPlan) -> bool {
     !any_operator(plan, |operator| {
         operator_count += 1;
         let depends_on_order = match operator {
-            LogicalPlan::Aggregate(aggregate) => !aggregate.aggr_expr.is_empty(),
+            LogicalPlan::Aggregate(aggregate) => !aggregate.aggr_expr.iter().all(is_domain_value),
             LogicalPlan::AsOfJoin(_)
             | LogicalPlan::Distinct(Distinct::On(_))
             | LogicalPlan::Limit(_)

@@ -217,3 +217,13 @@ async fn joins_on_keys_precede_a_cross_product() {
         assert!(joins.eq(expected_joins), "{text}");
     }
 }
+
+#[tokio::test]
+async fn domain_of_floats_does_not_materialise_the_rows_that_it_joins() {
+    let sql = "SELECT (SELECT count(*) FROM freight.shipments a WHERE a.id <> o.id AND EXISTS (
+            SELECT 1 FROM freight.shipments b WHERE b.weight < o.weight HAVING count(*) > a.id))
+        FROM freight.shipments o";
+    let plan = plan_query(&create_session(), sql, &[]).await.unwrap().plan;
+    let text = displayable(plan.as_ref()).indent(false).to_string();
+    assert!(text.contains("first_value") && !text.contains("MaterializedCte"), "{text}");
+}
