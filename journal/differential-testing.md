@@ -133,6 +133,8 @@ Five safeguards could at first be removed without failing a test. Two of them on
 | Two timeouts | Deep correlation | Cross products below joins on keys. Unnesting also left `a.k = o.k AND b.k = o.k` as a product of `a` and `b`, grouped by both keys. | Products move up, and the second condition becomes `a.k = b.k`. |
 | A timeout on 1,400 rows | A lost task | Concatenated slices of a string array list its buffers once for each slice, and every window and join of a chain multiplied the list. | Long lists are pruned between operators. |
 | A timeout on an ordered `array_agg` of a product, with batches of 13 rows | | A sort visits each input batch for each output batch, and the aggregate measures all its batches after each one. | Their inputs grow to 1/128 of the rows so far. |
+| A timeout on a grouped, ordered `array_agg` of text | | Each group had its own string buffer, and their list was copied again and again. | Many small buffers are merged. |
+| A timeout on a correlated `> ALL` | The outer rows were materialised with all columns. That was true, and is fixed. | The anti join compares each pair of rows with equal keys. | **Not fixed.** Reducing the subquery to its distinct rows should do it. |
 | A timeout with idle nodes, in about 1 of 60 runs with `duplicate-tasks` | A cancelled scan that still held a lock | Attempts share DataFusion's join builds as `futures::Shared`. One that is woken while another polls goes back to sleep, and the other was then cancelled. | An attempt that ends wakes the rest of its stage. None of 627 runs then hung. |
 
 Ignoring errors in estimates, which was the plan for the first, would have hidden a wrong answer. The generator saw only
