@@ -55,6 +55,8 @@ The probe of record batches, merged stages and the separate pass of the Bloom fi
   would build. But the larger repeats its keys, and chains cost several times more. Only the smaller is built now.
 - **Less CPU was not less time.** TPC-H 13 needed a third of the CPU and took 2.1 s against 0.9 s, because one
   thread filtered and built all orders. A build side may now have twice the probe's rows at most.
+  On the loaded reference cluster, `metabase_invoiced_margin` over seven days built for 0.9 to 2.0 s on each of
+  13 nodes, and took 2.4 to 2.8 s against 1.2 s shuffled. That led to a limit of about six million rows.
 - **The first hash probe took 60 ns,** and made TPC-H 3 twice as costly as DataFusion's. Order keys arrive in
   order, and hashing them threw that locality away. A bitmap with ranks keeps it, in a sixteenth of an array's size.
 - **Chains for a nested-loop join lost,** already with three rows: 322 against 269. The limit is two rows.

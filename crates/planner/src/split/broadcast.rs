@@ -41,6 +41,8 @@ const BROADCAST_BYTES_PER_SHUFFLED_BYTE: u64 = 2;
 const MIN_REPLICATED_SHARE: f64 = 0.3;
 /// One thread of each node builds the table, so most of the work must be in the probe.
 const MAX_REPLICATED_ROWS_PER_PROBE_ROW: f64 = 2.0;
+/// A costlier build delays its query by over half a second on a busy cluster.
+const MAX_NODE_COST: f64 = 8e6;
 /// A shuffle would compute a finished input again, so that may exceed its limit by this factor.
 const FINISHED_INPUT_FACTOR: u64 = 2;
 /// The limit under [`JoinChoice::Forced`], which the inputs of small tests are on both sides of.
@@ -154,6 +156,7 @@ impl Splitter<'_> {
                 row_cost * build_count + SCANNED_ROW_COST * Estimator::bound_rows(build);
             let node_count = self.options.node_count.min(count_splits(probe));
             build_count <= MAX_REPLICATED_ROWS_PER_PROBE_ROW * probe_count
+                && node_cost <= MAX_NODE_COST
                 && node_count as f64 * node_cost < SHUFFLED_ROW_COST * (build_count + probe_count)
         };
         (is_allowed && is_cheaper()).then_some(side)
