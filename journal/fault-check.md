@@ -361,7 +361,8 @@ A fifth model, which wrote no engine code, checked what had changed since `3aea8
 | Joins of large tables without a shuffle, merged stages and list states change no result | `rows`, on `replicated_join`, `equal_stages` and `shared_stage`, whose plans I inspected |
 | A forwarded query has one ID and one outcome | `single_identity` and `single_outcome`. A second run under an ID that no client received is visible only to `test_alerts.py` |
 | Planning on the compute threads fails no query | `replies` and `failure_cause`. The long queries are analysts' |
-| Views; heartbeats in a versioned bucket; the history of a dead node | Not checked. Its catalog has no views, its bucket no delete markers, and its clients read no system table |
+| Delete markers in the ledger's bucket delay no takeover | `deadline`, in one run for which a script gave the stand-in its markers |
+| Views; the history of a dead node | Not checked. The suite's catalog has no views, and its clients read no system table |
 
 I read the index, the choice of plans, the merging of stages, the hash aggregate, forwarding and the heartbeats, and
 found no way to a wrong answer. Without faults, 80 templates of repeated ranges, unions, outer joins and shared
@@ -370,6 +371,24 @@ subqueries ran 3,920 times on 16 nodes, with 1,639 hits of the index. All matche
 20. **A busy error does not always mean that nothing was written.** A node that forwards a query, gets no answer
     for 4 s and refuses it itself returns `53000`, and the peer may still accept it. That wastes work and changes no
     answer. I found it by reading, and did not reproduce it.
+
+### Runs
+
+Each was made once. The local ones used builds from shortly before the run on VMs, on a busy machine.
+
+| Seed | Nodes and options | Minutes | Accepted | Takeovers | Succeeded after losing a driver | Violations |
+|---|---|---|---|---|---|---|
+| 301 | 6 local | 2.5 | 921 | 46 | 77 of 77 | 0 |
+| 303 | 6 local, `measure-joins,force-join-rewrites` | 2.5 | 894 | 59 | 72 of 72 | 0 |
+| 304 | 6 local, 3 million delete markers under `active/` | 2 | 609 | 24 | 35 of 35 | 3 of `deadline` |
+| 305 | 6 local, `--burst 2000 --delete-files-in-use` | 2.3 | 2,632 | 38 | 40 of 40 | 1 of `coverage` |
+| 306 | 4 local, `--burst 800`, `no-caches` | 2.2 | 1,268 | 30 | 49 of 49 | 0 |
+
+The burst of seed 305 caused no refusal, so `admission` checked nothing. Without caches there were 2,167.
+
+21. **With delete markers, an accept record can outlive its query by minutes** (seed 304). All three queries had a
+    timely outcome. Their accept records were written after their manifests, and were still there 75 s after the load.
+    I infer that only the complete listing, of 120 s, finds them. No client sees that, and it is not fixed.
 
 ## Bugs planted in the engine
 
