@@ -160,3 +160,27 @@ impl KeyMeaning {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::Int64Array;
+    use arrow::compute::cast;
+
+    use super::*;
+
+    #[test]
+    fn key_that_is_plain_in_one_segment_and_coded_in_another_keeps_its_values() {
+        let data_type = DataType::Decimal128(38, 2);
+        let values = cast(&Int64Array::from(vec![Some(3), None, Some(256)]), &data_type).unwrap();
+        let (plain, coded) = (Vector::Plain(values.clone()), Vector::from_array(&values));
+        for segments in [[plain.clone(), coded.clone()], [coded, plain]] {
+            let mut encoder = KeyEncoder { is_attribute: false, meaning: None };
+            let keys = segments.map(|segment| encoder.encode_key(segment).unwrap());
+            let meaning = encoder.into_meaning().unwrap();
+            for key in keys {
+                let integers = key.list_keys(&vec![0_u32, 1, 2].into());
+                assert_eq!(&meaning.decode_keys(&integers, &data_type).unwrap(), &values);
+            }
+        }
+    }
+}

@@ -141,13 +141,14 @@ fn shared_string_buffers_are_counted_once() {
 }
 
 #[test]
-fn group_key_has_a_dictionary_whether_the_vector_was_plain_or_coded() {
+fn group_key_of_sparse_numbers_is_plain_or_has_a_dictionary() {
     let timestamp = DataType::Timestamp(TimeUnit::Microsecond, None);
     for data_type in [DataType::Decimal128(38, 2), timestamp, DataType::Float64] {
         let array = cast(&Int64Array::from(vec![Some(3), None, Some(256)]), &data_type).unwrap();
         for vector in [Vector::Plain(array.clone()), Vector::from_array(&array)] {
-            let key = vector.encode_group_key();
-            assert!(matches!(key, Vector::Coded(CodedVector { values: Values::Numbers(_), .. })));
+            let key = vector.clone().encode_group_key();
+            let has_dictionary = key.as_coded().map(|it| matches!(it.values, Values::Numbers(_)));
+            assert_eq!(has_dictionary, vector.as_coded().map(|_| true));
             assert_eq!(&key.to_array().unwrap(), &array);
         }
     }
