@@ -49,7 +49,7 @@ Standing claims, equal batches, the order by cost and the transfer threads were 
 
 ## On real processes
 
-`docs/scheduling.md` has the set-up. The builds also differ from `5fd0dc3` outside the scheduler.
+On 8-core virtual machines, shortly before `85c799a`. The builds also differ from `5fd0dc3` outside the scheduler.
 
 - The first benchmark, alternating: worst-window p99 666, 702 and 705 ms, against 879, 1,006 and 901 ms.
 - Mixed overload: an admitted p99 of 3,682 ms at 831 answers a minute, against 15.0 s on other machines.
@@ -77,6 +77,6 @@ Standing claims, equal batches, the order by cost and the transfer threads were 
 
 ## Not done
 
-A query's group still follows its driver, not its data, and crossing 64 nodes still moves half of the
+A query's group still follows its driver, not its data, and forming groups (`uneven-load.md`) still moves most
 tasks; hysteresis only keeps a restart from doing so. Placement by data needs admission across groups.
 A node still has a lease and an output for each thread, not one for each stage.

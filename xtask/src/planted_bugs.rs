@@ -12,62 +12,77 @@ const SEED_COUNT: &str = "10000";
 struct PlantedBug {
     name: &'static str,
     path: &'static str,
-    original: &'static str,
-    replacement: &'static str,
+    /// Each is an original text and its replacement.
+    edits: &'static [(&'static str, &'static str)],
 }
 
 const PLANTED_BUGS: [PlantedBug; 7] = [
     PlantedBug {
         name: "a duplicate attempt is counted twice",
         path: "crates/scheduler/src/lease_table/mod.rs",
-        original: "if has_enough_rows || stage.has_copy(&tasks) {",
-        replacement: "if has_enough_rows {",
+        edits: &[("if has_enough_rows || stage.has_copy(&tasks) {", "if has_enough_rows {")],
     },
     PlantedBug {
         name: "rows are sent before the commit",
         path: "crates/scheduler/src/driver.rs",
-        original: "context.call_ledger(Request::Commit(Box::new(manifest)));",
-        replacement: "let progress = crate::Progress::Finished(Arc::new(manifest.clone()));
+        edits: &[(
+            "context.call_ledger(Request::Commit(Box::new(manifest)));",
+            "let progress = crate::Progress::Finished(Arc::new(manifest.clone()));
             context.emit(Action::Notify(self.get_query_id(), Ok(progress)));
             context.call_ledger(Request::Commit(Box::new(manifest)));",
+        )],
     },
     PlantedBug {
         name: "the manifest is written unconditionally",
         path: "crates/ledger/src/queries.rs",
-        original: "self.store.create(&key, manifest.encode()).await?",
-        replacement: "self.store.put(&key, manifest.encode()).await.map(|()| None)?",
+        edits: &[(
+            "self.store.create(&key, manifest.encode()).await?",
+            "self.store.put(&key, manifest.encode()).await.map(|()| None)?",
+        )],
     },
     PlantedBug {
         name: "a takeover plans the query on a later snapshot",
         path: "crates/scheduler/src/durable.rs",
-        original: "let graph = Arc::new(query.decode_graph()?);",
-        replacement: "let mut graph = query.decode_graph()?;
+        edits: &[(
+            "let graph = Arc::new(query.decode_graph()?);",
+            "let mut graph = query.decode_graph()?;
             for stage in &mut graph.stages {
                 let shoal_core::Tasks::Scan(tasks) = &mut stage.tasks else { continue };
                 for task in tasks {
-                    task.descriptor = [&[task.descriptor[0] + 1], &task.descriptor[1..]].concat().into();
+                    let old = &task.descriptor;
+                    task.descriptor = [&[old[0] + 1], &old[1..]].concat().into();
                 }
             }
             let graph = Arc::new(graph);",
+        )],
     },
     PlantedBug {
         name: "a lost output is ignored",
         path: "crates/scheduler/src/lease_table/stage.rs",
-        original: "self.covered_count -= output.tasks.len();",
-        replacement: "",
+        edits: &[("self.covered_count -= output.tasks.len();", "")],
     },
     PlantedBug {
         name: "outputs with different fingerprints are mixed",
         path: "crates/scheduler/src/lease_table/stage.rs",
-        original: "self.remove_outputs(|_, _| true)",
-        replacement: "Vec::new()",
+        edits: &[("self.remove_outputs(|_, _| true)", "Vec::new()")],
     },
     PlantedBug {
         name: "a result has outputs of two alternative plans",
         path: "crates/scheduler/src/lease_table/mod.rs",
-        original: "root.is_complete().then(|| locate_outputs(root))",
-        replacement: "let results = self.stages.iter().filter(|it| it.fragment_hash == root.fragment_hash);
+        // The choice must not be frozen either, or the other plan would hardly ever have outputs.
+        edits: &[
+            (
+                "self.stages[stage as usize].first_row_count",
+                "{ let it = &self.stages[stage as usize];
+                it.count_rows(it.get_outputs().values()).filter(|_| it.is_complete()) }",
+            ),
+            (
+                "root.is_complete().then(|| locate_outputs(root))",
+                "let results = self.stages.iter()
+                    .filter(|it| it.fragment_hash == root.fragment_hash);
             root.is_complete().then(|| results.flat_map(locate_outputs).collect())",
+            ),
+        ],
     },
 ];
 
@@ -77,15 +92,19 @@ pub(crate) fn check_planted_bugs(root: &Path, scratch_directory: &Path) -> Resul
     let sources = ["Cargo.toml", "Cargo.lock", "crates", "xtask"].map(|path| root.join(path));
     crate::run_command(Command::new("cp").arg("-R").args(sources).arg(scratch_directory))?;
 
-    for PlantedBug { name, path, original, replacement } in PLANTED_BUGS {
+    for PlantedBug { name, path, edits } in PLANTED_BUGS {
         let path = scratch_directory.join(path);
         let source = fs::read_to_string(&path)?;
-        ensure!(
-            source.matches(original).count() == 1,
-            "cannot plant \"{name}\": {} does not hold `{original}` exactly once",
-            path.display()
-        );
-        fs::write(&path, source.replace(original, replacement))?;
+        let mut edited = source.clone();
+        for (original, replacement) in edits {
+            ensure!(
+                source.matches(original).count() == 1,
+                "cannot plant \"{name}\": {} does not hold `{original}` exactly once",
+                path.display()
+            );
+            edited = edited.replace(original, replacement);
+        }
+        fs::write(&path, edited)?;
         let output = Command::new("cargo")
             .args(["run", "--quiet", "--release", "--package", "shoal-simulator"])
             .args(["--", "--count", SEED_COUNT])
