@@ -54,7 +54,20 @@ four threads; the dispatch lag stayed under 4 ms.
 
 ## What the comparison of `67c5173` with `5fd0dc3` shows
 
-The figures are in [benchmarks.md](../docs/measurements/benchmarks.md#the-mixed-benchmark).
+[benchmarks.md](../docs/measurements/benchmarks.md#the-mixed-benchmark) has the commands. Three figures are three seeds.
+
+| Measure | `67c5173` | `5fd0dc3` |
+|---|---|---|
+| Closed loop, answers a minute | 1,547, 1,618, 1,313, with 15%, 16% and 4% refused | 761, 860, 764 |
+| Its CPU-seconds a query | 1.6, 1.6, 1.9 | 3.8, 3.6, 4.2 |
+| Repeating, 1,920 a minute: refused; admitted p99 | 17%; 2.2 s | 58%; 23.5 s |
+| Never-repeating, 1,959 a minute | 37%; 3.1 s. After a lower step, 7%; 2.2 s | 65%; 15.0 s |
+| Never-repeating, 1,224 and 1,519 a minute | None; 1.5 s, and 2%; 2.2 s | |
+| CPU of the panels to DuckDB; the worst | 0.30, 0.29, 0.32; 1.5 to 1.9 | 0.47, 0.44, 0.51; 5.8 to 6.6 |
+| The second set | 0.35, 0.34, 0.35; 5.6 to 6.7 | 0.48, 0.48, 0.47; 8.1 to 12.3 |
+| Analysts' templates, with `--rounds 1` | 1.33, 1.28, 1.29; 1.7 to 2.3 | 1.88, 2.03, 1.98; 4.1 to 5.1 |
+| Repeating to never-repeating | 0.76, 0.79, 0.82 | 0.87, 0.88, 0.94 |
+| The first benchmark's cold start, worst p99 in ms | 981 (346 in a second run), 331, 420; none refused | 314 to 356 |
 
 - **The hard panels decide the capacity.** They are 11 of 32 templates and 80% of the CPU. Stages that read a
   shuffle are DataFusion's operators, and a query fetches 45 MB on average.
@@ -66,3 +79,19 @@ The figures are in [benchmarks.md](../docs/measurements/benchmarks.md#the-mixed-
 - **TPC-H hardly moved.** On 8 pinned cores of a busy machine, one build after the other, its geometric mean at scale
   factor 10 was 0.58 to 0.59 s, against 0.61 to 0.64 s at `5fd0dc3` and DuckDB's 0.52 to 0.59 s. Q18 takes 4.1 times
   DuckDB's time, and Q17 2.8 times.
+
+## What the comparison of `e08731e` with `5fd0dc3` shows
+
+- **Capacity is not limited by CPU.** A query takes a third of the CPU time of `5fd0dc3`, but the closed loop leaves
+  half of the cores idle, and the highest rate without refusals uses 37%. A query fetches 24 MB from peers.
+- **The first benchmark lost capacity.** The cause was not found.
+- **The first run on a new virtual machine was the worst cold start** in both comparisons. The newer build ran first
+  both times, so the machine's first use of its memory cannot be told from a regression. Alternate who starts.
+
+**A wrong comparison of ranges.** With `--refresh --ranges 3d,30d`, twelve ratios of 30 days to 3 were between 0.39
+and 1.11. The shorter range runs first, so it pays for the new files and deletes of both. With each range in a
+run of its own, they were between 0.45 and 3.5, and those are reported. Each is a ratio of means of five refreshes.
+
+**A check that failed without a wrong answer.** On one of ten machines, DuckDB's spill files filled 16 GB of free
+disk, and eight answers got `reference_error`. The driver's report says only that the check failed: the
+kind of each mismatch is in the output of the machine that found it.
