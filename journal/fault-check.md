@@ -349,7 +349,8 @@ A fifth model, which wrote no engine code, checked what had changed since `3aea8
 | The same commit ran that test with `--disable=avoidance` | Weaker: it hid forwarded queries that ran twice. The engine now gives both nodes one ID, and the option is gone |
 | `e85537e` moves the rolling restart from `test_drain.py` into the suite | Weaker. It still drained two nodes, but of up to eight instead of three, and with eight only two of the nine clients, of one kind, ever met a drain. Now all start on the node that is drained first. I wrote that change, and nobody has reviewed it |
 | `shoal_careless` counts `53000` as a clear error | The same in `test_isolation.py`, which already ignored it. The command is weaker: it passes if admission refuses the careless queries, so its figures need the count of refusals |
-| The simulator's scenarios with groups have 128 nodes instead of 64, and 30% of its queries have alternative plans | As strict. Fewer nodes no longer form groups, and a seventh planted bug covers the new plans |
+| The simulator's scenarios with groups have 128 nodes instead of 64, and 30% of its queries have alternative plans | As strict. Fewer nodes no longer form groups, and a seventh planted bug covers the new plans. That bug needs two edits, because the first alone had no effect. I did not run the planted bugs |
+| `ef2ed3e` lets the simulator's admission refuse queries | Accepted. Only the tenth of the scenarios that have a user's limit allow it, although those do not check that the limit was reached |
 | The executor's test harness waits for memory to be released | Accepted. Another thread now frees it, and the count must still reach zero |
 
 ### New promises
