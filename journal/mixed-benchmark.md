@@ -84,7 +84,7 @@ four threads; the dispatch lag stayed under 4 ms.
 
 - **Capacity is not limited by CPU.** A query takes a third of the CPU time of `5fd0dc3`, but the closed loop leaves
   half of the cores idle, and the highest rate without refusals uses 37%. A query fetches 24 MB from peers.
-- **The first benchmark lost capacity.** The cause was not found.
+- **The first benchmark lost capacity.** The cause was not found. On 400 nodes, its [distinct count](target-run.md) became slower.
 - **The first run on a new virtual machine was the worst cold start** in both comparisons. The newer build ran first
   both times, so the machine's first use of its memory cannot be told from a regression. Alternate who starts.
 
