@@ -196,6 +196,33 @@ def test_focused_link_survives_a_refresh_and_its_query_can_be_cancelled(cluster,
     expect(page.locator("#cancel")).to_be_hidden()
 
 
+def test_selected_text_survives_a_refresh(page):
+    page.goto("/")
+    expect(page.locator("#nodes .badge")).to_have_count(2)
+    page.evaluate("() => getSelection().selectAllChildren(document.querySelector('#nodes td'))")
+    selected_text = page.evaluate("() => getSelection().toString()")
+
+    page.query_selector("#totals > *").wait_for_element_state("hidden")
+
+    assert selected_text
+    assert page.evaluate("() => getSelection().toString()") == selected_text
+
+
+def test_isolated_and_wait_are_explained(cluster, page):
+    def replace_states(route: Route) -> None:
+        text = route.fetch().text().replace('"active"', '"isolated"')
+        route.fulfill(body=text.replace('"kind":"commit"', '"kind":"wait"'))
+
+    page.route("**/v1/**", replace_states)
+    page.goto("/")
+    badge = page.locator("#nodes .badge", has_text="isolated").first
+    expect(badge).to_have_attribute("title", re.compile("cannot reach the ledger"))
+
+    page.goto(f"/#queries/{submit_query(cluster, 'SELECT 1')}")
+    expect(page.locator("#timeline .wait title").first).to_contain_text("had not started")
+    page.unroute_all(behavior="ignoreErrors")
+
+
 def test_failed_link_shows_only_the_error_also_after_a_resize(cluster, page):
     for fragment in ["", f"queries/{submit_query(cluster, 'SELECT 1')}"]:
         page.goto(f"/#{fragment}")
