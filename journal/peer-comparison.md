@@ -48,3 +48,30 @@ engines and runs the closed loops, which need none of them.
 On another machine, Shoal at commit `861cac4` was slower. Warm, it had a never-repeating capacity of
 10,896, a p99 of 287 ms at half of it, 30.4 ms of CPU against DuckDB's 192 on Parquet, and 0.73 s on
 TPC-H. With a cache of a tenth these were 3,210, 746 ms, 83.7 ms and 1.70 s.
+
+## TPC-H at `51bbc6b`, in seconds
+
+| Query | Shoal | Cold | Trino NONE | Trino TASK | DuckDB, Parquet | DuckDB, storage |
+|---|---|---|---|---|---|---|
+| Q1 | 0.69 | 1.89 | 2.43 | 2.54 | 0.72 | 0.17 |
+| Q2 | 0.46 | 0.88 | 1.84 | 2.43 | 0.19 | 0.08 |
+| Q3 | 0.62 | 1.87 | 3.30 | 3.24 | 0.57 | 0.18 |
+| Q4 | 0.40 | 1.28 | 2.03 | 2.12 | 0.33 | 0.17 |
+| Q5 | 0.95 | 2.17 | 3.71 | 3.85 | 0.70 | 0.18 |
+| Q6 | 0.13 | 1.30 | 1.85 | 1.63 | 0.28 | 0.05 |
+| Q7 | 1.12 | 2.49 | 3.52 | 3.99 | 0.71 | 0.15 |
+| Q8 | 0.53 | 2.41 | 4.08 | 5.02 | 0.89 | 0.15 |
+| Q9 | 1.23 | 2.87 | 4.90 | 5.94 | 1.58 | 0.60 |
+| Q10 | 0.67 | 2.15 | 3.30 | 3.85 | 0.71 | 0.41 |
+| Q11 | 0.37 | 0.63 | 1.45 | 1.60 | 0.18 | 0.05 |
+| Q12 | 0.55 | 1.37 | 2.80 | 3.14 | 0.35 | 0.15 |
+| Q13 | 0.85 | 1.66 | 2.87 | 2.90 | 1.00 | 0.48 |
+| Q14 | 0.28 | 1.46 | 1.95 | 2.14 | 0.54 | 0.13 |
+| Q15 | 0.26 | 1.54 | 2.87 | 3.11 | 0.44 | 0.08 |
+| Q16 | 0.58 | 1.04 | 1.85 | 2.00 | 0.20 | 0.15 |
+| Q17 | 2.73 | 3.56 | 5.36 | 6.65 | 0.72 | 0.13 |
+| Q18 | 4.35 | 4.30 | 4.45 | 5.67 | 0.82 | 0.53 |
+| Q19 | 0.45 | 1.42 | 2.74 | 2.95 | 0.53 | 0.10 |
+| Q20 | 0.86 | 1.97 | 3.30 | 3.88 | 0.59 | 0.15 |
+| Q21 | 5.03 | 4.76 | 6.86 | 9.68 | 2.17 | 0.36 |
+| Q22 | 0.45 | 0.76 | 1.34 | 1.63 | 0.23 | 0.13 |
