@@ -384,6 +384,11 @@ Each was made once. The local ones used builds from shortly before the run on VM
 | 304 | 6 local, 3 million delete markers under `active/` | 2 | 609 | 24 | 35 of 35 | 3 of `deadline` |
 | 305 | 6 local, `--burst 2000 --delete-files-in-use` | 2.3 | 2,632 | 38 | 40 of 40 | 1 of `coverage` |
 | 306 | 4 local, `--burst 800`, `no-caches` | 2.2 | 1,268 | 30 | 49 of 49 | 0 |
+| 311 | 20 on VMs at `e08731e`, audited by 6 on new VMs | 29.4 | 12,183 | 381 | 443 of 443 | 0 |
+
+The run on VMs was 38 s short of 30 minutes, because its end was fixed before a late start. For two of its minutes it had
+no power losses or network partitions, while the other faults continued. In one sample of eight nodes' metrics, 31 of 118
+lookups hit the result index and 7 failed. Four heartbeats and 28 objects under `progress/` remained after the load.
 
 The burst of seed 305 caused no refusal, so `admission` checked nothing. Without caches there were 2,167.
 
