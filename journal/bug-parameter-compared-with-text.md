@@ -11,5 +11,14 @@ so each use converts it as a literal, as in the release. PostgreSQL refuses the 
 
 **Cost.** Such a parameter is described as text, so a driver that describes statements must send a string.
 
-**Still open.** `code = 7`, with a literal, a column or a declared parameter, casts the text, as in the release, where PostgreSQL gives `42883`
-(`test_comparison_of_text_with_a_number_is_refused`). A refusal was not tried: there was no time to check the views and clients that may rely on the cast.
+## Any text column beside a number
+
+`code = 7` matched `'007'`, in the release too, and `coalesce(code, 7)` or a `UNION` turned it into 7. PostgreSQL and Trino refuse these, and the manual promised PostgreSQL's meaning.
+
+**Fix.** `binder/text_operands.rs` refuses them with `42883` or `42804`. Four cases keep the cast:
+- Constants and parameters, because JDBC declares every string as `varchar`.
+- Views in Spark's or Trino's dialect, which have their own rules.
+- Catalog queries, in which some columns are numbers only in PostgreSQL.
+- The partition columns of a Parquet directory. Their values decide their type, so `month = 12` would start to fail when `month=01` is written.
+
+A text column beside a date keeps its cast, which has no such surprise. **Test.** `tests/sql/conversions.slt`. **Cost.** A query that relied on the cast must write it.

@@ -11,8 +11,6 @@
 **Test.** The records on `numeric[]` and `gcd` in `tests/sql/regressions.slt`, and `python/tests/test_large_patterns.py`.
 
 **Still open**, with expected failures in `python/tests/test_known_sql_bugs.py`. No fix was tried, for lack of time:
-- Three classes such as `[[:print:]]{1,255}` in one pattern exceed the limit of 32 MiB on its compiled size (`22023`).
 - A sort key that is no output column, beside `unnest` in the select list, is `42703`.
-- `(a, b) > ALL (subquery)` is `42000`.
 - A derived table with two columns named `id` names the second `id:1`.
 - A volatile group key is `42000` in a larger select item whose alias is the name of another key.

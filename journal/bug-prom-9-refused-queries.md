@@ -15,5 +15,4 @@
 
 **What failed.** Repeating a fallible test unchanged made queries fail whose outer conditions had removed the offending rows.
 
-**Open.** `test_rare_syntax` lists what is still refused. `BETWEEN SYMMETRIC` is `0A000`. The others need changes to how DataFusion names the columns of `unnest` or resolves whole rows, and were not attempted.
-`python/tests/test_known_query_bugs.py` has five rare literals, and `stddev_pop(x::numeric)::text` of floats, which overflows. A model found that while it wrote those tests. None was attempted.
+**Open.** `test_rare_syntax` lists what is still refused. They need changes to how DataFusion names the columns of `unnest` or resolves whole rows, and were not attempted.

@@ -6,4 +6,8 @@
 
 **Fix.** A parameter that is unified only with string literals and NULL is text.
 
+With the empty value itself, `$1::date` still failed, because the binder parses a constant as it meets its cast. PostgreSQL never evaluates it. Such a cast now becomes
+an expression that fails (`binder/deferred_errors.rs`), and the error is raised if the optimiser does not remove it. That query is optimised twice, and
+`false AND id = $1::int` no longer fails for an invalid value.
+
 **Test.** `python/tests/clients/test_text_parameters.py`.

@@ -22,9 +22,13 @@ To find these, each literal of the SQL tests was replaced by `$1`, and the descr
 
 **What failed on the way.** A parameter that was inferred as text first counted as declared text, which made `jsonb || $1` join strings. It stays untyped.
 
-**Still open.** JSON parameters are described as text, so one that is cast to `jsonb` is text in its other uses (`test_parameter_is_jsonb_in_all_its_uses`).
-Describing it as `jsonb` would break drivers that now send a string for it, and was not tried.
+**What the first fix left,** found by further testers (models):
 
-**A regression, found by a second tester (a model).** The inference at Bind has no values, so it failed for `date_add($1, …)` beside any
-repeated parameter. Such a statement now binds as before, with each use as a literal, which leaves the bug open for it
-(`test_repeated_parameter_beside_one_that_must_be_constant`).
+| Case | Fix |
+|---|---|
+| A parameter that is cast to `jsonb` was text in its other uses | It is inferred as `jsonb`, and still described as `text`, because drivers send a string for it. |
+| The inference has no values, so it failed for `date_add($1, …)`, and a repeated parameter beside it was compared as text | A NULL unit gives NULL, so the statement can be described. |
+| `ARRAY[$1, '5']::int[]` made `$1` text, and `ARRAY[1, 2.5]::text[]` was `{1.0,2.5}` | The cast applies to each element, as in PostgreSQL. |
+| `$1 ~ '^[0-9]+$'` and `code LIKE $1` took the type of a later cast | The operands of a pattern match are text. |
+
+The tests are in `test_text_parameters.py` and `test_json_types.py`, and `tests/sql/conversions.slt`.

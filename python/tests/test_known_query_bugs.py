@@ -2,13 +2,12 @@
 
 import time
 from contextlib import closing
-from decimal import Decimal
 
 import numpy as np
 import psycopg
 import pytest
 from local_nodes import LocalNodes, connect_postgres, run_query
-from psycopg.errors import NumericValueOutOfRange, OutOfMemory, QueryCanceled
+from psycopg.errors import OutOfMemory, QueryCanceled
 
 ROW_COUNT = 300_000
 
@@ -26,42 +25,9 @@ def node(binary_directory, tmp_path_factory):
         yield nodes.start_node()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PostgreSQL gives another value")
-@pytest.mark.parametrize(
-    ("expression", "expected"),
-    [
-        ("length(repeat('x', 70)::name)", 63),
-        ("substring('12345' FROM '2' FOR '3')", None),
-        ("chr(8490) ~* '[[:ascii:]]'", False),
-        (
-            "stddev_pop(x::numeric) FROM unnest('{7.8,99.097,0.09561,324.78}'::real[]) x",
-            Decimal("131.107032862199"),
-        ),
-    ],
-)
-def test_value_equals_that_of_postgres(node, expression, expected):
-    assert run_query(node, f"SELECT {expression}") == [(expected,)]
-
-
-@pytest.mark.xfail(strict=True, raises=NumericValueOutOfRange, reason="PROM-9: it overflows")
-def test_deviation_of_floats_as_numeric_can_be_cast_to_text(node):
-    sql = "SELECT stddev_pop(x::numeric)::text FROM (VALUES (7.8::real), (324.78)) t (x)"
-    assert Decimal(run_query(node, sql)[0][0]) == Decimal("158.49")
-
-
 @pytest.mark.xfail(strict=True, raises=psycopg.Error, reason="PROM-9: valid SQL is refused")
-@pytest.mark.parametrize(
-    ("sql", "expected"),
-    [
-        ("SELECT 1 LIMIT 1.5", 1),
-        ("SELECT bool_and('t')", True),
-        (r"SELECT 'A' ~ '\101'", True),
-        (r"SELECT chr(1) ~ '\cA'", True),
-        (r"SELECT E'\xC3\xA9'", "é"),
-    ],
-)
-def test_rare_literal_is_accepted(node, sql, expected):
-    assert run_query(node, sql) == [(expected,)]
+def test_escape_string_spells_the_bytes_of_a_character(node):
+    assert run_query(node, r"SELECT E'\xC3\xA9'") == [("é",)]
 
 
 @pytest.mark.xfail(

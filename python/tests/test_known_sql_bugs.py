@@ -22,18 +22,13 @@ def connection(binary_directory, tmp_path_factory):
             "SELECT unnest(a) FROM (VALUES (2, ARRAY[5]), (1, ARRAY[7])) t(id, a) ORDER BY id",
             [(7,), (5,)],
         ),
-        ("SELECT (2, 3) > ALL (SELECT 1, 2)", [(True,)]),
-        (
-            "SELECT 'a b c' ~ '^[[:print:]]{1,255} [[:print:]]{1,255} [[:print:]]{1,255}$'",
-            [(True,)],
-        ),
         (
             "SELECT count(*) OVER (ORDER BY id + floor(random())) AS n"
             " FROM (SELECT 1 AS n, 2 AS id) t GROUP BY n, id + floor(random())",
             [(1,)],
         ),
     ],
-    ids=["hidden_sort_key", "row_above_all", "three_large_classes", "volatile_key_in_alias"],
+    ids=["hidden_sort_key", "volatile_key_in_alias"],
 )
 def test_valid_statement_is_answered(connection, sql, expected):
     assert connection.execute(sql).fetchall() == expected
@@ -65,10 +60,3 @@ def test_lateral_item_names_a_column_that_the_outer_query_also_has(connection):
 def test_repeated_distinct_on_key_is_sorted_once(connection):
     sql = "SELECT DISTINCT ON (a, a) b FROM (VALUES (1, 3), (1, 2)) t (a, b) ORDER BY a, b"
     assert connection.execute(sql).fetchall() == [(2,)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PROM-32: it is described as text")
-def test_parameter_beside_a_string_takes_the_element_type_of_the_cast(connection):
-    connection.pgconn.prepare(b"", b"SELECT 1 = ANY (ARRAY[$1, '5']::int[])")
-    description = connection.pgconn.describe_prepared(b"")
-    assert description.param_type(0) == psycopg.postgres.types["int4"].oid

@@ -9,6 +9,8 @@ from local_nodes import LocalNodes, connect_postgres
 def connection(binary_directory, tmp_path_factory):
     with LocalNodes(binary_directory, tmp_path_factory.mktemp("text")) as cluster:
         cluster.write_table("db.items", {"id": [1, 2, 7, 10], "code": ["007", "7", "x", "y"]})
+        cluster.write_table("db.events.month=03", {"id": [1]})
+        cluster.write_table("db.events.month=12", {"id": [2]})
         with connect_postgres(cluster.start_node()) as connection:
             yield connection
 
@@ -30,10 +32,14 @@ def test_parameter_is_compared_with_a_number_and_with_text(connection, condition
     assert rows == [(2,), (7,)]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the text is cast to a number")
-def test_comparison_of_text_with_a_number_is_refused(connection):
-    with pytest.raises(psycopg.errors.UndefinedFunction):
-        connection.execute("SELECT code = 7 FROM (VALUES ('007')) t (code)")
+def test_comparison_of_text_with_a_declared_number_is_refused(connection):
+    with pytest.raises(psycopg.errors.UndefinedFunction, match="cast the text"):
+        connection.execute("SELECT id FROM db.items WHERE id < 3 AND code = %s", [7])
+
+
+def test_partition_column_with_leading_zeros_is_compared_with_a_number(connection):
+    sql = "SELECT id FROM db.events WHERE month = 3 OR month IN (4, 5)"
+    assert connection.execute(sql).fetchall() == [(1,)]
 
 
 @pytest.mark.parametrize("key", ["id % $1", "code || $1::text", "date_trunc($1, now())"])

@@ -22,17 +22,20 @@ def test_struct_field_above_a_limit_and_beside_a_subquery(node):
     assert run_query(node, sql) == [("Lyon",)]
 
 
+def test_position_of_a_struct_in_an_array(node):
+    sql = "SELECT array_position(ARRAY[address], address) FROM sites WHERE id = 1"
+    assert run_query(node, sql) == [(1,)]
+
+
 @pytest.mark.xfail(strict=True, raises=psycopg.Error, reason="PROM-9: valid SQL is refused")
 @pytest.mark.parametrize(
     ("sql", "expected_rows"),
     [
-        ("SELECT 2 BETWEEN SYMMETRIC 3 AND 1", [(True,)]),
         ("SELECT key FROM visits v, json_each(row_to_json(v)) WHERE site_id = 2", [("site_id",)]),
         ("SELECT e, e.value FROM jsonb_array_elements_text('[1]') e", [("1", "1")]),
         ("SELECT generate_series(unnest(ARRAY[1]), id) FROM sites WHERE id = 1", [(1,)]),
         ("SELECT * FROM unnest(ARRAY[1], ARRAY[1]) t (a, b)", [(1, 1)]),
         ("SELECT DISTINCT ON (id) unnest(ARRAY[id]) FROM sites WHERE id = 1", [(1,)]),
-        ("SELECT array_position(ARRAY[address], address) FROM sites WHERE id = 1", [(1,)]),
     ],
 )
 def test_rare_syntax(node, sql, expected_rows):

@@ -79,10 +79,24 @@ define_error_kinds! {
     InvalidData = "22000",
     /// A number does not fit its type.
     NumericOverflow = "22003",
+    /// A field of a date or a time is out of range.
+    DatetimeOverflow = "22008",
+    /// A negative length of a substring.
+    InvalidSubstring = "22011",
     /// Division by zero.
     DivisionByZero = "22012",
+    /// A regular expression that does not compile.
+    InvalidRegex = "2201B",
+    /// The logarithm of zero or of a negative number.
+    InvalidLogarithm = "2201E",
+    /// A power or a square root that is no real number.
+    InvalidPower = "2201F",
+    /// The bounds or the count of `width_bucket` define no buckets.
+    InvalidBuckets = "2201G",
     /// An invalid setting, parameter or function argument.
     InvalidParameter = "22023",
+    /// An invalid escape of a `LIKE` pattern.
+    InvalidEscape = "22025",
     /// Text that is not a value of the requested type.
     InvalidText = "22P02",
     /// Bytes that are not a value of the requested type in binary format.
@@ -111,6 +125,8 @@ define_error_kinds! {
     UndefinedColumn = "42703",
     /// The ledger has no query with the given ID.
     UnknownQuery = "42704",
+    /// Values that must have one type, such as the results of `CASE`, have none.
+    TypeMismatch = "42804",
     /// No such function.
     UndefinedFunction = "42883",
     /// No such table.

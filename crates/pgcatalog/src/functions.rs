@@ -1,5 +1,7 @@
 //! PostgreSQL's system information functions.
 
+use std::collections::HashSet;
+
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_sql::names::parse_qualified_name;
 
@@ -132,7 +134,8 @@ fn get_text(arguments: &[Value], index: usize) -> &str {
 fn list_current_schemas(context: &Context, arguments: &[Value]) -> Result<Value> {
     let mut names = context.session.get_search_path();
     let existing = context.list_namespaces()?;
-    names.retain(|name| existing.contains(name));
+    let mut seen_names = HashSet::new();
+    names.retain(|name| existing.contains(name) && seen_names.insert(name.clone()));
     if arguments[0] == true.into() && !names.iter().any(|name| name == PG_CATALOG) {
         names.insert(0, PG_CATALOG.to_owned());
     }

@@ -10,16 +10,30 @@ use shoal_core::{Error, ErrorKind};
 
 /// DataFusion reports these conditions only as text. The first matching fragment decides.
 const KINDS_BY_FRAGMENT: &[(&str, ErrorKind)] = &[
+    ("Regular expression did not compile", ErrorKind::InvalidRegex),
     ("Invalid function", ErrorKind::UndefinedFunction),
     ("No function matches", ErrorKind::UndefinedFunction),
+    ("type: value does not fit", ErrorKind::NumericOverflow),
     ("Cannot cast string", ErrorKind::InvalidText),
     ("Cannot cast value", ErrorKind::InvalidText),
     ("Can't cast value", ErrorKind::NumericOverflow),
     ("too large to store", ErrorKind::NumericOverflow),
     ("too small to store", ErrorKind::NumericOverflow),
     ("verflow", ErrorKind::NumericOverflow),
+    ("is out of range Int", ErrorKind::NumericOverflow),
+    ("negative count not allowed", ErrorKind::InvalidSubstring),
+    ("overlay start position", ErrorKind::InvalidSubstring),
+    ("square root of a negative number", ErrorKind::InvalidPower),
+    ("field position must not be zero", ErrorKind::InvalidParameter),
+    ("Failed to decode from", ErrorKind::InvalidParameter),
+    ("Nested comparison", ErrorKind::Unsupported),
     ("more than one row", ErrorKind::CardinalityViolation),
 ];
+
+/// Arrow reports an integer that is out of range as it does any other invalid text.
+static INTEGER_OVERFLOW: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"^Cannot cast string '[+-]?[0-9]+' to value of Int").expect("the pattern is valid")
+});
 
 /// Advice that DataFusion appends to a message, which doesn't apply to Shoal's users.
 const BOILERPLATE: &[&str] =
@@ -145,6 +159,9 @@ fn classify_message(message: &str, default_kind: ErrorKind) -> Error {
     let message = &message[..end.unwrap_or(message.len())];
     let nesting_error = NESTING_ERRORS.iter().copied().find(|prefix| message.starts_with(prefix));
     let message = nesting_error.unwrap_or(message);
+    if INTEGER_OVERFLOW.is_match(message) {
+        return Error::new(ErrorKind::NumericOverflow, format!("value out of range: {message}"));
+    }
     let entry = KINDS_BY_FRAGMENT.iter().find(|(fragment, _)| message.contains(fragment));
     create_error(
         entry.map_or(default_kind, |(_, kind)| *kind),

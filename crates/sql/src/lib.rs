@@ -33,7 +33,7 @@ mod workarounds;
 pub use context::{create_session_config, create_task_context};
 pub use error::convert_error;
 pub use interval_fields::IntervalFields;
-pub use planner::{Description, PlannedQuery, SqlPlanner};
+pub use planner::{Description, JSONB_PARAMETER_TYPE, PlannedQuery, SqlPlanner};
 pub use result_size::set_memory_probe;
 pub use scalar::{LiteralParser, ScalarExpression, compute_comparison_key};
 pub use session::{SERVER_VERSION, Session, Setting, StartTimes, TimeZone};

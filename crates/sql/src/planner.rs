@@ -13,9 +13,10 @@ use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result};
 
-use crate::binder::{Binder, adapt_inexact_results};
+use crate::binder::{Binder, adapt_inexact_results, raise_deferred_errors};
 use crate::context::get_shared_state;
 use crate::dimensions::check_dimensions;
+use crate::kernels::json::binary::JSONB;
 use crate::pinning::pin_tables;
 use crate::provider::QueryContext;
 use crate::syntax::materialize_view_readers;
@@ -26,6 +27,9 @@ use crate::unnesting::unnest_subqueries;
 use crate::volatility::project_volatile_calls;
 use crate::workarounds::sanity_check::unwrap_plan;
 use crate::{Query, Session, TableResolver, convert_error};
+
+/// The type of a parameter that was inferred as `jsonb`. Its value is the text.
+pub const JSONB_PARAMETER_TYPE: DataType = JSONB;
 
 /// What a client learns of a prepared statement before it supplies parameters.
 #[derive(Clone, Debug)]
@@ -85,10 +89,16 @@ impl SqlPlanner {
                 binder = Binder::for_types(session, &binder.get_parameter_types())
                     .map_err(convert_error)?;
             }
-            if types.contains(&None) {
-                let plan =
-                    self.create_logical_plan(query, &sources, &binder).map_err(convert_error)?;
-                types = binder.infer_parameter_types(&plan).map_err(convert_error)?;
+            while types.contains(&None) {
+                let known_types = binder.get_parameter_types();
+                types = match self.create_logical_plan(query, &sources, &binder) {
+                    Ok(plan) => binder.infer_parameter_types(&plan).map_err(convert_error)?,
+                    Err(error) if binder.get_parameter_types() == known_types => {
+                        return Err(convert_error(error));
+                    }
+                    // A group key differs from its select item if a parameter got its type between them.
+                    Err(_) => binder.get_parameter_types(),
+                };
                 binder = Binder::for_types(session, &types).map_err(convert_error)?;
             }
             let plan = self.create_logical_plan(query, &sources, &binder).and_then(|plan| {
@@ -127,6 +137,12 @@ impl SqlPlanner {
             let plan = unnest_subqueries(plan).map_err(convert_error)?;
             let mut state = self.state.clone();
             state.mark_start_execution();
+            if binder.has_deferred_error() {
+                let optimized = state.optimize(&plan).map_err(convert_error)?;
+                optimized
+                    .apply_with_subqueries(|node| node.apply_expressions(raise_deferred_errors))
+                    .map_err(convert_error)?;
+            }
             let plan =
                 unwrap_plan(&state.create_physical_plan(&plan).await.map_err(convert_error)?);
             Ok(PlannedQuery { schema: rename_columns(query, &plan.schema()), plan })

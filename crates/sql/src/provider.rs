@@ -116,6 +116,7 @@ fn lower_column_names(
 impl ContextProvider for QueryContext<'_> {
     fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
         let source = if let Some(table) = self.tables.tables.get(&name) {
+            self.binder.record_partition_columns(&table.schema());
             provider_as_source(table.clone())
         } else if let Some(view) = self.tables.views.get(&name) {
             create_inline_source(self.plan_view(view).map_err(|error| {

@@ -45,7 +45,7 @@ impl ScalarExpression {
         normalize_tree(&mut expr)?;
         let compile = || -> DataFusionResult<Self> {
             let (state, no_tables) = (get_shared_state(), TableSources::default());
-            let binder = Binder::for_values(session, parameters)?;
+            let binder = Binder::for_catalog_query(session, parameters)?;
             if columns.iter().any(|column| *column.data_type() == JSONB) {
                 binder.assume_jsonb();
             }

@@ -163,3 +163,8 @@ def test_types_have_the_receive_functions_that_adbc_decodes_by(connection, postg
         expected = dict(postgres.execute(sql).fetchall())
     oids = [oid for (oid,) in connection.execute("SELECT oid FROM pg_type")]
     assert dict(connection.execute(sql).fetchall()) == {oid: expected[oid] for oid in oids}
+
+
+def test_current_schemas_lists_a_namespace_once(connection):
+    connection.execute("SET search_path = pg_catalog, pg_catalog")
+    assert connection.execute("SELECT current_schemas(false)").fetchall() == [(["pg_catalog"],)]

@@ -22,6 +22,12 @@ EXPECTED = [("40", '{"b":1,"a":2}', "[5, 0]", '{"a": 2, "b": 1}')]
         f"WITH t AS ({QUERY}) SELECT %s FROM t",
         f"WITH t(x, y) AS ({QUERY}), u AS (SELECT x AS j, y AS b FROM t) SELECT %s FROM u v",
         "SELECT %s FROM (VALUES (to_json(4), to_jsonb(5))) t(j, b)",
+        f"WITH t AS MATERIALIZED ({QUERY}) SELECT %s FROM t",
+        f"WITH RECURSIVE t AS ({QUERY} UNION ALL SELECT * FROM t WHERE false) SELECT %s FROM t",
+        f"SELECT %s FROM (SELECT DISTINCT ON (b) j, b FROM ({QUERY}) s) t",
+        f"SELECT %s FROM (SELECT (s).j, (s).b FROM (SELECT s FROM ({QUERY}) s) r) t",
+        f"SELECT %s FROM (SELECT ARRAY[s] AS a FROM ({QUERY}) s) t, unnest(a) r",
+        "SELECT %s FROM json_array_elements('[4]') e(j), jsonb_array_elements('[5]') f(b)",
     ],
 )
 def test_json_column_stays_json_beside_jsonb(connection, template):
@@ -33,22 +39,43 @@ def test_jsonb_column_stays_jsonb_beside_a_json_column_of_the_same_name(connecti
     assert connection.execute(sql).fetchall() == [("[5, 0]",)]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=(AssertionError, psycopg.errors.FeatureNotSupported),
-    reason="WRONG-16: beside jsonb, json from an array or a window function is taken for jsonb",
+@pytest.mark.parametrize(
+    "template",
+    [
+        "unnest(ARRAY[{0}])",
+        "(ARRAY[{0}])[1]",
+        "first_value({0}) OVER ()",
+        "any_value({0})",
+        "(array_agg({0} ORDER BY b))[1]",
+        "(ARRAY(SELECT {0}))[1]",
+        "get_field(named_struct('j', j, 'b', b), '{0}')",
+    ],
 )
-@pytest.mark.parametrize("value", ["unnest(ARRAY[j])", "first_value(j) OVER ()"])
-def test_json_of_unknown_origin_stays_json_beside_jsonb(connection, value):
-    sql = f"SELECT {EXPRESSIONS} FROM (SELECT {value} AS j, b FROM ({QUERY}) s) t"
+def test_json_stays_json_through_a_function(connection, template):
+    columns = f"{template.format('j')} AS j, {template.format('b')} AS b"
+    sql = f"SELECT {EXPRESSIONS} FROM (SELECT {columns} FROM ({QUERY}) s) t"
     assert connection.execute(sql).fetchall() == EXPECTED
 
 
 @pytest.mark.xfail(
     strict=True,
-    raises=AssertionError,
-    reason="WRONG-5: a parameter that is cast to jsonb is text in its other uses",
+    raises=psycopg.errors.FeatureNotSupported,
+    reason="WRONG-16: a json column is taken for a jsonb column with the same table alias and name",
 )
+def test_json_column_stays_json_beside_a_jsonb_column_of_the_same_name(connection):
+    sql = "SELECT j || '0' FROM (SELECT to_json(4) AS j FROM (SELECT to_jsonb(5) AS j) t) t"
+    assert connection.execute(sql).fetchall() == [("40",)]
+
+
 def test_parameter_is_jsonb_in_all_its_uses(connection):
     cursor = psycopg.RawCursor(connection).execute("SELECT $1::jsonb, $1 || '[2]'", ["[1]"])
     assert cursor.fetchall() == [("[1]", "[1, 2]")]
+    connection.pgconn.prepare(b"", b"SELECT $1::jsonb, $1")
+    assert (
+        connection.pgconn.describe_prepared(b"").param_type(0) == psycopg.postgres.types["text"].oid
+    )
+
+
+def test_elements_of_a_json_array_are_not_quoted(connection):
+    sql = """SELECT to_json(ARRAY['{"b":1}']::json[]), to_json(ARRAY['{"b":1}']::jsonb[])"""
+    assert connection.execute(sql).fetchall() == [('[{"b":1}]', '[{"b": 1}]')]

@@ -106,12 +106,7 @@ def test_parameter_without_a_type_is_not_taken_for_an_integer(cluster, sql, valu
     "condition",
     [
         "id BETWEEN $2 AND $3 AND $2 <> ''",
-        pytest.param(
-            "id BETWEEN $2 AND $3 AND $2 <= $3",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="WRONG-5: compares as text"
-            ),
-        ),
+        "id BETWEEN $2 AND $3 AND $2 <= $3",
     ],
 )
 def test_repeated_parameter_beside_one_that_must_be_constant(cluster, condition):

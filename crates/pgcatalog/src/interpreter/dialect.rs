@@ -180,7 +180,8 @@ fn replace_operands(node: &mut Expr, replace: impl FnMut(&mut Expr) -> Result<()
         type Break = Error;
 
         fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
-            if mem::take(&mut self.is_root) {
+            // `Prior` marks the lower bound of `BETWEEN SYMMETRIC`, and so is part of the root.
+            if mem::take(&mut self.is_root) || matches!(expr, Expr::Prior(_)) {
                 return ControlFlow::Continue(());
             }
             (self.replace)(expr).err().map_or(ControlFlow::Continue(()), ControlFlow::Break)

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use datafusion::scalar::ScalarValue;
 use prost::Message;
 use shoal_core::{Error, ErrorKind, QueryState, Result};
-use shoal_sql::{Query, Reattach, Session, Statement};
+use shoal_sql::{JSONB_PARAMETER_TYPE, Query, Reattach, Session, Statement};
 
 use super::error::report_unsupported;
 use super::metadata::{describe_listing, read_listing};
@@ -112,7 +112,14 @@ impl FlightHandlers {
                 RowSource::Reattach(Reattach::Parameter) => (vec![DataType::Utf8], Bytes::new()),
             };
         let parameters: Vec<_> = (parameter_types.into_iter().zip(1..))
-            .map(|(data_type, number)| Field::new(format!("${number}"), data_type, true))
+            .map(|(data_type, number)| {
+                let is_jsonb = data_type == JSONB_PARAMETER_TYPE;
+                Field::new(
+                    format!("${number}"),
+                    if is_jsonb { DataType::Utf8 } else { data_type },
+                    true,
+                )
+            })
             .collect();
         Ok(ActionCreatePreparedStatementResult {
             prepared_statement_handle: StatementHandle::new(request.query).encode_to_vec().into(),

@@ -13,7 +13,7 @@ use pgwire::api::Type;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::*;
 use shoal_core::{Error, ErrorKind, Result};
-use shoal_sql::{LiteralParser, Query, Reattach, Statement};
+use shoal_sql::{JSONB_PARAMETER_TYPE, LiteralParser, Query, Reattach, Statement};
 
 use super::closing::Purpose;
 use super::connection::Connection;
@@ -37,6 +37,7 @@ pub(super) struct PreparedStatement {
     pub(super) purpose: Purpose,
     /// `None` where the client declared no type and none has been inferred yet. [`Type::UNKNOWN`]
     /// where the client is asked for text, which may also stand for JSON and so stays untyped.
+    /// The client is also asked for text where [`Type::JSONB`] was inferred.
     parameter_types: Vec<Option<Type>>,
     /// The descriptions by which the client may decode later executions.
     pub(super) descriptions: Descriptions,
@@ -197,7 +198,10 @@ impl Connection {
             None => (Vec::new(), None),
         };
         for (index, slot) in self.get_statement(name)?.parameter_types.iter_mut().enumerate() {
-            let inferred = inferred.get(index).map(get_parameter_type);
+            let inferred = inferred.get(index).map(|data_type| match *data_type {
+                JSONB_PARAMETER_TYPE => Type::JSONB,
+                _ => get_parameter_type(data_type),
+            });
             slot.get_or_insert(inferred.filter(|it| *it != Type::TEXT).unwrap_or(Type::UNKNOWN));
         }
         Ok(schema)

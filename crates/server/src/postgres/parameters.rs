@@ -7,7 +7,7 @@ use bytes::Buf;
 use datafusion::scalar::ScalarValue;
 use pgwire::api::Type;
 use shoal_core::{Error, ErrorKind, Result};
-use shoal_sql::{IntervalFields, LiteralParser};
+use shoal_sql::{IntervalFields, JSONB_PARAMETER_TYPE, LiteralParser};
 use uuid::Uuid;
 
 use super::list_builder::ListBuilder;
@@ -19,13 +19,18 @@ use crate::types::{get_array_element, get_arrow_type};
 
 /// Returns the type in which a client sends a parameter of `parameter_type`.
 pub(super) fn get_wire_type(parameter_type: &Type) -> &Type {
-    if *parameter_type == Type::UNKNOWN { &Type::TEXT } else { parameter_type }
+    if matches!(*parameter_type, Type::UNKNOWN | Type::JSONB) {
+        &Type::TEXT
+    } else {
+        parameter_type
+    }
 }
 
 /// Returns the Arrow type by which the planner knows a parameter of `parameter_type`.
 pub(super) fn get_planner_type(parameter_type: &Type) -> Option<DataType> {
     match get_arrow_type(get_wire_type(parameter_type))? {
         data_type if *parameter_type == Type::UNKNOWN => Some(data_type),
+        _ if *parameter_type == Type::JSONB => Some(JSONB_PARAMETER_TYPE),
         DataType::Utf8 if *parameter_type == Type::JSON => Some(DataType::LargeUtf8),
         DataType::Utf8 => Some(DataType::Utf8View),
         _ if *parameter_type == Type::JSON_ARRAY => {
@@ -47,7 +52,11 @@ pub(super) fn decode_parameter(
     let parameter_type = declared_type.map_or(&Type::TEXT, get_wire_type);
     let value = decode_value(parameter_type, format, value, parser).and_then(|value| {
         match declared_type.and_then(get_planner_type) {
-            Some(data_type) if data_type.is_string() || *parameter_type == Type::JSON_ARRAY => {
+            Some(data_type)
+                if data_type.is_string()
+                    || data_type == JSONB_PARAMETER_TYPE
+                    || *parameter_type == Type::JSON_ARRAY =>
+            {
                 value.cast_to(&data_type).ok()
             }
             _ => Some(value),

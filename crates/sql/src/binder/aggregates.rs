@@ -175,14 +175,19 @@ impl Binder {
         let count = replace_function(call, count_udaf(), argument.expr.clone());
         let argument = self.convert_to_decimal(argument)?;
         let result_type = select_mean_type(&argument.data_type);
+        let is_padded = argument.data_type == create_decimal_type(BIGINT_SCALE)
+            && decimal::FROM_FLOAT.is_called_by(&argument.expr.clone().unalias());
+        let scale_mode = lit(if is_padded { decimal::TRIM_SCALE } else { "" });
         let square_type = DataType::Decimal256(DECIMAL256_MAX_PRECISION, 0);
         let squares = decimal::ENCODE_SQUARE.call([argument.expr.clone()], &square_type)?;
         // Without a name of its own, this sum would collide with that of the same integers.
         let expr = name_cast(argument.expr, &argument.data_type);
         let sum = self.create_sum(call, Operand { expr, ..argument })?;
         let squares = replace_function(call, sum_udaf(), squares);
-        decimal::VARIANCE
-            .call([lit(decimal::REFUSE_UNDERFLOW), count, sum, squares, lit(name)], &result_type)
+        decimal::VARIANCE.call(
+            [lit(decimal::REFUSE_UNDERFLOW), count, sum, squares, lit(name), scale_mode],
+            &result_type,
+        )
     }
 
     /// Binds the function `name`, which is `sum` or `avg`.

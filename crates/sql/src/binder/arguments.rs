@@ -25,7 +25,11 @@ const NUMBER_PARAMETERS: [(&str, &str); 8] = [
 
 /// Returns whether [`Binder::convert_aggregate_arguments`] must see the aggregate `name`.
 pub(crate) fn has_converted_arguments(name: &str) -> bool {
-    takes_floats(name) || is_interpolating(name)
+    takes_floats(name) || is_interpolating(name) || takes_boolean(name)
+}
+
+fn takes_boolean(name: &str) -> bool {
+    matches!(name, "bool_and" | "bool_or")
 }
 
 fn takes_floats(name: &str) -> bool {
@@ -120,7 +124,7 @@ impl Binder {
             _ => return Ok(()),
         };
         let argument_count =
-            if takes_floats(name) { 2 } else { usize::from(is_interpolating(name)) };
+            if takes_floats(name) { 2 } else { usize::from(has_converted_arguments(name)) };
         for argument in arguments.iter_mut().take(argument_count) {
             let operand = Operand::new(argument.clone(), schema)?;
             // DataFusion interpolates between decimals at their own scale.
@@ -128,6 +132,8 @@ impl Binder {
                 DataType::Decimal128(_, scale @ ..20) if name == "median" => {
                     create_decimal_type(scale + 1)
                 }
+                _ if operand.is_untyped() && takes_boolean(name) => DataType::Boolean,
+                _ if takes_boolean(name) => continue,
                 _ if operand.is_untyped() => DataType::Float64,
                 _ if name != "median" && operand.get_category() == Category::Decimal => {
                     DataType::Float64

@@ -11,6 +11,7 @@ use datafusion::logical_expr::{
 use itertools::Itertools;
 use shoal_core::ErrorKind;
 
+use super::conversions::lift_conversion;
 use super::keys::normalize_keys;
 use super::relations::list_columns;
 use super::structs::check_field_names;
@@ -85,6 +86,7 @@ impl Binder {
             _ => operand.clone(),
         });
         let elements: Vec<_> = elements.collect();
+        self.refuse_text_with_number(&operands, ErrorKind::UndefinedFunction)?;
         for pair in elements.windows(2) {
             check_field_names(&pair[0].data_type, &pair[1].data_type)?;
         }
@@ -98,6 +100,29 @@ impl Binder {
             (_, Some(common)) => self.convert(operand, common),
         };
         operands.into_iter().map(convert).collect()
+    }
+
+    /// DataFusion's `array_position` cannot compare rows, so it gets their sort keys.
+    pub(super) fn encode_searched_rows(
+        &self,
+        name: &str,
+        arguments: &mut [Expr],
+        schema: &DFSchema,
+    ) -> Result<()> {
+        if let ("array_position" | "array_positions", [array, value, ..]) = (name, arguments)
+            && let (list, row) =
+                (Operand::new(array.clone(), schema)?, Operand::new(value.clone(), schema)?)
+            && let DataType::List(field) = &list.data_type
+            && let element =
+                (Operand { expr: ident("element"), data_type: field.data_type().clone() })
+            && let Some(common @ DataType::Struct(_)) = find_common_type([&element, &row])
+        {
+            let encode = |row| nested::SORT_KEY.call([row], &DataType::Binary);
+            let rows = self.convert(list, &DataType::new_list(common.clone(), true))?;
+            *array = lift_conversion(encode(ident("element"))?, rows)?;
+            *value = encode(self.convert(row, &common)?)?;
+        }
+        Ok(())
     }
 
     /// Binds `@>` or `&&` with DataFusion's function `name`, in which NULL would match NULL.

@@ -8,6 +8,7 @@ use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType};
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_datafusion_err};
 use datafusion::logical_expr::{Between, Expr, Operator, binary_expr, cast, ident, lit};
 use itertools::Itertools;
+use shoal_core::ErrorKind;
 
 use super::arrays::refuse_nested_keys;
 use super::conversions::lift_conversion;
@@ -102,6 +103,7 @@ impl Binder {
         }
         operands.iter().try_for_each(|operand| refuse_nested_keys(&operand.data_type))?;
         self.record_type_conflicts(&operands);
+        self.refuse_text_with_number(&operands, ErrorKind::UndefinedFunction)?;
         let common = find_common_type(&operands).unwrap_or(DataType::Null);
         self.unify_operands(operands)?.into_iter().map(|it| extract_key(it, &common)).collect()
     }
@@ -217,6 +219,8 @@ impl Binder {
             DataType::List(field) => {
                 let element =
                     Operand { expr: ident("element"), data_type: field.data_type().clone() };
+                let operands = [value.clone(), array.clone()];
+                self.refuse_text_with_number(&operands, ErrorKind::UndefinedFunction)?;
                 find_common_type([&value, &element])
             }
             _ if array.is_untyped() => find_common_type([&value]).or(Some(TEXT)),

@@ -306,6 +306,7 @@ impl Binder {
 
     /// Converts an operator's operands to their common type. If there is none, DataFusion reports it.
     pub(super) fn unify_operands(&self, mut operands: Vec<Operand>) -> Result<Vec<Expr>> {
+        self.refuse_text_with_number(&operands, ErrorKind::TypeMismatch)?;
         self.keep_literal_scales(&mut operands)?;
         match find_common_type(&operands) {
             Some(common) => {

@@ -6,6 +6,7 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, Operator, cast, lit};
 use shoal_core::ErrorKind;
 
+use super::conversions::protect_bigint;
 use super::types::{
     Category, INTERVAL, Operand, TEXT, TIME, TIMESTAMP, create_timestamptz_type, find_common_type,
 };
@@ -166,7 +167,14 @@ impl Binder {
         count: Operand,
         value: Operand,
     ) -> Result<Expr> {
-        let unit = self.expect_constant_text("the unit of date_add", unit)?.unwrap_or_default();
+        // The result for a NULL unit is NULL, and has the type that any other unit gives.
+        let (unit, count) = match self.expect_constant_text("the unit of date_add", unit)? {
+            Some(unit) => (unit, count),
+            None => {
+                self.convert(count, &DataType::Int64)?;
+                ("day".to_owned(), Operand::from_value(ScalarValue::Int64(None)))
+            }
+        };
         let step = Field::parse(&unit)?.get_interval("date_add")?;
         let is_date = value.get_category() == Category::Date;
         let is_count_valid = count.data_type.is_integer() || count.is_untyped();
@@ -194,7 +202,7 @@ impl Binder {
         start: Operand,
         end: Operand,
     ) -> Result<Expr> {
-        let unit = self.expect_constant_text("the unit of date_diff", unit)?.unwrap_or_default();
+        let unit = self.expect_constant_text("the unit of date_diff", unit)?;
         let (data_type, zone) =
             match find_common_type([&start, &end]).map(|it| Category::from_type(&it)) {
                 Some(Category::Date | Category::Timestamp) => (TIMESTAMP, lit("UTC")),
@@ -204,6 +212,7 @@ impl Binder {
                 Some(_) => return Err(create_signature_error("date_diff", [&start, &end])),
             };
         let (start, end) = (self.convert(start, &data_type)?, self.convert(end, &data_type)?);
+        let Some(unit) = unit else { return Ok(protect_bigint(lit(ScalarValue::Int64(None)))) };
         datetime::COUNT_UNITS.call([start, end, lit(unit), zone], &DataType::Int64)
     }
 

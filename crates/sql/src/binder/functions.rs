@@ -19,13 +19,16 @@ use super::names::resolve_input_or_alias;
 use super::signatures::find_signature;
 use super::strings::truncate_text;
 use super::types::{
-    Category, Operand, TEXT, TIME, TIMESTAMP, create_decimal_type, create_timestamptz_type,
+    BIGINT_SCALE, Category, Operand, TEXT, TIME, TIMESTAMP, create_decimal_type,
+    create_timestamptz_type,
 };
 use super::{Binder, call_builtin, create_signature_error, markers};
 use crate::SERVER_VERSION;
 use crate::error::wrap_error;
 use crate::kernels::json::binary;
-use crate::kernels::{Kernel, bytes, floats, lists, numeric, patterns, regex, strings};
+use crate::kernels::{Kernel, bytes, characters, floats, lists, numeric, patterns, regex, strings};
+
+const MAX_NAME_BYTES: &str = "63";
 
 /// The names that [`Binder::bind_own_function`] handles. They hide DataFusion's functions.
 const OWN_FUNCTIONS: &[&str] = &[
@@ -54,6 +57,7 @@ const OWN_FUNCTIONS: &[&str] = &[
     "$overlaps",
     "$parse_datetime",
     "$truncate",
+    "$truncate_name",
     "age",
     "contains",
     "current_catalog",
@@ -173,6 +177,7 @@ impl Binder {
         }
         self.unify_array_arguments(name, &mut args, schema)?;
         normalize_searched_floats(name, &mut args, schema)?;
+        self.encode_searched_rows(name, &mut args, schema)?;
         let args = self.type_parameters(&func, args, schema)?;
         // Beside an empty array, DataFusion's result for NULL depends on which argument is a constant.
         if let ("array_has" | "array_has_any", [first, second]) = (name, &args[..]) {
@@ -248,7 +253,9 @@ impl Binder {
             markers::NEGATE => self.bind_negation(value),
             markers::NUMBER => bind_number(value.get_text()?),
             markers::NUMERIC => {
-                self.convert_to_decimal(value).map(|it| name_cast(it.expr, &it.data_type))
+                self.defer_cast_error(value, &create_decimal_type(BIGINT_SCALE), |value| {
+                    self.convert_to_decimal(value).map(|it| name_cast(it.expr, &it.data_type))
+                })
             }
             markers::NUMERIC_ARRAY => {
                 self.bind_numeric_array(value).map(|it| name_cast(it.expr, &it.data_type))
@@ -262,6 +269,9 @@ impl Binder {
                     .call([value.expr], &DataType::new_list(entries.data_type().clone(), true))
             }
             "$entries" => Ok(value.expr),
+            "$truncate_name" => {
+                truncate_text(value, characters::TRUNCATE_BYTES, lit(MAX_NAME_BYTES))
+            }
             "$histogram" | "$map_agg" => bind_map_aggregate(name == "$histogram", value)?,
             "age" => self.bind_now(&DataType::Date32).and_then(|expr| {
                 self.bind_age(Operand { expr, data_type: DataType::Date32 }, value)
@@ -291,7 +301,7 @@ impl Binder {
             "$intersects" => self.bind_array_test("array_has_any", first, second),
             "$date_parse" => self.bind_strict_parse(first, second, &TIMESTAMP),
             "$parse_datetime" => self.bind_strict_parse(first, second, &create_timestamptz_type()),
-            "$truncate" => truncate_text(first, second.expr),
+            "$truncate" => truncate_text(first, characters::TRUNCATE, second.expr),
             "contains" => self.bind_contains(first, second),
             "element_at" => self.bind_element_at(first, second),
             "sequence" => self.bind_sequence(first, second, None),
@@ -348,6 +358,15 @@ impl Binder {
             "date_diff" => self.bind_date_diff(first, second, third),
             "date_trunc" => self.bind_date_trunc(first, second, Some(third)),
             "sequence" => self.bind_sequence(first, second, Some(third)),
+            "substring"
+                if [&first, &second, &third]
+                    .iter()
+                    .all(|it| it.get_category() == Category::Text) =>
+            {
+                let message = "substring with a SIMILAR pattern and an escape is not supported; \
+                    cast the arguments to integer if they are a position and a length";
+                Err(wrap_error(ErrorKind::Unsupported, message))
+            }
             "substring" | markers::SUBSTR => self.bind_substring(first, [second, third]),
             _ => return None,
         })

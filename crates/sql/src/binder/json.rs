@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::datatypes::DataType;
-use datafusion::common::Result;
+use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, ident, lit};
 use itertools::Itertools;
 use serde::de::IgnoredAny;
@@ -63,6 +63,14 @@ impl Binder {
             |key: &Operand| if key.data_type.is_integer() { "element" } else { "member" };
         match (name, &operands[..]) {
             ("$typed_json", [value]) if value.data_type == JSONB => Ok(value.expr.clone()),
+            ("$jsonb", [value]) if binary::NORMALIZE.is_called_by(&value.expr) => {
+                Ok(value.expr.clone())
+            }
+            ("$jsonb", [Operand { expr: Expr::Placeholder(placeholder), .. }]) => {
+                self.record_parameter_type(placeholder, &JSONB)?;
+                let parameter = self.bind_parameter(placeholder.clone())?;
+                self.bind_json_function(name, vec![Operand::new(parameter, &DFSchema::empty())?])
+            }
             ("$json_child", [value, key]) if value.data_type == JSONB => {
                 apply_step(operators::SELECT, value, key, select_mode(key), &JSONB)
             }
@@ -246,7 +254,7 @@ fn is_json(data_type: &DataType) -> bool {
     *data_type == JSONB || data_type.is_nested()
 }
 
-fn contains_jsonb(data_type: &DataType) -> bool {
+pub(super) fn contains_jsonb(data_type: &DataType) -> bool {
     match data_type {
         DataType::List(field) | DataType::Map(field, _) => contains_jsonb(field.data_type()),
         DataType::Struct(fields) => fields.iter().any(|field| contains_jsonb(field.data_type())),

@@ -15,6 +15,7 @@ mod comparisons;
 mod conversions;
 mod datetime;
 mod decimals;
+mod deferred_errors;
 mod foreign;
 mod foreign_conversions;
 mod functions;
@@ -32,6 +33,7 @@ mod strings;
 mod structs;
 mod subqueries;
 mod subscripts;
+mod text_operands;
 mod try_call;
 mod try_cast;
 mod types;
@@ -39,14 +41,14 @@ mod unnest;
 mod views;
 mod windows;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::slice;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::tree_node::TreeNode;
-use datafusion::common::{Column, DFSchema, DataFusionError, Result, ScalarValue};
+use datafusion::common::{DFSchema, DataFusionError, Result, ScalarValue};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::planner::{
     ExprPlanner, PlannerResult, RawAggregateExpr, RawBinaryExpr, RawFieldAccessExpr, RawScalarExpr,
@@ -62,8 +64,10 @@ use shoal_core::ErrorKind;
 pub(crate) use self::arguments::has_converted_arguments;
 use self::conversions::name_cast;
 pub(crate) use self::decimals::adapt_inexact_results;
+pub(crate) use self::deferred_errors::raise_deferred_errors;
 pub(crate) use self::foreign::ForeignBinder;
 pub(crate) use self::functions::find_function;
+use self::json_columns::JsonColumns;
 pub(crate) use self::keys::extract_key;
 use self::types::Operand;
 use crate::Session;
@@ -142,6 +146,9 @@ pub(crate) mod markers {
     pub(crate) const UNIFY: &str = "$unify";
     /// The alias of a derived table that holds an operand of a recursive `UNION`.
     pub(crate) const RECURSIVE_TERM: &str = "$recursive_term";
+    /// Starts the alias of a derived table that has the column types of the `WITH` query whose name
+    /// follows.
+    pub(crate) const JSON_CTE: &str = "$json_cte#";
     /// Starts the alias of a parenthesised join with `USING` or `NATURAL`.
     pub(crate) const USING: &str = "$using";
     /// `(name[, column])`: the input column of that name, or else `column` if that is an outer
@@ -174,8 +181,12 @@ pub(crate) struct Binder {
     outer_aggregates: Mutex<Vec<Expr>>,
     /// Whether any expression so far creates a `jsonb` value, as opposed to a `json` value.
     has_jsonb: AtomicBool,
-    /// For each JSON column of a `FROM` item so far, whether all of that name are `json`.
-    json_columns: Mutex<HashMap<Column, bool>>,
+    json_columns: Mutex<JsonColumns>,
+    has_deferred_error: AtomicBool,
+    /// Whether the expression is part of a query on the system catalogs.
+    is_in_catalog_query: bool,
+    /// The names of the partition columns of the Parquet directories so far.
+    partition_columns: Mutex<HashSet<String>>,
     /// The number of operands of a recursive `UNION` that are being bound.
     recursive_term_depth: AtomicUsize,
 }
@@ -184,6 +195,17 @@ impl Binder {
     /// Creates a binder for a query that will be executed.
     pub(crate) fn for_values(session: &Session, values: &[ScalarValue]) -> Result<Arc<Self>> {
         Self::create(session, values.iter().cloned().map(OnceLock::from).collect(), false)
+            .map(Arc::new)
+    }
+
+    /// Creates a binder for an expression of a catalog query, whose constants are `values`.
+    pub(crate) fn for_catalog_query(
+        session: &Session,
+        values: &[ScalarValue],
+    ) -> Result<Arc<Self>> {
+        let binder =
+            Self::create(session, values.iter().cloned().map(OnceLock::from).collect(), false)?;
+        Ok(Arc::new(Self { is_in_catalog_query: true, ..binder }))
     }
 
     /// Creates a binder for a query that is only described.
@@ -192,14 +214,14 @@ impl Binder {
             Some(data_type) => ScalarValue::try_from(data_type).map(OnceLock::from),
             None => Ok(OnceLock::new()),
         });
-        Self::create(session, parameters.try_collect()?, true)
+        Self::create(session, parameters.try_collect()?, true).map(Arc::new)
     }
 
     fn create(
         session: &Session,
         parameters: Vec<OnceLock<ScalarValue>>,
         is_describing: bool,
-    ) -> Result<Arc<Self>> {
+    ) -> Result<Self> {
         let zone = parse_zone(session.get_value("TimeZone"))?;
         let (mut session, start_times) = (session.clone(), session.get_start_times());
         session.set_start_times(Some(start_times));
@@ -207,7 +229,7 @@ impl Binder {
             chrono::DateTime::<chrono::Utc>::from(start_times.transaction).timestamp_micros();
         let untyped_indexes = parameters.iter().positions(|value| value.get().is_none());
         let type_conflicts = untyped_indexes.map(|index| (index, AtomicBool::default())).collect();
-        Ok(Arc::new(Self {
+        Ok(Self {
             session,
             zone,
             now_micros,
@@ -219,8 +241,11 @@ impl Binder {
             outer_aggregates: Mutex::default(),
             has_jsonb: AtomicBool::default(),
             json_columns: Mutex::default(),
+            has_deferred_error: AtomicBool::default(),
+            is_in_catalog_query: false,
+            partition_columns: Mutex::default(),
             recursive_term_depth: AtomicUsize::default(),
-        }))
+        })
     }
 
     /// Returns the session's time zone as a kernel's argument.
@@ -232,14 +257,16 @@ impl Binder {
     fn bind_node(&self, mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         self.convert_aggregate_arguments(&mut expr, schema)?;
         match expr {
-            Expr::Placeholder(placeholder) => Ok(self.bind_parameter(placeholder)),
+            Expr::Placeholder(placeholder) => self.bind_parameter(placeholder),
             // Only the field of the cast tells `uuid` from other bytes.
             Expr::Cast(cast) if *cast.field.data_type() == UUID => {
-                let value = self.convert(Operand::new(*cast.expr, schema)?, &UUID)?;
+                let operand = Operand::new(*cast.expr, schema)?;
+                let value = self.defer_cast_error(operand, &UUID, |it| self.convert(it, &UUID))?;
                 Ok(name_cast(Expr::Cast(Cast { expr: Box::new(value), ..cast }), &UUID))
             }
             Expr::Cast(cast) => {
-                self.bind_cast(Operand::new(*cast.expr, schema)?, cast.field.data_type())
+                let (operand, target) = (Operand::new(*cast.expr, schema)?, cast.field.data_type());
+                self.defer_cast_error(operand, target, |it| self.bind_cast(it, target))
             }
             Expr::TryCast(cast) => {
                 self.bind_try_cast(Operand::new(*cast.expr, schema)?, cast.field.data_type())
@@ -326,6 +353,9 @@ impl ExprPlanner for Binder {
             {
                 let is_negated = raw.op == BinaryOperator::PGRegexNotMatch;
                 return Ok(PlannerResult::Planned(if is_negated { !test } else { test }));
+            }
+            BinaryOperator::And | BinaryOperator::Or if self.skips_deferred_error(&raw)? => {
+                return Ok(PlannerResult::Planned(raw.left));
             }
             _ => return Ok(PlannerResult::Original(raw)),
         };

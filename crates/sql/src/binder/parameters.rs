@@ -14,20 +14,27 @@ use itertools::Itertools;
 
 use super::Binder;
 use super::conversions::protect_bigint;
-use super::types::{Category, Operand};
+use super::types::{Category, Operand, TEXT};
+use crate::kernels::json::binary::{JSONB, NORMALIZE};
 
 /// The metadata key by which the NULL that stands for an inferred parameter has its index.
 const INDEX_KEY: &str = "parameter_index";
 
 impl Binder {
     /// Returns the parameter's value, or `placeholder` itself while its type is unknown.
-    pub(super) fn bind_parameter(&self, placeholder: Placeholder) -> Expr {
+    pub(super) fn bind_parameter(&self, placeholder: Placeholder) -> Result<Expr> {
         let Some(value) = self.find_parameter(&placeholder).and_then(OnceLock::get) else {
-            return Expr::Placeholder(placeholder);
+            return Ok(Expr::Placeholder(placeholder));
         };
         let index = parse_index(&placeholder).filter(|it| self.type_conflicts.contains_key(it));
         let metadata = index.map(|it| BTreeMap::from([(INDEX_KEY.to_owned(), it.to_string())]));
-        protect_bigint(Expr::Literal(value.clone(), metadata.map(Into::into)))
+        let create_literal = |value| Expr::Literal(value, metadata.map(Into::into));
+        // A constant of a catalog query is already encoded.
+        if value.data_type() != JSONB || self.is_in_catalog_query {
+            return Ok(protect_bigint(create_literal(value.clone())));
+        }
+        self.assume_jsonb();
+        NORMALIZE.call([create_literal(value.cast_to(&TEXT)?)], &JSONB)
     }
 
     /// Records each inferred parameter among the `operands` of a comparison whose type would convert
@@ -151,9 +158,13 @@ fn parse_index(placeholder: &Placeholder) -> Option<usize> {
 }
 
 /// Returns the index of the parameter if `expr` is the NULL that stands for an inferred one.
-fn find_inferred_index(expr: &Expr) -> Option<usize> {
-    // `protect_bigint` adds a cast.
-    let value = if let Expr::Cast(cast) = expr { &*cast.expr } else { expr };
+pub(super) fn find_inferred_index(expr: &Expr) -> Option<usize> {
+    let value = match expr {
+        // `protect_bigint` adds a cast.
+        Expr::Cast(cast) => &*cast.expr,
+        Expr::ScalarFunction(call) if NORMALIZE.is_called_by(expr) => &call.args[0],
+        _ => expr,
+    };
     let Expr::Literal(_, Some(metadata)) = value else { return None };
     metadata.inner().get(INDEX_KEY)?.parse().ok()
 }

@@ -31,7 +31,7 @@ use super::types::{
     create_timestamptz_type, find_common_type, normalize_type,
 };
 use super::unnest::expand_structs;
-use super::{Binder, create_signature_error, evaluate_constant, markers};
+use super::{Binder, create_signature_error, evaluate_constant, markers, raise_deferred_errors};
 use crate::error::wrap_error;
 use crate::kernels::IDENTITY;
 use crate::kernels::calendar::NANOS_PER_MICRO;
@@ -76,6 +76,13 @@ impl RelationPlanner for Binder {
                 } else {
                     restore_aliases(context.plan(relation)?)?
                 }
+            }
+            TableFactor::Derived { subquery, alias: Some(alias), lateral, sample }
+                if alias.name.value.starts_with(markers::JSON_CTE) =>
+            {
+                let name = &alias.name.value[markers::JSON_CTE.len()..];
+                let relation = TableFactor::Derived { subquery, alias: None, lateral, sample };
+                context.plan(relation).inspect(|plan| self.record_json_cte(name, plan))?
             }
             TableFactor::NestedJoin { mut table_with_joins, alias: Some(alias) }
                 if alias.name.value.starts_with(markers::USING) =>
@@ -304,6 +311,7 @@ impl Binder {
                 2 if element_type.is_temporal() => self.convert(operand, &INTERVAL)?,
                 _ => cast(self.convert(operand, &element_type)?, native_type.clone()),
             };
+            raise_deferred_errors(&expr)?;
             let value = evaluate_constant(&expr)?.ok_or_else(|| {
                 wrap_error(
                     ErrorKind::Unsupported,
@@ -367,6 +375,7 @@ impl Binder {
     /// Evaluates `expr`, the operand of `clause`. While a query is only described, a version that
     /// depends on a parameter is the current one.
     pub(crate) fn bind_version(&self, clause: &VersionClause, expr: Expr) -> Result<TableVersion> {
+        raise_deferred_errors(&expr)?;
         let operand = Operand::new(expr, &DFSchema::empty())?;
         let data_type = match clause {
             VersionClause::Snapshot(_) if operand.get_category() == Category::Text => TEXT,
@@ -391,6 +400,7 @@ impl Binder {
 /// Returns the select item of `plan` at `index` if it is a string literal or a parameter, which takes
 /// its type from the other operands of a set operation.
 fn find_untyped_item(plan: &LogicalPlan, index: usize) -> Option<Expr> {
+    let plan = if let LogicalPlan::Limit(limit) = plan { &limit.input } else { plan };
     let LogicalPlan::Projection(projection) = plan else { return None };
     Some(projection.expr[index].clone().unalias()).filter(|expr| {
         matches!(expr, Expr::Placeholder(_))

@@ -13,7 +13,7 @@ use super::types::{Operand, TEXT, TRINO_JSON};
 use super::{Binder, call_builtin, create_signature_error, evaluate_constant};
 use crate::alternatives::MAX_ALTERNATIVE_COUNT;
 use crate::error::wrap_error;
-use crate::kernels::{bytes, characters, lists, numeric, regex};
+use crate::kernels::{Kernel, bytes, characters, lists, numeric, regex};
 
 /// DataFusion would read bytes as text in these, or give their result the type of a JSON argument.
 const TEXT_FUNCTIONS: &str = "btrim character_length left lower lpad ltrim overlay repeat replace \
@@ -84,6 +84,9 @@ impl Binder {
             self.convert(patterns, &DataType::new_list(TEXT, true))?;
             return Ok(lit(ScalarValue::Boolean(None)));
         }
+        if patterns.expr.as_literal().is_some_and(ScalarValue::is_null) {
+            return Ok(lit(ScalarValue::Boolean(None)));
+        }
         let constants = get_constant_elements(&patterns)?;
         let constants = constants.filter(|it| !is_like || it.len() <= MAX_ALTERNATIVE_COUNT);
         let has_match = if let Some(patterns) = constants {
@@ -139,8 +142,8 @@ pub(super) fn bind_large_match(
 }
 
 /// Cuts text, or each element of an array of text, to the literal `length`.
-pub(super) fn truncate_text(value: Operand, length: Expr) -> Result<Expr> {
-    let truncate = |text| characters::TRUNCATE.call([text, length], &TEXT);
+pub(super) fn truncate_text(value: Operand, kernel: Kernel, length: Expr) -> Result<Expr> {
+    let truncate = |text| kernel.call([text, length], &TEXT);
     match value.data_type {
         DataType::List(_) => lift_conversion(truncate(ident("element"))?, value.expr),
         _ => truncate(value.expr),

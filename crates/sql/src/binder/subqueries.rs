@@ -54,6 +54,11 @@ impl Binder {
                 if fields.len() == 1 { fields.remove(0) } else { call_builtin("struct", fields) };
             return Ok(Expr::InSubquery(InSubquery::new(Box::new(row), subquery, test != "IN")));
         }
+        if test.ends_with("ANY") || test.ends_with("ALL") {
+            let message =
+                format!("comparing a row constructor by {test} (subquery) is not supported");
+            return Err(wrap_error(ErrorKind::Unsupported, message));
+        }
         let columns = list_compared_columns(&subquery, fields.len())?;
         replace_select_list(&mut subquery, vec![call_builtin("struct", columns)])?;
         // Unnesting evaluates the copies of the subquery once.

@@ -21,7 +21,7 @@ use crate::kernels::numeric::get_scale;
 use crate::syntax::ForeignDialect;
 use crate::views::PinnedView;
 
-const FIELD_ID_KEY: &str = "PARQUET:field_id";
+pub(super) const FIELD_ID_KEY: &str = "PARQUET:field_id";
 const STALE_MESSAGE: &str = "its query no longer matches its schema";
 
 impl Binder {
@@ -42,6 +42,8 @@ impl Binder {
             outer_aggregates: Mutex::default(),
             has_jsonb: false.into(),
             json_columns: Mutex::default(),
+            has_deferred_error: false.into(),
+            partition_columns: Mutex::default(),
             recursive_term_depth: 0.into(),
             ..*self
         })

@@ -75,7 +75,8 @@ fn find_bucket<T: PartialOrd>(
     count_passed: impl Fn() -> i32,
 ) -> Result<i32> {
     if count <= 0 || start == end {
-        return Err(create_argument_error("the count must be positive and the bounds different"));
+        let message = "the count of width_bucket must be positive and its bounds different";
+        return Err(wrap_error(ErrorKind::InvalidBuckets, message));
     }
     match if start < end { (value < start, value >= end) } else { (value > start, value <= end) } {
         (true, _) => Ok(0),

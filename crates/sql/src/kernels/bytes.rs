@@ -33,7 +33,7 @@ pub(crate) const SUBSTRING: Kernel = Kernel::new("pg.slice_bytes", |arguments| {
             (row.get_bytes(0), [1, 2].map(|it| row.get_value::<Int64Type>(it)));
         if length < 0 {
             let message = format!("the length of substring must not be negative, but is {length}");
-            return Err(wrap_error(ErrorKind::InvalidData, message));
+            return Err(wrap_error(ErrorKind::InvalidSubstring, message));
         }
         let get_index = |position: i64| (position.max(1) as usize - 1).min(bytes.len());
         Ok(bytes[get_index(start)..get_index(start.saturating_add(length))].to_vec())

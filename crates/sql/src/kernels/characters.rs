@@ -48,8 +48,8 @@ pub(crate) const LOWERCASE: Kernel = Kernel::new("pg.lower", |arguments| {
 /// `(text, literal name) -> text`: Trino's `lower` or `upper`, which map each character to one.
 pub(crate) const MAP_CASE: Kernel = Kernel::new("pg.map_case", |arguments| {
     let map_character: fn(char) -> char = match arguments.get_literal(1) {
-        "upper" => |it| it.to_uppercase().exactly_one().unwrap_or(it),
-        _ => |it| it.to_lowercase().next().unwrap_or(it),
+        "upper" => to_simple_uppercase,
+        _ => to_simple_lowercase,
     };
     format_each(&arguments.get_texts(0)?, |output, text| {
         output.extend(text.chars().map(map_character));
@@ -63,6 +63,11 @@ pub(crate) const TRUNCATE: Kernel = Kernel::new("pg.truncate_text", |arguments| 
     let find_end = |text: &str| text.char_indices().nth(length).map_or(text.len(), |(end, _)| end);
     let prefixes = texts.iter().map(|text| text.map(|text| &text[..find_end(text)]));
     Ok(Arc::new(prefixes.collect::<StringViewArray>()))
+});
+/// `(text, literal byte count) -> text`: the cast to `name`, which keeps whole characters.
+pub(crate) const TRUNCATE_BYTES: Kernel = Kernel::new("pg.truncate_bytes", |arguments| {
+    let length = arguments.get_literal(1).parse().unwrap_or(usize::MAX);
+    arguments.map_texts(|[text]| Ok(Some(text[..text.floor_char_boundary(length)].to_owned())))
 });
 /// `(text, delimiter, integer limit) -> text[]`: Trino's `split`.
 pub(crate) const SPLIT: Kernel = Kernel::new("pg.split", |arguments| {
@@ -83,6 +88,14 @@ pub(crate) const SPLIT: Kernel = Kernel::new("pg.split", |arguments| {
     }
     Ok(Arc::new(results.finish()))
 });
+
+pub(super) fn to_simple_uppercase(character: char) -> char {
+    character.to_uppercase().exactly_one().unwrap_or(character)
+}
+
+pub(super) fn to_simple_lowercase(character: char) -> char {
+    character.to_lowercase().next().unwrap_or(character)
+}
 
 /// `char::is_numeric` also accepts superscripts and fractions.
 fn is_decimal_digit(character: char) -> bool {

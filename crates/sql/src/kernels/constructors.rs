@@ -5,7 +5,8 @@ use arrow::array::{
 };
 use arrow::datatypes::IntervalMonthDayNano as Interval;
 use chrono::NaiveDate;
-use datafusion::common::Result;
+use datafusion::common::{DataFusionError, Result};
+use shoal_core::ErrorKind;
 
 use super::calendar::{self, MICROS_PER_DAY, MICROS_PER_MINUTE, MICROS_PER_SECOND};
 use super::datetime::{parse_zone, parse_zone_argument};
@@ -13,6 +14,7 @@ use super::row::Row;
 use super::text::parse_iso_offset;
 use super::{Kernel, create_range_error};
 use crate::IntervalFields;
+use crate::error::wrap_error;
 
 /// `(year, month, day) -> date`.
 pub(crate) const DATE: Kernel = Kernel::new("pg.make_date", |arguments| {
@@ -49,7 +51,7 @@ fn read_date(row: &Row) -> Result<NaiveDate> {
     let [year, month, day] = [0, 1, 2].map(|index| row.get_integer(index));
     NaiveDate::from_ymd_opt(year + i32::from(year < 0), month as u32, day as u32)
         .filter(|_| year != 0)
-        .ok_or_else(|| create_range_error(&format!("date {year}-{month:02}-{day:02} is")))
+        .ok_or_else(|| create_field_error(&format!("date {year}-{month:02}-{day:02}")))
 }
 
 fn read_time(row: &Row, first_index: usize) -> Result<i64> {
@@ -58,7 +60,11 @@ fn read_time(row: &Row, first_index: usize) -> Result<i64> {
     let is_valid = hour >= 0 && (0..60).contains(&minute) && (0.0..=60.0).contains(&second);
     count_micros(hour, minute, second)
         .filter(|micros| is_valid && *micros <= MICROS_PER_DAY)
-        .ok_or_else(|| create_range_error(&format!("time {hour}:{minute:02}:{second:02} is")))
+        .ok_or_else(|| create_field_error(&format!("time {hour}:{minute:02}:{second:02}")))
+}
+
+fn create_field_error(value: &str) -> DataFusionError {
+    wrap_error(ErrorKind::DatetimeOverflow, format!("a field of {value} is out of range"))
 }
 
 fn read_timestamp(row: &Row) -> Result<i64> {

@@ -6,6 +6,7 @@ use datafusion::common::{DataFusionError, Result, internal_datafusion_err};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{ColumnarValue, Expr, lit};
 use itertools::Itertools;
+use shoal_core::Error;
 
 use super::{Arguments, Kernel, find_kernel};
 use crate::convert_error;
@@ -30,6 +31,11 @@ pub(crate) const CAST: Kernel = Kernel::new("pg.cast", |arguments| {
     Ok(cast_with_options(&values, arguments.return_type, &options)?)
 });
 
+/// `(literal SQLSTATE, literal message) -> T`: fails with that error.
+pub(crate) const RAISE: Kernel = Kernel::new("pg.raise", |arguments| {
+    Err(wrap_error(arguments.get_literal(0).to_owned().into(), arguments.get_literal(1)))
+});
+
 /// Makes `call` of a kernel a call of [`TRY`].
 pub(crate) fn wrap_call(mut call: ScalarFunction) -> Expr {
     call.args.insert(0, lit(call.name()));
@@ -40,10 +46,14 @@ pub(crate) fn wrap_call(mut call: ScalarFunction) -> Expr {
 /// Returns `error` unless it reports an invalid value.
 pub(crate) fn catch_data_error(error: DataFusionError) -> Result<()> {
     let error = convert_error(error);
-    match error.kind.get_sqlstate().starts_with(DATA_EXCEPTION) {
+    match is_data_error(&error) {
         true => Ok(()),
         false => Err(wrap_error(error.kind, error.message)),
     }
+}
+
+pub(crate) fn is_data_error(error: &Error) -> bool {
+    error.kind.get_sqlstate().starts_with(DATA_EXCEPTION)
 }
 
 fn evaluate_or_bisect(kernel: Kernel, arguments: &Arguments) -> Result<ArrayRef> {

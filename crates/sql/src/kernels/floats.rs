@@ -51,7 +51,7 @@ pub(crate) const POWER: Kernel = Kernel::new("pg.power", |arguments| {
     apply_checked(arguments, f64::powf, |base, exponent, power| {
         if base == 0.0 && exponent < 0.0 || base < 0.0 && exponent.fract().abs() > 0.0 {
             let message = format!("{base} raised to the power {exponent} is undefined");
-            return Err(wrap_error(ErrorKind::InvalidParameter, message));
+            return Err(wrap_error(ErrorKind::InvalidPower, message));
         }
         check_range(power, [base, exponent])
     })
@@ -67,7 +67,7 @@ pub(crate) const EXPECT_POSITIVE: Kernel = Kernel::new("pg.expect_positive", |ar
     let values = arguments.get_primitives::<Float64Type>(0)?;
     match values.iter().flatten().find(|value| *value <= 0.0) {
         Some(value) => Err(wrap_error(
-            ErrorKind::InvalidParameter,
+            ErrorKind::InvalidLogarithm,
             format!("cannot take the logarithm of {value}"),
         )),
         None => arguments.finish(values),

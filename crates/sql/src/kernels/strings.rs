@@ -119,7 +119,7 @@ fn write_literal(output: &mut String, text: &str) -> Result<()> {
 }
 
 fn translate_like_pattern(pattern: &str, escape: &str) -> Result<String> {
-    let create_error = |message| wrap_error(ErrorKind::InvalidParameter, message);
+    let create_error = |message| wrap_error(ErrorKind::InvalidEscape, message);
     let escape = escape.chars().at_most_one();
     let escape = escape.map_err(|_| create_error("the ESCAPE of LIKE must be one character"))?;
     let (mut output, mut characters) = (String::new(), pattern.chars());

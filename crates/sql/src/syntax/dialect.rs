@@ -66,6 +66,12 @@ impl Dialect for ShoalDialect {
             }
             [Token::LParen, Token::RParen, _] => parse_list(parser, 0).map(Expr::Tuple),
             [Token::LParen, ..] if starts_unusual_subquery(parser) => parse_subquery(parser),
+            // No other syntax of the dialect yields `Prior`, so it can mark the lower bound.
+            [name, ..] if is_word(name, "symmetric") && follows_between(parser) => {
+                parser.advance_token();
+                let bound = parser.parse_subexpr(BASE.prec_value(Precedence::Between));
+                bound.map(|bound| Expr::Prior(Box::new(bound)))
+            }
             [name, Token::LParen, _] if is_word(name, "rollup") => {
                 parse_list(parser, 1).map(|items| Expr::Rollup(vec![items]))
             }
@@ -123,6 +129,10 @@ impl Dialect for ShoalDialect {
         supports_select_wildcard_with_alias supports_set_names supports_string_escape_constant
         supports_unicode_string_literal supports_xml_expressions
     }
+}
+
+fn follows_between(parser: &Parser) -> bool {
+    get_keyword(&parser.get_current_token().token) == Keyword::BETWEEN
 }
 
 fn parse_unary(

@@ -16,6 +16,7 @@ mod fixed_text;
 mod foreign;
 mod grouping;
 mod joins;
+mod json_ctes;
 mod limits;
 mod listings;
 mod long_chains;
@@ -186,6 +187,9 @@ fn normalize_query(
             Ok(())
         })?;
         normalize::normalize_tree(&mut tree)?;
+        if text.to_ascii_lowercase().contains("jsonb") {
+            json_ctes::mark_json_ctes(&mut tree);
+        }
     }
     for clause in tables.iter_mut().filter_map(|table| table.version.as_mut()) {
         let (VersionClause::Snapshot(expr) | VersionClause::Timestamp(expr)) = clause;

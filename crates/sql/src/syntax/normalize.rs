@@ -181,7 +181,7 @@ fn mark_bodies(body: &mut SetExpr, is_outermost: bool) {
     }
 }
 
-fn mark_body(body: &mut SetExpr, marker: &str) {
+pub(super) fn mark_body(body: &mut SetExpr, marker: &str) {
     let mut query = QUERY_TEMPLATE.clone();
     mem::swap(body, &mut query.body);
     *body = *create_marked_query(marker, query).body;
@@ -230,6 +230,16 @@ fn convert_fetch(query: &mut ast::Query) -> Result<()> {
 }
 
 fn normalize_expr(expr: Expr) -> Result<Expr> {
+    if let Expr::Between { expr, negated, low, high } = &expr
+        && let Expr::Prior(low) = &**low
+    {
+        let [ascending, descending] = [(low, high), (high, low)].map(|(low, high)| {
+            let (expr, low, high) = (expr.clone(), low.clone(), high.clone());
+            normalize_expr(Expr::Between { expr, negated: *negated, low, high })
+        });
+        let connective = if *negated { BinaryOperator::And } else { BinaryOperator::Or };
+        return Ok(rows::combine(ascending?, connective, descending?));
+    }
     if let Some(expansion) = rows::expand_row_comparison(&expr).or_else(|| mark_row_subquery(&expr))
     {
         return Ok(expansion);

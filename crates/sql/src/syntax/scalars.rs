@@ -165,10 +165,19 @@ pub(super) fn normalize_cast(operand: Expr, data_type: DataType) -> Expr {
         {
             create_call(markers::NUMERIC_ARRAY, [operand])
         }
+        _ if is_array_of(&data_type, &DataType::JSONB) => {
+            let texts =
+                DataType::Array(ArrayElemTypeDef::SquareBracket(DataType::Text.into(), None));
+            create_call("$jsonb_encode_all", [create_cast(CastKind::Cast, operand, texts)])
+        }
         DataType::JSONB => create_call("$jsonb", [operand]),
         DataType::JSON => create_call("$json", [operand]),
         _ => create_cast(CastKind::Cast, operand, data_type),
     }
+}
+
+fn is_array_of(data_type: &DataType, element_type: &DataType) -> bool {
+    matches!(data_type, DataType::Array(ArrayElemTypeDef::SquareBracket(it, _)) if **it == *element_type)
 }
 
 fn is_unconstrained_numeric(data_type: &DataType) -> bool {
@@ -180,12 +189,24 @@ fn is_unconstrained_numeric(data_type: &DataType) -> bool {
 
 fn create_cast(kind: CastKind, operand: Expr, mut data_type: DataType) -> Expr {
     let is_padded = get_fixed_length(&data_type).is_some();
+    let is_name = is_name_type(&data_type);
     let max_length = take_max_length(&mut data_type);
     let cast = Expr::Cast { kind, expr: Box::new(operand), data_type, format: None };
     let cast = create_call(markers::BIND, [cast]);
+    if is_name {
+        return create_call("$truncate_name", [cast]);
+    }
     let Some(max_length) = max_length else { return cast };
     let text = create_call("$truncate", [cast, create_string(max_length)]);
     if is_padded { create_call("rtrim", [text]) } else { text }
+}
+
+fn is_name_type(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::Array(ArrayElemTypeDef::SquareBracket(element, _)) => is_name_type(element),
+        DataType::Custom(name, _) => fold_object_name(name).last().is_some_and(|it| it == "name"),
+        _ => false,
+    }
 }
 
 /// Replaces a text type that has a length with `text`, also as the element type of an array.
@@ -281,6 +302,9 @@ pub(crate) fn mark_json_expressions(tree: &mut impl VisitMut) {
         | Expr::BinaryOp { op: BinaryOperator::Arrow, .. } = expr
         {
             *expr = create_call("$typed_json", [take_expr(expr)]);
+        } else if matches!(expr, Expr::Cast { data_type, .. } if is_array_of(data_type, &DataType::JSON))
+        {
+            *expr = create_call("$json_encode_all", [take_expr(expr)]);
         }
         ControlFlow::Continue(())
     });

@@ -21,6 +21,10 @@ pub(super) fn mark_row_subquery(expr: &Expr) -> Option<Expr> {
         Expr::InSubquery { expr: row, negated: true, .. } => (row, "NOT IN".to_owned(), expr),
         Expr::AnyOp { left, compare_op: Eq, right, .. } => (left, "IN".to_owned(), &**right),
         Expr::AllOp { left, compare_op: NotEq, right } => (left, "NOT IN".to_owned(), &**right),
+        Expr::AnyOp { left, compare_op, right, .. } => {
+            (left, format!("{compare_op} ANY"), &**right)
+        }
+        Expr::AllOp { left, compare_op, right } => (left, format!("{compare_op} ALL"), &**right),
         Expr::BinaryOp { left, op: op @ (Eq | NotEq | Lt | LtEq | Gt | GtEq), right } => {
             (left, op.to_string(), &**right)
         }

@@ -45,10 +45,7 @@ pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSp
             (Token::Word(word), _)
                 if word.keyword == Keyword::FROM && starts_trim(&tokens[..index]) => {}
             (token, _)
-                if get_previous_keyword(1) == Keyword::BETWEEN && is_word(token, "symmetric") =>
-            {
-                return Err(create_unsupported_error("BETWEEN SYMMETRIC"));
-            }
+                if get_previous_keyword(1) == Keyword::BETWEEN && is_word(token, "asymmetric") => {}
             (token, _) if is_word(token, "isnull") => {
                 let keywords = ["IS", "NULL"].map(Token::make_keyword);
                 rewritten.extend(keywords.map(locate));

@@ -3,9 +3,10 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, CastKind, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments,
-    Ident, JoinConstraint, JoinOperator, LimitClause, Query, Select, SelectItem, TableFactor,
-    TableWithJoins, UnaryOperator, Value, VisitMut, VisitorMut, WindowType, visit_expressions,
+    ArrayElemTypeDef, BinaryOperator, CastKind, DataType, Expr, FunctionArg, FunctionArgExpr,
+    FunctionArguments, Ident, JoinConstraint, JoinOperator, LimitClause, Query, Select, SelectItem,
+    TableFactor, TableWithJoins, UnaryOperator, Value, VisitMut, VisitorMut, WindowType,
+    visit_expressions,
 };
 
 use super::macros::get_function_name;
@@ -34,7 +35,9 @@ impl VisitorMut for CastInserter {
         if let Some(LimitClause::LimitOffset { limit, offset, .. }) = &mut query.limit_clause {
             counts.extend(limit.iter_mut().chain(offset.as_mut().map(|it| &mut it.value)));
         }
-        counts.into_iter().for_each(|count| cast_untyped(count, DataType::BigInt(None)));
+        for count in counts.into_iter().filter(|it| !is_integer(it) && !has_subquery(it)) {
+            cast_value(count, DataType::BigInt(None));
+        }
         ControlFlow::Continue(())
     }
 
@@ -58,6 +61,19 @@ impl VisitorMut for CastInserter {
                 cast_condition(left);
                 cast_condition(right);
             }
+            Expr::Like { expr: left, pattern: right, any: false, .. }
+            | Expr::BinaryOp {
+                left,
+                op:
+                    BinaryOperator::PGRegexMatch
+                    | BinaryOperator::PGRegexIMatch
+                    | BinaryOperator::PGRegexNotMatch
+                    | BinaryOperator::PGRegexNotIMatch,
+                right,
+            } => {
+                let operands = [left, right].into_iter().filter(|it| is_parameter(it));
+                operands.for_each(|it| cast_value(it, DataType::Text));
+            }
             Expr::UnaryOp { op: UnaryOperator::Not, expr: operand }
             | Expr::IsTrue(operand)
             | Expr::IsNotTrue(operand)
@@ -67,6 +83,22 @@ impl VisitorMut for CastInserter {
             | Expr::IsNotUnknown(operand) => cast_condition(operand),
             Expr::Case { operand: None, conditions, .. } => {
                 conditions.iter_mut().for_each(|branch| cast_condition(&mut branch.condition));
+            }
+            // Each element is cast on its own, and not first to the type that all have in common.
+            Expr::Cast {
+                kind: CastKind::Cast | CastKind::DoubleColon,
+                expr: operand,
+                data_type: DataType::Array(ArrayElemTypeDef::SquareBracket(element_type, _)),
+                ..
+            } => {
+                if let Expr::Array(array) = &mut **operand
+                    && !array.elem.iter().all(is_integer)
+                    && !array.elem.iter().all(is_string)
+                {
+                    let elements =
+                        array.elem.iter_mut().filter(|it| **it != Expr::value(Value::Null));
+                    elements.for_each(|it| cast_value(it, (**element_type).clone()));
+                }
             }
             Expr::Function(call) => {
                 call.filter.iter_mut().for_each(|condition| cast_condition(condition));
@@ -111,11 +143,27 @@ fn cast_untyped(expr: &mut Expr, data_type: DataType) {
         Expr::Value(it)
             if matches!(it.value, Value::Placeholder(_) | Value::SingleQuotedString(_)) =>
         {
-            let operand = Box::new(take_expr(expr));
-            *expr = Expr::Cast { kind: CastKind::Cast, expr: operand, data_type, format: None };
+            cast_value(expr, data_type);
         }
         _ => {}
     }
+}
+
+fn cast_value(expr: &mut Expr, data_type: DataType) {
+    let operand = Box::new(take_expr(expr));
+    *expr = Expr::Cast { kind: CastKind::Cast, expr: operand, data_type, format: None };
+}
+
+fn is_integer(expr: &Expr) -> bool {
+    matches!(expr, Expr::Value(it) if matches!(&it.value, Value::Number(text, _) if !text.contains(['.', 'e', 'E'])))
+}
+
+fn is_parameter(expr: &Expr) -> bool {
+    matches!(expr, Expr::Value(it) if matches!(it.value, Value::Placeholder(_)))
+}
+
+fn is_string(expr: &Expr) -> bool {
+    matches!(expr, Expr::Value(it) if matches!(it.value, Value::SingleQuotedString(_)))
 }
 
 struct ClauseMover;

@@ -18,7 +18,7 @@ use shoal_core::ErrorKind;
 
 pub(crate) use self::arithmetic::{DIVIDE, FROM_FLOAT, FROM_TEXT, MULTIPLY};
 pub(crate) use self::powers::{EXPONENTIAL, LOGARITHM, NATURAL_LOGARITHM, POWER, SQUARE_ROOT};
-pub(crate) use self::variance::{ENCODE_SQUARE, VARIANCE};
+pub(crate) use self::variance::{ENCODE_SQUARE, TRIM_SCALE, VARIANCE};
 use super::numeric::{divide_rounding, fit_decimal, get_scale, rescale};
 use super::{Arguments, Kernel};
 use crate::error::wrap_error;
@@ -30,6 +30,8 @@ pub(crate) const REFUSE_UNDERFLOW: &str = "checked";
 /// The policy for a result that the query rounds further.
 pub(crate) const ALLOW_UNDERFLOW: &str = "unchecked";
 
+/// The lesser of the scales that a column of inexact results has.
+const NARROW_TEXT_SCALE: i32 = 19;
 const MIN_SIGNIFICANT_DIGITS: u32 = 9;
 /// PostgreSQL selects scales that give an inexact result at least this many digits.
 const TARGET_SIGNIFICANT_DIGITS: i32 = 16;
@@ -117,6 +119,20 @@ impl Format {
         }
     }
 
+    /// Calls `compute`. Text that would need over 38 digits at PostgreSQL's scale gets a column's.
+    fn compute_fitting(
+        self,
+        arguments: &Arguments,
+        compute: impl Fn(Self) -> Result<Decimal>,
+    ) -> Result<Decimal> {
+        match compute(self) {
+            Err(_) if arguments.return_type.is_string() => {
+                compute(Self { max_scale: NARROW_TEXT_SCALE, ..self })
+            }
+            result => result,
+        }
+    }
+
     /// Rounds `dividend / divisor` to `scale`, or to the format's if that is less.
     fn round_quotient(self, dividend: Decimal, divisor: i128, scale: i32) -> Result<Decimal> {
         let exponent = scale.min(self.max_scale) - dividend.scale;
@@ -192,7 +208,7 @@ fn map_rows<const N: usize>(
             digits: columns[index].value(row),
             scale: columns[index].scale().into(),
         });
-        compute(operands, format)
+        format.compute_fitting(arguments, |format| compute(operands, format))
     };
     let results = (0..arguments.row_count).map(|row| {
         columns.iter().all(|column| column.is_valid(row)).then(|| compute_row(row)).transpose()

@@ -139,7 +139,8 @@ static LN_2: LazyLock<BigInt> = LazyLock::new(|| sum_logarithm_series(2.into(), 
 
 fn approximate_logarithm(value: Decimal) -> Result<BigInt> {
     if value.digits <= 0 {
-        return Err(create_domain_error("the logarithm of zero or a negative number"));
+        let message = "the logarithm of zero or a negative number is undefined";
+        return Err(wrap_error(ErrorKind::InvalidLogarithm, message));
     }
     let (dividend, divisor) = (BigInt::from(value.digits), append_zeros(1.into(), value.scale));
     let doubling_count = value.to_f64().log2().round() as i64;
@@ -192,5 +193,5 @@ fn create_one() -> BigInt {
 }
 
 fn create_domain_error(subject: &str) -> DataFusionError {
-    wrap_error(ErrorKind::InvalidParameter, format!("{subject} is undefined"))
+    wrap_error(ErrorKind::InvalidPower, format!("{subject} is undefined"))
 }

@@ -21,9 +21,12 @@ pub(crate) const ENCODE_SQUARE: Kernel = Kernel::new("pg.encode_square", |argume
         Ok(i256::from_i128(digits).wrapping_mul(i256::from_i128(2 * digits + 1)))
     })?)
 });
-/// `(literal underflow policy, count, sum, sum of encoded squares, literal aggregate name)
-/// -> numeric`.
+/// `(literal underflow policy, count, sum, sum of encoded squares, literal aggregate name,
+/// literal scale mode) -> numeric`.
 pub(crate) const VARIANCE: Kernel = Kernel::new("pg.decimal_variance", compute_variances);
+
+/// The scale mode for values that in PostgreSQL have no trailing zeros, as after a cast of a float.
+pub(crate) const TRIM_SCALE: &str = "trim";
 
 /// Below this, 256 bits hold the sum of 10^12 encoded squares.
 const MAX_SQUARED_DIGITS: i128 = 10_i128.pow(32);
@@ -34,11 +37,18 @@ fn compute_variances(arguments: &Arguments) -> Result<ArrayRef> {
     let encoded_sums = arguments.get_primitives::<Decimal256Type>(3)?;
     let (format, name) = (Format::from_arguments(arguments), arguments.get_literal(4));
     let (is_root, correction) = (name.starts_with("stddev"), i64::from(!name.ends_with("_pop")));
-    let square_scale = 2 * i32::from(sums.scale());
-    let compute_row = |row| {
-        let (count, sum) = (i128::from(counts.value(row)), BigInt::from(sums.value(row)));
+    let trims_scale = arguments.get_literal(5) == TRIM_SCALE;
+    let compute_row = |row, format: Format| {
+        let (count, mut sum) = (i128::from(counts.value(row)), BigInt::from(sums.value(row)));
         let encoded_sum = BigInt::from_signed_bytes_le(&encoded_sums.value(row).to_le_bytes());
-        let dividend: BigInt = (encoded_sum - &sum) / 2 * count - &sum * &sum;
+        let (mut squares, mut square_scale): (BigInt, _) =
+            ((encoded_sum - &sum) / 2, 2 * i32::from(sums.scale()));
+        let is_multiple = |value: &BigInt, factor: u32| (value % factor).sign() == Sign::NoSign;
+        while trims_scale && square_scale > 0 && is_multiple(&sum, 10) && is_multiple(&squares, 100)
+        {
+            (sum, squares, square_scale) = (sum / 10, squares / 100, square_scale - 2);
+        }
+        let dividend: BigInt = squares * count - &sum * &sum;
         if dividend.sign() == Sign::NoSign {
             return Ok(Decimal { digits: 0, scale: 0 });
         }
@@ -52,8 +62,11 @@ fn compute_variances(arguments: &Arguments) -> Result<ArrayRef> {
             format.round_fraction(dividend, square_scale, divisor, scale)
         }
     };
+    let compute_result = |row| format.compute_fitting(arguments, |it| compute_row(row, it));
     let results = (0..counts.len()).map(|row| {
-        (sums.is_valid(row) && counts.value(row) > correction).then(|| compute_row(row)).transpose()
+        (sums.is_valid(row) && counts.value(row) > correction)
+            .then(|| compute_result(row))
+            .transpose()
     });
     collect_results(arguments, results)
 }

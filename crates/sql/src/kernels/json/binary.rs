@@ -31,8 +31,8 @@ const MAX_UNCHECKED_LENGTH: usize = 256;
 const MAX_EXPONENT: i32 = 400;
 
 /// The SQL type of an encoded value. No UTF-8 text has either byte.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Flavor {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Flavor {
     Json = 0xFE,
     Jsonb = 0xFF,
 }

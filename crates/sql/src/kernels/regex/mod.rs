@@ -14,7 +14,9 @@ use regex_automata::{Anchored, Input, MatchKind, Span};
 use shoal_core::ErrorKind;
 
 use self::groups::Node;
-use self::syntax::{create_pattern_error, translate_pattern, translate_similar_pattern};
+use self::syntax::{
+    create_pattern_error, create_syntax_error, translate_pattern, translate_similar_pattern,
+};
 use super::{Arguments, Kernel};
 use crate::error::wrap_error;
 use crate::result_size::{MAX_RESULT_BYTES, check_result_bytes};
@@ -134,12 +136,7 @@ impl Pattern {
             let reason = "a non-greedy quantifier together with a greedy one or an alternation";
             return Err(create_pattern_error(reason));
         }
-        let build = |kind| {
-            let mut builder = Regex::builder();
-            let result =
-                builder.configure(create_config().match_kind(kind)).build(&translation.pattern);
-            result.map_err(convert_build_error)
-        };
+        let build = |kind| build_regex(&translation.pattern, kind);
         Ok(Self {
             first: build(MatchKind::LeftmostFirst)?,
             longest: translation.prefers_longest.then(|| build(MatchKind::All)).transpose()?,
@@ -197,10 +194,23 @@ fn compile_large_pattern(pattern: &str) -> Result<Regex> {
     if let Some((_, regex)) = lock_result().as_ref().filter(|(source, _)| source == pattern) {
         return Ok(regex.clone());
     }
-    let regex = Regex::builder().configure(create_config()).build(pattern);
-    let regex = regex.map_err(convert_build_error)?;
+    let regex = build_regex(pattern, MatchKind::LeftmostFirst)?;
     *lock_result() = Some((pattern.to_owned(), regex.clone()));
     Ok(regex)
+}
+
+/// The lazy DFA also needs the reversed automaton, in which a Unicode class is several times larger.
+/// A pattern that is too large for that runs without it.
+fn build_regex(pattern: &str, kind: MatchKind) -> Result<Regex> {
+    let build = |has_dfa| {
+        let config = create_config().match_kind(kind).hybrid(has_dfa).dfa(has_dfa);
+        Regex::builder().configure(config).build(pattern).map_err(Box::new)
+    };
+    let result = match build(true) {
+        Err(error) if error.size_limit().is_some() => build(false),
+        result => result,
+    };
+    result.map_err(|error| convert_build_error(*error))
 }
 
 fn create_config() -> Config {
@@ -209,7 +219,7 @@ fn create_config() -> Config {
 
 fn convert_build_error(error: BuildError) -> DataFusionError {
     match error.syntax_error() {
-        Some(cause) => create_pattern_error(cause),
+        Some(cause) => create_syntax_error(cause),
         None => create_pattern_error(error),
     }
 }
