@@ -29,5 +29,6 @@ script, are parsed more than once. Fewer results with long values are sent at a 
 **What a second tester (a model) broke.** Cursors over results under 32 KiB were in no quota; a cursor or a named portal now counts as
 that much (`test_cursors_with_small_results_are_limited`). One long value needed an empty quota of transfers; a result now counts as
 three quarters of it at most (half let two such results in at once, which another test caught;
-`test_long_value_is_read_beside_an_open_cursor`). Still open: a catalog query with very long SQL keeps its share
-of the quota for parsing while it runs, which is an expected failure in `python/tests/test_known_query_bugs.py`.
+`test_long_value_is_read_beside_an_open_cursor`). A slow catalog query with very long SQL kept its share of the quota for parsing, so other users'
+long statements failed. Its tree now moves to a quota of its own, another sixteenth; if that is full, the tree is dropped and parsed again after the wait
+(`test_slow_catalog_query_with_long_sql_delays_no_other_long_statement`).

@@ -1,8 +1,5 @@
 """Open bugs of the dialect and of operators. Each test is expected to fail."""
 
-import time
-from contextlib import closing
-
 import numpy as np
 import psycopg
 import pytest
@@ -60,23 +57,3 @@ def test_operator_spills_beyond_the_memory_of_its_query(nodes, sql):
     texts = "WITH texts AS (SELECT lpad(n::text, 200) AS text FROM db.t)"
 
     assert run_query(nodes.start_node(), f"{texts} {sql}") == [(True,)]
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=psycopg.errors.InsufficientResources,
-    reason="CRASH-3: a catalog query keeps its share of the quota for parsing",
-)
-def test_slow_catalog_query_with_long_sql_delays_no_other_long_statement(nodes):
-    nodes.memory_limit = "1GiB"
-    node, numbers = nodes.start_node(), ",".join(map(str, range(140_000)))
-    with closing(connect_postgres(node, "careless")) as connection:
-        sql = f"SELECT 1 FROM pg_namespace, generate_series(1, 200000) n WHERE -n IN ({numbers})"
-        connection.pgconn.send_query(sql.encode())
-        while connection.pgconn.flush():
-            time.sleep(0.01)
-
-        # The repetitions outlast the time that the catalog query takes to arrive.
-        for _ in range(60):
-            assert run_query(node, f"SELECT 1 /* {'x' * 260_000} */", "dashboard") == [(1,)]
-            time.sleep(0.5)

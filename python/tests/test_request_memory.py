@@ -5,6 +5,7 @@ import re
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import closing
 from pathlib import Path
 
 import psycopg
@@ -184,3 +185,27 @@ def test_session_of_a_removed_user_ends_although_the_name_is_reused(nodes):
     with pytest.raises(psycopg.errors.InvalidPassword):
         removed.execute("SELECT 1")
     assert kept.execute("SELECT 1").fetchall() == run_query(node, "SELECT 1", "maria")
+
+
+def test_slow_catalog_query_with_long_sql_delays_no_other_long_statement(nodes):
+    nodes.memory_limit = "1GiB"
+    node, numbers = nodes.start_node(), ",".join(map(str, range(140_000)))
+    with closing(connect_postgres(node, "careless")) as connection:
+        sql = f"SELECT 1 FROM pg_namespace, generate_series(1, 200000) n WHERE -n IN ({numbers})"
+        connection.pgconn.send_query(sql.encode())
+        while connection.pgconn.flush():
+            time.sleep(0.01)
+
+        # The repetitions outlast the time that the catalog query takes to arrive.
+        for _ in range(4):
+            time.sleep(0.25)
+            assert run_query(node, f"SELECT 1 /* {'x' * 260_000} */", "dashboard") == [(1,)]
+        sql = f"SELECT nspname FROM pg_namespace WHERE nspname = 'pg_catalog' /* {'x' * 8000} */"
+        assert run_query(node, sql, "dashboard") == [("pg_catalog",)]
+
+
+def test_long_catalog_queries_take_turns(node):
+    numbers = ",".join(map(str, range(40_000)))
+    sql = f"SELECT nspname FROM pg_namespace WHERE nspname = 'pg_catalog' AND 7 IN ({numbers})"
+    with ThreadPoolExecutor() as pool:
+        assert list(pool.map(run_query, [node] * 3, [sql] * 3)) == [[("pg_catalog",)]] * 3

@@ -42,10 +42,34 @@ pub(crate) async fn parse_script(
 ) -> Result<Script> {
     // The parser refuses text beyond the limit at once.
     let script = match (MAX_INLINE_INPUT_BYTES..=shoal_sql::MAX_SQL_BYTES).contains(&sql.len()) {
-        true => parse_long_script(service, session, sql.to_owned()).await,
+        true => admit_long_script(service, session, sql).await,
         false => split_script(sql),
     };
     script.inspect_err(|error| service.record_rejection(session, sql, error))
+}
+
+/// A catalog query needs its tree while it runs, so that must leave the quota for parsing.
+async fn admit_long_script(
+    service: &dyn QueryService,
+    session: &Session,
+    sql: &str,
+) -> Result<Script> {
+    let script = parse_long_script(service, session, sql.to_owned()).await?;
+    let query = script.first.as_ref().and_then(Statement::get_query);
+    if !query.is_some_and(Query::is_catalog_query) {
+        return Ok(script);
+    }
+    let (memory, user) = (service.get_request_memory(), session.get_user());
+    let tree_bytes = script.permit.as_ref().map_or(0, Permit::get_amount);
+    if let Some(permit) = memory.try_admit_catalog_query(user, tree_bytes) {
+        return Ok(Script { permit: Some(permit), ..script });
+    }
+    drop(script);
+    let permit = memory.admit_catalog_query(user, tree_bytes).await?;
+    Ok(Script {
+        permit: Some(permit),
+        ..parse_long_script(service, session, sql.to_owned()).await?
+    })
 }
 
 async fn parse_long_script(

@@ -78,6 +78,10 @@ impl Quota {
 }
 
 impl Permit {
+    pub(crate) fn get_amount(&self) -> usize {
+        self.amount
+    }
+
     /// Returns all but `amount` to the quota.
     pub(crate) fn shrink_to(&mut self, amount: usize) {
         let excess = self.amount.saturating_sub(amount);

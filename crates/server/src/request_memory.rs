@@ -17,11 +17,13 @@ const BYTES_PER_MESSAGE_BYTE: usize = 3;
 const BYTES_PER_SQL_BYTE: usize = 400;
 
 /// The quotas of one node. A request takes them in the order of the fields, and waits only for the
-/// first two, so that no requests wait for each other.
+/// first three, so that no requests wait for each other.
 #[derive(Debug)]
 pub struct RequestMemory {
     /// Large messages, while they are read and handled.
     messages: Arc<Quota>,
+    /// The trees of long catalog queries, which are held for as long as those run.
+    catalog_queries: Arc<Quota>,
     /// Long statements, from their parsing until their query is accepted.
     parsing: Arc<Quota>,
     /// The syntax trees of prepared statements. One that does not fit is parsed again for each use.
@@ -36,6 +38,7 @@ impl RequestMemory {
         let create_quota = |divisor| Quota::new((limit_bytes / divisor) as usize);
         Self {
             messages: create_quota(16),
+            catalog_queries: create_quota(16),
             parsing: create_quota(8),
             trees: create_quota(32),
             sessions: create_quota(16),
@@ -52,6 +55,20 @@ impl RequestMemory {
         wait_for_share(&self.parsing, user, size_bytes * BYTES_PER_SQL_BYTE).await
     }
 
+    /// Waits until there is room for a catalog query whose tree has `size_bytes`.
+    pub(crate) async fn admit_catalog_query(
+        &self,
+        user: &str,
+        size_bytes: usize,
+    ) -> Result<Permit> {
+        wait_for_share(&self.catalog_queries, user, size_bytes).await
+    }
+
+    /// Like [`Self::admit_catalog_query`], for a caller that must not wait.
+    pub(crate) fn try_admit_catalog_query(&self, user: &str, size_bytes: usize) -> Option<Permit> {
+        self.catalog_queries.try_acquire(user, limit_share(&self.catalog_queries, size_bytes))
+    }
+
     pub(crate) fn try_keep_tree(&self, user: &str, size_bytes: usize) -> Option<Permit> {
         self.trees.try_acquire(user, size_bytes)
     }
@@ -63,8 +80,12 @@ impl RequestMemory {
 }
 
 /// The largest requests run one at a time, and leave room for small ones.
+fn limit_share(quota: &Quota, size_bytes: usize) -> usize {
+    size_bytes.min(quota.get_limit() / 4 * 3)
+}
+
 async fn wait_for_share(quota: &Arc<Quota>, user: &str, size_bytes: usize) -> Result<Permit> {
-    quota.wait_for_permit(user, size_bytes.min(quota.get_limit() / 4 * 3)).await.ok_or_else(|| {
+    quota.wait_for_permit(user, limit_share(quota, size_bytes)).await.ok_or_else(|| {
         let message = "this node has no memory for another large statement or parameter: retry";
         Error::new(ErrorKind::Busy, message)
     })
