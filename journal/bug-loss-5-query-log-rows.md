@@ -13,10 +13,24 @@
 
 A file for each second would have been simpler than a spool, but a first query reads every file's footer.
 
-**Limit.** A node that crashes together with both holders of its replica loses up to 30 s. Spools on all nodes would cost a write a second each,
-and were not tried. `test_query_log_survives_a_crash_of_all_nodes` is an expected failure.
+## The last second, crashes of all nodes, repeated rows and floods
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| A crash of a node with both its replicas | Only a node without peers had a spool | Every node of a cluster of up to 16 has one |
+| Any crash: the last second | Nothing durable named those queries but their manifests | A node has a marker until it drains. For a marker without a node, the manifests since its last write are compared with the log |
+| A write whose reply was an error; a spool or a replica of logged rows; a node that was only paused | Nothing recognised a logged row | Rows that may be logged are first looked up by ID in the recent files. Recovered files have deterministic names |
+| A flood of refused statements | Only accepted queries started an early write | All rows do |
+
+Looking every row up was rejected: in a flood each node would read every other node's files. Spools on 400 nodes would add about one write to each query's two.
+
+**Still open.** Refused and rejected statements have no manifest, so a crash loses their last second. Only a write before each error
+would prevent that, and a busy error must cost no write (`test_rejected_statement_outlasts_an_immediate_crash` is an expected failure).
+A write that the store applies after its repetition's lookup still repeats rows.
 
 **Tests.** `test_drain_repeats_a_failed_write_of_the_query_log` failed before. `crates/monitor/src/tests.rs` has a test for each of the
 next three, and `test_query_that_is_cancelled_without_a_driver_is_listed` failed before. The last has none.
+Those of `python/tests/test_query_log_recovery.py` failed before the second set of fixes.
 
-**Cost.** One write a second at a busy node without peers, and one listing every 30 s in the cluster.
+**Cost.** One write a second at each busy node of a cluster of up to 16. One write of a marker every 30 s at each node, and at most one in 1.5 s
+in a cluster of up to 400. Two listings every 30 s in the cluster, and one listing of all results after a crash. A flood of refusals makes the log larger.

@@ -11,5 +11,5 @@ had workers claim tasks from the ledger; that is deliberate, and ARCHITECTURE.md
 user with a limit is now announced, at the cost of two messages to each node of the group. `python/tests/test_query_limits.py` shows that, and has an expected
 failure for a node that was not told. An exact limit would need a write to the ledger before each query.
 
-**Open,** not attempted, with expected failures in `python/tests/test_known_failover_bugs.py`: a session ends with its node, a drain ends a cursor after 20 s, a query fails
-with the last node of its version, and the query log can repeat a row. A driver and a standby that both lose the store just before the deadline have no test, because that needs exact timing.
+**Open,** not attempted, with expected failures in `python/tests/test_known_failover_bugs.py`: a session ends with its node, a drain ends a cursor after 20 s, and a query fails
+with the last node of its version. A driver and a standby that both lose the store just before the deadline have no test, because that needs exact timing.

@@ -6,13 +6,11 @@ import signal
 import time
 
 import psycopg
-import pyarrow.parquet as pq
 import pytest
-from http_mocks import forward_request
-from local_nodes import LocalNodes, call_api, connect_postgres, submit_query
+from local_nodes import LocalNodes, connect_postgres, submit_query
 from nodes import wait_until
 from test_hand_offs import ENDLESS_QUERY, get_status, has_exited
-from test_ledger_retention import age_records, start_proxied_node, stop_nodes
+from test_ledger_retention import age_records, stop_nodes
 
 
 @pytest.fixture
@@ -66,33 +64,3 @@ def test_query_outlasts_the_last_node_of_its_version(nodes):
     )
 
     assert get_status(node, query_id)["state"] == "running"
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="PROM-16: the spool repeats a logged row"
-)
-def test_query_log_has_a_row_once_after_a_write_whose_reply_was_an_error(
-    binary_directory, start_stand_in
-):
-    written_paths = []
-
-    def fail_first_reply(request, body):
-        reply = forward_request(store, request, body)
-        if request.command == "PUT" and "log_date" in request.path:
-            written_paths.append(request.path)
-            if len(written_paths) == 1:
-                return 400, {}, b"<Error><Code>ExpiredToken</Code></Error>"
-        return reply
-
-    with start_stand_in() as store, LocalNodes(binary_directory, store.root, "s3:/") as nodes:
-        node = start_proxied_node(nodes, store, fail_first_reply)
-        query_id = submit_query(node, "SELECT 1")
-        assert call_api(node, f"/v1/queries/{query_id}/result").ok
-        wait_until(lambda: list(store.root.glob("ledger/system/query_log/_spool/*")))
-        os.kill(node["pid"], signal.SIGTERM)
-        wait_until(lambda: has_exited(node))
-
-        assert written_paths, "the drain did not write the log"
-        # The next node moves the spool into the log.
-        paths = store.root.glob("ledger/system/query_log/*/*")
-        assert sum(pq.read_metadata(path).num_rows for path in paths) == 1

@@ -397,19 +397,3 @@ def test_query_that_fills_the_store_can_be_cancelled(binary_directory, store):
         query_id = submit_query(node, "SELECT md5(n::text) FROM generate_series(1, 60000) t(n)")
         wait_until(list_files)
         assert requests.delete(f"http://{node['http']}/v1/queries/{query_id}").ok
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="LOSS-5: rows that wait for the query log are lost if all their replicas crash at once",
-)
-def test_query_log_survives_a_crash_of_all_nodes(nodes):
-    node, _ = nodes.start_node(), nodes.start_node()
-    nodes.wait_for_members()
-    # A node that has just been alone still writes its spool.
-    wait_until(lambda: get_metric(node, "shoal_history_replications_total") >= 5)
-    save_result(node)
-    time.sleep(2)
-    stop_nodes(nodes)
-    assert list(nodes.directory.glob("ledger/system/query_log/*/*"))

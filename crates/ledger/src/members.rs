@@ -6,7 +6,7 @@ use bytes::Bytes;
 use shoal_core::{Error, ErrorKind, Result};
 
 use crate::codec::{decode_record, encode_record};
-use crate::{Ledger, StoreTime, keys};
+use crate::{Ledger, ListEntry, StoreTime, keys};
 
 /// A running node registers at least this often.
 pub const REGISTRATION_INTERVAL: Duration = Duration::from_secs(60);
@@ -70,10 +70,13 @@ impl Ledger {
         })?;
         self.synchronize_clock(own.modified_at, sent_at, written_by);
 
-        let oldest = own.modified_at - REGISTRATION_LIFETIME;
-        let recent = others.iter().filter(|entry| entry.modified_at >= oldest);
-        let names = recent.map(|entry| keys::get_file_name(&entry.key));
-        Ok(names.map(|name| name.trim_end_matches(FORMAT_SUFFIX).to_owned()).collect())
+        Ok(select_recent_names(&others, own.modified_at - REGISTRATION_LIFETIME))
+    }
+
+    /// Returns the names of the nodes that have registered within `max_age`.
+    pub async fn list_registrations(&self, max_age: Duration) -> Result<Vec<String>> {
+        let oldest = self.get_store_time() - max_age;
+        Ok(select_recent_names(&self.store.list(keys::MEMBERS).await?, oldest))
     }
 
     /// Sets the clock of a node that cannot write to a time that has certainly passed. Returns
@@ -122,6 +125,12 @@ impl Ledger {
     pub async fn deregister_member(&self, name: &str) -> Result<()> {
         self.store.delete(&[format_registration(name)]).await
     }
+}
+
+fn select_recent_names(registrations: &[ListEntry], oldest: StoreTime) -> Vec<String> {
+    let recent = registrations.iter().filter(|entry| entry.modified_at >= oldest);
+    let names = recent.map(|entry| keys::get_file_name(&entry.key));
+    names.map(|name| name.trim_end_matches(FORMAT_SUFFIX).to_owned()).collect()
 }
 
 fn format_registration(name: &str) -> String {

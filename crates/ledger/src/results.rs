@@ -1,5 +1,6 @@
 //! Saving and reading the rows of a result.
 
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::atomic::Ordering;
 
@@ -9,7 +10,7 @@ use shoal_core::{Error, QueryId, Result};
 
 use crate::codec::{compute_checksum, report_corruption};
 use crate::queries::count_write;
-use crate::{Ledger, ResultFile, SavedResult, keys};
+use crate::{Ledger, Manifest, ResultFile, SavedResult, StoreTime, keys};
 
 /// A result of one chunk up to this size is stored in its manifest, which saves a serial write.
 const MAX_INLINE_BYTES: usize = 1 << 20;
@@ -35,6 +36,31 @@ pub enum ResultPart<Rows = ResultChunk> {
 }
 
 impl Ledger {
+    /// Returns the queries whose manifests were written in `period`, with those times. It lists all
+    /// results.
+    pub async fn list_commits(
+        &self,
+        period: Range<StoreTime>,
+    ) -> Result<Vec<(QueryId, StoreTime)>> {
+        let mut commits = Vec::new();
+        for directory in keys::list_result_directories() {
+            for entry in self.store.list_bulk(&directory).await? {
+                if period.contains(&entry.modified_at)
+                    && let Some(query_id) = keys::parse_file_query_id(&entry.key)
+                    && entry.key == keys::format_manifest(query_id)
+                {
+                    commits.push((query_id, entry.modified_at));
+                }
+            }
+        }
+        Ok(commits)
+    }
+
+    /// Returns a query's manifest, even if that has expired.
+    pub async fn find_manifest(&self, query_id: QueryId) -> Result<Option<Manifest>> {
+        Ok(self.read_manifest(query_id).await?.map(|(manifest, _)| manifest))
+    }
+
     /// Stores the `parts` of a result, in order.
     ///
     /// The rows count as saved only when a manifest with the returned value is committed.

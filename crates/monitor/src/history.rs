@@ -22,10 +22,22 @@ use crate::replicas::{HistoryCopy, Position};
 const MAX_DRIVEN_QUERIES: usize = 4096;
 /// Records that wait for the query log beyond this size are dropped, oldest first.
 const MAX_UNLOGGED_BYTES: usize = 16 << 20;
-/// A node writes its records at once when those of accepted queries have this size.
+/// A node writes its records at once when they have this size.
 const EARLY_WRITE_BYTES: usize = MAX_UNLOGGED_BYTES / 4;
 /// The time for which one writer may keep the unlogged records from another.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
+/// A node that does not list this one as a member may have recovered a record of this age.
+const MAX_CERTAIN_AGE_MICROS: u64 = 35_000_000;
+
+/// One node's records for a writer of the query log.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct ClaimedRecords {
+    pub(crate) records: Vec<Arc<QueryRecord>>,
+    /// The sequence number after the last record.
+    pub(crate) end_sequence: u64,
+    /// Whether the log may already have some of them.
+    pub(crate) may_be_logged: bool,
+}
 
 /// The time that a query took before its driver started.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -82,8 +94,8 @@ struct State {
     /// Oldest first.
     unlogged: VecDeque<Arc<QueryRecord>>,
     unlogged_bytes: usize,
-    /// The part of `unlogged_bytes` that accepted queries use.
-    accepted_unlogged_bytes: usize,
+    /// The log may already have the records before this sequence number.
+    uncertain_end: u64,
     /// When a writer that has not yet finished got `unlogged`.
     claimed_at: Option<Instant>,
     /// The sequence number of the first record in `unlogged`.
@@ -272,32 +284,43 @@ impl History {
     }
 
     /// Like [`Self::list_unlogged`], but returns no record while another writer is logging them.
-    pub(crate) fn claim_unlogged(&self) -> (Vec<Arc<QueryRecord>>, u64) {
+    pub(crate) fn claim_unlogged(&self) -> ClaimedRecords {
         let mut state = self.state.lock();
-        if state.unlogged.is_empty()
-            || state.claimed_at.is_some_and(|it| it.elapsed() < CLAIM_TIMEOUT)
-        {
-            return Default::default();
-        }
-        state.claimed_at = Some(Instant::now());
-        drop(state);
-        self.list_unlogged()
+        let Some(oldest) = state.unlogged.front().filter(|_| !state.is_claimed()) else {
+            return ClaimedRecords::default();
+        };
+        let may_be_logged = state.first_unlogged < state.uncertain_end
+            || get_unix_micros().saturating_sub(oldest.get_end()) > MAX_CERTAIN_AGE_MICROS;
+        let end_sequence = state.get_log_end();
+        (state.claimed_at, state.uncertain_end) = (Some(Instant::now()), end_sequence);
+        ClaimedRecords { records: state.unlogged.clone().into(), end_sequence, may_be_logged }
     }
 
-    /// Lets the next [`Self::claim_unlogged`] succeed, at the risk of logging records twice.
+    pub(crate) fn is_claimed(&self) -> bool {
+        self.state.lock().is_claimed()
+    }
+
+    /// Records that another node may log the records that are unlogged now.
+    pub(crate) fn mark_uncertain(&self) {
+        let mut state = self.state.lock();
+        state.uncertain_end = state.get_log_end();
+    }
+
+    /// Lets the next [`Self::claim_unlogged`] succeed.
     pub(crate) fn revoke_claim(&self) {
         self.state.lock().claimed_at = None;
     }
 
     /// Returns whether records may be dropped if they wait for the next interval.
     pub(crate) fn needs_early_write(&self) -> bool {
-        self.state.lock().accepted_unlogged_bytes >= EARLY_WRITE_BYTES
+        self.state.lock().unlogged_bytes >= EARLY_WRITE_BYTES
     }
 
     /// Makes this node responsible for writing another node's `records` to the query log.
     pub(crate) fn adopt_unlogged(&self, records: impl IntoIterator<Item = Arc<QueryRecord>>) {
         let mut state = self.state.lock();
         records.into_iter().for_each(|record| state.add_unlogged(record));
+        state.uncertain_end = state.get_log_end();
     }
 
     /// Returns the sequence number of the oldest record that is not in the query log.
@@ -369,6 +392,10 @@ impl State {
         }
     }
 
+    fn is_claimed(&self) -> bool {
+        self.claimed_at.is_some_and(|time| time.elapsed() < CLAIM_TIMEOUT)
+    }
+
     fn get_log_end(&self) -> u64 {
         self.first_unlogged + self.unlogged.len() as u64
     }
@@ -376,12 +403,12 @@ impl State {
     fn add_unlogged(&mut self, record: Arc<QueryRecord>) {
         let report_drop =
             || metrics::counter!("shoal_query_log_dropped_records_total").increment(1);
-        // Clients that retry in a tight loop must not displace the queries that ran.
+        // While the log cannot be written, clients that retry in a tight loop must not
+        // displace the queries that ran.
         if !record.state.is_accepted() && self.unlogged_bytes > MAX_UNLOGGED_BYTES / 2 {
             return report_drop();
         }
         self.unlogged_bytes += record.measure_bytes();
-        self.accepted_unlogged_bytes += measure_accepted_bytes(&record);
         self.unlogged.push_back(record);
         while self.unlogged_bytes > MAX_UNLOGGED_BYTES && self.remove_first_unlogged() {
             report_drop();
@@ -391,14 +418,9 @@ impl State {
     fn remove_first_unlogged(&mut self) -> bool {
         let Some(record) = self.unlogged.pop_front() else { return false };
         self.unlogged_bytes -= record.measure_bytes();
-        self.accepted_unlogged_bytes -= measure_accepted_bytes(&record);
         self.first_unlogged += 1;
         true
     }
-}
-
-fn measure_accepted_bytes(record: &QueryRecord) -> usize {
-    if record.state.is_accepted() { record.measure_bytes() } else { 0 }
 }
 
 fn get_outcome_counter(class: WorkloadClass, state: RecordState) -> metrics::Counter {

@@ -11,6 +11,8 @@ mod explain;
 mod history;
 mod latency;
 mod log_files;
+mod log_recovery;
+mod log_rows;
 mod monitor;
 mod nodes;
 mod overview;

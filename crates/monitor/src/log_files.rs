@@ -1,9 +1,10 @@
 //! The files of the query log, in one subdirectory for each UTC day.
 //!
 //! A file's name ends with the retention of the nodes whose rows it holds, so no node's flag affects
-//! another's rows. A *spool* holds the rows that a node without peers has not yet logged.
+//! another's rows. A *spool* holds the rows that a node has not yet logged. A node's *marker* is an
+//! empty file that exists until it has drained.
 
-use std::collections::BTreeSet;
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,22 +13,21 @@ use chrono::{DateTime, NaiveDate, NaiveTime, Utc};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use object_store::path::Path;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
-use parquet::arrow::ArrowWriter;
-use parquet::basic::{Compression, ZstdLevel};
-use parquet::errors::ParquetError;
-use parquet::file::properties::WriterProperties;
-use shoal_core::{Error, NodeId, Result};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
+use shoal_core::{NodeId, QueryId, Result};
 use shoal_retry::{RetryPolicy, send_with_retries};
 use shoal_storage::classify_error;
 use tokio::time::Instant;
 
-use crate::QueryRecord;
-use crate::tables::create_log_batch;
+use crate::log_rows::LogRows;
 
 pub(crate) const PARTITION_COLUMN: &str = "log_date";
 /// Readers of a table skip a directory whose name begins with an underscore.
-const SPOOL_DIRECTORY: &str = "_spool";
+pub(crate) const SPOOL_DIRECTORY: &str = "_spool";
+pub(crate) const MARKER_DIRECTORY: &str = "_nodes";
+/// The most by which the time in a file's name, from a wall clock, precedes the times of its rows.
+const MAX_NAME_SKEW: Duration = Duration::from_secs(30 * 60);
+const READ_CONCURRENCY: usize = 8;
 const HEDGE_DELAY: Duration = Duration::from_secs(2);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -44,30 +44,77 @@ struct LogFile {
     retention_days: Option<u32>,
 }
 
+/// A spool or a marker.
+pub(crate) struct NodeFile {
+    pub(crate) path: Path,
+    pub(crate) node_id: NodeId,
+    pub(crate) retention_days: u32,
+    pub(crate) written_at: DateTime<Utc>,
+}
+
 impl LogFiles {
     pub(crate) fn format_path(&self, time: DateTime<Utc>, retention_days: u32) -> Path {
-        let (prefix, id) = (time.format("%H%M%S"), rand::random::<u64>());
-        let name = format!("{prefix}-{id:016x}-{retention_days}d.parquet");
+        self.format_path_with_id(time, rand::random(), retention_days)
+    }
+
+    pub(crate) fn format_path_with_id(
+        &self,
+        time: DateTime<Utc>,
+        id: u64,
+        retention_days: u32,
+    ) -> Path {
+        let name = format!("{}-{id:016x}-{retention_days}d.parquet", time.format("%H%M%S"));
         self.directory.clone().join(format!("{PARTITION_COLUMN}={}", time.date_naive())).join(name)
     }
 
-    pub(crate) fn format_spool_path(&self, node_id: NodeId, retention_days: u32) -> Path {
-        self.directory.clone().join(SPOOL_DIRECTORY).join(format!("{node_id}-{retention_days}d"))
+    /// `directory` is [`SPOOL_DIRECTORY`] or [`MARKER_DIRECTORY`].
+    pub(crate) fn format_node_path(
+        &self,
+        directory: &str,
+        node_id: NodeId,
+        retention_days: u32,
+    ) -> Path {
+        self.directory.clone().join(directory).join(format!("{node_id}-{retention_days}d"))
     }
 
-    pub(crate) async fn write_file(
-        &self,
-        path: &Path,
-        mut records: Vec<Arc<QueryRecord>>,
-    ) -> Result<()> {
-        records.sort_unstable_by_key(|record| record.started_at_micros);
-        let encoded = tokio::task::spawn_blocking(move || encode_records(&records)).await;
-        let encoded = encoded.map_err(report_encoding_error)?.map_err(report_encoding_error)?;
-        self.put_object(path, encoded.into()).await
+    pub(crate) async fn write_file(&self, path: &Path, rows: LogRows) -> Result<()> {
+        self.put_object(path, rows.encode().await?).await
+    }
+
+    pub(crate) async fn write_marker(&self, path: &Path) -> Result<()> {
+        self.put_object(path, Bytes::new()).await
+    }
+
+    /// Writes `rows`, if there are any, unless `path` exists.
+    pub(crate) async fn create_file(&self, path: &Path, rows: LogRows) -> Result<()> {
+        if rows.is_empty() {
+            return Ok(());
+        }
+        let content = rows.encode().await?;
+        let create = || async {
+            match self.store.put_opts(path, content.clone().into(), PutMode::Create.into()).await {
+                // S3 also gives this error while another write, which may fail, is in progress.
+                Err(object_store::Error::AlreadyExists { .. }) => {
+                    self.store.head(path).await.map(drop)
+                }
+                result => result.map(drop),
+            }
+        };
+        send_request(create).await
     }
 
     async fn put_object(&self, path: &Path, content: Bytes) -> Result<()> {
         send_request(|| self.store.put(path, content.clone().into())).await.map(drop)
+    }
+
+    pub(crate) async fn read_file(&self, path: &Path) -> Result<Option<Bytes>> {
+        let read = || async {
+            match self.store.get(path).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                object => object?.bytes().await.map(Some),
+            }
+        };
+        send_request(read).await
     }
 
     pub(crate) async fn delete_file(&self, path: &Path) -> Result<()> {
@@ -80,26 +127,38 @@ impl LogFiles {
         send_request(delete).await
     }
 
-    /// Moves the spools that were last written before `cutoff` into the log, except `own_paths`,
-    /// whose records this node still holds.
-    pub(crate) async fn recover_spools(
-        &self,
-        cutoff: DateTime<Utc>,
-        own_paths: &BTreeSet<Path>,
-    ) -> Result<()> {
-        let directory = self.directory.clone().join(SPOOL_DIRECTORY);
-        let spools: Vec<ObjectMeta> =
+    pub(crate) async fn list_node_files(&self, directory: &str) -> Result<Vec<NodeFile>> {
+        let directory = self.directory.clone().join(directory);
+        let objects: Vec<ObjectMeta> =
             send_request(|| self.store.list(Some(&directory)).try_collect()).await?;
-        for ObjectMeta { location, last_modified, .. } in spools {
-            if let Some(retention_days) = location.filename().and_then(parse_spool_name)
-                && last_modified < cutoff
-                && !own_paths.contains(&location)
-            {
-                let read = || async { self.store.get(&location).await?.bytes().await };
-                let content = send_request(read).await?;
-                self.put_object(&self.format_path(Utc::now(), retention_days), content).await?;
-                self.delete_file(&location).await?;
-            }
+        let parse_object = |ObjectMeta { location: path, last_modified: written_at, .. }| {
+            let (id, retention_days) = parse_spool_name(path.filename()?)?;
+            Some(NodeFile { path, node_id: NodeId(id), retention_days, written_at })
+        };
+        Ok(objects.into_iter().filter_map(parse_object).collect())
+    }
+
+    /// Removes from `ids` the queries that have a row in a file that was written at or after `since`.
+    pub(crate) async fn remove_logged_ids(
+        &self,
+        ids: &mut HashSet<QueryId>,
+        since: DateTime<Utc>,
+    ) -> Result<()> {
+        let offset = self.format_path_with_id(since - MAX_NAME_SKEW, 0, 0);
+        let list = || self.store.list_with_offset(Some(&self.directory), &offset).try_collect();
+        let objects: Vec<ObjectMeta> = send_request(list).await?;
+        let recent = objects.into_iter().filter(|object| object.last_modified >= since);
+        let files: Vec<_> = recent.filter_map(|object| self.parse_path(object.location)).collect();
+        let read_ids = |LogFile { path, .. }| async move {
+            let content = self.read_file(&path).await?.unwrap_or_default();
+            // A file that was deleted or is damaged has no readable row.
+            Result::<_>::Ok(LogRows::decode_ids(content).await.unwrap_or_default())
+        };
+        let mut id_sets = stream::iter(files).map(read_ids).buffer_unordered(READ_CONCURRENCY);
+        while !ids.is_empty()
+            && let Some(logged_ids) = id_sets.try_next().await?
+        {
+            logged_ids.iter().for_each(|id| _ = ids.remove(id));
         }
         Ok(())
     }
@@ -139,15 +198,15 @@ impl LogFiles {
         let day = day.parse().ok()?;
         let (time, rest) = name.as_ref().strip_suffix(".parquet")?.split_once('-')?;
         NaiveTime::parse_from_str(time, "%H%M%S").ok()?;
-        let retention_days = if is_id(rest) { None } else { Some(parse_spool_name(rest)?) };
+        let retention_days = if is_id(rest) { None } else { Some(parse_spool_name(rest)?.1) };
         Some(LogFile { path, day, retention_days })
     }
 }
 
-/// Returns the retention in `<ID>-<days>d`.
-fn parse_spool_name(name: &str) -> Option<u32> {
-    let (_, days) = name.strip_suffix('d')?.split_once('-').filter(|(id, _)| is_id(id))?;
-    days.parse().ok()
+/// Returns the ID and the retention in `<ID>-<days>d`.
+fn parse_spool_name(name: &str) -> Option<(u64, u32)> {
+    let (id, days) = name.strip_suffix('d')?.split_once('-').filter(|(id, _)| is_id(id))?;
+    Some((u64::from_str_radix(id, 16).ok()?, days.parse().ok()?))
 }
 
 fn is_id(text: &str) -> bool {
@@ -181,17 +240,4 @@ impl RetryPolicy for UnlimitedRetries {
     fn plan_retry(&mut self, backoff: Duration, _: usize) -> Option<Duration> {
         Some(backoff)
     }
-}
-
-fn encode_records(records: &[Arc<QueryRecord>]) -> Result<Vec<u8>, ParquetError> {
-    let batch = create_log_batch(records);
-    let properties =
-        WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default()));
-    let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties.build()))?;
-    writer.write(&batch)?;
-    writer.into_inner()
-}
-
-fn report_encoding_error(error: impl std::fmt::Display) -> Error {
-    Error::internal(format!("cannot encode a file of the query log: {error}"))
 }

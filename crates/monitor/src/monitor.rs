@@ -215,17 +215,14 @@ impl Monitor {
         written_at_micros: u64,
         cause: Error,
     ) -> QueryReport {
-        let (Manifest { header, driver, outcome }, profile) = (manifest, QueryProfile::default());
+        let Manifest { header, driver, .. } = manifest;
         let mut records =
             self.replicas.find_replica(*driver).into_iter().flat_map(|it| it.history.queries);
         let record = records.find(|record| record.query_id == header.query_id);
         let is_elapsed_estimated = record.is_none();
-        let record = record.map(Arc::unwrap_or_clone).unwrap_or_else(|| {
-            let mut record = QueryRecord::new(header, *driver, None, &profile);
-            record.set_outcome(outcome, &profile);
-            record.elapsed_micros = written_at_micros.saturating_sub(record.started_at_micros);
-            record
-        });
+        let record = record.map(Arc::unwrap_or_clone);
+        let record =
+            record.unwrap_or_else(|| QueryRecord::from_manifest(manifest, written_at_micros));
         QueryReport { is_elapsed_estimated, ..QueryReport::without_profile(record, cause) }
     }
 
@@ -272,6 +269,8 @@ impl Monitor {
             Request::FindReplica(node_id) => encode_message(&self.replicas.find_replica(node_id)),
             Request::CountOutcome(record) => {
                 self.history.add_query(*record, QueryProfile::default());
+                // The driver may have logged it before it departed.
+                self.history.mark_uncertain();
                 encode_message(&())
             }
             Request::Ping => encode_message(&()),

@@ -3,11 +3,12 @@
 //! The member with the lowest ID collects the new records of all members and writes one file for
 //! each interval, whatever the cluster's size. That role is only an economy: a member keeps its
 //! records until it hears that they are durable, and writes them itself if nobody else does. If
-//! it departs first, a peer adopts its replica of them. A node without peers keeps that replica in
-//! the store, as a spool. So a record is lost only if it was not yet replicated, and repeated only
-//! if a confirmation is lost.
+//! it departs first, a peer adopts its replica of them. In a small cluster, whose nodes may all crash
+//! at once, each also keeps them in the store, as a spool. `log_recovery` logs what a crashed node
+//! left. Records that another write may have logged are first looked up in the log.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,13 +18,16 @@ use futures::future::{join_all, try_join_all};
 use itertools::Itertools;
 use object_store::ObjectStore;
 use object_store::path::Path;
-use shoal_core::{NodeId, Result};
-use shoal_ledger::{Ledger, StoreTime};
+use shoal_core::{NodeId, QueryId, Result};
+use shoal_ledger::{Ledger, Manifest, StoreTime};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{sleep, timeout};
 
-use crate::log_files::LogFiles;
+use crate::history::ClaimedRecords;
+use crate::log_files::{LogFiles, MARKER_DIRECTORY, SPOOL_DIRECTORY};
+use crate::log_rows::LogRows;
 use crate::monitor::Request;
+use crate::record::get_unix_micros;
 use crate::replicas::REPLICATION_INTERVAL;
 use crate::{Monitor, QueryRecord};
 
@@ -34,10 +38,16 @@ pub(crate) const MAX_SKIPPED_INTERVALS: u32 = 2;
 const INTERVALS_PER_DELETION: u64 = 120;
 const EARLY_WRITE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const LAST_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
-/// A running node logs its spool's records within one interval, so an older spool has no owner.
-const SPOOL_LIFETIME: Duration = Duration::from_secs(40);
-/// A node keeps its spool until a new peer has had this time to receive a replica.
-const SPOOL_OVERLAP: Duration = Duration::from_secs(3);
+/// The part of [`LAST_WRITE_TIMEOUT`] for which a node waits for another writer of its records.
+const LAST_CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
+/// After this time, records are written although the log may have them.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same in a drain, and when the buffer of records is filling up.
+const URGENT_LOOKUP_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Exceeds the difference between the wall clocks of two nodes.
+const LOOKUP_MARGIN: Duration = Duration::from_secs(120);
+/// A spool costs a write each second. The nodes of a larger cluster rely on replicas and manifests.
+const MAX_SPOOLING_MEMBERS: usize = 16;
 
 /// What the query log needs to know of the ledger that holds it.
 #[async_trait]
@@ -47,6 +57,15 @@ pub trait LogLedger: Send + Sync {
 
     /// See [`Ledger::has_format_1_members`].
     async fn has_format_1_members(&self) -> Result<bool>;
+
+    /// Returns the nodes of any version that have registered within `max_age`.
+    async fn list_registered_ids(&self, max_age: Duration) -> Result<HashSet<NodeId>>;
+
+    /// See [`Ledger::list_commits`].
+    async fn list_commits(&self, period: Range<StoreTime>) -> Result<HashMap<QueryId, StoreTime>>;
+
+    /// See [`Ledger::find_manifest`].
+    async fn find_manifest(&self, query_id: QueryId) -> Result<Option<Manifest>>;
 }
 
 #[async_trait]
@@ -58,13 +77,29 @@ impl LogLedger for Ledger {
     async fn has_format_1_members(&self) -> Result<bool> {
         Ledger::has_format_1_members(self).await
     }
+
+    async fn list_registered_ids(&self, max_age: Duration) -> Result<HashSet<NodeId>> {
+        let names = self.list_registrations(max_age).await?;
+        let parse_id = |name: &String| u64::from_str_radix(name.split('_').next()?, 16).ok();
+        Ok(names.iter().filter_map(parse_id).map(NodeId).collect())
+    }
+
+    async fn list_commits(&self, period: Range<StoreTime>) -> Result<HashMap<QueryId, StoreTime>> {
+        Ok(Ledger::list_commits(self, period).await?.into_iter().collect())
+    }
+
+    async fn find_manifest(&self, query_id: QueryId) -> Result<Option<Manifest>> {
+        Ledger::find_manifest(self, query_id).await
+    }
 }
 
 /// One node's part in writing the query log.
 pub struct QueryLog {
-    monitor: Arc<Monitor>,
+    pub(crate) monitor: Arc<Monitor>,
     pub(crate) files: LogFiles,
-    ledger: Arc<dyn LogLedger>,
+    pub(crate) ledger: Arc<dyn LogLedger>,
+    /// Held from the lookup of rows in the log until their write, since two sources may have a row.
+    pub(crate) checked_writes: Mutex<()>,
     spools: Mutex<Spools>,
 }
 
@@ -84,12 +119,19 @@ impl QueryLog {
         (store, directory): (Arc<dyn ObjectStore>, Path),
         ledger: Arc<dyn LogLedger>,
     ) -> Self {
-        Self { monitor, files: LogFiles { store, directory }, ledger, spools: Mutex::default() }
+        let (checked_writes, spools) = Default::default();
+        Self { monitor, files: LogFiles { store, directory }, ledger, checked_writes, spools }
     }
 
     /// Writes and deletes files for as long as the node runs.
     pub async fn run_writer(self: Arc<Self>) {
-        tokio::join!(self.run_intervals(), self.run_early_writes(), self.run_spooling());
+        tokio::join!(
+            self.run_intervals(),
+            self.run_early_writes(),
+            self.run_spooling(),
+            self.run_marking(),
+            self.run_recovery()
+        );
     }
 
     async fn run_early_writes(&self) {
@@ -97,7 +139,7 @@ impl QueryLog {
         loop {
             sleep(EARLY_WRITE_CHECK_INTERVAL).await;
             if history.needs_early_write() {
-                self.write_records(&[history.get_node_id()]).await;
+                self.write_records(&[history.get_node_id()], URGENT_LOOKUP_TIMEOUT).await;
             }
         }
     }
@@ -114,32 +156,22 @@ impl QueryLog {
 
             let members = self.monitor.list_member_ids();
             if members.first() == Some(&history.get_node_id()) {
-                self.write_records(&members).await;
-                let cutoff = self.get_store_time() - SPOOL_LIFETIME;
-                if let Err(error) =
-                    self.files.recover_spools(cutoff, &self.spools.lock().await.paths).await
-                {
-                    tracing::warn!(%error, "cannot recover the spools of the query log");
-                }
+                self.write_records(&members, LOOKUP_TIMEOUT).await;
                 if interval_index % INTERVALS_PER_DELETION == 0
                     && let Err(error) = self.delete_expired_files().await
                 {
                     tracing::warn!(%error, "cannot delete the expired files of the query log");
                 }
             } else if skipped_count >= MAX_SKIPPED_INTERVALS {
-                self.write_records(&[history.get_node_id()]).await;
+                self.write_records(&[history.get_node_id()], LOOKUP_TIMEOUT).await;
             }
         }
     }
 
     async fn run_spooling(&self) {
-        let mut alone_at = None;
         loop {
             sleep(REPLICATION_INTERVAL).await;
-            if self.monitor.list_member_ids().len() <= 1 {
-                alone_at = Some(Instant::now());
-            }
-            let is_needed = alone_at.is_some_and(|time| time.elapsed() < SPOOL_OVERLAP);
+            let is_needed = self.monitor.list_member_ids().len() <= MAX_SPOOLING_MEMBERS;
             if let Err(error) = self.update_spools(is_needed).await {
                 tracing::debug!(%error, "cannot write the spool of the query log");
             }
@@ -155,10 +187,14 @@ impl QueryLog {
         if spools.content.take() != content {
             let mut obsolete_paths = spools.paths.clone();
             for (retention_days, records) in group_by_retention(records) {
-                let path = self.files.format_spool_path(history.get_node_id(), retention_days);
+                let path = self.files.format_node_path(
+                    SPOOL_DIRECTORY,
+                    history.get_node_id(),
+                    retention_days,
+                );
                 obsolete_paths.remove(&path);
                 spools.paths.insert(path.clone());
-                self.files.write_file(&path, records).await?;
+                self.files.write_file(&path, LogRows::new(records)).await?;
             }
             for path in obsolete_paths {
                 self.files.delete_file(&path).await?;
@@ -171,41 +207,79 @@ impl QueryLog {
 
     /// Writes this node's new records at once. Call it before the node exits.
     pub async fn write_last_records(&self) {
-        let local_ids = [self.monitor.history.get_node_id()];
-        let write = async {
-            self.monitor.send_foreign_outcomes().await;
-            self.monitor.history.revoke_claim();
-            self.write_records(&local_ids).await;
-            self.monitor.adopt_records_of_silent_nodes().await;
-            self.write_records(&local_ids).await;
-            let (spooling, ()) =
-                tokio::join!(self.update_spools(true), self.monitor.send_last_replicas());
-            if let Err(error) = spooling {
-                tracing::warn!(%error, "cannot write the spool of the query log");
+        let history = &self.monitor.history;
+        let write_own_records = async || {
+            history.revoke_claim();
+            self.write_records(&[history.get_node_id()], URGENT_LOOKUP_TIMEOUT).await;
+        };
+        let wait_for_other_writer = async {
+            while history.is_claimed() {
+                sleep(LAST_CLAIM_TIMEOUT / 50).await;
             }
         };
-        if tokio::time::timeout(LAST_WRITE_TIMEOUT, write).await.is_err() {
-            tracing::warn!("cannot write the query log within {LAST_WRITE_TIMEOUT:?}");
+        let write = async {
+            self.monitor.send_foreign_outcomes().await;
+            _ = timeout(LAST_CLAIM_TIMEOUT, wait_for_other_writer).await;
+            write_own_records().await;
+            self.monitor.adopt_records_of_silent_nodes().await;
+            write_own_records().await;
+            let (spooling, ()) =
+                tokio::join!(self.update_spools(true), self.monitor.send_last_replicas());
+            spooling?;
+            match self.format_own_marker_path() {
+                Some(path) => self.files.delete_file(&path).await,
+                None => Ok(()),
+            }
+        };
+        match timeout(LAST_WRITE_TIMEOUT, write).await {
+            Ok(Ok(())) => {}
+            Ok(Err(error)) => tracing::warn!(%error, "cannot write the spool of the query log"),
+            Err(_) => tracing::warn!("cannot write the query log within {LAST_WRITE_TIMEOUT:?}"),
         }
     }
 
+    /// Returns `None` if this node's `--query-log-days` is 0.
+    pub(crate) fn format_own_marker_path(&self) -> Option<Path> {
+        let (node_id, days) =
+            (self.monitor.history.get_node_id(), self.monitor.history.log_retention_days);
+        (days > 0).then(|| self.files.format_node_path(MARKER_DIRECTORY, node_id, days))
+    }
+
     /// Whatever fails stays with its member for a later interval.
-    async fn write_records(&self, members: &[NodeId]) {
-        let list_unlogged = async |&member: &NodeId| {
-            let reply: Option<(Vec<Arc<QueryRecord>>, u64)> =
-                self.monitor.ask_member(member, &Request::ListUnlogged).await;
-            let (records, end_sequence) = reply.filter(|(records, _)| !records.is_empty())?;
-            Some((records, (member, Request::MarkLogged { end_sequence })))
+    async fn write_records(&self, members: &[NodeId], lookup_timeout: Duration) {
+        let claim_records = async |&member: &NodeId| {
+            let reply = self.monitor.ask_member(member, &Request::ListUnlogged).await;
+            reply.filter(|it: &ClaimedRecords| !it.records.is_empty()).map(|it| (member, it))
         };
-        let replies = join_all(members.iter().map(list_unlogged)).await;
-        let (lists, confirmations): (Vec<_>, Vec<_>) = replies.into_iter().flatten().unzip();
+        let (mut records, mut uncertain, mut confirmations) = (Vec::new(), Vec::new(), Vec::new());
+        for (member, claim) in
+            join_all(members.iter().map(claim_records)).await.into_iter().flatten()
+        {
+            confirmations.push((member, Request::MarkLogged { end_sequence: claim.end_sequence }));
+            (if claim.may_be_logged { &mut uncertain } else { &mut records }).extend(claim.records);
+        }
+        let mut _guard = None;
+        if !uncertain.is_empty() {
+            let since = self.estimate_first_write(uncertain.iter().map(|it| it.get_end()).min());
+            let mut ids = uncertain.iter().map(|record| record.query_id).collect();
+            let lookup = async {
+                _guard = Some(self.checked_writes.lock().await);
+                self.files.remove_logged_ids(&mut ids, since).await
+            };
+            if timeout(lookup_timeout, lookup).await != Ok(Ok(())) {
+                tracing::warn!("cannot read the query log, so some rows may be written twice");
+            }
+            records.extend(uncertain.into_iter().filter(|it| ids.contains(&it.query_id)));
+        }
+        // A node that was only cut off and the peer that adopted its records both have them.
+        let records = records.into_iter().unique_by(|record| record.query_id).collect();
         let write_file = async |(retention_days, records)| -> Result<()> {
             let path = self.files.format_path(Utc::now(), retention_days);
-            self.files.write_file(&path, records).await?;
+            self.files.write_file(&path, LogRows::new(records)).await?;
             metrics::counter!("shoal_query_log_files_written_total").increment(1);
             Ok(())
         };
-        let groups = group_by_retention(lists.concat());
+        let groups = group_by_retention(records);
         if let Err(error) = try_join_all(groups.into_iter().map(write_file)).await {
             return tracing::warn!(%error, "cannot write the query log");
         }
@@ -222,9 +296,21 @@ impl QueryLog {
         self.files.delete_expired_files(today, may_delete_format_1.then_some(local_days)).await
     }
 
-    fn get_store_time(&self) -> DateTime<Utc> {
-        DateTime::from_timestamp_micros(self.ledger.get_store_time().0 as i64).unwrap_or_default()
+    /// Returns a time of the store before which no file has a query that ended at `end_micros`.
+    pub(crate) fn estimate_first_write(&self, end_micros: Option<u64>) -> DateTime<Utc> {
+        let now_micros = get_unix_micros();
+        let age =
+            Duration::from_micros(now_micros.saturating_sub(end_micros.unwrap_or(now_micros)));
+        convert_store_time(self.ledger.get_store_time() - age - LOOKUP_MARGIN)
     }
+
+    pub(crate) fn get_store_time(&self) -> DateTime<Utc> {
+        convert_store_time(self.ledger.get_store_time())
+    }
+}
+
+pub(crate) fn convert_store_time(time: StoreTime) -> DateTime<Utc> {
+    DateTime::from_timestamp_micros(time.0 as i64).unwrap_or_default()
 }
 
 fn group_by_retention(records: Vec<Arc<QueryRecord>>) -> HashMap<u32, Vec<Arc<QueryRecord>>> {

@@ -9,7 +9,7 @@ use shoal_core::{
     AttemptKind, AttemptOutcome, AttemptPhase, AttemptProfile, Error, ErrorKind, Grants, NodeId,
     QueryId, QueryProfile, QueryUsage, RequiredGrants, WorkloadClass,
 };
-use shoal_ledger::{Outcome, QueryHeader};
+use shoal_ledger::{Manifest, Outcome, QueryHeader};
 
 use crate::{PlanningTimes, Rejection};
 
@@ -162,6 +162,15 @@ impl QueryRecord {
         }
     }
 
+    /// Summarises a finished query without its profile. `written_at_micros` is the time of `manifest`.
+    pub(crate) fn from_manifest(manifest: &Manifest, written_at_micros: u64) -> Self {
+        let (Manifest { header, driver, outcome }, profile) = (manifest, QueryProfile::default());
+        let mut record = Self::new(header, *driver, None, &profile);
+        record.set_outcome(outcome, &profile);
+        record.elapsed_micros = written_at_micros.saturating_sub(record.started_at_micros);
+        record
+    }
+
     /// Summarises a statement that has just failed at `node_id`.
     pub(crate) fn from_rejection(rejection: &Rejection<'_>, node_id: NodeId) -> Self {
         let &Rejection { user, application_name, class, sql, elapsed, error } = rejection;
@@ -250,6 +259,11 @@ impl QueryRecord {
     /// Withholds the error's message unless `grants` still allow what the query read.
     pub fn redact_error(&mut self, grants: &Grants) {
         self.error = self.error.as_ref().map(|it| grants.redact_error(it, &self.required_grants));
+    }
+
+    /// Returns the Unix time in microseconds at which a finished query ended.
+    pub(crate) fn get_end(&self) -> u64 {
+        self.started_at_micros.saturating_add(self.elapsed_micros)
     }
 
     /// Returns whether the query can be among the slowest dashboard queries.

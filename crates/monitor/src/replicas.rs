@@ -29,7 +29,7 @@ const MAX_COPY_COUNT: usize = 256;
 /// The rows of each list that a copy divides among its users, who may see only their own queries.
 const USER_ROW_COUNT: usize = 500;
 /// Exceeds the time in which a drained node writes its last records and reports that.
-const ADOPTION_DELAY: Duration = Duration::from_secs(10);
+pub(crate) const ADOPTION_DELAY: Duration = Duration::from_secs(10);
 
 /// The progress of one node's history. A later position is greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -143,10 +143,19 @@ impl Monitor {
     pub async fn run_replication(self: Arc<Self>) {
         let mut confirmations = Confirmations::new();
         loop {
+            let started_at = Instant::now();
             sleep(REPLICATION_INTERVAL).await;
             self.recent_members.record_members(&self.node.list_members());
             let replication = self.send_replicas(&confirmations, false);
-            (confirmations, ()) = tokio::join!(replication, self.send_foreign_outcomes());
+            let (latest, ()) = tokio::join!(replication, self.send_foreign_outcomes());
+            // A successor whose replica does not advance may adopt it.
+            let is_stalled = |(key, position): (&(NodeId, NodeId), &Position)| {
+                key.0 == self.history.get_node_id() && latest.get(key) <= Some(position)
+            };
+            if started_at.elapsed() > ADOPTION_DELAY / 2 || confirmations.iter().any(is_stalled) {
+                self.history.mark_uncertain();
+            }
+            confirmations = latest;
         }
     }
 

@@ -1,7 +1,8 @@
 //! Monitors of several nodes, connected in memory.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -40,6 +41,7 @@ struct TestCluster {
     request_count: AtomicUsize,
     reply_bytes: AtomicUsize,
     store: Arc<InMemory>,
+    ledger: Arc<TestLedger>,
 }
 
 struct TestNode(Weak<TestCluster>);
@@ -93,7 +95,11 @@ impl MonitoredNode for TestNode {
 }
 
 /// Its clock is ahead of the store's modification times, which ignore Tokio's paused time.
-struct TestLedger;
+#[derive(Default)]
+struct TestLedger {
+    manifests: Mutex<HashMap<QueryId, Manifest>>,
+    registered_ids: Mutex<HashSet<NodeId>>,
+}
 
 #[async_trait]
 impl LogLedger for TestLedger {
@@ -103,6 +109,18 @@ impl LogLedger for TestLedger {
 
     async fn has_format_1_members(&self) -> Result<bool> {
         Ok(false)
+    }
+
+    async fn list_registered_ids(&self, _: Duration) -> Result<HashSet<NodeId>> {
+        Ok(self.registered_ids.lock().clone())
+    }
+
+    async fn list_commits(&self, _: Range<StoreTime>) -> Result<HashMap<QueryId, StoreTime>> {
+        Ok(self.manifests.lock().keys().map(|&id| (id, StoreTime(get_unix_micros()))).collect())
+    }
+
+    async fn find_manifest(&self, query_id: QueryId) -> Result<Option<Manifest>> {
+        Ok(self.manifests.lock().get(&query_id).cloned())
     }
 }
 
@@ -129,6 +147,7 @@ impl TestCluster {
                 request_count: AtomicUsize::new(0),
                 reply_bytes: AtomicUsize::new(0),
                 store: Arc::default(),
+                ledger: Arc::default(),
             }
         })
     }
@@ -137,6 +156,7 @@ impl TestCluster {
         let manifest = create_manifest(NodeId(node_index as u64), user);
         let profile = QueryProfile { elapsed_micros: 1000 * elapsed_millis, ..Default::default() };
         self.monitors[node_index].history.record_outcome(&manifest, profile);
+        self.ledger.manifests.lock().insert(manifest.header.query_id, manifest.clone());
         manifest.header.query_id
     }
 
@@ -145,12 +165,15 @@ impl TestCluster {
         Arc::new(QueryLog::new(
             monitor,
             (self.store.clone(), Path::from("log")),
-            Arc::new(TestLedger),
+            self.ledger.clone(),
         ))
     }
 
+    /// Leaves out the spools and markers of nodes, as a reader of the table does.
     async fn list_files(&self) -> Vec<Path> {
-        self.store.list(None).map_ok(|object| object.location).try_collect().await.unwrap()
+        let paths = self.store.list(None).map_ok(|object| object.location);
+        let paths: Vec<Path> = paths.try_collect().await.unwrap();
+        paths.into_iter().filter(|path| !path.as_ref().contains("/_")).collect()
     }
 
     /// Returns the IDs in ascending order, each as often as it was written.
@@ -513,6 +536,72 @@ async fn records_that_would_overflow_the_buffer_are_written_early() {
 
     ids.sort();
     assert!(cluster.read_logged_ids().await == ids);
+}
+
+#[tokio::test(start_paused = true)]
+async fn crashed_node_has_each_query_once_from_the_log_its_spool_and_the_manifests() {
+    let cluster = TestCluster::start(2);
+    *cluster.departed.lock() = [NodeId(1)].into();
+    let writer = tokio::spawn(cluster.create_log(0).run_writer());
+    let mut ids = Vec::new();
+    for delay in [WRITE_INTERVAL, 2 * REPLICATION_INTERVAL, Duration::ZERO] {
+        ids.push(cluster.finish_query(0, "maria", 1));
+        sleep(delay.mul_f64(1.1)).await;
+    }
+
+    writer.abort();
+    *cluster.departed.lock() = [NodeId(0)].into();
+    cluster.ledger.registered_ids.lock().insert(NodeId(0));
+    tokio::spawn(cluster.create_log(1).run_writer());
+    sleep(3 * WRITE_INTERVAL).await;
+    assert_eq!(cluster.read_logged_ids().await.len(), 2, "a registered node may still run");
+    cluster.ledger.registered_ids.lock().clear();
+    sleep(3 * WRITE_INTERVAL).await;
+
+    ids.sort();
+    assert_eq!(cluster.read_logged_ids().await, ids);
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_that_a_peer_adopted_during_a_pause_are_logged_once() {
+    let cluster = TestCluster::start(2);
+    tokio::spawn(Arc::clone(&cluster.monitors[1]).run_replication());
+    tokio::spawn(cluster.create_log(0).run_writer());
+    let query_id = cluster.finish_query(1, "maria", 1);
+    sleep(2 * REPLICATION_INTERVAL).await;
+
+    cluster.departed.lock().insert(NodeId(1));
+    cluster.paused.lock().insert(NodeId(0));
+    sleep(WRITE_INTERVAL).await;
+    assert_eq!(cluster.read_logged_ids().await, [query_id]);
+    cluster.departed.lock().clear();
+    cluster.paused.lock().clear();
+    sleep(2 * WRITE_INTERVAL).await;
+
+    assert_eq!(cluster.monitors[1].history.find_first_unlogged(), None);
+    assert_eq!(cluster.read_logged_ids().await, [query_id]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn flood_of_refused_statements_is_logged() {
+    let cluster = TestCluster::start(2);
+    (0..2).for_each(|index| drop(tokio::spawn(cluster.create_log(index).run_writer())));
+    let rejection = Rejection {
+        user: "maria",
+        application_name: "",
+        class: WorkloadClass::Dashboard,
+        sql: &"x".repeat(8000),
+        elapsed: Duration::ZERO,
+        error: &shoal_core::Error::new(shoal_core::ErrorKind::Busy, "expected by the test"),
+    };
+
+    for _ in 0..10 {
+        (0..200).for_each(|_| cluster.monitors[1].history.record_rejection(&rejection));
+        sleep(Duration::from_secs(1)).await;
+    }
+    sleep(WRITE_INTERVAL).await;
+
+    assert_eq!(cluster.read_logged_ids().await.len(), 2000);
 }
 
 #[test]

@@ -1,0 +1,154 @@
+//! Logs the rows that crashed nodes had not written.
+//!
+//! Their spools hold all but the last second, with all figures. The manifests in the ledger supply
+//! every other finished query. Rows that the log already has are left out, and the name of each
+//! file depends only on its source, so recovery may be repeated, also by several nodes at once.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use chrono::{DateTime, Utc};
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use shoal_core::{ErrorKind, NodeId, QueryId, Result};
+use shoal_ledger::{REGISTRATION_INTERVAL, StoreTime};
+use tokio::time::sleep;
+
+use crate::log_files::{MARKER_DIRECTORY, NodeFile, SPOOL_DIRECTORY};
+use crate::log_rows::LogRows;
+use crate::query_log::{WRITE_INTERVAL, convert_store_time};
+use crate::replicas::{ADOPTION_DELAY, REPLICATION_INTERVAL};
+use crate::{QueryLog, QueryRecord};
+
+/// A node knows the members of its cluster by this time after its start.
+const FIRST_RECOVERY_DELAY: Duration = Duration::from_secs(2);
+/// A running node logs its spool's records within one interval, so an older spool has no owner.
+const SPOOL_LIFETIME: Duration = Duration::from_secs(40);
+/// A node that is no member and has not registered for this long has crashed.
+const MAX_REGISTRATION_AGE: Duration =
+    REGISTRATION_INTERVAL.saturating_add(Duration::from_secs(15));
+/// The time in which the replica of a departed member, which has all figures, reaches the log.
+const ADOPTION_TIME: Duration = ADOPTION_DELAY.saturating_add(WRITE_INTERVAL.saturating_mul(2));
+/// The cluster as a whole rewrites at most one marker in this time.
+const MARKER_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(1500);
+const MAX_MARKER_INTERVAL: Duration = Duration::from_secs(600);
+/// A crashed node's unlogged queries ended at most this long before its marker's last write.
+const MAX_UNLOGGED_AGE: Duration = Duration::from_secs(300);
+const READ_CONCURRENCY: usize = 16;
+
+impl QueryLog {
+    /// Rewrites this node's marker, whose time tells which manifests to read after a crash.
+    pub(crate) async fn run_marking(&self) {
+        let Some(path) = self.format_own_marker_path() else { return std::future::pending().await };
+        loop {
+            let member_count = self.monitor.list_member_ids().len() as u32;
+            let interval = match self.files.write_marker(&path).await {
+                Ok(()) => (MARKER_INTERVAL_PER_MEMBER * member_count)
+                    .clamp(WRITE_INTERVAL, MAX_MARKER_INTERVAL),
+                Err(_) => REPLICATION_INTERVAL,
+            };
+            sleep(interval).await;
+        }
+    }
+
+    pub(crate) async fn run_recovery(&self) {
+        sleep(FIRST_RECOVERY_DELAY).await;
+        loop {
+            let members = self.monitor.list_member_ids();
+            if members.first() == Some(&self.monitor.history.get_node_id())
+                && let Err(error) = self.recover_rows(&members).await
+            {
+                tracing::warn!(%error, "cannot recover the query log's rows of a crashed node");
+            }
+            sleep(WRITE_INTERVAL).await;
+        }
+    }
+
+    async fn recover_rows(&self, members: &[NodeId]) -> Result<()> {
+        let mut spooling_ids = HashSet::new();
+        for spool in self.files.list_node_files(SPOOL_DIRECTORY).await? {
+            if members.contains(&spool.node_id)
+                || spool.written_at >= self.get_store_time() - SPOOL_LIFETIME
+            {
+                spooling_ids.insert(spool.node_id);
+            } else {
+                self.recover_spool(&spool).await?;
+            }
+        }
+        let mut markers = self.files.list_node_files(MARKER_DIRECTORY).await?;
+        markers.retain(|NodeFile { node_id, .. }| {
+            !members.contains(node_id)
+                && !spooling_ids.contains(node_id)
+                && !self.monitor.recent_members.was_listed_within(*node_id, ADOPTION_TIME)
+        });
+        if !markers.is_empty() {
+            let registered_ids = self.ledger.list_registered_ids(MAX_REGISTRATION_AGE).await?;
+            markers.retain(|marker| !registered_ids.contains(&marker.node_id));
+        }
+        self.recover_manifests(&markers).await?;
+        for marker in markers {
+            self.files.delete_file(&marker.path).await?;
+        }
+        Ok(())
+    }
+
+    async fn recover_spool(&self, spool: &NodeFile) -> Result<()> {
+        let Some(content) = self.files.read_file(&spool.path).await? else { return Ok(()) };
+        let _guard = self.checked_writes.lock().await;
+        match LogRows::decode(content).await {
+            Ok(rows) => {
+                let since = self.estimate_first_write(rows.find_earliest_end());
+                let mut ids = rows.list_ids();
+                self.files.remove_logged_ids(&mut ids, since).await?;
+                let NodeFile { written_at, node_id, retention_days, .. } = *spool;
+                let path = self.files.format_path_with_id(written_at, node_id.0, retention_days);
+                self.files.create_file(&path, rows.select_rows(&ids)).await?;
+            }
+            Err(error) => tracing::warn!(%error, path = %spool.path, "deleting a damaged spool"),
+        }
+        self.files.delete_file(&spool.path).await
+    }
+
+    /// Logs the finished queries of the nodes of `markers` that have no row.
+    async fn recover_manifests(&self, markers: &[NodeFile]) -> Result<()> {
+        let times = markers.iter().map(|marker| marker.written_at);
+        let Some((first, last)) = times.minmax().into_option() else { return Ok(()) };
+        let (since, until) = (first - MAX_UNLOGGED_AGE, last + 2 * MAX_MARKER_INTERVAL);
+        let convert_time = |time: DateTime<Utc>| StoreTime(time.timestamp_micros() as u64);
+        let commits = self.ledger.list_commits(convert_time(since)..convert_time(until)).await?;
+        let mut ids = commits.keys().copied().collect();
+        self.files.remove_logged_ids(&mut ids, since).await?;
+
+        let (retentions, commits): (&HashMap<_, _>, _) =
+            (&markers.iter().map(|it| (it.node_id, it.retention_days)).collect(), &commits);
+        let read_record = |query_id: QueryId| async move {
+            let manifest = match self.ledger.find_manifest(query_id).await {
+                Err(error) if matches!(error.kind, ErrorKind::Corrupt | ErrorKind::Unsupported) => {
+                    None
+                }
+                manifest => manifest?,
+            };
+            Result::<_>::Ok(manifest.and_then(|manifest| {
+                let mut record = QueryRecord::from_manifest(&manifest, commits[&query_id].0);
+                record.log_retention_days =
+                    record.log_retention_days.max(*retentions.get(&manifest.driver)?);
+                Some(record)
+            }))
+        };
+        let records = stream::iter(ids).map(read_record).buffer_unordered(READ_CONCURRENCY);
+        let records: Vec<_> = records.try_collect().await?;
+
+        let records = records.into_iter().flatten().map(Arc::new);
+        for ((driver, days), records) in
+            records.into_group_map_by(|it| (it.driver, it.log_retention_days))
+        {
+            let last_commit = records.iter().map(|it| commits[&it.query_id]).max();
+            let time = convert_store_time(last_commit.unwrap_or_default());
+            // The complement keeps the name apart from that of the driver's spool.
+            let path = self.files.format_path_with_id(time, !driver.0, days);
+            self.files.create_file(&path, LogRows::new(records)).await?;
+        }
+        Ok(())
+    }
+}

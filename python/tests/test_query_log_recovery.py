@@ -1,0 +1,96 @@
+"""The query log has one row for each query after crashes and failed writes."""
+
+import os
+import signal
+import threading
+import time
+
+import psycopg
+import pyarrow.parquet as pq
+import pytest
+from http_mocks import forward_request
+from local_nodes import LocalNodes, call_api, run_query, submit_query
+from nodes import get_metric, wait_until
+from test_hand_offs import has_exited
+from test_ledger_retention import save_result, start_proxied_node, stop_nodes
+
+
+@pytest.fixture(params=["file", "s3"])
+def cluster(request, binary_directory, start_stand_in):
+    """Yield the nodes and their environment."""
+    root_url = "s3:/" if request.param == "s3" else None
+    with start_stand_in() as store, LocalNodes(binary_directory, store.root, root_url) as nodes:
+        yield nodes, store.get_environment()
+
+
+def test_query_log_survives_a_crash_of_all_nodes(cluster):
+    nodes, environment = cluster
+    log_directory = nodes.directory / "ledger/system/query_log"
+    node, _ = (nodes.start_node(environment=environment) for _ in range(2))
+    nodes.wait_for_members()
+    wait_until(lambda: get_metric(node, "shoal_history_replications_total") >= 2)
+    expected_ids = [save_result(node)]
+    with pytest.raises(psycopg.errors.SyntaxError):
+        run_query(node, "SELEC 1")
+    spool = log_directory / "_spool" / f"{node['id']}-7d"
+    wait_until(lambda: spool.exists() and pq.read_table(spool).num_rows == 2)
+    expected_ids += [save_result(node) for _ in range(3)]
+    os.kill(node["pid"], signal.SIGKILL)
+    stop_nodes(nodes)
+
+    markers = list(log_directory.glob("_nodes/*"))
+    for path in [spool, *nodes.directory.glob("ledger/members/*")]:
+        os.utime(path, (time.time() - 80,) * 2)
+    node = nodes.start_node("--query-log-days=0", environment=environment)
+    wait_until(lambda: not any(path.exists() for path in [spool, *markers]))
+
+    rows = run_query(node, "SELECT query_id, state, error_code FROM system.query_log")
+    assert sorted(it for it, state, _ in rows if state == "succeeded") == sorted(expected_ids)
+    assert [code for _, state, code in rows if state != "succeeded"] == ["42601"]
+
+
+def test_query_log_has_a_row_once_after_a_write_whose_reply_was_an_error(
+    binary_directory, start_stand_in
+):
+    written_paths = []
+
+    def fail_first_reply(request, body):
+        reply = forward_request(store, request, body)
+        if request.command == "PUT" and "log_date" in request.path:
+            written_paths.append(request.path)
+            if len(written_paths) == 1:
+                return 400, {}, b"<Error><Code>ExpiredToken</Code></Error>"
+        return reply
+
+    with start_stand_in() as store, LocalNodes(binary_directory, store.root, "s3:/") as nodes:
+        node = start_proxied_node(nodes, store, fail_first_reply)
+        query_id = submit_query(node, "SELECT 1")
+        assert call_api(node, f"/v1/queries/{query_id}/result").ok
+        wait_until(lambda: list(store.root.glob("ledger/system/query_log/_spool/*")))
+        os.kill(node["pid"], signal.SIGTERM)
+        wait_until(lambda: has_exited(node))
+
+        assert written_paths, "the drain did not write the log"
+        # The next node moves the spool into the log.
+        paths = store.root.glob("ledger/system/query_log/*/*")
+        assert sum(pq.read_metadata(path).num_rows for path in paths) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-5: it has no manifest")
+def test_rejected_statement_outlasts_an_immediate_crash(binary_directory, start_stand_in):
+    is_crashed = threading.Event()
+
+    def hold_writes(request, body):
+        """No write of the log arrives between the error and the crash, unless the error waits."""
+        if request.command == "PUT" and "query_log" in request.path and is_crashed.wait(5):
+            return 503, {}, b""
+        return forward_request(store, request, body)
+
+    with start_stand_in() as store, LocalNodes(binary_directory, store.root, "s3:/") as nodes:
+        node = start_proxied_node(nodes, store, hold_writes)
+        assert call_api(node, "/v1/queries", sql="SELEC 1").status_code == 400
+        os.kill(node["pid"], signal.SIGKILL)
+        is_crashed.set()
+
+        paths = store.root.glob("ledger/system/query_log/*/*")
+        assert any(path.stat().st_size for path in paths)
