@@ -50,6 +50,11 @@ class Trial:
     failed_query_ids: list[str]
 
 
+def must_succeed(query: Query, query_count: int) -> bool:
+    """An ordinary query that runs alone may be neither refused nor stopped."""
+    return query.is_ordinary and query_count == 1
+
+
 def run_trial(cluster: WatchedCluster, queries: Sequence[Query], timeout_seconds: float) -> Trial:
     """Run `queries` at once, as five users. Half end by a cancel, and half by a timeout."""
     failed_query_ids: list[str] = []
@@ -71,7 +76,7 @@ def run_trial(cluster: WatchedCluster, queries: Sequence[Query], timeout_seconds
         return Outcome(query, seconds, SUCCESS, "", result.nfields, read_rows(result))
 
     def run_until_admitted(index: int, query: Query) -> Outcome:
-        if query.is_ordinary and len(queries) == 1:
+        if must_succeed(query, len(queries)):
             return run_query(index, query)
         deadline = time.monotonic() + MAX_REFUSAL_TIMEOUTS * timeout_seconds
         while (outcome := run_query(index, query)).sqlstate == BUSY and time.monotonic() < deadline:
@@ -93,8 +98,8 @@ def list_violations(trial: Trial) -> list[str]:
     """Return those that neither the machine's speed nor the rows decide."""
     violations = [f"node {index} died" for index, it in enumerate(trial.peak_bytes) if it is None]
     for outcome in trial.outcomes:
-        must_succeed = outcome.query.is_ordinary and len(trial.outcomes) == 1
-        if outcome.sqlstate != SUCCESS and (must_succeed or outcome.sqlstate not in CLEAR_ERRORS):
+        allowed_errors = () if must_succeed(outcome.query, len(trial.outcomes)) else CLEAR_ERRORS
+        if outcome.sqlstate not in (SUCCESS, *allowed_errors):
             violations.append(f"{outcome.query.name}: {outcome.sqlstate}: {outcome.message}")
     return violations + trial.bystanders.errors
 
