@@ -3,14 +3,17 @@
 **Found** by a tester (a model). At a node with a refused key or a missing mount, a Describe, Flight's Prepare and `EXPLAIN` gave
 `42501` or `42P01`, and `information_schema.tables` was empty.
 
-**Cause.** Only submissions are forwarded to a peer. These requests read the catalog locally.
+**Cause.** Only submissions were forwarded to a peer. These requests read the catalog locally.
 
-**Fix.** While the node is withdrawn because of a table's file, such an error or an empty listing is `58030`, after which a client
-tries another node.
+**Fix.** An unavailable node passes them to a peer, and so does a node whose own read reveals its fault. A catalog query still runs at the
+client's node, which knows its connection, and forwards each read of the catalog. Only if no peer answers is the error `58030`.
 
-**Test.** `test_node_without_its_mount_of_the_warehouse_withdraws_and_returns` in `python/tests/test_node_local_faults.py`.
+**What failed on the way.** The first fix only turned the errors into `58030`, also that of an ungranted table. It omitted columns and
+views' texts. With a paused peer, its check of the node's access outlasted the timeout of `current_schema()`, which then named an absent
+schema and dropped the failed read unexamined. That check now gets 1 s, and the failed read is kept until a check ends.
 
-**Cost.** An empty listing or an undefined table first checks the latest failed read with the peers.
+**Tests.** `test_refused_node_describes_a_statement_through_a_peer`, `test_refused_node_reads_the_catalog_as_its_peer_does` and
+`test_paused_peer_does_not_make_an_absent_schema_current` in `python/tests/test_node_local_faults.py` failed before.
 
-**Still open.** The right answer is to forward these requests too, which was not tried for lack of time
-(`test_refused_node_describes_a_statement_through_a_peer` is expected to fail). A listing that lacks only some tables is not detected.
+**Cost.** An empty listing or an undefined table first checks the latest failed read with the peers. A slow or draining node
+waits up to 2 s for a peer before it reads the catalog itself.

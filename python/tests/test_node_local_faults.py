@@ -5,6 +5,7 @@ import shutil
 import signal
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -103,9 +104,16 @@ def test_first_query_at_a_refused_node_runs_at_a_peer(store_cluster):
     assert run_query(faulty, "SELECT max(n) FROM db.t0") == [(10,)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="CRASH-2: a Describe is not forwarded"
-)
+def describe_statement(connection: psycopg.Connection, sql: bytes, types=()):
+    """psycopg's blocking calls would keep the GIL from the proxy's threads."""
+    pgconn = connection.pgconn
+    pgconn.prepare(b"", sql, types)
+    pgconn.send_describe_prepared(b"")
+    wait_until(lambda: pgconn.consume_input() or not pgconn.is_busy())
+    (description,) = iter(pgconn.get_result, None)
+    return description
+
+
 def test_refused_node_describes_a_statement_through_a_peer(store_cluster):
     store, cluster = store_cluster
     proxy = cluster.enter_context(run_refusing_proxy(store, "/warehouse"))
@@ -113,8 +121,59 @@ def test_refused_node_describes_a_statement_through_a_peer(store_cluster):
     cluster.wait_for_members()
 
     with connect_postgres(faulty) as connection:
-        connection.pgconn.prepare(b"statement", b"SELECT max(n) FROM db.t0")
-        assert connection.pgconn.describe_prepared(b"statement").nfields == 1
+        assert describe_statement(connection, b"SELECT max(n) FROM db.t0").nfields == 1
+
+
+def read_catalog(node: dict) -> list:
+    """Return the answers to the requests that read the catalog without submitting a query."""
+    statements = [
+        "EXPLAIN SELECT n FROM t0",
+        "SELECT table_name FROM information_schema.tables WHERE table_schema = 'db' ORDER BY 1",
+        "SELECT column_name, data_type FROM information_schema.columns WHERE table_name = 't0'",
+        "SELECT nspname FROM pg_namespace ORDER BY 1",
+        "SELECT current_schema()",
+    ]
+    with connect_postgres(node) as connection:
+        connection.execute("SET search_path = absent, db")
+        answers = [connection.execute(sql).fetchall() for sql in statements]
+        sql = b"SELECT n, ARRAY[n], now(), '1'::json, 1.5, $2 FROM t0 WHERE n = $1"
+        description = describe_statement(connection, sql, [0, psycopg.postgres.types["date"].oid])
+        answers.append([description.ftype(index) for index in range(6)])
+        answers.append([description.param_type(index) for index in range(2)])
+        for table, error in [("t1", "InsufficientPrivilege"), ("absent", "UndefinedTable")]:
+            with pytest.raises(getattr(psycopg.errors, error), match=f"db.{table}"):
+                connection.execute(f"EXPLAIN SELECT * FROM db.{table}")
+    return answers
+
+
+def test_refused_node_reads_the_catalog_as_its_peer_does(store_cluster):
+    store, cluster = store_cluster
+    proxy = cluster.enter_context(run_refusing_proxy(store, "/warehouse"))
+    cluster.write_users(analyst='tables = ["db.t0", "db.t2", "db.absent", "absent.*"]')
+    healthy, faulty = (
+        cluster.start_node("--disable=avoidance", environment=it.get_environment())
+        for it in [store, proxy]
+    )
+    cluster.wait_for_members()
+
+    assert read_catalog(faulty) == read_catalog(healthy)
+
+
+def test_paused_peer_does_not_make_an_absent_schema_current(cluster):
+    cluster.write_table("db.t", {"n": [1]})
+    node, paused = cluster.start_node(), cluster.start_node()
+    cluster.wait_for_members()
+    os.kill(paused["pid"], signal.SIGSTOP)
+    cluster.callback(os.kill, paused["pid"], signal.SIGCONT)
+
+    with connect_postgres(node) as connection, ThreadPoolExecutor() as pool:
+        # Each absent table starts a check of the node's access, which waits for the paused peer.
+        for _ in range(2):
+            pool.submit(call_api, node, "/v1/queries", sql="SELECT * FROM db.absent")
+            time.sleep(0.2)
+        connection.execute("SET search_path = absent, db")
+        sql = "SELECT current_schema() FROM pg_namespace LIMIT 1"
+        assert connection.execute(sql).fetchall() == [("db",)]
 
 
 def test_node_without_its_mount_of_the_warehouse_withdraws_and_returns(cluster):
@@ -137,9 +196,8 @@ def test_node_without_its_mount_of_the_warehouse_withdraws_and_returns(cluster):
     assert run_query(faulty, "SELECT max(n) FROM db.t") == [(10,)]
     wait_until(lambda: not is_ready(faulty))
     assert is_ready(healthy)
-    for sql in ["SELECT * FROM information_schema.tables", "EXPLAIN SELECT n FROM db.t"]:
-        with pytest.raises(psycopg.errors.IoError, match="connect to another node"):
-            run_query(faulty, sql)
+    for sql in ["SELECT * FROM information_schema.columns", "EXPLAIN SELECT n FROM db.t"]:
+        assert run_query(faulty, sql) == run_query(healthy, sql)
 
     (directory / "unmounted").rename(directory / "mount")
     wait_until(lambda: is_ready(faulty))

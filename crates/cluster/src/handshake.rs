@@ -3,7 +3,7 @@
 //! The rest of the transport sees only a [`PeerStream`] and a verified [`Hello`], so
 //! authentication and encryption of connections belong here alone.
 //!
-//! With a peer secret, TLS comes first and is not negotiable. The connector then sends [`VERSION`]
+//! With a peer secret, TLS comes first and is not negotiable. The connector then sends its version
 //! and [`Hello`], and the acceptor a [`Reply`].
 
 use std::io;
@@ -23,10 +23,7 @@ use crate::frame::create_protocol_error;
 use crate::state::State;
 use crate::{Member, sockets};
 
-/// Nodes exchange serialised plans, so they connect only if their builds agree. The number after
-/// the slash is the version of this crate's wire format.
-const VERSION: &str = concat!("shoal ", env!("CARGO_PKG_VERSION"), "/3");
-
+const PACKAGE_VERSION: &str = env!("CARGO_PKG_VERSION");
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_RECORD_BYTES: u16 = 2048;
 
@@ -43,11 +40,11 @@ pub(crate) enum Channel {
     Introduction,
 }
 
-/// The connecting node's first record, which follows its [`VERSION`].
+/// The connecting node's first record, which follows its version.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Hello {
-    cluster_id: u64,
-    receiver: NodeId,
+    pub(crate) cluster_id: u64,
+    pub(crate) receiver: NodeId,
     pub(crate) sender: Member,
     pub(crate) channel: Channel,
     /// Orders the connections of one sender.
@@ -70,13 +67,29 @@ pub(crate) async fn connect(
         channel,
         sequence: state.allocate_sequence(),
     };
+    send_hello(state, address, PACKAGE_VERSION, hello).await
+}
+
+/// Nodes exchange serialised plans, so they connect only if their builds agree. The number after
+/// the slash is the version of this crate's wire format.
+fn format_version(package_version: &str) -> String {
+    format!("shoal {package_version}/3")
+}
+
+/// Connects to a node that has `package_version`.
+pub(crate) async fn send_hello(
+    state: &State,
+    address: SocketAddr,
+    package_version: &str,
+    hello: Hello,
+) -> io::Result<PeerStream> {
     let exchange = async {
         let stream = sockets::connect(address).await?;
         let mut stream = match &state.tls {
             Some(tls) => Either::Right(Box::new(tls.connect(stream).await?)),
             None => Either::Left(stream),
         };
-        write_record(&mut stream, &(VERSION, hello)).await?;
+        write_record(&mut stream, &(format_version(package_version), hello)).await?;
         decode::<Reply>(&read_record(&mut stream).await?)?.map_err(create_protocol_error)?;
         Ok(stream)
     };
@@ -100,8 +113,9 @@ pub(crate) async fn accept(state: &State, stream: TcpStream) -> io::Result<(Peer
 fn verify_hello(state: &State, record: &[u8]) -> io::Result<Hello> {
     let (version, rest) =
         postcard::take_from_bytes::<&str>(record).map_err(create_protocol_error)?;
-    if version != VERSION {
-        return Err(create_protocol_error(format!("version {version:?} is not {VERSION:?}")));
+    let expected = format_version(PACKAGE_VERSION);
+    if version != expected {
+        return Err(create_protocol_error(format!("version {version:?} is not {expected:?}")));
     }
     let hello: Hello = decode(rest)?;
     if hello.cluster_id != state.cluster_id {

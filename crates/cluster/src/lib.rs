@@ -4,6 +4,7 @@
 //! requests use it over TCP (`outbound`, `inbound`). Everything reported here is a hint: a live
 //! node may be reported as down, and a message may be lost.
 
+mod foreign_request;
 mod frame;
 mod handshake;
 mod inbound;
@@ -28,6 +29,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::DropGuard;
 
+pub use foreign_request::ForeignNode;
 pub use frame::MAX_PAYLOAD_BYTES;
 use membership::Command;
 use secret::DatagramCipher;
@@ -164,6 +166,11 @@ impl Cluster {
             // The channel is closed only after `leave`.
             let _ = self.commands.send(Command::SendEmptyPacket(to.address));
         })
+    }
+
+    /// Returns the result of the [`RequestHandler`] of a node of another version. It has no timeout.
+    pub async fn request_foreign_node(&self, to: &ForeignNode, payload: Bytes) -> Result<Bytes> {
+        foreign_request::send_request(&self.state, to, payload).await
     }
 
     /// Returns this node as its peers see it.

@@ -60,7 +60,7 @@ enum Request {
 
 /// A [`QueryRequest`] without the user's grants, which the receiver looks up for itself.
 #[derive(Serialize, Deserialize)]
-struct EncodedRequest {
+pub(crate) struct EncodedRequest {
     user: String,
     database: String,
     settings: Vec<(String, String)>,
@@ -98,9 +98,25 @@ impl Forwarder {
         Self { cluster, control, ledger, users, substitutes: Cache::new(REMEMBERED_QUERY_COUNT) }
     }
 
+    /// Returns false while this node is slow, draining, cut off or withdrawn.
+    pub(crate) fn is_available(&self) -> bool {
+        self.control.state.borrow().is_available
+    }
+
+    /// Returns any eligible peer's answer to an encoded `CatalogRequest`.
+    pub(crate) async fn send_catalog_request(&self, request: Bytes) -> Result<Bytes> {
+        let error = || Error::new(ErrorKind::Unavailable, "no peer is available");
+        let peer = self.find_substitute().await.ok_or_else(error)?;
+        send_request(&self.cluster, peer, RequestKind::Catalog, &request).await
+    }
+
+    pub(crate) fn decode_request(&self, request: EncodedRequest) -> Result<QueryRequest> {
+        request.decode(&self.users.load_full())
+    }
+
     /// Returns the peer that should run `request`, or `None` if this node must.
     async fn choose_substitute(&self, request: &QueryRequest) -> Option<NodeId> {
-        if self.control.state.borrow().is_available || !request.query.has_tables() {
+        if self.is_available() || !request.query.has_tables() {
             return None;
         }
         self.find_substitute().await
@@ -188,8 +204,7 @@ impl Forwarder {
     async fn ask_peers_while_unavailable<T: DeserializeOwned>(&self, request: &Request) -> T {
         loop {
             sleep(WATCH_DELAY).await;
-            let is_available = self.control.state.borrow().is_available;
-            if !is_available
+            if !self.is_available()
                 && let Some(peer) = self.find_substitute().await
                 && let Ok(Ok(answer)) = timeout(RELAY_TIMEOUT, self.call_peer(peer, request)).await
             {
@@ -265,7 +280,7 @@ impl NodeService {
     pub(crate) async fn serve_forwarded(&self, request: &[u8]) -> Result<Bytes> {
         Ok(match decode_value(request)? {
             Request::Submit { query_id, query_log_days, request } => {
-                let request = request.decode(&self.forwarder.users.load_full())?;
+                let request = self.forwarder.decode_request(request)?;
                 encode_value(&EncodedProgress::new(
                     self.submit_locally(request, Some(query_id), query_log_days).await?,
                 ))
@@ -309,7 +324,7 @@ impl EncodedProgress {
 }
 
 impl EncodedRequest {
-    fn new(
+    pub(crate) fn new(
         QueryRequest { session, query, parameters, idempotency_key, .. }: &QueryRequest,
     ) -> Result<Self> {
         let start_times = session.get_start_times();

@@ -11,6 +11,7 @@
 
 mod acceptance;
 mod allocator;
+mod catalog_forwarding;
 mod control;
 mod crash_markers;
 mod forwarding;
@@ -24,6 +25,7 @@ mod metadata;
 mod monitoring;
 mod node;
 mod options;
+mod other_versions;
 mod owners;
 mod peer_fetch;
 mod peer_requests;

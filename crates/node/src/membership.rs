@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::ENGINE_VERSION;
 use crate::control::NodeState;
 use crate::seeds::SeedVerifier;
 use crate::version::format_version_suffix;
@@ -151,16 +152,23 @@ fn format_member_name(member: &Member) -> String {
 
 /// Returns `None` for a node of another version.
 fn parse_member_name(name: &str) -> Option<Member> {
-    let name = name.strip_suffix(&format_version_suffix())?;
-    let [id, host, port, thread_count] = name.split('_').collect::<Vec<_>>()[..] else {
+    let (member, version) = parse_registration(name)?;
+    (version == *ENGINE_VERSION).then_some(member)
+}
+
+/// Returns a node of any version, with its [`ENGINE_VERSION`].
+pub(crate) fn parse_registration(name: &str) -> Option<(Member, String)> {
+    let [id, host, port, thread_count, version] = name.split('_').collect::<Vec<_>>()[..] else {
         return None;
     };
-    Some(Member {
+    let member = Member {
         id: NodeId(u64::from_str_radix(id, 16).ok()?),
         address: SocketAddr::new(host.replace('-', ":").parse().ok()?, port.parse().ok()?),
         thread_count: thread_count.parse().ok()?,
         metadata: BTreeMap::new(),
-    })
+    };
+    let (package_version, hashes) = version.rsplit_once('-')?;
+    Some((member, format!("{package_version}+{hashes}")))
 }
 
 #[cfg(test)]

@@ -1,42 +1,52 @@
 //! The tables that `pg_catalog`, `information_schema` and Flight SQL's listings show.
 
-use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 use shoal_catalog::{Catalog, CatalogObject, MetadataTableKind, ObjectKind};
 use shoal_core::{Result, TableVersion};
 use shoal_pgcatalog::{MetadataSource, TableEntry, TableKind};
+use tokio::time::timeout;
 
 use crate::VirtualTables;
-use crate::store_access::StoreAccessChecker;
+use crate::catalog_forwarding::{CatalogRequest, CatalogRouter, EncodedSchema};
+
+/// After this time a namespace counts as this node found it. A paused peer delays the check of this
+/// node's access for longer than the caller of `has_tables` waits.
+const NAMESPACE_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Every table that a query can name.
 pub(crate) struct Tables {
     pub(crate) catalog: Catalog,
     pub(crate) virtual_tables: VirtualTables,
-    pub(crate) store_access: Arc<StoreAccessChecker>,
+    pub(crate) router: CatalogRouter,
 }
 
 #[async_trait]
 impl MetadataSource for Tables {
     async fn list_namespaces(&self) -> Result<Vec<String>> {
-        self.store_access.observe_catalog(self.catalog.list_namespaces().await, Vec::is_empty).await
+        let create_request = || Ok(CatalogRequest::ListNamespaces);
+        self.router.read_catalog(self.list_local_namespaces(), create_request, Ok).await
     }
 
     async fn has_tables(&self, namespace: &str) -> Result<bool> {
         let has_objects = self.catalog.has_objects(namespace).await;
-        self.store_access.observe_catalog(has_objects, |it| !it).await
+        if has_objects == Ok(true) {
+            return has_objects;
+        }
+        let local_read = self.router.store_access.observe_catalog(has_objects.clone(), |it| !it);
+        let create_request = || Ok(CatalogRequest::HasTables(namespace.to_owned()));
+        let check = self.router.read_catalog(local_read, create_request, Ok);
+        match timeout(NAMESPACE_CHECK_TIMEOUT, check).await {
+            Ok(answer) => answer,
+            Err(_) => self.router.store_access.replace_after_fault(has_objects),
+        }
     }
 
     async fn list_tables(&self) -> Result<Vec<TableEntry>> {
-        let create_entry = |(namespace, name, kind)| match kind {
-            ObjectKind::Table => TableEntry { namespace, name, kind: TableKind::Table },
-            ObjectKind::View => TableEntry { namespace, name, kind: TableKind::View },
-        };
-        let objects = self.catalog.list_objects().await;
-        let objects = self.store_access.observe_catalog(objects, Vec::is_empty).await?;
-        Ok(objects.into_iter().map(create_entry).collect())
+        let create_request = || Ok(CatalogRequest::ListTables);
+        self.router.read_catalog(self.list_local_tables(), create_request, Ok).await
     }
 
     fn list_metadata_suffixes(&self) -> Vec<&'static str> {
@@ -47,30 +57,66 @@ impl MetadataSource for Tables {
         self.virtual_tables.list_names()
     }
 
-    async fn load_schema(
+    async fn load_schema(&self, table: &TableEntry) -> Result<Option<SchemaRef>> {
+        if table.kind == TableKind::Virtual {
+            return Ok(self.virtual_tables.find_schema(&table.namespace, &table.name));
+        }
+        let create_request = || Ok(CatalogRequest::LoadSchema(table.clone()));
+        let local_read = self.load_local_schema(table);
+        self.router.read_catalog(local_read, create_request, EncodedSchema::decode).await.map(Some)
+    }
+
+    async fn load_view_text(&self, view: &TableEntry) -> Result<Option<String>> {
+        let create_request = || Ok(CatalogRequest::LoadViewText(view.clone()));
+        self.router.read_catalog(self.load_local_view_text(view), create_request, Ok).await
+    }
+}
+
+impl Tables {
+    pub(crate) async fn list_local_namespaces(&self) -> Result<Vec<String>> {
+        let namespaces = self.catalog.list_namespaces().await;
+        self.router.store_access.observe_catalog(namespaces, Vec::is_empty).await
+    }
+
+    pub(crate) async fn list_local_tables(&self) -> Result<Vec<TableEntry>> {
+        let create_entry = |(namespace, name, kind)| match kind {
+            ObjectKind::Table => TableEntry { namespace, name, kind: TableKind::Table },
+            ObjectKind::View => TableEntry { namespace, name, kind: TableKind::View },
+        };
+        let objects = self.catalog.list_objects().await;
+        // A namespace whose listing is refused looks empty, so any listing may lack tables.
+        let objects = self.router.store_access.observe_catalog(objects, |_| true).await?;
+        Ok(objects.into_iter().map(create_entry).collect())
+    }
+
+    pub(crate) async fn load_local_schema(
         &self,
         TableEntry { namespace, name, kind }: &TableEntry,
-    ) -> Result<Option<SchemaRef>> {
+    ) -> Result<SchemaRef> {
         let (name, metadata_kind) = match (kind, MetadataTableKind::split_name(name)) {
-            (TableKind::Virtual, _) => return Ok(self.virtual_tables.find_schema(namespace, name)),
             (TableKind::Metadata, Some((name, kind))) => (name, Some(kind)),
             _ => (name.as_str(), None),
         };
-        Ok(Some(match (self.catalog.inspect_object(namespace, name).await?, metadata_kind) {
+        Ok(match (self.inspect_object(namespace, name).await?, metadata_kind) {
             (CatalogObject::Table(versions), Some(kind)) => {
                 versions.load_metadata_table(kind, &TableVersion::Current).await?.schema()
             }
             (CatalogObject::Table(versions), None) => versions.get_schema()?,
             (CatalogObject::View(view), _) => view.schema.clone(),
-        }))
+        })
     }
 
-    async fn load_view_text(&self, view: &TableEntry) -> Result<Option<String>> {
-        Ok(match self.catalog.inspect_object(&view.namespace, &view.name).await? {
+    pub(crate) async fn load_local_view_text(&self, view: &TableEntry) -> Result<Option<String>> {
+        Ok(match self.inspect_object(&view.namespace, &view.name).await? {
             CatalogObject::View(view) => {
                 view.list_preferred_texts().next().map(|it| it.sql.clone())
             }
             CatalogObject::Table(_) => None,
         })
+    }
+
+    async fn inspect_object(&self, namespace: &str, name: &str) -> Result<CatalogObject> {
+        let object = self.catalog.inspect_object(namespace, name).await;
+        self.router.store_access.observe_catalog(object, |_| false).await
     }
 }

@@ -26,7 +26,7 @@ use tokio::sync::{Mutex, Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::NodeOptions;
+use crate::catalog_forwarding::CatalogRouter;
 use crate::control::{ControlHandle, ControlLoop, NodeState};
 use crate::crash_markers::CrashMarkers;
 use crate::forwarding::Forwarder;
@@ -39,6 +39,7 @@ use crate::membership::{
 use crate::memory_fluctuation::start_memory_fluctuation;
 use crate::memory_guard::start_memory_guard;
 use crate::monitoring::NodeInspector;
+use crate::other_versions::OtherVersions;
 use crate::owners::QueryOwners;
 use crate::peer_fetch::FetchClient;
 use crate::peer_requests::{BackendPeers, RequestRouter};
@@ -51,6 +52,7 @@ use crate::service::{MAX_PLANNED_MIB, NodeService};
 use crate::store_access::StoreAccessChecker;
 use crate::system_tables::{create_system_tables, format_query_log_url};
 use crate::version::derive_peer_cluster_id;
+use crate::{ENGINE_VERSION, NodeOptions};
 
 /// Plans are built and dropped on runtime threads, recursively. Only touched pages use memory.
 pub const RUNTIME_STACK_BYTES: usize = 16 << 20;
@@ -180,7 +182,12 @@ impl Node {
         let query_log =
             Arc::new(QueryLog::new(monitor.clone(), query_log_directory, ledger.clone()));
         let weak_service = Arc::new(OnceLock::new());
-        let peers = BackendPeers { id, cluster: cluster.clone(), service: weak_service.clone() };
+        let peers = BackendPeers {
+            id,
+            cluster: cluster.clone(),
+            other_versions: OtherVersions::new(ledger.clone(), cluster_id),
+            service: weak_service.clone(),
+        };
         let backends = Arc::new(Backends::with_peers(peers));
         let forwarder = Arc::new(Forwarder::new(
             cluster.clone(),
@@ -205,7 +212,7 @@ impl Node {
                 create_system_tables(&monitor, storage.clone(), &options).await?,
                 backends.clone(),
                 limiter.clone(),
-                store_access.clone(),
+                CatalogRouter { forwarder: forwarder.clone(), store_access: store_access.clone() },
             )),
             backends,
             split_options: options.create_split_options(),
@@ -379,7 +386,7 @@ async fn bind_cluster(
         advertise_host: options.advertise_host.clone(),
         thread_count: options.thread_count as u32,
         metadata: Default::default(),
-        cluster_id: derive_peer_cluster_id(ledger_cluster_id),
+        cluster_id: derive_peer_cluster_id(&ENGINE_VERSION, ledger_cluster_id),
         secret: options.peer_secret.clone(),
         transfer_runtime: Some(transfer_threads.clone()),
     };

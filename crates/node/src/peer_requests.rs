@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::{BoxStream, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
-use shoal_cluster::{Cluster, RequestHandler};
+use shoal_cluster::{Cluster, ForeignNode, RequestHandler};
 use shoal_core::{Error, ErrorKind, NodeId, QueryId, QueryState, Result};
 use shoal_executor::{Executor, ResultIndex};
 use shoal_monitor::Monitor;
@@ -20,6 +20,7 @@ use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::control::report_shutdown;
+use crate::other_versions::OtherVersions;
 use crate::service::NodeService;
 
 /// How long a paused or unreachable member may delay a broadcast.
@@ -31,8 +32,10 @@ pub(crate) enum RequestKind {
     Fetch,
     Monitor,
     Forward,
+    /// Other versions send it too, so its index must not change.
     Backends,
     ResultIndex,
+    Catalog,
 }
 
 pub(crate) async fn send_request(
@@ -41,15 +44,20 @@ pub(crate) async fn send_request(
     kind: RequestKind,
     body: &[u8],
 ) -> Result<Bytes> {
+    cluster.request(to, encode_request(kind, body)).await
+}
+
+fn encode_request(kind: RequestKind, body: &[u8]) -> Bytes {
     let mut request = postcard::to_stdvec(&kind).expect("a kind has a known length");
     request.extend_from_slice(body);
-    cluster.request(to, request.into()).await
+    request.into()
 }
 
 /// Carries cancellations, and listings of connections, to the other members.
 pub(crate) struct BackendPeers {
     pub(crate) id: NodeId,
     pub(crate) cluster: Cluster,
+    pub(crate) other_versions: OtherVersions,
     /// Set once the service, which owns this, exists.
     pub(crate) service: Arc<OnceLock<Weak<NodeService>>>,
 }
@@ -66,6 +74,22 @@ impl Peers for BackendPeers {
             }
         });
         FuturesUnordered::from_iter(responses).filter_map(ready).boxed()
+    }
+
+    fn broadcast_to_other_versions(&self, request: Bytes) -> BoxStream<'_, Bytes> {
+        let request = encode_request(RequestKind::Backends, &request);
+        let send_request = move |node: ForeignNode| {
+            let request = request.clone();
+            async move {
+                let response = self.cluster.request_foreign_node(&node, request);
+                timeout(BROADCAST_TIMEOUT, response).await.ok()?.ok()
+            }
+        };
+        let responses = self
+            .other_versions
+            .list_nodes()
+            .map(move |nodes| FuturesUnordered::from_iter(nodes.into_iter().map(send_request)));
+        responses.flatten_stream().filter_map(ready).boxed()
     }
 
     async fn cancel_query(&self, user: &str, query_id: QueryId) -> Result<bool> {
@@ -95,6 +119,9 @@ impl RequestRouter {
             }
             RequestKind::Monitor => upgrade_target(&self.monitor)?.serve_request(&body).await,
             RequestKind::Forward => upgrade_target(&self.service)?.serve_forwarded(&body).await,
+            RequestKind::Catalog => {
+                upgrade_target(&self.service)?.serve_catalog_request(&body).await
+            }
             RequestKind::Backends => upgrade_target(&self.service)?.backends.serve_request(&body),
         }
     }

@@ -15,9 +15,9 @@ use shoal_server::QueryRequest;
 use shoal_sql::{Description, PlannedQuery, Query, Session, SqlPlanner, convert_error};
 
 use crate::VirtualTables;
+use crate::catalog_forwarding::CatalogRouter;
 use crate::metadata::Tables;
 use crate::resolver::SnapshotRecorder;
-use crate::store_access::StoreAccessChecker;
 
 pub(crate) struct PinnedPlan {
     pub(crate) stages: StagedPlan,
@@ -34,7 +34,7 @@ pub(crate) struct PinnedPlan {
 
 pub(crate) struct QueryPlanner {
     sql: SqlPlanner,
-    tables: Arc<Tables>,
+    pub(crate) tables: Arc<Tables>,
     pub(crate) system_catalog: Arc<SystemCatalog>,
 }
 
@@ -44,9 +44,9 @@ impl QueryPlanner {
         virtual_tables: VirtualTables,
         backends: Arc<Backends>,
         limiter: Arc<dyn QueryLimiter>,
-        store_access: Arc<StoreAccessChecker>,
+        router: CatalogRouter,
     ) -> Self {
-        let tables = Arc::new(Tables { catalog, virtual_tables, store_access });
+        let tables = Arc::new(Tables { catalog, virtual_tables, router });
         Self {
             sql: SqlPlanner::new(),
             system_catalog: SystemCatalog::new(tables.clone(), backends, limiter),

@@ -79,24 +79,15 @@ impl QueryService for NodeService {
         query: &Query,
         declared_types: &[Option<DataType>],
     ) -> Result<Description> {
-        let (planner, types) = (Arc::clone(&self.planner), declared_types.to_vec());
         let request = QueryRequest::new(session.clone(), query.clone(), Vec::new());
-        let describe = |QueryRequest { session, query, .. }| async move {
-            planner.describe_query(&session, &query, &types).await
-        };
         let _planning = self.rejections.track_planning(session, query.get_text());
-        self.observe_statement(session, query, self.plan_without_forwarding(request, describe))
+        self.observe_statement(session, query, self.describe_or_forward(request, declared_types))
             .await
     }
 
     async fn explain(&self, request: QueryRequest, _is_verbose: bool) -> Result<String> {
-        let (planner, options) = (Arc::clone(&self.planner), self.create_split_options(&request));
-        let explain = |request| async move {
-            Ok(planner.plan_query(&request, &options).await?.stages.to_string())
-        };
         let (session, query) = (request.session.clone(), request.query.clone());
-        self.observe_statement(&session, &query, self.plan_without_forwarding(request, explain))
-            .await
+        self.observe_statement(&session, &query, self.explain_or_forward(request)).await
     }
 
     async fn submit(&self, request: QueryRequest) -> Result<QueryStatus> {
@@ -206,16 +197,26 @@ impl NodeService {
         Ok(self.describe_progress(&header.user, &progress))
     }
 
-    /// As [`Self::run_planning`], for a request that no peer repeats if this node has withdrawn.
-    async fn plan_without_forwarding<
-        T: Send + 'static,
-        F: Future<Output = Result<T>> + Send + 'static,
-    >(
+    pub(crate) async fn describe_locally(
         &self,
         request: QueryRequest,
-        plan: impl FnOnce(QueryRequest) -> F,
-    ) -> Result<T> {
-        self.store_access.observe_catalog(self.run_planning(request, plan).await, |_| false).await
+        declared_types: Vec<Option<DataType>>,
+    ) -> Result<Description> {
+        let planner = Arc::clone(&self.planner);
+        let describe = |QueryRequest { session, query, .. }| async move {
+            planner.describe_query(&session, &query, &declared_types).await
+        };
+        let description = self.run_planning(request, describe).await;
+        self.store_access.observe_catalog(description, |_| false).await
+    }
+
+    pub(crate) async fn explain_locally(&self, request: QueryRequest) -> Result<String> {
+        let (planner, options) = (Arc::clone(&self.planner), self.create_split_options(&request));
+        let explain = |request| async move {
+            Ok(planner.plan_query(&request, &options).await?.stages.to_string())
+        };
+        let plan = self.run_planning(request, explain).await;
+        self.store_access.observe_catalog(plan, |_| false).await
     }
 
     /// Runs `work` for `query`, and records an error as a rejection.

@@ -4,6 +4,7 @@
 //! same URL. A file that most nodes cannot read withdraws none.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use shoal_core::{Error, ErrorKind, Result};
@@ -23,11 +24,16 @@ pub(crate) struct StoreAccessChecker {
     ledger: Arc<Ledger>,
     forwarder: Arc<Forwarder>,
     control: ControlHandle,
+    /// It is held while peers are probed.
     state: Mutex<State>,
+    /// Whether [`State::fault`] is [`AccessFault::UnreadableUrl`].
+    has_table_fault: AtomicBool,
 }
 
 struct State {
     failures: watch::Receiver<String>,
+    /// The failed read that is being examined. It remains if that check is dropped.
+    unchecked_url: Option<String>,
     /// Why the node has withdrawn, if it has.
     fault: Option<AccessFault>,
 }
@@ -45,8 +51,9 @@ impl StoreAccessChecker {
         forwarder: Arc<Forwarder>,
         control: ControlHandle,
     ) -> Self {
-        let state = State { failures: storage.watch_failures(), fault: None };
-        Self { storage, ledger, forwarder, control, state: state.into() }
+        let state = State { failures: storage.watch_failures(), unchecked_url: None, fault: None };
+        let has_table_fault = AtomicBool::new(false);
+        Self { storage, ledger, forwarder, control, state: state.into(), has_table_fault }
     }
 
     /// Runs for as long as the node does.
@@ -62,6 +69,7 @@ impl StoreAccessChecker {
             if has_recovered {
                 tracing::info!("this node has the same access to the store as its peers again");
                 state.fault = None;
+                self.has_table_fault.store(false, Ordering::Relaxed);
                 self.control.send_event(Event::StoreAccessChanged(true));
             }
             drop(state);
@@ -71,14 +79,26 @@ impl StoreAccessChecker {
 
     /// Examines the latest failed read, if it is new. Returns false while the node is withdrawn.
     pub(crate) async fn check_access(&self) -> bool {
+        if self.has_table_fault() {
+            return false;
+        }
         let mut state = self.state.lock().await;
         if state.fault.is_none() && state.failures.has_changed().unwrap_or(false) {
             let url = state.failures.borrow_and_update().clone();
+            state.unchecked_url = Some(url);
+        }
+        if let Some(url) = state.unchecked_url.clone() {
             if let Some(error) = self.find_local_error(&url).await {
                 self.withdraw_node(&mut state, AccessFault::UnreadableUrl(url), &error);
             }
+            state.unchecked_url = None;
         }
         state.fault.is_none()
+    }
+
+    /// Returns whether this node has withdrawn because of a table's file.
+    pub(crate) fn has_table_fault(&self) -> bool {
+        self.has_table_fault.load(Ordering::Relaxed)
     }
 
     /// Returns the `result` of a read of the catalog. If it `is_empty` or failed, and this node has
@@ -91,9 +111,14 @@ impl StoreAccessChecker {
         if !result.as_ref().map_or_else(may_be_local_fault, is_empty) || self.check_access().await {
             return result;
         }
-        let Some(AccessFault::UnreadableUrl(_)) = self.state.lock().await.fault else {
+        self.replace_after_fault(result)
+    }
+
+    /// Returns `result`, or a transient error if [`Self::has_table_fault`].
+    pub(crate) fn replace_after_fault<T>(&self, result: Result<T>) -> Result<T> {
+        if !self.has_table_fault() {
             return result;
-        };
+        }
         let message = "this node cannot read tables that its peers can: connect to another node";
         Err(Error::new(ErrorKind::Unavailable, message))
     }
@@ -111,6 +136,8 @@ impl StoreAccessChecker {
     }
 
     fn withdraw_node(&self, state: &mut State, fault: AccessFault, error: &Error) {
+        let is_table_fault = matches!(fault, AccessFault::UnreadableUrl(_));
+        self.has_table_fault.store(is_table_fault, Ordering::Relaxed);
         if state.fault.replace(fault).is_none() {
             tracing::warn!(%error, "this node takes no work until it no longer gets this error");
             self.control.send_event(Event::StoreAccessChanged(false));

@@ -1,7 +1,7 @@
 //! Keeps nodes from running the plans of another build.
 //!
 //! Nodes of two versions may share a ledger, as during an upgrade. They then form two groups that
-//! exchange no message, and each reads the other's results from the ledger.
+//! exchange only cancel requests, and each reads the other's results from the ledger.
 
 use std::sync::LazyLock;
 
@@ -17,9 +17,9 @@ pub static ENGINE_VERSION: LazyLock<String> = LazyLock::new(|| {
     format!("{}+{}.{library_hash:04x}", env!("CARGO_PKG_VERSION"), env!("SHOAL_SOURCE_HASH"))
 });
 
-/// Returns the ID that the peer transport requires of this node's peers.
-pub(crate) fn derive_peer_cluster_id(ledger_cluster_id: u64) -> u64 {
-    xxh3_64_with_seed(ENGINE_VERSION.as_bytes(), ledger_cluster_id)
+/// Returns the ID that the peer transport requires of the peers of a node of `engine_version`.
+pub(crate) fn derive_peer_cluster_id(engine_version: &str, ledger_cluster_id: u64) -> u64 {
+    xxh3_64_with_seed(engine_version.as_bytes(), ledger_cluster_id)
 }
 
 /// Returns what ends the registrations of this version in the ledger.

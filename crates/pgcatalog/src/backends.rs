@@ -2,6 +2,8 @@
 //!
 //! Behind a load balancer, the connection that cancels a query seldom reaches the node that holds
 //! the query's own. So a request that matches no local connection goes to every peer.
+//! A cancellation also goes to the nodes of other versions, so the encoding of [`BackendRequest`] and
+//! [`Backend`] must not change.
 
 use std::collections::HashMap;
 use std::pin::pin;
@@ -29,6 +31,9 @@ pub trait Peers: Send + Sync + 'static {
     /// Passes `request` to [`Backends::serve_request`] at every other node. Returns the responses
     /// that arrive in time, as they arrive.
     fn broadcast_request(&self, request: Bytes) -> BoxStream<'_, Bytes>;
+
+    /// Like [`Self::broadcast_request`], for the nodes of other versions on the same ledger.
+    fn broadcast_to_other_versions(&self, request: Bytes) -> BoxStream<'_, Bytes>;
 
     /// Cancels a query that `user` may manage. Returns false if it had another outcome first.
     async fn cancel_query(&self, user: &str, query_id: QueryId) -> Result<bool>;
@@ -117,6 +122,10 @@ impl Backends {
         let permit = self.broadcast_permits.acquire().await;
         let mut broadcast = pin!(async {
             let mut responses = peers.broadcast_request(encode_message(&request));
+            if request.is_cancellation {
+                let others = peers.broadcast_to_other_versions(encode_message(&request));
+                responses = responses.chain(others).boxed();
+            }
             while !is_complete(&backends)
                 && let Some(response) = responses.next().await
             {
@@ -199,6 +208,10 @@ mod tests {
     impl Peers for PeersWithPausedMember {
         fn broadcast_request(&self, request: Bytes) -> BoxStream<'_, Bytes> {
             stream::iter(self.0.serve_request(&request)).chain(stream::pending()).boxed()
+        }
+
+        fn broadcast_to_other_versions(&self, _: Bytes) -> BoxStream<'_, Bytes> {
+            stream::empty().boxed()
         }
 
         async fn cancel_query(&self, _: &str, _: QueryId) -> Result<bool> {

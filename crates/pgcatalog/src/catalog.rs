@@ -12,6 +12,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use shoal_core::{AccountLease, Error, ErrorKind, Result};
 use shoal_sql::{Description, Query, Session, convert_error};
 
@@ -35,7 +36,7 @@ const LISTING_LIFETIME: Duration = Duration::from_secs(10);
 type Listing = Vec<TableEntry>;
 
 /// A table in a listing.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TableEntry {
     /// The namespace, which clients call a schema.
     pub namespace: String,
@@ -46,7 +47,7 @@ pub struct TableEntry {
 }
 
 /// The origin of a table's rows. Clients see all kinds but the first as views.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum TableKind {
     /// A table of the lake.
     Table,

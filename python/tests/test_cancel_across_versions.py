@@ -1,4 +1,4 @@
-"""Open bugs between two versions on one ledger. Each test states what should happen."""
+"""A PostgreSQL cancel request works between two versions on one ledger."""
 
 import re
 import socket
@@ -30,18 +30,7 @@ def read_until(stream, expected_kind: bytes) -> bytes:
             return body
 
 
-@pytest.mark.parametrize(
-    "is_other_version",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="CRASH-12: only peers get the request"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_other_version", [False, True])
 def test_cancel_request_works_at_any_node(binary_directory, tmp_path, is_other_version):
     with LocalNodes(binary_directory, tmp_path) as cluster:
         owner = cluster.start_node()
@@ -56,12 +45,17 @@ def test_cancel_request_works_at_any_node(binary_directory, tmp_path, is_other_v
         other = cluster.start_node()
         if not is_other_version:
             wait_until(lambda: get_metric(other, "shoal_cluster_members") == 2)
-        session = cluster.enter_context(connect_socket(owner))
-        stream = cluster.enter_context(session.makefile("rb"))
+        cancel_session(owner, other)
+        cancel_session(other, owner)
+
+
+def cancel_session(owner: dict, other: dict) -> None:
+    """Start a query at `owner`, and send its cancel request to `other`."""
+    with connect_socket(owner) as session, session.makefile("rb") as stream:
         session.sendall(frame_message(struct.pack("!I", PROTOCOL_VERSION) + b"user\0analyst\0\0"))
         key = read_until(stream, b"K")
         session.sendall(
-            b"Q" + frame_message(b"SET statement_timeout = '5s'; " + ENDLESS_QUERY + b"\0")
+            b"Q" + frame_message(b"SET statement_timeout = '15s'; " + ENDLESS_QUERY + b"\0")
         )
         read_until(stream, b"N")
 

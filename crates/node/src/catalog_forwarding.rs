@@ -1,0 +1,181 @@
+//! Passes Describe, `EXPLAIN` and catalog listings to a peer while this node is unavailable.
+//!
+//! These requests write nothing, so any number of nodes may run one.
+
+use std::io::Cursor;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::error::ArrowError;
+use arrow::ipc::reader::StreamReader;
+use arrow::ipc::writer::StreamWriter;
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shoal_core::{Error, Result};
+use shoal_pgcatalog::TableEntry;
+use shoal_server::QueryRequest;
+use shoal_sql::Description;
+use tokio::time::timeout;
+
+use crate::forwarding::{EncodedRequest, Forwarder, decode_value, encode_value};
+use crate::service::NodeService;
+use crate::store_access::StoreAccessChecker;
+
+/// After this time a node that may be able to read the tables does so itself.
+const PEER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The number of peers that a node without access to the tables asks, one after another.
+const MAX_PEER_ATTEMPTS: usize = 3;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum CatalogRequest {
+    /// The second field has the declared type of each parameter.
+    Describe(EncodedRequest, Vec<Option<EncodedSchema>>),
+    Explain(EncodedRequest),
+    ListNamespaces,
+    HasTables(String),
+    ListTables,
+    LoadSchema(TableEntry),
+    LoadViewText(TableEntry),
+}
+
+/// An Arrow IPC stream without rows.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct EncodedSchema(Vec<u8>);
+
+impl EncodedSchema {
+    fn new(schema: &Schema) -> Result<Self> {
+        let writer = StreamWriter::try_new(Vec::new(), schema);
+        writer.and_then(StreamWriter::into_inner).map(Self).map_err(report_ipc_error)
+    }
+
+    pub(crate) fn decode(self) -> Result<SchemaRef> {
+        Ok(StreamReader::try_new(Cursor::new(self.0), None).map_err(report_ipc_error)?.schema())
+    }
+
+    fn from_type(data_type: &DataType) -> Result<Self> {
+        Self::new(&Schema::new(vec![Field::new("", data_type.clone(), true)]))
+    }
+
+    fn decode_type(self) -> Result<DataType> {
+        Ok(self.decode()?.field(0).data_type().clone())
+    }
+}
+
+/// Chooses the node that reads the catalog.
+pub(crate) struct CatalogRouter {
+    pub(crate) forwarder: Arc<Forwarder>,
+    pub(crate) store_access: Arc<StoreAccessChecker>,
+}
+
+impl CatalogRouter {
+    /// Returns the result of `local_read`, which must end with
+    /// [`StoreAccessChecker::observe_catalog`], or a peer's answer to the equivalent request.
+    pub(crate) async fn read_catalog<T, Answer: DeserializeOwned>(
+        &self,
+        local_read: impl Future<Output = Result<T>>,
+        create_request: impl Fn() -> Result<CatalogRequest>,
+        decode: impl Fn(Answer) -> Result<T>,
+    ) -> Result<T> {
+        let ask_peer = || async {
+            let request = encode_value(&create_request()?);
+            decode(decode_value(&self.forwarder.send_catalog_request(request).await?)?)
+        };
+        let is_final =
+            |answer: &Result<T>| !answer.as_ref().is_err_and(|it| it.kind.is_transient());
+        if !self.forwarder.is_available()
+            && let Ok(answer) = timeout(PEER_TIMEOUT, ask_peer()).await
+            && is_final(&answer)
+        {
+            return answer;
+        }
+        let local_result = local_read.await;
+        // Even a listing that succeeded may lack tables.
+        if self.store_access.has_table_fault() {
+            for _ in 0..MAX_PEER_ATTEMPTS {
+                let answer = ask_peer().await;
+                if is_final(&answer) {
+                    return answer;
+                }
+            }
+        }
+        local_result
+    }
+}
+
+impl NodeService {
+    pub(crate) async fn describe_or_forward(
+        &self,
+        request: QueryRequest,
+        declared_types: &[Option<DataType>],
+    ) -> Result<Description> {
+        let local_read = self.describe_locally(request.clone(), declared_types.to_vec());
+        if !is_forwardable(&request) {
+            return local_read.await;
+        }
+        let create_request = || {
+            let types = declared_types.iter().map(|it| it.as_ref().map(EncodedSchema::from_type));
+            let types = types.map(Option::transpose).collect::<Result<_>>()?;
+            Ok(CatalogRequest::Describe(EncodedRequest::new(&request)?, types))
+        };
+        let decode = |(types, schema): (Vec<EncodedSchema>, EncodedSchema)| {
+            let types = types.into_iter().map(EncodedSchema::decode_type);
+            Ok(Description {
+                parameter_types: types.collect::<Result<_>>()?,
+                schema: schema.decode()?,
+            })
+        };
+        self.planner.tables.router.read_catalog(local_read, create_request, decode).await
+    }
+
+    pub(crate) async fn explain_or_forward(&self, request: QueryRequest) -> Result<String> {
+        let local_read = self.explain_locally(request.clone());
+        if !is_forwardable(&request) {
+            return local_read.await;
+        }
+        let create_request = || Ok(CatalogRequest::Explain(EncodedRequest::new(&request)?));
+        self.planner.tables.router.read_catalog(local_read, create_request, Ok).await
+    }
+
+    /// Answers a peer's [`CatalogRouter`]. A request is never forwarded twice.
+    pub(crate) async fn serve_catalog_request(&self, request: &[u8]) -> Result<Bytes> {
+        let tables = &self.planner.tables;
+        Ok(match decode_value(request)? {
+            CatalogRequest::Describe(request, types) => {
+                let types = types.into_iter().map(|it| it.map(EncodedSchema::decode_type));
+                let types = types.map(Option::transpose).collect::<Result<_>>()?;
+                let request = self.forwarder.decode_request(request)?;
+                let Description { parameter_types, schema } =
+                    self.describe_locally(request, types).await?;
+                let types = parameter_types.iter().map(EncodedSchema::from_type);
+                encode_value(&(types.collect::<Result<Vec<_>>>()?, EncodedSchema::new(&schema)?))
+            }
+            CatalogRequest::Explain(request) => {
+                encode_value(&self.explain_locally(self.forwarder.decode_request(request)?).await?)
+            }
+            CatalogRequest::ListNamespaces => encode_value(&tables.list_local_namespaces().await?),
+            CatalogRequest::HasTables(namespace) => {
+                let has_objects = tables.catalog.has_objects(&namespace).await;
+                encode_value(&self.store_access.observe_catalog(has_objects, |it| !it).await?)
+            }
+            CatalogRequest::ListTables => encode_value(&tables.list_local_tables().await?),
+            CatalogRequest::LoadSchema(table) => {
+                let schema = tables.load_local_schema(&table).await?;
+                encode_value(&EncodedSchema::new(&schema)?)
+            }
+            CatalogRequest::LoadViewText(view) => {
+                encode_value(&tables.load_local_view_text(&view).await?)
+            }
+        })
+    }
+}
+
+/// A catalog query runs at the client's node, which forwards its reads of the catalog one by one.
+fn is_forwardable(request: &QueryRequest) -> bool {
+    request.query.has_tables() && !request.query.is_catalog_query()
+}
+
+fn report_ipc_error(error: ArrowError) -> Error {
+    Error::internal(format!("cannot transfer a schema between nodes: {error}"))
+}
