@@ -11,6 +11,7 @@ grants of its last four locations. Whether files are external is recorded for ea
 
 **Test.** `python/tests/test_vended_credentials.py`.
 
-**Cost.** None. A node that first needs the old table's credentials after the swap cannot get them, because a catalog
-vends by name.
-That is an expected failure in `python/tests/test_known_table_bugs.py`.
+If the credentials that arrive are for other directories than the pinned metadata file's, the table is looked up again.
+
+**Cost.** A table whose metadata file is outside its location takes two lookups for each query. Another node that first needs the old table's credentials after the swap cannot get them,
+because a catalog vends by name.

@@ -5,11 +5,12 @@
 **Cause.** pyiceberg removes only the expired snapshots' entries from the log, so an older entry seems to cover their
 time.
 
-**Fix.** Unless the next entry descends from the chosen one, a sequence number that is missing at that time makes it
-`22023`. In format 1 a broken chain of parents does.
+**Fix.** Unless the next entry created a child of the chosen one, the metadata file of that time says which snapshot was current. If that file is deleted,
+a missing sequence number, a broken chain of parents or a snapshot that is logged twice in a row makes it `22023`.
 
-**Test.** `test_time_of_an_expired_snapshot_selects_no_other` in `python/tests/test_table_consistency.py`.
+**Test.** The two `test_time_of_…_selects_no_other` tests in `python/tests/test_table_consistency.py`.
 
-**Cost.** The expired snapshot's own time is lost, so the whole gap is refused. A rollback to a snapshot that has since
-expired may leave no trace.
-That is an expected failure in `python/tests/test_known_table_bugs.py`.
+**Cost.** Such a query reads one more metadata file. Without that file the whole gap is refused.
+
+**Still open.** After a rollback to a snapshot that has since expired, and from there to another retained one, pyiceberg's log equals that of one direct rollback. Once the metadata
+file of that time is deleted or no longer logged, nothing records the difference. That is an expected failure in `python/tests/test_known_table_bugs.py`.

@@ -5,18 +5,18 @@ a later `00002-<uuid>.metadata.json`.
 
 **Cause.** A lookup only probed for the next version, and ignored other names.
 
-**Fix.** Every lookup lists. It starts at the known version, and near a power of ten it also looks for longer numbers. Another listing finds files of other catalogs. Following one
-could read a commit that failed, so the query waits 5 s for it to be published and is then refused.
+**Fix.** Every lookup lists all names that start with `v`, and all that start with a digit, which finds the files of other catalogs. Following one of those
+could read a commit that failed, so the query waits 5 s for it to be published and is then refused (PROM-29).
 
-**Test.** The three tests of versions and of another catalog in `python/tests/test_table_consistency.py`.
+Two earlier fixes listed from the known version on, with special cases near each power of ten. Testers found a gap in each: `v1000` sorts before `v150`,
+and another catalog's versions from 1,000 and then 10,000 on were not listed.
 
-**Cost.** Two listings replace three point requests, and are slower and dearer on S3. A query that is one commit behind
-takes one more round trip. This was not timed. A writer that publishes only some commits must keep its own metadata
-elsewhere, as the fault check's now does. A gap of 100 versions that ends in a longer number, with a stale hint, is
-still missed while the table is in use: only a complete listing for each query would find it.
-That case is an expected failure.
+**Test.** The tests of versions and of another catalog in `python/tests/test_table_consistency.py` and `test_long_histories.py`.
 
-**Later.** A tester found that on an object store another catalog's versions above 999 were missed. A first lookup now lists those below 10,000,
-and widens the listing if the result is near that limit or the known version is gone. It therefore also lists a sixteenth of the manifests. If all files below
-9,950 were deleted, those from 10,000 on are still missed: only a listing of all manifests would find them. Both cases are in
-`python/tests/test_long_histories.py`, the second as an expected failure.
+**Cost.** Two listings of up to 1,000 keys each replace three point requests, and are slower and dearer on S3. A first lookup also lists the five eighths of the manifests
+whose names start with a digit. A query that is one commit behind takes one more round trip.
+
+**Still open.** A longer number can sort between any two versions, so no listing that omits a page is complete, and complete ones took 10 s for each query on
+105,000 versions (PROM-27). Beyond 1,000 keys a lookup therefore covers only the next 1,000 versions or more, and the complete listing runs in the background. It misses a
+commit, until that listing, only if the hint is stale and 1,000 consecutive versions do not exist while an older one does. Writers number consecutively and delete
+the oldest first. `test_version_after_a_gap_of_thousands_in_a_long_history_is_found_at_once` is expected to fail.

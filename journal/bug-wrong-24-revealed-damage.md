@@ -7,15 +7,18 @@
 **Fix.** A manifest list without totals is compared with its parent's after any commit that counts its removals, and
 with the added files alone. Inline manifests are counted. A data file whose size and row count both differ from its
 entry is refused. Position deletes match a URL whatever its scheme and slashes, and one that names a UUID file under
-another root is refused. Applying it could delete rows of a namesake.
+another root is refused. Applying it could delete rows of a namesake. A file whose footer exceeds its manifest's bounds is refused too: a split
+carries those of the first four integer, date or time columns that the query reads.
 
-**What remains.** A file that is overwritten with the same row count: manifests have no checksum or entity tag, and real
-tables record wrong sizes. A cut list whose summary has no counts is byte for byte a valid smaller table. Equality keys
+**What remains.** A file that is overwritten with the same row count or size, and within those bounds. Manifests have no checksum or entity tag, and their sizes, counts and bounds
+may all be those of the new file. A different size or count alone is what real writers record for intact files. A cut list whose summary has no counts is byte for byte a
+valid smaller table, even without any entry, since an append may be empty. Equality keys
 other than integers are compared by a 128-bit hash; a billion keys and a billion rows collide by chance with a
 probability near 10^-21.
 
 **Test.** `python/tests/test_table_consistency.py`, with an expected failure for the same row count.
 
-**Cost.** A split has up to a few more bytes.
+**Cost.** A split has up to about 20 more bytes for each checked column. A file with wrong bounds in its manifest is refused even
+without a filter.
 
 The cut list without counts is an expected failure in `python/tests/test_known_table_bugs.py`.

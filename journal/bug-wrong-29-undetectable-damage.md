@@ -3,7 +3,8 @@
 **Found** in the project's own manual. A tester (a model) could not turn it into a check.
 
 **Fix.** One more case is detected: a decoded integer, decimal, date or time outside the bounds by which its row group
-is pruned is `XX001`. The vectors already know their range, so it costs nothing for each row.
+is pruned is `XX001`. The vectors already know their range, so it costs nothing for each row. So is a footer that exceeds the bounds in its manifest
+(WRONG-24). In a directory, the files of a Spark job are ignored while `_temporary` has others with its UUID and no `_SUCCESS` is as new as they are.
 
 **Why no reader can detect the rest.**
 
@@ -14,10 +15,10 @@ that refuses the one refuses the other.
   file of the values 1, 501 and 1000. A store's checksum covers only what was uploaded. Caches may keep such a value.
 - **Wrong bounds or partition values in a manifest.** All that a pruned scan reads equals that of a table whose file
   has those bounds, and manifests do not name the file's writer. Only a reader that opens every file notices.
-- **Half of a write to a directory.** It equals a whole smaller write. `_SUCCESS` and `_temporary` are optional and
-  often stale, and a second listing is equal whenever the writer pauses. Databricks' markers are obeyed.
+- **Half of a write to a directory,** by a writer that leaves no evidence, or between two tasks that each move their own files. It equals a whole smaller write.
+  `_SUCCESS` or `_temporary` alone proves nothing, since both are optional and often stale, and a second listing is equal whenever the writer pauses. Databricks' markers are obeyed.
 
-**Test.** `test_changed_value_outside_the_recorded_bounds_is_refused`, and three expected failures, in
+**Test.** `test_changed_value_outside_the_recorded_bounds_is_refused`, `test_files_of_a_spark_job_are_read_once_all_are_moved` and three expected failures, in
 `python/tests/test_table_consistency.py`.
 
 **Cost.** A file from an unknown writer with wrong integer bounds is refused, where it gave wrong rows only under a

@@ -158,10 +158,8 @@ class LakeWriter:
 
     def _create_table(self, name: str, rows: pa.Table, partition_column: str | None) -> Table:
         location = f"{CATALOG_URL}/{NAMESPACE}/{name}"
-        # Queries would wait for a commit in `metadata` to be published, and some never are.
-        properties = TABLE_PROPERTIES | {"write.metadata.path": f"{location}/staging"}
         table = self._catalog.create_table(
-            (NAMESPACE, name), rows.schema, location, properties=properties
+            (NAMESPACE, name), rows.schema, location, properties=TABLE_PROPERTIES
         )
         if partition_column:
             with table.update_spec() as update:
@@ -199,12 +197,10 @@ class LakeWriter:
         name = ".".join(table.name())
         version = self._versions[name] = self._versions.get(name, 0) + 1
         metadata_path = get_object_path(self._output_directory, table.metadata_location)
-        directory = metadata_path.parent.with_name("metadata")
-        directory.mkdir(exist_ok=True)
         started_micros = get_micros()
-        (directory / f"v{version}.metadata.json").hardlink_to(metadata_path)
+        metadata_path.with_name(f"v{version}.metadata.json").hardlink_to(metadata_path)
         visible_micros = get_micros()
         hint_path = self._output_directory / "version-hint.text"
         hint_path.write_text(str(version))
-        hint_path.replace(directory / hint_path.name)
+        hint_path.replace(metadata_path.with_name(hint_path.name))
         return started_micros, visible_micros

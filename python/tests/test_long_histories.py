@@ -76,8 +76,8 @@ def test_lookup_lists_few_versions_and_finds_each_commit(history):
     for version in RETAINED_VERSIONS:
         (history.directory / f"v{version}.metadata.json").touch()
     history.write_version(RETAINED_VERSIONS[-1])
-    # One for each page would be 10. A lookup has three requests, each of which may be sent twice.
-    assert history.measure_lookup() <= 6
+    # One for each page would be 11. A lookup has four requests, each of which may be sent twice.
+    assert history.measure_lookup() <= 8
     for version in [10_502, 10_950, 10_999, 11_001, 11_990, 12_050]:
         history.write_version(version)
         assert history.query_version() == version
@@ -94,22 +94,26 @@ def test_lookup_lists_few_files_of_another_catalog_and_finds_its_commit(history)
         history.query_version()
 
 
-@pytest.mark.parametrize(
-    "version",
-    [
-        1200,
-        pytest.param(
-            10_200,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=pytest.fail.Exception,
-                reason="WRONG-20: a first lookup lists another catalog's versions below 10,000",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("version", [1200, 10_200, 912_000])
 def test_first_lookup_finds_the_only_retained_commit_of_another_catalog(history, version):
     history.write_version(1)
     history.write_version(version, format_foreign_name(version))
     with pytest.raises(FeatureNotSupported, match=format_foreign_name(version)):
         history.query_version()
+
+
+def test_later_lookup_finds_any_version_of_a_short_history(history):
+    for version in [150, 999, 10_500, 2_000_000]:
+        history.write_version(version)
+        assert history.query_version() == version
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="WRONG-20: a long history is listed in part"
+)
+def test_version_after_a_gap_of_thousands_in_a_long_history_is_found_at_once(history):
+    for version in RETAINED_VERSIONS:
+        (history.directory / f"v{version}.metadata.json").touch()
+    for version in [RETAINED_VERSIONS[-1], 20_000]:
+        history.write_version(version)
+        assert history.query_version() == version

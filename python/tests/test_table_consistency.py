@@ -4,11 +4,13 @@ import json
 import os
 import struct
 import threading
+import uuid
 from collections.abc import Iterator
 from contextlib import suppress
-from datetime import UTC, date, datetime, time
+from datetime import UTC, date, datetime, time, timedelta
 from decimal import Decimal
 from pathlib import Path
+from time import sleep
 
 import psycopg
 import pyarrow as pa
@@ -16,6 +18,8 @@ import pyarrow.parquet as pq
 import pytest
 from psycopg.errors import DataCorrupted, FeatureNotSupported, InvalidParameterValue
 from pyiceberg.catalog.sql import SqlCatalog
+from pyiceberg.exceptions import CommitFailedException
+from pyiceberg.manifest import write_manifest_list
 from pyiceberg.table import Table
 from test_unusual_tables import Warehouse, create_three_snapshots, expire_parents, remove_totals
 
@@ -190,6 +194,36 @@ def test_time_of_an_expired_snapshot_selects_no_other(warehouse, format_version)
         count_rows(1.5)
 
 
+@pytest.mark.parametrize(
+    ("successor", "has_metadata_log"),
+    [("same", False), ("other", True), ("append", False), ("append", True)],
+)
+def test_time_of_a_rollback_to_an_expired_snapshot_selects_no_other(
+    warehouse, successor, has_metadata_log
+):
+    name = f"rolled_back_{successor}_{int(has_metadata_log)}"
+    table = create_three_snapshots(warehouse, name)
+    first, second, third = (snapshot.snapshot_id for snapshot in table.metadata.snapshots)
+    for snapshot_id in [first, {"same": third, "other": second}.get(successor)]:
+        sleep(0.005)
+        if snapshot_id is None:
+            table.append(pa.table({"id": [3]}))
+        else:
+            table.manage_snapshots().set_current_snapshot(snapshot_id).commit()
+    third_millis, rollback_millis, _ = (it.timestamp_ms for it in table.metadata.snapshot_log[-3:])
+    table.maintenance.expire_snapshots().by_id(first).commit()
+    warehouse.publish_table(table, lambda it: has_metadata_log or it.pop("metadata-log"))
+
+    def count_rows(millis: int) -> int:
+        instant = datetime.fromtimestamp((millis + 0.5) / 1000, UTC)
+        sql = f"SELECT count(*) FROM db.{name} FOR TIMESTAMP AS OF TIMESTAMPTZ '{instant}'"
+        return warehouse.run_query(sql)[0][0]
+
+    with pytest.raises(InvalidParameterValue, match="has expired"):
+        count_rows(rollback_millis)
+    assert count_rows(rollback_millis - 1 if has_metadata_log else third_millis) == 3
+
+
 def test_version_after_a_deleted_one_is_read_despite_the_hint(warehouse):
     table = create_three_snapshots(warehouse, "gap")
     warehouse.publish_table(table)
@@ -201,17 +235,7 @@ def test_version_after_a_deleted_one_is_read_despite_the_hint(warehouse):
 
 
 @pytest.mark.parametrize(
-    ("versions", "gap"),
-    [
-        ([2, 11, 150, 153, 950, 998, 1001, 1050], 2),
-        pytest.param(
-            [150],
-            850,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="WRONG-20: v1000 sorts before v150"
-            ),
-        ),
-    ],
+    ("versions", "gap"), [([2, 11, 150, 153, 950, 998, 1001, 1050], 2), ([150, 10_500], 850)]
 )
 def test_version_after_a_gap_is_found_on_s3(stand_in, warehouse, versions, gap):
     table, bucket = create_three_snapshots(warehouse, f"gap_{gap}"), f"version-gap-{gap}"
@@ -256,10 +280,40 @@ def test_new_tag_of_another_catalog_does_not_refuse_the_table(warehouse):
     assert warehouse.run_query("SELECT count(*) FROM db.tagged") == [(3,)]
 
 
+def test_commit_of_another_catalog_that_keeps_the_rows_does_not_refuse_the_table(warehouse):
+    table = create_three_snapshots(warehouse, "compacted")
+    warehouse.publish_table(table)
+    table.append(pa.table({"id": pa.array([], pa.int64())}))
+    assert warehouse.run_query("SELECT count(*) FROM db.compacted") == [(3,)]
+    document = json.loads(table.metadata.model_dump_json())
+    document["snapshots"][-1]["summary"] = {"operation": "replace", "added-data-files": "1"}
+    name = f"metadata/00009-{uuid.uuid4()}.metadata.json"
+    warehouse.write_text(f"db/compacted/{name}", json.dumps(document))
+    assert warehouse.run_query("SELECT count(*) FROM db.compacted") == [(3,)]
+
+
+def test_rejected_commit_of_another_catalog_does_not_refuse_the_table(warehouse, monkeypatch):
+    table = create_three_snapshots(warehouse, "rejected")
+    table.transaction().set_properties({"commit.retry.num-retries": "1"}).commit_transaction()
+    table.transaction().set_properties({"commit.retry.min-wait-ms": "1"}).commit_transaction()
+    warehouse.publish_table(table)
+    write_metadata = warehouse.catalog._write_metadata
+
+    def write_and_reject(*arguments, **options) -> None:
+        write_metadata(*arguments, **options)
+        raise CommitFailedException
+
+    monkeypatch.setattr(warehouse.catalog, "_write_metadata", write_and_reject)
+    with pytest.raises(CommitFailedException):
+        table.append(pa.table({"id": [3]}))
+    for _ in range(2):
+        assert warehouse.run_query("SELECT count(*) FROM db.rejected") == [(3,)]
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=FeatureNotSupported,
-    reason="PROM-29: the file of another catalog's failed commit is taken for a commit",
+    reason="PROM-29: a writer that does not clean up leaves the files of a successful commit",
 )
 def test_failed_commit_of_another_catalog_does_not_refuse_the_table(warehouse):
     table = create_three_snapshots(warehouse, "failed")
@@ -342,18 +396,31 @@ def test_julian_dates_keep_their_fields(warehouse, name, metadata):
     assert warehouse.run_query(sql) == [(day, day) for day in days]
 
 
-def test_julian_timestamps_of_a_local_zone_are_refused(warehouse):
-    write_julian_file(warehouse, "zoned", SPARK_LEGACY | {"org.apache.spark.timeZone": "Iran"})
+@pytest.mark.parametrize(
+    ("zone", "offset_hours"), [("Europe/Paris", 1), ("America/Los_Angeles", -8), ("+08:00", 8)]
+)
+def test_legacy_timestamps_keep_their_local_time(warehouse, zone, offset_hours):
+    # In the Julian calendar, 1500-03-01 is ten days after the Gregorian day of that name.
+    local_times = [datetime(1500, 3, 1, 0, 30), datetime(1850, 1, 1), datetime(1899, 12, 30)]
+    stored = [local_times[0] + timedelta(days=10), *local_times[1:]]
+    times = [it.replace(tzinfo=UTC) - timedelta(hours=offset_hours) for it in stored]
+    rows = pa.table({"t": times}, metadata=SPARK_LEGACY | {"org.apache.spark.timeZone": zone})
+    name = f"local_{offset_hours + 12}"
+    pq.write_table(rows, warehouse.write_text(f"db/{name}/a.parquet", ""), row_group_size=1)
+    sql_zone = "Etc/GMT-8" if zone == "+08:00" else zone
+    sql = f"SELECT t AT TIME ZONE '{sql_zone}' FROM db.{name}"
+    assert warehouse.run_query(f"{sql} ORDER BY t") == [(it,) for it in local_times]
+    sql += f" WHERE t = TIMESTAMPTZ '1850-01-01 00:00 {sql_zone}'"
+    assert warehouse.run_query(sql) == [(local_times[1],)]
+
+
+def test_julian_timestamps_of_a_revised_zone_are_refused(warehouse):
+    write_julian_file(warehouse, "zoned", SPARK_LEGACY | {"org.apache.spark.timeZone": "WET"})
     assert warehouse.run_query("SELECT min(day) FROM db.zoned") == [(date(1, 1, 1),)]
     with pytest.raises(FeatureNotSupported, match="before 1900"):
         warehouse.run_query('SELECT min("at") FROM db.zoned')
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=FeatureNotSupported,
-    reason="PROM-30: a legacy timestamp before 1900 fails a query whose filter excludes it",
-)
 def test_excluded_legacy_timestamp_does_not_refuse_the_query(warehouse):
     times = [datetime(1899, 12, 31, 23, tzinfo=UTC), datetime(2026, 1, 1, tzinfo=UTC)]
     metadata = SPARK_LEGACY | {"org.apache.spark.timeZone": "Europe/Berlin"}
@@ -416,6 +483,47 @@ def test_totals_that_are_too_high_survive_an_expiry(warehouse, has_metadata_log)
     assert warehouse.run_query(f"SELECT DISTINCT id FROM db.{name}") == [(2,)]
 
 
+@pytest.mark.parametrize(
+    ("manifest_count", "writer_name"),
+    [
+        (1, "java"),
+        (250, "pyiceberg"),
+        pytest.param(
+            1,
+            "pyiceberg",
+            marks=pytest.mark.xfail(
+                strict=True, raises=DataCorrupted, reason="PROM-8: it equals a cut list"
+            ),
+        ),
+    ],
+)
+def test_miscounted_snapshot_without_a_parent_is_read(warehouse, manifest_count, writer_name):
+    name = f"orphan_{writer_name}_{manifest_count}"
+    table = warehouse.import_file(name, {"id": [1]})
+    table.add_files(list_data_urls(table), check_duplicate_files=False)
+    table.delete("id = 1")
+    table.append(pa.table({"id": [2]}))
+    snapshot = table.current_snapshot()
+    (manifest,) = snapshot.manifests(table.io)
+    for other in table.metadata.snapshots:
+        table.io.delete(other.manifest_list)
+    output = table.io.new_output(snapshot.manifest_list)
+    ids = snapshot.snapshot_id, snapshot.parent_snapshot_id, snapshot.sequence_number
+    writer = write_manifest_list(2, output, *ids, "null")
+    if writer_name == "java":
+        writer._meta["iceberg.schema"] = "{}"
+    with writer:
+        writer.add_manifests([manifest] * manifest_count)
+
+    def edit(document: dict) -> None:
+        expire_parents(document)
+        totals = dict.fromkeys(["total-data-files", "total-records"], str(manifest_count + 1))
+        document["snapshots"][0]["summary"] |= totals
+
+    warehouse.publish_table(table, edit)
+    assert warehouse.run_query(f"SELECT sum(id) FROM db.{name}") == [(2 * manifest_count,)]
+
+
 @pytest.mark.parametrize("name", ["cut_after_delete", "cut_after_expiry", "cut_inline"])
 def test_cut_that_the_summary_contradicts_is_refused_until_it_is_repaired(warehouse, name):
     table = create_three_snapshots(warehouse, name)
@@ -453,6 +561,20 @@ def test_overwritten_data_file_is_refused_until_it_is_restored(warehouse):
     assert warehouse.run_query("SELECT sum(id) FROM db.overwritten") == [(3,)]
 
 
+@pytest.mark.parametrize(
+    ("name", "values"), [("number", [2, 4, 9]), ("day", [date(2026, 1, day) for day in (2, 4, 9)])]
+)
+def test_footer_that_exceeds_the_bounds_in_its_manifest_is_refused(warehouse, name, values):
+    table_name, (low, middle, high) = f"bounds_of_{name}", values
+    warehouse.publish_table(warehouse.import_file(table_name, {name: [low, middle]}))
+    path, sql = f"db/{table_name}/data/a.parquet", f"SELECT {name} FROM db.{table_name}"
+    warehouse.write_file(path, {name: [low, high]})
+    with pytest.raises(DataCorrupted, match=f'a.parquet: it was overwritten.*"{name}"'):
+        warehouse.run_query(sql)
+    warehouse.write_file(path, {name: [low, middle]})
+    assert warehouse.run_query(sql) == [(low,), (middle,)]
+
+
 @pytest.mark.parametrize(("name", "prefix"), [("respelled", "file:/"), ("moved", "file:///old/")])
 def test_position_deletes_with_another_url_apply_or_are_refused(warehouse, name, prefix):
     table = warehouse.create_table(name, pa.schema({"id": pa.int64()}))
@@ -467,22 +589,19 @@ def test_position_deletes_with_another_url_apply_or_are_refused(warehouse, name,
         assert warehouse.run_query("SELECT * FROM db.respelled") == [(2,)]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=DataCorrupted,
-    reason="PROM-30: another live file with the same name is taken for a former location",
-)
-def test_position_delete_spares_a_file_with_the_same_name(warehouse):
-    table = warehouse.create_table("namesakes", pa.schema({"id": pa.int64()}))
+@pytest.mark.parametrize("directory", ["db/namesakes", "imports"])
+def test_position_delete_spares_a_file_with_the_same_name(warehouse, directory):
+    name = Path(directory).name
+    table = warehouse.create_table(name, pa.schema({"id": pa.int64()}))
     suffix = "1/00000000-0000-0000-0000-000000000000-0.parquet"
     urls = [
-        warehouse.write_file(f"db/namesakes/{year}/{suffix}", {"id": [year]}).as_uri()
+        warehouse.write_file(f"{directory}/{year}/{suffix}", {"id": [year]}).as_uri()
         for year in (2025, 2026)
     ]
     table.add_files(urls)
     commit_deletes(table, pa.table({"file_path": urls[:1], "pos": [0]}))
     warehouse.publish_table(table)
-    assert warehouse.run_query("SELECT * FROM db.namesakes") == [(2026,)]
+    assert warehouse.run_query(f"SELECT * FROM db.{name}") == [(2026,)]
 
 
 def test_repaired_file_leaves_nothing_in_the_caches(warehouse, tmp_path):
@@ -533,6 +652,28 @@ def test_changed_value_outside_the_recorded_bounds_is_refused(warehouse):
     write_changed_page(warehouse, "outside", 5000)
     with pytest.raises(DataCorrupted, match="outside its recorded bounds"):
         warehouse.run_query("SELECT sum(n) FROM db.outside")
+
+
+def test_files_of_a_spark_job_are_read_once_all_are_moved(warehouse):
+    old_job, job = uuid.uuid4(), uuid.uuid4()
+
+    def write_part(directory: str, job_id: uuid.UUID, value: int) -> Path:
+        name = f"part-{value:05}-{job_id}.c000.snappy.parquet"
+        return warehouse.write_file(f"db/jobs/{directory}day=1/{name}", {"n": [value]})
+
+    def compute_sum() -> int:
+        return warehouse.run_query("SELECT sum(n) FROM db.jobs")[0][0]
+
+    os.utime(write_part("", old_job, 1), (1, 1))
+    os.utime(warehouse.write_text("db/jobs/_SUCCESS", ""), (2, 2))
+    moved_path, pending_path = write_part("", job, 2), write_part("_temporary/0/task_1/", job, 4)
+    assert compute_sum() == 1
+    pending_path.rename(moved_path.with_name(pending_path.name))
+    assert compute_sum() == 7
+    # A speculative attempt and a failed one leave files behind.
+    write_part("_temporary/0/_temporary/attempt_1/", job, 4)
+    write_part("_temporary/0/_temporary/attempt_2/", old_job, 8)
+    assert compute_sum() == 7
 
 
 def assert_rows_or_refusal(warehouse: Warehouse, sql: str, expected: list[tuple]) -> None:

@@ -1,5 +1,6 @@
 """The memory that loading tables takes, and a cache disk that stalls."""
 
+import gzip
 import json
 import os
 import re
@@ -9,11 +10,14 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pyarrow as pa
+import pytest
 from catalog_servers import create_sqlite_writer
 from http_mocks import run_s3_proxy
 from local_nodes import LocalNodes, connect_postgres, run_query
 from nodes import run_node, wait_until
+from psycopg.errors import ProgramLimitExceeded
 from pyiceberg.manifest import write_manifest_list
+from test_memory_limits import MIB, PREFIX, read_peak_bytes
 
 from shoal_tpch.warehouse import publish_table
 
@@ -92,6 +96,25 @@ def test_metadata_of_many_tables_stays_within_the_memory_limit(binary_directory,
             assert run_query(node, f"SELECT count(*) FROM db.t{index}") == [(0,)]
         status = Path(f"/proc/{node['pid']}/status").read_text()
         assert int(re.search(r"RssAnon:\s*(\d+)", status)[1]) < 512 << 10
+
+
+@pytest.mark.parametrize("is_compressed", [False, True])
+def test_large_metadata_file_stays_within_the_memory_limit(
+    binary_directory, tmp_path, is_compressed
+):
+    path = tmp_path / "warehouse/db/t/metadata/v1.metadata.json"
+    path.parent.mkdir(parents=True)
+    with path.open("wb") as file:
+        if is_compressed:
+            file.write(gzip.compress(bytes(MIB)) * 600)
+        else:
+            # The file is sparse, so it takes no disk space.
+            file.truncate(600 * MIB)
+    with LocalNodes(binary_directory, tmp_path, memory_limit="512MiB") as nodes:
+        node = nodes.start_node(prefix=PREFIX)
+        with pytest.raises(ProgramLimitExceeded, match=path.name):
+            run_query(node, "SELECT count(*) FROM db.t")
+        assert read_peak_bytes(node) < 512 * MIB
 
 
 def test_stalled_cache_disk_is_bypassed(binary_directory, tmp_path):

@@ -82,3 +82,20 @@ def test_query_continues_after_another_table_takes_its_tables_name(lake, minio):
         lake.server.rest_server.vended_endpoint = proxy.endpoint
         assert lake.run_query("SELECT sum(length(payload)) FROM db.loads") == [(2_000_000,)]
     assert results == [[2]]
+
+
+def test_query_gets_credentials_after_another_table_takes_its_tables_name(lake):
+    writer, is_swapped = lake.server.writer, False
+    lake.create_table("db", "loads", 1)
+    lake.create_table("db", "replacement", 2)
+
+    def swap_tables(_) -> None:
+        nonlocal is_swapped
+        if "X-Iceberg-Access-Delegation" in request.headers and not is_swapped:
+            is_swapped = True
+            writer.rename_table("db.loads", "db.former")
+            writer.rename_table("db.replacement", "db.loads")
+
+    lake.server.rest_server.intercept_request = swap_tables
+
+    assert lake.list_ids("db.loads") in ([1], [2])

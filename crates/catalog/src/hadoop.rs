@@ -2,16 +2,20 @@
 //!
 //! Creating `vN.metadata.json` commits version N. `version-hint.text` is updated afterwards, if at
 //! all, and cleanup may delete any version but the last. So only a listing proves that N is current.
-//! If a version was current moments ago, the listing skips most of its predecessors.
+//!
+//! Keys sort as text, so `v1000` lies between `v100` and `v101`, and only a complete listing finds
+//! every later version. It is made for each lookup while it fits in one page. A longer history is
+//! listed from the highest known version to the end of the next thousand, and completely in the background.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::future::{OptionFuture, select};
+use futures::future::select;
 use futures::try_join;
 use object_store::ObjectMeta;
+use parking_lot::Mutex;
 use shoal_core::{Error, ErrorKind, Result};
-use shoal_storage::{Storage, get_e_tag};
+use shoal_storage::{ListRange, Storage, get_e_tag};
 
 use crate::contains_uuid;
 
@@ -21,12 +25,14 @@ const SUFFIXES: [&str; 2] = [".metadata.json", ".gz.metadata.json"];
 /// Early writers' name for compressed metadata.
 const LEGACY_SUFFIX: &str = ".metadata.json.gz";
 
-/// A listing that starts at a version misses those from a limit on: see [`select_version_range`].
-/// It looks for the first this many of them, once the version is this close.
-const DIGIT_MARGIN: u64 = 100;
-
 /// The number of keys in one page of a listing.
-const PAGE_SIZE: u64 = 1000;
+const PAGE_SIZE: usize = 1000;
+
+/// The number of versions that share all digits but the last three, and so a prefix.
+const BLOCK_SIZE: u64 = 1000;
+
+/// A complete listing of several pages is repeated after this time for each page.
+const REFRESH_INTERVAL_PER_PAGE: Duration = Duration::from_secs(10);
 
 /// A lookup waits for the slowest of its small requests, and every query waits for a lookup. So each
 /// is repeated after this delay, which S3 Standard nearly always exceeds and faster stores do not.
@@ -54,37 +60,108 @@ pub(crate) struct Listing {
 /// highest version. All but one of them are from commits that failed.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub(crate) struct ForeignFiles {
-    version: u64,
     pub urls: Vec<String>,
 }
+
+/// A way to name metadata files.
+#[derive(Clone, Copy)]
+enum Naming {
+    /// `v<version>.metadata.json`
+    Hadoop,
+    /// `<version>-<uuid>.metadata.json`, with at least five digits. Manifests sort among them.
+    Foreign,
+}
+
+impl Naming {
+    fn parse_version(self, name: &str) -> Option<u64> {
+        match self {
+            Self::Hadoop => parse_file_name(name).map(|(version, _)| version),
+            Self::Foreign => parse_foreign_version(name),
+        }
+    }
+
+    /// Returns the range of all versions. It had `key_count` keys, if that is known.
+    fn create_complete_range(self, key_count: Option<usize>) -> ListRange {
+        match self {
+            Self::Hadoop => ListRange { prefix: "v".into(), ..ListRange::default() },
+            Self::Foreign => ListRange {
+                // The character that follows the digits.
+                end_before: Some(":".into()),
+                first_page_size: key_count.map(|count| PAGE_SIZE.min(count + 16)),
+                ..ListRange::default()
+            },
+        }
+    }
+
+    /// Returns the range from `version` to the end of its block.
+    fn create_block_range(self, version: u64) -> ListRange {
+        let block = version / BLOCK_SIZE;
+        let (prefix, start) = match self {
+            Self::Hadoop => (format!("v{block}"), format!("v{version}")),
+            Self::Foreign => (format!("{block:02}"), format!("{version:05}")),
+        };
+        ListRange { prefix, start_after: Some(start), ..ListRange::default() }
+    }
+}
+
+/// What is known of the files with one [`Naming`].
+#[derive(Clone, Copy)]
+struct History {
+    highest_version: Option<u64>,
+    /// The number of keys in the last complete listing.
+    key_count: usize,
+    /// The start of that listing.
+    listed_at: Instant,
+}
+
+/// Objects with their keys relative to the directory.
+type NamedObjects = Vec<(String, ObjectMeta)>;
 
 /// A table's `metadata` directory.
 pub(crate) struct MetadataDirectory {
     storage: Storage,
     url: String,
+    /// By [`Naming`].
+    histories: Mutex<[Option<History>; 2]>,
 }
 
 impl MetadataDirectory {
     pub(crate) fn new(storage: Storage, table_url: &str) -> Self {
-        Self { storage, url: format!("{table_url}/metadata") }
+        Self { storage, url: format!("{table_url}/metadata"), histories: Mutex::default() }
     }
 
-    /// Lists the directory. `recent_file` was current moments ago, and `foreign_files` are those of
-    /// the previous listing.
-    pub(crate) async fn list_latest_files(
-        &self,
-        recent_file: Option<&MetadataFile>,
-        foreign_files: &ForeignFiles,
-    ) -> Result<Listing> {
+    /// Lists the directory. `is_recent` says that its current version was known moments ago.
+    pub(crate) async fn list_latest_files(&self, is_recent: bool) -> Result<Listing> {
         if let Some(names) = self.storage.list_local_names(&self.url).await? {
             let current = self.find_local_file(&names).await?;
             return Ok(Listing { current, foreign_files: self.select_foreign_files(&names) });
         }
-        let (current, foreign_files) = try_join!(
-            self.find_current_file(recent_file),
-            self.find_foreign_files(foreign_files.version, recent_file.is_some())
+        let (objects, foreign_objects) = try_join!(
+            self.list_latest_objects(Naming::Hadoop, is_recent),
+            self.list_latest_objects(Naming::Foreign, is_recent)
         )?;
-        Ok(Listing { current, foreign_files })
+        let files = objects.iter().filter_map(|(name, it)| Some((parse_file_name(name)?, it)));
+        let current = (files.max_by_key(|(name, _)| *name))
+            .map(|((version, suffix), object)| self.describe_object(version, suffix, object));
+        let names = Vec::from_iter(foreign_objects.into_iter().map(|(name, _)| name));
+        Ok(Listing { current, foreign_files: self.select_foreign_files(&names) })
+    }
+
+    /// Repeats the complete listings of long histories that are due.
+    pub(crate) async fn refresh_histories(&self) -> Result<()> {
+        for naming in [Naming::Hadoop, Naming::Foreign] {
+            let is_due = |history: &&mut History| {
+                let page_count = history.key_count.div_ceil(PAGE_SIZE) as u32;
+                page_count > 1
+                    && history.listed_at.elapsed() > REFRESH_INTERVAL_PER_PAGE * page_count
+            };
+            match self.histories.lock()[naming as usize].as_mut().filter(is_due) {
+                Some(history) => history.listed_at = Instant::now(),
+                None => continue,
+            }
+            self.list_all_objects(naming).await?;
+        }
+        Ok(())
     }
 
     /// Reads the file that `listed` names, which may have been replaced or deleted since.
@@ -106,7 +183,7 @@ impl MetadataDirectory {
     /// Returns whether the directory belongs to a table.
     pub(crate) async fn has_table(&self) -> Result<bool> {
         Ok(self.read_hint().await?.is_some()
-            || self.list_latest_files(None, &ForeignFiles::default()).await?.current.is_some())
+            || self.list_latest_files(false).await?.current.is_some())
     }
 
     async fn find_local_file(&self, names: &[String]) -> Result<Option<MetadataFile>> {
@@ -118,98 +195,58 @@ impl MetadataDirectory {
         Ok(Some(self.describe_object(version, suffix, &object)))
     }
 
-    /// `known_version` is the highest of the previous listing, which ran moments ago if `is_recent`.
-    async fn find_foreign_files(
-        &self,
-        known_version: u64,
-        is_recent: bool,
-    ) -> Result<ForeignFiles> {
-        let list_names = |prefix| async move {
-            let objects = self.list_objects(prefix, None).await?;
-            Result::Ok(Vec::from_iter(objects.into_iter().map(|(name, _)| name)))
+    /// Returns objects that include those with the highest version.
+    async fn list_latest_objects(&self, naming: Naming, is_recent: bool) -> Result<NamedObjects> {
+        let history = self.histories.lock()[naming as usize];
+        let Some(history) = history.filter(|it| is_recent && it.key_count > PAGE_SIZE) else {
+            return self.list_all_objects(naming).await;
         };
-        let margin = DIGIT_MARGIN / 2;
-        if is_recent && known_version + margin >= PAGE_SIZE {
-            // The versions that share all but the last two digits of `known_version`, and the next 100.
-            let block = known_version / DIGIT_MARGIN;
-            let (mut names, next_names) = try_join!(
-                list_names(format!("{block:03}")),
-                list_names(format!("{:03}", block + 1))
-            )?;
-            names.extend(next_names);
-            let files = self.select_foreign_files(&names);
-            if (known_version..(block + 2) * DIGIT_MARGIN - margin).contains(&files.version) {
-                return Ok(files);
-            }
-        }
-        // Versions have five digits. Each leading zero excludes 15 of 16 manifests.
-        let count_zeros = |version: u64| 4_u32.saturating_sub((version + margin).ilog10()) as usize;
-        let mut zero_count = count_zeros(known_version).min(if is_recent { 3 } else { 1 });
+        let mut known_version = history.highest_version;
         loop {
-            let files = self.select_foreign_files(&list_names("0".repeat(zero_count)).await?);
-            // The known version may have been deleted after many commits.
-            if zero_count == 0
-                || files.version >= known_version && count_zeros(files.version) >= zero_count
-            {
-                return Ok(files);
-            }
-            zero_count -= 1;
-        }
-    }
-
-    async fn find_current_file(
-        &self,
-        recent_file: Option<&MetadataFile>,
-    ) -> Result<Option<MetadataFile>> {
-        if let Some(recent) = recent_file.filter(|file| file.version >= DIGIT_MARGIN) {
-            let (prefix, digit_limit) = select_version_range(recent.version);
-            let is_near_limit = |version: u64| version.saturating_add(DIGIT_MARGIN) >= digit_limit;
-            let list_longer =
-                || self.list_versions(format!("v{}", digit_limit / DIGIT_MARGIN), None);
-            let longer = OptionFuture::from(is_near_limit(recent.version).then(list_longer));
-            let (hint, mut files, longer) = try_join!(
-                self.read_hint(),
-                self.list_versions(prefix, Some(format!("v{}", recent.version))),
-                async { longer.await.transpose() }
+            let start = known_version.unwrap_or(0);
+            let next_start = (start / BLOCK_SIZE + 1).saturating_mul(BLOCK_SIZE);
+            let read_hint = async {
+                match naming {
+                    Naming::Hadoop => self.read_hint().await,
+                    Naming::Foreign => Ok(None),
+                }
+            };
+            let (hint, mut objects, next_objects) = try_join!(
+                read_hint,
+                self.list_objects(naming.create_block_range(start)),
+                self.list_objects(naming.create_block_range(next_start))
             )?;
-            let has_recent = files.contains(recent);
-            let has_listed_longer = longer.is_some();
-            files.extend(longer.into_iter().flatten());
-            if let Some(highest) = select_highest(files)
-                && has_recent
-                && highest.version < digit_limit
-                && (has_listed_longer || !is_near_limit(highest.version))
-                && hint <= Some(highest.version)
-            {
-                return Ok(Some(highest));
+            objects.extend(next_objects);
+            let highest_version = find_highest_version(naming, &objects);
+            if highest_version < known_version.max(hint) {
+                return self.list_all_objects(naming).await;
             }
+            if highest_version <= Some(next_start - 1).max(known_version) {
+                if let Some(history) = &mut self.histories.lock()[naming as usize] {
+                    history.highest_version = history.highest_version.max(highest_version);
+                }
+                return Ok(objects);
+            }
+            known_version = highest_version;
         }
+    }
+
+    async fn list_all_objects(&self, naming: Naming) -> Result<NamedObjects> {
         metrics::counter!("shoal_catalog_listings_total").increment(1);
-        Ok(select_highest(self.list_versions("v".into(), None).await?))
+        let listed_at = Instant::now();
+        let key_count = self.histories.lock()[naming as usize].map(|it| it.key_count);
+        let objects = self.list_objects(naming.create_complete_range(key_count)).await?;
+        let highest_version = find_highest_version(naming, &objects);
+        self.histories.lock()[naming as usize] =
+            Some(History { highest_version, key_count: objects.len(), listed_at });
+        Ok(objects)
     }
 
-    async fn list_versions(
-        &self,
-        prefix: String,
-        start_after: Option<String>,
-    ) -> Result<Vec<MetadataFile>> {
-        let describe = |(name, object): (String, ObjectMeta)| {
-            parse_file_name(&name)
-                .map(|(version, suffix)| self.describe_object(version, suffix, &object))
-        };
-        Ok(self.list_objects(prefix, start_after).await?.into_iter().filter_map(describe).collect())
-    }
-
-    /// Returns each object with its key relative to the directory.
-    async fn list_objects(
-        &self,
-        prefix: String,
-        start_after: Option<String>,
-    ) -> Result<Vec<(String, ObjectMeta)>> {
+    async fn list_objects(&self, range: ListRange) -> Result<NamedObjects> {
         let (_, directory) = self.storage.resolve(&self.url)?;
         let list = |storage: Storage, url: String| {
-            let (prefix, start_after) = (prefix.clone(), start_after.clone());
-            async move { storage.list_range(&url, &prefix, start_after.as_deref()).await }
+            let range = range.clone();
+            async move { storage.list_range(&url, range).await }
         };
         let add_name = |object: ObjectMeta| {
             let name =
@@ -225,7 +262,7 @@ impl MetadataDirectory {
         let latest = files().filter(|file| file.0 == version);
         let mut urls = Vec::from_iter(latest.map(|(_, name)| format!("{}/{name}", self.url)));
         urls.sort_unstable();
-        ForeignFiles { version, urls }
+        ForeignFiles { urls }
     }
 
     async fn read_hint(&self) -> Result<Option<u64>> {
@@ -285,18 +322,8 @@ impl MetadataDirectory {
     }
 }
 
-/// Returns the prefix of a listing that starts at `version` and fits in one page, and the first
-/// version that it misses. `v1000` sorts before `v999`, and 9,000 shorter numbers after `v10000`.
-fn select_version_range(version: u64) -> (String, u64) {
-    if version < 10 * PAGE_SIZE {
-        return ("v".into(), 10_u64.pow(version.ilog10() + 1));
-    }
-    let block = version / PAGE_SIZE;
-    (format!("v{block}"), (block + 1).saturating_mul(PAGE_SIZE))
-}
-
-fn select_highest(files: Vec<MetadataFile>) -> Option<MetadataFile> {
-    files.into_iter().max_by_key(|file| file.version)
+fn find_highest_version(naming: Naming, objects: &NamedObjects) -> Option<u64> {
+    objects.iter().filter_map(|(name, _)| naming.parse_version(name)).max()
 }
 
 fn parse_foreign_version(name: &str) -> Option<u64> {

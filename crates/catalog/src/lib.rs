@@ -13,6 +13,7 @@ mod catalog;
 mod decode_budget;
 mod directory;
 mod file_groups;
+mod foreign_commits;
 mod hadoop;
 mod iceberg;
 mod memory;

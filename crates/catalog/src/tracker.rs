@@ -12,8 +12,9 @@ use tokio::sync::Mutex as AsyncMutex;
 use tokio::task::JoinSet;
 
 use crate::create_unsupported_error;
+use crate::foreign_commits::ForeignCommits;
 use crate::hadoop::{ForeignFiles, Listing, MetadataDirectory, MetadataFile, report_deletion};
-use crate::iceberg::{CurrentState, ManifestCache, TableMetadata};
+use crate::iceberg::{ManifestCache, TableMetadata};
 
 /// A poll that has not caught up after this many steps lists the directory.
 const MAX_PROBE_STEPS: usize = 4;
@@ -56,32 +57,21 @@ struct Version {
     discovered_at: Instant,
 }
 
-/// What a metadata file of another catalog says of its commit.
-#[derive(Clone)]
-struct ForeignCommit {
-    url: String,
-    table_id: u64,
-    last_updated_ms: i64,
-    state: CurrentState,
-}
-
 pub(crate) struct TableTracker {
-    directory: MetadataDirectory,
+    directory: Arc<MetadataDirectory>,
     manifests: Arc<ManifestCache>,
     runtime: Handle,
     state: Mutex<State>,
     /// The version that was parsed last. It is locked during a load, so that concurrent lookups
     /// read and parse a file once.
     loaded: AsyncMutex<Option<Version>>,
-    /// The same for the files of other catalogs.
-    foreign_commit: AsyncMutex<(ForeignFiles, Option<ForeignCommit>)>,
+    foreign_commits: ForeignCommits,
 }
 
 #[derive(Default)]
 struct State {
     /// The starting point of the next lookup. It is never used without confirmation.
     known: Option<Version>,
-    foreign_files: ForeignFiles,
     /// A lookup step that began before this does not replace `known`.
     updated_at: Option<Instant>,
     /// The end of the period, starting at a lookup, in which polls missed no version.
@@ -104,12 +94,12 @@ impl TableTracker {
         runtime: Handle,
     ) -> Self {
         Self {
-            directory,
+            foreign_commits: ForeignCommits::new(manifests.clone()),
+            directory: Arc::new(directory),
             manifests,
             runtime,
             state: Mutex::default(),
             loaded: AsyncMutex::default(),
-            foreign_commit: AsyncMutex::default(),
         }
     }
 
@@ -135,15 +125,12 @@ impl TableTracker {
         let Some((mut metadata, foreign_files)) = self.find_version().await? else {
             return Ok(None);
         };
-        let Some(commit) = self.load_foreign_commit(foreign_files).await? else {
-            return Ok(Some(metadata));
-        };
         let started_at = Instant::now();
-        while commit.table_id == metadata.table_id
-            && commit.last_updated_ms > metadata.last_updated_ms
-            && !metadata.matches_state(&commit.state)
-        {
-            if started_at.elapsed() > PUBLICATION_TIMEOUT {
+        let mut commits = self.foreign_commits.load_commits(&foreign_files).await?;
+        // It is measured before a listing, which may itself take longer than the timeout.
+        let mut waited_time = Duration::ZERO;
+        while let Some(commit) = commits.first().filter(|it| it.is_unpublished(&metadata)) {
+            if waited_time > PUBLICATION_TIMEOUT {
                 let feature = format!(
                     "a later commit by another catalog, {}; if that commit succeeded, copy the file \
                      to the next vN.metadata.json or read the table through that catalog, and \
@@ -152,9 +139,17 @@ impl TableTracker {
                 );
                 return Err(create_unsupported_error(&metadata.url, feature));
             }
-            tokio::time::sleep(PUBLICATION_POLL_INTERVAL).await;
-            let Some((latest, _)) = self.find_version().await? else { return Ok(None) };
+            let is_abandoned = self.foreign_commits.is_manifest_list_deleted(commit).await?;
+            if !is_abandoned {
+                tokio::time::sleep(PUBLICATION_POLL_INTERVAL).await;
+            }
+            waited_time = started_at.elapsed();
+            let Some((latest, latest_files)) = self.find_version().await? else { return Ok(None) };
             metadata = latest;
+            // After a later commit, an expiry may have deleted the list.
+            if is_abandoned && latest_files == foreign_files {
+                self.foreign_commits.discard_commit(&commits.remove(0)).await;
+            }
         }
         Ok(Some(metadata))
     }
@@ -164,13 +159,12 @@ impl TableTracker {
         let mut retry_count = 0;
         loop {
             let started_at = Instant::now();
-            let (known, is_recently_observed, foreign_files) = {
+            let (known, is_recently_observed) = {
                 let state = self.state.lock();
-                (state.known.clone(), state.is_recently_observed(), state.foreign_files.clone())
+                (state.known.clone(), state.is_recently_observed())
             };
-            let recent_file = known.as_ref().filter(|_| is_recently_observed).map(|it| &it.file);
             let Listing { current, foreign_files } =
-                self.directory.list_latest_files(recent_file, &foreign_files).await?;
+                self.directory.list_latest_files(is_recently_observed).await?;
             let version = match (current, known) {
                 (None, _) => None,
                 (Some(file), Some(known)) if file == known.file => Some(known),
@@ -189,7 +183,6 @@ impl TableTracker {
                     version => Some(version?.ok_or_else(|| report_deletion(&file.url))?),
                 },
             };
-            self.state.lock().foreign_files = foreign_files.clone();
             self.publish_version(&version, started_at);
             return Ok(version.map(|version| (version.metadata, foreign_files)));
         }
@@ -211,34 +204,6 @@ impl TableTracker {
         Ok(loaded.clone())
     }
 
-    /// Returns the earliest commit among `files`: a later one may have lost the race against it.
-    async fn load_foreign_commit(&self, files: ForeignFiles) -> Result<Option<ForeignCommit>> {
-        let mut loaded = self.foreign_commit.lock().await;
-        if loaded.0 != files {
-            let mut commits = Vec::new();
-            for url in &files.urls {
-                let metadata = match self.manifests.load_metadata(None, url).await {
-                    Ok(metadata) => metadata,
-                    // A file that is incomplete or deleted is not a commit.
-                    Err(error)
-                        if matches!(error.kind, ErrorKind::Corrupt | ErrorKind::MissingFile) =>
-                    {
-                        return Ok(None);
-                    }
-                    Err(error) => return Err(error),
-                };
-                commits.push(ForeignCommit {
-                    url: url.clone(),
-                    table_id: metadata.table_id,
-                    last_updated_ms: metadata.last_updated_ms,
-                    state: metadata.get_current_state(),
-                });
-            }
-            *loaded = (files, commits.into_iter().min_by_key(|commit| commit.last_updated_ms));
-        }
-        Ok(loaded.1.clone())
-    }
-
     /// Parses a new version and starts to load its manifests.
     async fn open_version(
         &self,
@@ -246,8 +211,8 @@ impl TableTracker {
         bytes: Bytes,
         previous: Option<&Version>,
     ) -> Result<Version> {
-        let url = file.url.clone();
-        let parse = move |bytes| TableMetadata::parse(&url, bytes).map(Arc::new);
+        let (url, max_bytes) = (file.url.clone(), self.manifests.storage.get_max_metadata_bytes());
+        let parse = move |bytes| TableMetadata::parse(&url, bytes, max_bytes).map(Arc::new);
         let metadata = self.manifests.budget.decode_file(0, ready(Ok(bytes)), parse).await?;
         let (manifests, current) = (self.manifests.clone(), metadata.clone());
         let previous = previous.map(|version| version.metadata.clone());
@@ -289,6 +254,12 @@ impl TableTracker {
         if let Err(error) = self.follow_successor(&known).await {
             tracing::debug!(%error, "table refresh failed");
         }
+        let directory = self.directory.clone();
+        self.spawn_task(&mut self.state.lock(), async move {
+            if let Err(error) = directory.refresh_histories().await {
+                tracing::debug!(%error, "background listing failed");
+            }
+        });
         let min_interval = match idle_time {
             _ if idle_time > IDLE_THRESHOLD => MAX_POLL_INTERVAL,
             _ if idle_time.as_secs() == 0 => MIN_BUSY_POLL_INTERVAL,

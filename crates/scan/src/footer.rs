@@ -159,29 +159,6 @@ pub(crate) async fn open_file<F: Future<Output = bool>>(
     Ok(Some(OpenFile { key, footer, small_file, _reservation: reservation }))
 }
 
-/// Fails if the file of `split` is not the one that the table's metadata describes. Some writers
-/// record a wrong size or a wrong row count, so both must differ.
-pub(crate) async fn check_row_count(
-    context: &ScanContext,
-    split: &Split,
-    footer: &Footer,
-) -> Result<()> {
-    let Some(expected_count) = split.file_row_count.filter(|&it| it != footer.row_count) else {
-        return Ok(());
-    };
-    match Box::pin(context.get_storage(split).head_optional(&split.url)).await? {
-        Some(object) if object.size != split.file_size => {
-            let cause = format!(
-                "it was overwritten: it has {} rows in {} bytes, but its manifest records \
-                 {expected_count} rows in {} bytes",
-                footer.row_count, object.size, split.file_size
-            );
-            Err(create_corrupt_error(&split.url, cause))
-        }
-        _ => Ok(()),
-    }
-}
-
 /// Returns the byte range of a column chunk of a [`Footer`].
 pub(crate) fn get_chunk_range(column: &ColumnChunkMetaData) -> Range<u64> {
     let (start, length) = column.byte_range();

@@ -1,13 +1,17 @@
 //! Dates and timestamps that Spark or Hive wrote in the hybrid calendar, which is Julian before
 //! 1582-10-15.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
+use arrow::compute::nullif;
 use arrow::datatypes::{DataType, Date32Type, TimestampMicrosecondType};
 use arrow::error::{ArrowError, Result};
 use parquet::basic::Type as PhysicalType;
 use parquet::file::metadata::FileMetaData;
+
+use crate::legacy_zones::LegacyZone;
 
 /// 1582-10-15, in days since 1970.
 const FIRST_GREGORIAN_DAY: i64 = -141_427;
@@ -15,16 +19,18 @@ const FIRST_GREGORIAN_DAY: i64 = -141_427;
 const FIRST_STANDARD_TIME_DAY: i64 = -25_567;
 /// 0000-03-01 in the Julian calendar.
 const JULIAN_ERA_START_DAY: i64 = -719_470;
-const MICROS_PER_DAY: i64 = 86_400_000_000;
+const MICROS_PER_SECOND: i64 = 1_000_000;
+const SECONDS_PER_DAY: i64 = 86_400;
+const MICROS_PER_DAY: i64 = SECONDS_PER_DAY * MICROS_PER_SECOND;
 
 /// Which values of a file its footer marks as being in the hybrid calendar.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub(crate) struct HybridCalendar {
     has_dates: bool,
     has_int64_timestamps: bool,
     has_int96_timestamps: bool,
-    /// Whether the footer names a time zone other than UTC, in which timestamps were converted.
-    has_local_time: bool,
+    /// The time zone in which timestamps were converted. UTC is assumed if the footer names none.
+    zone_name: Option<Arc<str>>,
 }
 
 impl HybridCalendar {
@@ -40,18 +46,17 @@ impl HybridCalendar {
             })
         };
         let has_int64_timestamps = is_spark_legacy([3, 0], "org.apache.spark.legacyDateTime");
-        let is_utc = |zone| matches!(zone, "UTC" | "Etc/UTC" | "GMT" | "Etc/GMT" | "Z" | "+00:00");
         Self {
             has_dates: has_int64_timestamps || get_value("writer.date.proleptic") == Some("false"),
             has_int64_timestamps,
             has_int96_timestamps: is_spark_legacy([3, 1], "org.apache.spark.legacyINT96"),
-            has_local_time: get_value("org.apache.spark.timeZone").is_some_and(|it| !is_utc(it)),
+            zone_name: get_value("org.apache.spark.timeZone").map(Arc::from),
         }
     }
 
     /// Returns whether a column that is stored as `physical_type` and decoded to `data_type` needs
     /// [`Self::convert_array`]. Spark never converts its `timestamp_ntz`.
-    pub(crate) fn is_used_by(self, physical_type: PhysicalType, data_type: &DataType) -> bool {
+    pub(crate) fn is_used_by(&self, physical_type: PhysicalType, data_type: &DataType) -> bool {
         match data_type {
             DataType::Date32 => self.has_dates,
             _ if physical_type == PhysicalType::INT96 => self.has_int96_timestamps,
@@ -61,22 +66,44 @@ impl HybridCalendar {
     }
 
     /// Returns the Gregorian dates or microsecond timestamps that are written like those of `array`.
-    pub(crate) fn convert_array(self, array: &ArrayRef) -> Result<ArrayRef> {
+    pub(crate) fn convert_array(&self, array: &ArrayRef) -> Result<ArrayRef> {
         if let Some(dates) = array.as_primitive_opt::<Date32Type>() {
             let convert_date = |day: i32| day.saturating_add(compute_day_shift(day.into()) as i32);
             return Ok(Arc::new(dates.unary::<_, Date32Type>(convert_date)));
         }
-        let convert_timestamp = |micros: i64| match micros.div_euclid(MICROS_PER_DAY) {
-            ..FIRST_STANDARD_TIME_DAY if self.has_local_time => Err(ArrowError::NotYetImplemented(
-                "a timestamp before 1900 in Spark's legacy calendar and a zone other than UTC"
-                    .into(),
-            )),
-            day => Ok(micros.saturating_add(compute_day_shift(day) * MICROS_PER_DAY)),
+        let zone_name = self.zone_name.as_deref().unwrap_or("UTC");
+        let zone = LazyCell::new(|| LegacyZone::find(zone_name));
+        let convert_timestamp = |micros: i64| {
+            if micros >= FIRST_STANDARD_TIME_DAY * MICROS_PER_DAY {
+                return Ok(micros);
+            }
+            let zone = zone.as_ref().ok_or_else(|| {
+                ArrowError::NotYetImplemented(format!(
+                    "a timestamp before 1900 in Spark's legacy calendar and the zone {zone_name:?}"
+                ))
+            })?;
+            let seconds = micros.div_euclid(MICROS_PER_SECOND);
+            let mut local_seconds = seconds + zone.standard_offset_seconds;
+            local_seconds +=
+                compute_day_shift(local_seconds.div_euclid(SECONDS_PER_DAY)) * SECONDS_PER_DAY;
+            let shift = local_seconds - zone.get_historical_offset_seconds(local_seconds) - seconds;
+            Result::Ok(micros.saturating_add(shift * MICROS_PER_SECOND))
         };
         let timestamps = array.as_primitive::<TimestampMicrosecondType>();
         let converted =
             timestamps.try_unary::<_, TimestampMicrosecondType, _>(convert_timestamp)?;
         Ok(Arc::new(converted.with_data_type(array.data_type().clone())))
+    }
+
+    /// Returns the bounds of the converted values. Timestamps lose their order, because a Julian leap
+    /// day and the day after it become one, and offsets change. So their bounds up to 1900 are NULL.
+    pub(crate) fn convert_bounds(&self, bounds: &ArrayRef) -> Result<ArrayRef> {
+        let Some(timestamps) = bounds.as_primitive_opt::<TimestampMicrosecondType>() else {
+            return self.convert_array(bounds);
+        };
+        // Two offsets of one zone differ by less than two days.
+        let is_early = |micros| micros < (FIRST_STANDARD_TIME_DAY + 2) * MICROS_PER_DAY;
+        nullif(bounds, &BooleanArray::from_unary(timestamps, is_early))
     }
 }
 

@@ -40,7 +40,9 @@ mod fragment_cache;
 mod intervals;
 mod julian;
 mod legacy_lists;
+mod legacy_zones;
 mod loader;
+mod manifest_checks;
 mod memory;
 mod page_stream;
 mod pages;
@@ -62,7 +64,7 @@ pub use constant::Constant;
 pub use context::{FileSummary, ScanContext};
 pub use conversion::convert_primitive;
 pub use deletes::{
-    DeleteFile, DeleteGroup, Deletes, contains_uuid, get_url_suffix, is_same_data_file,
+    DeleteFile, DeleteGroup, Deletes, contains_uuid, find_uuid, get_url_suffix, is_same_data_file,
 };
 pub use disk_cache::DiskCache;
 pub use exec::TableScanExec;

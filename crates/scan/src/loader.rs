@@ -17,7 +17,8 @@ use crate::chunks::{MAX_CONCURRENT_REQUESTS, load_chunks};
 use crate::deletes::{GroupKeys, add_row_filters};
 use crate::error::run_decoder;
 use crate::file_schema::FileSchema;
-use crate::footer::{check_row_count, open_files};
+use crate::footer::open_files;
+use crate::manifest_checks::{check_column_bounds, check_row_count};
 use crate::memory::{Reservation, can_read_ahead};
 use crate::projection::{ProjectedColumn, Projection};
 use crate::pruning::{has_only_ordered_casts, prune_row_groups};
@@ -257,6 +258,7 @@ impl Loader {
         for ((split, file), split_index) in splits.iter().zip(&files).zip(first_index..) {
             let projection = (check_row_count(context, split, &file.footer).await)
                 .and_then(|()| self.scan.get_projection(split, &file.footer.schema, false))
+                .and_then(|it| check_column_bounds(split, &file.footer, &it).map(|()| it))
                 .inspect_err(|error| context.abandon_if_corrupt(file.key, error))?;
             let rows = file.key.with_constants(&split.constants);
             let indices = file.footer.list_row_groups(split).filter(|&index| {

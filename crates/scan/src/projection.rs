@@ -248,7 +248,7 @@ impl Matcher<'_> {
                 match get_field_id(target).is_none()
                     && calendar.is_used_by(physical_type, file_type)
                 {
-                    true => Conversion::Julian(*calendar),
+                    true => Conversion::Julian(calendar.clone()),
                     false => Conversion::Primitive,
                 }
             }

@@ -113,10 +113,8 @@ impl RowGroupStatistics<'_> {
         match &self.row_groups[0].projection.columns[self.schema.index_of(&column.name).ok()?]
             .source
         {
-            // A Julian leap day and the day after it become one, so timestamps lose their order.
             Source::File { conversion: Conversion::Julian(calendar), .. } => {
-                let converted = calendar.convert_array(&values).ok()?;
-                (*target == DataType::Date32 || *converted == *values).then_some(converted)
+                calendar.convert_bounds(&values).ok()
             }
             _ => Some(values),
         }

@@ -38,6 +38,8 @@ pub struct ScanSpec {
     pub defaults: BTreeMap<i32, Constant>,
     /// The delete files that splits refer to by index.
     pub delete_groups: Vec<DeleteGroup>,
+    /// The table's location and `write.data.path`, if the scan has delete files.
+    pub table_directories: Vec<String>,
     /// The top-level columns that hold the keys of `delete_groups`. They are read from the splits
     /// that have equality deletes. One that is also in `schema` must have the same fields there.
     #[serde(with = "schema_encoding")]
@@ -54,6 +56,7 @@ impl ScanSpec {
             name_mapping_conflict: None,
             defaults: BTreeMap::new(),
             delete_groups: Vec::new(),
+            table_directories: Vec::new(),
             key_columns: Arc::new(Schema::empty()),
         }
     }

@@ -36,6 +36,9 @@ pub struct Split {
     pub row_count: u64,
     /// The rows of the whole file according to the table's metadata, if that records them.
     pub file_row_count: Option<u64>,
+    /// The least and greatest value of some integer, date and time columns according to the table's
+    /// metadata, by field ID. A footer that exceeds them is an error.
+    pub column_bounds: Box<[(i32, i64, i64)]>,
     /// The values of the file's identity partition fields, by source field ID.
     pub constants: Vec<(i32, Constant)>,
     /// The version of a file that may be overwritten. Reading another version is an error.
@@ -56,6 +59,7 @@ impl Split {
             range: 0..file_size,
             row_count,
             file_row_count: None,
+            column_bounds: Box::default(),
             constants: Vec::new(),
             e_tag: None,
             restriction: None,

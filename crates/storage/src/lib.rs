@@ -33,6 +33,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::client::{Client, SharedConnector};
 pub use crate::credentials::create_aws_provider;
 pub use crate::error::{attribute_to_store, classify_error, is_failed_precondition};
+pub use crate::listing::ListRange;
 use crate::listing::ListScope;
 use crate::location::{Location, Provider};
 pub use crate::policy::{Policy, RequestClass, ServiceProfile};
@@ -53,6 +54,8 @@ pub struct Storage {
     hidden_url: Option<Arc<str>>,
     /// See [`Self::for_table`].
     table_name: Option<Arc<str>>,
+    /// See [`Self::limit_metadata_size`].
+    max_metadata_bytes: u64,
 }
 
 struct Inner {
@@ -108,6 +111,7 @@ impl Storage {
         Self {
             hidden_url: None,
             table_name: None,
+            max_metadata_bytes: u64::MAX,
             inner: Arc::new(Inner {
                 is_hedging_enabled: true.into(),
                 connector: SharedConnector::new(runtime.clone()),
@@ -124,6 +128,16 @@ impl Storage {
     /// Returns a clone whose listings omit the directory `url` and all that is below it.
     pub fn hide_directory(&self, url: &str) -> Self {
         Self { hidden_url: Some(url.into()), ..self.clone() }
+    }
+
+    /// Returns a clone that refuses to read a whole object of over `max_metadata_bytes`.
+    pub fn limit_metadata_size(&self, max_metadata_bytes: u64) -> Self {
+        Self { max_metadata_bytes, ..self.clone() }
+    }
+
+    /// Returns the value of [`Self::limit_metadata_size`].
+    pub fn get_max_metadata_bytes(&self) -> u64 {
+        self.max_metadata_bytes
     }
 
     /// Sets whether a late read is sent again, which it is by default. Call it before any request.
@@ -239,7 +253,7 @@ impl Storage {
     /// for a local directory that is not empty.
     pub async fn probe_access(&self, url: &str) -> Result<()> {
         let read = |bucket: Arc<Bucket>, path| async move {
-            let send = || request::get(&*bucket.client.store, &path, Some((0..1).into()));
+            let send = || request::get(&*bucket.client.store, &path, Some((0..1).into()), u64::MAX);
             bucket.policy.run(RequestClass::Metadata, send).await.map(drop)
         };
         let outcome = self.spawn_unreported(url, read).await;
@@ -263,18 +277,12 @@ impl Storage {
 
     /// Lists all objects below the directory `url`, at any depth, in key order.
     pub async fn list(&self, url: &str) -> Result<Vec<ObjectMeta>> {
-        self.list_range(url, "", None).await
+        self.list_range(url, ListRange::default()).await
     }
 
-    /// Like [`Self::list`], for the relative keys that start with `prefix` and sort after `start_after`.
-    pub async fn list_range(
-        &self,
-        url: &str,
-        prefix: &str,
-        start_after: Option<&str>,
-    ) -> Result<Vec<ObjectMeta>> {
-        let (prefix, start_after) = (prefix.to_owned(), start_after.map(String::from));
-        Ok(self.list_visible(url, ListScope::Descendants { prefix, start_after }).await?.objects)
+    /// Like [`Self::list`], for the keys in `range`.
+    pub async fn list_range(&self, url: &str, range: ListRange) -> Result<Vec<ObjectMeta>> {
+        Ok(self.list_visible(url, ListScope::Descendants(range)).await?.objects)
     }
 
     /// Lists the files that [`Self::list`] omits on a local disk: those named `<name>#<digits>`.
@@ -380,6 +388,7 @@ impl Storage {
         class: RequestClass,
         range: Option<GetRange>,
     ) -> Result<(Bytes, Option<String>)> {
+        let max_bytes = if range.is_none() { self.max_metadata_bytes } else { u64::MAX };
         self.spawn(url, |bucket, path| {
             let range = range.clone();
             async move {
@@ -388,7 +397,7 @@ impl Storage {
                 {
                     return Ok((numbered_files::read_file(path, range).await?, None));
                 }
-                let send = || request::get(&*bucket.client.store, &path, range.clone());
+                let send = || request::get(&*bucket.client.store, &path, range.clone(), max_bytes);
                 bucket.policy.run(class, send).await
             }
         })

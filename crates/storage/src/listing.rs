@@ -2,9 +2,9 @@
 //! listing succeeds does not fall with its length.
 
 use futures::TryStreamExt;
-use object_store::ListResult;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::{DELIMITER, Path};
+use object_store::{ListResult, ObjectMeta};
 use shoal_core::Result;
 
 use crate::client::is_directory_bucket;
@@ -12,13 +12,26 @@ use crate::policy::RequestClass;
 use crate::request::apply_timeout;
 use crate::{Bucket, classify_error, numbered_files};
 
+/// Selects objects by their keys, relative to a directory. The default selects all.
+#[derive(Clone, Default)]
+pub struct ListRange {
+    /// The start of each key.
+    pub prefix: String,
+    /// An exclusive lower bound.
+    pub start_after: Option<String>,
+    /// An exclusive upper bound.
+    pub end_before: Option<String>,
+    /// Stores have no upper bound, so this limits the keys that are transferred in vain.
+    pub first_page_size: Option<usize>,
+}
+
 /// Which entries of a directory a listing returns.
 #[derive(Clone)]
 pub(crate) enum ListScope {
     /// The objects and subdirectories directly in it.
     Children,
-    /// The objects at any depth whose relative keys start with `prefix` and sort after `start_after`.
-    Descendants { prefix: String, start_after: Option<String> },
+    /// The objects at any depth in a range.
+    Descendants(ListRange),
     /// See [`numbered_files`].
     NumberedFiles,
 }
@@ -27,7 +40,7 @@ impl Bucket {
     /// Returns the entries in key order.
     pub(crate) async fn list_directory(&self, path: &Path, scope: ListScope) -> Result<ListResult> {
         let directory = if path.is_root() { String::new() } else { format!("{path}{DELIMITER}") };
-        let (is_delimited, prefix, offset) = match scope {
+        let (is_delimited, range) = match scope {
             ListScope::NumberedFiles if self.client.paginator.is_some() => {
                 return Ok(create_empty_listing());
             }
@@ -35,26 +48,26 @@ impl Bucket {
                 let objects = numbered_files::list_files(path.clone()).await?;
                 return Ok(ListResult { objects, ..create_empty_listing() });
             }
-            ListScope::Children => (true, directory.clone(), None),
-            ListScope::Descendants { prefix, start_after } => (
-                false,
-                format!("{directory}{prefix}"),
-                start_after.map(|name| format!("{directory}{name}")),
-            ),
+            ListScope::Children => (true, ListRange::default()),
+            ListScope::Descendants(range) => (false, range),
         };
+        let prefix = format!("{directory}{}", range.prefix);
+        let [offset, end] =
+            [range.start_after, range.end_before].map(|it| Some(format!("{directory}{}", it?)));
         let mut listing = match &self.client.paginator {
             Some(paginator) => {
-                // A directory bucket accepts no offset, and only a directory as the prefix.
-                let (prefix, offset) = match is_directory_bucket(&self.authority) {
-                    true => (&directory, None),
-                    false => (&prefix, offset.clone()),
+                // A directory bucket does not sort, and accepts only a directory as the prefix.
+                let (prefix, offset, end) = match is_directory_bucket(&self.authority) {
+                    true => (&directory, None, None),
+                    false => (&prefix, offset.clone(), end.as_deref()),
                 };
                 let options = PaginatedListOptions {
                     offset,
                     delimiter: is_delimited.then_some(DELIMITER.into()),
+                    max_keys: end.and(range.first_page_size),
                     ..PaginatedListOptions::default()
                 };
-                self.collect_pages(paginator.as_ref(), prefix, options).await?
+                self.collect_pages(paginator.as_ref(), prefix, end, options).await?
             }
             None => {
                 let list = || self.list_local_directory(path, is_delimited);
@@ -63,7 +76,9 @@ impl Bucket {
         };
         listing.objects.retain(|object| {
             let key = object.location.as_ref();
-            (prefix == directory || key.starts_with(&prefix)) && Some(key) > offset.as_deref()
+            (prefix == directory || key.starts_with(&prefix))
+                && Some(key) > offset.as_deref()
+                && is_before(object, end.as_deref())
         });
         listing.objects.sort_unstable_by(|left, right| left.location.cmp(&right.location));
         listing.common_prefixes.sort_unstable();
@@ -75,6 +90,7 @@ impl Bucket {
         &self,
         paginator: &dyn PaginatedListStore,
         prefix: &str,
+        end: Option<&str>,
         mut options: PaginatedListOptions,
     ) -> Result<ListResult> {
         let prefix = Some(prefix).filter(|prefix| !prefix.is_empty());
@@ -86,7 +102,9 @@ impl Bucket {
             listing.common_prefixes.extend(page.result.common_prefixes);
             // A page before the last may be empty, so only the token ends a listing.
             options.page_token = page.page_token.filter(|token| !token.is_empty());
-            if options.page_token.is_none() {
+            options.max_keys = None;
+            let is_past_end = listing.objects.last().is_some_and(|it| !is_before(it, end));
+            if options.page_token.is_none() || is_past_end {
                 return Ok(listing);
             }
         }
@@ -100,6 +118,10 @@ impl Bucket {
         let objects = store.list(Some(path)).try_collect().await.map_err(classify_error)?;
         Ok(ListResult { objects, ..create_empty_listing() })
     }
+}
+
+fn is_before(object: &ObjectMeta, end: Option<&str>) -> bool {
+    end.is_none_or(|end| object.location.as_ref() < end)
 }
 
 fn create_empty_listing() -> ListResult {

@@ -16,16 +16,23 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
 /// A body that arrives slower than this is abandoned. A healthy connection is 100 times faster.
 const MIN_BYTES_PER_SECOND: f64 = 512.0 * 1024.0;
 
-/// Returns the body and its entity tag.
+/// Returns the body and its entity tag. A body of over `max_bytes` is not read.
 pub(crate) async fn get(
     store: &dyn ObjectStore,
     path: &Path,
     range: Option<GetRange>,
+    max_bytes: u64,
 ) -> Result<(Bytes, Option<String>)> {
     let options = GetOptions::new().with_range(range);
     let response = apply_timeout(store.get_opts(path, options)).await?;
     let e_tag = get_e_tag(&response.meta).map(String::from);
     let byte_count = response.range.end - response.range.start;
+    if byte_count > max_bytes {
+        let message = format!(
+            "it has {byte_count} bytes, and --memory-limit allows a metadata file {max_bytes}"
+        );
+        return Err(Error::new(ErrorKind::LimitExceeded, message));
+    }
     let timeout =
         PROGRESS_TIMEOUT + Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND);
     let body = async {

@@ -212,9 +212,10 @@ impl Storage {
     }
 
     /// Prepares for reads of a table, one of whose files is `file_url`. It waits only if there is a
-    /// vendor and the table's credentials are missing or expired.
-    pub async fn authorize_table(&self, table_name: &str, file_url: &str) -> Result<()> {
-        let Some(table) = self.get_vended_table(table_name) else { return Ok(()) };
+    /// vendor and the table's credentials are missing or expired. Returns `false` if they are for other
+    /// directories than that of the file.
+    pub async fn authorize_table(&self, table_name: &str, file_url: &str) -> Result<bool> {
+        let Some(table) = self.get_vended_table(table_name) else { return Ok(true) };
         let key = normalize_url(file_url);
         // A table that was dropped and created again may be in another directory.
         let has_moved = |it: &Arc<Grant>| {
@@ -228,7 +229,7 @@ impl Storage {
             let entries = grant.directories.iter().map(|it| (it.clone(), Some(table.clone())));
             self.inner.vending.owners.write().extend(entries);
         }
-        Ok(())
+        Ok(table.find_used_grant(&key).is_some())
     }
 
     fn get_vended_table(&self, table_name: &str) -> Option<Arc<VendedTable>> {

@@ -7,6 +7,7 @@ use shoal_storage::Storage;
 
 use super::ListedFile;
 use super::commit_markers::is_commit_marker;
+use super::pending_jobs::list_pending_jobs;
 use super::table_formats::{
     detect_format_by_directory, detect_format_by_file, detect_format_in_path,
 };
@@ -29,15 +30,19 @@ pub(super) async fn list_directory(storage: &Storage, url: &str) -> Result<Listi
     // Polars and DataFusion write `a.parquet` to a local disk as `a.parquet#1`, and then rename it.
     objects.extend(numbered.into_iter().filter(|it| !it.location.as_ref().contains(".parquet#")));
     objects.sort_by(|left, right| left.location.cmp(&right.location));
-    for object in &objects {
-        let path = object.location.as_ref().strip_prefix(directory.as_ref());
-        let Some(path) = path.and_then(|path| path.strip_prefix('/')) else { continue };
+    let paths = Vec::from_iter(objects.iter().filter_map(|object| {
+        let path = object.location.as_ref().strip_prefix(directory.as_ref())?;
+        Some((path.strip_prefix('/')?, object))
+    }));
+    let pending_jobs = list_pending_jobs(&paths);
+    for (path, object) in paths {
         if let Some(format) = detect_format_in_path(path) {
             return Err(create_unsupported_error(url, format));
         }
         let (directories, name) = path.rsplit_once('/').unwrap_or(("", path));
         let create_file = || ListedFile::new(format!("{url}/{path}"), object);
-        if directories.split('/').any(is_hidden) {
+        if directories.split('/').any(is_hidden) || pending_jobs.iter().any(|it| name.contains(it))
+        {
             continue;
         } else if is_commit_marker(name) {
             commit_markers.push(create_file());

@@ -7,6 +7,7 @@ mod commit_markers;
 mod listing;
 mod loader;
 mod partitions;
+mod pending_jobs;
 mod schema;
 mod table_formats;
 

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shoal_core::Result;
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
+use shoal_core::{Error, ErrorKind, Result};
 use shoal_storage::Storage;
 use tokio::runtime::Handle;
 
@@ -17,9 +19,11 @@ use crate::{create_corrupt_error, create_unsupported_error};
 /// lists of superseded snapshots from evicting manifests.
 const MANIFEST_LIST_MEMORY_DIVISOR: u64 = 8;
 
+const MAX_FAILURE_COUNT: usize = 64;
+
 /// Loads each file on first use. Concurrent requests for one file share one load.
 pub(crate) struct ManifestCache {
-    storage: Storage,
+    pub storage: Storage,
     pub budget: DecodeBudget,
     /// The limit of the cache. The tables' metadata may take as much again.
     pub memory_bytes: u64,
@@ -27,6 +31,8 @@ pub(crate) struct ManifestCache {
     lists: MemoryCache<(u64, String, i64), ManifestList>,
     /// The keys include [`ManifestList::date_columns_hash`].
     manifests: MemoryCache<(ManifestFile, u64), Manifest>,
+    /// The messages of [`Self::report_failure`] that have not been acted on.
+    failure_messages: Mutex<Vec<String>>,
 }
 
 impl ManifestCache {
@@ -40,7 +46,36 @@ impl ManifestCache {
             memory_bytes,
             lists,
             manifests,
+            failure_messages: Mutex::default(),
         })
+    }
+
+    /// A damaged manifest may decode, with a wrong URL or wrong bounds, and be restored later. So the
+    /// manifests that list a file that `error` names are read again. It does not block.
+    pub(crate) fn report_failure(&self, error: &Error) {
+        let mut messages = self.failure_messages.lock();
+        if may_be_damage(error) && !messages.contains(&error.message) {
+            if messages.len() == MAX_FAILURE_COUNT {
+                messages.remove(0);
+            }
+            messages.push(error.message.clone());
+        }
+    }
+
+    pub(super) fn evict_suspect_manifests(&self) {
+        let messages = std::mem::take(&mut *self.failure_messages.lock());
+        if messages.is_empty() {
+            return;
+        }
+        // A message has a URL as one word, which a colon or a comma may follow.
+        let words = messages.iter().flat_map(|message| message.split(' '));
+        let words = FxHashSet::from_iter(words.map(trim_punctuation));
+        let is_named = |url: &str| url.split(' ').all(|it| words.contains(trim_punctuation(it)));
+        for (key, manifest) in self.manifests.iter() {
+            if manifest.list_urls().any(is_named) {
+                self.manifests.remove(&key);
+            }
+        }
     }
 
     pub(crate) async fn load_manifest_list(
@@ -97,8 +132,9 @@ impl ManifestCache {
         url: &str,
     ) -> Result<Arc<TableMetadata>> {
         let (storage, owned_url) = (self.storage.for_table(table_name.clone()), url.to_owned());
+        let max_bytes = storage.get_max_metadata_bytes();
         let parse = move |bytes| {
-            let metadata = TableMetadata::parse(&owned_url, bytes)?;
+            let metadata = TableMetadata::parse(&owned_url, bytes, max_bytes)?;
             Ok(Arc::new(table_name.into_iter().fold(metadata, TableMetadata::with_table_name)))
         };
         self.budget.decode_file(0, storage.read(url), parse).await
@@ -125,6 +161,10 @@ impl ManifestCache {
         };
         // Boxed, so that the future of a cache hit stays small.
         let manifest = Box::pin(self.manifests.get_or_insert_async(&key, load)).await;
+        if manifest.as_ref().is_err_and(may_be_damage) {
+            // The list may be what is damaged.
+            self.lists.retain(|_, cached| !std::ptr::eq(&**cached, list));
+        }
         let index_bytes = self.manifests.weight() + self.lists.weight();
         metrics::gauge!("shoal_catalog_index_bytes").set(index_bytes as f64);
         manifest
@@ -145,6 +185,17 @@ impl ManifestCache {
         let storage = self.storage.for_table(metadata.table_name.clone());
         self.budget.decode_file(expected_size, storage.read(url), decode).await
     }
+}
+
+/// Returns whether a wrong entry for a file in a manifest, or in a list, can cause `error`.
+fn may_be_damage(error: &Error) -> bool {
+    use ErrorKind::{Corrupt, InvalidParameter, MissingFile, PermissionDenied};
+    matches!(error.kind, Corrupt | InvalidParameter | MissingFile | PermissionDenied)
+        && error.message.contains('/')
+}
+
+fn trim_punctuation(word: &str) -> &str {
+    word.trim_end_matches([':', ',', ';'])
 }
 
 /// A snapshot with inline manifests has no list, and an ID that a recreated table may use again.

@@ -14,15 +14,19 @@ use arrow_avro::reader::{DecoderMode, ReaderBuilder, read_header_info};
 use arrow_avro::schema::{AvroSchema, Fingerprint, FingerprintAlgorithm, SchemaStore};
 use flate2::bufread::DeflateDecoder;
 
-use super::avro::{DecodeError, DecodeResult};
+use super::avro::{DecodeError, DecodeResult, read_header_value};
 
 /// Large enough for a manifest of the usual 8 MB to be one batch, which avoids a copy.
 const BATCH_ROW_COUNT: usize = 1 << 16;
 
 const MAX_BLOCK_BYTES: usize = 512 << 20;
 
-/// The default sync interval is 64,000 bytes in Java, and 16,000 in Python and Rust.
-const MIN_FULL_BLOCK_BYTES: usize = 16_000;
+/// The sizes at which Avro libraries end a block by default: in Python and Rust, in C and C++, in
+/// Java and C#, and in JavaScript.
+const SYNC_INTERVALS: [usize; 4] = [16_000, 16 << 10, 64_000, 64 << 10];
+
+/// A block exceeds its interval by less than a record, which may be larger than the block's mean.
+const MIN_OVERSHOOT_BYTES: usize = 4096;
 
 impl From<AvroError> for DecodeError {
     fn from(error: AvroError) -> Self {
@@ -77,8 +81,8 @@ fn unescape_schema(schema: AvroSchema) -> DecodeResult<AvroSchema> {
 /// Returns whether the writer of the file `bytes` evidently ended its last block because it had no
 /// more records, so that no block can be missing after it.
 ///
-/// Avro libraries end other blocks after each record, after 100 records or at a size of at least
-/// [`MIN_FULL_BLOCK_BYTES`].
+/// Avro libraries end other blocks after each record, after 100 records or just past one of
+/// [`SYNC_INTERVALS`]. Iceberg's Java library does only the last.
 pub(super) fn has_final_block(bytes: &[u8]) -> bool {
     let check_last_block = || {
         let header = read_header_info(bytes).ok()?;
@@ -86,7 +90,10 @@ pub(super) fn has_final_block(bytes: &[u8]) -> bool {
         let blocks = std::iter::from_fn(|| take_block(&mut rest, &header.sync()));
         let (record_count, block) = blocks.last()?;
         let size = decompress_block(block, header.compression().ok()?).ok()?.len();
-        Some(record_count > 1 && !record_count.is_multiple_of(100) && size < MIN_FULL_BLOCK_BYTES)
+        let overshoot = MIN_OVERSHOOT_BYTES.max(4 * size.checked_div(record_count)?);
+        let is_full = SYNC_INTERVALS.iter().any(|&it| (it..it + overshoot).contains(&size));
+        let is_from_java = read_header_value(bytes, "iceberg.schema").ok()?.is_some();
+        Some(!is_full && (is_from_java || record_count > 1 && !record_count.is_multiple_of(100)))
     };
     check_last_block() == Some(true)
 }

@@ -13,8 +13,9 @@ use super::manifest::Scope;
 const POSITION_CONTENT: i32 = 1;
 const EQUALITY_CONTENT: i32 = 2;
 
-/// The field ID of the `file_path` column of position delete files.
-const FILE_PATH_FIELD_ID: i32 = 2_147_483_546;
+/// The field ID of the `file_path` column of position delete files, and that of `_file`, under which
+/// DuckDB records its bounds.
+const FILE_PATH_FIELD_IDS: [i32; 2] = [2_147_483_546, 2_147_483_646];
 
 #[derive(Debug)]
 pub(super) struct DeleteEntry {
@@ -113,7 +114,8 @@ fn find_url_in_bounds(records: &Records, row: usize) -> Option<Box<str>> {
         let (entries, offsets) = records.get_record_lists(name)?;
         let ids = entries.get_numbers::<Int32Type>("key").ok()?;
         let mut elements = get_element_range(offsets, row);
-        let element = elements.find(|&element| ids.value(element) == FILE_PATH_FIELD_ID)?;
+        let element =
+            elements.find(|&element| FILE_PATH_FIELD_IDS.contains(&ids.value(element)))?;
         str::from_utf8(get_value(&entries.get_bytes("value").ok()?, element)?).ok().map(Box::from)
     };
     let lower_bound = read_bound("lower_bounds")?;

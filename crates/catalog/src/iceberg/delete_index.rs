@@ -13,6 +13,8 @@ use super::manifest::{DataFile, PartitionKey};
 /// The delete files of one scan. A lookup costs the same for any number of them.
 #[derive(Default)]
 pub(super) struct DeleteIndex<'a> {
+    /// See [`shoal_scan::ScanSpec::table_directories`].
+    table_directories: &'a [String],
     /// By the [`get_url_suffix`] of the data file.
     by_data_file: FxHashMap<String, Vec<&'a DeleteEntry>>,
     /// The deletes under `None` apply to all partitions.
@@ -29,8 +31,8 @@ struct Group<'a> {
 }
 
 impl<'a> DeleteIndex<'a> {
-    pub(super) fn new(manifests: &'a [Arc<Manifest>]) -> Self {
-        let mut index = Self::default();
+    pub(super) fn new(manifests: &'a [Arc<Manifest>], table_directories: &'a [String]) -> Self {
+        let mut index = Self { table_directories, ..Self::default() };
         for entry in manifests.iter().flat_map(|manifest| &manifest.deletes) {
             if let Some(url) = &entry.data_file_url {
                 index.by_data_file.entry(get_url_suffix(url)).or_default().push(entry);
@@ -67,7 +69,9 @@ impl<'a> DeleteIndex<'a> {
         let suffix = (!self.by_data_file.is_empty()).then(|| get_url_suffix(&file.url));
         for entry in suffix.and_then(|it| self.by_data_file.get(&it)).into_iter().flatten() {
             let deleted_url = entry.data_file_url.as_deref().unwrap_or_default();
-            if is_applicable(entry) && is_same_data_file(deleted_url, &file.url)? {
+            if is_applicable(entry)
+                && is_same_data_file(deleted_url, &file.url, self.table_directories)?
+            {
                 deletes.push(match entry.vector_range.clone() {
                     Some(range) => Deletes::Vector { file: entry.file.clone(), range },
                     None => Deletes::Positions(entry.file.clone()),

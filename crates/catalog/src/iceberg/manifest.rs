@@ -118,6 +118,11 @@ impl LiveEntries {
 }
 
 impl Manifest {
+    pub(super) fn list_urls(&self) -> impl Iterator<Item = &str> {
+        let delete_urls = self.deletes.iter().map(|entry| &*entry.file.url);
+        self.files.iter().map(|file| &*file.url).chain(delete_urls)
+    }
+
     pub(super) fn decode(
         bytes: &[u8],
         manifest: &ManifestFile,
@@ -129,8 +134,12 @@ impl Manifest {
 
         let spec_id = find_spec_id(bytes, manifest)?;
         let fields = metadata.get_partition_fields(spec_id).map_err(DecodeError::Corrupt)?;
-        let partitions =
-            read_partitions(&records, &rows, &locate_partition_fields(bytes, fields)?)?;
+        let (partitions, partition_error) =
+            match read_partitions(&records, &rows, &locate_partition_fields(bytes, fields)?) {
+                // DuckDB may record another spec's values. A delete that names its file needs none.
+                Err(error) if manifest.has_deletes => (vec![Vec::new(); rows.len()], Some(error)),
+                partitions => (partitions?, None),
+            };
         let snapshot_ids = entries.get_numbers::<Int64Type>("snapshot_id")?;
         let sequence_numbers = entries.get_numbers::<Int64Type>("sequence_number")?;
         let is_partitioned = fields.iter().any(|field| field.transform != Transform::Void);
@@ -148,6 +157,11 @@ impl Manifest {
         let scopes: Vec<_> = rows.iter().zip(&partitions).map(create_scope).collect();
         if manifest.has_deletes {
             let deletes = read_delete_entries(&records, &rows, &scopes)?;
+            if let Some(error) = partition_error
+                && deletes.iter().any(|entry| entry.data_file_url.is_none())
+            {
+                return Err(error);
+            }
             return Ok(Self {
                 files: Vec::new(),
                 bounds: BoundsIndexBuilder::new(0).build(),

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::io::Read;
+use std::iter::successors;
 use std::sync::Arc;
 
 use arrow::datatypes::FieldRef;
@@ -33,6 +34,7 @@ const MAX_DECOMPRESSED_BYTES: u64 = 512 << 20;
 struct Document {
     format_version: u32,
     table_uuid: Option<String>,
+    location: Option<String>,
     schema: Option<IcebergSchema>,
     schemas: Option<Vec<IcebergSchema>>,
     current_schema_id: Option<i32>,
@@ -102,14 +104,17 @@ fn deserialize_id<'de, D: Deserializer<'de>>(deserializer: D) -> Result<i64, D::
 #[derive(Debug)]
 pub(crate) struct TableMetadata {
     pub url: String,
+    pub(super) format_version: u32,
     /// A hash of the table's UUID. A table that replaces a dropped one may reuse all of its URLs.
     pub table_id: u64,
     /// The name under which a catalog may vend credentials for the table.
     pub table_name: Option<Arc<str>>,
+    /// The table's location and `write.data.path`.
+    pub(super) directories: Vec<String>,
     schemas: BTreeMap<i32, TableSchema>,
     current_schema_id: i32,
     pub(super) partition_specs: Vec<PartitionSpec>,
-    current_snapshot_id: Option<i64>,
+    pub(super) current_snapshot_id: Option<i64>,
     pub(super) snapshots: FxHashMap<i64, Snapshot>,
     pub(super) snapshot_log: Vec<SnapshotLogEntry>,
     metadata_log: Vec<MetadataLogEntry>,
@@ -127,14 +132,15 @@ pub(crate) struct TableMetadata {
 #[derive(Clone)]
 pub(crate) struct CurrentState {
     schema_id: i32,
-    snapshot_id: Option<i64>,
-    ref_snapshot_ids: BTreeMap<String, i64>,
+    /// For each branch and tag, its snapshot and the ancestors that have the same rows.
+    ref_snapshot_ids: BTreeMap<String, Vec<i64>>,
 }
 
 impl TableMetadata {
-    /// Parses the content of the metadata file at `url`, which may be compressed with gzip.
-    pub(crate) fn parse(url: &str, content: Bytes) -> Result<Self> {
-        let document: Document = parse_document(url, &content)?;
+    /// Parses the content of the metadata file at `url`, which may be compressed with gzip
+    /// from at most `max_bytes`.
+    pub(crate) fn parse(url: &str, content: Bytes, max_bytes: u64) -> Result<Self> {
+        let document: Document = parse_document(url, &content, max_bytes)?;
         if !matches!(document.format_version, 1..=3) {
             let feature = format!("Iceberg format version {}", document.format_version);
             return Err(create_unsupported_error(url, feature));
@@ -147,6 +153,7 @@ impl TableMetadata {
         let name_mapping: Vec<MappedField> = serde_json::from_str(name_mapping.unwrap_or("[]"))
             .map_err(|error| create_corrupt_error(url, format!("name mapping: {error}")))?;
 
+        let data_path = properties.get("write.data.path").and_then(|it| it.as_str());
         let legacy_schema_id = document.schema.as_ref().map(|schema| schema.schema_id);
         let current_schema_id = (document.current_schema_id.or(legacy_schema_id))
             .ok_or_else(|| create_corrupt_error(url, "missing field `current-schema-id`"))?;
@@ -167,8 +174,10 @@ impl TableMetadata {
         }
         Ok(Self {
             url: url.to_owned(),
+            format_version: document.format_version,
             table_id: xxh3_64(document.table_uuid.unwrap_or_default().as_bytes()),
             table_name: None,
+            directories: document.location.into_iter().chain(data_path.map(String::from)).collect(),
             schemas,
             current_schema_id,
             partition_specs: document.partition_specs.unwrap_or(Vec::from_iter(legacy_spec)),
@@ -193,24 +202,31 @@ impl TableMetadata {
     }
 
     pub(crate) fn get_current_state(&self) -> CurrentState {
-        let refs = self.refs.iter().map(|(name, it)| (name.clone(), it.snapshot_id));
-        CurrentState {
-            schema_id: self.current_schema_id,
-            snapshot_id: self.current_snapshot_id,
-            ref_snapshot_ids: refs.collect(),
-        }
+        let find_equal_parent = |snapshot_id: &i64| {
+            let snapshot = self.snapshots.get(snapshot_id)?;
+            let parent_summary = self.find_parent(snapshot).and_then(|parent| parent.summary);
+            let parent_id = snapshot.parent_snapshot_id? as i64;
+            snapshot.summary?.keeps_rows(parent_summary).then_some(parent_id)
+        };
+        // The limit ends a cycle in damaged metadata.
+        let list_ids = |id| successors(Some(id), find_equal_parent).take(self.snapshots.len() + 1);
+        let refs =
+            self.refs.iter().map(|(name, it)| (name.clone(), list_ids(it.snapshot_id).collect()));
+        CurrentState { schema_id: self.current_schema_id, ref_snapshot_ids: refs.collect() }
     }
 
-    /// Returns whether the table, and each branch and tag that it has here, is the same in `state`.
+    /// Returns whether the table, and each branch and tag that it has here, has the same rows in `state`.
     pub(crate) fn matches_state(&self, state: &CurrentState) -> bool {
-        (self.current_schema_id, self.current_snapshot_id) == (state.schema_id, state.snapshot_id)
+        let ids = &state.ref_snapshot_ids;
+        self.current_schema_id == state.schema_id
+            && self.refs.contains_key(MAIN_BRANCH) == ids.contains_key(MAIN_BRANCH)
             && (self.refs.iter())
-                .all(|(name, it)| state.ref_snapshot_ids.get(name) == Some(&it.snapshot_id))
+                .all(|(name, it)| ids.get(name).is_some_and(|ids| ids.contains(&it.snapshot_id)))
     }
 
     /// Parses the file again, into a type that has other fields.
     pub(super) fn parse_content<T: DeserializeOwned>(&self) -> Result<T> {
-        parse_document(&self.url, &self.content)
+        parse_document(&self.url, &self.content, u64::MAX)
     }
 
     /// Returns an estimate. A compressed file is small beside its snapshots.
@@ -232,6 +248,12 @@ impl TableMetadata {
     pub(super) fn find_version_with_parent(&self, snapshot: &Snapshot) -> Option<&str> {
         let entry = self.metadata_log.iter().find(|it| it.timestamp_ms >= snapshot.timestamp_ms);
         entry.or(self.metadata_log.last()).map(|entry| entry.metadata_file.as_str())
+    }
+
+    /// Returns the URL of the logged metadata file that was current at `millis`, unless that is this one.
+    pub(super) fn find_version_at(&self, millis: i64) -> Option<&str> {
+        let entry = self.metadata_log.iter().rfind(|it| it.timestamp_ms <= millis);
+        entry.filter(|_| millis < self.last_updated_ms).map(|entry| entry.metadata_file.as_str())
     }
 
     /// Returns the snapshot that `version` selects, or `None` for a table that was never written.
@@ -317,13 +339,18 @@ impl TableMetadata {
     }
 }
 
-pub(super) fn parse_document<T: DeserializeOwned>(url: &str, bytes: &[u8]) -> Result<T> {
+pub(super) fn parse_document<T: DeserializeOwned>(
+    url: &str,
+    bytes: &[u8],
+    max_bytes: u64,
+) -> Result<T> {
+    let max_bytes = max_bytes.min(MAX_DECOMPRESSED_BYTES);
     let mut decompressed = Vec::new();
     let json = if bytes.starts_with(&GZIP_MAGIC) {
-        let mut decoder = MultiGzDecoder::new(bytes).take(MAX_DECOMPRESSED_BYTES);
+        let mut decoder = MultiGzDecoder::new(bytes).take(max_bytes);
         decoder.read_to_end(&mut decompressed).map_err(|error| create_corrupt_error(url, error))?;
         if decoder.limit() == 0 {
-            let message = format!("{url} exceeds {MAX_DECOMPRESSED_BYTES} bytes when decompressed");
+            let message = format!("{url} exceeds {max_bytes} bytes when decompressed");
             return Err(Error::new(ErrorKind::LimitExceeded, message));
         }
         &decompressed

@@ -1,8 +1,9 @@
 //! Plans scans of one snapshot.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use arrow::datatypes::{Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::common::Statistics;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use shoal_core::{Result, TableVersion};
@@ -11,7 +12,7 @@ use shoal_scan::{ScanSpec, contains_field_id, get_field_id};
 use super::delete_index::DeleteIndex;
 use super::schema::ColumnTypes;
 use super::{Manifest, ManifestCache, ManifestList, TableMetadata, TableSchema};
-use crate::pruning::{Predicate, compile_filters, has_same_keys};
+use crate::pruning::{Dimension, KeyRange, Predicate, compile_filters, has_same_keys};
 use crate::query_types::derive_query_type;
 use crate::scan_plan::ScanPlan;
 use crate::statistics::StatisticsBuilder;
@@ -21,6 +22,9 @@ const MAX_CONCURRENT_MANIFEST_LOADS: usize = 64;
 
 /// The first manifest usually satisfies a limit, so further loads would be wasted.
 const MAX_CONCURRENT_MANIFEST_LOADS_WITH_LIMIT: usize = 2;
+
+/// Limits [`shoal_scan::Split::column_bounds`], of which each takes up to 20 bytes in a query's graph.
+const MAX_CHECKED_COLUMNS: usize = 4;
 
 /// A snapshot with the schema that it is read with.
 #[derive(Clone)]
@@ -38,6 +42,8 @@ impl PinnedSnapshot {
         version: &TableVersion,
         cache: Arc<ManifestCache>,
     ) -> Result<Self> {
+        cache.evict_suspect_manifests();
+        let version = &cache.resolve_time(&metadata, version).await?;
         let schema = metadata.select_schema(version)?.clone();
         let snapshot = match metadata.select_snapshot(version)? {
             Some(it) => Some((it.snapshot_id, cache.load_manifest_list(&metadata, it).await?)),
@@ -73,15 +79,15 @@ impl PinnedSnapshot {
         plan.spec.name_mapping_conflict = self.metadata.name_mapping_conflict.clone();
         plan.spec.defaults = self.schema.defaults.clone();
         let predicate = self.compile_predicate(plan, &list.column_types);
-        // A delete manifest is pruned only with partitions in which no row passes the filters.
-        let selection = predicate.select_containers(&list.bounds);
-        let (delete_indexes, data_indexes) =
-            selection.set_indices().partition(|&index| list.manifests[index].has_deletes);
+        let (data_indexes, delete_indexes) = select_manifests(list, &predicate);
         let delete_manifests: Vec<_> = self
             .load_manifests(list, delete_indexes, MAX_CONCURRENT_MANIFEST_LOADS)
             .try_collect()
             .await?;
-        let mut deletes = DeleteIndex::new(&delete_manifests);
+        if !delete_manifests.is_empty() {
+            plan.spec.table_directories = self.metadata.directories.clone();
+        }
+        let mut deletes = DeleteIndex::new(&delete_manifests, &self.metadata.directories);
         self.add_key_columns(&mut plan.spec, &deletes.list_key_ids())?;
 
         let concurrency = match plan.has_limit() {
@@ -92,13 +98,24 @@ impl PinnedSnapshot {
         let is_needed = |field_id| {
             columns.fields().iter().chain(keys.fields()).any(|it| contains_field_id(it, field_id))
         };
+        let checked_ids = list_checked_ids(&columns, &list.column_types);
         let mut manifests = self.load_manifests(list, data_indexes, concurrency);
         while !plan.is_complete()
             && let Some(manifest) = manifests.try_next().await?
         {
+            let find_column = |&id| Some((id, manifest.bounds.get_column(Dimension::Value(id))?));
+            let checked_columns = Vec::from_iter(
+                checked_ids.iter().filter_map(find_column).take(MAX_CHECKED_COLUMNS),
+            );
             plan.add_files(&predicate, &manifest.bounds, |index| {
                 let file = &manifest.files[index];
                 let mut split = file.create_split(is_needed);
+                split.column_bounds = (checked_columns.iter())
+                    .filter_map(|(id, column)| {
+                        let KeyRange { lower, upper } = column.get_bounds(index).range;
+                        Some((*id, lower.try_into().ok()?, upper.try_into().ok()?))
+                    })
+                    .collect();
                 split.deletes = deletes.find_deletes(file)?;
                 Ok((split, &file.split_offsets))
             })?;
@@ -161,6 +178,38 @@ impl PinnedSnapshot {
         spec.key_columns = Arc::new(Schema::new(columns));
         Ok(())
     }
+}
+
+/// Returns the indexes of the data manifests that may match `predicate`, and of the delete manifests
+/// that may apply to them.
+///
+/// A delete manifest is pruned only with partitions in which no row passes the filters. But DuckDB
+/// puts the deletes of a file of an earlier spec under the current one, with unchanged partition values.
+fn select_manifests(list: &ManifestList, predicate: &Predicate) -> (Vec<usize>, Vec<usize>) {
+    let (selection, manifests) = (predicate.select_containers(&list.bounds), &list.manifests);
+    let data_indexes =
+        Vec::from_iter(selection.set_indices().filter(|&it| !manifests[it].has_deletes));
+    let spec_ids = BTreeSet::from_iter(data_indexes.iter().map(|&it| manifests[it].spec_id));
+    let may_apply = |&index: &usize| {
+        let manifest = &manifests[index];
+        manifest.has_deletes
+            && (selection.value(index) || spec_ids.iter().any(|&id| id != manifest.spec_id))
+    };
+    (data_indexes, (0..manifests.len()).filter(may_apply).collect())
+}
+
+/// Returns the IDs of those `columns` whose values are their own keys in the index, and fit 64 bits.
+fn list_checked_ids(columns: &Schema, column_types: &ColumnTypes) -> Vec<i32> {
+    let get_id = |column: &Arc<Field>| {
+        let (id, data_type) = (get_field_id(column)?, column.data_type());
+        let is_integer = data_type.is_signed_integer()
+            || matches!(
+                data_type,
+                DataType::Date32 | DataType::Time64(_) | DataType::Timestamp(..)
+            );
+        (is_integer && has_same_keys(column_types.get(&id)?, data_type)).then_some(id)
+    };
+    columns.fields().iter().filter_map(get_id).collect()
 }
 
 /// Fails if `column` of `schema` needs an unsupported feature.

@@ -2,30 +2,91 @@
 //!
 //! The specification has an expiry remove all entries of the log up to the last expired one.
 //! pyiceberg removes only those of the expired snapshots, so that an older entry seems to cover
-//! their period.
+//! their period. The metadata file of that time, if it is retained, shows whether it does.
 
 use std::iter::successors;
+use std::sync::Arc;
 
+use chrono::{DateTime, Utc};
 use rustc_hash::FxHashSet;
-use shoal_core::{Error, ErrorKind, Result};
+use shoal_core::{Error, ErrorKind, Result, TableVersion};
 
 use super::metadata::SnapshotLogEntry;
-use super::{Snapshot, TableMetadata};
+use super::{ManifestCache, Snapshot, TableMetadata};
+
+impl ManifestCache {
+    /// Replaces a time by the ID of the snapshot that was current then.
+    pub(super) async fn resolve_time(
+        &self,
+        metadata: &TableMetadata,
+        version: &TableVersion,
+    ) -> Result<TableVersion> {
+        let &TableVersion::AsOf { micros } = version else { return Ok(version.clone()) };
+        let millis = micros.div_euclid(1000);
+        if let [entry, next, ..] = metadata.list_log_entries_from(millis)
+            && !metadata.is_direct_commit(entry, next)
+            && let Some(url) = metadata.find_version_at(millis)
+            && let Some(earlier) = self.load_earlier_version(metadata, url).await?
+            && let Some(snapshot_id) = earlier.current_snapshot_id
+            // An entry may be a little older than the metadata file that added it.
+            && earlier.last_updated_ms >= entry.timestamp_ms
+        {
+            return match metadata.has_snapshot(snapshot_id) {
+                true => Ok(TableVersion::Snapshot(snapshot_id)),
+                false => Err(metadata.report_expiry(micros)),
+            };
+        }
+        metadata.find_snapshot_id_at(micros).map(TableVersion::Snapshot)
+    }
+
+    /// Returns `None` if the file is deleted, is out of reach after a move, or is another table's.
+    async fn load_earlier_version(
+        &self,
+        metadata: &TableMetadata,
+        url: &str,
+    ) -> Result<Option<Arc<TableMetadata>>> {
+        match self.load_metadata(metadata.table_name.clone(), url).await {
+            Err(error) if error.kind.is_transient() => Err(error),
+            earlier => Ok(earlier.ok().filter(|earlier| earlier.table_id == metadata.table_id)),
+        }
+    }
+}
 
 impl TableMetadata {
     /// The log, unlike the snapshots' own timestamps, accounts for rollbacks and branches.
     pub(super) fn find_snapshot_id_at(&self, micros: i64) -> Result<i64> {
         let millis = micros.div_euclid(1000);
-        let time = chrono::DateTime::from_timestamp_micros(micros).unwrap_or_default();
-        let index = self.snapshot_log.iter().rposition(|entry| entry.timestamp_ms <= millis);
-        let message = match index.map(|index| &self.snapshot_log[index..]) {
-            Some([entry, next, ..]) if self.may_have_gap(entry, next, millis) => {
-                format!("the snapshot in {} that was current at {time} has expired", self.url)
+        match self.list_log_entries_from(millis) {
+            [entry, next, ..] if self.may_have_gap(entry, next, millis) => {
+                Err(self.report_expiry(micros))
             }
-            Some([entry, ..]) => return Ok(entry.snapshot_id),
-            _ => format!("no snapshot in {} was current at {time}", self.url),
-        };
-        Err(Error::new(ErrorKind::InvalidParameter, message))
+            [entry, ..] => Ok(entry.snapshot_id),
+            [] => {
+                let (url, time) = (&self.url, convert_micros(micros));
+                let message = format!("no snapshot in {url} was current at {time}");
+                Err(Error::new(ErrorKind::InvalidParameter, message))
+            }
+        }
+    }
+
+    /// Returns the last entry up to `millis` and the later ones, or nothing if there is no such entry.
+    fn list_log_entries_from(&self, millis: i64) -> &[SnapshotLogEntry] {
+        let index = self.snapshot_log.iter().rposition(|entry| entry.timestamp_ms <= millis);
+        index.map_or(&[], |index| &self.snapshot_log[index..])
+    }
+
+    fn report_expiry(&self, micros: i64) -> Error {
+        let (url, time) = (&self.url, convert_micros(micros));
+        let message = format!("the snapshot in {url} that was current at {time} has expired");
+        Error::new(ErrorKind::InvalidParameter, message)
+    }
+
+    /// Returns whether `next` created a child of `entry`, which was therefore current until then.
+    fn is_direct_commit(&self, entry: &SnapshotLogEntry, next: &SnapshotLogEntry) -> bool {
+        self.snapshots.get(&next.snapshot_id).is_some_and(|snapshot| {
+            snapshot.timestamp_ms == next.timestamp_ms
+                && self.find_parent(snapshot).is_some_and(|it| it.snapshot_id == entry.snapshot_id)
+        })
     }
 
     /// Returns whether an expired snapshot may have become current between `entry` and `millis`.
@@ -44,12 +105,15 @@ impl TableMetadata {
             }
             oldest = ancestor;
         }
-        match snapshot.sequence_number {
-            _ if entry.timestamp_ms == millis => false,
-            Some(first_number @ 1..) => self.has_missing_number(first_number, millis),
-            // Format 1 has no sequence numbers.
-            _ => oldest.timestamp_ms > entry.timestamp_ms && !is_first_of_history(oldest),
-        }
+        // Format 1 has no sequence numbers.
+        let first_number = snapshot.sequence_number.filter(|&number| number > 0);
+        let follows_expired_snapshot =
+            oldest.timestamp_ms > entry.timestamp_ms && !is_first_of_history(oldest);
+        // A snapshot is logged twice in a row if the one that was current in between has expired.
+        entry.timestamp_ms < millis
+            && (entry.snapshot_id == next.snapshot_id
+                || follows_expired_snapshot
+                || first_number.is_some_and(|number| self.has_missing_number(number, millis)))
     }
 
     /// Returns whether a snapshot from `first_number` on that existed at `millis` was followed by
@@ -63,6 +127,10 @@ impl TableMetadata {
                 && !numbers.contains(&(number + 1))
         })
     }
+}
+
+fn convert_micros(micros: i64) -> DateTime<Utc> {
+    DateTime::from_timestamp_micros(micros).unwrap_or_default()
 }
 
 /// Returns whether `snapshot` created or replaced the table. An expiry may clear a parent's ID.

@@ -46,6 +46,30 @@ pub(crate) struct SnapshotSummary {
     pub is_append: bool,
     /// Whether files that were listed twice were removed. Java subtracts them only once.
     pub has_removed_duplicates: bool,
+    /// Whether the commit only rewrote files, as a compaction does.
+    is_rewrite: bool,
+}
+
+impl SnapshotSummary {
+    /// Returns the most that the commit removed, if its delete files are deletion vectors. Each may
+    /// replace an earlier one, which DuckDB does not count.
+    pub(super) fn estimate_removed_with_vectors(self) -> ContentCounts {
+        let mut removed = self.removed;
+        if removed.0[2].unwrap_or(0) == 0 {
+            removed.0[2] = self.added.0[2];
+        }
+        removed
+    }
+
+    /// Returns whether the snapshot evidently has the rows of its parent, whose summary is `parent`.
+    pub(super) fn keeps_rows(self, parent: Option<Self>) -> bool {
+        let is_zero = |counts: ContentCounts| counts.0.into_iter().flatten().all(|it| it == 0);
+        self.is_rewrite
+            || is_zero(self.added)
+                && is_zero(self.removed)
+                && !self.totals.is_unknown()
+                && parent.is_some_and(|parent| parent.totals == self.totals)
+    }
 }
 
 #[derive(Default, Deserialize)]
@@ -111,6 +135,7 @@ impl From<Document> for SnapshotSummary {
                 document.removed_equality_deletes,
             ]),
             is_append: document.operation == "append",
+            is_rewrite: document.operation == "replace",
             has_removed_duplicates: document.deleted_duplicate_files.0 > Some(0),
         }
     }

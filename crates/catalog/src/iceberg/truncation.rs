@@ -46,7 +46,11 @@ impl ManifestCache {
         let is_below = |added, removed| counts.is_below(parent_counts.apply_change(added, removed));
         let has_only_totals =
             has_totals && summary.added.is_unknown() && summary.removed.is_unknown();
-        let matches_change = !has_only_totals && !is_below(summary.added, summary.removed);
+        let removed = match metadata.format_version {
+            3.. => summary.estimate_removed_with_vectors(),
+            _ => summary.removed,
+        };
+        let matches_change = !has_only_totals && !is_below(summary.added, removed);
         let matches_totals =
             has_totals && !parent_totals.is_unknown() && !is_below(summary.totals, parent_totals);
         Ok(!matches_change && !matches_totals)

@@ -46,9 +46,9 @@ enum Representation {
 }
 
 /// Returns the current version in `content`, the metadata file at `url`.
-pub(crate) fn parse_view(url: &str, content: &[u8]) -> Result<View> {
+pub(crate) fn parse_view(url: &str, content: &[u8], max_bytes: u64) -> Result<View> {
     let Document { format_version, current_version_id, versions, schemas, properties } =
-        parse_document(url, content)?;
+        parse_document(url, content, max_bytes)?;
     if format_version != 1 {
         return Err(create_unsupported_error(url, format!("view format version {format_version}")));
     }

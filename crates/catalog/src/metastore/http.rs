@@ -57,14 +57,23 @@ pub(super) fn create_client(headers: HeaderMap) -> Result<Client> {
 
 /// Returns a response of any status.
 pub(super) async fn send_request(request: RequestBuilder) -> Result<Response> {
+    send_limited_request(request, MAX_RESPONSE_BYTES).await
+}
+
+/// Like [`send_request`], but also fails for a body of over `max_bytes`.
+pub(super) async fn send_limited_request(
+    request: RequestBuilder,
+    max_bytes: usize,
+) -> Result<Response> {
+    let max_bytes = max_bytes.min(MAX_RESPONSE_BYTES);
     let mut response = request.send().await.map_err(convert_error)?;
     let get_header = |name| response.headers().get(name)?.to_str().ok();
     let e_tag = get_header(ETAG).map(String::from);
     let retry_delay = get_header(RETRY_AFTER).and_then(parse_retry_delay).unwrap_or_default();
     let mut body = BytesMut::new();
     while let Some(chunk) = response.chunk().await.map_err(convert_error)? {
-        if body.len() + chunk.len() > MAX_RESPONSE_BYTES {
-            let cause = format!("the response exceeds {MAX_RESPONSE_BYTES} bytes");
+        if body.len() + chunk.len() > max_bytes {
+            let cause = format!("the response exceeds {max_bytes} bytes");
             return Err(create_service_error(ErrorKind::LimitExceeded, cause));
         }
         body.extend_from_slice(&chunk);

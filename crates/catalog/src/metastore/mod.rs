@@ -25,6 +25,9 @@ use crate::iceberg::{ManifestCache, TableMetadata, parse_view};
 use crate::memory::TableCache;
 use crate::shared_lookup::SharedLookup;
 
+/// Limits the lookups of a table whose metadata file is outside the directories of its credentials.
+const MAX_AUTHORIZATION_COUNT: usize = 3;
+
 /// The protocol of one kind of service. Implementations send each request through a [`RetryPolicy`].
 #[async_trait]
 pub(crate) trait Metastore: Send + Sync {
@@ -149,11 +152,12 @@ impl MetastoreBackend {
             Some(json) => json,
             None => self.storage.read(&url).await?,
         };
+        let max_bytes = self.storage.get_max_metadata_bytes();
         let parse = move |json| match kind {
             ObjectKind::Table => Ok(TableState::Iceberg(
-                TableMetadata::parse(&url, json)?.with_table_name(table_name).into(),
+                TableMetadata::parse(&url, json, max_bytes)?.with_table_name(table_name).into(),
             )),
-            ObjectKind::View => Ok(TableState::View(parse_view(&url, &json)?.into())),
+            ObjectKind::View => Ok(TableState::View(parse_view(&url, &json, max_bytes)?.into())),
         };
         let state = self.budget.decode_file(0, std::future::ready(Ok(json)), parse).await?;
         Ok(Some(Version { state, digest, e_tag }))
@@ -174,11 +178,24 @@ impl MetastoreBackend {
 #[async_trait]
 impl Backend for MetastoreBackend {
     async fn pin_table(&self, namespace: &str, name: &str) -> Result<Option<TableState>> {
-        let state = self.pin_version(namespace, name).await?.map(|version| version.state);
-        if let Some(TableState::Iceberg(metadata)) = &state {
-            self.storage.authorize_table(&format!("{namespace}.{name}"), &metadata.url).await?;
+        let table_name = format!("{namespace}.{name}");
+        let mut version = self.pin_version(namespace, name).await?;
+        // A catalog vends by name, which another table may have taken since the lookup.
+        for _ in 0..MAX_AUTHORIZATION_COUNT {
+            let Some(Version { state: TableState::Iceberg(metadata), digest, .. }) =
+                version.clone()
+            else {
+                break;
+            };
+            if self.storage.authorize_table(&table_name, &metadata.url).await? {
+                break;
+            }
+            version = self.pin_version(namespace, name).await?;
+            if version.as_ref().is_some_and(|latest| latest.digest == digest) {
+                break;
+            }
         }
-        Ok(state)
+        Ok(version.map(|version| version.state))
     }
 
     async fn list_namespaces(&self) -> Result<Vec<String>> {

@@ -11,7 +11,7 @@ use serde_json::json;
 use shoal_core::ErrorKind;
 
 use crate::warehouse::{Warehouse, assert_error, plan_splits, run_query};
-use crate::writer::{Entry, NewManifest, TableWriter, create_batch, create_field};
+use crate::writer::{Entry, NewManifest, Summary, TableWriter, create_batch, create_field};
 
 const COLUMNS: [(i32, &str, &str); 2] = [(1, "id", "int"), (2, "city", "string")];
 const SELECT_IDS: &str = "SELECT id FROM t ORDER BY id";
@@ -99,6 +99,57 @@ async fn limit_does_not_count_on_files_that_have_deletes() {
     let deletes = write_positions(&writer, "p", &[(&emptied, 0), (&emptied, 1)]);
     writer.append_files(vec![Entry { referenced_data_file: Some(emptied.path), ..deletes }]);
     assert_eq!(warehouse.run_query("t", "SELECT id FROM t LIMIT 2").await.unwrap(), ["2", "3"]);
+}
+
+/// DuckDB records such deletes under the current spec, with the data file's partition values.
+#[tokio::test]
+async fn positions_apply_to_a_named_file_of_another_spec() {
+    let (warehouse, mut writer) = create_table().await;
+    let create_manifest = |spec_id, entry| NewManifest {
+        spec_id,
+        partition_types: vec![json!("int")],
+        summaries: vec![Summary {
+            contains_null: false,
+            contains_nan: None,
+            bounds: Some((10_i32.to_le_bytes().into(), 10_i32.to_le_bytes().into())),
+        }],
+        entries: vec![Entry { partition: vec![10.into()], ..entry }],
+    };
+    let data_file = write_ids(&writer, "a", 10..14);
+    let bounds = vec![(2_147_483_646, data_file.path.as_bytes().into())];
+    let deletes = write_positions(&writer, "p", &[(&data_file, 2)]);
+    let deletes = Entry { lower_bounds: bounds.clone(), upper_bounds: bounds, ..deletes };
+    for (transform, entry) in [("truncate[10]", data_file.clone()), ("identity", deletes)] {
+        let spec_id = writer.add_spec(&[(1, transform)]);
+        writer.add_manifest(create_manifest(spec_id, entry));
+        writer.commit_snapshot();
+    }
+    assert_eq!(warehouse.run_query("t", SELECT_IDS).await.unwrap(), ["10", "11", "13"]);
+    assert_eq!(warehouse.run_query("t", "SELECT id FROM t WHERE id > 11").await.unwrap(), ["13"]);
+
+    let spec_id = writer.add_spec(&[(1, "identity"), (2, "identity")]);
+    writer.add_manifest(create_manifest(spec_id, write_vector(&data_file, &[0, 2])));
+    writer.commit_snapshot();
+    assert_eq!(warehouse.run_query("t", SELECT_IDS).await.unwrap(), ["11", "13"]);
+}
+
+/// DuckDB does not count the removal of a vector that it replaces.
+#[tokio::test]
+async fn uncounted_replacement_of_a_vector_is_no_truncation() {
+    let (warehouse, mut writer) = create_table().await;
+    writer.document["format-version"] = 3.into();
+    let data_file = write_ids(&writer, "a", 0..3);
+    writer.append_files(vec![data_file.clone()]);
+    writer.append_files(vec![write_vector(&data_file, &[0])]);
+    writer.manifests.pop();
+    writer.append_files(vec![write_vector(&data_file, &[0, 1])]);
+    writer.document["snapshots"][2]["parent-snapshot-id"] = 2.into();
+    writer.document["snapshots"][2]["summary"] = json!({
+        "total-delete-files": "2", "total-position-deletes": "20", "removed-delete-files": "0",
+        "added-delete-files": "1", "added-position-deletes": "10",
+    });
+    writer.commit_document();
+    assert_eq!(warehouse.run_query("t", SELECT_IDS).await.unwrap(), ["2"]);
 }
 
 #[tokio::test]

@@ -76,9 +76,7 @@ impl DecodedDeletes {
             }
         };
         match key_ids {
-            [] => {
-                PositionDeletes::load(context, &spec.table_name, files).await.map(Self::Positions)
-            }
+            [] => PositionDeletes::load(context, spec, files).await.map(Self::Positions),
             _ => EqualityDeletes::load(context, spec, key_ids, files).await.map(Self::Equality),
         }
     }

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::decoded::{DecodedDeletes, SharedDeletes};
-pub use self::file_url::{contains_uuid, get_url_suffix, is_same_data_file};
+pub use self::file_url::{contains_uuid, find_uuid, get_url_suffix, is_same_data_file};
 pub(crate) use self::filter::{DeleteMask, GroupKeys, LiveRows, RowFilter, add_row_filters};
 
 /// A Parquet file of position deletes or equality deletes, or a Puffin file of deletion vectors.

@@ -25,6 +25,8 @@ const BITMAP_OVERHEAD_BYTES: usize = 256;
 pub(crate) struct PositionDeletes {
     /// By the [`get_url_suffix`] of the data file.
     bitmaps: FxHashMap<String, Vec<FilePositions>>,
+    /// See [`ScanSpec::table_directories`].
+    table_directories: Vec<String>,
     pub(super) memory_bytes: usize,
 }
 
@@ -38,13 +40,14 @@ struct FilePositions {
 impl PositionDeletes {
     pub(super) async fn load(
         context: &Arc<ScanContext>,
-        table_name: &str,
+        data_spec: &ScanSpec,
         files: &[DeleteFile],
     ) -> Result<Self> {
         let fields = [("file_path", DataType::Utf8View), ("pos", DataType::Int64)];
         let fields = fields.map(|(name, data_type)| Field::new(name, data_type, false));
-        let spec = ScanSpec::new(table_name, Arc::new(Schema::new(fields.to_vec())));
-        let mut deletes = Self::default();
+        let spec = ScanSpec::new(&data_spec.table_name, Arc::new(Schema::new(fields.to_vec())));
+        let mut deletes =
+            Self { table_directories: data_spec.table_directories.clone(), ..Self::default() };
         read_delete_files(context, spec, files, |index, batch| deletes.add_batch(index, batch))
             .await?;
         Ok(deletes)
@@ -58,7 +61,8 @@ impl PositionDeletes {
     ) -> Result<Vec<&RoaringTreemap>> {
         let mut bitmaps = Vec::new();
         for entry in self.bitmaps.get(&get_url_suffix(url)).into_iter().flatten() {
-            if entry.file_index >= first_file_index && is_same_data_file(&entry.data_file_url, url)?
+            if entry.file_index >= first_file_index
+                && is_same_data_file(&entry.data_file_url, url, &self.table_directories)?
             {
                 bitmaps.push(&entry.bitmap);
             }

@@ -15,7 +15,7 @@ use tokio::sync::OnceCell;
 
 use super::oauth::TokenSource;
 use crate::CatalogOptions;
-use crate::metastore::http::{Response, create_client, send_request};
+use crate::metastore::http::{Response, create_client, send_limited_request};
 use crate::metastore::{RetryPolicy, create_service_error};
 use crate::options::{create_option_error, create_url_error};
 
@@ -34,6 +34,7 @@ pub(super) struct RestClient {
     /// The values of the options `header.<name>`, which errors must not repeat.
     header_values: Vec<String>,
     config: OnceCell<ServerConfig>,
+    max_response_bytes: usize,
     /// For all requests but table lookups.
     pub(super) default_policy: RetryPolicy,
 }
@@ -72,7 +73,12 @@ impl ServerConfig {
 
 impl RestClient {
     /// `url` may have a `warehouse` parameter, which takes precedence.
-    pub(super) fn new(url: &str, options: &CatalogOptions, headers: HeaderMap) -> Result<Self> {
+    pub(super) fn new(
+        url: &str,
+        options: &CatalogOptions,
+        headers: HeaderMap,
+        max_response_bytes: usize,
+    ) -> Result<Self> {
         let mut url = Url::parse(url).map_err(create_url_error)?;
         let has_other_parameter = url.query_pairs().any(|(key, _)| key != "warehouse");
         if has_other_parameter || !url.username().is_empty() || url.password().is_some() {
@@ -94,6 +100,7 @@ impl RestClient {
             header_values,
             warehouse: warehouse.or(options.get_option("warehouse")),
             config: OnceCell::new(),
+            max_response_bytes,
             default_policy: RetryPolicy::without_hedging(),
         })
     }
@@ -145,7 +152,7 @@ impl RestClient {
             if let Some(token) = &token {
                 request = request.bearer_auth(token);
             }
-            Result::<_>::Ok((send_request(request).await?, token))
+            Result::<_>::Ok((send_limited_request(request, self.max_response_bytes).await?, token))
         };
         let retry_delay = Mutex::new(Duration::ZERO);
         let send = || async {

@@ -83,7 +83,12 @@ impl RestCatalog {
         let headers = take_headers(&mut options)?;
         let [storage_credentials, ..] = options.get_options("a REST catalog", OPTION_KEYS)?;
         let catalog = Arc::new(Self {
-            client: RestClient::new(url, &options, headers)?,
+            client: RestClient::new(
+                url,
+                &options,
+                headers,
+                storage.get_max_metadata_bytes() as usize,
+            )?,
             lookup_policy: RetryPolicy::with_hedging(),
         });
         match storage_credentials.as_deref() {

@@ -1,0 +1,89 @@
+//! The commits that another catalog writes beside a table in the Hadoop layout.
+//!
+//! Such a catalog writes the metadata file first, and then commits it in its own database. So the
+//! file alone does not say whether the commit succeeded.
+
+use std::sync::Arc;
+
+use shoal_core::{ErrorKind, Result, TableVersion};
+use tokio::sync::Mutex;
+
+use crate::hadoop::ForeignFiles;
+use crate::iceberg::{CurrentState, ManifestCache, TableMetadata};
+
+/// What a metadata file of another catalog says of its commit.
+#[derive(Clone)]
+pub(crate) struct ForeignCommit {
+    pub url: String,
+    table_id: u64,
+    last_updated_ms: i64,
+    state: CurrentState,
+    manifest_list_url: Option<String>,
+}
+
+impl ForeignCommit {
+    /// Returns whether the commit is later than `published`, and changes what queries read.
+    pub(crate) fn is_unpublished(&self, published: &TableMetadata) -> bool {
+        self.table_id == published.table_id
+            && self.last_updated_ms > published.last_updated_ms
+            && !published.matches_state(&self.state)
+    }
+}
+
+/// Reads the files of each version once.
+pub(crate) struct ForeignCommits {
+    manifests: Arc<ManifestCache>,
+    /// It is locked during a load, which concurrent lookups therefore share.
+    loaded: Mutex<(ForeignFiles, Vec<ForeignCommit>)>,
+}
+
+impl ForeignCommits {
+    pub(crate) fn new(manifests: Arc<ManifestCache>) -> Self {
+        Self { manifests, loaded: Mutex::default() }
+    }
+
+    /// Returns the commits of `files`, earliest first: a later one may have lost the race against it.
+    pub(crate) async fn load_commits(&self, files: &ForeignFiles) -> Result<Vec<ForeignCommit>> {
+        let mut loaded = self.loaded.lock().await;
+        if loaded.0 == *files {
+            return Ok(loaded.1.clone());
+        }
+        let mut commits = Vec::new();
+        for url in &files.urls {
+            let metadata = match self.manifests.load_metadata(None, url).await {
+                Ok(metadata) => metadata,
+                // A file that is incomplete or deleted is not a commit.
+                Err(error) if matches!(error.kind, ErrorKind::Corrupt | ErrorKind::MissingFile) => {
+                    continue;
+                }
+                Err(error) => return Err(error),
+            };
+            let snapshot = metadata.select_snapshot(&TableVersion::Current).ok().flatten();
+            commits.push(ForeignCommit {
+                url: url.clone(),
+                table_id: metadata.table_id,
+                last_updated_ms: metadata.last_updated_ms,
+                state: metadata.get_current_state(),
+                manifest_list_url: snapshot.and_then(|it| it.manifest_list.clone()),
+            });
+        }
+        commits.sort_by_key(|commit| commit.last_updated_ms);
+        // An incomplete file may still be written.
+        if commits.len() == files.urls.len() {
+            *loaded = (files.clone(), commits.clone());
+        }
+        Ok(commits)
+    }
+
+    /// A writer that learns of its commit's failure deletes the manifest list, and leaves the
+    /// metadata file.
+    pub(crate) async fn is_manifest_list_deleted(&self, commit: &ForeignCommit) -> Result<bool> {
+        let Some(url) = &commit.manifest_list_url else { return Ok(false) };
+        Ok(self.manifests.storage.head_optional(url).await?.is_none())
+    }
+
+    /// Omits `commit`, which failed, from later results of [`Self::load_commits`].
+    pub(crate) async fn discard_commit(&self, commit: &ForeignCommit) {
+        self.loaded.lock().await.1.retain(|other| other.url != commit.url);
+    }
+}

@@ -1,0 +1,66 @@
+//! Compares a data file's footer with its entry in a manifest.
+
+use shoal_core::Result;
+
+use crate::error::create_corrupt_error;
+use crate::footer::Footer;
+use crate::projection::Projection;
+use crate::pruning::find_integer_bounds;
+use crate::{ScanContext, Split, get_field_id};
+
+/// Fails if the file of `split` is not the one that the table's metadata describes. Some writers
+/// record a wrong size or a wrong row count, so both must differ.
+pub(crate) async fn check_row_count(
+    context: &ScanContext,
+    split: &Split,
+    footer: &Footer,
+) -> Result<()> {
+    let Some(expected_count) = split.file_row_count.filter(|&it| it != footer.row_count) else {
+        return Ok(());
+    };
+    match Box::pin(context.get_storage(split).head_optional(&split.url)).await? {
+        Some(object) if object.size != split.file_size => {
+            let cause = format!(
+                "it was overwritten: it has {} rows in {} bytes, but its manifest records \
+                 {expected_count} rows in {} bytes",
+                footer.row_count, object.size, split.file_size
+            );
+            Err(create_corrupt_error(&split.url, cause))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Fails if `footer` has values outside the bounds by which the file of `split` is pruned. Wider
+/// bounds in a manifest are valid.
+pub(crate) fn check_column_bounds(
+    split: &Split,
+    footer: &Footer,
+    projection: &Projection,
+) -> Result<()> {
+    for &(field_id, lower, upper) in &split.column_bounds {
+        let column = projection.columns.iter().find(|it| get_field_id(&it.field) == Some(field_id));
+        let Some((column, index)) = column.and_then(|it| Some((it, it.find_unconverted_index()?)))
+        else {
+            continue;
+        };
+        // Some writers record zeros as the bounds of a chunk without values.
+        let has_values = |&row_group_index: &usize| {
+            let row_group = footer.metadata.row_group(row_group_index);
+            let null_count =
+                row_group.column(index).statistics().and_then(|it| it.null_count_opt());
+            null_count != Some(row_group.num_rows() as u64)
+        };
+        let row_groups = footer.list_row_groups(split).filter(has_values);
+        let mut bounds = row_groups.filter_map(|it| find_integer_bounds(footer, it, index));
+        if let Some((min, max)) = bounds.find(|&(min, max)| min < lower || max > upper) {
+            let cause = format!(
+                "it was overwritten, or its manifest is wrong: column \"{}\" has the stored values \
+                 {min} and {max}, but the manifest's bounds are {lower} and {upper}",
+                column.field.name()
+            );
+            return Err(create_corrupt_error(&split.url, cause));
+        }
+    }
+    Ok(())
+}
