@@ -6,7 +6,7 @@
 **Cause.** The common type and the cast were DataFusion's, which match fields by name and fill in NULL. Rows without any common name were already refused.
 
 **Fix.** The common type pairs the fields by position, and the binder converts each, in the session's zone. A row constructor takes the names of the other
-operand. Two rows with different names are `0A000`, at any depth: in PostgreSQL each value keeps its own names, which one Arrow column cannot, and the first
-row's names would label values wrongly. `INTERSECT` and `EXCEPT` return only their left operand's rows, so they match the outermost fields by position.
+operand. A set operation matches the fields of rows by position, at any depth of rows, and has the names of its first operand, as it has for columns. In PostgreSQL
+each value keeps its own names, which one Arrow column cannot; `docs/sql.md` lists the difference. Any other combination of different names is `0A000`.
 
 **Test.** `tests/sql/rows.slt`, and `tests/sql/extensions/conversions.slt` for the refusals.

@@ -8,4 +8,8 @@
 
 **Test.** "A subscript of an aggregate" in `tests/sql/regressions.slt`.
 
+**A regression, found by another tester (a model).** `[2]` then kept the whole group, and failed with `53200` where the release answered. A constant subscript
+up to 1,000 without `DISTINCT` is now an aggregate that keeps that many rows, in any order (`kernels/nth_element.rs`). `tests/sql/array_elements.slt` and
+`python/tests/test_relational_rewrites.py` show it.
+
 **Cost.** For any other subscript, one group must fit in memory, as for `array_agg`.

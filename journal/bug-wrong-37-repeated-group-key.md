@@ -7,7 +7,9 @@ of `regr_count` for an empty frame.
 
 **Fix.** The binder removes repeated keys first, and gives 0 for that frame.
 
-**Still open.** In `ROLLUP (code, code::varchar)`, a cast that changes nothing is dropped and the keys count as one, so a subtotal shows the second.
-Keys are told apart before types are known, and marking every cast would break its other uses, as in `grouping`.
+**Keys that bind to one expression.** In `ROLLUP (code, code::varchar)`, or with `n % $1` and `n % $2` of equal values, the keys counted as one, so a subtotal
+showed the second. `syntax/similar_keys.rs` hands the binder each computed key with the earlier keys of the same columns, and the binder marks it only if they
+turn out equal. A first version marked keys by their syntax, and missed `n % 2` beside `mod(n, 2)`. The comparison with PostgreSQL also showed that
+`round(a / b)` was refused as a key of grouping sets, because a late rewrite renamed it.
 
-**Test.** "A repeated group key" and the next record in `tests/sql/regressions.slt`. `test_rollup_tells_a_key_from_its_cast` is expected to fail.
+**Test.** "A repeated group key" and the next record in `tests/sql/regressions.slt`, `tests/sql/repeated_keys.slt` and `python/tests/test_relational_rewrites.py`.

@@ -29,5 +29,5 @@ PostgreSQL gives `SELECT random(), random() … ORDER BY 1` two equal columns, a
 (`ON a.id + floor(random() * 10) = b.id`) became a nested loop and timed out on 100,000 rows. The calls of such a key are now projected on the input
 that the key reads, which is the release's meaning and again a hash join. `python/tests/test_salted_joins.py` shows it, and `docs/sql.md` states the difference.
 
-**Still open.** In `WHERE`, the key is found only if the comma join is the last operator of `FROM`. If a lateral function or another join follows it, the condition is
-evaluated for each pair, as in PostgreSQL, and large inputs time out (`test_comma_join_before_a_lateral_function_has_a_key`). Moving the condition below those operators was not tried.
+At first the key was found in `WHERE` only if the comma join was the last operator of `FROM`. It is now also found below a lateral function, an inner join and a left join.
+A volatile key was also refused inside a select item whose alias was the name of another key (`tests/sql/repeated_keys.slt`).

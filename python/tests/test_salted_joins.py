@@ -30,6 +30,8 @@ def connection(binary_directory, tmp_path_factory):
         f"db.a JOIN db.b ON (b.id, b.id * 0) = ({KEY}, a.id * 0)",
         f"db.a, db.b WHERE {KEY} = b.id AND random() < 2",
         f"db.a, db.b c, db.b WHERE {KEY} = b.id AND c.id = b.id",
+        f"db.a, db.b, unnest(ARRAY[a.id]) e WHERE {KEY} = b.id",
+        f"db.a CROSS JOIN db.b LEFT JOIN db.b c ON c.id = b.id WHERE {KEY} = b.id",
         "db.a, generate_series(a.id, a.id) g, db.b WHERE g + floor(random() * 10)::bigint = b.id",
         "db.a JOIN (SELECT id FROM db.b WHERE EXISTS (SELECT 1 FROM db.b c WHERE c.id = b.id)) b"
         f" ON {KEY} = b.id",
@@ -49,10 +51,3 @@ def test_condition_on_a_lateral_item_is_evaluated_for_each_pair(connection):
     (match_count,) = connection.execute(f"SELECT count(DISTINCT a.id) FROM {source}").fetchone()
     # A row has a match with a probability of 1 - 0.9 ** 10, which is 0.65.
     assert 0.6 < match_count / ROW_COUNT < 0.7
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-4: evaluated for each pair")
-def test_comma_join_before_a_lateral_function_has_a_key(connection):
-    source = "generate_series(1, 200) a (id), generate_series(1, 210) b (id), unnest(ARRAY[a.id]) e"
-    sql = f"SELECT count(DISTINCT a.id) FROM {source} WHERE {KEY} = b.id"
-    assert connection.execute(sql).fetchall() == [(200,)]

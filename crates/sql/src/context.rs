@@ -31,6 +31,7 @@ static SHARED_STATE: LazyLock<SessionState> = LazyLock::new(|| {
     builder.scalar_functions().get_or_insert_default().extend(kernels::create_functions());
     let aggregates = builder.aggregate_functions().get_or_insert_default();
     aggregates.push(workarounds::string_agg::create_function());
+    aggregates.push(kernels::nth_element::create_function());
     aggregates.iter_mut().for_each(add_overflow_check);
     aggregates.extend(aggregates.iter().filter_map(find_moving_variant).collect_vec());
     builder.window_functions().get_or_insert_default().push(kernels::window::create_function());

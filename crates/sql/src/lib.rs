@@ -11,6 +11,7 @@ mod context;
 mod cross_joins;
 mod dimensions;
 mod error;
+mod full_joins;
 mod interval_fields;
 mod kernels;
 pub mod names;

@@ -19,8 +19,7 @@ use crate::dimensions::check_dimensions;
 use crate::kernels::json::binary::JSONB;
 use crate::pinning::pin_tables;
 use crate::provider::QueryContext;
-use crate::syntax::materialize_view_readers;
-use crate::syntax::reorder_clauses;
+use crate::syntax::{get_field_name, materialize_view_readers, reorder_clauses};
 use crate::tables::TableSources;
 use crate::timeout::run_with_timeout;
 use crate::unnesting::unnest_subqueries;
@@ -184,9 +183,10 @@ async fn run_with_limits<T, F: Future<Output = Result<T>>>(
 }
 
 fn rename_columns(query: &Query, schema: &Schema) -> SchemaRef {
-    let fields = schema.fields().iter().map(|field| match query.0.column_names.get(field.name()) {
-        Some(name) => Arc::new(field.as_ref().clone().with_name(name)),
-        None => Arc::clone(field),
+    let fields = schema.fields().iter().map(|field| {
+        let name = query.0.column_names.get(field.name());
+        let name = name.map_or_else(|| get_field_name(field.name()), String::as_str);
+        field.as_ref().clone().with_name(name)
     });
     Arc::new(Schema::new(fields.collect_vec()))
 }

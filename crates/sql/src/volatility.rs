@@ -144,10 +144,11 @@ impl Projector<'_> {
         let mut input = Arc::unwrap_or_clone(filter.input);
         let mut conditions = split_conjunction_owned(filter.predicate);
         for operands in conditions.iter_mut().filter_map(get_volatile_equality) {
-            if has_cross_join_between(&input, [operands[0], operands[1]]) {
+            let originals = [operands[0].clone(), operands[1].clone()];
+            if has_cross_join_between(&input, originals.each_ref()) {
                 for operand in operands {
                     let (key, calls) = self.extract_key_calls(operand, &[input.schema()])?;
-                    input = append_to_from_item(input, operand, calls)?;
+                    input = append_to_from_item(input, originals.each_ref(), operand, calls)?;
                     *operand = key;
                 }
             }
@@ -309,29 +310,34 @@ fn is_cross_join(join: &Join) -> bool {
     join.join_type == JoinType::Inner && join.on.is_empty() && join.filter.is_none()
 }
 
-/// Returns whether [`is_join_between`] is true of one of the cross joins at the root of `plan`.
+/// Returns whether [`is_join_between`] is true of a cross join among the joins at the root of `plan`,
+/// whose rows no later join pads.
 fn has_cross_join_between(plan: &LogicalPlan, operands: [&Expr; 2]) -> bool {
-    matches!(plan, LogicalPlan::Join(join) if is_cross_join(join)
-        && (is_join_between(join, operands)
-            || has_cross_join_between(&join.left, operands)
-            || has_cross_join_between(&join.right, operands)))
+    let LogicalPlan::Join(join) = plan else { return false };
+    is_cross_join(join) && is_join_between(join, operands)
+        || matches!(join.join_type, JoinType::Inner | JoinType::Left)
+            && has_cross_join_between(&join.left, operands)
+        || join.join_type == JoinType::Inner
+            && !is_lateral(join)
+            && has_cross_join_between(&join.right, operands)
 }
 
-/// Appends `calls` to the lowest input of the cross joins at the root of `plan` that has all columns
-/// of `key`, so that the joins can still be reordered.
+/// Appends `calls` below the cross join between `operands`, to the lowest input of the cross joins
+/// that has all columns of `key`, so that the joins can still be reordered.
 fn append_to_from_item(
     plan: LogicalPlan,
+    operands: [&Expr; 2],
     key: &Expr,
     calls: Vec<(String, Expr)>,
 ) -> Result<LogicalPlan> {
+    let is_above_target = has_cross_join_between(&plan, operands);
     match plan {
         LogicalPlan::Join(mut join)
-            if is_cross_join(&join)
-                && !is_lateral(&join)
+            if (is_above_target || is_cross_join(&join) && !is_lateral(&join))
                 && (reads_only(key, &join.left) || reads_only(key, &join.right)) =>
         {
             let input = if reads_only(key, &join.left) { &mut join.left } else { &mut join.right };
-            *input = Arc::new(append_to_from_item(input.as_ref().clone(), key, calls)?);
+            *input = Arc::new(append_to_from_item(input.as_ref().clone(), operands, key, calls)?);
             LogicalPlan::Join(join).recompute_schema()
         }
         _ => append_calls(plan, calls),

@@ -1,7 +1,7 @@
 //! The markers that stand for a clause or a name, whose arguments are not plain operands.
 
 use datafusion::common::{DFSchema, Result};
-use datafusion::logical_expr::{Expr, lit};
+use datafusion::logical_expr::{Expr, ident, lit};
 use shoal_core::ErrorKind;
 
 use super::types::Operand;
@@ -11,14 +11,19 @@ use crate::kernels::IDENTITY;
 use crate::volatility::attach_number;
 
 pub(super) const CLAUSE_MARKERS: &[&str] = &[
+    markers::DISTINCT_KEY,
     markers::EXPANDED_ROW,
     markers::FIRST,
     markers::FRAME,
     markers::HYPOTHETICAL_RANK,
     markers::KEY,
+    markers::LATERAL_ROW,
     markers::MERGED,
     markers::MODE,
     markers::NAMED,
+    markers::OUTPUT_COLUMN,
+    markers::OWN_COLUMN,
+    markers::QUALIFIED_COLUMN,
     markers::ROW,
     markers::ROW_COMPARISON,
     markers::ROW_SUBQUERY,
@@ -34,6 +39,20 @@ impl Binder {
         schema: &DFSchema,
     ) -> Result<Expr> {
         match (name, &arguments[..]) {
+            (markers::DISTINCT_KEY, [value, number, others @ ..]) => {
+                let form = names::create_key_form(value, schema);
+                // The name of a key omits the casts of its parameters.
+                let is_same = |other: &Expr| {
+                    names::create_key_form(other, schema) == form
+                        || other.schema_name().to_string() == value.schema_name().to_string()
+                };
+                if others.iter().any(is_same) {
+                    // Text differs from the numbers that the syntax tree gives its own keys.
+                    let number = lit(number.to_string());
+                    return self.bind_clause(markers::KEY, vec![value.clone(), number], schema);
+                }
+                Ok(value.clone())
+            }
             (markers::EXPANDED_ROW, _) => names::bind_expanded_row(arguments, schema),
             (markers::FIRST, [value, _]) => Ok(value.clone()),
             (markers::FRAME, [call, frame @ ..]) if let Ok(frame) = frame.try_into() => {
@@ -46,11 +65,32 @@ impl Binder {
                 let value = Operand::new(value.clone(), schema)?;
                 IDENTITY.call([value.expr, number.clone()], &value.data_type)
             }
+            (markers::LATERAL_ROW, [source, relation, may_be_padded, column @ ..]) => {
+                let (names, may_be_padded) =
+                    ([source, relation].map(get_text), *may_be_padded == lit(true));
+                self.bind_lateral_row(names, may_be_padded, column.first())
+            }
             (markers::MERGED, [column]) => Ok(joins::prefer_merged_column(column, schema)),
             (markers::MODE, [values, direction]) => {
                 super::aggregates::bind_mode(values.clone(), direction.clone(), schema)
             }
             (markers::NAMED, [value]) => self.complete_name(value.clone(), schema),
+            (markers::NAMED, [value, number]) => {
+                let value = self.complete_name(value.clone(), schema)?;
+                let name = format!("{}#{}", value.schema_name(), number.schema_name());
+                Ok(value.alias(name))
+            }
+            (markers::OUTPUT_COLUMN, [position]) => names::find_output_column(position, schema),
+            (markers::OWN_COLUMN, [Expr::OuterReferenceColumn(_, column)])
+                if schema.has_column_with_unqualified_name(&column.name) =>
+            {
+                Ok(ident(&column.name))
+            }
+            (markers::OWN_COLUMN, [column]) => Ok(column.clone()),
+            (markers::QUALIFIED_COLUMN, [source, namespace, name, column]) => {
+                let outer = self.find_outer_column([source, namespace, name].map(get_text));
+                Ok(outer.unwrap_or_else(|| column.clone()))
+            }
             (markers::ROW, [relation, may_be_padded, column @ ..]) => {
                 let may_be_padded = *may_be_padded == lit(true);
                 names::bind_whole_row(get_text(relation), may_be_padded, column.first(), schema)

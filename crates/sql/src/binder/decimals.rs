@@ -2,6 +2,8 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use std::mem;
+
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Result, ScalarValue};
@@ -18,6 +20,7 @@ use super::types::{
 use crate::error::wrap_error;
 use crate::kernels::decimal::{self, Operation};
 use crate::kernels::numeric::{self, get_scale};
+use crate::unnesting::plans::rebuild_aggregate;
 
 impl Binder {
     /// DataFusion's decimal operators detect overflow, but truncate a quotient after four extra
@@ -196,15 +199,30 @@ pub(super) fn is_wide_literal(expr: &Expr) -> bool {
 /// query at once converts it to text. This runs on the finished plan, because `round(a / b)` must
 /// first be matched with `GROUP BY a / b`.
 pub(crate) fn adapt_inexact_results(plan: LogicalPlan) -> Result<LogicalPlan> {
-    plan.transform_up_with_subqueries(|plan| {
+    plan.transform_up_with_subqueries(|mut plan| {
+        // The keys of grouping sets can keep their names only in a projection.
+        let mut has_new_keys = false;
+        if let LogicalPlan::Aggregate(aggregate) = &mut plan
+            && let [sets @ Expr::GroupingSet(_)] = &mut aggregate.group_expr[..]
+        {
+            let adapted = mem::take(sets).transform_up(adapt_operand)?;
+            (*sets, has_new_keys) = (adapted.data, adapted.transformed);
+        }
         let names = NamePreserver::new(&plan);
-        plan.map_expressions(|expr| {
+        let plan = plan.map_expressions(|expr| {
             if !expr.exists(|node| Ok(has_underflow_policy(node)))? {
                 return Ok(Transformed::no(expr));
             }
             let name = names.save(&expr);
             Ok(expr.transform_up(adapt_operand)?.update_data(|expr| name.restore(expr)))
-        })
+        })?;
+        match plan.data {
+            LogicalPlan::Aggregate(aggregate) if has_new_keys => {
+                let input = aggregate.input.as_ref().clone();
+                rebuild_aggregate(aggregate, input, &[]).map(Transformed::yes)
+            }
+            _ => Ok(plan),
+        }
     })
     .data()
 }

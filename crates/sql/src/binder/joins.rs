@@ -5,6 +5,7 @@
 //! merged column is projected in front, under a qualifier that sorts first, and is listed among the
 //! join's keys while names are resolved. DataFusion then prefers it and hides the others from `*`.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
@@ -76,7 +77,21 @@ impl Binder {
         }
         exprs.extend(columns.into_iter().map(Expr::Column));
         let projection = Projection::try_new(exprs, Arc::new(LogicalPlan::Join(join)))?;
+        self.lock_marked_schemas().insert(qualifier.to_owned(), Arc::clone(&projection.schema));
         declare_copies(projection).map(LogicalPlan::Projection)
+    }
+
+    /// Returns the merged columns of the joins that have the aliases `markers`. A later one hides an
+    /// earlier one of the same name.
+    pub(super) fn collect_merged_columns<'a>(
+        &self,
+        markers: impl DoubleEndedIterator<Item = &'a str>,
+    ) -> Result<DFSchema> {
+        let schemas = self.lock_marked_schemas();
+        let fields = markers.rev().filter_map(|it| schemas.get(it)).flat_map(|it| it.iter());
+        let fields = fields.filter(|it| is_merged(&Column::from(*it))).unique_by(|it| it.1.name());
+        let fields = fields.map(|(qualifier, field)| (qualifier.cloned(), Arc::clone(field)));
+        DFSchema::new_with_metadata(fields.collect(), HashMap::new())
     }
 
     /// Converts the keys of `USING`, `NATURAL`, `INTERSECT` and `EXCEPT` as `=` would. At this

@@ -48,7 +48,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::tree_node::TreeNode;
-use datafusion::common::{DFSchema, DataFusionError, Result, ScalarValue};
+use datafusion::common::{DFSchema, DFSchemaRef, DataFusionError, Result, ScalarValue};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::planner::{
     ExprPlanner, PlannerResult, RawAggregateExpr, RawBinaryExpr, RawFieldAccessExpr, RawScalarExpr,
@@ -87,7 +87,7 @@ pub(crate) mod markers {
     pub(crate) const ARRAY: &str = "$array";
     /// `(start, stop[, step])`: `generate_series` as an array.
     pub(crate) const SERIES: &str = "$series";
-    /// `(expression)`: the same, with a name that no different expression has.
+    /// `(expression[, number])`: the same, with a name that no different expression or number has.
     pub(crate) const NAMED: &str = "$named";
     /// `(value)`: unary minus.
     pub(crate) const NEGATE: &str = "$negate";
@@ -124,10 +124,31 @@ pub(crate) mod markers {
     pub(crate) const FRAME: &str = "$frame";
     /// `(value, number)`: a grouping key that differs from every other with the same value.
     pub(crate) const KEY: &str = "$key";
+    /// `(value, number, other keys…)`: a [`KEY`] if `value` binds to one of the other keys, or else `value`.
+    pub(crate) const DISTINCT_KEY: &str = "$distinct_key";
+    /// `(position)`: that column of the select list, in `DISTINCT ON`.
+    pub(crate) const OUTPUT_COLUMN: &str = "$output_column";
+    /// `(column)`: a name that means no outer column if any column of this query has it.
+    pub(crate) const OWN_COLUMN: &str = "$own_column";
+    /// The alias of a derived table that sees the merged columns of the [`USING`] joins that it lists.
+    pub(crate) const MERGED_SCOPE: &str = "$merged_scope";
     /// `(column)`: the merged column of a join that copies it or, if there is none, itself.
     pub(crate) const MERGED: &str = "$merged";
     /// `(name, whether an outer join may pad it[, column of that name])`: a `FROM` item's row.
     pub(crate) const ROW: &str = "$row";
+    /// `(source, arguments of ROW…)`: the row of an earlier `FROM` item, in a lateral function.
+    pub(crate) const LATERAL_ROW: &str = "$lateral_row";
+    /// `(source, namespace, name, column)`: the column `name` of an outer table, or else `column` if the
+    /// namespace is in `search_path`.
+    pub(crate) const QUALIFIED_COLUMN: &str = "$qualified_column";
+    /// Starts the alias of the parentheses around the `FROM` item that is the `source` of those two.
+    pub(crate) const ROW_SOURCE: &str = "$row_source#";
+    /// The alias of the parentheses around a `FROM` list that has a scope of its own.
+    pub(crate) const LATERAL_SCOPE: &str = "$lateral_scope";
+    /// Starts the name of a select item that only `ORDER BY` or `DISTINCT ON` reads.
+    pub(crate) const HIDDEN_PREFIX: &str = "$hidden#";
+    /// The alias of a derived table that loses those items.
+    pub(crate) const REMOVE_HIDDEN: &str = "$remove_hidden";
     /// `(value or table.*…)`: a row constructor.
     pub(crate) const EXPANDED_ROW: &str = "$expanded_row";
     /// Starts the name of a `FROM` item's column that is NULL only where an outer join padded it.
@@ -187,6 +208,8 @@ pub(crate) struct Binder {
     is_in_catalog_query: bool,
     /// The names of the partition columns of the Parquet directories so far.
     partition_columns: Mutex<HashSet<String>>,
+    /// The schema of each [`markers::ROW_SOURCE`] and [`markers::USING`] so far, by its alias.
+    marked_schemas: Mutex<HashMap<String, DFSchemaRef>>,
     /// The number of operands of a recursive `UNION` that are being bound.
     recursive_term_depth: AtomicUsize,
 }
@@ -244,6 +267,7 @@ impl Binder {
             has_deferred_error: AtomicBool::default(),
             is_in_catalog_query: false,
             partition_columns: Mutex::default(),
+            marked_schemas: Mutex::default(),
             recursive_term_depth: AtomicUsize::default(),
         })
     }

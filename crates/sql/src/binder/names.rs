@@ -1,17 +1,22 @@
 //! Whole-row references, and the names by which DataFusion tells expressions apart.
 
+use std::collections::HashMap;
 use std::mem;
+use std::sync::{Arc, MutexGuard};
 
-use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Column, DFSchema, Result};
+use arrow::datatypes::FieldRef;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{Column, DFSchema, DFSchemaRef, Result, TableReference};
 use datafusion::logical_expr::{Cast, Expr, TryCast, ident, lit, when};
 use itertools::Itertools;
 use shoal_core::ErrorKind;
 
+use super::joins::qualify_merged_columns;
 use super::unnest::separate_levels;
 use super::{Binder, call_builtin, markers};
 use crate::error::wrap_error;
-use crate::unnesting::plans::{get_subquery, grow_stack};
+use crate::kernels::IDENTITY;
+use crate::unnesting::plans::{evaluate_integer, get_subquery, grow_stack};
 
 impl Binder {
     /// Gives an alias to each of `exprs` that has the name of a different, earlier expression.
@@ -38,6 +43,46 @@ impl Binder {
             namesakes.len() - 1
         });
         (name, index)
+    }
+
+    /// Binds [`markers::LATERAL_ROW`]. DataFusion does not show the binder the preceding `FROM` items.
+    pub(super) fn bind_lateral_row(
+        &self,
+        [source, relation]: [&str; 2],
+        may_be_padded: bool,
+        column: Option<&Expr>,
+    ) -> Result<Expr> {
+        let schema = self.lock_marked_schemas().get(source).cloned();
+        let schema = schema.unwrap_or_else(|| Arc::new(DFSchema::empty()));
+        let convert_column = |node: Expr| {
+            Ok(match node.try_as_col().and_then(|it| schema.qualified_field_from_column(it).ok()) {
+                Some(column) => Transformed::yes(create_outer_reference(column)),
+                None => Transformed::no(node),
+            })
+        };
+        match column {
+            Some(column) if schema.has_column_with_unqualified_name(relation) => Ok(column.clone()),
+            _ => bind_whole_row(relation, may_be_padded, column, &schema)?
+                .transform_up(convert_column)
+                .data(),
+        }
+    }
+
+    /// Binds [`markers::QUALIFIED_COLUMN`]. Returns `None` if the name keeps DataFusion's meaning.
+    pub(super) fn find_outer_column(&self, [source, namespace, name]: [&str; 3]) -> Option<Expr> {
+        if self.session.get_search_path().iter().any(|it| it == namespace) {
+            return None;
+        }
+        let schemas = self.lock_marked_schemas();
+        schemas
+            .get(source)?
+            .qualified_field_with_unqualified_name(name)
+            .ok()
+            .map(create_outer_reference)
+    }
+
+    pub(super) fn lock_marked_schemas(&self) -> MutexGuard<'_, HashMap<String, DFSchemaRef>> {
+        self.marked_schemas.lock().expect("no holder of the lock panics")
     }
 
     /// Adds the parentheses and the subqueries that the names of `expr` and its operands omit.
@@ -77,6 +122,10 @@ impl Binder {
     }
 }
 
+fn create_outer_reference((qualifier, field): (Option<&TableReference>, &FieldRef)) -> Expr {
+    Expr::OuterReferenceColumn(Arc::clone(field), Column::from((qualifier, field)))
+}
+
 /// Returns whether the name of `expr` starts or ends with that of an operand.
 fn is_operation(expr: &Expr) -> bool {
     matches!(
@@ -104,6 +153,29 @@ fn skip_casts(expr: &Expr) -> &Expr {
         Expr::Cast(Cast { expr, .. }) | Expr::TryCast(TryCast { expr, .. }) => skip_casts(expr),
         _ => expr,
     }
+}
+
+/// Returns the grouping key `expr` without its aliases, and without the markers of its operands.
+pub(super) fn create_key_form(expr: &Expr, schema: &DFSchema) -> Option<Expr> {
+    let expr = qualify_merged_columns(expr.clone(), schema).ok()?;
+    let remove_marker = |node: Expr| {
+        Ok(match node {
+            Expr::Alias(alias) => Transformed::yes(*alias.expr),
+            Expr::ScalarFunction(mut call) if IDENTITY.is_called_by(&node) => {
+                Transformed::yes(call.args.swap_remove(0))
+            }
+            _ => Transformed::no(node),
+        })
+    };
+    expr.transform_up(remove_marker).data().ok()
+}
+
+/// Returns the column at `position`, from 1, of `schema`, which starts with the select list.
+pub(super) fn find_output_column(position: &Expr, schema: &DFSchema) -> Result<Expr> {
+    let index = evaluate_integer(position).and_then(|it| usize::try_from(it).ok()?.checked_sub(1));
+    index.and_then(|index| schema.iter().nth(index)).map(Expr::from).ok_or_else(|| {
+        wrap_error(ErrorKind::InvalidQuery, "a DISTINCT ON position is not in the select list")
+    })
 }
 
 /// Returns the input column `name`, or else `column` if it belongs to an outer query. A name that is
@@ -176,6 +248,10 @@ fn list_row_columns(relation: &str, schema: &DFSchema) -> Result<(Option<Column>
         let message =
             format!("{relation:?} is not an item with columns in the FROM of this SELECT");
         return Err(wrap_error(ErrorKind::UndefinedTable, message));
+    }
+    if !columns.iter().map(|column| &column.relation).all_equal() {
+        let message = format!("the row {relation:?} is ambiguous; give its table an alias");
+        return Err(wrap_error(ErrorKind::InvalidQuery, message));
     }
     Ok((presence, columns))
 }

@@ -9,7 +9,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::catalog::TableProvider;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, Result, ScalarValue, TableReference, UnnestOptions};
+use datafusion::common::{
+    DFSchema, Result, ScalarValue, TableReference, UnnestOptions, internal_err,
+};
 use datafusion::datasource::{ViewTable, provider_as_source};
 use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::planner::{
@@ -35,10 +37,11 @@ use super::{Binder, create_signature_error, evaluate_constant, markers, raise_de
 use crate::error::wrap_error;
 use crate::kernels::IDENTITY;
 use crate::kernels::calendar::NANOS_PER_MICRO;
-use crate::syntax::{get_alias, is_natural_join, take_using_alias};
+use crate::syntax::{get_alias, is_natural_join, make_names_unique, take_using_alias};
 use crate::tables::VersionClause;
 use crate::timeout::check_deadline;
 use crate::unnesting::has_subquery;
+use crate::unnesting::plans::grow_stack;
 
 impl RelationPlanner for Binder {
     fn plan_relation(
@@ -60,11 +63,13 @@ impl RelationPlanner for Binder {
                         lateral,
                         sample,
                     })?;
-                    self.bind_unions(plan)?.data
+                    Arc::unwrap_or_clone(number_repeated_names(
+                        self.bind_unions(plan)?.data.into(),
+                    )?)
                 }
             }
             TableFactor::Derived { subquery, alias: Some(alias), lateral, sample }
-                if [markers::RECURSIVE_TERM, markers::RESTORE_ALIASES]
+                if [markers::RECURSIVE_TERM, markers::REMOVE_HIDDEN, markers::RESTORE_ALIASES]
                     .contains(&alias.name.value.as_str()) =>
             {
                 let relation = TableFactor::Derived { subquery, alias: None, lateral, sample };
@@ -73,6 +78,8 @@ impl RelationPlanner for Binder {
                     let plan = context.plan(relation);
                     self.recursive_term_depth.fetch_sub(1, Relaxed);
                     normalize_recursive_term(plan?)?
+                } else if alias.name.value == markers::REMOVE_HIDDEN {
+                    remove_hidden_columns(context.plan(relation)?)?
                 } else {
                     restore_aliases(context.plan(relation)?)?
                 }
@@ -84,6 +91,12 @@ impl RelationPlanner for Binder {
                 let relation = TableFactor::Derived { subquery, alias: None, lateral, sample };
                 context.plan(relation).inspect(|plan| self.record_json_cte(name, plan))?
             }
+            TableFactor::Derived { subquery, alias: Some(alias), .. }
+                if alias.name.value == markers::MERGED_SCOPE =>
+            {
+                let joins = alias.columns.iter().map(|join| join.name.value.as_str());
+                plan_in_scope(subquery, &self.collect_merged_columns(joins)?, context)?
+            }
             TableFactor::NestedJoin { mut table_with_joins, alias: Some(alias) }
                 if alias.name.value.starts_with(markers::USING) =>
             {
@@ -92,6 +105,19 @@ impl RelationPlanner for Binder {
                 let join =
                     context.plan(TableFactor::NestedJoin { table_with_joins, alias: None })?;
                 self.merge_join_keys(join, &alias.name.value, is_natural, key_alias)?
+            }
+            TableFactor::NestedJoin { table_with_joins, alias: Some(alias) }
+                if alias.name.value == markers::LATERAL_SCOPE =>
+            {
+                plan_lateral_scope(table_with_joins.relation, context)?
+            }
+            TableFactor::NestedJoin { table_with_joins, alias: Some(alias) }
+                if alias.name.value.starts_with(markers::ROW_SOURCE) =>
+            {
+                let plan =
+                    context.plan(TableFactor::NestedJoin { table_with_joins, alias: None })?;
+                self.lock_marked_schemas().insert(alias.name.value, Arc::clone(plan.schema()));
+                plan
             }
             TableFactor::NestedJoin { table_with_joins, alias: Some(alias) } => {
                 let join =
@@ -139,14 +165,16 @@ impl Binder {
         mut alias: ast::TableAlias,
         context: &dyn RelationPlannerContext,
     ) -> RelationPlanning {
-        self.record_json_columns(&plan, Some(&alias), context);
-        if !alias.columns.is_empty() {
-            let fields = plan.schema().fields().iter().skip(alias.columns.len());
-            let names = fields.map(|field| ast::Ident::with_quote('"', field.name()));
-            alias
-                .columns
-                .extend(names.map(|name| ast::TableAliasColumnDef { name, data_type: None }));
+        let names = alias.columns.iter().map(|column| context.normalize_ident(column.name.clone()));
+        let fields = plan.schema().fields().iter().skip(alias.columns.len());
+        let mut names = names.chain(fields.map(|field| field.name().clone())).collect_vec();
+        // DataFusion would rename the second `id` to `id:1`, which clients would see.
+        if make_names_unique(&mut names) || !alias.columns.is_empty() {
+            let names = names.into_iter().map(|name| ast::Ident::with_quote('"', name));
+            alias.columns =
+                names.map(|name| ast::TableAliasColumnDef { name, data_type: None }).collect();
         }
+        self.record_json_columns(&plan, Some(&alias), context);
         RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, Some(alias))))
     }
 
@@ -201,7 +229,12 @@ impl Binder {
             | LogicalPlan::Join(_) => plan
                 .map_children(|input| self.bind_unions(input))?
                 .transform_data(|plan| match plan {
-                    LogicalPlan::Union(union) => {
+                    LogicalPlan::Union(mut union) => {
+                        union.inputs[0] = number_repeated_names(Arc::clone(&union.inputs[0]))?;
+                        let left = Arc::clone(union.inputs[0].schema());
+                        for input in &mut union.inputs[1..] {
+                            *input = remove_conflicting_names(Arc::clone(input), &left)?;
+                        }
                         let union =
                             Union::try_new_with_loose_types(self.unify_inputs(union.inputs)?)?;
                         Ok(Transformed::yes(LogicalPlan::Union(union)))
@@ -441,6 +474,55 @@ fn normalize_recursive_term(plan: LogicalPlan) -> Result<LogicalPlan> {
     LogicalPlanBuilder::from(plan).project(columns)?.build()
 }
 
+/// Plans `subquery` as if the innermost query around it had the columns of `scope`.
+fn plan_in_scope(
+    subquery: Box<ast::Query>,
+    scope: &DFSchema,
+    context: &mut dyn RelationPlannerContext,
+) -> Result<LogicalPlan> {
+    let test = ast::Expr::Exists { subquery, negated: false };
+    match grow_stack(|| context.sql_expr_to_logical_expr(test, scope))? {
+        Expr::Exists(test) => Ok(Arc::unwrap_or_clone(test.subquery.subquery)),
+        _ => internal_err!("EXISTS was planned as another expression"),
+    }
+}
+
+/// Plans the query of `derived_table`, which has the form that `syntax::lateral_scopes` creates, as a
+/// subquery of no columns. Returns the plan of the original `FROM` list.
+fn plan_lateral_scope(
+    derived_table: TableFactor,
+    context: &mut dyn RelationPlannerContext,
+) -> Result<LogicalPlan> {
+    if let TableFactor::Derived { subquery, .. } = derived_table
+        && let LogicalPlan::Projection(outer) =
+            plan_in_scope(subquery, &DFSchema::empty(), context)?
+        && let LogicalPlan::Join(join) = &*outer.input
+        && let LogicalPlan::Projection(inner) = &*join.right
+    {
+        return Ok(inner.input.as_ref().clone());
+    }
+    internal_err!("the scope of a lateral item has an unexpected plan")
+}
+
+/// A set operation would rename the second `id` of `plan` to `id_1` or `id:1`, which clients would see.
+fn number_repeated_names(plan: Arc<LogicalPlan>) -> Result<Arc<LogicalPlan>> {
+    let mut names = plan.schema().fields().iter().map(|field| field.name().clone()).collect_vec();
+    if !make_names_unique(&mut names) {
+        return Ok(plan);
+    }
+    let exprs = list_columns(&plan).into_iter().zip(names).enumerate();
+    let exprs =
+        exprs.map(|(index, (it, name))| find_untyped_item(&plan, index).unwrap_or(it).alias(name));
+    let exprs = exprs.collect_vec();
+    LogicalPlanBuilder::from(plan).project(exprs)?.build().map(Arc::new)
+}
+
+fn remove_hidden_columns(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let mut columns = plan.schema().columns();
+    columns.retain(|column| !column.name.starts_with(markers::HIDDEN_PREFIX));
+    LogicalPlanBuilder::from(plan).project(columns.into_iter().map(Expr::Column))?.build()
+}
+
 fn restore_aliases(plan: LogicalPlan) -> Result<LogicalPlan> {
     let columns = plan.schema().columns().into_iter().map(|column| {
         match column.name.strip_suffix(markers::ALIAS_SUFFIX).map(str::to_owned) {
@@ -451,8 +533,8 @@ fn restore_aliases(plan: LogicalPlan) -> Result<LogicalPlan> {
     LogicalPlanBuilder::from(plan).project(columns)?.build()
 }
 
-/// `INTERSECT` and `EXCEPT` return only rows of their left operand, whose schema is `left`. So the
-/// structs of `right` are compared by position, whatever the names of their fields.
+/// A set operation has the names of its left operand, whose schema is `left`. So the structs of `right`
+/// are matched by position, whatever the names of their fields.
 fn remove_conflicting_names(right: Arc<LogicalPlan>, left: &DFSchema) -> Result<Arc<LogicalPlan>> {
     let columns = list_columns(&right);
     let exprs = right.schema().iter().zip(left.fields()).map(|((qualifier, field), target)| {
@@ -463,9 +545,14 @@ fn remove_conflicting_names(right: Arc<LogicalPlan>, left: &DFSchema) -> Result<
             None => row.expr,
         })
     });
-    let exprs: Vec<_> = exprs.collect::<Result<_>>()?;
+    let mut exprs: Vec<_> = exprs.collect::<Result<_>>()?;
     if exprs == columns {
         return Ok(right);
+    }
+    for (index, (expr, column)) in exprs.iter_mut().zip(right.schema().columns()).enumerate() {
+        if let Some(literal) = find_untyped_item(&right, index) {
+            *expr = literal.alias_qualified(column.relation, column.name);
+        }
     }
     LogicalPlanBuilder::from(right).project(exprs)?.build().map(Arc::new)
 }

@@ -102,10 +102,19 @@ pub(super) fn has_no_names(fields: &Fields) -> bool {
 
 /// Returns `row` with the field names of a row constructor, if its own conflict with those of `target`.
 pub(super) fn remove_field_names(row: &Operand, target: &DataType) -> Result<Option<Expr>> {
-    let has_conflict = matches!(target, DataType::Struct(fields) if !has_no_names(fields))
-        && check_field_names(&row.data_type, target).is_err();
-    let Some(values) = list_fields(row).filter(|_| has_conflict) else { return Ok(None) };
-    let unnamed = call_builtin("struct", values.into_iter().map(|it| it.expr).collect());
+    let (DataType::Struct(targets), Some(values)) = (target, list_fields(row)) else {
+        return Ok(None);
+    };
+    if has_no_names(targets)
+        || values.len() != targets.len()
+        || check_field_names(&row.data_type, target).is_ok()
+    {
+        return Ok(None);
+    }
+    let values = values.into_iter().zip(targets).map(|(value, field)| {
+        Ok(remove_field_names(&value, field.data_type())?.unwrap_or(value.expr))
+    });
+    let unnamed = call_builtin("struct", values.collect::<Result<_>>()?);
     when(row.expr.clone().is_not_null(), unnamed).end().map(Some)
 }
 

@@ -1,7 +1,7 @@
 //! Subscripts of arrays, maps and `jsonb`.
 
 use arrow::datatypes::DataType;
-use datafusion::common::{DFSchema, Result};
+use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::functions_aggregate::first_last::first_value_udaf;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::planner::{PlannerResult, RawFieldAccessExpr};
@@ -10,8 +10,8 @@ use datafusion::logical_expr::{Expr, ExprSchemable, GetFieldAccess, Operator, li
 use super::types::{Category, Operand};
 use super::{Binder, call_builtin, create_signature_error};
 use crate::kernels::json::binary::JSONB;
-use crate::kernels::lists;
 use crate::kernels::numeric::get_scale;
+use crate::kernels::{lists, nth_element};
 
 impl Binder {
     /// DataFusion counts a negative subscript from the end. In PostgreSQL it is out of bounds.
@@ -33,9 +33,9 @@ impl Binder {
                 return bind_key(lit(name.clone()));
             }
             (DataType::List(_), GetFieldAccess::ListIndex { key })
-                if let Some(first) = bind_first_value(&raw.expr, key) =>
+                if let Some(element) = bind_early_element(&raw.expr, key) =>
             {
-                return Ok(PlannerResult::Planned(first));
+                return Ok(PlannerResult::Planned(element));
             }
             (DataType::List(_), GetFieldAccess::ListIndex { key }) => vec![(key, 0_i64)],
             (DataType::List(_), GetFieldAccess::ListRange { start, stop, .. }) => {
@@ -92,12 +92,24 @@ impl Binder {
     }
 }
 
-/// Binds `array_agg(…)[1]` to an aggregate that does not keep the whole group in memory.
-fn bind_first_value(array: &Expr, index: &Expr) -> Option<Expr> {
+/// Binds `array_agg(…)[index]` for a small constant `index` to an aggregate that does not keep the whole
+/// group in memory.
+fn bind_early_element(array: &Expr, index: &Expr) -> Option<Expr> {
     let Expr::AggregateFunction(AggregateFunction { func, params }) = array else { return None };
-    let is_first = *index == lit(1_i64) || *index == lit(1_i32);
-    (is_first && func.name() == "array_agg" && !params.distinct).then(|| {
-        let call = AggregateFunction { func: first_value_udaf(), params: params.clone() };
-        Expr::AggregateFunction(call)
-    })
+    let position = match *index.as_literal()? {
+        ScalarValue::Int32(position) => position?.into(),
+        ScalarValue::Int64(position) => position?,
+        _ => return None,
+    };
+    let mut params = params.clone();
+    let func = match position {
+        _ if func.name() != "array_agg" || params.distinct => return None,
+        1 => first_value_udaf(),
+        2..=nth_element::MAX_POSITION if params.null_treatment.is_none() => {
+            params.args.push(lit(position));
+            nth_element::create_function()
+        }
+        _ => return None,
+    };
+    Some(Expr::AggregateFunction(AggregateFunction { func, params }))
 }

@@ -44,6 +44,7 @@ impl Binder {
             json_columns: Mutex::default(),
             has_deferred_error: false.into(),
             partition_columns: Mutex::default(),
+            marked_schemas: Mutex::default(),
             recursive_term_depth: 0.into(),
             ..*self
         })

@@ -24,6 +24,7 @@ pub(crate) mod lists;
 mod moments;
 pub(crate) mod moving_frame;
 pub(crate) mod nested;
+pub(crate) mod nth_element;
 pub(crate) mod numeric;
 pub(crate) mod ordered_sets;
 pub(crate) mod patterns;

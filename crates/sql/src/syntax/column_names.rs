@@ -13,8 +13,9 @@ use datafusion::sql::sqlparser::ast::{
     SetQuantifier, TimezoneInfo, TrimWhereField, VisitMut, VisitorMut,
 };
 
-use super::normalize::is_function_keyword;
+use super::normalize::{is_function_keyword, list_plain_arguments};
 use super::{fixed_text, fold_identifier, fold_object_name, sort_keys};
+use crate::binder::markers;
 
 const ANONYMOUS_NAME: &str = "?column?";
 /// A control character that separates a name from the number that makes it unique.
@@ -23,6 +24,20 @@ const NAME_TERMINATOR: &str = "\x1F";
 /// Returns the name that clients see for the field of a struct that the plan calls `name`.
 pub fn get_field_name(name: &str) -> &str {
     name.split_once(NAME_TERMINATOR).map_or(name, |(name, _)| name)
+}
+
+/// Numbers each of `names` that repeats an earlier one, so that [`get_field_name`] restores it.
+/// Returns whether there is one.
+pub(crate) fn make_names_unique(names: &mut [String]) -> bool {
+    let mut used_names = HashSet::new();
+    let mut has_repetition = false;
+    for (index, name) in names.iter_mut().enumerate() {
+        while !used_names.insert(name.clone()) {
+            *name = format!("{name}{NAME_TERMINATOR}:{index}");
+            has_repetition = true;
+        }
+    }
+    has_repetition
 }
 
 /// Gives every computed column an alias. Returns the client-facing name of each numbered alias.
@@ -139,7 +154,7 @@ impl VisitorMut for ColumnNamer {
         if self.query_depth == 1 {
             fixed_text::pad_result_columns(query);
         }
-        sort_keys::rename_hiding_aliases(query, self.query_depth > 1);
+        sort_keys::rewrite_keys(query, self.query_depth > 1);
         self.query_depth -= 1;
         ControlFlow::Continue(())
     }
@@ -180,6 +195,9 @@ fn derive_name(expr: &Expr) -> Option<String> {
     let name = match expr {
         Expr::Identifier(name) => return Some(fold_identifier(name)),
         Expr::CompoundIdentifier(parts) => return parts.last().map(fold_identifier),
+        Expr::Function(call) if fold_object_name(&call.name) == [markers::QUALIFIED_COLUMN] => {
+            return derive_name(list_plain_arguments(call)?.last()?);
+        }
         Expr::Function(function) => return fold_object_name(&function.name).pop(),
         Expr::CompoundFieldAccess { root, access_chain } => {
             let field = access_chain.iter().rev().find_map(|access| match access {

@@ -129,7 +129,7 @@ fn order_recursive_ctes(with: &mut With) -> Result<()> {
 }
 
 /// Moves the column names of a `WITH` query that may have more columns to a derived table. DataFusion
-/// requires a name for each column.
+/// requires a name for each column. The binder also numbers the names that a wildcard repeats there.
 pub(super) fn move_column_lists(query: &mut ast::Query) {
     for cte in query.with.iter_mut().flat_map(|with| &mut with.cte_tables) {
         let items = cte.query.body.as_select().map(|select| &select.projection);
@@ -137,7 +137,9 @@ pub(super) fn move_column_lists(query: &mut ast::Query) {
             items.len() <= cte.alias.columns.len()
                 && items.iter().all(|it| get_expression(it).is_some())
         });
-        if !(is_complete || cte.alias.columns.is_empty() || is_recursive(cte)) {
+        let needs_names = !cte.alias.columns.is_empty()
+            || cte.query.body.as_select().is_some_and(may_repeat_names);
+        if needs_names && !is_complete && !is_recursive(cte) {
             let (subquery, alias) = (cte.query.clone(), Some(cte.alias.clone()));
             let alias = alias.map(|it| TableAlias { name: Ident::new("columns"), ..it });
             *cte.query = select_all_from(TableFactor::Derived {
@@ -149,6 +151,16 @@ pub(super) fn move_column_lists(query: &mut ast::Query) {
             cte.alias.columns.clear();
         }
     }
+}
+
+/// Returns whether `select` has a wildcard, and reads several tables or has other items.
+pub(super) fn may_repeat_names(select: &Select) -> bool {
+    select.projection.iter().any(|item| get_expression(item).is_none())
+        && (select.projection.len() > 1
+            || select.from.len() > 1
+            || select.from.iter().any(|from| {
+                !from.joins.is_empty() || matches!(from.relation, TableFactor::NestedJoin { .. })
+            }))
 }
 
 /// Marks as `MATERIALIZED` each `WITH` query of the normalised `query` that is volatile, or that

@@ -34,8 +34,7 @@ pub(super) fn flatten_grouping(select: &mut Select) -> Result<()> {
         return Ok(());
     }
     let mut items = items.into_iter().flat_map(flatten_lists).collect_vec();
-    if items.iter().any(|it| matches!(it, Expr::Rollup(_) | Expr::Cube(_) | Expr::GroupingSets(_)))
-    {
+    if has_grouping_sets(&items) {
         let mut keys = Keys {
             has_merged_columns: select.from.iter().any(has_merging_join),
             projection: &mut select.projection,
@@ -61,6 +60,10 @@ pub(super) fn flatten_grouping(select: &mut Select) -> Result<()> {
         *original = items;
     }
     Ok(())
+}
+
+pub(super) fn has_grouping_sets(items: &[Expr]) -> bool {
+    items.iter().any(|it| matches!(it, Expr::Rollup(_) | Expr::Cube(_) | Expr::GroupingSets(_)))
 }
 
 /// Adds `<value> <operator> 0` to the `HAVING` clause.
@@ -260,7 +263,11 @@ pub(super) fn find_select_item<'a>(
     key: &Expr,
 ) -> Option<(usize, &'a Expr)> {
     let index = match key {
-        Expr::Value(value) => value.to_string().parse::<usize>().ok()?.checked_sub(1)?,
+        Expr::Value(value) => {
+            let index = value.to_string().parse::<usize>().ok()?.checked_sub(1)?;
+            // Positions are unknown after a wildcard.
+            items.iter().map_while(get_expression).nth(index).and(Some(index))?
+        }
         Expr::Identifier(name) => {
             items.iter().position(|item| get_item_name(item) == Some(fold_identifier(name)))?
         }

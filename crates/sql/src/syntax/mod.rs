@@ -17,19 +17,24 @@ mod foreign;
 mod grouping;
 mod joins;
 mod json_ctes;
+mod lateral_scopes;
 mod limits;
 mod listings;
 mod long_chains;
 mod long_lists;
 mod macros;
+mod merged_scopes;
 mod normalize;
 mod operand_names;
 mod parser_steps;
+mod qualified_columns;
 mod relations;
 mod rows;
 mod sampling;
 mod scalars;
 mod scope;
+mod set_returning;
+mod similar_keys;
 mod sort_keys;
 mod subqueries;
 mod time_travel;
@@ -53,6 +58,7 @@ use shoal_core::{Error, ErrorKind, Result};
 
 pub use self::allow_list::Reference;
 pub(crate) use self::allow_list::check_calls;
+pub(crate) use self::column_names::make_names_unique;
 pub use self::column_names::{get_field_name, get_item_name};
 pub use self::commands::quote_identifier;
 pub(crate) use self::ctes::{is_cte_name, materialize_view_readers};
@@ -173,9 +179,11 @@ fn normalize_query(
             windows::inline_named_windows(select, order_by)?;
             sort_keys::align_distinct_keys(select, order_by);
             volatile::share_numbers(select, order_by);
+            similar_keys::distinguish_similar_keys(select, order_by);
             grouping::flatten_grouping(select)
         })?;
         fixed_text::check_padding(&tree)?;
+        qualified_columns::mark_qualified_columns(&mut tree);
         tables = relations::collect_tables(&mut tree)?;
         // `TABLESAMPLE` has added calls.
         volatile::number_calls(&mut tree, &mut volatile_call_count);
@@ -190,6 +198,7 @@ fn normalize_query(
         if text.to_ascii_lowercase().contains("jsonb") {
             json_ctes::mark_json_ctes(&mut tree);
         }
+        lateral_scopes::isolate_lateral_scopes(&mut tree);
     }
     for clause in tables.iter_mut().filter_map(|table| table.version.as_mut()) {
         let (VersionClause::Snapshot(expr) | VersionClause::Timestamp(expr)) = clause;

@@ -23,11 +23,11 @@ use super::operand_names::mark_unnested_arrays;
 use super::relations::create_alias;
 use super::scalars::{self, normalize_cast};
 use super::subqueries::mark_row_subquery;
-use super::whole_rows::mark_whole_rows;
+use super::whole_rows::{convert_wildcard_arguments, mark_whole_rows};
 use super::windows::normalize_window_call;
 use super::{
     DIALECT, aggregates, break_on_error, create_unsupported_error, ctes, fold_identifier,
-    fold_object_name, rows, volatile,
+    fold_object_name, get_item_name, merged_scopes, rows, sort_keys, volatile,
 };
 use crate::binder::{has_converted_arguments, markers};
 
@@ -65,12 +65,17 @@ pub(super) fn normalize_definition(body: &mut Expr) -> Result<()> {
 struct Normalizer {
     is_in_definition: bool,
     merging_join_count: usize,
+    row_source_count: usize,
 }
 
 impl VisitorMut for Normalizer {
     type Break = Error;
 
     fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
+        if let SetExpr::Select(select) = &mut *query.body {
+            merged_scopes::add_sort_scopes(select, &mut query.order_by);
+            sort_keys::mark_ambiguous_keys(select, &mut query.order_by);
+        }
         ctes::move_column_lists(query);
         ctes::materialize_shared_ctes(query);
         // A recursive CTE must stay a plain UNION. Its first operand decides its types.
@@ -103,7 +108,9 @@ impl VisitorMut for Normalizer {
         let mark = |from| mark_merging_joins(from, &mut self.merging_join_count);
         select.from = mem::take(&mut select.from).into_iter().map(mark).collect();
         mark_unqualified_names(select);
-        mark_whole_rows(select);
+        mark_whole_rows(select, &mut self.row_source_count);
+        merged_scopes::add_merged_scopes(select);
+        sort_keys::mark_distinct_keys(select);
         ControlFlow::Continue(())
     }
 
@@ -135,6 +142,7 @@ impl VisitorMut for Normalizer {
         if let Some(chain) = super::long_chains::conceal_long_chain(expr) {
             *expr = chain;
         }
+        convert_wildcard_arguments(expr);
         if let Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) = expr
             && let [FunctionArg::Unnamed(FunctionArgExpr::Expr(argument))] = &mut list.args[..]
             && let Expr::Cast { kind, expr: operand, data_type, .. } = argument
@@ -168,7 +176,14 @@ fn mark_bodies(body: &mut SetExpr, is_outermost: bool) {
             mark_bodies(right, is_join);
             // The binder takes a `DISTINCT` directly below such a join for that of the operation.
             let may_be_distinct = left.as_select().is_none_or(|select| select.distinct.is_some());
-            if is_join && *set_quantifier == SetQuantifier::All && may_be_distinct {
+            // The binder must number repeated names before DataFusion does.
+            let has_only_wildcards = left.as_select().is_some_and(|select| {
+                ctes::may_repeat_names(select)
+                    && select.projection.iter().all(|item| get_item_name(item).is_none())
+            });
+            if is_join
+                && (*set_quantifier == SetQuantifier::All && may_be_distinct || has_only_wildcards)
+            {
                 mark_body(left, markers::UNIFY);
             }
             is_outermost

@@ -3,12 +3,13 @@
 use std::convert::Infallible;
 
 use datafusion::sql::sqlparser::ast::{
-    Distinct, Expr, GroupByExpr, OrderBy, OrderByKind, Select, SelectItem, TableFactor, VisitMut,
+    Distinct, Expr, Function, GroupByExpr, OrderBy, OrderByKind, Select, SelectItem, TableFactor,
+    VisitMut,
 };
 
 use super::grouping::{find_select_item, list_keys};
 use super::macros::{get_function_name, list_result_columns};
-use super::normalize::{create_call, take_expr};
+use super::normalize::{create_call, create_number, take_expr};
 use super::scope::visit_own_expressions;
 use super::sort_keys::get_column_name;
 use crate::binder::markers;
@@ -47,7 +48,11 @@ pub(super) fn mark_named_expressions(select: &mut Select, order_by: &mut Option<
 
 pub(super) fn mark_unnested_arrays(factor: &mut TableFactor) {
     if let TableFactor::UNNEST { array_exprs, .. } = factor {
-        array_exprs.iter_mut().for_each(mark_expression);
+        array_exprs.iter_mut().take(1).for_each(mark_expression);
+        // Equal arrays need different names too.
+        for (array, number) in array_exprs.iter_mut().zip(0..).skip(1) {
+            *array = create_call(markers::NAMED, [take_expr(array), create_number(number)]);
+        }
     }
 }
 
@@ -61,12 +66,13 @@ fn mark_expression(expr: &mut Expr) {
 pub(super) fn returns_sets(root: &mut impl VisitMut) -> bool {
     let mut is_found = false;
     let Ok(()) = visit_own_expressions::<Infallible>(root, |expr| {
-        if let Expr::Function(call) = expr {
-            let name = get_function_name(call);
-            is_found |= matches!(&*name, "generate_series" | "unnest")
-                || !list_result_columns(&name).is_empty();
-        }
+        is_found |= matches!(expr, Expr::Function(call) if is_set_returning(call));
         Ok(())
     });
     is_found
+}
+
+pub(super) fn is_set_returning(call: &Function) -> bool {
+    let name = get_function_name(call);
+    matches!(&*name, "generate_series" | "unnest") || !list_result_columns(&name).is_empty()
 }

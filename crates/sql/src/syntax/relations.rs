@@ -16,7 +16,9 @@ use super::ctes::CteScopes;
 use super::macros::list_result_columns;
 use super::normalize::{create_call, create_number, take_expr};
 use super::sampling::rewrite_sample;
+use super::sort_keys::get_column_name;
 use super::volatile::is_volatile_call;
+use super::whole_rows::hide_column;
 use super::{
     break_on_error, create_unsupported_error, fold_identifier, fold_object_name, time_travel,
 };
@@ -33,6 +35,7 @@ pub(super) fn collect_tables(tree: &mut ast::Query) -> Result<Vec<TableMention>>
         if let Expr::Identifier(name) = expr {
             collector.bare_names.insert(fold_identifier(name));
         }
+        collector.column_names.extend(get_column_name(expr).map(fold_identifier));
         ControlFlow::Continue(())
     });
     tree.visit(&mut collector).break_value().map_or(Ok(collector.tables), Err)
@@ -42,6 +45,10 @@ pub(super) fn collect_tables(tree: &mut ast::Query) -> Result<Vec<TableMention>>
 struct TableCollector {
     /// The unqualified names in the expressions of the statement.
     bare_names: HashSet<String>,
+    /// Those, and the last part of each qualified name.
+    column_names: HashSet<String>,
+    /// For each enclosing `SELECT`, the aliases of functions that are also a copy of their column.
+    copied_columns: Vec<Vec<Ident>>,
     ctes: CteScopes,
     tables: Vec<TableMention>,
     /// One for each enclosing `SELECT`, so that the repetitions of a subquery stay equal.
@@ -49,8 +56,28 @@ struct TableCollector {
 }
 
 impl TableCollector {
+    /// Gives `function`, which `factor` calls, a second column if the statement reads its only one both
+    /// by the alias and by its own name, as in `e` and `e.value`.
+    fn copy_function_column(&mut self, factor: &mut TableFactor, function: &str) {
+        if let TableFactor::UNNEST { alias: Some(alias), array_exprs, .. } = factor
+            && let [(_, name)] = list_result_columns(function)[..]
+            && alias.columns.is_empty()
+            && self.column_names.contains(name)
+            && fold_identifier(&alias.name) != name
+            && let Some(copied_columns) = self.copied_columns.last_mut()
+        {
+            array_exprs.push(array_exprs[0].clone());
+            let names = [Ident::new(name), alias.name.clone()];
+            alias.columns =
+                names.map(|name| ast::TableAliasColumnDef { name, data_type: None }).into();
+            copied_columns.push(alias.name.clone());
+        }
+    }
+
     fn visit_factor(&mut self, factor: &mut TableFactor) -> Result<()> {
-        convert_to_unnest(factor, &self.bare_names);
+        let function = get_called_function(factor);
+        convert_to_unnest(factor, &function, &self.bare_names);
+        self.copy_function_column(factor, &function);
         match factor {
             TableFactor::Table { name, alias, args, .. } => {
                 let version = args.as_ref().and_then(|args| time_travel::decode_clause(&args.args));
@@ -99,6 +126,10 @@ impl TableCollector {
                         };
                         alias.columns.push(ast::TableAliasColumnDef { name, data_type: None });
                     }
+                } else {
+                    let columns = &mut alias.get_or_insert_with(|| create_alias("unnest")).columns;
+                    let column = ast::TableAliasColumnDef::from_name("unnest");
+                    columns.resize(columns.len().max(array_exprs.len()), column);
                 }
                 if alias.as_ref().is_some_and(|alias| alias.columns.len() > array_exprs.len()) {
                     for array in array_exprs.iter_mut() {
@@ -131,14 +162,19 @@ impl VisitorMut for TableCollector {
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
         self.unnamed_table_counts.push(0);
+        self.copied_columns.push(Vec::new());
         match select.into {
             Some(_) => ControlFlow::Break(create_read_only_error("SELECT INTO")),
             None => ControlFlow::Continue(()),
         }
     }
 
-    fn post_visit_select(&mut self, _: &mut Select) -> ControlFlow<Error> {
+    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
         self.unnamed_table_counts.pop();
+        for alias in self.copied_columns.pop().unwrap_or_default() {
+            let relation = fold_identifier(&alias);
+            select.projection.iter_mut().for_each(|it| hide_column(it, &relation, alias.clone()));
+        }
         ControlFlow::Continue(())
     }
 
@@ -155,17 +191,26 @@ impl VisitorMut for TableCollector {
     }
 }
 
+/// Returns the name of the function that `factor` calls, which is empty for any other item.
+fn get_called_function(factor: &TableFactor) -> String {
+    match factor {
+        TableFactor::Table { name, args: Some(_), .. } | TableFactor::Function { name, .. } => {
+            fold_object_name(name).pop().unwrap_or_default()
+        }
+        _ => String::new(),
+    }
+}
+
 /// Rewrites a call that returns rows, unless it is a plain `generate_series` of constants, to the
 /// form that DataFusion evaluates for each row.
-fn convert_to_unnest(factor: &mut TableFactor, bare_names: &HashSet<String>) {
+fn convert_to_unnest(factor: &mut TableFactor, function: &str, bare_names: &HashSet<String>) {
     let (TableFactor::Table {
-        name,
         args: Some(TableFunctionArgs { args, .. }),
         alias,
         with_ordinality,
         ..
     }
-    | TableFactor::Function { name, args, alias, with_ordinality, .. }) = factor
+    | TableFactor::Function { args, alias, with_ordinality, .. }) = factor
     else {
         return;
     };
@@ -181,8 +226,7 @@ fn convert_to_unnest(factor: &mut TableFactor, bare_names: &HashSet<String>) {
         _ if is_volatile_call(expr) => ControlFlow::Break(()),
         _ => ControlFlow::Continue(()),
     };
-    let function = fold_object_name(name).pop().unwrap_or_default();
-    match function.as_str() {
+    match function {
         "unnest" => {}
         "generate_series"
             if *with_ordinality || visit_expressions(&array_exprs, is_variable).is_break() =>
@@ -190,13 +234,13 @@ fn convert_to_unnest(factor: &mut TableFactor, bare_names: &HashSet<String>) {
             array_exprs = vec![create_call(markers::SERIES, array_exprs)];
         }
         _ => {
-            let columns = list_result_columns(&function);
+            let columns = list_result_columns(function);
             if columns.is_empty() {
                 return;
             }
             array_exprs =
                 columns.iter().map(|(name, _)| create_call(name, array_exprs.clone())).collect();
-            let alias = alias.get_or_insert_with(|| create_alias(&function));
+            let alias = alias.get_or_insert_with(|| create_alias(function));
             // The alias of a function with one column also stands for that column.
             if columns.len() > 1 || !bare_names.contains(&fold_identifier(&alias.name)) {
                 let names = columns.iter().skip(alias.columns.len()).map(|(_, name)| *name);
@@ -207,7 +251,7 @@ fn convert_to_unnest(factor: &mut TableFactor, bare_names: &HashSet<String>) {
         }
     }
     *factor = TableFactor::UNNEST {
-        alias: alias.take().or_else(|| Some(create_alias(&function))),
+        alias: alias.take().or_else(|| Some(create_alias(function))),
         array_exprs,
         with_offset: false,
         with_offset_alias: None,

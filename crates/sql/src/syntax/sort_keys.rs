@@ -4,8 +4,9 @@
 //! input column, while DataFusion prefers the output column there too. So an alias that a sort
 //! expression names is given a suffix, which the binder removes above the sort.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
+use std::iter::zip;
 use std::mem;
 use std::ops::ControlFlow;
 
@@ -16,12 +17,14 @@ use datafusion::sql::sqlparser::ast::{
 };
 use itertools::Itertools;
 
-use super::grouping::{find_select_item, list_keys};
+use super::grouping::{find_select_item, get_expression, list_keys};
+use super::joins::has_merging_join;
 use super::macros::get_function_name;
 use super::normalize::{
     QUERY_TEMPLATE, create_call, create_marked_query, create_string, take_expr,
 };
 use super::operand_names::returns_sets;
+use super::set_returning::project_keys;
 use super::{fold_identifier, fold_object_name};
 use crate::binder::markers;
 
@@ -93,6 +96,44 @@ pub(super) fn resolve_distinct_positions(select: &mut Select) {
     select.distinct = Some(Distinct::On(keys));
 }
 
+/// Hands to the binder each name in `order_by` that several input columns may have, and that is yet no
+/// error: a merged column, or an output column of a wildcard.
+pub(super) fn mark_ambiguous_keys(select: &Select, order_by: &mut Option<OrderBy>) {
+    if select.from.iter().any(has_merging_join) {
+        visit_names(order_by, |_, expr| mark_own_column(expr));
+    } else if has_wildcard(select)
+        && let Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) = order_by
+    {
+        keys.iter_mut().for_each(|key| mark_own_column(&mut key.expr));
+    }
+}
+
+/// Hands to the binder each key of `DISTINCT ON` that may be an output column of a wildcard.
+pub(super) fn mark_distinct_keys(select: &mut Select) {
+    if has_wildcard(select)
+        && let Some(Distinct::On(keys)) = &mut select.distinct
+    {
+        for key in keys {
+            match key {
+                Expr::Value(value) if matches!(value.value, Value::Number(..)) => {
+                    *key = create_call(markers::OUTPUT_COLUMN, [take_expr(key)]);
+                }
+                _ => mark_own_column(key),
+            }
+        }
+    }
+}
+
+fn has_wildcard(select: &Select) -> bool {
+    select.projection.iter().any(|item| get_expression(item).is_none())
+}
+
+fn mark_own_column(expr: &mut Expr) {
+    if matches!(expr, Expr::Identifier(_)) {
+        *expr = create_call(markers::OWN_COLUMN, [take_expr(expr)]);
+    }
+}
+
 /// Puts the keys of `DISTINCT ON` in the order in which `ORDER BY` lists them, and appends to that
 /// clause those that it lacks. DataFusion requires one list to start the other.
 pub(super) fn align_distinct_keys(select: &mut Select, order_by: &mut Option<OrderBy>) {
@@ -101,6 +142,9 @@ pub(super) fn align_distinct_keys(select: &mut Select, order_by: &mut Option<Ord
     else {
         return;
     };
+    let has_merged_columns = select.from.iter().any(has_merging_join);
+    remove_repeated_keys(keys, |key| key, &select.projection, has_merged_columns);
+    remove_repeated_keys(sort_keys, |key| &key.expr, &select.projection, has_merged_columns);
     let resolve = |key: &Expr| {
         fold_spelling(find_select_item(&select.projection, key).map_or(key, |it| it.1).clone())
     };
@@ -123,6 +167,38 @@ pub(super) fn align_distinct_keys(select: &mut Select, order_by: &mut Option<Ord
     }
 }
 
+/// Removes each of `keys` that means the same as an earlier one. A name without a table means the
+/// column of that name in any table, unless it may be a merged column.
+fn remove_repeated_keys<T>(
+    keys: &mut Vec<T>,
+    get_expr: impl Fn(&T) -> &Expr,
+    items: &[SelectItem],
+    has_merged_columns: bool,
+) {
+    let mut qualifiers_by_form = HashMap::<_, Vec<Vec<_>>>::new();
+    keys.retain(|key| {
+        let expr = find_select_item(items, get_expr(key)).map_or(get_expr(key), |it| it.1);
+        let mut qualifiers = Vec::new();
+        let _: ControlFlow<()> = visit_expressions(expr, |node| {
+            match node {
+                Expr::Identifier(_) => qualifiers.push(Vec::new()),
+                Expr::CompoundIdentifier(parts) => {
+                    qualifiers.push(parts.iter().map(fold_identifier).collect());
+                }
+                _ => {}
+            }
+            ControlFlow::Continue(())
+        });
+        let is_same_column = |(left, right): (&Vec<String>, &Vec<String>)| {
+            left == right || !has_merged_columns && (left.is_empty() || right.is_empty())
+        };
+        let earlier_keys = qualifiers_by_form.entry(fold_spelling(expr.clone())).or_default();
+        let is_new = !earlier_keys.iter().any(|it| zip(it, &qualifiers).all(is_same_column));
+        earlier_keys.extend(is_new.then_some(qualifiers));
+        is_new
+    });
+}
+
 /// Returns `form` without parentheses, qualifiers and differences in case.
 pub(super) fn fold_spelling(mut form: Expr) -> Expr {
     let fold_name = |name: &Ident| Expr::Identifier(Ident::new(fold_identifier(name)));
@@ -142,17 +218,22 @@ pub(super) fn fold_spelling(mut form: Expr) -> Expr {
     form
 }
 
-/// Renames the aliases that could hide an input column from a sort expression, and those that
-/// `DISTINCT ON` names, which DataFusion could take for a column of an outer query. In a subquery, an
-/// alias could also hide an outer column from `GROUP BY` and `HAVING`.
-pub(super) fn rename_hiding_aliases(query: &mut ast::Query, is_subquery: bool) {
+/// Makes DataFusion resolve the keys of each `SELECT` at the root of `query` as PostgreSQL does.
+pub(super) fn rewrite_keys(query: &mut ast::Query, is_subquery: bool) {
     if let SetExpr::SetOperation { left, right, .. } = &mut *query.body {
         for operand in [left, right] {
             let mut query = create_query(operand);
-            rename_hiding_aliases(&mut query, is_subquery);
+            rewrite_keys(&mut query, is_subquery);
             *operand = query.body;
         }
     }
+    project_keys(query, |query| rename_hiding_aliases(query, is_subquery));
+}
+
+/// Renames the aliases that could hide an input column from a sort expression, and those that
+/// `DISTINCT ON` names, which DataFusion could take for a column of an outer query. In a subquery, an
+/// alias could also hide an outer column from `GROUP BY` and `HAVING`.
+fn rename_hiding_aliases(query: &mut ast::Query, is_subquery: bool) {
     let Some((select, keys)) = get_sorted_select(query) else { return };
     let mut sort_names = HashSet::new();
     if let Some(Distinct::On(keys)) = &select.distinct {
@@ -235,7 +316,9 @@ pub(super) fn collect_names(root: &impl Visit, names: &mut HashSet<String>) {
     });
 }
 
-fn get_sorted_select(query: &mut ast::Query) -> Option<(&mut Select, &mut [OrderByExpr])> {
+pub(super) fn get_sorted_select(
+    query: &mut ast::Query,
+) -> Option<(&mut Select, &mut [OrderByExpr])> {
     match (&mut *query.body, query.order_by.as_mut().map(|it| &mut it.kind)) {
         (SetExpr::Select(select), Some(OrderByKind::Expressions(keys))) => Some((select, keys)),
         (SetExpr::Select(select), None) => Some((select, &mut [])),

@@ -101,18 +101,32 @@ pub(super) fn share_numbers(select: &mut Select, order_by: &mut Option<OrderBy>)
 fn share_group_keys(select: &mut Select, order_by: &mut Option<OrderBy>) {
     let GroupByExpr::Expressions(items, _) = &mut select.group_by else { return };
     let (mut keys, mut key_indexes) = (Keys::default(), Vec::new());
+    let (mut alias_indexes, mut computed_keys) = (Vec::new(), Vec::new());
     for key in list_keys(items) {
         match find_select_item(&select.projection, key) {
             Some((index, item)) => {
                 key_indexes.push(index);
+                alias_indexes.extend(matches!(key, Expr::Identifier(_)).then_some(index));
                 keys.add_key(item);
             }
-            None => keys.share_key(key),
+            None => computed_keys.push(key),
         }
     }
+    let item_key_count = keys.0.len();
+    computed_keys.into_iter().for_each(|key| keys.share_key(key));
     if keys.0.is_empty() {
         return;
     }
+    // A key that has the name of an item may mean an input column. The item then reads the other keys.
+    let mut keys = Keys(keys.0.split_off(item_key_count));
+    for index in alias_indexes {
+        let Ok(()) = visit_own_expressions(&mut select.projection[index], |expr| {
+            keys.copy_numbers(expr);
+            Ok::<_, Infallible>(())
+        });
+    }
+    let items = key_indexes.iter().filter_map(|index| get_expression(&select.projection[*index]));
+    items.for_each(|item| keys.add_key(item));
     let share = |expr: &mut Expr| {
         keys.copy_numbers(expr);
         Ok::<_, Infallible>(())

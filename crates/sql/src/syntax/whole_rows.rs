@@ -3,25 +3,45 @@
 //! Such a row is NULL where an outer join padded it, which its columns do not show. So the item
 //! gets one more column, which is never NULL and which no wildcard selects.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::convert::Infallible;
 
+use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
     ExceptSelectItem, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
     JoinOperator, ObjectName, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr,
     TableFactor, TableWithJoins, Value,
 };
+use itertools::chain;
 
-use super::normalize::{create_call, create_string, select_all_from, take_expr};
+use super::normalize::{
+    create_call, create_string, list_plain_arguments, select_all_from, take_expr,
+};
 use super::relations::{create_alias, get_alias};
 use super::scope::visit_own_expressions;
 use super::sort_keys::visit_names;
 use super::{fold_identifier, fold_object_name};
 use crate::binder::markers;
 
-pub(super) fn mark_whole_rows(select: &mut Select) {
-    let mut items = Vec::new();
-    select.from.iter_mut().for_each(|from| list_items(from, false, &mut items));
+/// Makes each argument `t.*` of a function other than `ROW` an expression, which a macro can copy.
+pub(super) fn convert_wildcard_arguments(expr: &mut Expr) {
+    if let Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) = expr
+        && fold_object_name(name) != ["row"]
+    {
+        for argument in &mut list.args {
+            if let FunctionArg::Unnamed(argument) = argument
+                && let FunctionArgExpr::QualifiedWildcard(qualifier) = argument
+            {
+                let row = Expr::QualifiedWildcard(qualifier.clone(), AttachedToken::empty());
+                *argument = FunctionArgExpr::Expr(row);
+            }
+        }
+    }
+}
+
+/// `source_count` numbers the items whose rows a lateral function reads.
+pub(super) fn mark_whole_rows(select: &mut Select, source_count: &mut usize) {
+    let items = list_from_items(select);
     let items: Vec<_> = items.into_iter().map(|item| (item.name, item.may_be_padded)).collect();
     let find_item = |name: &str| items.iter().find(|(other, _)| other == name);
     let create_row = |name: &str, column: Option<Expr>| {
@@ -35,6 +55,18 @@ pub(super) fn mark_whole_rows(select: &mut Select) {
     };
     visit_names(&mut select.projection, mark_name);
     visit_names(&mut select.selection, mark_name);
+    // A function may read the row of an earlier table. The alias of an earlier function is its column.
+    let mut earlier_tables = Vec::new();
+    for item in list_from_items(select) {
+        match item.factor {
+            TableFactor::UNNEST { array_exprs, .. } => visit_names(array_exprs, |name, expr| {
+                if earlier_tables.contains(&name) {
+                    mark_name(name, expr);
+                }
+            }),
+            _ => earlier_tables.push(item.name),
+        }
+    }
 
     let mut wildcard_names = BTreeSet::new();
     let mut convert_wildcard = |qualifier: &ObjectName| {
@@ -45,31 +77,75 @@ pub(super) fn mark_whole_rows(select: &mut Select) {
     let Ok(()) = visit_own_expressions::<Infallible>(select, |expr| {
         match expr {
             Expr::QualifiedWildcard(qualifier, _) => *expr = convert_wildcard(qualifier),
-            Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) => {
-                // `ROW(t.*)` lists the columns of `t`.
-                let is_constructor = fold_object_name(name) == ["row"];
-                for argument in &mut list.args {
-                    if let FunctionArg::Unnamed(argument) = argument
-                        && let FunctionArgExpr::QualifiedWildcard(qualifier) = argument
-                    {
-                        if is_constructor {
-                            *name = Ident::new(markers::EXPANDED_ROW).into();
-                        } else {
-                            *argument = FunctionArgExpr::Expr(convert_wildcard(qualifier));
-                        }
-                    }
-                }
+            // `ROW(t.*)` lists the columns of `t`.
+            Expr::Function(Function { name, args: FunctionArguments::List(list), .. })
+                if fold_object_name(name) == ["row"]
+                    && list.args.iter().any(|argument| {
+                        matches!(
+                            argument,
+                            FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(_))
+                        )
+                    }) =>
+            {
+                *name = Ident::new(markers::EXPANDED_ROW).into();
             }
             _ => {}
         }
         Ok(())
     });
+    let sources = mark_lateral_rows(select, source_count);
     add_presence_columns(select, &wildcard_names);
+    for item in list_from_items(select) {
+        if let Some(source) = sources.get(&item.name) {
+            mark_row_source(item.factor, source);
+        }
+    }
 }
 
-struct FromItem<'a> {
-    name: String,
-    factor: &'a mut TableFactor,
+pub(super) fn list_from_items(select: &mut Select) -> Vec<FromItem<'_>> {
+    let mut items = Vec::new();
+    select.from.iter_mut().for_each(|from| list_items(from, false, &mut items));
+    items
+}
+
+/// Converts each [`markers::ROW`] in a function of `FROM` to a [`markers::LATERAL_ROW`] if it names an
+/// earlier item. Returns the name of each item's source.
+fn mark_lateral_rows(select: &mut Select, source_count: &mut usize) -> HashMap<String, String> {
+    let (mut sources, mut earlier_names) = (HashMap::new(), Vec::new());
+    for item in list_from_items(select) {
+        if let TableFactor::UNNEST { array_exprs, .. } = item.factor {
+            let Ok(()) = visit_own_expressions::<Infallible>(array_exprs, |expr| {
+                if let Expr::Function(call) = expr
+                    && fold_object_name(&call.name) == [markers::ROW]
+                    && let Some(arguments) = list_plain_arguments(call)
+                    && let Some(name) =
+                        earlier_names.iter().find(|it| create_string(it) == *arguments[0])
+                {
+                    let source = sources.entry(String::clone(name)).or_insert_with(|| {
+                        *source_count += 1;
+                        format!("{}{source_count}", markers::ROW_SOURCE)
+                    });
+                    let arguments = chain([create_string(source)], arguments.into_iter().cloned());
+                    *expr = create_call(markers::LATERAL_ROW, arguments);
+                }
+                Ok(())
+            });
+        }
+        earlier_names.push(item.name);
+    }
+    sources
+}
+
+/// Makes the binder record the schema of `factor` under the name `source`.
+pub(super) fn mark_row_source(factor: &mut TableFactor, source: &str) {
+    let table = TableWithJoins { relation: factor.clone(), joins: Vec::new() };
+    let alias = Some(create_alias(source));
+    *factor = TableFactor::NestedJoin { table_with_joins: table.into(), alias };
+}
+
+pub(super) struct FromItem<'a> {
+    pub(super) name: String,
+    pub(super) factor: &'a mut TableFactor,
     may_be_padded: bool,
 }
 
@@ -93,7 +169,8 @@ fn list_factor<'a>(
     items: &mut Vec<FromItem<'a>>,
 ) {
     let alias = get_alias(factor).and_then(|alias| Some(fold_identifier(&alias.as_ref()?.name)));
-    let alias = alias.filter(|alias| !alias.starts_with(markers::USING));
+    let alias =
+        alias.filter(|it| !it.starts_with(markers::USING) && !it.starts_with(markers::ROW_SOURCE));
     let name = match &*factor {
         TableFactor::Table { name, .. } => alias.or_else(|| fold_object_name(name).pop()),
         _ => alias,
@@ -128,7 +205,7 @@ fn add_presence_columns(select: &mut Select, names: &BTreeSet<String>) {
 }
 
 /// Removes `column` of `relation` from `item`, if that is a wildcard which would select it.
-fn hide_column(item: &mut SelectItem, relation: &str, column: Ident) {
+pub(super) fn hide_column(item: &mut SelectItem, relation: &str, column: Ident) {
     let options = match item {
         SelectItem::Wildcard(options) => options,
         SelectItem::QualifiedWildcard(

@@ -12,15 +12,17 @@ use datafusion::functions_nested::expr_fn::{array_length, make_array};
 use datafusion::logical_expr::builder::unnest_with_options;
 use datafusion::logical_expr::utils::{disjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
-    Expr, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Unnest, Values, lit, when,
+    Expr, Join, JoinType, Limit, LogicalPlan, LogicalPlanBuilder, Projection, Unnest, Values, lit,
+    when,
 };
 use itertools::Itertools;
 
 use super::decorrelation::Decorrelator;
 use super::outer_rows::OuterRows;
 use super::plans::{
-    add_filter, contains_subquery, fill_default_row, grow_stack, has_at_most_one_row, has_subquery,
-    list_columns, may_restrict_join_key, rename_columns, replace_columns, restore_columns,
+    add_filter, contains_subquery, evaluate_integer, fill_default_row, grow_stack,
+    has_at_most_one_row, has_subquery, list_columns, may_restrict_join_key, rename_columns,
+    replace_columns, restore_columns,
 };
 use super::references::{Parameters, convert_to_references, refers_to_schema};
 use super::{Unnester, create_unsupported_error};
@@ -47,6 +49,39 @@ pub(super) fn filter_before_lateral_join(plan: LogicalPlan) -> Result<LogicalPla
     above.extend(below.iter().filter(|it| may_restrict_join_key(it)).cloned());
     let left = Arc::new(add_filter(join.left.as_ref().clone(), below)?);
     add_filter(LogicalPlan::Join(Join { left, ..join.clone() }), above)
+}
+
+/// Repeats a `LIMIT` on the left input of a lateral left join, each row of which is in the result. The
+/// optimiser could not do so for the domain.
+pub(super) fn limit_before_lateral_join(plan: LogicalPlan) -> Result<LogicalPlan> {
+    if let LogicalPlan::Limit(limit) = &plan
+        && let Some(fetch) = limit.fetch.as_deref().and_then(evaluate_integer)
+        && let Some(skip) = limit.skip.as_deref().map_or(Some(0), evaluate_integer)
+        && let Some((fetch, skip)) = u16::try_from(fetch).ok().zip(u16::try_from(skip).ok())
+        && let Some(input) = limit_left_input(&limit.input, usize::from(fetch) + usize::from(skip))?
+    {
+        return Ok(LogicalPlan::Limit(Limit { input: Arc::new(input), ..limit.clone() }));
+    }
+    Ok(plan)
+}
+
+fn limit_left_input(plan: &LogicalPlan, row_count: usize) -> Result<Option<LogicalPlan>> {
+    match plan {
+        LogicalPlan::Projection(projection) => {
+            let input = limit_left_input(&projection.input, row_count)?;
+            let (expr, schema) = (&projection.expr, &projection.schema);
+            let rebuild = |input| {
+                Projection::try_new_with_schema(expr.clone(), Arc::new(input), Arc::clone(schema))
+            };
+            Ok(input.map(rebuild).transpose()?.map(LogicalPlan::Projection))
+        }
+        LogicalPlan::Join(join) if join.join_type == JoinType::Left && is_lateral(join)? => {
+            let left =
+                LogicalPlanBuilder::from(Arc::clone(&join.left)).limit(0, Some(row_count))?;
+            Ok(Some(LogicalPlan::Join(Join { left: Arc::new(left.build()?), ..join.clone() })))
+        }
+        _ => Ok(None),
+    }
 }
 
 /// Returns whether `join` is the last of a chain of inner and left joins, one of which is lateral.

@@ -36,7 +36,7 @@ use datafusion::logical_expr::{Distinct, Expr, Filter, Join, JoinType, LogicalPl
 use shoal_core::ErrorKind;
 
 pub(crate) use self::lateral::convert_values;
-use self::lateral::{filter_before_lateral_join, is_lateral};
+use self::lateral::{filter_before_lateral_join, is_lateral, limit_before_lateral_join};
 use self::outer_rows::OuterRows;
 pub(crate) use self::plans::has_subquery;
 use self::plans::{
@@ -82,7 +82,7 @@ impl Unnester {
     /// Unnests all subqueries of `plan`, which itself is not correlated.
     fn unnest_plan(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
         check_deadline()?;
-        grow_stack(|| match filter_before_lateral_join(plan)? {
+        grow_stack(|| match filter_before_lateral_join(limit_before_lateral_join(plan)?)? {
             LogicalPlan::Subquery(it) => self.unnest_plan(Arc::unwrap_or_clone(it.subquery)),
             LogicalPlan::Join(mut join) if is_lateral(&join)? => {
                 join.left = Arc::new(self.unnest_plan(Arc::unwrap_or_clone(join.left))?);

@@ -30,6 +30,7 @@ use self::projection_pushdown::GuardedProjectionPushdown;
 use self::sanity_check::WrapPlan;
 use self::sorts::PlaceSorts;
 use crate::cross_joins::PullUpCrossJoins;
+use crate::full_joins::SplitUnmatchedFullJoins;
 use crate::volatility::ProjectVolatileCalls;
 
 pub(crate) type LogicalRule = Arc<dyn OptimizerRule + Send + Sync>;
@@ -39,7 +40,11 @@ pub(crate) type PhysicalRule = Arc<dyn PhysicalOptimizerRule + Send + Sync>;
 pub(crate) fn create_logical_rules() -> Vec<LogicalRule> {
     let mut rules = Optimizer::new().rules;
     replace_rule(&mut rules, "push_down_filter", |_| {
-        vec![Arc::new(GuardedPushDownFilter), Arc::new(PullUpCrossJoins)]
+        vec![
+            Arc::new(GuardedPushDownFilter),
+            Arc::new(PullUpCrossJoins),
+            Arc::new(SplitUnmatchedFullJoins),
+        ]
     });
     replace_rule(&mut rules, "eliminate_limit", |_| vec![Arc::new(GuardedEliminateLimit)]);
     replace_rule(&mut rules, "push_down_limit", |_| vec![Arc::new(GuardedPushDownLimit)]);

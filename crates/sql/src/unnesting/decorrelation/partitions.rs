@@ -25,8 +25,8 @@ use crate::unnesting::plans::{
 use crate::unnesting::{Unnester, create_unsupported_error};
 
 /// Without an `ORDER BY` of their own, these aggregates depend on the order of their input.
-const ORDER_DEPENDENT_AGGREGATES: [&str; 5] =
-    ["array_agg", "first_value", "last_value", "nth_value", "string_agg"];
+const ORDER_DEPENDENT_AGGREGATES: [&str; 6] =
+    ["array_agg", "first_value", "last_value", "nth_value", "pg.nth_element", "string_agg"];
 /// Without an `ORDER BY` of their own, these window functions treat all rows as peers.
 const PEER_FUNCTIONS: [&str; 5] = ["cume_dist", "dense_rank", "percent_rank", "pg.window", "rank"];
 /// The aggregates that are zero for an empty input. All others are NULL.

@@ -1,0 +1,145 @@
+//! Keeps apart the keys of grouping sets that the binder could reduce to one expression.
+//!
+//! `code::varchar` binds to `code`, and `n % $1` equals `n % $2` if the parameters have equal values.
+//! DataFusion would take such keys for one, and a subtotal would show a value in place of NULL. So the
+//! binder compares each computed key with the earlier keys that read the same columns.
+
+use std::collections::{HashMap, HashSet};
+use std::convert::Infallible;
+use std::mem;
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    DataType, Expr, GroupByExpr, Ident, OrderBy, Select, SelectItem, visit_expressions_mut,
+};
+use itertools::Itertools;
+
+use super::grouping::{find_select_item, has_grouping_sets, list_keys};
+use super::macros::get_function_name;
+use super::normalize::{create_call, create_number, list_plain_arguments, take_expr};
+use super::scope::visit_own_expressions;
+use super::sort_keys::{collect_names, fold_spelling, get_column_name};
+use super::{fixed_text, get_item_name};
+use crate::binder::markers;
+
+struct Key {
+    expr: Expr,
+    form: Expr,
+    names: HashSet<String>,
+    /// The select item that `GROUP BY` denotes by its position or name.
+    item_index: Option<usize>,
+}
+
+/// Wraps each such key, and each of its repetitions, in a [`markers::DISTINCT_KEY`].
+pub(super) fn distinguish_similar_keys(select: &mut Select, order_by: &mut Option<OrderBy>) {
+    let keys = list_distinct_keys(select);
+    let (mut keys_by_form, mut keys_by_item) = (Vec::new(), HashMap::new());
+    for (index, key) in keys.iter().enumerate().filter(|(_, key)| !is_column(key)) {
+        let earlier_keys = keys[..index].iter().filter(|other| other.names == key.names);
+        // PostgreSQL removes a cast that changes nothing before it compares expressions. Such a key
+        // differs only as a select item.
+        let (similar, different): (Vec<_>, Vec<_>) =
+            earlier_keys.partition(|other| remove_casts(&key.form) == remove_casts(&other.form));
+        keys_by_form.extend((!different.is_empty()).then_some((&key.form, different)));
+        keys_by_item.extend(key.item_index.filter(|_| !similar.is_empty()).zip(Some(similar)));
+    }
+    if keys_by_form.is_empty() && keys_by_item.is_empty() {
+        return;
+    }
+    let mark = |expr: &mut Expr| {
+        if keys_by_form.iter().any(|it| mem::discriminant(it.0) == mem::discriminant(expr))
+            && let form = create_form(expr)
+            && let Some(index) = keys_by_form.iter().position(|it| *it.0 == form)
+        {
+            mark_key(expr, index, &keys_by_form[index].1);
+        }
+        Ok::<_, Infallible>(())
+    };
+    for (index, item) in select.projection.iter_mut().enumerate() {
+        let name = get_item_name(item);
+        let Ok(()) = visit_own_expressions(item, mark);
+        if let Some(earlier_keys) = keys_by_item.get(&index)
+            && let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item
+        {
+            mark_key(expr, keys_by_form.len() + index, earlier_keys);
+        }
+        if let Some(name) = name.filter(|name| Some(name) != get_item_name(item).as_ref())
+            && let SelectItem::UnnamedExpr(expr) = item
+        {
+            let (expr, alias) = (take_expr(expr), Ident::with_quote('"', name));
+            *item = SelectItem::ExprWithAlias { expr, alias };
+        }
+    }
+    let Ok(()) = visit_own_expressions(&mut select.group_by, mark);
+    let Ok(()) = visit_own_expressions(&mut select.having, mark);
+    let Ok(()) = visit_own_expressions(&mut select.qualify, mark);
+    let Ok(()) = visit_own_expressions(&mut select.distinct, mark);
+    let Ok(()) = visit_own_expressions(order_by, mark);
+}
+
+fn mark_key(expr: &mut Expr, number: usize, earlier_keys: &[&Key]) {
+    let arguments = [take_expr(expr), create_number(number as u64)];
+    let earlier_keys = earlier_keys.iter().map(|key| key.expr.clone());
+    *expr = create_call(markers::DISTINCT_KEY, arguments.into_iter().chain(earlier_keys));
+}
+
+/// Returns the keys of the grouping sets of `select`, the plain columns first.
+fn list_distinct_keys(select: &mut Select) -> Vec<Key> {
+    let GroupByExpr::Expressions(items, _) = &mut select.group_by else { return Vec::new() };
+    if !has_grouping_sets(items) {
+        return Vec::new();
+    }
+    let keys = list_keys(items).into_iter().map(|key| {
+        let item = find_select_item(&select.projection, key);
+        // A name that the item itself reads is that of an input column, which takes precedence.
+        let item = item.filter(|(_, item)| list_names(item).is_disjoint(&list_names(key)));
+        let (item_index, expr) = (item.map(|it| it.0), item.map_or(&*key, |it| it.1).clone());
+        Key { form: create_form(&expr), names: list_names(&expr), item_index, expr }
+    });
+    // `super::grouping` distinguishes the literals, and `char(n)` is refused as an argument.
+    let keys = keys.filter(|key| match &key.form {
+        Expr::Cast { data_type, .. } => fixed_text::get_fixed_length(data_type).is_none(),
+        form => !matches!(form, Expr::Value(_)),
+    });
+    let keys = keys.unique_by(|key| if is_column(key) { &key.expr } else { &key.form }.clone());
+    keys.sorted_by_key(|key| !is_column(key)).collect()
+}
+
+fn is_column(key: &Key) -> bool {
+    get_column_name(&key.form).is_some()
+}
+
+fn list_names(expr: &Expr) -> HashSet<String> {
+    let mut names = HashSet::new();
+    collect_names(expr, &mut names);
+    names
+}
+
+/// Returns `expr` in one spelling, without the markers that its operands already have.
+fn create_form(expr: &Expr) -> Expr {
+    let mut form = expr.clone();
+    let _: ControlFlow<()> = visit_expressions_mut(&mut form, |node| {
+        if let Expr::Function(call) = node
+            && get_function_name(call) == markers::DISTINCT_KEY
+            && let Some([value, ..]) = list_plain_arguments(call).as_deref()
+        {
+            *node = (*value).clone();
+        }
+        ControlFlow::Continue(())
+    });
+    fold_spelling(form)
+}
+
+/// Keeps the casts to `varchar`, which PostgreSQL tells from `text`.
+fn remove_casts(form: &Expr) -> Expr {
+    let mut form = form.clone();
+    let _: ControlFlow<()> = visit_expressions_mut(&mut form, |node| {
+        if let Expr::Cast { expr, data_type, .. } = node
+            && !matches!(data_type, DataType::Varchar(_) | DataType::CharacterVarying(_))
+        {
+            *node = take_expr(expr);
+        }
+        ControlFlow::Continue(())
+    });
+    form
+}
