@@ -10,6 +10,4 @@ after it has found a type now starts again with that type.
 
 **Test.** `test_inferred_parameter_in_a_rollup_key_is_described` in `python/tests/test_text_comparisons.py`. **Cost.** None.
 
-**Still open**, with expected failures in `python/tests/test_known_sql_bugs.py`. No fix was tried, for lack of time:
-- A lateral item in a subquery cannot name a column without its table if the outer query has one of that name (`42703`).
-- `DISTINCT ON (a, a) … ORDER BY a, b` is `42000`.
+The same tester found the refusals that are described under WRONG-36 and WRONG-39.

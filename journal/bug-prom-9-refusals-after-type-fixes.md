@@ -10,7 +10,4 @@
 
 **Test.** The records on `numeric[]` and `gcd` in `tests/sql/regressions.slt`, and `python/tests/test_large_patterns.py`.
 
-**Still open**, with expected failures in `python/tests/test_known_sql_bugs.py`. No fix was tried, for lack of time:
-- A sort key that is no output column, beside `unnest` in the select list, is `42703`.
-- A derived table with two columns named `id` names the second `id:1`.
-- A volatile group key is `42000` in a larger select item whose alias is the name of another key.
+Three more have entries of their own: a sort key beside `unnest` (PROM-9), the name `id:1`, and a volatile group key (WRONG-4).

@@ -15,4 +15,4 @@
 
 **What failed.** Repeating a fallible test unchanged made queries fail whose outer conditions had removed the offending rows.
 
-**Open.** `test_rare_syntax` lists what is still refused. They need changes to how DataFusion names the columns of `unnest` or resolves whole rows, and were not attempted.
+`bug-prom-9-set-returning-calls.md` has the queries with `unnest` and whole rows.

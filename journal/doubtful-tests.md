@@ -5,7 +5,7 @@ A model that had written none of these tests reviewed each doubt that the earlie
 | Doubt | Verdict | Change |
 |---|---|---|
 | `shoal_careless` took `53000` for a clear error, and its short test dropped every violation with that code | Loosened | A refused careless query is submitted again, and is a violation if it stays refused. An ordinary query that runs alone must be admitted at once. The short test drops nothing. Its objective is the bystanders' timeout of 30 s, because it runs unoptimised and checks no timings |
-| The conformance tool's `numeric` tolerance became 1e-14, and a timeout counted as a refusal | Loosened | 1e-15 again, and a timeout fails the run. A replay showed what each had hidden. Two deviations have more digits than PostgreSQL's 15, and must now round to exactly those. A lateral join of 100 million rows under `LIMIT 1` times out, which is an open bug with an expected failure in `test_lateral_limits.py` |
+| The conformance tool's `numeric` tolerance became 1e-14, and a timeout counted as a refusal | Loosened | 1e-15 again, and a timeout fails the run. A replay showed what each had hidden. Two deviations have more digits than PostgreSQL's 15, and must now round to exactly those. A lateral join of 100 million rows under `LIMIT 1` timed out, and has since been fixed |
 | Its "equivalent" results | Sound: `test_conformance.py` shows that only what differs between PostgreSQL's own runs is excused | |
 | A covariance of exactly zero was removed | Only the sign of its rounding error varied, but the case was lost | The data is back, compared without the sign |
 | A window over a descending subquery was removed | The order is unspecified, but the plan was lost | It is back, and checks that each partition sees one order |

@@ -33,7 +33,6 @@ def test_escape_string_spells_the_bytes_of_a_character(node):
 @pytest.mark.parametrize(
     ("tables", "expected"),
     [
-        ("db.t a FULL JOIN db.t b ON false", 2 * ROW_COUNT),
         (f"db.t a JOIN db.t b ON a.n > b.n + {ROW_COUNT - 2}", 1),
     ],
 )

@@ -40,9 +40,9 @@ def test_row_of_two_tables_with_one_name_is_refused(connection):
 
 
 def test_second_element_of_array_agg_does_not_keep_its_group(connection):
-    text = "lpad(n::text, 400)"
-    sql = f"SELECT (array_agg({text} ORDER BY n DESC))[2]::int, (array_agg({text} ORDER BY n))[3]::int"
-    assert connection.execute(f"{sql} FROM db.t").fetchall() == [(ROW_COUNT - 2, 2)]
+    sql = """SELECT (array_agg(s ORDER BY n DESC))[2]::int, (array_agg(s ORDER BY n))[3]::int
+             FROM (SELECT n, lpad(n::text, 400) AS s FROM db.t) t"""
+    assert connection.execute(sql).fetchall() == [(ROW_COUNT - 2, 2)]
 
 
 def test_full_join_without_a_match_is_not_quadratic(connection):

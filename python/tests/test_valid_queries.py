@@ -1,8 +1,7 @@
 """Queries that PostgreSQL answers, over columns that the sqllogictest tables lack."""
 
-import psycopg
 import pytest
-from local_nodes import LocalNodes, run_query
+from local_nodes import LocalNodes, connect_postgres, run_query
 
 
 @pytest.fixture(scope="module")
@@ -27,16 +26,19 @@ def test_position_of_a_struct_in_an_array(node):
     assert run_query(node, sql) == [(1,)]
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.Error, reason="PROM-9: valid SQL is refused")
 @pytest.mark.parametrize(
-    ("sql", "expected_rows"),
+    ("sql", "expected_names"),
     [
-        ("SELECT key FROM visits v, json_each(row_to_json(v)) WHERE site_id = 2", [("site_id",)]),
-        ("SELECT e, e.value FROM jsonb_array_elements_text('[1]') e", [("1", "1")]),
-        ("SELECT generate_series(unnest(ARRAY[1]), id) FROM sites WHERE id = 1", [(1,)]),
-        ("SELECT * FROM unnest(ARRAY[1], ARRAY[1]) t (a, b)", [(1, 1)]),
-        ("SELECT DISTINCT ON (id) unnest(ARRAY[id]) FROM sites WHERE id = 1", [(1,)]),
+        ("SELECT address.city, s.address.zip FROM sites s", ["city", "zip"]),
+        ("SELECT city FROM (SELECT address.city FROM sites) t", ["city"]),
+        ("SELECT t.city FROM (SELECT *, address.city FROM sites) t", ["city"]),
+        (
+            "SELECT * FROM (SELECT c.*, address.city FROM sites, (SELECT 1 AS city) c) t",
+            ["city"] * 2,
+        ),
+        ("SELECT address.city FROM sites GROUP BY 1 ORDER BY city", ["city"]),
     ],
 )
-def test_rare_syntax(node, sql, expected_rows):
-    assert run_query(node, sql) == expected_rows
+def test_struct_field_names_its_column(node, sql, expected_names):
+    with connect_postgres(node) as connection:
+        assert [column.name for column in connection.execute(sql).description] == expected_names

@@ -148,7 +148,11 @@ impl RelationPlanner for Binder {
                         let plan = expand_structs(context.plan(relation)?, &mut alias)?;
                         self.apply_alias(plan, alias, context)
                     }
-                    Some(alias) => self.apply_alias(context.plan(relation)?, alias, context),
+                    Some(alias) => self.apply_alias(
+                        name_outer_columns(context.plan(relation)?)?,
+                        alias,
+                        context,
+                    ),
                     None => RelationPlanning::Original(Box::new(relation)),
                 });
             }
@@ -524,11 +528,13 @@ fn remove_hidden_columns(plan: LogicalPlan) -> Result<LogicalPlan> {
 }
 
 fn restore_aliases(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let columns = plan.schema().columns().into_iter().map(|column| {
-        match column.name.strip_suffix(markers::ALIAS_SUFFIX).map(str::to_owned) {
-            Some(name) => Expr::Column(column).alias(name),
-            None => Expr::Column(column),
-        }
+    let columns = plan.schema().columns();
+    let restore = |name: &str| name.strip_suffix(markers::ALIAS_SUFFIX).unwrap_or(name).to_owned();
+    let mut names = columns.iter().map(|column| restore(&column.name)).collect_vec();
+    make_names_unique(&mut names);
+    let columns = columns.into_iter().zip(names).map(|(column, name)| match column.name == name {
+        true => Expr::Column(column),
+        false => Expr::Column(column).alias(name),
     });
     LogicalPlanBuilder::from(plan).project(columns)?.build()
 }

@@ -83,6 +83,9 @@ impl Binder {
 /// Gives each outer column in the select list of `plan` its own name, unless that is in use.
 /// DataFusion calls it `outer_ref(…)`.
 pub(super) fn name_outer_columns(plan: LogicalPlan) -> Result<LogicalPlan> {
+    if !plan.schema().fields().iter().any(|field| field.name().starts_with("outer_ref(")) {
+        return Ok(plan);
+    }
     let mut columns = plan.schema().columns();
     for reference in plan.all_out_ref_exprs() {
         let generated_name = reference.schema_name().to_string();

@@ -10,10 +10,11 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     self, DataType, Expr, GroupByExpr, Ident, OrderByKind, Select, SelectItem, SetExpr,
-    SetQuantifier, TimezoneInfo, TrimWhereField, VisitMut, VisitorMut,
+    SetQuantifier, TableFactor, TimezoneInfo, TrimWhereField, VisitMut, VisitorMut,
 };
 
 use super::normalize::{is_function_keyword, list_plain_arguments};
+use super::whole_rows::list_from_items;
 use super::{fixed_text, fold_identifier, fold_object_name, sort_keys};
 use crate::binder::markers;
 
@@ -104,12 +105,12 @@ impl ColumnNamer {
             GroupByExpr::All(_) => HashSet::new(),
         };
         let has_wildcard = select.projection.iter().any(|item| get_item_name(item).is_none());
+        let table_names = list_table_names(select);
         let mut used_names = HashSet::new();
         // Names that the user wrote take precedence over derived ones.
-        let (written, derived): (Vec<_>, Vec<_>) = select
-            .projection
-            .iter_mut()
-            .partition(|item| !matches!(item, SelectItem::UnnamedExpr(expr) if !is_column(expr)));
+        let (written, derived): (Vec<_>, Vec<_>) = select.projection.iter_mut().partition(
+            |item| !matches!(item, SelectItem::UnnamedExpr(expr) if !is_column(expr, &table_names)),
+        );
         for (item, is_derived) in written
             .into_iter()
             .map(|item| (item, false))
@@ -164,10 +165,22 @@ fn collect_bare_names<'a>(keys: impl Iterator<Item = &'a Expr>) -> HashSet<Strin
     keys.filter(|key| matches!(key, Expr::Identifier(_))).filter_map(derive_name).collect()
 }
 
-fn is_column(expr: &Expr) -> bool {
+/// Returns the names of the `FROM` items of `select`, without those of functions, which may be structs.
+fn list_table_names(select: &mut Select) -> HashSet<String> {
+    let items = list_from_items(select).into_iter();
+    items.filter(|it| !matches!(it.factor, TableFactor::UNNEST { .. })).map(|it| it.name).collect()
+}
+
+/// Returns whether DataFusion names `expr` as PostgreSQL does, which it does not for the field of a
+/// struct or for the column of an outer query.
+fn is_column(expr: &Expr, table_names: &HashSet<String>) -> bool {
     match expr {
         Expr::Identifier(name) => !is_function_keyword(name),
-        _ => matches!(expr, Expr::CompoundIdentifier(_)),
+        Expr::CompoundIdentifier(parts) => {
+            let position = parts.iter().position(|it| table_names.contains(&fold_identifier(it)));
+            position.is_some_and(|position| position + 2 == parts.len())
+        }
+        _ => false,
     }
 }
 

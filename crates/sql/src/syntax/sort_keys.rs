@@ -249,6 +249,16 @@ fn rename_hiding_aliases(query: &mut ast::Query, is_subquery: bool) {
             keys.for_each(|key| collect_names(key, &mut sort_names));
         }
     }
+    // A field or an outer column may have the name of a column that a wildcard selects.
+    if is_subquery && has_wildcard(select) {
+        let names = select.projection.iter().filter_map(|item| match item {
+            SelectItem::ExprWithAlias { expr: Expr::CompoundIdentifier(parts), alias } => {
+                parts.last().map(fold_identifier).filter(|name| *name == fold_identifier(alias))
+            }
+            _ => None,
+        });
+        sort_names.extend(names);
+    }
     // Below `unnest`, DataFusion projects the select items beside the columns that they read.
     if returns_sets(&mut select.projection) {
         collect_names(&select.projection, &mut sort_names);
