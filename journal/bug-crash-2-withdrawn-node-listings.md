@@ -17,3 +17,15 @@ schema and dropped the failed read unexamined. That check now gets 1 s, and the 
 
 **Cost.** An empty listing or an undefined table first checks the latest failed read with the peers. A slow or draining node
 waits up to 2 s for a peer before it reads the catalog itself.
+
+## Further cases
+
+Testers (models) found the first three, and a new test the others. Each test is in the same file unless it is named otherwise, and failed before.
+
+| Case | Cause | Fix | Test |
+|---|---|---|---|
+| `42501` or `58030` if the peer took over 2 s to accept a query | After that time only the node's own attempt counted | Both continue, and a local fault waits for the peer | The next one |
+| A cancel at a withdrawn node failed | It was committed locally | It goes to a peer, as reads of the ledger do | `test_refused_node_waits_for_a_slow_peer_and_cancels_through_it` |
+| With vended credentials, a missing imported file withdrew a new node for good | Its probe had no table, so it used its own key and its peers the table's | A failed read carries its table's name | `test_imported_file_probes.py` |
+| A refused listing of a bucket's root withdrew no node | The probe read the empty key, which fails everywhere | It lists the root | `test_refused_node_reads_the_catalog_as_its_peer_does` |
+| A listing was empty if it was the first request after a mount was lost | An empty listing was no failed read | An empty local warehouse is probed | `test_node_without_its_mount_of_the_warehouse_withdraws_and_returns` |

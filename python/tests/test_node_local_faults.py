@@ -14,9 +14,11 @@ import psycopg
 import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
+import requests
 from http_mocks import run_s3_proxy
 from local_nodes import LocalNodes, call_api, connect_postgres, is_ready, run_query, submit_query
 from nodes import LOG_NAME, TIMEOUT_SECONDS, get_metric, run_node, wait_until
+from test_hand_offs import ENDLESS_QUERY
 
 TABLE_COUNT, FILE_COUNT = 4, 12
 SPILLED_ROW_COUNT = 1_000_000
@@ -127,11 +129,11 @@ def test_refused_node_describes_a_statement_through_a_peer(store_cluster):
 def read_catalog(node: dict) -> list:
     """Return the answers to the requests that read the catalog without submitting a query."""
     statements = [
-        "EXPLAIN SELECT n FROM t0",
         "SELECT table_name FROM information_schema.tables WHERE table_schema = 'db' ORDER BY 1",
         "SELECT column_name, data_type FROM information_schema.columns WHERE table_name = 't0'",
         "SELECT nspname FROM pg_namespace ORDER BY 1",
         "SELECT current_schema()",
+        "EXPLAIN SELECT n FROM t0",
     ]
     with connect_postgres(node) as connection:
         connection.execute("SET search_path = absent, db")
@@ -176,7 +178,10 @@ def test_paused_peer_does_not_make_an_absent_schema_current(cluster):
         assert connection.execute(sql).fetchall() == [("db",)]
 
 
-def test_node_without_its_mount_of_the_warehouse_withdraws_and_returns(cluster):
+@pytest.mark.parametrize(
+    "first_sql", ["SELECT max(n) FROM db.t", "SELECT 10 FROM pg_tables WHERE tablename = 't'"]
+)
+def test_node_without_its_mount_of_the_warehouse_withdraws_and_returns(cluster, first_sql):
     cluster.write_table("db.t", {"n": [1, 10]})
     # The same URL names another directory at each node.
     command = [it for it in cluster.create_command() if not str(it).startswith("--catalog")]
@@ -193,7 +198,7 @@ def test_node_without_its_mount_of_the_warehouse_withdraws_and_returns(cluster):
     assert is_ready(faulty)
 
     (directory / "mount").rename(directory / "unmounted")
-    assert run_query(faulty, "SELECT max(n) FROM db.t") == [(10,)]
+    assert run_query(faulty, first_sql) == [(10,)]
     wait_until(lambda: not is_ready(faulty))
     assert is_ready(healthy)
     for sql in ["SELECT * FROM information_schema.columns", "EXPLAIN SELECT n FROM db.t"]:
@@ -260,6 +265,31 @@ def test_node_that_the_ledger_refuses_serves_its_users_through_a_peer(
     assert not is_ready(faulty)
     is_refused.clear()
     wait_until(lambda: is_ready(faulty))
+
+
+def test_refused_node_waits_for_a_slow_peer_and_cancels_through_it(store_cluster):
+    (store, cluster), is_refused, is_delayed = store_cluster, threading.Event(), threading.Event()
+
+    def delay_first_read(request) -> None:
+        if request.path.startswith("/warehouse") and not is_delayed.is_set():
+            time.sleep(2.5)
+            is_delayed.set()
+
+    proxies = [
+        cluster.enter_context(run_s3_proxy(store, it))
+        for it in [delay_first_read, lambda _: "ExpiredToken" if is_refused.is_set() else None]
+    ]
+    _, faulty = (
+        cluster.start_node("--disable=avoidance,admission", environment=it.get_environment())
+        for it in proxies
+    )
+    cluster.wait_for_members()
+    is_refused.set()
+    query_id = submit_query(faulty, ENDLESS_QUERY)
+    response = requests.delete(f"http://{faulty['http']}/v1/queries/{query_id}")
+    assert response.json().get("state") == "cancelled", response.text
+
+    assert run_query(faulty, "SELECT max(n) FROM db.t0") == [(10,)]
 
 
 def test_secrets_in_urls_reach_no_error_or_log(store_cluster):

@@ -121,7 +121,11 @@ impl Backend for Warehouse {
     }
 
     async fn list_namespaces(&self) -> Result<Vec<String>> {
-        self.list_directories(&self.url).await
+        let namespaces = self.list_directories(&self.url).await?;
+        if namespaces.is_empty() {
+            self.storage.report_absent_directory(&self.url);
+        }
+        Ok(namespaces)
     }
 
     async fn list_objects(&self, namespace: &str) -> Result<Vec<(String, ObjectKind)>> {

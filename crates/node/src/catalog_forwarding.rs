@@ -21,7 +21,7 @@ use tokio::time::timeout;
 
 use crate::forwarding::{EncodedRequest, Forwarder, decode_value, encode_value};
 use crate::service::NodeService;
-use crate::store_access::StoreAccessChecker;
+use crate::store_access::{StoreAccessChecker, may_be_local_fault};
 
 /// After this time a node that may be able to read the tables does so itself.
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -91,8 +91,11 @@ impl CatalogRouter {
             return answer;
         }
         let local_result = local_read.await;
-        // Even a listing that succeeded may lack tables.
-        if self.store_access.has_table_fault() {
+        // After a fault, even a listing that succeeded may lack tables.
+        if self.store_access.has_table_fault()
+            || !self.forwarder.is_available()
+                && local_result.as_ref().is_err_and(may_be_local_fault)
+        {
             for _ in 0..MAX_PEER_ATTEMPTS {
                 let answer = ask_peer().await;
                 if is_final(&answer) {

@@ -2,10 +2,10 @@
 //!
 //! The peer becomes the query's first driver and sends back what it committed, so the client's node
 //! needs neither CPU time nor the store. If the peer fails, the node continues as it would have.
-//! Such a node also asks a peer for the outcomes and result files that its clients wait for.
+//! Such a node also asks a peer for the outcomes and result files that its clients wait for, and
+//! to cancel queries.
 
 use std::io::Cursor;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -29,6 +29,7 @@ use shoal_ledger::{Ledger, Manifest, QueryHeader, ResultFile, report_unknown_que
 use shoal_scheduler::{Event, Progress};
 use shoal_server::{QueryRequest, Users};
 use shoal_sql::{Session, StartTimes, Statement, convert_error, parse};
+use shoal_storage::FailedRead;
 use tokio::time::{sleep, timeout};
 
 use crate::acceptance::convert_lookup;
@@ -37,7 +38,7 @@ use crate::peer_requests::{RequestKind, send_request};
 use crate::service::NodeService;
 use crate::store_access::may_be_local_fault;
 
-/// After this time the node plans the query itself. The accept record decides whose plan runs.
+/// After this time the node also plans the query itself. The accept record decides whose plan runs.
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// After this time the node also watches the query through the ledger, in case the peer is lost.
 const WATCH_DELAY: Duration = Duration::from_secs(1);
@@ -54,8 +55,9 @@ enum Request {
     Submit { query_id: QueryId, query_log_days: u32, request: EncodedRequest },
     FindQuery(QueryId),
     WaitForOutcome(QueryId),
+    Cancel(QueryId),
     ReadResultFile(ResultFile),
-    ProbeAccess(String),
+    ProbeAccess { url: String, table_name: Option<String> },
 }
 
 /// A [`QueryRequest`] without the user's grants, which the receiver looks up for itself.
@@ -150,6 +152,22 @@ impl Forwarder {
         Ok(select_ok([ask_substitute.boxed(), watch_later.boxed()]).await?.0)
     }
 
+    /// Cancels a query unless it has finished, and returns its outcome.
+    pub(crate) async fn cancel_query(&self, query_id: QueryId) -> Result<Arc<Manifest>> {
+        let local_cancel = self.cancel_locally(self.find_query(query_id).await?);
+        let decode = |manifest: Bytes| Manifest::decode(&manifest).map(Arc::new);
+        self.read_ledger(local_cancel, &Request::Cancel(query_id), decode).await
+    }
+
+    async fn cancel_locally(&self, progress: Progress) -> Result<Arc<Manifest>> {
+        match progress {
+            Progress::Accepted { header, driver } => {
+                self.control.cancel_query(header, driver).await
+            }
+            Progress::Finished(manifest) => Ok(manifest),
+        }
+    }
+
     /// Returns the verified content of `file`.
     pub(crate) async fn read_result_file(&self, file: ResultFile) -> Result<Bytes> {
         let request = Request::ReadResultFile(file.clone());
@@ -162,10 +180,11 @@ impl Forwarder {
         self.read_ledger(local_read, &Request::FindQuery(query_id), EncodedProgress::decode).await
     }
 
-    /// Returns the outcomes of some peers' reads of `url`. Those that have withdrawn are asked too.
-    pub(crate) async fn probe_at_peers(&self, url: &str) -> Vec<Result<()>> {
-        let (request, local_id) =
-            (Request::ProbeAccess(url.to_owned()), self.cluster.get_local_member().id);
+    /// Returns the outcomes of some peers' repetitions of `read`. Those that have withdrawn are asked too.
+    pub(crate) async fn probe_at_peers(&self, read: &FailedRead) -> Vec<Result<()>> {
+        let table_name = read.table_name.as_deref().map(String::from);
+        let request = Request::ProbeAccess { url: read.url.clone(), table_name };
+        let local_id = self.cluster.get_local_member().id;
         let members = self.cluster.list_members();
         let peers = members.iter().map(|member| member.id).filter(|&id| id != local_id);
         let peers = peers.sample(&mut rand::rng(), PROBED_PEER_COUNT).into_iter();
@@ -238,25 +257,36 @@ impl NodeService {
         let query_id = self.create_query_id();
         let submission =
             Request::Submit { query_id, query_log_days, request: EncodedRequest::new(&request)? };
-        let mut answer = pin!(self.forwarder.forward_query(substitute, submission));
-        let peer_error = match timeout(SUBMIT_TIMEOUT, &mut answer).await {
-            Ok(Err(error)) if error.kind == ErrorKind::Unavailable => Some(error),
-            Ok(outcome) => return outcome,
-            Err(_) => None,
-        };
-        let local_error = match self.submit_locally(request, Some(query_id), query_log_days).await {
-            Ok(progress) => return Ok(progress),
-            Err(error) => error,
-        };
-        // These two promise that nothing was written, but the peer may have accepted the query.
-        if !matches!(local_error.kind, ErrorKind::Busy | ErrorKind::Cancelled) {
-            return Err(local_error);
-        }
-        if peer_error.is_none()
-            && let Ok(outcome) = timeout(SUBMIT_TIMEOUT, answer).await
-            && !outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Unavailable)
+        let answer = self.forwarder.forward_query(substitute, submission).shared();
+        if let Ok(outcome) = timeout(SUBMIT_TIMEOUT, answer.clone()).await
+            && is_definite(&outcome)
         {
             return outcome;
+        }
+        let local_error = tokio::select! {
+            outcome = self.submit_locally(request, Some(query_id), query_log_days) => match outcome {
+                Ok(progress) => return Ok(progress),
+                Err(error) => error,
+            },
+            // The peer's error would hide that this node has accepted the query.
+            Ok(progress) = answer.clone() => return Ok(progress),
+        };
+        // These two promise that nothing was written, but the peer may have accepted the query.
+        let is_refusal = matches!(local_error.kind, ErrorKind::Busy | ErrorKind::Cancelled);
+        let outcome = if is_refusal {
+            timeout(SUBMIT_TIMEOUT, answer).await.ok()
+        } else if may_be_local_fault(&local_error) {
+            Some(answer.await)
+        } else {
+            return Err(local_error);
+        };
+        match outcome {
+            Some(Ok(progress)) => return Ok(progress),
+            // This node may have accepted the query.
+            _ if local_error.kind == ErrorKind::Unavailable => return Err(local_error),
+            Some(outcome) if is_definite(&outcome) => return outcome,
+            _ if !is_refusal && self.store_access.check_access().await => return Err(local_error),
+            _ => {}
         }
         let message = format!(
             "query {query_id} was forwarded to node {substitute}, which may have accepted it but \
@@ -291,12 +321,23 @@ impl NodeService {
             Request::WaitForOutcome(query_id) => {
                 encode_value(&self.control.wait_for_outcome(query_id).await?.encode())
             }
+            Request::Cancel(query_id) => {
+                let progress = read_progress(&self.ledger, query_id).await?;
+                encode_value(&self.forwarder.cancel_locally(progress).await?.encode())
+            }
             Request::ReadResultFile(file) => {
                 encode_value(&self.ledger.read_result_file(&file).await?)
             }
-            Request::ProbeAccess(url) => encode_value(&self.storage.probe_access(&url).await),
+            Request::ProbeAccess { url, table_name } => encode_value(
+                &self.storage.for_table(table_name.map(Arc::from)).probe_access(&url).await,
+            ),
         })
     }
+}
+
+/// Returns whether the answer to a submission tells if the query was accepted.
+fn is_definite(outcome: &Result<Progress>) -> bool {
+    !outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Unavailable)
 }
 
 async fn read_progress(ledger: &Ledger, query_id: QueryId) -> Result<Progress> {

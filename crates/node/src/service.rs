@@ -122,12 +122,7 @@ impl QueryService for NodeService {
 
     async fn cancel(&self, user: &str, query_id: QueryId) -> Result<QueryStatus> {
         self.owners.check_owner(&self.forwarder, user, query_id).await?;
-        let manifest = match self.forwarder.find_query(query_id).await? {
-            Progress::Accepted { header, driver } => {
-                self.control.cancel_query(header, driver).await?
-            }
-            Progress::Finished(manifest) => manifest,
-        };
+        let manifest = self.forwarder.cancel_query(query_id).await?;
         Ok(self.describe_manifest(user, &manifest))
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_ledger::Ledger;
 use shoal_scheduler::Event;
-use shoal_storage::Storage;
+use shoal_storage::{FailedRead, Storage};
 use tokio::sync::{Mutex, watch};
 use tokio::time::sleep;
 
@@ -31,15 +31,15 @@ pub(crate) struct StoreAccessChecker {
 }
 
 struct State {
-    failures: watch::Receiver<String>,
+    failures: watch::Receiver<FailedRead>,
     /// The failed read that is being examined. It remains if that check is dropped.
-    unchecked_url: Option<String>,
+    unchecked_read: Option<FailedRead>,
     /// Why the node has withdrawn, if it has.
     fault: Option<AccessFault>,
 }
 
 enum AccessFault {
-    UnreadableUrl(String),
+    UnreadableUrl(FailedRead),
     /// Successful reads do not show that this has ended.
     RefusedLedgerWrite,
 }
@@ -51,7 +51,7 @@ impl StoreAccessChecker {
         forwarder: Arc<Forwarder>,
         control: ControlHandle,
     ) -> Self {
-        let state = State { failures: storage.watch_failures(), unchecked_url: None, fault: None };
+        let state = State { failures: storage.watch_failures(), unchecked_read: None, fault: None };
         let has_table_fault = AtomicBool::new(false);
         Self { storage, ledger, forwarder, control, state: state.into(), has_table_fault }
     }
@@ -63,7 +63,9 @@ impl StoreAccessChecker {
             let mut state = self.state.lock().await;
             let has_recovered = match &state.fault {
                 None => false,
-                Some(AccessFault::UnreadableUrl(url)) => self.find_local_error(url).await.is_none(),
+                Some(AccessFault::UnreadableUrl(read)) => {
+                    self.find_local_error(read).await.is_none()
+                }
                 Some(AccessFault::RefusedLedgerWrite) => self.probe_ledger_write().await.is_ok(),
             };
             if has_recovered {
@@ -84,14 +86,14 @@ impl StoreAccessChecker {
         }
         let mut state = self.state.lock().await;
         if state.fault.is_none() && state.failures.has_changed().unwrap_or(false) {
-            let url = state.failures.borrow_and_update().clone();
-            state.unchecked_url = Some(url);
+            let read = state.failures.borrow_and_update().clone();
+            state.unchecked_read = Some(read);
         }
-        if let Some(url) = state.unchecked_url.clone() {
-            if let Some(error) = self.find_local_error(&url).await {
-                self.withdraw_node(&mut state, AccessFault::UnreadableUrl(url), &error);
+        if let Some(read) = state.unchecked_read.clone() {
+            if let Some(error) = self.find_local_error(&read).await {
+                self.withdraw_node(&mut state, AccessFault::UnreadableUrl(read), &error);
             }
-            state.unchecked_url = None;
+            state.unchecked_read = None;
         }
         state.fault.is_none()
     }
@@ -150,10 +152,10 @@ impl StoreAccessChecker {
         self.ledger.delete_challenge(nonce).await
     }
 
-    /// Returns this node's error for `url` if most peers fare better. They read first, so that an
+    /// Returns this node's error for `read` if most peers fare better. They read first, so that an
     /// object that has just been created makes no difference.
-    async fn find_local_error(&self, url: &str) -> Option<Error> {
-        let peer_outcomes = self.forwarder.probe_at_peers(url).await;
+    async fn find_local_error(&self, read: &FailedRead) -> Option<Error> {
+        let peer_outcomes = self.forwarder.probe_at_peers(read).await;
         let has_majority_above = |rank| {
             2 * peer_outcomes.iter().filter(|it| rank_outcome(it) > rank).count()
                 > peer_outcomes.len()
@@ -161,7 +163,7 @@ impl StoreAccessChecker {
         if !has_majority_above(0) {
             return None;
         }
-        let outcome = self.storage.probe_access(url).await;
+        let outcome = self.storage.for_table(read.table_name.clone()).probe_access(&read.url).await;
         let is_worse = has_majority_above(rank_outcome(&outcome));
         outcome.err().filter(|_| is_worse)
     }

@@ -69,7 +69,16 @@ struct Inner {
     policies: Mutex<HashMap<(Provider, String), Arc<Policy>>>,
     vending: Vending,
     /// See [`Storage::watch_failures`].
-    last_failed_url: watch::Sender<String>,
+    last_failed_read: watch::Sender<FailedRead>,
+}
+
+/// A read that another node can repeat with the same credentials.
+#[derive(Clone, Default)]
+pub struct FailedRead {
+    /// The object or directory.
+    pub url: String,
+    /// See [`Storage::for_table`].
+    pub table_name: Option<Arc<str>>,
 }
 
 struct Bucket {
@@ -120,7 +129,7 @@ impl Storage {
                 s3_options,
                 buckets: RwLock::default(),
                 vending: Vending::default(),
-                last_failed_url: watch::Sender::default(),
+                last_failed_read: watch::Sender::default(),
             }),
         }
     }
@@ -235,24 +244,33 @@ impl Storage {
         self.get_if_match(url, byte_count, GetRange::Suffix(byte_count), e_tag).await
     }
 
-    /// Returns a receiver of the URL of each read that fails with an error that may be this node's
+    /// Returns a receiver of each read that fails with an error that may be this node's
     /// alone. An absent object counts only if a range of it was read.
-    pub fn watch_failures(&self) -> watch::Receiver<String> {
-        self.inner.last_failed_url.subscribe()
+    pub fn watch_failures(&self) -> watch::Receiver<FailedRead> {
+        self.inner.last_failed_read.subscribe()
+    }
+
+    fn report_failure(&self, url: &str) {
+        let read = FailedRead { url: url.to_owned(), table_name: self.table_name.clone() };
+        self.inner.last_failed_read.send_replace(read);
     }
 
     /// Reports the directory `url` to [`Self::watch_failures`] if it is on a local disk, where a
     /// missing mount looks like an absent directory.
     pub fn report_absent_directory(&self, url: &str) {
         if self.find_local_path(url).is_some() {
-            self.inner.last_failed_url.send_replace(url.to_owned());
+            self.report_failure(url);
         }
     }
 
     /// Reads the first byte of `url`, without reporting to [`Self::watch_failures`]. It also succeeds
     /// for a local directory that is not empty.
     pub async fn probe_access(&self, url: &str) -> Result<()> {
-        let read = |bucket: Arc<Bucket>, path| async move {
+        let read = |bucket: Arc<Bucket>, path: Path| async move {
+            // No object has the empty key.
+            if path.is_root() {
+                return bucket.list_directory(&path, ListScope::Children).await.map(drop);
+            }
             let send = || request::get(&*bucket.client.store, &path, Some((0..1).into()), u64::MAX);
             bucket.policy.run(RequestClass::Metadata, send).await.map(drop)
         };
@@ -372,7 +390,7 @@ impl Storage {
     ) -> Result<Bytes> {
         let result = self.get(url, RequestClass::Range(byte_count), Some(range)).await;
         if result.as_ref().is_err_and(|error| error.kind == ErrorKind::MissingFile) {
-            self.inner.last_failed_url.send_replace(url.to_owned());
+            self.report_failure(url);
         }
         let (bytes, actual) = result?;
         if e_tag.zip(actual).is_some_and(|(expected, actual)| expected != actual) {
@@ -412,7 +430,7 @@ impl Storage {
     {
         self.spawn_unreported(url, operation).await.inspect_err(|error| {
             if error.kind.may_be_node_local() && error.kind != ErrorKind::MissingFile {
-                self.inner.last_failed_url.send_replace(url.to_owned());
+                self.report_failure(url);
             }
         })
     }
