@@ -179,7 +179,12 @@ def test_paused_peer_does_not_make_an_absent_schema_current(cluster):
 
 
 @pytest.mark.parametrize(
-    "first_sql", ["SELECT max(n) FROM db.t", "SELECT 10 FROM pg_tables WHERE tablename = 't'"]
+    "first_sql",
+    [
+        "SELECT max(n) FROM db.t",
+        "SELECT 10 FROM pg_tables WHERE tablename = 't'",
+        "SELECT 10 WHERE current_schema() = 'db'",
+    ],
 )
 def test_node_without_its_mount_of_the_warehouse_withdraws_and_returns(cluster, first_sql):
     cluster.write_table("db.t", {"n": [1, 10]})
@@ -198,7 +203,9 @@ def test_node_without_its_mount_of_the_warehouse_withdraws_and_returns(cluster, 
     assert is_ready(faulty)
 
     (directory / "mount").rename(directory / "unmounted")
-    assert run_query(faulty, first_sql) == [(10,)]
+    with connect_postgres(faulty) as connection:
+        connection.execute("SET search_path = db")
+        assert connection.execute(first_sql).fetchall() == [(10,)]
     wait_until(lambda: not is_ready(faulty))
     assert is_ready(healthy)
     for sql in ["SELECT * FROM information_schema.columns", "EXPLAIN SELECT n FROM db.t"]:

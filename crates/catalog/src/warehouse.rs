@@ -130,6 +130,11 @@ impl Backend for Warehouse {
 
     async fn list_objects(&self, namespace: &str) -> Result<Vec<(String, ObjectKind)>> {
         let candidates = self.list_directories(&format!("{}/{namespace}", self.url)).await?;
+        if candidates.is_empty()
+            && self.storage.list_local_names(&self.url).await?.is_none_or(|names| names.is_empty())
+        {
+            self.storage.report_absent_directory(&self.url);
+        }
         let check_table = |name: String| async move {
             let url = self.format_table_url(namespace, &name);
             let is_table = MetadataDirectory::new(self.storage.clone(), &url).has_table().await?

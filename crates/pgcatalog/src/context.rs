@@ -271,7 +271,15 @@ impl Context {
         if let Ok(oid) = text.parse::<u32>() {
             return Ok(oid.into());
         }
-        self.find_object(kind, text)?.ok_or_else(|| {
+        let oid = self.find_object(kind, text)?;
+        if oid.is_none()
+            && kind == ObjectKind::Class
+            && let Some([.., namespace, name]) = parse_qualified_name(text).as_deref()
+            && ![PG_CATALOG, INFORMATION_SCHEMA].contains(&namespace.as_str())
+        {
+            self.session.get_grants().check_table(namespace, name)?;
+        }
+        oid.ok_or_else(|| {
             let (error_kind, noun) = match kind {
                 ObjectKind::Class => (ErrorKind::UndefinedTable, "table"),
                 ObjectKind::Type => (ErrorKind::InvalidQuery, "type"),

@@ -115,7 +115,12 @@ pub(crate) fn find_function(name: &str, argument_count: usize) -> Option<Functio
                 _ => return None,
             };
             let role = (argument_count == object_types.len() + 2).then_some(OidAlias(Role));
-            (role.into_iter().chain(object_types).chain([Text]).collect(), Boolean, check_privilege)
+            let check: Implementation = if name == "has_schema_privilege" {
+                check_schema_privilege
+            } else {
+                check_privilege
+            };
+            (role.into_iter().chain(object_types).chain([Text]).collect(), Boolean, check)
         }
     };
     let is_strict = !matches!(name, "format_type" | "set_config");
@@ -157,6 +162,16 @@ fn parse_identifier(_: &Context, arguments: &[Value]) -> Result<Value> {
     let error =
         || Error::new(ErrorKind::InvalidParameter, format!("{text:?} is not an identifier"));
     Ok(parse_qualified_name(text).ok_or_else(error)?.into_iter().collect())
+}
+
+fn check_schema_privilege(context: &Context, arguments: &[Value]) -> Result<Value> {
+    let name = get_text(arguments, arguments.len() - 2);
+    // Callers take an OID from `pg_namespace`, which has only the schemas that they may use.
+    let is_usable = name.parse::<u32>().is_ok()
+        || name == "public"
+        || context.session.get_grants().can_list_namespace(name)
+        || context.list_namespaces()?.iter().any(|namespace| namespace == name);
+    if is_usable { check_privilege(context, arguments) } else { Ok(false.into()) }
 }
 
 /// A session sees only the objects that it may read, and may change none.
