@@ -8,5 +8,4 @@
 
 **Test.** `test_containment_of_long_arrays_takes_linear_time` in `python/tests/test_memory_limits.py`.
 
-**Still open.** Another call on one very long value, such as `LIKE` with a long pattern, runs to its end after a cancel: `test_cancel_stops_a_function_of_long_values`.
-Stopping it needs a preemption point inside each of DataFusion's functions.
+`bug-crash-12-long-searches.md` has the other functions of long values.

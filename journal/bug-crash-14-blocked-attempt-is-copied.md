@@ -11,5 +11,4 @@ has a batch of that stage left. That condition keeps a slow store from doubling 
 
 **Cost.** With a very slow store, a stage that runs on one node is read twice.
 
-**Not covered.** An attempt that blocks while it computes, as in a write to a stalled spill disk, looks like a heavy one.
-`batch_that_blocks_while_it_computes_is_copied_without_a_measured_rate` is an expected failure.
+`bug-crash-14-stalled-spill-disk.md` covers an attempt that blocks while it computes.

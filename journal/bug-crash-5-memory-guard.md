@@ -16,5 +16,6 @@ fix follows from the code alone, and no test shows it. Nor does one show the exi
 
 **Cost.** Segments of lists change, so the disk cache starts empty once.
 
-**Still open.** The allocator still cannot bound small blocks in library code, as for a `LIKE` pattern of several megabytes: `test_long_like_pattern_stays_within_the_memory_limit` in
-`python/tests/test_known_limits.py`. An allocator may not unwind, and blocking the thread would turn a peak into lost memory. A file-backed arena for small blocks was not built.
+**Still open.** The allocator cannot bound small blocks in library code, so each such use needs its own bound, as in `bug-crash-5-long-patterns.md`. An allocator may not unwind, and
+blocking the thread would turn a peak into lost memory. A file-backed arena for small blocks was not built. A query that does crash a node is tried on a second one, because one crash may have
+another cause: `test_query_that_has_crashed_a_node_runs_on_no_other` is an expected failure.

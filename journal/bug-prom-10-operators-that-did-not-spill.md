@@ -18,3 +18,6 @@
 **Cost.** A query that cannot fit runs its batch three times instead of twice before it fails. A window over a streamed input copies its strings once.
 The exceptions that `docs/execution.md` lists remain.
 Three of them are expected failures in `python/tests/test_known_query_bugs.py`.
+
+**Still open.** Percentiles, `map_agg` and `histogram` spill many groups, but hold each group's values, as the manual of `e546c42` says (`test_percentile_of_a_group_larger_than_memory_spills`).
+At 512 MiB, two percentiles of 100 groups with 160,000 rows each fail too, because their lists are copied several times while they spill. No fix was tried.

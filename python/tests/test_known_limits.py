@@ -1,12 +1,13 @@
 """Open bugs of execution. Each test is expected to fail."""
 
-import time
-from pathlib import Path
+import os
+import signal
 
 import numpy as np
 import psycopg
 import pytest
-from local_nodes import LocalNodes, connect_postgres, run_query
+from local_nodes import LocalNodes, run_query, submit_query
+from nodes import get_metric, wait_until
 
 
 @pytest.fixture
@@ -34,34 +35,31 @@ def test_hot_float_key_is_divided(cluster, key_type):
     assert "shuffled by cells" in str(plan)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CRASH-12")
-def test_cancel_stops_a_function_of_long_values(cluster):
-    cluster.write_table("db.t", {"a": ["a" * 2_000_000], "b": ["%" + "a_" * 10_000 + "b%"]})
-    node = cluster.start_node()
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CRASH-5: it is tried on two nodes")
+def test_query_that_has_crashed_a_node_runs_on_no_other(binary_directory, tmp_path):
+    # The window holds the strings of all its running frames, 20 GB.
+    sql = """SELECT max(length(a)), max(n) FROM (SELECT string_agg(repeat('x', 100), '') OVER w a,
+        ntile(2) OVER w n FROM generate_series(1, 20000) t (g) WINDOW w AS (ORDER BY g)) t"""
+    with LocalNodes(binary_directory, tmp_path, memory_limit="512MiB") as cluster:
+        nodes = [cluster.start_node(prefix=["prlimit", "--data=4000000000"]) for _ in range(2)]
+        cluster.wait_for_members()
+        query_id = submit_query(nodes[0], sql)
+        wait_until(lambda: any(tmp_path.glob("ledger/progress/*/endangered-*")))
+        # The test ends the node that is short of memory, as a container's limit would.
+        marker = next(tmp_path.glob("ledger/progress/*/endangered-*"))
+        crashed, survivor = sorted(nodes, key=lambda node: node["id"] not in marker.name)
+        os.kill(crashed["pid"], signal.SIGKILL)
 
-    def count_running_threads() -> int:
-        stats = [path.read_text() for path in Path(f"/proc/{node['pid']}/task").glob("*/stat")]
-        return sum("(compute) R" in stat for stat in stats)
+        with pytest.raises(psycopg.errors.OutOfMemory):
+            run_query(survivor, f"SELECT * FROM query_result('{query_id}')")
 
-    with connect_postgres(node) as connection, pytest.raises(psycopg.errors.QueryCanceled):
-        connection.execute("SET statement_timeout = '3s'")
-        connection.execute("SELECT a LIKE b FROM db.t")
-    time.sleep(1)
-
-    assert count_running_threads() == 0
+        assert not get_metric(survivor, "shoal_memory_stopped_queries_total")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CRASH-5")
-def test_long_like_pattern_stays_within_the_memory_limit(cluster):
-    cluster.write_table("db.t", {"pattern": ["a_" * 3_000_000]})
-    command = [it.replace("2GiB", "512MiB") for it in map(str, cluster.create_command())]
-    cluster.create_command = lambda: command
-    node = cluster.start_node(prefix=["prlimit", "--data=4000000000"])
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.OutOfMemory, reason="PROM-10")
+def test_percentile_of_a_group_larger_than_memory_spills(cluster):
+    cluster.config_path.write_text('classes.analyst.limits.memory = "16MiB"')
+    cluster.write_table("db.t", {"id": np.arange(100_000)})
+    median = "percentile_disc(0.5) WITHIN GROUP (ORDER BY lpad(id::text, 400))"
 
-    with pytest.raises(psycopg.Error):
-        run_query(node, "SELECT 'a' LIKE pattern FROM db.t")
-
-    for _ in range(300):
-        status = Path(f"/proc/{node['pid']}/status").read_text()
-        assert int(status.split("VmHWM:")[1].split()[0]) < 512 << 10
-        time.sleep(0.1)
+    assert run_query(cluster.start_node(), f"SELECT ({median})::int FROM db.t") == [(49_999,)]

@@ -10,6 +10,7 @@
 mod aggregate;
 mod attempt;
 mod batches;
+mod disk_stalls;
 mod disposal;
 mod distinct;
 mod fetch;
@@ -185,6 +186,14 @@ impl Executor {
     ) -> impl Future<Output = Result<OutputSummary, AttemptError>> + use<F> {
         let (executor, query) = (Arc::clone(self), self.store.open_query(assignment.query_id));
         async move { attempt::run_attempt(&executor, &query, &assignment, on_loaded).await }
+    }
+
+    /// Completes if the spill disk blocks the attempts of a query that [`Self::run_attempt`] has opened.
+    pub fn wait_for_disk_stall(&self, query_id: QueryId) -> impl Future<Output = ()> + use<> {
+        let query = self.store.get_query(query_id);
+        async move {
+            disk_stalls::wait_for_stall(|| Some(&query.as_ref()?.share.get()?.disk_calls)).await
+        }
     }
 
     /// Encodes a stored output for [`Self::import_output`], unless it is empty or needs more than

@@ -8,6 +8,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use shoal_core::{Priority, QueryAccount, Resource, UserKey, WorkloadClass};
 
+use crate::disk_stalls::DiskCalls;
 use crate::steps::StepSizes;
 
 /// While both classes are runnable, dashboards get this many times the analysts' time.
@@ -28,6 +29,7 @@ const NEW_QUERY_CREDIT_NANOS: i64 = 2_000_000_000;
 pub(crate) struct QueryShare {
     pub(crate) account: Arc<QueryAccount>,
     pub(crate) priority: Priority,
+    pub(crate) disk_calls: DiskCalls,
     user: Arc<UserShare>,
     /// Its compute time, counted from a head start before the query that its user ran last.
     virtual_nanos: AtomicI64,
@@ -93,7 +95,8 @@ impl<T> RunQueue<T> {
             self.users.insert(user_key, Arc::downgrade(&user));
             user
         });
-        Arc::new(QueryShare { account, priority, user, virtual_nanos: i64::MIN.into() })
+        let disk_calls = DiskCalls::default();
+        Arc::new(QueryShare { account, priority, disk_calls, user, virtual_nanos: i64::MIN.into() })
     }
 
     pub(crate) fn create_job(&mut self, query: Arc<QueryShare>) -> Arc<Job> {

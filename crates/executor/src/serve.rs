@@ -13,6 +13,7 @@ use shoal_core::{AttemptId, QueryId};
 use shoal_planner::compact_batch;
 
 use crate::batches::{concatenate_batches, measure_batch};
+use crate::disk_stalls::await_read;
 use crate::message::create_format_error;
 use crate::output::{BucketRange, Output, OutputPart, Slice};
 use crate::packing::encode_page;
@@ -78,6 +79,7 @@ pub(crate) async fn read_page(store: &QueryStore, request: Request) -> Result<Pa
         return Ok((Vec::new(), Trailer::PartLists(lists)));
     };
     let (parts, trailer) = divide_page(list_slices(&outputs, &buckets), first_slice, page_bytes);
+    let has_spilled_part = parts.iter().any(|part| part.is_spilled);
     let source = Arc::new((outputs, buckets));
     let reads = parts.into_iter().map(|PagePart { slices, is_spilled, .. }| {
         let source = Arc::clone(&source);
@@ -87,7 +89,9 @@ pub(crate) async fn read_page(store: &QueryStore, request: Request) -> Result<Pa
             if is_spilled { merge_slices(batches) } else { batches.collect() }
         })
     });
-    Ok((try_join_all(reads).await?.into_iter().flatten().collect(), trailer))
+    let reads = try_join_all(reads);
+    let parts = if has_spilled_part { await_read(reads).await? } else { reads.await };
+    Ok((parts?.into_iter().flatten().collect(), trailer))
 }
 
 /// Copies slices of spilled blocks into larger batches as they are read. A slice keeps its whole

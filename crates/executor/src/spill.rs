@@ -15,6 +15,7 @@ use shoal_core::check_preemption;
 use shoal_planner::{compact_batch, measure_batch};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::disk_stalls::{check_disk_responds, run_disk_call};
 use crate::disposal::dispose_value;
 use crate::memory::{check_allocation, create_reservation};
 use crate::message::{create_format_error, decode_message, encode_message};
@@ -81,8 +82,10 @@ impl SpillFile {
 
     /// Returns the offset at which it wrote `bytes`.
     fn append_bytes(&self, bytes: &[u8]) -> Result<u64> {
-        let (file, offset) = self.allocate_range(bytes.len())?;
-        file.write_all_at(bytes, offset).map_err(|error| self.report_failure(error))?;
+        check_disk_responds().map_err(|error| self.report_failure(error))?;
+        let (file, offset) = run_disk_call(|| self.allocate_range(bytes.len()))?;
+        run_disk_call(|| file.write_all_at(bytes, offset))
+            .map_err(|error| self.report_failure(error))?;
         metrics::counter!("shoal_executor_spilled_bytes_total").increment(bytes.len() as u64);
         Ok(offset)
     }
@@ -95,7 +98,8 @@ impl SpillFile {
     pub(crate) fn read_bytes(&self, block: &Block) -> Result<Vec<u8>> {
         let file = self.state.lock().file.clone().expect("a write created the file");
         let mut bytes = vec![0; block.size_bytes as usize];
-        file.read_exact_at(&mut bytes, block.offset).map_err(|error| self.report_failure(error))?;
+        run_disk_call(|| file.read_exact_at(&mut bytes, block.offset))
+            .map_err(|error| self.report_failure(error))?;
         if xxh3_64(&bytes) as u32 != block.checksum {
             let message = "a spilled block does not match its checksum";
             return Err(self.report_failure(io::Error::new(io::ErrorKind::InvalidData, message)));

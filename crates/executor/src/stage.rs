@@ -18,7 +18,7 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::work_table::WorkTableExec;
 use shoal_core::{InputMode, TestSwitch};
 use shoal_fusion::BuildSide;
-use shoal_planner::{Exchange, Fragment, PlanRef, add_claim_checks};
+use shoal_planner::{Exchange, Fragment, PlanRef, add_claim_checks, replace_full_sort};
 use shoal_scan::TableScanExec;
 use tokio::sync::OnceCell;
 
@@ -190,7 +190,7 @@ fn copy_operator(
         let copy = SortExec::new(sort.expr().clone(), children.remove(0));
         return Ok(match sort.fetch() {
             Some(row_limit) if row_limit > max_heap_row_count => {
-                Arc::new(LocalLimitExec::new(Arc::new(copy), row_limit))
+                Arc::new(LocalLimitExec::new(replace_full_sort(Arc::new(copy)), row_limit))
             }
             row_limit => Arc::new(copy.with_fetch(row_limit)),
         });

@@ -383,11 +383,24 @@ fn run_attempt(
     inline_limit_bytes: Option<u64>,
 ) -> impl Future<Output = Result<FinishedAttempt, AttemptError>> + use<> {
     let (query_id, attempt_id) = (assignment.query_id, assignment.attempt_id);
-    let attempt = executor
-        .run_attempt(assignment, move || control.send_event(Event::AttemptLoaded(attempt_id)));
-    let executor = Arc::clone(executor);
+    let report_loaded = {
+        let control = control.clone();
+        move || control.send_event(Event::AttemptLoaded(attempt_id))
+    };
+    let attempt = executor.run_attempt(assignment, report_loaded);
+    let (stall, executor) = (executor.wait_for_disk_stall(query_id), Arc::clone(executor));
     async move {
-        let summary = attempt.await?;
+        let report_stall = async {
+            stall.await;
+            tracing::warn!(%query_id, "the spill disk blocks an attempt");
+            control.send_event(Event::AttemptBlocked(attempt_id));
+            std::future::pending().await
+        };
+        let summary = tokio::select! {
+            biased;
+            outcome = attempt => outcome?,
+            never = report_stall => never,
+        };
         let inline_output = inline_limit_bytes
             .and_then(|limit_bytes| executor.export_output(query_id, attempt_id, limit_bytes));
         Ok(FinishedAttempt { summary, inline_output })

@@ -39,7 +39,8 @@ pub use fragment::{BucketRule, Fragment, TaskDescriptor, TaskReuse, decode_schem
 pub use hash::assign_buckets;
 pub use operators::{
     BatchStream, Exchange, OperatorExec, RowSource, StreamOperator, cast_batch, compact_batch,
-    is_full_sort, map_columns, measure_batch, measure_column, specialize_operators,
+    is_full_sort, map_columns, measure_batch, measure_column, replace_full_sort,
+    specialize_operators,
 };
 pub use ordering::{has_order, hide_untrusted_claims};
 pub use reuse::{CacheableScan, IndexedResults, ReusedResults};

@@ -55,6 +55,8 @@ pub enum Event {
     },
     /// An attempt has its inputs and now needs a compute thread.
     AttemptLoaded(AttemptId),
+    /// An attempt makes no progress, because this node's spill disk does not respond.
+    AttemptBlocked(AttemptId),
     /// An attempt ended.
     AttemptFinished(AttemptId, Result<FinishedAttempt, AttemptError>),
     /// The compute threads held work for this multiple of the CPU time that they got.

@@ -154,6 +154,8 @@ pub(crate) struct Renewal {
     pub(crate) attempt_id: AttemptId,
     /// Whether the attempt still waits for the store or for the holders of its inputs.
     pub(crate) is_loading: bool,
+    /// Whether the worker's spill disk has stalled the attempt.
+    pub(crate) is_blocked: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

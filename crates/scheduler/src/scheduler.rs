@@ -257,6 +257,7 @@ impl Scheduler {
                 self.warmer.handle_attempt_loaded(context.now, attempt_id);
                 self.worker.handle_attempt_loaded(attempt_id)
             }
+            Event::AttemptBlocked(attempt_id) => self.worker.handle_attempt_blocked(attempt_id),
             Event::AttemptFinished(attempt_id, result) => {
                 let compute_time = result.as_ref().ok().map(|it| it.summary.compute_time);
                 self.warmer.handle_attempt_finished(context, attempt_id, compute_time);

@@ -12,8 +12,10 @@ use crate::bounded_functions::bound_function;
 use crate::kernels;
 use crate::kernels::float_aggregates::add_overflow_check;
 use crate::kernels::moving_frame::find_moving_variant;
+use crate::pattern_tests::BoundPatternTests;
 use crate::timeout::{BoundedRule, CheckDeadline};
 use crate::workarounds::array_tests::wrap_array_test;
+use crate::workarounds::text_searches::wrap_text_search;
 use crate::workarounds::{self, LogicalRule, PhysicalRule};
 
 /// The size of record batches under [`TestSwitch::TinyTasks`]. No bitmap word is this long.
@@ -24,10 +26,12 @@ static SHARED_STATE: LazyLock<SessionState> = LazyLock::new(|| {
     let builder = SessionStateBuilder::new().with_config(create_session_config());
     let mut builder = builder
         .with_default_features()
+        .with_analyzer_rule(Arc::new(BoundPatternTests))
         .with_optimizer_rules(create_logical_rules())
         .with_physical_optimizer_rules(create_physical_rules());
     builder.scalar_functions().iter_mut().flatten().for_each(bound_function);
     builder.scalar_functions().iter_mut().flatten().for_each(wrap_array_test);
+    builder.scalar_functions().iter_mut().flatten().for_each(wrap_text_search);
     builder.scalar_functions().get_or_insert_default().extend(kernels::create_functions());
     let aggregates = builder.aggregate_functions().get_or_insert_default();
     aggregates.push(workarounds::string_agg::create_function());

@@ -15,6 +15,7 @@ mod full_joins;
 mod interval_fields;
 mod kernels;
 pub mod names;
+mod pattern_tests;
 mod pinning;
 mod planner;
 mod provider;

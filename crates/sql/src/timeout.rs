@@ -76,6 +76,13 @@ pub(crate) fn check_deadline() -> DataFusionResult<()> {
     outcome.map_err(|error| DataFusionError::External(error.into()))
 }
 
+/// A preemption point for a function, which may run in planning or in a task. Once it has failed,
+/// it always does.
+pub(crate) fn check_cancellation() -> DataFusionResult<()> {
+    check_deadline()?;
+    check_preemption().map_err(|error| DataFusionError::External(error.into()))
+}
+
 impl Deadline {
     /// The CPU clock takes a system call, so it is read only once `elapsed` exceeds its limit.
     fn check_after(self, elapsed: Duration) -> Result<()> {

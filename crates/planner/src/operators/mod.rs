@@ -22,8 +22,8 @@ pub use adapter::{BatchStream, OperatorExec, StreamOperator};
 pub use compaction::{compact_batch, map_columns};
 pub(crate) use concat::Concat;
 pub use exchange::{Exchange, RowSource};
-pub use packed_sort::is_full_sort;
 pub(crate) use packed_sort::pack_sort_keys;
+pub use packed_sort::{is_full_sort, replace_full_sort};
 pub use sizes::{measure_batch, measure_column};
 pub use specialization::specialize_operators;
 

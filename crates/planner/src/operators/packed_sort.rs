@@ -6,13 +6,19 @@
 use std::fmt;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch, UInt32Array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, Int64Array, RecordBatch, StringViewArray, UInt32Array,
+};
 use arrow::compute::{SortColumn, SortOptions, cast, concat_batches, rank, take_record_batch};
-use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type, SchemaRef};
+use arrow::datatypes::{
+    DataType, Decimal128Type, Field, Float64Type, Int64Type, Schema, SchemaRef,
+};
 use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::physical_expr::LexOrdering;
+use datafusion::physical_expr::expressions::Column;
+use datafusion::physical_expr_common::utils::evaluate_expressions_to_arrays;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
@@ -35,6 +41,16 @@ pub fn is_full_sort(plan: &PlanRef) -> bool {
     plan.is::<OperatorExec<PackedSort>>() || plan.is::<SortExec>() && plan.fetch().is_none()
 }
 
+/// Returns `plan`, or an equivalent operator if it is a sort without a limit.
+pub fn replace_full_sort(plan: PlanRef) -> PlanRef {
+    match PackedSort::from_plan(&plan) {
+        Some(sort) => {
+            OperatorExec::create_replacement(sort, vec![plan.children()[0].clone()], &plan)
+        }
+        None => plan,
+    }
+}
+
 #[derive(Clone)]
 pub(super) struct PackedSort {
     ordering: LexOrdering,
@@ -45,30 +61,81 @@ impl PackedSort {
         let sort = plan
             .downcast_ref::<SortExec>()
             .filter(|sort| sort.fetch().is_none() && !plan.schema().fields().is_empty())?;
-        let is_supported = |data_type| is_packable(&data_type);
-        (sort.expr().iter().all(|key| key.expr.data_type(&plan.schema()).is_ok_and(is_supported)))
-            .then(|| Self { ordering: sort.expr().clone() })
+        let has_computed_key = sort.expr().iter().any(|key| !key.expr.is::<Column>());
+        let operator = Self { ordering: sort.expr().clone() };
+        (has_computed_key || operator.has_packable_keys(&plan.schema())).then_some(operator)
     }
 
-    async fn sort_input(self, input: PlanRef, context: Arc<TaskContext>) -> Result<BatchStream> {
+    fn has_packable_keys(&self, schema: &Schema) -> bool {
+        self.ordering.iter().all(|key| key.expr.data_type(schema).is_ok_and(|it| is_packable(&it)))
+    }
+
+    /// Appends the computed keys to the rows as they arrive, so that their memory is reserved with
+    /// that of the rows. DataFusion computes them when it merges, and then cannot spill.
+    fn sort_with_key_columns(
+        &self,
+        input: &PlanRef,
+        context: Arc<TaskContext>,
+    ) -> Result<BatchStream> {
+        let schema = input.schema();
+        let (mut fields, mut computed_keys) = (schema.fields().to_vec(), Vec::new());
+        let mut keys = self.ordering.to_vec();
+        for key in keys.iter_mut().filter(|key| !key.expr.is::<Column>()) {
+            let column = Column::new("sort_key", fields.len());
+            fields.push(Field::new(column.name(), key.expr.data_type(&schema)?, true).into());
+            computed_keys.push(std::mem::replace(&mut key.expr, Arc::new(column)));
+        }
+        let sort = Self { ordering: LexOrdering::new(keys).expect("an ordering has a key") };
+        let batches = input.execute(0, Arc::clone(&context))?.boxed();
+        if computed_keys.is_empty() {
+            return Ok(sort.sort_input(batches, schema, context).try_flatten_stream().boxed());
+        }
+        let extended_schema = Arc::new(Schema::new(fields));
+        let append_keys = {
+            let extended_schema = Arc::clone(&extended_schema);
+            move |batch: Result<RecordBatch>| {
+                let batch = batch?;
+                let keys = evaluate_expressions_to_arrays(&computed_keys, &batch)?;
+                let columns = [batch.columns(), &keys].concat();
+                Ok(RecordBatch::try_new(Arc::clone(&extended_schema), columns)?)
+            }
+        };
+        let remove_keys = move |batch: Result<RecordBatch>| {
+            let columns = batch?.columns()[..schema.fields().len()].to_vec();
+            Ok(RecordBatch::try_new(Arc::clone(&schema), columns)?)
+        };
+        let sorted = sort.sort_input(batches.map(append_keys).boxed(), extended_schema, context);
+        Ok(sorted.try_flatten_stream().map(remove_keys).boxed())
+    }
+
+    async fn sort_input(
+        self,
+        mut batches: BatchStream,
+        schema: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<BatchStream> {
         let reservation =
             MemoryConsumer::new("a sort").with_can_spill(true).register(context.memory_pool());
-        let (mut batches, mut buffered) = (input.execute(0, Arc::clone(&context))?, Vec::new());
+        let (is_packable, mut buffered) = (self.has_packable_keys(&schema), Vec::new());
         while let Some(batch) = batches.try_next().await? {
             let size_bytes =
                 2 * batch.get_array_memory_size() + ROW_OVERHEAD_BYTES * batch.num_rows();
             buffered.push(batch);
-            if reservation.size() + size_bytes > MAX_MEMORY_BYTES
+            if !is_packable
+                || reservation.size() + size_bytes > MAX_MEMORY_BYTES
                 || reservation.try_grow(size_bytes).is_err()
             {
                 let rows = stream::iter(buffered).map(Ok).chain(batches).boxed();
-                let leaf = RowSource::create_single_use_leaf(rows, input.schema());
+                let leaf = RowSource::create_single_use_leaf(rows, schema);
                 return Ok(SortExec::new(self.ordering, leaf).execute(0, context)?.boxed());
             }
         }
+        if buffered.is_empty() {
+            return Ok(stream::empty().boxed());
+        }
         // Input batches are bounded in bytes, which these then are too.
         let batch_size = buffered.iter().map(RecordBatch::num_rows).max().unwrap_or(0).max(1);
-        let rows = concat_batches(&input.schema(), &std::mem::take(&mut buffered))?;
+        let rows = concat_batches(&schema, &std::mem::take(&mut buffered))?;
         let order = UInt32Array::from(self.order_rows(&rows)?);
         let row_count = order.len();
         reservation.shrink(reservation.size() / 2);
@@ -127,20 +194,20 @@ fn is_packable(data_type: &DataType) -> bool {
 
 /// Returns `order` sorted by `packed`, of which each entry ends with its position. Clears the keys.
 fn apply_pass(packed: &mut [u128], order: &[u32]) -> Result<Vec<u32>> {
-    sort_preemptibly(packed)?;
+    sort_preemptibly(packed, |&key| key)?;
     Ok(std::iter::zip(packed, 0..)
         .map(|(entry, position)| order[std::mem::replace(entry, position) as u32 as usize])
         .collect())
 }
 
-fn sort_preemptibly(keys: &mut [u128]) -> Result<()> {
+fn sort_preemptibly<T, K: Ord>(keys: &mut [T], get_key: impl Fn(&T) -> K + Copy) -> Result<()> {
     check_preemption().map_err(|error| DataFusionError::External(error.into()))?;
     if keys.len() <= MAX_UNINTERRUPTED_COUNT {
-        keys.sort_unstable();
+        keys.sort_unstable_by_key(get_key);
         return Ok(());
     }
-    let (lesser, _, greater) = keys.select_nth_unstable(keys.len() / 2);
-    sort_preemptibly(lesser).and_then(|()| sort_preemptibly(greater))
+    let (lesser, _, greater) = keys.select_nth_unstable_by_key(keys.len() / 2, get_key);
+    sort_preemptibly(lesser, get_key).and_then(|()| sort_preemptibly(greater, get_key))
 }
 
 /// A sort key as unsigned codes that ascend in the required order.
@@ -205,12 +272,28 @@ fn convert_to_integers(column: &ArrayRef) -> Result<Int64Array> {
         && let Ok(integers) = decimals.try_unary::<_, Int64Type, _>(i64::try_from)
     {
         Ok(integers)
+    } else if let Some(texts) = column.as_string_view_opt()
+        && texts.len() > MAX_UNINTERRUPTED_COUNT
+    {
+        rank_texts(texts)
     } else {
         Ok(Int64Array::new(
             rank(column, None)?.into_iter().map(i64::from).collect(),
             column.nulls().cloned(),
         ))
     }
+}
+
+/// Unlike Arrow's `rank`, it has preemption points.
+fn rank_texts(texts: &StringViewArray) -> Result<Int64Array> {
+    let mut entries =
+        std::iter::zip(texts.iter().map(Option::unwrap_or_default), 0_u32..).collect_vec();
+    sort_preemptibly(&mut entries, |&(text, _)| text)?;
+    let mut ranks = vec![0; texts.len()];
+    for (equal_entries, rank) in entries.chunk_by(|left, right| left.0 == right.0).zip(0..) {
+        equal_entries.iter().for_each(|&(_, row)| ranks[row as usize] = rank);
+    }
+    Ok(Int64Array::new(ranks.into(), texts.nulls().cloned()))
 }
 
 impl StreamOperator for PackedSort {
@@ -220,7 +303,7 @@ impl StreamOperator for PackedSort {
         _: SchemaRef,
         context: Arc<TaskContext>,
     ) -> Result<BatchStream> {
-        Ok(self.clone().sort_input(Arc::clone(&inputs[0]), context).try_flatten_stream().boxed())
+        self.sort_with_key_columns(&inputs[0], context)
     }
 }
 

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::carry::create_array;
 use super::router::{Peers, Router, Routes};
+use crate::operators::compact_batch;
 use crate::operators::transform::{Columns, Transform};
 
 /// Appends the two counts, which are NULL except in the rows that it adds to carry them, and the
@@ -47,7 +48,8 @@ impl Transform for ValueRouter {
             self.value_counts[hot.cell] += i64::from(values.is_valid(hot.row as usize));
             if self.key_rows[hot.key_index].is_none() {
                 let row = Columns::take_rows(batch.columns(), vec![hot.row])?;
-                self.key_rows[hot.key_index] = Some(row.into_batch(batch.schema_ref())?);
+                self.key_rows[hot.key_index] =
+                    Some(compact_batch(&row.into_batch(batch.schema_ref())?)?);
             }
         }
         let rows = Columns::new(self.router.layout.get_kept_columns(&batch), batch.num_rows());
@@ -200,7 +202,7 @@ impl Transform for PercentileSelector {
         let batch = concat_batches(batch.schema_ref(), self.pending.iter().chain([&batch]))?;
         let mut groups = partition(&batch.columns()[..=self.select.key_count])?.ranges();
         let last = groups.pop().expect("the batch is not empty");
-        self.pending = Some(batch.slice(last.start, last.len()));
+        self.pending = Some(compact_batch(&batch.slice(last.start, last.len()))?);
         self.select.reduce_groups(&batch.slice(0, last.start), &groups).map(Some)
     }
 

@@ -16,10 +16,12 @@ use serde::{Deserialize, Serialize};
 use super::carry::Carry;
 use super::router::{Peers, Router, Routes};
 use super::{KeyEncoder, SortColumn};
+use crate::operators::compact_batch;
 use crate::operators::transform::{Columns, Transform};
 
 /// The hot rows that are buffered before all but the nearest are merged into partial aggregates.
 const MAX_BUFFERED_ROW_COUNT: usize = 32 << 10;
+const MAX_BUFFERED_BYTES: usize = 8 << 20;
 
 /// Appends the cell + 1 (zero for a key that is not hot), the carried values (NULL unless it is a
 /// boundary row), and the bucket.
@@ -49,6 +51,9 @@ struct Direction {
     batches: Vec<RecordBatch>,
     cells: Vec<usize>,
     retained_count: usize,
+    /// The memory that `batches` hold, and that they held after the last merge.
+    buffered_bytes: usize,
+    retained_bytes: usize,
     /// For each cell, one value for each carry, or none.
     partials: Vec<Vec<ArrayRef>>,
 }
@@ -71,6 +76,8 @@ impl RouteWindow {
                     batches: Vec::new(),
                     cells: Vec::new(),
                     retained_count: 0,
+                    buffered_bytes: 0,
+                    retained_bytes: 0,
                     partials: vec![Vec::new(); router.cell_buckets.len()],
                 });
             }
@@ -91,7 +98,10 @@ impl Transform for WindowRouter {
             for direction in &mut self.directions {
                 direction.batches.push(rows.clone());
                 direction.cells.extend(hot_rows.iter().map(|hot| hot.cell));
-                if direction.cells.len() > 2 * direction.retained_count + MAX_BUFFERED_ROW_COUNT {
+                direction.buffered_bytes += rows.get_array_memory_size();
+                if direction.cells.len() > 2 * direction.retained_count + MAX_BUFFERED_ROW_COUNT
+                    || direction.buffered_bytes > 2 * direction.retained_bytes + MAX_BUFFERED_BYTES
+                {
                     direction.retain_nearest_rows()?;
                 }
             }
@@ -170,7 +180,10 @@ impl Direction {
             self.cells.resize(retained.len(), cell);
         }
         self.retained_count = retained.len();
-        self.batches = vec![take_record_batch(&batch, &UInt32Array::from(retained))?];
+        // String views would otherwise carry the buffers of all earlier batches along.
+        let retained = compact_batch(&take_record_batch(&batch, &UInt32Array::from(retained))?)?;
+        self.retained_bytes = retained.get_array_memory_size();
+        (self.batches, self.buffered_bytes) = (vec![retained], self.retained_bytes);
         Ok(())
     }
 
@@ -312,5 +325,39 @@ impl Transform for WindowFinisher {
             columns = columns.iter().map(|column| filter(column, &is_own)).try_collect()?;
         }
         Ok(Some(Columns::new(columns, carried.null_count())))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::StringViewArray;
+
+    use super::*;
+
+    #[test]
+    fn retained_rows_do_not_keep_the_strings_of_the_others() {
+        let texts = StringViewArray::from_iter_values((0..10_000).map(|it| format!("{it:100}")));
+        let batch = RecordBatch::try_from_iter([("text", Arc::new(texts) as ArrayRef)]).unwrap();
+        let (schema, sort) = (batch.schema(), SortColumn::list_ascending(0..1));
+        let mut direction = Direction {
+            is_forward: true,
+            row_count: 1,
+            carries: Vec::new(),
+            sort_encoder: KeyEncoder::new(&schema, &sort).unwrap(),
+            carry_encoder: create_carry_encoder(&schema, &[]).unwrap(),
+            batches: vec![batch.clone()],
+            cells: vec![0; batch.num_rows()],
+            retained_count: 0,
+            buffered_bytes: 0,
+            retained_bytes: 0,
+            partials: vec![Vec::new()],
+        };
+
+        direction.retain_nearest_rows().unwrap();
+
+        assert_eq!(direction.batches, [batch.slice(9_999, 1)]);
+        assert!(direction.batches[0].get_array_memory_size() < 1_000);
     }
 }

@@ -56,6 +56,8 @@ pub(crate) struct Lease {
     pub(crate) is_loading: bool,
     /// The time of the latest renewal that said so, or else of the grant.
     pub(crate) loading_at: Instant,
+    /// See [`Renewal::is_blocked`].
+    pub(crate) is_blocked: bool,
 }
 
 impl LeaseTable {
@@ -147,6 +149,7 @@ impl LeaseTable {
             renewed_at: now,
             is_loading: false,
             loading_at: now,
+            is_blocked: false,
         };
         self.profile.record_grant(&lease);
         self.leases.insert(attempt_id, lease);
@@ -155,11 +158,11 @@ impl LeaseTable {
 
     /// Returns whether the attempt still has a lease, or has won.
     pub(crate) fn renew_lease(&mut self, now: Instant, renewal: Renewal) -> bool {
-        let Renewal { attempt_id, is_loading } = renewal;
+        let Renewal { attempt_id, is_loading, is_blocked } = renewal;
         let Some(lease) = self.leases.get_mut(&attempt_id) else {
             return self.stages.iter().any(|stage| stage.get_outputs().contains_key(&attempt_id));
         };
-        (lease.renewed_at, lease.is_loading) = (now, is_loading);
+        (lease.renewed_at, lease.is_loading, lease.is_blocked) = (now, is_loading, is_blocked);
         if is_loading {
             (lease.batch.is_cold, lease.loading_at) = (true, now);
         }

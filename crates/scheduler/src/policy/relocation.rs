@@ -98,10 +98,11 @@ impl StagePolicy {
 
     /// Returns the time until the attempt of `lease` reports.
     fn estimate_lease_finish(&self, context: &Context, lease: &Lease) -> Duration {
-        if context.now
-            >= lease.renewed_at
-                + SILENT_INTERVAL_COUNT * RENEWAL_INTERVAL
-                + context.congestion_delay
+        if lease.is_blocked
+            || context.now
+                >= lease.renewed_at
+                    + SILENT_INTERVAL_COUNT * RENEWAL_INTERVAL
+                    + context.congestion_delay
         {
             return NEVER;
         }

@@ -215,6 +215,7 @@ impl Worker {
             served_time: Duration::ZERO,
             is_scan: !descriptors.is_empty(),
             loading_since: Some(context.now),
+            is_blocked: false,
             renewed_at: context.now,
         };
         self.attempts.insert(attempt_id, attempt);
@@ -264,6 +265,10 @@ impl Worker {
         if let Some(attempt) = self.attempts.get_mut(&attempt_id) {
             attempt.loading_since = None;
         }
+    }
+
+    pub(crate) fn handle_attempt_blocked(&mut self, attempt_id: AttemptId) {
+        self.attempts.entry(attempt_id).and_modify(|attempt| attempt.is_blocked = true);
     }
 
     pub(crate) fn handle_attempt_finished(
@@ -492,7 +497,8 @@ impl Worker {
         for (&attempt_id, attempt) in &mut self.attempts {
             if now >= attempt.renewed_at + RENEWAL_INTERVAL * 3 / 4 {
                 attempt.renewed_at = now;
-                let renewal = Renewal { attempt_id, is_loading: attempt.loading_since.is_some() };
+                let is_loading = attempt.loading_since.is_some();
+                let renewal = Renewal { attempt_id, is_loading, is_blocked: attempt.is_blocked };
                 renewals.entry((attempt_id.driver, attempt.query_id)).or_default().push(renewal);
             }
         }

@@ -48,6 +48,7 @@ pub(super) struct Attempt {
     pub(super) is_scan: bool,
     /// `None` once the inputs are loaded.
     pub(super) loading_since: Option<Instant>,
+    pub(super) is_blocked: bool,
     pub(super) renewed_at: Instant,
 }
 

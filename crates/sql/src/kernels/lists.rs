@@ -8,7 +8,7 @@ use arrow::array::{
     UInt64Array, downcast_primitive_array, make_comparator,
 };
 use arrow::buffer::NullBuffer;
-use arrow::compute::{SortOptions, cast, or_kleene, take};
+use arrow::compute::{SortOptions, cast, not, or_kleene, take};
 use arrow::datatypes::{DataType, Decimal256Type, Field, Float64Type};
 use arrow::row::{RowConverter, SortField};
 use datafusion::common::cast::as_map_array;
@@ -17,9 +17,9 @@ use datafusion::logical_expr::{ColumnarValue, Operator};
 use datafusion::physical_expr_common::datum::apply_cmp;
 use shoal_core::ErrorKind;
 
-use super::{Arguments, Kernel, find_kernel, interval, nested};
+use super::{Arguments, Kernel, find_kernel, interval, like, nested};
 use crate::error::wrap_error;
-use crate::timeout::check_deadline;
+use crate::timeout::check_cancellation;
 
 /// `(T, T[], literal operator) -> boolean`: `value <operator> ANY (list)`.
 pub(crate) const COMPARE_ANY: Kernel = Kernel::new("pg.compare_any", compare_any);
@@ -165,11 +165,10 @@ fn compare_any(arguments: &Arguments) -> Result<ArrayRef> {
         elements => (values, elements),
     };
     let elements = ColumnarValue::Array(elements);
-    let outcomes =
-        apply_cmp(operator, &ColumnarValue::Array(values), &elements)?.into_array(length)?;
+    let outcomes = apply_operator(operator, &ColumnarValue::Array(values), &elements, length)?;
     let results = (0..lists.len()).map(|row| {
         let start = offsets[row] as usize - first;
-        let outcomes = outcomes.as_boolean().slice(start, lists.value_length(row) as usize);
+        let outcomes = outcomes.slice(start, lists.value_length(row) as usize);
         let is_true = outcomes.true_count() > 0;
         (lists.is_valid(row) && (is_true || outcomes.null_count() == 0)).then_some(is_true)
     });
@@ -185,12 +184,31 @@ fn compare_with_constants(
     let mut results = BooleanArray::from(vec![false; values.len()]);
     let values = ColumnarValue::Array(values);
     for index in 0..elements.len() {
-        check_deadline()?;
+        check_cancellation()?;
         let element = ColumnarValue::Scalar(ScalarValue::try_from_array(elements, index)?);
-        let outcomes = apply_cmp(operator, &values, &element)?.into_array(results.len())?;
-        results = or_kleene(&results, outcomes.as_boolean())?;
+        results =
+            or_kleene(&results, &apply_operator(operator, &values, &element, results.len())?)?;
     }
     Ok(Arc::new(results))
+}
+
+fn apply_operator(
+    operator: Operator,
+    values: &ColumnarValue,
+    elements: &ColumnarValue,
+    row_count: usize,
+) -> Result<BooleanArray> {
+    let is_simple = || {
+        matches!(elements, ColumnarValue::Scalar(it)
+            if it.try_as_str().flatten().is_none_or(like::is_simple))
+    };
+    match operator {
+        Operator::LikeMatch if !is_simple() => like::match_rows(values, elements, row_count),
+        Operator::NotLikeMatch if !is_simple() => {
+            Ok(not(&like::match_rows(values, elements, row_count)?)?)
+        }
+        _ => Ok(apply_cmp(operator, values, elements)?.into_array(row_count)?.as_boolean().clone()),
+    }
 }
 
 /// Applies `select` to each row's index, list and fraction, unless the list has only NULLs.

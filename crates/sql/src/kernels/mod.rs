@@ -20,6 +20,7 @@ pub(crate) mod interval;
 pub(crate) mod interval_input;
 pub(crate) mod interval_sums;
 pub(crate) mod json;
+pub(crate) mod like;
 pub(crate) mod lists;
 mod moments;
 pub(crate) mod moving_frame;
@@ -44,19 +45,24 @@ use arrow::array::{
 };
 use arrow::buffer::OffsetBuffer;
 use arrow::compute::cast;
-use arrow::datatypes::{ArrowPrimitiveType, DataType};
+use arrow::datatypes::{ArrowPrimitiveType, DataType, Field, FieldRef};
 use datafusion::common::{DataFusionError, Result, ScalarValue, internal_datafusion_err};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
+    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+    Volatility, lit,
 };
 use shoal_core::ErrorKind;
 
 use crate::error::wrap_error;
+use crate::result_size::check_free_memory;
 use crate::timeout::check_deadline;
 
 /// Starts the name of every kernel, and of no function that SQL can call.
 pub(crate) const NAME_PREFIX: &str = "pg.";
+
+/// A compiled format has up to one item for each character, and an item may own a small block.
+const COMPILED_BYTES_PER_BYTE: usize = 32;
 
 /// `(T) -> T`. The result is nullable and has no field metadata.
 pub(crate) const IDENTITY: Kernel = Kernel::new("pg.identity", |arguments| arguments.get_array(0));
@@ -178,6 +184,7 @@ const KERNELS: &[Kernel] = &[
     json::operators::DELETE,
     json::operators::HAS_KEYS,
     json::operators::SELECT,
+    like::TEST,
     lists::COMPARE_ANY,
     lists::COMPARE_NESTED,
     lists::COUNT_FIELDS,
@@ -253,6 +260,7 @@ pub(crate) fn find_kernel(name: &str) -> Option<Kernel> {
 pub(crate) struct Kernel {
     name: &'static str,
     evaluate: fn(&Arguments) -> Result<ArrayRef>,
+    is_null_preserving: bool,
 }
 
 impl Kernel {
@@ -260,7 +268,15 @@ impl Kernel {
         name: &'static str,
         evaluate: fn(&Arguments) -> Result<ArrayRef>,
     ) -> Self {
-        Self { name, evaluate }
+        Self { name, evaluate, is_null_preserving: false }
+    }
+
+    /// For a kernel whose result is NULL exactly if an argument is, as that of an operator.
+    const fn new_null_preserving(
+        name: &'static str,
+        evaluate: fn(&Arguments) -> Result<ArrayRef>,
+    ) -> Self {
+        Self { name, evaluate, is_null_preserving: true }
     }
 
     pub(crate) fn create_function(self) -> Arc<ScalarUDF> {
@@ -328,6 +344,13 @@ impl ScalarUDFImpl for Kernel {
 
     fn return_type(&self, argument_types: &[DataType]) -> Result<DataType> {
         Ok(argument_types.last().cloned().unwrap_or(DataType::Null))
+    }
+
+    fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
+        let mut fields = call.arg_fields.iter();
+        let return_type = fields.next_back().map_or(DataType::Null, |it| it.data_type().clone());
+        let is_nullable = !self.is_null_preserving || fields.any(|it| it.is_nullable());
+        Ok(Arc::new(Field::new(self.name, return_type, is_nullable)))
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
@@ -413,6 +436,10 @@ impl Arguments<'_> {
         compile: impl Fn(&str) -> Result<C>,
         mut visit: impl FnMut(usize, Option<&C>) -> Result<()>,
     ) -> Result<()> {
+        let compile = |text: &str| {
+            check_free_memory("a compiled pattern", text.len() * COMPILED_BYTES_PER_BYTE)?;
+            compile(text)
+        };
         if let ColumnarValue::Scalar(value) = &self.values[index] {
             let compiled = value.try_as_str().flatten().map(compile).transpose()?;
             return (0..self.row_count).try_for_each(|row| visit(row, compiled.as_ref()));

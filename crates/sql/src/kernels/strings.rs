@@ -10,7 +10,7 @@ use arrow::compute::kernels::concat_elements::concat_elements_dyn;
 use datafusion::common::{DataFusionError, Result};
 use itertools::Itertools;
 use num_bigint::BigUint;
-use shoal_core::{ErrorKind, check_preemption};
+use shoal_core::ErrorKind;
 
 use super::numeric::parse_decimal;
 use super::text::format_each;
@@ -18,7 +18,7 @@ use super::{Arguments, Kernel, get_row};
 use crate::bounded_functions::count_argument_bytes;
 use crate::error::wrap_error;
 use crate::result_size::{check_allocation, check_result_bytes};
-use crate::timeout::check_deadline;
+use crate::timeout::check_cancellation;
 
 /// `(T, T) -> T` for text or bytes.
 pub(crate) const CONCATENATE: Kernel = Kernel::new("pg.concatenate", |arguments| {
@@ -277,8 +277,7 @@ fn measure_edit_distance(left: &str, right: &str) -> Result<i32> {
         pair_count += right.len();
         if pair_count > MAX_UNCHECKED_PAIR_COUNT {
             pair_count = 0;
-            check_deadline()?;
-            check_preemption().map_err(|error| DataFusionError::External(error.into()))?;
+            check_cancellation()?;
         }
         let (mut diagonal, mut previous) = (distances[0], distances[0] + 1);
         distances[0] = previous;

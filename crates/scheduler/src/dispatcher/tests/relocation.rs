@@ -103,7 +103,7 @@ fn cold_node_gets_an_offer_but_no_task_unless_many_are_cold() {
 fn batch_that_never_gets_its_input_is_copied_without_a_measured_rate() {
     let mut driver = start_dashboard(MEMBER_COUNT, 1, 1);
     let (attempt_id, worker) = driver.lease_batch().unwrap();
-    let renewals = vec![Renewal { attempt_id, is_loading: true }];
+    let renewals = vec![Renewal { attempt_id, is_loading: true, is_blocked: false }];
     driver.dispatcher.handle_renewals(&mut driver.context, worker, renewals);
     driver.advance_clock(10 * TASK_TIME);
     assert_eq!(driver.lease_batch(), None);
@@ -111,16 +111,17 @@ fn batch_that_never_gets_its_input_is_copied_without_a_measured_rate() {
     assert!(driver.lease_batch().is_some_and(|(_, other)| other != worker));
 }
 
-/// An open bug, CRASH-14: an attempt that is blocked in a write to its disk looks like a heavy one.
 #[test]
-#[should_panic(expected = "the blocked attempt is not copied")]
 fn batch_that_blocks_while_it_computes_is_copied_without_a_measured_rate() {
     let mut driver = start_dashboard(MEMBER_COUNT, 1, 1);
     let (attempt_id, worker) = driver.lease_batch().unwrap();
-    let renewals = vec![Renewal { attempt_id, is_loading: false }];
-    driver.dispatcher.handle_renewals(&mut driver.context, worker, renewals);
-    driver.advance_clock(1010 * TASK_TIME);
-    assert!(driver.lease_batch().is_some(), "the blocked attempt is not copied");
+    for is_blocked in [false, true] {
+        let renewals = vec![Renewal { attempt_id, is_loading: false, is_blocked }];
+        driver.dispatcher.handle_renewals(&mut driver.context, worker, renewals);
+        driver.advance_clock(1010 * TASK_TIME);
+        let is_copied = driver.lease_batch().is_some_and(|(_, other)| other != worker);
+        assert_eq!(is_copied, is_blocked);
+    }
 }
 
 #[test]

@@ -42,11 +42,10 @@ pub(super) struct Matcher(Regex);
 
 impl Node {
     /// Returns `None` if both rules divide every match of `pattern` in the same way.
-    pub(super) fn compile(pattern: &str) -> Result<Option<Self>> {
-        let pattern = regex_syntax::parse(pattern).map_err(create_pattern_error)?;
+    pub(super) fn compile(pattern: &Hir) -> Result<Option<Self>> {
         let mut compiler = Compiler { automaton_bytes: 0 };
-        (has_groups(&pattern) && is_ambiguous(&pattern))
-            .then(|| compiler.compile_node(&pattern))
+        (has_groups(pattern) && is_ambiguous(pattern))
+            .then(|| compiler.compile_node(pattern))
             .transpose()
     }
 

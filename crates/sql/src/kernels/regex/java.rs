@@ -9,7 +9,8 @@ use regex_automata::meta::Regex;
 use regex_automata::util::captures::Captures;
 
 use super::read_option;
-use super::syntax::create_pattern_error;
+use super::syntax::{create_pattern_error, create_syntax_error, reserve_tree_memory};
+use super::tester::{Tester, count_positions};
 use crate::kernels::{Arguments, Kernel, get_row};
 
 /// `(text, pattern, group number) -> text`: that group of the first match.
@@ -27,6 +28,7 @@ pub(crate) const EXTRACT_ALL: Kernel = Kernel::new("pg.regexp_extract_all", |arg
 
 struct Pattern {
     regex: Regex,
+    tester: Tester,
     /// Java's `$` also matches before a final newline, which needs a lookahead.
     has_end_anchor: bool,
 }
@@ -51,17 +53,21 @@ impl Pattern {
             }
             pattern.push(character);
         }
-        super::syntax::check_pattern_size(&pattern)?;
-        let regex = Regex::new(&pattern).map_err(super::convert_build_error)?;
-        Ok(Self { regex, has_end_anchor: has_end_anchor && !source.starts_with("(?m)") })
+        let _charge = reserve_tree_memory(&pattern)?;
+        let tree = regex_syntax::parse(&pattern).map_err(create_syntax_error)?;
+        super::check_group_memory(&tree)?;
+        let regex = Regex::builder().build_from_hir(&tree).map_err(create_pattern_error)?;
+        let tester = Tester::new(&pattern, count_positions(&tree));
+        Ok(Self { regex, tester, has_end_anchor: has_end_anchor && !source.starts_with("(?m)") })
     }
 
     /// Unlike the library's iterator, yields an empty match that directly follows another match.
     fn find_matches<'a>(&'a self, text: &'a str) -> impl Iterator<Item = Captures> + 'a {
         let mut position = Some(0);
         std::iter::from_fn(move || {
+            let input = self.tester.filter_input(Input::new(text).range(position?..))?;
             let mut captures = self.regex.create_captures();
-            self.regex.search_captures(&Input::new(text).range(position?..), &mut captures);
+            self.regex.search_captures(&input, &mut captures);
             position = super::find_next_position(text, captures.get_group(0)?);
             Some(captures)
         })
@@ -103,6 +109,6 @@ fn for_each_row(
         }
         let get_group = |captures: Captures| captures.get_group(number).map(|span| &text[span]);
         visit(Some(&mut pattern.find_matches(text).map(get_group)));
-        Ok(())
+        pattern.tester.take_error()
     })
 }

@@ -3,33 +3,41 @@
 mod groups;
 pub(crate) mod java;
 mod syntax;
+mod tester;
 
 use std::sync::{Arc, Mutex};
 
 use arrow::array::{Array, ArrayRef, BooleanArray, Int32Builder, ListBuilder, StringViewBuilder};
 use arrow::datatypes::Int32Type;
-use datafusion::common::{DataFusionError, Result};
-use regex_automata::meta::{BuildError, Config, Regex};
+use datafusion::common::Result;
+use datafusion::logical_expr::ColumnarValue;
+use itertools::Itertools;
+use regex_automata::meta::{Config, Regex};
+use regex_automata::nfa::thompson::{NFA, WhichCaptures};
 use regex_automata::{Anchored, Input, MatchKind, Span};
+use regex_syntax::hir::Hir;
 use shoal_core::ErrorKind;
 
 use self::groups::Node;
 use self::syntax::{
-    create_pattern_error, create_syntax_error, translate_pattern, translate_similar_pattern,
+    create_pattern_error, create_syntax_error, reserve_tree_memory, translate_pattern,
+    translate_similar_pattern,
 };
+use self::tester::{Tester, count_positions};
 use super::{Arguments, Kernel};
 use crate::error::wrap_error;
-use crate::result_size::{MAX_RESULT_BYTES, check_result_bytes};
+use crate::result_size::{MAX_RESULT_BYTES, check_free_memory, check_result_bytes};
+use crate::timeout::check_cancellation;
 
 /// A Unicode class that is repeated 255 times, which PostgreSQL allows, exceeds the default of 10 MiB.
 const MAX_COMPILED_BYTES: usize = 32 << 20;
+const MAX_UNCHECKED_GROUP_COUNT: usize = 16;
+const MAX_SIMPLE_PATTERN_BYTES: usize = 4 << 10;
+const MAX_SIMPLE_POSITION_COUNT: usize = 256;
 
-/// `(text, literal result of TRANSLATE) -> boolean`: `~` for a pattern that [`is_large`].
-pub(crate) const TEST: Kernel = Kernel::new("pg.regexp_test", |arguments| {
-    let regex = compile_large_pattern(arguments.get_literal(1))?;
-    let texts = arguments.get_texts(0)?;
-    Ok(Arc::new(BooleanArray::from_unary(&texts, |text| regex.is_match(text))))
-});
+/// `(text, result of TRANSLATE) -> boolean`: `~` for a pattern that [`is_large`], or that is not
+/// a constant that [`is_simple`].
+pub(crate) const TEST: Kernel = Kernel::new_null_preserving("pg.regexp_test", test_rows);
 /// `(pattern, flags) -> text`: the pattern for DataFusion's operators, which only test for a match.
 pub(crate) const TRANSLATE: Kernel = Kernel::new("pg.translate_regex", |arguments| {
     arguments.map_texts(|[pattern, flags]| {
@@ -120,6 +128,7 @@ pub(crate) const SPLIT: Kernel = Kernel::new("pg.regexp_split", |arguments| {
 });
 
 struct Pattern {
+    tester: Tester,
     /// Finds where a match starts. Of several matches there, it takes the first alternative.
     first: Regex,
     /// Finds the longest match at a given start, unless the pattern is non-greedy.
@@ -136,15 +145,15 @@ impl Pattern {
             let reason = "a non-greedy quantifier together with a greedy one or an alternation";
             return Err(create_pattern_error(reason));
         }
-        let build = |kind| build_regex(&translation.pattern, kind);
+        let _charge = reserve_tree_memory(&translation.pattern)?;
+        let tree = regex_syntax::parse(&translation.pattern).map_err(create_syntax_error)?;
+        check_group_memory(&tree)?;
+        let build = |kind| build_regex(&tree, create_config().match_kind(kind));
         Ok(Self {
+            tester: Tester::new(&translation.pattern, count_positions(&tree)),
             first: build(MatchKind::LeftmostFirst)?,
             longest: translation.prefers_longest.then(|| build(MatchKind::All)).transpose()?,
-            groups: if translation.prefers_longest {
-                Node::compile(&translation.pattern)?
-            } else {
-                None
-            },
+            groups: if translation.prefers_longest { Node::compile(&tree)? } else { None },
             is_global: translation.is_global,
         })
     }
@@ -163,7 +172,8 @@ impl Pattern {
         let mut position =
             text.char_indices().map(|(offset, _)| offset).chain([text.len()]).nth(start - 1);
         std::iter::from_fn(move || {
-            let first = self.first.search(&Input::new(text).range(position?..))?;
+            let rest = self.tester.filter_input(Input::new(text).range(position?..))?;
+            let first = self.first.search(&rest)?;
             let input = Input::new(text).range(first.start()..).anchored(Anchored::Yes);
             let regex = self.longest.as_ref().unwrap_or(&self.first);
             let mut captures = regex.create_captures();
@@ -187,41 +197,89 @@ pub(crate) fn is_large(pattern: &str) -> bool {
     has_count && Regex::new(pattern).is_err_and(|error| error.size_limit().is_some())
 }
 
-/// Keeps the last result, because a query tests each batch, and compiling may take a second.
-fn compile_large_pattern(pattern: &str) -> Result<Regex> {
-    static LAST_RESULT: Mutex<Option<(String, Regex)>> = Mutex::new(None);
-    let lock_result = || LAST_RESULT.lock().expect("no holder of the lock panics");
-    if let Some((_, regex)) = lock_result().as_ref().filter(|(source, _)| source == pattern) {
-        return Ok(regex.clone());
+/// Returns whether DataFusion's operator may be given `pattern`, a constant result of [`TRANSLATE`].
+pub(crate) fn is_simple(pattern: &str) -> bool {
+    pattern.len() <= MAX_SIMPLE_PATTERN_BYTES
+        && (regex_syntax::parse(pattern).ok())
+            .is_none_or(|tree| count_positions(&tree) <= MAX_SIMPLE_POSITION_COUNT)
+}
+
+/// Compiles each distinct pattern once, and holds one at a time.
+fn test_rows(arguments: &Arguments) -> Result<ArrayRef> {
+    let [texts, patterns] = arguments.get_text_columns()?;
+    let is_constant = matches!(arguments.values[1], ColumnarValue::Scalar(_));
+    let mut rows =
+        (0..texts.len()).filter(|&it| texts.is_valid(it) && patterns.is_valid(it)).collect_vec();
+    if !is_constant {
+        rows.sort_by_key(|&row| patterns.value(row));
     }
-    let regex = build_regex(pattern, MatchKind::LeftmostFirst)?;
-    *lock_result() = Some((pattern.to_owned(), regex.clone()));
-    Ok(regex)
+    let mut results = vec![None; texts.len()];
+    for rows in
+        rows.chunk_by(|&row, &next| is_constant || patterns.value(row) == patterns.value(next))
+    {
+        check_cancellation()?;
+        let pattern = patterns.value(rows[0]);
+        let compile = if is_constant { compile_large_pattern } else { compile_test };
+        let (regex, position_count) = compile(pattern)?;
+        let tester = Tester::new(pattern, position_count);
+        for &row in rows {
+            let input = Input::new(texts.value(row));
+            let has_match = tester.test_long_input(&input)?;
+            results[row] = Some(has_match.unwrap_or_else(|| regex.is_match(input)));
+        }
+    }
+    Ok(Arc::new(BooleanArray::from(results)))
+}
+
+/// Keeps the last result, because a query tests each batch, and compiling may take a second.
+fn compile_large_pattern(pattern: &str) -> Result<(Regex, usize)> {
+    static LAST_RESULT: Mutex<Option<(String, (Regex, usize))>> = Mutex::new(None);
+    let lock_result = || LAST_RESULT.lock().expect("no holder of the lock panics");
+    if let Some((_, compiled)) = lock_result().as_ref().filter(|(source, _)| source == pattern) {
+        return Ok(compiled.clone());
+    }
+    let compiled = compile_test(pattern)?;
+    *lock_result() = Some((pattern.to_owned(), compiled.clone()));
+    Ok(compiled)
+}
+
+/// Returns an automaton without groups, and the result of [`count_positions`].
+fn compile_test(pattern: &str) -> Result<(Regex, usize)> {
+    let _charge = reserve_tree_memory(pattern)?;
+    let tree = regex_syntax::parse(pattern).map_err(create_syntax_error)?;
+    let config = create_config().which_captures(WhichCaptures::Implicit);
+    Ok((build_regex(&tree, config)?, count_positions(&tree)))
+}
+
+/// Fails if a search would have no room for the span of each group in each state, of which it keeps
+/// two tables. A thread cannot fail or be cancelled while it waits for such a block.
+fn check_group_memory(tree: &Hir) -> Result<()> {
+    let group_count = tree.properties().explicit_captures_len();
+    if group_count <= MAX_UNCHECKED_GROUP_COUNT {
+        return Ok(());
+    }
+    let config = NFA::config().nfa_size_limit(Some(MAX_COMPILED_BYTES));
+    let automaton = NFA::compiler().configure(config).build_from_hir(tree);
+    let state_count = automaton.map_err(create_pattern_error)?.states().len();
+    check_free_memory("a regular expression", 2 * state_count * group_count * size_of::<Span>())
 }
 
 /// The lazy DFA also needs the reversed automaton, in which a Unicode class is several times larger.
 /// A pattern that is too large for that runs without it.
-fn build_regex(pattern: &str, kind: MatchKind) -> Result<Regex> {
+fn build_regex(tree: &Hir, config: Config) -> Result<Regex> {
     let build = |has_dfa| {
-        let config = create_config().match_kind(kind).hybrid(has_dfa).dfa(has_dfa);
-        Regex::builder().configure(config).build(pattern).map_err(Box::new)
+        let config = config.clone().hybrid(has_dfa).dfa(has_dfa);
+        Regex::builder().configure(config).build_from_hir(tree).map_err(Box::new)
     };
     let result = match build(true) {
         Err(error) if error.size_limit().is_some() => build(false),
         result => result,
     };
-    result.map_err(|error| convert_build_error(*error))
+    result.map_err(create_pattern_error)
 }
 
 fn create_config() -> Config {
     Regex::config().nfa_size_limit(Some(MAX_COMPILED_BYTES))
-}
-
-fn convert_build_error(error: BuildError) -> DataFusionError {
-    match error.syntax_error() {
-        Some(cause) => create_syntax_error(cause),
-        None => create_pattern_error(error),
-    }
 }
 
 /// Returns the offset at which the search continues after the match `span`.
@@ -245,9 +303,11 @@ fn for_each_row(
             continue;
         };
         if compiled.as_ref().is_none_or(|(source, _)| *source != [pattern, flags]) {
+            check_cancellation()?;
             compiled = Some(([pattern, flags], Pattern::compile(pattern, flags)?));
         }
         visit(row, compiled.as_ref().map(|(_, pattern)| (text, pattern)));
+        compiled.iter().try_for_each(|(_, pattern)| pattern.tester.take_error())?;
     }
     Ok(())
 }

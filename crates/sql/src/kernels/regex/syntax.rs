@@ -9,7 +9,7 @@ use std::str::Chars;
 
 use datafusion::common::{DataFusionError, Result};
 use itertools::Itertools;
-use shoal_core::ErrorKind;
+use shoal_core::{ErrorKind, MemoryCharge, QueryAccount};
 
 use crate::error::wrap_error;
 use crate::kernels::characters::{to_simple_lowercase, to_simple_uppercase};
@@ -18,9 +18,12 @@ use crate::result_size::check_free_memory;
 type Input<'a> = Peekable<Chars<'a>>;
 
 const ERROR_PREFIX: &str = "invalid or unsupported regular expression";
-const TREE_BYTES_PER_BYTE: usize = 256;
+const TREE_BYTES_PER_BYTE: usize = 128;
+/// What an operator or a small class needs besides. A letter is a class if its case is ignored.
+const TREE_BYTES_PER_NODE: usize = 640;
 /// A Unicode class has up to about 800 ranges.
 const TREE_BYTES_PER_CLASS: usize = 8 << 10;
+const MIN_CHARGED_BYTES: usize = 4 << 20;
 
 const LAST_CASED_CHARACTER: char = '\u{1E943}';
 
@@ -99,17 +102,31 @@ pub(super) fn translate_pattern(pattern: &str, flags: &str) -> Result<Translatio
     while let Some(character) = input.next() {
         translation.translate_token(character, &mut input)?;
     }
-    check_pattern_size(&translation.pattern)?;
+    // The optimiser may parse a constant before any kernel sees it.
+    reserve_tree_memory(&translation.pattern)?;
     Ok(translation)
 }
 
-/// Fails if the node has no room for the syntax trees of `pattern`. The `regex` crates build those
-/// without a preemption point, and before they apply any size limit.
-pub(super) fn check_pattern_size(pattern: &str) -> Result<()> {
+/// Charges the current query for the syntax trees of `pattern`. The `regex` crates build those from
+/// small blocks, without a preemption point, and before they apply any size limit.
+pub(super) fn reserve_tree_memory(pattern: &str) -> Result<Option<MemoryCharge>> {
+    const CONSUMER: &str = "a regular expression";
     let escapes = pattern.split('\\').skip(1);
     let class_count = escapes.filter(|it| it.starts_with(['d', 'D', 'p', 'P', 'w', 'W'])).count();
-    let size_bytes = pattern.len() * TREE_BYTES_PER_BYTE + class_count * TREE_BYTES_PER_CLASS;
-    check_free_memory("a regular expression", size_bytes)
+    let has_case_flag =
+        |group: &str| group.bytes().take_while(u8::is_ascii_alphabetic).contains(&b'i');
+    let node_count = match pattern.split("(?").skip(1).any(has_case_flag) {
+        true => pattern.len() / 2,
+        false => pattern.chars().filter(|it| regex_syntax::is_meta_character(*it)).count(),
+    };
+    let size_bytes = pattern.len() * TREE_BYTES_PER_BYTE
+        + node_count * TREE_BYTES_PER_NODE
+        + class_count * TREE_BYTES_PER_CLASS;
+    check_free_memory(CONSUMER, size_bytes)?;
+    // Other threads may be about to use the same free memory.
+    let account = QueryAccount::get_current().filter(|_| size_bytes >= MIN_CHARGED_BYTES);
+    let charge = account.map(|it| it.reserve_memory(CONSUMER, size_bytes as u64)).transpose();
+    charge.map_err(|error| wrap_error(error.kind, error.message))
 }
 
 /// Translates the pattern of `SIMILAR TO` to one of PostgreSQL's regular expressions.
