@@ -1,7 +1,7 @@
 # Small differences from PostgreSQL in scalar expressions
 
 **Found by** testers (models), and by a model's comparison of 899 forms of functions, operators and casts with PostgreSQL 18 on edge values, as constants and as columns.
-After these fixes it found no other wrong value. It also lists invalid input that only Shoal accepts, such as a `LIKE` pattern that ends with its escape.
+A second comparison, of pairs of types, found the rows on `real` and on arrays. They also list invalid input that only Shoal accepts, such as a `LIKE` pattern that ends with its escape.
 
 | Case | Cause | Fix |
 |---|---|---|
@@ -14,12 +14,13 @@ After these fixes it found no other wrong value. It also lists invalid input tha
 | `substring(x FROM '2' FOR '3')` took positions | In PostgreSQL they are a `SIMILAR` pattern and its escape | It is `0A000`: dividing such a match would be a new feature. |
 | `BETWEEN SYMMETRIC`, `LIMIT 1.5`, `bool_and('t')`, `::jsonb[]` and `array_position` of rows were refused | The parser or DataFusion lacks them | Each is respelled or converted. |
 | `(a, b) > ALL (subquery)` was `42000` | Only `= ANY` and `<> ALL` of rows are joins | It is `0A000`. |
+| `array_position(ARRAY[0.1::real], 0.1)` was NULL, and `coalesce` of arrays of floats and of `numeric` rounded the floats | The elements' common type was `float8`, or DataFusion's decimal | It is that of single values. |
+| `0.1 IN (0.1::real, 1)` was true | The value became `real` with the list | Only the constants of the list do. |
+| `array_position($1, id)`, `legs[$1]`, `timestamp + time` and `sum` of times were refused | Missing conversions | They are added. |
+| `E'\xC3\xA9'` was a syntax error | The tokenizer fails on a byte above 127 | It gets a masked text, and then the decoded string. |
 | `current_schemas` repeated a namespace | It copied `search_path` | It drops duplicates. |
 | A negative length in `substring` was `22000`; likewise logarithms, powers, regular expressions, `make_date` and integers out of range | Shoal had few error kinds | They have PostgreSQL's codes. Invalid dates stay `22P02`. |
 
 **Test.** `tests/sql/conversions.slt`, `error_codes.slt` and `regular_expressions.slt`.
 
 **Cost.** A node of an earlier version reports a saved error with a new code as `XX000`.
-
-**Still open.** `E'\xC3\xA9'` is a syntax error (`test_escape_string_spells_the_bytes_of_a_character`). The parser's tokenizer fails on a byte above 127, and
-replacing the escapes beforehand would need a second tokenizer to find the strings.

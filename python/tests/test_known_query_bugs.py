@@ -1,7 +1,6 @@
 """Open bugs of the dialect and of operators. Each test is expected to fail."""
 
 import numpy as np
-import psycopg
 import pytest
 from local_nodes import LocalNodes, connect_postgres, run_query
 from psycopg.errors import OutOfMemory, QueryCanceled
@@ -14,17 +13,6 @@ def nodes(binary_directory, tmp_path):
     with LocalNodes(binary_directory, tmp_path) as nodes:
         nodes.write_table("db.t", {"n": np.arange(ROW_COUNT)})
         yield nodes
-
-
-@pytest.fixture(scope="module")
-def node(binary_directory, tmp_path_factory):
-    with LocalNodes(binary_directory, tmp_path_factory.mktemp("cluster")) as nodes:
-        yield nodes.start_node()
-
-
-@pytest.mark.xfail(strict=True, raises=psycopg.Error, reason="PROM-9: valid SQL is refused")
-def test_escape_string_spells_the_bytes_of_a_character(node):
-    assert run_query(node, r"SELECT E'\xC3\xA9'") == [("é",)]
 
 
 @pytest.mark.xfail(

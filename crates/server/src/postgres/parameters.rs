@@ -112,13 +112,10 @@ fn decode_value(
 }
 
 fn decode_text(value_type: &Type, text: &str, parser: &LiteralParser) -> Option<ScalarValue> {
-    let text = match *value_type {
-        Type::NUMERIC => return parse_decimal(text.trim_ascii()),
-        // PostgreSQL ignores an offset, and JDBC always sends one.
-        Type::TIME => text.split(['+', '-', 'Z']).next()?,
-        _ => text,
-    };
-    parser.parse_value(text, &get_arrow_type(value_type)?).ok()
+    match *value_type {
+        Type::NUMERIC => parse_decimal(text.trim_ascii()),
+        _ => parser.parse_value(text, &get_arrow_type(value_type)?).ok(),
+    }
 }
 
 /// Returns a decimal with exactly the scale of `text`, or `None` if it needs over 38 digits.

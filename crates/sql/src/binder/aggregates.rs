@@ -112,7 +112,9 @@ impl Binder {
             };
         }
         let sum = match argument.get_category() {
-            Category::Interval => return self.bind_interval_sum(&call, name, argument),
+            Category::Interval | Category::Time => {
+                return self.bind_interval_sum(&call, name, argument);
+            }
             Category::Integer | Category::Decimal => self.create_sum(&call, argument.clone())?,
             Category::Float if has_moving_frame(&call) => {
                 let values = self.convert(argument.clone(), &DataType::Float64)?;

@@ -34,7 +34,7 @@ impl Binder {
             }
             (Integer | Interval, Plus, Date)
             | (Interval, Plus, Timestamp | TimestampTz | Time)
-            | (Time, Plus, Date)
+            | (Time, Plus, Date | Timestamp | TimestampTz)
             | (Integer | Decimal | Float, Multiply, Interval) => {
                 self.bind_arithmetic(right, operator, left)
             }
@@ -43,9 +43,13 @@ impl Binder {
                 Ok(cast(self.bind_integers(count_days(left), operator, days)?, DataType::Date32))
             }
             (Date, Minus, Date) => self.bind_integers(count_days(left), Minus, count_days(right)),
-            (Date, Plus, Time) => {
-                let expr = self.convert_to_interval(right)?;
-                self.bind_arithmetic(left, Plus, Operand { expr, data_type: INTERVAL })
+            (Date | Timestamp | TimestampTz, Plus | Minus, Time)
+            | (Interval, Minus, Time)
+            | (Integer | Decimal | Float, Multiply, Time) => {
+                self.bind_arithmetic(left, operator, self.convert_operand(right, INTERVAL)?)
+            }
+            (Time, Multiply | Divide, Integer | Decimal | Float) => {
+                self.bind_arithmetic(self.convert_operand(left, INTERVAL)?, operator, right)
             }
             (Date | Timestamp | TimestampTz, Plus | Minus, Interval) => {
                 self.shift_timestamp(left, operator, right)

@@ -16,7 +16,8 @@ use super::keys::normalize_keys;
 use super::relations::list_columns;
 use super::structs::check_field_names;
 use super::types::{
-    Category, INTERVAL, Operand, TIMESTAMP, create_timestamptz_type, find_common_type,
+    Category, INTERVAL, Operand, TEXT, TIMESTAMP, create_timestamptz_type, find_common_type,
+    find_element_type,
 };
 use super::{Binder, call_builtin, create_signature_error};
 use crate::error::wrap_error;
@@ -66,8 +67,23 @@ impl Binder {
         if let ("aa", [left, right]) = (*roles, &mut operands[..]) {
             (*left, *right) = self.convert_alike(left.clone(), right.clone())?;
         }
+        if let ("ae" | "aee", [array, element, ..]) | ("ea", [element, array]) =
+            (*roles, &mut operands[..])
+        {
+            *array = self.type_array(array.clone(), element)?;
+        }
         arguments.splice(..0, self.unify_elements(operands)?);
         Ok(())
+    }
+
+    /// Makes `array`, if it is a string literal or a parameter, an array of the type of `element`.
+    fn type_array(&self, array: Operand, element: &Operand) -> Result<Operand> {
+        let element_type = find_common_type([element]).unwrap_or(TEXT);
+        let expr = ident("array");
+        self.convert_like(
+            array,
+            &Operand { expr, data_type: DataType::new_list(element_type, true) },
+        )
     }
 
     /// Converts one-dimensional arrays and scalars to their common element type, if they have one.
@@ -91,7 +107,7 @@ impl Binder {
             check_field_names(&pair[0].data_type, &pair[1].data_type)?;
         }
         let is_flat = elements.iter().all(|element| !element.data_type.is_nested());
-        let common = find_common_type(&elements).filter(|_| is_flat);
+        let common = find_element_type(&elements).filter(|_| is_flat);
         let convert = |operand: Operand| match (&operand.data_type, &common) {
             (DataType::List(field), Some(common)) if field.data_type() != common => {
                 self.convert(operand, &DataType::new_list(common.clone(), true))
@@ -113,9 +129,8 @@ impl Binder {
             && let (list, row) =
                 (Operand::new(array.clone(), schema)?, Operand::new(value.clone(), schema)?)
             && let DataType::List(field) = &list.data_type
-            && let element =
-                (Operand { expr: ident("element"), data_type: field.data_type().clone() })
-            && let Some(common @ DataType::Struct(_)) = find_common_type([&element, &row])
+            && let Some(common @ DataType::Struct(_)) =
+                find_common_type([&Operand::from_element(field), &row])
         {
             let encode = |row| nested::SORT_KEY.call([row], &DataType::Binary);
             let rows = self.convert(list, &DataType::new_list(common.clone(), true))?;

@@ -114,6 +114,10 @@ impl Binder {
     /// The result has the type that `=` converts `value` to. That has a variant for any two integers,
     /// any two floats and any two dates or timestamps.
     fn bind_nullif(&self, value: Operand, other: Operand) -> Result<Expr> {
+        self.refuse_text_with_number(
+            &[value.clone(), other.clone()],
+            ErrorKind::UndefinedFunction,
+        )?;
         let value = match (value.get_category(), other.get_category()) {
             (Category::Integer | Category::Text, Category::Decimal) => {
                 self.convert_to_decimal(value)?

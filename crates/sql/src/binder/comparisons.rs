@@ -126,11 +126,21 @@ impl Binder {
         mut list: Vec<Operand>,
         is_negated: bool,
     ) -> Result<Expr> {
+        // Several constants become an array of their common type with the value, which keeps its own.
+        // PostgreSQL compares any other item by `=`.
+        if list.iter().chain([&value]).any(|it| it.data_type == DataType::Float32) {
+            let constants =
+                list.iter_mut().filter(|it| it.is_untyped() || is_constant(&it.expr)).collect_vec();
+            let operands = constants.iter().map(|it| &**it).chain([&value]).cloned().collect_vec();
+            if constants.len() > 1 && prefers_real(&operands) {
+                for item in constants {
+                    *item = self.convert_operand(item.clone(), DataType::Float32)?;
+                }
+            }
+        }
         list.push(value);
         let has_common_type = find_common_type(&list).is_some();
-        // PostgreSQL reads a list of one item as `=`.
-        let is_real = list.len() > 2 && prefers_real(&list);
-        let mut list = if is_real { self.unify(list)? } else { self.unify_for_comparison(list)? };
+        let mut list = self.unify_for_comparison(list)?;
         let value = list.pop().unwrap_or_default();
         match has_common_type {
             true => create_in_list(value, list, is_negated),

@@ -111,6 +111,7 @@ impl Binder {
                 &TIMESTAMP,
                 target,
             )),
+            (Time, Interval) => self.convert_to_interval(Operand { expr, data_type: source }),
             (Text, Float) => floats::PARSE.call([expr], target),
             (Text, _) if target.is_binary() => bytes::PARSE.call([expr], target),
             (_, Text) if source.is_binary() => {

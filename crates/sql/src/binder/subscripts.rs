@@ -21,6 +21,13 @@ impl Binder {
         schema: &DFSchema,
     ) -> Result<PlannerResult<RawFieldAccessExpr>> {
         let data_type = raw.expr.get_type(schema).unwrap_or(DataType::Null);
+        // DataFusion takes a string, such as the value of an untyped parameter, for a field's name.
+        if let (DataType::List(_), GetFieldAccess::NamedStructField { name }) =
+            (&data_type, &raw.field_access)
+            && name.to_string().parse::<i64>().is_ok()
+        {
+            raw.field_access = GetFieldAccess::ListIndex { key: Box::new(lit(name.clone())) };
+        }
         let bind_key = |key| {
             let map = Operand { expr: raw.expr.clone(), data_type: data_type.clone() };
             self.bind_element_at(map, Operand::new(key, schema)?).map(PlannerResult::Planned)

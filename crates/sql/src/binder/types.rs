@@ -3,7 +3,7 @@
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, IntervalUnit, TimeUnit};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::binary::comparison_coercion;
-use datafusion::logical_expr::{Expr, ExprSchemable, lit};
+use datafusion::logical_expr::{Expr, ExprSchemable, ident, lit};
 use datafusion::sql::sqlparser::ast::{self, ExactNumberInfo, TimezoneInfo};
 use itertools::izip;
 use shoal_core::ErrorKind;
@@ -109,6 +109,11 @@ impl Operand {
         Self { data_type: value.data_type(), expr: lit(value) }
     }
 
+    /// Returns a stand-in for the elements of an array, which have the type of `field`.
+    pub(super) fn from_element(field: &Field) -> Self {
+        Self { expr: ident("element"), data_type: field.data_type().clone() }
+    }
+
     pub(super) fn get_category(&self) -> Category {
         Category::from_type(&self.data_type)
     }
@@ -155,15 +160,24 @@ pub(super) fn prefers_real(operands: &[Operand]) -> bool {
         && operands.iter().all(|it| is_real(it) || is_exact(it) || it.is_untyped())
 }
 
+/// Returns the type of an array of all `operands`.
+pub(super) fn find_element_type(operands: &[Operand]) -> Option<DataType> {
+    if prefers_real(operands) { Some(DataType::Float32) } else { find_common_type(operands) }
+}
+
 fn widen_type(left: &DataType, right: &DataType) -> Option<DataType> {
     let (left_category, right_category) = (Category::from_type(left), Category::from_type(right));
     let greater = if left_category >= right_category { left } else { right };
     if left == right {
         Some(left.clone())
     } else if let (DataType::List(left), DataType::List(right)) = (left, right)
+        && [left, right].iter().all(|it| it.data_type().is_numeric())
+    {
+        let elements = [left, right].map(|it| Operand::from_element(it));
+        Some(DataType::new_list(find_element_type(&elements)?, true))
+    } else if let (DataType::List(left), DataType::List(right)) = (left, right)
         && [left, right].iter().all(|it| {
-            let category = Category::from_type(it.data_type());
-            category.is_datetime() || category == Category::Decimal || it.data_type().is_nested()
+            Category::from_type(it.data_type()).is_datetime() || it.data_type().is_nested()
         })
     {
         Some(DataType::new_list(widen_type(left.data_type(), right.data_type())?, true))

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use arrow::array::{
     ArrayAccessor, ArrayIter, ArrayRef, AsArray, PrimitiveArray, StringViewBuilder,
 };
-use arrow::compute::kernels::cast_utils::string_to_time_nanoseconds;
 use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Date32Type, Float32Type, Float64Type,
     IntervalMonthDayNano as Interval, IntervalMonthDayNanoType, Time64MicrosecondType,
@@ -17,7 +16,7 @@ use datafusion::common::{DataFusionError, Result, internal_err};
 use shoal_core::ErrorKind;
 
 use super::calendar::{
-    self, MICROS_PER_DAY, MICROS_PER_HOUR, MICROS_PER_MINUTE, MICROS_PER_SECOND, NANOS_PER_MICRO,
+    self, MICROS_PER_DAY, MICROS_PER_HOUR, MICROS_PER_MINUTE, MICROS_PER_SECOND,
 };
 use super::datetime::{parse_zone, parse_zone_argument};
 use super::interval_input::parse_interval;
@@ -106,18 +105,34 @@ fn split_fields(text: &str, default_zone: &TimeZone) -> Option<(NaiveDate, i64, 
         return Some((NaiveDate::default(), 0, TimeZone::UTC));
     }
     let (date, rest) = text.split_once([' ', 'T', 't']).unwrap_or((text, ""));
-    let rest = rest.trim_start();
+    let (time, zone) = split_time_and_zone(rest.trim_start(), default_zone)?;
+    Some((parse_date(date)?, time.unwrap_or(0), zone))
+}
+
+/// Parses `[time [AM | PM]] [zone]`.
+fn split_time_and_zone(text: &str, default_zone: &TimeZone) -> Option<(Option<i64>, TimeZone)> {
+    const HALF_DAY: i64 = MICROS_PER_DAY / 2;
     let time_length =
-        rest.find(|it: char| !matches!(it, '0'..='9' | ':' | '.')).unwrap_or(rest.len());
-    let (time, zone) = rest.split_at(time_length);
-    let time = if time.is_empty() { 0 } else { parse_time(time)? };
+        text.find(|it: char| !matches!(it, '0'..='9' | ':' | '.')).unwrap_or(text.len());
+    let (time, rest) = text.split_at(time_length);
+    let (time, rest) =
+        (if time.is_empty() { None } else { Some(parse_time(time)?) }, rest.trim_start());
+    let after_word = rest.trim_start_matches(|it: char| it.is_ascii_alphabetic());
+    let word = &rest[..rest.len() - after_word.len()];
+    let (time, zone) = match ["AM", "PM"].iter().position(|it| word.eq_ignore_ascii_case(it)) {
+        Some(half) => {
+            let time = time.filter(|it| *it < HALF_DAY + MICROS_PER_HOUR)?;
+            (Some(time % HALF_DAY + half as i64 * HALF_DAY), after_word)
+        }
+        None => (time, rest),
+    };
     let zone = match zone.trim_start() {
         "" => *default_zone,
         "Z" | "z" => TimeZone::UTC,
         offset if offset.starts_with(['+', '-']) => parse_iso_offset(offset)?,
         name => parse_zone_argument(name, default_zone).ok()?,
     };
-    Some((parse_date(date)?, time, zone))
+    Some((time, zone))
 }
 
 pub(super) fn parse_iso_offset(text: &str) -> Option<TimeZone> {
@@ -141,10 +156,10 @@ fn parse_date(text: &str) -> Option<NaiveDate> {
     NaiveDate::from_ymd_opt(year, month.parse().ok()?, day.parse().ok()?)
 }
 
-/// Arrow's cast would take a bare number for microseconds. Its parser only adds `AM` and `PM`.
+/// A zone is ignored, as in PostgreSQL. JDBC always sends one.
 pub(crate) fn parse_time_of_day(text: &str) -> Result<i64> {
-    let parse_meridiem = || Some(string_to_time_nanoseconds(text.trim()).ok()? / NANOS_PER_MICRO);
-    parse_time(text.trim()).or_else(parse_meridiem).ok_or_else(|| create_input_error("time", text))
+    let time = split_time_and_zone(text.trim(), &TimeZone::UTC).and_then(|(time, _)| time);
+    time.ok_or_else(|| create_input_error("time", text))
 }
 
 pub(super) fn parse_time(text: &str) -> Option<i64> {

@@ -85,11 +85,13 @@ impl fmt::Display for TimeZone {
     }
 }
 
-/// Parses `[+-]H[H][:MM]`.
+/// Parses `[+-]H[H][:MM[:SS]]`.
 pub(crate) fn parse_offset_seconds(text: &str) -> Option<i32> {
     let digits = text.strip_prefix(['+', '-']).unwrap_or(text);
     let (hours, minutes) = digits.split_once(':').unwrap_or((digits, "0"));
-    let (hours, minutes) = (hours.parse::<u8>().ok()?, minutes.parse::<u8>().ok()?);
-    let seconds = i32::from(hours) * 3600 + i32::from(minutes) * 60;
-    (hours < 24 && minutes < 60).then_some(if text.starts_with('-') { -seconds } else { seconds })
+    let (minutes, seconds) = minutes.split_once(':').unwrap_or((minutes, "0"));
+    let parse =
+        |field: &str, limit| field.parse::<u8>().ok().filter(|it| *it < limit).map(i32::from);
+    let seconds = parse(hours, 24)? * 3600 + parse(minutes, 60)? * 60 + parse(seconds, 60)?;
+    Some(if text.starts_with('-') { -seconds } else { seconds })
 }

@@ -91,8 +91,7 @@ pub fn visit_statements(
     sql: &str,
     mut visit: impl FnMut(Statement, &str) -> Result<()>,
 ) -> Result<()> {
-    let mut tokens = tokenize(&DIALECT, sql)?;
-    escapes::restore_vertical_tabs(sql, &mut tokens)?;
+    let tokens = escapes::tokenize_with_escapes(sql)?;
     let mut cursor = TextCursor { rest: sql, location: Location::new(1, 1) };
     for tokens in tokens.split(|token| token.token == Token::SemiColon) {
         let (Some(first), Some(last)) = (tokens.first(), tokens.last()) else { continue };
