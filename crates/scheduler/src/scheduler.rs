@@ -290,6 +290,7 @@ impl Scheduler {
                 .filter(|id| joined.contains(id))
                 .for_each(|id| context.send_to_prober(id, ToProber::Warm));
         }
+        self.sweepers.iter_mut().for_each(|sweeper| sweeper.record_departures(departed.len()));
         departed.into_iter().for_each(|node_id| self.handle_node_lost(node_id));
     }
 
@@ -650,6 +651,33 @@ mod tests {
     use super::*;
     use crate::testing::{create_peer, get_start_time};
     use crate::{LedgerRequest, LedgerResponse};
+
+    #[test]
+    fn survivor_of_a_mass_failure_sweeps_before_gossip_has_removed_the_dead() {
+        for local_id in 0..20 {
+            let start = get_start_time();
+            let mut scheduler =
+                Scheduler::new(create_peer(local_id), String::new(), Default::default(), start);
+            let mut has_swept = false;
+            // Gossip removes one member a second.
+            for seconds in 0..15 {
+                let now = start + Duration::from_secs(seconds);
+                let members = (0..400 - seconds).map(create_peer).collect();
+                scheduler.handle_event(now, Event::MembersChanged(members));
+                scheduler.handle_event(now, Event::Timeout);
+                while let Some(action) = scheduler.poll_action() {
+                    has_swept |= matches!(
+                        action,
+                        Action::CallLedger(LedgerRequest(Request::Sweep {
+                            scope: SweepScope::Complete,
+                            ..
+                        }))
+                    );
+                }
+            }
+            assert!(has_swept, "node {local_id} did not sweep");
+        }
+    }
 
     #[test]
     fn client_is_not_answered_by_a_lookup_that_began_before_it_arrived() {
