@@ -13,6 +13,10 @@ of a distributed check, and refuses to start a run in a directory whose check fa
 
 **Tests.** `python/tests/test_check_evidence.py`.
 
+**Repeated** at `5042be5` with the original's data for each node, its seed and its total rate, on a loaded machine: `shoal-bench run --mixed --shipments 18000000 --nodes 6 --threads 4
+--memory-limit 12GiB --seed 1 --rate 220 --warm-up 60s --duration 200s --slow-nodes 1 --slow-kind cpu --slow-from 80s --slow-move-every 30s`. All 949 answers matched DuckDB.
+Another 25 queries of the warm-up were refused.
+
 **What remains.** Nothing here shows that the answer was right. DataFusion's operators still make false claims of keys and orderings, which
 Shoal hides from the optimiser (plan-properties.md); only more generated queries can find one that gets through.
 
