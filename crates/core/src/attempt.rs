@@ -7,14 +7,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AttemptId, Error, Fingerprint, InputMode, NodeId, Priority, QueryId, StageIndex, TaskIndex,
-    UserKey,
+    UserKey, WorkloadClass,
 };
 
 /// Less than this of each thread is no evidence of a heavy query. One cold read needs as much, and
 /// a penalty would then delay the query on the very node that it waits for.
 const UNPENALIZED_SERVICE: Duration = Duration::from_millis(500);
 /// A heavy query gets one part in this many of a node's time while lighter ones wait.
-const SERVICE_PENALTY_FACTOR: u64 = 4;
+const SERVICE_PENALTY_FACTOR: u32 = 4;
+/// Beyond this service a dashboard query has the next factor. Four very heavy ones would otherwise
+/// take all of a node's time from the queries that can still be in time.
+const VERY_HEAVY_SERVICE: Duration = Duration::from_millis(1000);
+const VERY_HEAVY_PENALTY_FACTOR: u32 = 16;
 
 impl Priority {
     /// Returns the query's position within its class: the least runs first. `service` is the compute
@@ -22,13 +26,22 @@ impl Priority {
     ///
     /// A short query thus overtakes a heavy one, but not for ever.
     pub fn compute_rank(self, service: Duration) -> u64 {
-        let penalized_micros = service.saturating_sub(UNPENALIZED_SERVICE).as_micros() as u64;
-        self.accepted_at_micros.saturating_add(SERVICE_PENALTY_FACTOR * penalized_micros)
+        let mut penalty = SERVICE_PENALTY_FACTOR * service.saturating_sub(UNPENALIZED_SERVICE);
+        if self.class == WorkloadClass::Dashboard {
+            penalty += (VERY_HEAVY_PENALTY_FACTOR - SERVICE_PENALTY_FACTOR)
+                * service.saturating_sub(VERY_HEAVY_SERVICE);
+        }
+        self.accepted_at_micros.saturating_add(penalty.as_micros() as u64)
     }
 
-    /// Returns the service that a query receives before one that arrived `lead` later overtakes it.
+    /// Returns the service that a dashboard query receives before one that arrived `lead` later
+    /// overtakes it.
     pub fn compute_service_limit(lead: Duration) -> Duration {
-        UNPENALIZED_SERVICE + lead / SERVICE_PENALTY_FACTOR as u32
+        let initial_lead =
+            lead.min(SERVICE_PENALTY_FACTOR * (VERY_HEAVY_SERVICE - UNPENALIZED_SERVICE));
+        UNPENALIZED_SERVICE
+            + initial_lead / SERVICE_PENALTY_FACTOR
+            + (lead - initial_lead) / VERY_HEAVY_PENALTY_FACTOR
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::time::Instant;
 
-/// The bounds of a factor. The lower one leaves room for the other workload class.
+/// The bounds of a factor. The lower one allows for uneven load among the nodes.
 pub(super) const MIN_CORRECTION: f64 = 1.15;
 pub(super) const MAX_CORRECTION: f64 = 8.0;
 /// The bounds between size classes, as shares of the latency limit.

@@ -5,10 +5,16 @@
 
 use std::time::{Duration, Instant};
 
+use shoal_core::{Error, ErrorKind, Result};
+
+use super::late_shapes::LateShapes;
+
 /// A query is heavy if it costs more than this share of the latency limit.
 const HEAVY_QUERY_SHARE: f64 = 0.2;
 /// More light queries than this within about [`ARRIVAL_TIME_CONSTANT`] are several dashboards'.
 const MAX_UNSHARED_COUNT: f64 = 16.0;
+/// The rest is for planning and for the reply, which a worker does not see.
+const LATE_SHARE_OF_OBJECTIVE: f64 = 0.97;
 const ARRIVAL_TIME_CONSTANT: Duration = Duration::from_secs(10);
 
 pub(super) struct HeavyPanelLimit {
@@ -16,30 +22,81 @@ pub(super) struct HeavyPanelLimit {
     objective_seconds: f64,
     /// The decaying number of light queries, and the arrival of the last.
     light_arrivals: Option<(f64, Instant)>,
+    late_shapes: LateShapes,
+}
+
+/// The unfinished heavy queries, as they affect a new one.
+pub(super) struct HeavyBacklog {
+    pub(super) seconds: f64,
+    /// Of those that have its shape and are already late.
+    pub(super) overdue_count: usize,
 }
 
 impl HeavyPanelLimit {
     pub(super) fn new(limit_seconds: f64, objective_seconds: f64) -> Self {
-        Self { limit_seconds, objective_seconds, light_arrivals: None }
+        Self {
+            limit_seconds,
+            objective_seconds,
+            light_arrivals: None,
+            late_shapes: LateShapes::default(),
+        }
     }
 
     pub(super) fn is_heavy(&self, total_seconds: f64) -> bool {
         total_seconds > HEAVY_QUERY_SHARE * self.limit_seconds
     }
 
+    pub(super) fn is_late(&self, latency: Duration) -> bool {
+        latency.as_secs_f64() > LATE_SHARE_OF_OBJECTIVE * self.objective_seconds
+    }
+
     pub(super) fn record_arrival(&mut self, now: Instant, total_seconds: f64) {
+        self.late_shapes.record_arrival();
         if !self.is_heavy(total_seconds) {
             self.light_arrivals = Some((self.count_light_queries(now) + 1.0, now));
         }
     }
 
-    /// Returns whether a query of `own_seconds` fits behind `heavy_seconds` of unfinished heavy ones.
-    /// It does not if it would miss the objective even with no light query running.
-    pub(super) fn has_room(&self, now: Instant, own_seconds: f64, heavy_seconds: f64) -> bool {
-        !self.is_heavy(own_seconds)
-            || heavy_seconds == 0.0
-            || heavy_seconds + own_seconds < self.objective_seconds
-            || self.count_light_queries(now) <= MAX_UNSHARED_COUNT
+    pub(super) fn record_latency(
+        &mut self,
+        now: Instant,
+        shape: u64,
+        total_seconds: f64,
+        latency: Duration,
+    ) {
+        if self.is_late(latency) && self.is_limited(now, total_seconds) {
+            self.late_shapes.record_late_query(shape, total_seconds);
+        }
+    }
+
+    /// Returns the busy error unless a query of `own_seconds` fits behind the unfinished heavy ones.
+    /// It does not if it would miss the objective even with no light query running. After one late
+    /// query of its shape it fits behind none, and after two it does not fit at all.
+    pub(super) fn check_room(
+        &self,
+        now: Instant,
+        shape: u64,
+        own_seconds: f64,
+        HeavyBacklog { seconds: heavy_seconds, overdue_count }: HeavyBacklog,
+    ) -> Result<()> {
+        if !self.is_limited(now, own_seconds) {
+            return Ok(());
+        }
+        let cause = match overdue_count as u64
+            + self.late_shapes.count_late_queries(shape, own_seconds)
+        {
+            2.. => "recent queries of its shape missed --dashboard-latency-objective".to_owned(),
+            _ if heavy_seconds == 0.0 => return Ok(()),
+            0 if heavy_seconds + own_seconds < self.objective_seconds => return Ok(()),
+            _ => format!("heavy dashboard queries with {heavy_seconds:.1} s of work are waiting"),
+        };
+        let message =
+            format!("the cluster is busy: this query needs about {own_seconds:.1} s, and {cause}");
+        Err(Error::new(ErrorKind::Busy, message))
+    }
+
+    fn is_limited(&self, now: Instant, total_seconds: f64) -> bool {
+        self.is_heavy(total_seconds) && self.count_light_queries(now) > MAX_UNSHARED_COUNT
     }
 
     fn count_light_queries(&self, now: Instant) -> f64 {

@@ -5,6 +5,7 @@
 
 mod corrections;
 mod heavy_panels;
+mod late_shapes;
 mod queue;
 #[cfg(test)]
 mod tests;
@@ -42,6 +43,8 @@ pub(crate) fn check_admission(
         let group = context.peers.get_eligible(context.peers.get_local_group());
         let seconds = work
             .map(|work| context.costs.estimate_query_seconds(work) / count_threads(group) as f64);
+        let [dashboards, analysts] = queues;
+        dashboards.record_analyst_backlog(context, analysts);
         let queue = &mut queues[request.class as usize];
         if let Some((work, seconds)) = work.zip(seconds) {
             result = queue.check_heavy_panel(context, work, seconds);

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use shoal_core::{Error, ErrorKind, NodeId, Priority, QueryId, Result, UserKey, WorkloadClass};
 
 use super::corrections::{Corrections, MAX_CORRECTION, MIN_CORRECTION};
-use super::heavy_panels::HeavyPanelLimit;
+use super::heavy_panels::{HeavyBacklog, HeavyPanelLimit};
 use crate::context::Context;
 use crate::costs::{Work, compute_yield_seconds};
 use crate::message::QueryLabel;
@@ -31,6 +31,8 @@ const OVERLOAD_LIFETIME: f64 = 3.0;
 const LIGHT_QUERY_SHARE: f64 = 0.05;
 /// Under congestion, light queries leave heavy ones about half of the threads.
 const CONGESTED_HEAVY_FACTOR: f64 = 2.0;
+/// What the executor gives analysts while both classes wait.
+const ANALYST_SHARE: f64 = 0.125;
 const COMPETITION_TIME_CONSTANT: Duration = Duration::from_secs(3);
 /// A live driver sends each worker a message more often.
 const MAX_DRIVER_SILENCE: Duration = Duration::from_secs(6);
@@ -44,7 +46,7 @@ pub(crate) struct QueryQueue {
     pub(crate) planning_count: usize,
     corrections: Corrections,
     heavy_panels: HeavyPanelLimit,
-    /// The recent share of this node's threads that a higher class has used.
+    /// The share of the threads that the other class is expected to use.
     competing_share: f64,
     refused_at: Option<Instant>,
 }
@@ -145,6 +147,12 @@ impl QueryQueue {
         self.competing_share += weight * (share - self.competing_share);
     }
 
+    /// Notes the share that `analysts` would keep while a full queue of dashboards drains.
+    pub(super) fn record_analyst_backlog(&mut self, context: &Context, analysts: &Self) {
+        let seconds = analysts.entries.values().map(|it| it.estimate_remaining_seconds(context));
+        self.competing_share = (seconds.sum::<f64>() / self.max_latency_seconds).min(ANALYST_SHARE);
+    }
+
     pub(crate) fn remove_driver(&mut self, driver: NodeId) {
         self.entries.retain(|_, entry| entry.driver != driver);
     }
@@ -154,12 +162,15 @@ impl QueryQueue {
         let Some(entry) = self.entries.remove(&id) else { return };
         let now = context.now;
         if now < entry.heard_at + MAX_DRIVER_SILENCE {
+            let total_seconds = entry.estimate_total_seconds(context);
+            let (shape, latency) = (entry.label.work.shape, now - entry.arrived_at);
             self.corrections.record_query(
                 now,
-                entry.estimate_total_seconds(context),
+                total_seconds,
                 entry.predicted_seconds,
-                (now - entry.arrived_at).as_secs_f64(),
+                latency.as_secs_f64(),
             );
+            self.heavy_panels.record_latency(now, shape, total_seconds, latency);
         }
     }
 
@@ -183,6 +194,9 @@ impl QueryQueue {
         work: Work,
         estimated_seconds: f64,
     ) -> Result<()> {
+        if self.class != WorkloadClass::Dashboard {
+            return Ok(());
+        }
         let entries =
             self.entries.values().filter(|entry| context.now < entry.heard_at + MAX_DRIVER_SILENCE);
         // The estimate for a shape that has never finished is a guess, unlike the time that it has run.
@@ -194,21 +208,19 @@ impl QueryQueue {
                 entry.served_seconds * size_ratio.min(1.0)
             })
             .fold(if is_known { estimated_seconds } else { 0.0 }, f64::max);
-        let heavy_seconds = entries
-            .filter(|entry| self.heavy_panels.is_heavy(entry.estimate_total_seconds(context)))
+        let heavy_entries = entries
+            .filter(|entry| self.heavy_panels.is_heavy(entry.estimate_total_seconds(context)));
+        let overdue_count = (heavy_entries.clone())
+            .filter(|entry| entry.label.work.shape == work.shape)
+            .filter(|entry| self.heavy_panels.is_late(context.now - entry.arrived_at))
+            .count();
+        let heavy_seconds = heavy_entries
             // A much heavier query is overtaken, so it adds no more than this one's cost.
             .map(|entry| entry.estimate_remaining_seconds(context).min(own_seconds))
             .sum::<f64>();
         let correction = if self.is_congested(context.now) { CONGESTED_HEAVY_FACTOR } else { 1.0 };
-        if self.class != WorkloadClass::Dashboard
-            || self.heavy_panels.has_room(context.now, own_seconds, correction * heavy_seconds)
-        {
-            return Ok(());
-        }
-        let message = format!(
-            "the cluster is busy: this query needs about {own_seconds:.1} s, and heavy dashboard queries with {heavy_seconds:.1} s of work are waiting"
-        );
-        Err(Error::new(ErrorKind::Busy, message))
+        let backlog = HeavyBacklog { seconds: correction * heavy_seconds, overdue_count };
+        self.heavy_panels.check_room(context.now, work.shape, own_seconds, backlog)
     }
 
     /// Returns the busy error unless a query of `own_seconds` fits. That is `None` before planning.

@@ -84,6 +84,38 @@ fn heavy_panels_do_not_accumulate_beside_other_dashboards() {
 }
 
 #[test]
+fn late_panel_is_admitted_again_once_it_is_rare_or_alone() {
+    let mut node = TestNode::new();
+    let run_light_queries = |node: &mut TestNode| {
+        node.context.now += Duration::from_secs(7);
+        let query_count = node.fill_dashboard_queue(20);
+        node.finish_dashboards_after(1);
+        node.context.now += Duration::from_secs(7);
+        query_count
+    };
+    let run_late_panel = |node: &mut TestNode| {
+        let query_count = node.fill_dashboard_queue(4000);
+        node.finish_dashboards_after(4);
+        query_count
+    };
+    let counts = [(); 9].map(|()| {
+        assert_eq!(run_light_queries(&mut node), 97);
+        run_late_panel(&mut node)
+    });
+    assert_eq!(counts, [1, 1, 0, 1, 0, 0, 1, 0, 1]);
+
+    node.context.now += Duration::from_secs(60);
+    assert_eq!(run_late_panel(&mut node), 16);
+}
+
+#[test]
+fn dashboards_get_a_shorter_queue_while_analysts_keep_their_share() {
+    let mut node = TestNode::new();
+    node.fill_queue(WorkloadClass::Analyst, "maria", 1000);
+    assert_eq!(node.fill_dashboard_queue(20), 97 * 7 / 8 + 1);
+}
+
+#[test]
 fn late_queue_lowers_the_limit_for_a_while() {
     let mut node = TestNode::new();
     let initial_count = node.fill_dashboard_queue(20);

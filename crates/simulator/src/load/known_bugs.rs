@@ -28,27 +28,15 @@ fn cold_cluster_admits_only_the_large_files_that_it_can_read_in_time() {
 }
 
 #[test]
-#[should_panic(expected = "the objective is missed")]
-fn panel_that_alone_exceeds_the_objective_is_refused() {
-    assert_objective_is_met("--workload large-files --nodes 6 --heavy-panel-seconds 80");
-}
-
-fn assert_only_heavy_panel_is_refused(arguments: &str) {
-    let report = run_arguments(&format!("--workload large-files {arguments}"));
-    let counts = (report.refused_dashboard_count, report.refused_heavy_count);
-    assert!(counts.0 == counts.1, "other panels are refused: {report}");
-}
-
-#[test]
 #[should_panic(expected = "other panels are refused")]
 fn frequent_panel_of_under_a_second_has_only_itself_refused() {
-    assert_only_heavy_panel_is_refused("--heavy-panel-seconds 60 --duration 40");
-}
-
-#[test]
-#[should_panic(expected = "other panels are refused")]
-fn very_heavy_panel_has_only_itself_refused_with_every_seed() {
-    assert_only_heavy_panel_is_refused("--nodes 6 --heavy-panel-seconds 200 --seed 2");
+    for seed in 1..=2 {
+        let report = run_arguments(&format!(
+            "--workload large-files --heavy-panel-seconds 60 --seed {seed}"
+        ));
+        let counts = (report.refused_dashboard_count, report.refused_heavy_count);
+        assert!(counts.0 == counts.1, "other panels are refused: {report}");
+    }
 }
 
 #[test]

@@ -50,12 +50,22 @@ fn slower_machine_gets_a_smaller_share() {
 
 #[test]
 fn very_heavy_panel_has_only_itself_refused() {
-    for seed in [1, 3] {
+    for seed in 1..=4 {
         let options = "--workload large-files --nodes 6 --heavy-panel-seconds 200";
         let report = run_arguments(&format!("{options} --seed {seed}"));
         assert!(report.refused_heavy_count > 0, "{report}");
         assert_eq!(report.refused_dashboard_count, report.refused_heavy_count, "{report}");
         assert!(report.compute_ordinary_p99() < OBJECTIVE, "{report}");
+    }
+}
+
+#[test]
+fn panel_that_misses_the_objective_is_refused_until_it_is_rare() {
+    for cpu_seconds in [40, 80] {
+        let options = "--workload large-files --nodes 6 --heavy-panel-seconds";
+        let report = run_arguments(&format!("{options} {cpu_seconds}"));
+        assert!(report.compute_dashboard_p99() < OBJECTIVE, "{report}");
+        assert_eq!(report.refused_dashboard_count, report.refused_heavy_count, "{report}");
     }
 }
 
