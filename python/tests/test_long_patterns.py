@@ -51,8 +51,9 @@ def test_pattern_whose_groups_do_not_fit_is_refused_before_its_search(node):
         "repeat('a', 2000000 * n) LIKE '%' || repeat('a_', 10000) || 'b%'",
         "repeat('a', 2000000 * n) ~ (repeat('a[ab]', 50000) || 'b')",
         "regexp_count(repeat('a', 1000000 * n), 'a|a*b')",
+        r"'a' ~* repeat('[a-\uffff]', 20000 * n)",
         pytest.param(
-            r"'a' ~* repeat('[a-\uffff]', 20000 * n)",
+            "regexp_extract('a', '(?i)' || repeat('[a-\uffff]', 20000 * n))",
             marks=pytest.mark.xfail(
                 strict=True, raises=AssertionError, reason="CRASH-12: the library compiles it"
             ),
@@ -102,3 +103,10 @@ def test_computed_patterns_are_keys_of_grouping_sets(node):
     rows = run_query(node, sql)
 
     assert rows == [(False, None, 2), (True, None, 1), (None, False, 1), (None, True, 2)]
+
+
+def test_values_of_a_large_group_are_counted_across_sorted_chunks(node):
+    values = "SELECT g * 7919 % 1000 + (g = 40000)::int AS v FROM generate_series(1, 50000) t (g)"
+    calls = "mode() WITHIN GROUP (ORDER BY v), cardinality(histogram(v)), histogram(v)[1]"
+
+    assert run_query(node, f"SELECT {calls} FROM ({values})") == [(1, 1000, 51)]

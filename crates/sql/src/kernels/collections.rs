@@ -16,6 +16,10 @@ use itertools::Itertools;
 use super::json::binary::{self, JSONB};
 use super::ordered_sets::list_elements;
 use super::{Arguments, Kernel, floats, interval, nested};
+use crate::timeout::check_cancellation;
+
+/// The most values that are sorted or merged between two preemption points.
+const MAX_UNCHECKED_VALUE_COUNT: usize = 16 << 10;
 
 /// `(T[], literal sort options) -> T[]`: the distinct values, in order.
 pub(crate) const DISTINCT: Kernel = Kernel::new("pg.distinct", |arguments| {
@@ -66,17 +70,33 @@ impl Runs {
         let compare = make_comparator(&keys, &keys, options)?;
         let is_included =
             |index: &usize| includes_nulls || nulls.as_ref().is_none_or(|it| it.is_valid(*index));
-        let mut runs: (Vec<_>, Vec<_>) = Default::default();
-        let offsets = OffsetBuffer::from_lengths((0..lists.len()).map(|row| {
+        let mut runs: (Vec<u64>, Vec<i64>) = Default::default();
+        let mut run_counts = Vec::with_capacity(lists.len());
+        for row in 0..lists.len() {
             let previous_count = runs.0.len();
-            runs.extend(
-                (list_elements(lists, row).filter(is_included))
-                    .sorted_by(|left, right| compare(*left, *right))
-                    .dedup_by_with_count(|left, right| compare(*left, *right).is_eq())
-                    .map(|(length, start)| (start as u64, length as i64)),
-            );
-            runs.0.len() - previous_count
-        }));
+            let mut indices = list_elements(lists, row).filter(is_included).collect_vec();
+            for chunk in indices.chunks_mut(MAX_UNCHECKED_VALUE_COUNT) {
+                check_cancellation()?;
+                chunk.sort_by(|left, right| compare(*left, *right));
+            }
+            let sorted = (indices.chunks(MAX_UNCHECKED_VALUE_COUNT))
+                .kmerge_by(|left, right| compare(**left, **right).then(left.cmp(right)).is_lt());
+            let mut start = None;
+            for (position, &index) in sorted.enumerate() {
+                if (position + 1).is_multiple_of(MAX_UNCHECKED_VALUE_COUNT) {
+                    check_cancellation()?;
+                }
+                match (start, runs.1.last_mut()) {
+                    (Some(start), Some(length)) if compare(start, index).is_eq() => *length += 1,
+                    _ => {
+                        start = Some(index);
+                        runs.extend([(index as u64, 1)]);
+                    }
+                }
+            }
+            run_counts.push(runs.0.len() - previous_count);
+        }
+        let offsets = OffsetBuffer::from_lengths(run_counts);
         Ok(Self { offsets, starts: runs.0.into(), lengths: runs.1.into() })
     }
 }

@@ -14,6 +14,7 @@ use shoal_core::{ErrorKind, MemoryCharge, QueryAccount};
 use crate::error::wrap_error;
 use crate::kernels::characters::{to_simple_lowercase, to_simple_uppercase};
 use crate::result_size::check_free_memory;
+use crate::timeout::check_cancellation;
 
 type Input<'a> = Peekable<Chars<'a>>;
 
@@ -237,6 +238,7 @@ impl Translation {
                     *input = lookahead;
                     match (start, self.read_member(end, input)?) {
                         (Atom::Character(start), Atom::Character(end)) => {
+                            check_cancellation()?;
                             self.push_range(start, end)
                         }
                         _ => return Err(create_syntax_error("a class is the bound of a range")),
