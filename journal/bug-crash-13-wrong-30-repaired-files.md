@@ -16,6 +16,7 @@ and partial results.
 **Cost.** Each failing query reads the file again. A node or a result index that cached wrong values and met no error is
 not told: see WRONG-29.
 
-**Still open.** A tester found that a manifest with a flipped bit in a path decodes and is cached. Queries are `58P01` until the node restarts, even after a
-restore. The scan that meets the error may run on another node than the cache, and no fix was tried.
-`test_manifest_with_a_damaged_path_is_read_again_after_its_repair` is expected to fail.
+**Later.** A tester found that a manifest with a flipped bit in a path decodes and is cached, so queries were `58P01` even after a restore. The scan that meets the error may run on
+another node than the cache. So the node that returns a failed query's error evicts the manifests that list the file that it names, and a list is evicted if one of its manifests fails to load
+(`test_manifest_with_a_damaged_path_is_read_again_after_its_repair`). That costs one pass over the cached URLs for each such failure. A node that planned the query for another node's client
+is not told, until it returns such an error itself.

@@ -15,5 +15,5 @@ the first has 486,400 files.
 
 **Cost.** With a limit of 1 GiB, manifests of 8 MB are decoded one at a time. A single file that exceeds the budget is
 still decoded, alone. A file of unknown size is read before it waits.
-So a metadata file, manifest or REST response of over a fifth of `--memory-limit` is `54000`, before it is read or decompressed further
+So a metadata file, manifest or REST response of over a tenth of `--memory-limit` is `54000`, before it is read or decompressed further
 (`test_large_metadata_file_stays_within_the_memory_limit`).

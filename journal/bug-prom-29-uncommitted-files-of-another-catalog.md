@@ -6,7 +6,7 @@
 
 **Fix.** It counts only if the schema, or the rows of the table or of a published branch or tag, differ: a compaction or an empty commit does not count. Nor does a commit
 whose manifest list is deleted, which Iceberg and pyiceberg do when a catalog rejects it. A query is refused only by a listing that began after the 5 s, so that a
-paused node does not refuse a commit that was published meanwhile. The fault suite's writer, which had been moved to another directory, commits into `metadata` again.
+paused node does not refuse a commit that was published meanwhile. The temporary file of a Hadoop commit, whose UUID may start with eight digits, is no other catalog's. The fault suite's writer, which had been moved to another directory, commits into `metadata` again.
 
 **Test.** The `…_does_not_refuse_the_table` tests in `python/tests/test_table_consistency.py`.
 

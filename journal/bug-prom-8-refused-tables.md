@@ -9,6 +9,7 @@
 | A partition column named `länder` | `arrow_avro` borrows names from the schema's JSON, which has `\u00e4` | The schema is unescaped first |
 | Totals that are too high, after an expiry | Without the parent, a miscount looked like a cut | The parent is found in an earlier metadata file. If its list is deleted, a last Avro block whose size is not just past a library's sync interval shows that the writer ended there |
 | A format 3 table in which DuckDB replaced a deletion vector | DuckDB does not count the removal, so the list looked cut | A commit that counts no removed delete files may have replaced as many as it added |
+| A REST response without `metadata-location` | The optional field was required | The table's location stands in for it |
 | 9999-12-31 beside a file in nanoseconds | The column became nanoseconds | It is microseconds (WRONG-11) |
 | `delta_20260102`, or `metadata` in an ignored directory | Taken for another table format | Hive's names are matched exactly, and ignored directories are skipped first |
 

@@ -8,7 +8,8 @@
 with the added files alone. Inline manifests are counted. A data file whose size and row count both differ from its
 entry is refused. Position deletes match a URL whatever its scheme and slashes, and one that names a UUID file under
 another root is refused. Applying it could delete rows of a namesake. A file whose footer exceeds its manifest's bounds is refused too: a split
-carries those of the first four integer, date or time columns that the query reads.
+carries those of the first four integer, date or time columns that the query reads. Files without field IDs are exempt: checking them refused a table
+whose columns had swapped names, because its name mapping then selects other columns than those that were measured.
 
 **What remains.** A file that is overwritten with the same row count or size, and within those bounds. Manifests have no checksum or entity tag, and their sizes, counts and bounds
 may all be those of the new file. A different size or count alone is what real writers record for intact files. A cut list whose summary has no counts is byte for byte a

@@ -325,25 +325,50 @@ def test_failed_commit_of_another_catalog_does_not_refuse_the_table(warehouse):
     assert warehouse.run_query("SELECT count(*) FROM db.failed") == [(3,)]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=psycopg.errors.UndefinedFile,
-    reason="CRASH-13: a manifest that decodes with a damaged path stays in the cache",
-)
-def test_manifest_with_a_damaged_path_is_read_again_after_its_repair(warehouse):
-    table = warehouse.create_table("damaged_path", pa.schema({"id": pa.int64()}))
+def test_temporary_file_of_a_hadoop_commit_is_ignored(warehouse):
+    table = create_three_snapshots(warehouse, "interrupted")
+    warehouse.publish_table(table)
+    table.append(pa.table({"id": [3]}))
+    path = get_path(table.metadata_location)
+    path.rename(path.with_name(f"{uuid.UUID(int=0x48172053 << 96)}.metadata.json"))
+    assert warehouse.run_query("SELECT count(*) FROM db.interrupted") == [(3,)]
+
+
+def test_bucket_of_a_uuid_prunes_nothing(warehouse):
+    ids = [uuid.UUID(int=value) for value in range(4)]
+    rows = pa.table({"id": pa.array([it.bytes for it in ids], pa.binary(16))})
+    rows = rows.append_column("bucket", pa.array([3] * len(ids), pa.int32()))
+    table = warehouse.create_table("uuid_buckets", rows.schema)
+    table.update_spec().add_identity("bucket").commit()
+    table.append(rows)
+
+    def declare_buckets(document: dict) -> None:
+        document["schemas"][0]["fields"][0]["type"] = "uuid"
+        document["partition-specs"][-1]["fields"][0] |= {"source-id": 1, "transform": "bucket[16]"}
+
+    warehouse.publish_table(table, declare_buckets)
+    for row_id in ids:
+        sql = f"SELECT count(*) FROM db.uuid_buckets WHERE id = '{row_id}'"
+        assert warehouse.run_query(sql) == [(1,)]
+
+
+@pytest.mark.parametrize("name", ["damaged_manifest", "damaged_list"])
+def test_manifest_with_a_damaged_path_is_read_again_after_its_repair(warehouse, name):
+    table = warehouse.create_table(name, pa.schema({"id": pa.int64()}))
     table.transaction().set_properties(
         {"write.avro.compression-codec": "null"}
     ).commit_transaction()
     table.append(pa.table({"id": [1]}))
     warehouse.publish_table(table)
     path = get_path(table.current_snapshot().manifests(table.io)[0].manifest_path)
+    if name == "damaged_list":
+        path = get_path(table.current_snapshot().manifest_list)
     content = path.read_bytes()
-    path.write_bytes(content.replace(b"/data/", b"/dcta/"))
+    path.write_bytes(content.replace(b"/db/", b"/dc/"))
     with pytest.raises(psycopg.errors.UndefinedFile):
-        warehouse.run_query("SELECT sum(id) FROM db.damaged_path")
+        warehouse.run_query(f"SELECT sum(id) FROM db.{name}")
     path.write_bytes(content)
-    assert warehouse.run_query("SELECT sum(id) FROM db.damaged_path") == [(1,)]
+    assert warehouse.run_query(f"SELECT sum(id) FROM db.{name}") == [(1,)]
 
 
 def test_cached_bounds_of_a_date_do_not_prune_it_as_a_timestamp(warehouse):
@@ -566,12 +591,16 @@ def test_overwritten_data_file_is_refused_until_it_is_restored(warehouse):
 )
 def test_footer_that_exceeds_the_bounds_in_its_manifest_is_refused(warehouse, name, values):
     table_name, (low, middle, high) = f"bounds_of_{name}", values
-    warehouse.publish_table(warehouse.import_file(table_name, {name: [low, middle]}))
-    path, sql = f"db/{table_name}/data/a.parquet", f"SELECT {name} FROM db.{table_name}"
-    warehouse.write_file(path, {name: [low, high]})
-    with pytest.raises(DataCorrupted, match=f'a.parquet: it was overwritten.*"{name}"'):
+    rows = pa.table({name: [low, middle]})
+    table = warehouse.create_table(table_name, rows.schema)
+    table.append(rows)
+    warehouse.publish_table(table)
+    path, sql = get_path(list_data_urls(table)[0]), f"SELECT {name} FROM db.{table_name}"
+    backup = path.read_bytes()
+    pq.write_table(pa.table({name: [low, high]}, schema=pq.read_schema(path)), path)
+    with pytest.raises(DataCorrupted, match=f'{path.name}: it was overwritten.*"{name}"'):
         warehouse.run_query(sql)
-    warehouse.write_file(path, {name: [low, middle]})
+    path.write_bytes(backup)
     assert warehouse.run_query(sql) == [(low,), (middle,)]
 
 
@@ -674,6 +703,12 @@ def test_files_of_a_spark_job_are_read_once_all_are_moved(warehouse):
     write_part("_temporary/0/_temporary/attempt_1/", job, 4)
     write_part("_temporary/0/_temporary/attempt_2/", old_job, 8)
     assert compute_sum() == 7
+    partition_job = uuid.uuid4()
+    write_part("", partition_job, 16)
+    write_part("day=1/_temporary/0/task_1/", partition_job, 32)
+    assert compute_sum() == 7
+    warehouse.write_text("db/jobs/day=1/_SUCCESS", "")
+    assert compute_sum() == 23
 
 
 def assert_rows_or_refusal(warehouse: Warehouse, sql: str, expected: list[tuple]) -> None:

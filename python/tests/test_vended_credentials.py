@@ -1,5 +1,6 @@
 """Vended credentials of tables that are dropped, created again or renamed."""
 
+import json
 import os
 from collections.abc import Iterator
 from contextlib import ExitStack, suppress
@@ -9,7 +10,7 @@ import psycopg
 import pyarrow as pa
 import pytest
 from catalog_servers import run_vending_rest
-from flask import request
+from flask import after_this_request, request
 from http_mocks import run_s3_proxy
 from nodes import run_node, wait_until
 from test_catalogs import Lake, create_command
@@ -99,3 +100,20 @@ def test_query_gets_credentials_after_another_table_takes_its_tables_name(lake):
     lake.server.rest_server.intercept_request = swap_tables
 
     assert lake.list_ids("db.loads") in ([1], [2])
+
+
+def test_table_without_a_metadata_location_is_read(lake):
+    lake.create_table("db", "unlocated", 1)
+
+    def remove_location(response):
+        if isinstance(document := response.get_json(silent=True), dict):
+            document.pop("metadata-location", None)
+            response.set_data(json.dumps(document))
+        return response
+
+    def intercept_request(_) -> None:
+        after_this_request(remove_location)
+
+    lake.server.rest_server.intercept_request = intercept_request
+
+    assert lake.list_ids("db.unlocated") == [1]

@@ -25,8 +25,7 @@ const MAX_CONCURRENT_LISTINGS: usize = 8;
 /// Listings of Parquet directories get one part in this many of the index's memory.
 const DIRECTORY_MEMORY_DIVISOR: u64 = 8;
 
-/// One metadata file or manifest may have this many times the index's memory.
-const FILE_SIZE_FACTOR: u64 = 2;
+/// One metadata file or manifest may be as large as the index's memory, or this if that is less.
 const MIN_FILE_SIZE_LIMIT: u64 = 32 << 20;
 
 /// The tables of a warehouse, or of an Iceberg REST, Glue or SQL catalog. It knows no users.
@@ -58,8 +57,7 @@ impl Catalog {
         storage: Storage,
         index_memory_bytes: u64,
     ) -> Result<Self> {
-        let max_file_bytes = index_memory_bytes.saturating_mul(FILE_SIZE_FACTOR);
-        let storage = storage.limit_metadata_size(max_file_bytes.max(MIN_FILE_SIZE_LIMIT));
+        let storage = storage.limit_metadata_size(index_memory_bytes.max(MIN_FILE_SIZE_LIMIT));
         let directory_bytes = index_memory_bytes / DIRECTORY_MEMORY_DIVISOR;
         let manifests = Arc::new(ManifestCache::new(
             storage.clone(),
@@ -71,11 +69,9 @@ impl Catalog {
         Ok(Self { backend, manifests })
     }
 
-    /// Returns a function to call with the error of each failed query, so that a damaged manifest
-    /// does not stay in the cache. It does not block.
-    pub fn create_failure_reporter(&self) -> Box<dyn Fn(&Error) + Send + Sync> {
-        let manifests = self.manifests.clone();
-        Box::new(move |error| manifests.report_failure(error))
+    /// Takes the error of a failed query, so that a damaged manifest does not stay in the cache.
+    pub fn report_failure(&self, error: &Error) {
+        self.manifests.report_failure(error);
     }
 
     /// Pins a snapshot of a table. For [`TableVersion::Current`] it is one that was current at some

@@ -327,8 +327,10 @@ fn find_highest_version(naming: Naming, objects: &NamedObjects) -> Option<u64> {
 }
 
 fn parse_foreign_version(name: &str) -> Option<u64> {
-    let is_metadata = name.ends_with(SUFFIXES[0]) && contains_uuid(name);
-    name.split_once('-').filter(|_| is_metadata)?.0.parse::<u32>().ok().map(u64::from)
+    // A Hadoop commit's temporary file is `<uuid>.metadata.json`, which may start with eight digits.
+    let (version, rest) = name.split_once('-')?;
+    let is_metadata = rest.ends_with(SUFFIXES[0]) && contains_uuid(rest);
+    version.parse::<u32>().ok().filter(|_| is_metadata).map(u64::from)
 }
 
 pub(crate) fn report_deletion(url: &str) -> Error {

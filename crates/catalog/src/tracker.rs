@@ -122,7 +122,7 @@ impl TableTracker {
 
     /// Fails if another catalog has a later commit that changes the table and does not become a `vN.metadata.json`.
     async fn find_published(&self) -> Result<Option<Arc<TableMetadata>>> {
-        let Some((mut metadata, foreign_files)) = self.find_version().await? else {
+        let Some((mut metadata, mut foreign_files)) = self.find_version().await? else {
             return Ok(None);
         };
         let started_at = Instant::now();
@@ -149,6 +149,9 @@ impl TableTracker {
             // After a later commit, an expiry may have deleted the list.
             if is_abandoned && latest_files == foreign_files {
                 self.foreign_commits.discard_commit(&commits.remove(0)).await;
+            } else if is_abandoned {
+                foreign_files = latest_files;
+                commits = self.foreign_commits.load_commits(&foreign_files).await?;
             }
         }
         Ok(Some(metadata))

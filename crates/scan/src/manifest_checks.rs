@@ -44,6 +44,10 @@ pub(crate) fn check_column_bounds(
         else {
             continue;
         };
+        // After a rename, the name mapping may select another column than the one that was measured.
+        if !footer.schema.descriptor.column(index).self_type().get_basic_info().has_id() {
+            continue;
+        }
         // Some writers record zeros as the bounds of a chunk without values.
         let has_values = |&row_group_index: &usize| {
             let row_group = footer.metadata.row_group(row_group_index);

@@ -3,6 +3,7 @@
 use futures::try_join;
 use object_store::{ListResult, ObjectMeta};
 use shoal_core::{Error, ErrorKind, Result};
+use shoal_scan::find_uuid;
 use shoal_storage::Storage;
 
 use super::ListedFile;
@@ -35,14 +36,16 @@ pub(super) async fn list_directory(storage: &Storage, url: &str) -> Result<Listi
         Some((path.strip_prefix('/')?, object))
     }));
     let pending_jobs = list_pending_jobs(&paths);
+    let is_pending = |name| {
+        !pending_jobs.is_empty() && find_uuid(name).is_some_and(|it| pending_jobs.contains(it))
+    };
     for (path, object) in paths {
         if let Some(format) = detect_format_in_path(path) {
             return Err(create_unsupported_error(url, format));
         }
         let (directories, name) = path.rsplit_once('/').unwrap_or(("", path));
         let create_file = || ListedFile::new(format!("{url}/{path}"), object);
-        if directories.split('/').any(is_hidden) || pending_jobs.iter().any(|it| name.contains(it))
-        {
+        if directories.split('/').any(is_hidden) || is_pending(name) {
             continue;
         } else if is_commit_marker(name) {
             commit_markers.push(create_file());

@@ -4,39 +4,46 @@
 //! writes `_SUCCESS`. All of its files have the job's UUID in their names.
 
 use object_store::ObjectMeta;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use shoal_scan::find_uuid;
 
-const TEMPORARY_PREFIX: &str = "_temporary/";
+const TEMPORARY_DIRECTORY: &str = "_temporary/";
 const SUCCESS_MARKER: &str = "_SUCCESS";
 
 /// Returns the UUIDs of the jobs that have moved only some of their files. `objects` have their
 /// paths relative to the table's directory.
-pub(super) fn list_pending_jobs<'a>(objects: &[(&'a str, &ObjectMeta)]) -> Vec<&'a str> {
+pub(super) fn list_pending_jobs<'a>(objects: &[(&'a str, &ObjectMeta)]) -> FxHashSet<&'a str> {
     let split_name = |path: &'a str| {
         let name = path.rsplit('/').next().filter(|name| name.starts_with("part-"))?;
         Some((find_uuid(name)?, name))
     };
     // A speculative attempt leaves a file with the name of one that another attempt has moved.
-    let temporary = objects.iter().filter(|(path, _)| path.starts_with(TEMPORARY_PREFIX));
-    let mut unmoved_files: FxHashMap<_, _> =
-        temporary.filter_map(|(path, _)| split_name(path)).map(|(job, name)| (name, job)).collect();
+    let find_unmoved_file = |&(path, _): &(&'a str, _)| {
+        let (output_directory, (job, name)) = (find_output_directory(path)?, split_name(path)?);
+        Some((name, (job, output_directory)))
+    };
+    let mut unmoved_files = FxHashMap::from_iter(objects.iter().filter_map(find_unmoved_file));
     if unmoved_files.is_empty() {
-        return Vec::new();
+        return FxHashSet::default();
     }
-    let mut last_write_times = FxHashMap::default();
-    for (path, object) in objects.iter().filter(|(path, _)| !path.starts_with(TEMPORARY_PREFIX)) {
+    let (mut last_write_times, mut success_times) = (FxHashMap::default(), FxHashMap::default());
+    for (path, object) in objects.iter().filter(|(path, _)| find_output_directory(path).is_none()) {
         if let Some((job, name)) = split_name(path) {
             unmoved_files.remove(name);
             let time = last_write_times.entry(job).or_insert(object.last_modified);
             *time = object.last_modified.max(*time);
+        } else if let Some(output_directory) = path.strip_suffix(SUCCESS_MARKER) {
+            success_times.insert(output_directory, object.last_modified);
         }
     }
-    let marker = objects.iter().find(|(path, _)| *path == SUCCESS_MARKER);
-    let success_time = marker.map(|(_, object)| &object.last_modified);
-    let mut jobs = Vec::from_iter(unmoved_files.into_values());
-    jobs.sort_unstable();
-    jobs.dedup();
-    jobs.retain(|job| last_write_times.get(job) > success_time);
-    jobs
+    let jobs = FxHashSet::from_iter(unmoved_files.into_values()).into_iter();
+    let pending =
+        jobs.filter(|(job, directory)| last_write_times.get(job) > success_times.get(directory));
+    pending.map(|(job, _)| job).collect()
+}
+
+/// Returns the part of `path` before `_temporary`. A job may write to one partition's directory.
+fn find_output_directory(path: &str) -> Option<&str> {
+    let (directory, _) = path.split_once(TEMPORARY_DIRECTORY)?;
+    (directory.is_empty() || directory.ends_with('/')).then_some(directory)
 }

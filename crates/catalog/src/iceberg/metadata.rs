@@ -5,7 +5,7 @@ use std::io::Read;
 use std::iter::successors;
 use std::sync::Arc;
 
-use arrow::datatypes::FieldRef;
+use arrow::datatypes::{DataType, FieldRef};
 use bytes::Bytes;
 use flate2::read::MultiGzDecoder;
 use rustc_hash::FxHashMap;
@@ -42,7 +42,8 @@ struct Document {
     partition_specs: Option<Vec<PartitionSpec>>,
     properties: Option<HashMap<String, serde_json::Value>>,
     current_snapshot_id: Option<i128>,
-    snapshots: Option<Vec<Snapshot>>,
+    #[expect(clippy::vec_box, reason = "the boxes move into a hash table without a copy")]
+    snapshots: Option<Vec<Box<Snapshot>>>,
     snapshot_log: Option<Vec<SnapshotLogEntry>>,
     metadata_log: Option<Vec<MetadataLogEntry>>,
     last_sequence_number: Option<i64>,
@@ -115,7 +116,7 @@ pub(crate) struct TableMetadata {
     current_schema_id: i32,
     pub(super) partition_specs: Vec<PartitionSpec>,
     pub(super) current_snapshot_id: Option<i64>,
-    pub(super) snapshots: FxHashMap<i64, Snapshot>,
+    pub(super) snapshots: FxHashMap<i64, Box<Snapshot>>,
     pub(super) snapshot_log: Vec<SnapshotLogEntry>,
     metadata_log: Vec<MetadataLogEntry>,
     pub(super) last_sequence_number: i64,
@@ -241,7 +242,7 @@ impl TableMetadata {
 
     /// Returns the parent of `snapshot`, unless it has none or that has expired.
     pub(super) fn find_parent(&self, snapshot: &Snapshot) -> Option<&Snapshot> {
-        self.snapshots.get(&(snapshot.parent_snapshot_id? as i64))
+        self.snapshots.get(&(snapshot.parent_snapshot_id? as i64)).map(Box::as_ref)
     }
 
     /// Returns the URL of the logged metadata file that is likeliest to have the parent of `snapshot`.
@@ -330,7 +331,10 @@ impl TableMetadata {
     /// Returns the hash buckets that the index of a manifest of this table may have.
     pub(super) fn get_bucket_dimensions(&self, column_types: &ColumnTypes) -> Vec<Dimension> {
         let fields = self.partition_specs.iter().flat_map(|spec| &spec.fields);
+        // DuckDB's buckets of a UUID differ from the specification's.
+        let uuid_type = DataType::FixedSizeBinary(16);
         let mut dimensions: Vec<_> = fields
+            .filter(|field| column_types.get(&field.source_id) != Some(&uuid_type))
             .filter_map(|field| field.bind_source(column_types)?.get_bucket_dimension())
             .collect();
         dimensions.sort_unstable();

@@ -98,7 +98,7 @@ impl TableMetadata {
         };
         // The limit ends a cycle in damaged metadata.
         let ancestors = successors(self.find_parent(successor), |it| self.find_parent(it));
-        let mut oldest = successor;
+        let mut oldest = successor.as_ref();
         for ancestor in ancestors.take(self.snapshots.len()) {
             if ancestor.snapshot_id == snapshot.snapshot_id {
                 return false;

@@ -99,7 +99,8 @@ impl ManifestCache {
                     _ => metadata,
                 };
             // An expiry may have cleared the parent's ID in `snapshot`.
-            let original = metadata.snapshots.get(&snapshot.snapshot_id).unwrap_or(snapshot);
+            let original =
+                metadata.snapshots.get(&snapshot.snapshot_id).map_or(snapshot, Box::as_ref);
             let Some(parent) = metadata.find_parent(original) else {
                 return Result::<_>::Ok(None);
             };

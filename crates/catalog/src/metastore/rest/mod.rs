@@ -22,7 +22,7 @@ use self::client::{RestClient, take_headers};
 use self::credentials::{merge_catalog_properties, parse_credentials};
 use self::restrictions::{PLANNING_MODE_KEY, Restrictions};
 use super::http::{Response, collect_pages};
-use super::{Lookup, Metastore, PreviousLookup, RetryPolicy};
+use super::{Lookup, Metastore, PreviousLookup, RetryPolicy, create_service_error};
 use crate::options::create_option_error;
 use crate::{CatalogOptions, ObjectKind, run_decoder};
 
@@ -53,9 +53,15 @@ pub(crate) struct RestCatalog {
 #[derive(Deserialize)]
 #[serde(rename_all = "kebab-case")]
 struct LoadedObject<'a> {
-    metadata_location: String,
+    /// The specification makes it optional.
+    metadata_location: Option<String>,
     #[serde(borrow)]
     metadata: &'a RawValue,
+}
+
+#[derive(Deserialize)]
+struct ObjectLocation {
+    location: String,
 }
 
 /// A page of namespaces, tables or views.
@@ -293,7 +299,15 @@ fn extract_metadata(
     kind: ObjectKind,
     e_tag: Option<String>,
 ) -> Result<Lookup> {
-    let LoadedObject { metadata_location: url, metadata } = response.parse_body()?;
+    let LoadedObject { metadata_location, metadata } = response.parse_body()?;
+    let url = match metadata_location {
+        Some(url) => url,
+        None => serde_json::from_str::<ObjectLocation>(metadata.get())
+            .map(|object| format!("{}/metadata", object.location.trim_end_matches('/')))
+            .map_err(|_| {
+                create_service_error(ErrorKind::Corrupt, "the metadata has no location")
+            })?,
+    };
     Ok(Lookup::Content {
         kind,
         url,
