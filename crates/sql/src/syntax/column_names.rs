@@ -204,7 +204,7 @@ pub fn get_item_name(item: &SelectItem) -> Option<String> {
 }
 
 /// Returns the name of a column or function, which shows through a cast.
-fn derive_name(expr: &Expr) -> Option<String> {
+pub(super) fn derive_name(expr: &Expr) -> Option<String> {
     let name = match expr {
         Expr::Identifier(name) => return Some(fold_identifier(name)),
         Expr::CompoundIdentifier(parts) => return parts.last().map(fold_identifier),

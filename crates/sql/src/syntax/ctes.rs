@@ -16,6 +16,7 @@ use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result};
 
 use super::grouping::get_expression;
+use super::joins::has_several_tables;
 use super::normalize::select_all_from;
 use super::volatile::is_volatile_call;
 use super::{create_unsupported_error, fold_identifier, fold_object_name};
@@ -156,11 +157,7 @@ pub(super) fn move_column_lists(query: &mut ast::Query) {
 /// Returns whether `select` has a wildcard, and reads several tables or has other items.
 pub(super) fn may_repeat_names(select: &Select) -> bool {
     select.projection.iter().any(|item| get_expression(item).is_none())
-        && (select.projection.len() > 1
-            || select.from.len() > 1
-            || select.from.iter().any(|from| {
-                !from.joins.is_empty() || matches!(from.relation, TableFactor::NestedJoin { .. })
-            }))
+        && (select.projection.len() > 1 || has_several_tables(select))
 }
 
 /// Marks as `MATERIALIZED` each `WITH` query of the normalised `query` that is volatile, or that

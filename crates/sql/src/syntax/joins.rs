@@ -64,6 +64,13 @@ pub(super) fn has_merging_join(from: &TableWithJoins) -> bool {
         })
 }
 
+pub(super) fn has_several_tables(select: &Select) -> bool {
+    let is_join = |from: &TableWithJoins| {
+        !from.joins.is_empty() || matches!(from.relation, TableFactor::NestedJoin { .. })
+    };
+    select.from.len() > 1 || select.from.iter().any(is_join)
+}
+
 fn merges_columns(join: &Join) -> bool {
     matches!(get_constraint(join), Some(JoinConstraint::Using(_) | JoinConstraint::Natural))
 }

@@ -3,6 +3,7 @@
 
 mod aggregates;
 mod allow_list;
+mod ambiguous_names;
 mod catalog_queries;
 mod column_names;
 mod commands;
@@ -12,6 +13,7 @@ mod cursors;
 mod dialect;
 mod escapes;
 mod expansion;
+mod field_names;
 mod fixed_text;
 mod foreign;
 mod grouping;
@@ -153,16 +155,26 @@ fn run_parser(tokens: &[TokenWithSpan]) -> Result<ast::Statement> {
     Ok(statement)
 }
 
-fn create_query(mut tree: Box<ast::Query>, text: &str) -> Result<Query> {
+fn create_query(tree: Box<ast::Query>, text: &str) -> Result<Query> {
+    create_translated_query(tree, text, None)
+}
+
+/// `dialect` is that of the view from which `tree` was translated.
+fn create_translated_query(
+    mut tree: Box<ast::Query>,
+    text: &str,
+    dialect: Option<ForeignDialect>,
+) -> Result<Query> {
     let size = limits::check_tree(&mut tree)?;
     let stack_bytes = size.estimate_planner_stack_bytes();
-    stacker::maybe_grow(stack_bytes, stack_bytes, || normalize_query(tree, text, &size))
+    stacker::maybe_grow(stack_bytes, stack_bytes, || normalize_query(tree, text, &size, dialect))
 }
 
 fn normalize_query(
     mut tree: Box<ast::Query>,
     text: &str,
     size: &limits::TreeSize,
+    dialect: Option<ForeignDialect>,
 ) -> Result<Query> {
     let is_catalog_query = catalog_queries::is_catalog_query(&tree);
     if is_catalog_query {
@@ -171,6 +183,10 @@ fn normalize_query(
     let (mut tables, mut column_names) = (Vec::new(), HashMap::new());
     if !is_catalog_query {
         check_calls(&tree)?;
+        // The binder of another dialect ignores the case of the fields in a dotted name.
+        if dialect.is_none() {
+            field_names::parenthesize_struct_columns(&mut tree);
+        }
         let mut volatile_call_count = 0;
         volatile::number_calls(&mut tree, &mut volatile_call_count);
         scope::rewrite_selects(&mut tree, |select, order_by| {
@@ -197,6 +213,7 @@ fn normalize_query(
         if text.to_ascii_lowercase().contains("jsonb") {
             json_ctes::mark_json_ctes(&mut tree);
         }
+        ambiguous_names::mark_ambiguous_names(&mut tree);
         lateral_scopes::isolate_lateral_scopes(&mut tree);
     }
     for clause in tables.iter_mut().filter_map(|table| table.version.as_mut()) {

@@ -1,13 +1,13 @@
 //! Finds the tables that a query reads, and refuses every clause that would write or lock.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::mem;
 use std::ops::ControlFlow;
 
 use datafusion::common::TableReference;
 use datafusion::sql::sqlparser::ast::{
     self, Expr, FunctionArg, FunctionArgExpr, Ident, ObjectName, Select, TableAlias, TableFactor,
-    TableFunctionArgs, VisitMut, VisitorMut, visit_expressions,
+    TableFunctionArgs, Visit, VisitMut, VisitorMut, visit_expressions,
 };
 use shoal_core::{Error, ErrorKind, Result};
 
@@ -16,7 +16,7 @@ use super::ctes::CteScopes;
 use super::macros::list_result_columns;
 use super::normalize::{create_call, create_number, take_expr};
 use super::sampling::rewrite_sample;
-use super::sort_keys::get_column_name;
+use super::sort_keys::{get_column_name, has_wildcard};
 use super::volatile::is_volatile_call;
 use super::whole_rows::hide_column;
 use super::{
@@ -30,32 +30,53 @@ const TABLE_FUNCTIONS: [&str; 3] = ["generate_series", "range", "unnest"];
 
 /// Returns the distinct tables in `tree`, and gives each time-travelling one a name of its own.
 pub(super) fn collect_tables(tree: &mut ast::Query) -> Result<Vec<TableMention>> {
-    let mut collector = TableCollector::default();
+    let mut collector =
+        TableCollector { total_name_counts: count_bare_names(tree), ..TableCollector::default() };
     let _: ControlFlow<()> = visit_expressions(tree, |expr| {
-        if let Expr::Identifier(name) = expr {
-            collector.bare_names.insert(fold_identifier(name));
-        }
         collector.column_names.extend(get_column_name(expr).map(fold_identifier));
         ControlFlow::Continue(())
     });
-    tree.visit(&mut collector).break_value().map_or(Ok(collector.tables), Err)
+    VisitMut::visit(tree, &mut collector).break_value().map_or(Ok(collector.tables), Err)
 }
 
 #[derive(Default)]
 struct TableCollector {
-    /// The unqualified names in the expressions of the statement.
-    bare_names: HashSet<String>,
-    /// Those, and the last part of each qualified name.
+    /// The last part of each name in the expressions of the statement.
     column_names: HashSet<String>,
     /// For each enclosing `SELECT`, the aliases of functions that are also a copy of their column.
     copied_columns: Vec<Vec<Ident>>,
+    /// For each enclosing query, how often each unqualified name occurs in it. `None` if it has a
+    /// wildcard, through which any other query may read its columns.
+    name_counts: Vec<Option<HashMap<String, usize>>>,
+    /// The same for the whole statement.
+    total_name_counts: HashMap<String, usize>,
     ctes: CteScopes,
     tables: Vec<TableMention>,
     /// One for each enclosing `SELECT`, so that the repetitions of a subquery stay equal.
     unnamed_table_counts: Vec<usize>,
 }
 
+fn count_bare_names(root: &impl Visit) -> HashMap<String, usize> {
+    let mut counts = HashMap::new();
+    let _: ControlFlow<()> = visit_expressions(root, |expr| {
+        if let Expr::Identifier(name) = expr {
+            *counts.entry(fold_identifier(name)).or_default() += 1;
+        }
+        ControlFlow::Continue(())
+    });
+    counts
+}
+
 impl TableCollector {
+    /// Returns whether the `alias` of a function occurs as a name that could mean it, which none in the
+    /// function's own `arguments` can.
+    fn is_read_as_value(&self, alias: &Ident, arguments: &impl Visit) -> bool {
+        let counts = self.name_counts.last().and_then(Option::as_ref);
+        let name = fold_identifier(alias);
+        counts.unwrap_or(&self.total_name_counts).get(&name)
+            > count_bare_names(arguments).get(&name)
+    }
+
     /// Gives `function`, which `factor` calls, a second column if the statement reads its only one both
     /// by the alias and by its own name, as in `e` and `e.value`.
     fn copy_function_column(&mut self, factor: &mut TableFactor, function: &str) {
@@ -76,7 +97,9 @@ impl TableCollector {
 
     fn visit_factor(&mut self, factor: &mut TableFactor) -> Result<()> {
         let function = get_called_function(factor);
-        convert_to_unnest(factor, &function, &self.bare_names);
+        convert_to_unnest(factor, &function, |alias, arguments| {
+            self.is_read_as_value(alias, arguments)
+        });
         self.copy_function_column(factor, &function);
         match factor {
             TableFactor::Table { name, alias, args, .. } => {
@@ -118,7 +141,7 @@ impl TableCollector {
                     let alias = alias.get_or_insert_with(|| create_alias("unnest"));
                     if alias.columns.is_empty() {
                         // An alias that is used as a value stands for the whole element.
-                        let is_value = self.bare_names.contains(&fold_identifier(&alias.name));
+                        let is_value = self.is_read_as_value(&alias.name, array_exprs);
                         let name = if is_value {
                             alias.name.clone()
                         } else {
@@ -153,10 +176,13 @@ impl VisitorMut for TableCollector {
         if !query.locks.is_empty() {
             return ControlFlow::Break(create_read_only_error("SELECT with a row lock"));
         }
+        let is_closed = query.body.as_select().is_some_and(|select| !has_wildcard(select));
+        self.name_counts.push(is_closed.then(|| count_bare_names(query)));
         break_on_error(self.ctes.enter_query(query))
     }
 
     fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
+        self.name_counts.pop();
         break_on_error(self.ctes.leave_query(query))
     }
 
@@ -203,7 +229,11 @@ fn get_called_function(factor: &TableFactor) -> String {
 
 /// Rewrites a call that returns rows, unless it is a plain `generate_series` of constants, to the
 /// form that DataFusion evaluates for each row.
-fn convert_to_unnest(factor: &mut TableFactor, function: &str, bare_names: &HashSet<String>) {
+fn convert_to_unnest(
+    factor: &mut TableFactor,
+    function: &str,
+    is_read_as_value: impl Fn(&Ident, &Vec<FunctionArg>) -> bool,
+) {
     let (TableFactor::Table {
         args: Some(TableFunctionArgs { args, .. }),
         alias,
@@ -242,7 +272,7 @@ fn convert_to_unnest(factor: &mut TableFactor, function: &str, bare_names: &Hash
                 columns.iter().map(|(name, _)| create_call(name, array_exprs.clone())).collect();
             let alias = alias.get_or_insert_with(|| create_alias(function));
             // The alias of a function with one column also stands for that column.
-            if columns.len() > 1 || !bare_names.contains(&fold_identifier(&alias.name)) {
+            if columns.len() > 1 || !is_read_as_value(&alias.name, args) {
                 let names = columns.iter().skip(alias.columns.len()).map(|(_, name)| *name);
                 alias.columns.extend(
                     names.filter(|name| !name.is_empty()).map(ast::TableAliasColumnDef::from_name),

@@ -17,6 +17,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use itertools::Itertools;
 
+use super::column_names::derive_name;
 use super::grouping::{find_select_item, get_expression, list_keys};
 use super::joins::has_merging_join;
 use super::macros::get_function_name;
@@ -39,9 +40,7 @@ pub(super) fn resolve_sort_keys(query: &mut ast::Query) {
         _ => None,
     });
     for key in keys {
-        while let Expr::Nested(inner) = &key.expr {
-            key.expr = (**inner).clone();
-        }
+        remove_parentheses(&mut key.expr);
         let index = match &key.expr {
             Expr::Identifier(name) => find_output_column(select, name),
             Expr::Value(_) => None,
@@ -50,6 +49,12 @@ pub(super) fn resolve_sort_keys(query: &mut ast::Query) {
         if let Some(index) = index {
             key.expr = Expr::value(Value::Number((index + 1).to_string(), false));
         }
+    }
+}
+
+fn remove_parentheses(key: &mut Expr) {
+    while let Expr::Nested(inner) = key {
+        *key = take_expr(inner);
     }
 }
 
@@ -77,6 +82,7 @@ pub(super) fn get_column_name(expr: &Expr) -> Option<&Ident> {
 pub(super) fn resolve_distinct_positions(select: &mut Select) {
     let Some(Distinct::On(mut keys)) = select.distinct.clone() else { return };
     for key in &mut keys {
+        remove_parentheses(key);
         let index = match key {
             Expr::Value(it) => {
                 it.to_string().parse::<usize>().ok().and_then(|it| it.checked_sub(1))
@@ -124,11 +130,11 @@ pub(super) fn mark_distinct_keys(select: &mut Select) {
     }
 }
 
-fn has_wildcard(select: &Select) -> bool {
+pub(super) fn has_wildcard(select: &Select) -> bool {
     select.projection.iter().any(|item| get_expression(item).is_none())
 }
 
-fn mark_own_column(expr: &mut Expr) {
+pub(super) fn mark_own_column(expr: &mut Expr) {
     if matches!(expr, Expr::Identifier(_)) {
         *expr = create_call(markers::OWN_COLUMN, [take_expr(expr)]);
     }
@@ -142,6 +148,9 @@ pub(super) fn align_distinct_keys(select: &mut Select, order_by: &mut Option<Ord
     else {
         return;
     };
+    keys.iter_mut()
+        .chain(sort_keys.iter_mut().map(|key| &mut key.expr))
+        .for_each(remove_parentheses);
     let has_merged_columns = select.from.iter().any(has_merging_join);
     remove_repeated_keys(keys, |key| key, &select.projection, has_merged_columns);
     remove_repeated_keys(sort_keys, |key| &key.expr, &select.projection, has_merged_columns);
@@ -252,9 +261,10 @@ fn rename_hiding_aliases(query: &mut ast::Query, is_subquery: bool) {
     // A field or an outer column may have the name of a column that a wildcard selects.
     if is_subquery && has_wildcard(select) {
         let names = select.projection.iter().filter_map(|item| match item {
-            SelectItem::ExprWithAlias { expr: Expr::CompoundIdentifier(parts), alias } => {
-                parts.last().map(fold_identifier).filter(|name| *name == fold_identifier(alias))
-            }
+            SelectItem::ExprWithAlias {
+                expr: expr @ (Expr::CompoundIdentifier(_) | Expr::CompoundFieldAccess { .. }),
+                alias,
+            } => derive_name(expr).filter(|name| *name == fold_identifier(alias)),
             _ => None,
         });
         sort_names.extend(names);

@@ -5,8 +5,8 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use shoal_core::{Error, ErrorKind, Result};
 
 use super::{
-    DIALECT, ForeignDialect, create_query, create_unsupported_error, get_item_name, limits,
-    parse_tree, tokenize,
+    DIALECT, ForeignDialect, create_translated_query, create_unsupported_error, get_item_name,
+    limits, parse_tree, tokenize,
 };
 use crate::views::ViewQuery;
 
@@ -27,7 +27,7 @@ pub(crate) fn parse_view_query(sql: &str, dialect: Option<ForeignDialect>) -> Re
             stacker::maybe_grow(stack_bytes, stack_bytes, || dialect.translate_tree(&mut tree))?;
         }
         let has_wildcard = has_wildcard(&tree.body);
-        let query = create_query(tree, sql)?;
+        let query = create_translated_query(tree, sql, dialect)?;
         if query.is_catalog_query() || query.get_parameter_count() > 0 {
             return Err(create_unsupported_error("a parameter or a system catalog in a view"));
         }
