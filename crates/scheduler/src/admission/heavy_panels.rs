@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use shoal_core::{Error, ErrorKind, Result};
 
-use super::late_shapes::LateShapes;
+use super::late_shapes::{LateShapes, MAX_LATE_COUNT};
 
 /// A query is heavy if it costs more than this share of the latency limit.
 const HEAVY_QUERY_SHARE: f64 = 0.2;
@@ -15,6 +15,7 @@ const HEAVY_QUERY_SHARE: f64 = 0.2;
 const MAX_UNSHARED_COUNT: f64 = 16.0;
 /// The rest is for planning and for the reply, which a worker does not see.
 const LATE_SHARE_OF_OBJECTIVE: f64 = 0.97;
+const MIN_LATENCY_RATIO: f64 = 1.5;
 const ARRIVAL_TIME_CONSTANT: Duration = Duration::from_secs(10);
 
 pub(super) struct HeavyPanelLimit {
@@ -46,26 +47,23 @@ impl HeavyPanelLimit {
         total_seconds > HEAVY_QUERY_SHARE * self.limit_seconds
     }
 
-    pub(super) fn is_late(&self, latency: Duration) -> bool {
+    /// Returns whether a query is late because of its own cost. After a pause of the store or of a
+    /// node, the slowest light query beside it has a similar latency.
+    pub(super) fn is_late(&self, latency: Duration, light_latency: Duration) -> bool {
         latency.as_secs_f64() > LATE_SHARE_OF_OBJECTIVE * self.objective_seconds
+            && latency > light_latency.mul_f64(MIN_LATENCY_RATIO)
     }
 
     pub(super) fn record_arrival(&mut self, now: Instant, total_seconds: f64) {
-        self.late_shapes.record_arrival();
+        self.late_shapes.record_arrival(now);
         if !self.is_heavy(total_seconds) {
             self.light_arrivals = Some((self.count_light_queries(now) + 1.0, now));
         }
     }
 
-    pub(super) fn record_latency(
-        &mut self,
-        now: Instant,
-        shape: u64,
-        total_seconds: f64,
-        latency: Duration,
-    ) {
-        if self.is_late(latency) && self.is_limited(now, total_seconds) {
-            self.late_shapes.record_late_query(shape, total_seconds);
+    pub(super) fn record_late_query(&mut self, now: Instant, shape: u64, total_seconds: f64) {
+        if self.is_limited(now, total_seconds) {
+            self.late_shapes.record_late_query(now, shape, total_seconds);
         }
     }
 
@@ -85,7 +83,9 @@ impl HeavyPanelLimit {
         let cause = match overdue_count as u64
             + self.late_shapes.count_late_queries(shape, own_seconds)
         {
-            2.. => "recent queries of its shape missed --dashboard-latency-objective".to_owned(),
+            MAX_LATE_COUNT.. => {
+                "recent queries of its shape missed --dashboard-latency-objective".to_owned()
+            }
             _ if heavy_seconds == 0.0 => return Ok(()),
             0 if heavy_seconds + own_seconds < self.objective_seconds => return Ok(()),
             _ => format!("heavy dashboard queries with {heavy_seconds:.1} s of work are waiting"),

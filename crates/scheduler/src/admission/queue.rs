@@ -59,6 +59,8 @@ struct Entry {
     served_seconds: f64,
     /// Without the correction.
     predicted_seconds: f64,
+    /// The highest latency of a light query that has ended since its arrival, if that was notable.
+    light_latency: Duration,
 }
 
 impl Entry {
@@ -127,6 +129,7 @@ impl QueryQueue {
             heard_at: now,
             served_seconds: 0.0,
             predicted_seconds: 0.0,
+            light_latency: Duration::ZERO,
         };
         entry.predicted_seconds =
             self.measure_backlog(context, entry.estimate_total_seconds(context)).seconds;
@@ -163,15 +166,32 @@ impl QueryQueue {
         let now = context.now;
         if now < entry.heard_at + MAX_DRIVER_SILENCE {
             let total_seconds = entry.estimate_total_seconds(context);
-            let (shape, latency) = (entry.label.work.shape, now - entry.arrived_at);
+            let latency = now - entry.arrived_at;
             self.corrections.record_query(
                 now,
                 total_seconds,
                 entry.predicted_seconds,
                 latency.as_secs_f64(),
             );
-            self.heavy_panels.record_latency(now, shape, total_seconds, latency);
+            if self.heavy_panels.is_heavy(total_seconds) {
+                if self.is_entry_late(context, &entry) {
+                    self.heavy_panels.record_late_query(now, entry.label.work.shape, total_seconds);
+                }
+            } else if latency.as_secs_f64() > self.max_latency_seconds / 2.0 {
+                for other in self.entries.values_mut() {
+                    other.light_latency = other.light_latency.max(latency);
+                }
+            }
         }
+    }
+
+    /// See [`HeavyPanelLimit::is_late`].
+    fn is_entry_late(&self, context: &Context, entry: &Entry) -> bool {
+        let light_latency = (self.entries.values())
+            .filter(|other| !self.heavy_panels.is_heavy(other.estimate_total_seconds(context)))
+            .map(|other| context.now - other.arrived_at)
+            .fold(entry.light_latency, Duration::max);
+        self.heavy_panels.is_late(context.now - entry.arrived_at, light_latency)
     }
 
     /// Returns whether this node has recently refused a query.
@@ -212,7 +232,7 @@ impl QueryQueue {
             .filter(|entry| self.heavy_panels.is_heavy(entry.estimate_total_seconds(context)));
         let overdue_count = (heavy_entries.clone())
             .filter(|entry| entry.label.work.shape == work.shape)
-            .filter(|entry| self.heavy_panels.is_late(context.now - entry.arrived_at))
+            .filter(|entry| self.is_entry_late(context, entry))
             .count();
         let heavy_seconds = heavy_entries
             // A much heavier query is overtaken, so it adds no more than this one's cost.

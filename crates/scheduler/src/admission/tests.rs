@@ -109,6 +109,22 @@ fn late_panel_is_admitted_again_once_it_is_rare_or_alone() {
 }
 
 #[test]
+fn panel_is_not_refused_after_a_pause_that_delayed_light_queries_too() {
+    for is_light_first in [false, true] {
+        let mut node = TestNode::new();
+        node.fill_dashboard_queue(20);
+        node.finish_dashboards_after(1);
+        node.context.now += Duration::from_secs(7);
+        assert!(node.fill_dashboard_queue(700) >= 3 && node.fill_dashboard_queue(10) > 0);
+        if is_light_first {
+            node.admitted.reverse();
+        }
+        node.finish_dashboards_after(4);
+        assert!(node.fill_dashboard_queue(700) > 0);
+    }
+}
+
+#[test]
 fn dashboards_get_a_shorter_queue_while_analysts_keep_their_share() {
     let mut node = TestNode::new();
     node.fill_queue(WorkloadClass::Analyst, "maria", 1000);
