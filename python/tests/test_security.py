@@ -7,6 +7,7 @@ import ssl
 import subprocess
 import threading
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -385,6 +386,17 @@ def test_running_query_is_cancelled_only_by_its_owner_or_an_admin(nodes, cancell
     path = f"/v1/queries/{query_id}"
     assert nodes[1].send_request("maria", "GET", path).json()["state"] == "running"
     assert nodes[1].send_request(canceller, "DELETE", path).json()["state"] == "cancelled"
+
+
+def test_encrypted_cancel_request_stops_the_query_without_an_error(nodes):
+    with psycopg.connect(nodes[0].get_dsn("maria"), autocommit=True) as connection:
+        notices = []
+        connection.add_notice_handler(notices.append)
+        with ThreadPoolExecutor() as pool:
+            query = pool.submit(connection.execute, LONG_QUERY)
+            wait_until(lambda: notices)
+            connection.cancel_safe()
+            assert isinstance(query.exception(), psycopg.errors.QueryCanceled)
 
 
 def test_monitoring_shows_a_query_only_to_its_owner_and_to_admins(nodes):

@@ -11,6 +11,7 @@ use pgwire::tokio::server::{MaybeTls, negotiate_tls};
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_pgcatalog::Backends;
 use shoal_sql::Session;
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
@@ -51,7 +52,8 @@ pub(super) async fn start_session(
                 if let Some(secret) = request.secret_key.as_i32() {
                     backends.cancel_by_key(request.pid, secret).await;
                 }
-                return Ok(None);
+                // libpq reports a failure if TLS ends without `close_notify`.
+                return socket.get_mut().shutdown().await.map(|()| None);
             }
             Some(_) => Err(create_protocol_error("invalid start-up message")),
             None => return Ok(None),
