@@ -36,6 +36,8 @@ def test_join_without_a_hash_key_is_not_quadratic(nodes, tables, expected):
     [
         "SELECT length(string_agg(text, '')) > 0 FROM texts",
         "SELECT count(*) > 0 FROM db.t WHERE n::text NOT IN (SELECT text FROM texts)",
+        """SELECT count(*) > 0 FROM db.t
+            WHERE n::text NOT IN (SELECT text FROM texts WHERE text IS NOT NULL)""",
         "SELECT cardinality(histogram(text)) > 0 FROM texts",
     ],
 )

@@ -1,12 +1,14 @@
-//! Makes the join of `NOT IN` an ordinary one if the files' null counts exclude NULL keys.
+//! Makes the join of `NOT IN` an ordinary one if the files' null counts or filters exclude NULL keys.
 //!
 //! A null-aware join can neither shuffle nor spill. The counts are those by which `IS NULL` prunes.
 
 use datafusion::common::Result;
 use datafusion::physical_expr::PhysicalExprRef;
-use datafusion::physical_expr::expressions::CastExpr;
+use datafusion::physical_expr::expressions::{CastExpr, IsNotNullExpr};
+use datafusion::physical_expr::split_conjunction;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::empty::EmptyExec;
+use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
@@ -50,7 +52,8 @@ fn has_no_nulls(plan: &PlanRef, index: usize) -> bool {
         let statistics = StatisticsContext::new().compute_arc(plan, &StatisticsArgs::new());
         statistics.is_ok_and(|it| it.column_statistics[index].null_count.get_value() == Some(&0))
     } else if let Some(outputs) = list_output_expressions(plan) {
-        is_never_null(&outputs[index], plan.children()[0])
+        is_filtered_as_not_null(&outputs[index], plan)
+            || is_never_null(&outputs[index], plan.children()[0])
     } else if let Some(aggregate) = plan.downcast_ref::<AggregateExec>() {
         // Grouping sets replace keys with NULL.
         let group_by = aggregate.group_expr();
@@ -67,4 +70,13 @@ fn has_no_nulls(plan: &PlanRef, index: usize) -> bool {
         copies_rows
             && plan.children().into_iter().all(|it| run_with_stack(|| has_no_nulls(it, index)))
     }
+}
+
+/// Returns whether `plan` is a filter that requires `column` of its input to be non-NULL.
+fn is_filtered_as_not_null(column: &PhysicalExprRef, plan: &PlanRef) -> bool {
+    plan.downcast_ref::<FilterExec>().is_some_and(|filter| {
+        (split_conjunction(filter.predicate()).into_iter())
+            .filter_map(|condition| condition.downcast_ref::<IsNotNullExpr>())
+            .any(|condition| get_column_index(condition.arg()) == get_column_index(column))
+    })
 }
