@@ -43,6 +43,11 @@ pub(crate) struct SizeLimits {
 }
 
 impl SizeLimits {
+    /// Returns whether the node has too little memory for two large attempts on each thread.
+    pub(crate) fn is_memory_constrained(self) -> bool {
+        self.attempt_bytes <= MIN_ATTEMPT_BYTES
+    }
+
     /// Leaves room for the operators of a query whose own limit is far below the node's.
     pub(crate) fn restrict_to_query(self, account: &QueryAccount) -> Self {
         let max_bytes = account.get_limit(Resource::WorkingMemory) as usize / 7;
