@@ -14,6 +14,7 @@ use chrono::{DateTime, Utc};
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::path::Path;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
@@ -167,6 +168,12 @@ impl TestCluster {
             (self.store.clone(), Path::from("log")),
             self.ledger.clone(),
         ))
+    }
+
+    fn create_throttled_log(&self, node_index: usize, config: ThrottleConfig) -> Arc<QueryLog> {
+        let store = Arc::new(ThrottledStore::new(self.store.clone(), config));
+        let monitor = Arc::clone(&self.monitors[node_index]);
+        Arc::new(QueryLog::new(monitor, (store, Path::from("log")), self.ledger.clone()))
     }
 
     /// Leaves out the spools and markers of nodes, as a reader of the table does.
@@ -580,6 +587,38 @@ async fn records_that_a_peer_adopted_during_a_pause_are_logged_once() {
 
     assert_eq!(cluster.monitors[1].history.find_first_unlogged(), None);
     assert_eq!(cluster.read_logged_ids().await, [query_id]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn logged_record_is_not_repeated_while_the_log_cannot_be_read() {
+    let cluster = TestCluster::start(1);
+    let query_id = cluster.finish_query(0, "maria", 1);
+    let history = &cluster.monitors[0].history;
+    let (records, _) = history.list_unlogged();
+    cluster.create_log(0).write_last_records().await;
+    history.adopt_unlogged(records);
+
+    let config = ThrottleConfig { wait_get_per_call: WRITE_INTERVAL, ..Default::default() };
+    tokio::spawn(cluster.create_throttled_log(0, config).run_writer());
+    sleep(3 * WRITE_INTERVAL).await;
+
+    assert_eq!(cluster.read_logged_ids().await, [query_id]);
+}
+
+/// An open bug, LOSS-5: a node that drains waits for another writer of its records for only a second.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the row is repeated")]
+async fn drain_during_a_slow_write_of_the_collector_repeats_no_record() {
+    let cluster = TestCluster::start(2);
+    let config = ThrottleConfig { wait_put_per_call: Duration::from_secs(8), ..Default::default() };
+    tokio::spawn(cluster.create_throttled_log(0, config).run_writer());
+    cluster.finish_query(1, "maria", 1);
+    sleep(WRITE_INTERVAL + Duration::from_secs(1)).await;
+
+    cluster.create_log(1).write_last_records().await;
+    sleep(WRITE_INTERVAL).await;
+
+    assert!(cluster.read_logged_ids().await.len() <= 1, "the row is repeated");
 }
 
 #[tokio::test(start_paused = true)]
