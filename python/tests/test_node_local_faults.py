@@ -8,6 +8,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 
 import psycopg
@@ -15,7 +16,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
 import requests
-from http_mocks import run_s3_proxy
+from http_mocks import forward_request, run_http_server, run_s3_proxy
 from local_nodes import LocalNodes, call_api, connect_postgres, is_ready, run_query, submit_query
 from nodes import LOG_NAME, TIMEOUT_SECONDS, get_metric, run_node, wait_until
 from test_hand_offs import ENDLESS_QUERY
@@ -104,6 +105,25 @@ def test_first_query_at_a_refused_node_runs_at_a_peer(store_cluster):
     cluster.wait_for_members()
 
     assert run_query(faulty, "SELECT max(n) FROM db.t0") == [(10,)]
+
+
+@pytest.mark.parametrize("is_catalog_query", [False, True])
+def test_cut_off_node_answers_statements_without_tables(store_cluster, is_catalog_query):
+    (store, cluster), is_cut_off = store_cluster, threading.Event()
+
+    def create_reply(request, body):
+        return (503, {}, b"") if is_cut_off.is_set() else forward_request(store, request, body)
+
+    proxy = replace(store, endpoint=cluster.enter_context(run_http_server(create_reply)))
+    _, faulty = (cluster.start_node(environment=it.get_environment()) for it in [store, proxy])
+    cluster.wait_for_members()
+    is_cut_off.set()
+    wait_until(lambda: not is_ready(faulty))
+
+    with connect_postgres(faulty) as connection:
+        connection.execute("SET search_path = absent, db")
+        suffix = "FROM pg_namespace LIMIT 1" if is_catalog_query else ""
+        assert connection.execute(f"SELECT current_schema() {suffix}").fetchall() == [("db",)]
 
 
 def describe_statement(connection: psycopg.Connection, sql: bytes, types=()):

@@ -399,5 +399,6 @@ def test_current_schema_needs_no_answer_from_the_catalog(start_lake, catalog):
     catalog.rest_server.required_headers = {"Absent": "so every request fails"}
 
     with psycopg.connect(f"postgresql://analyst@{lake.nodes[0]['pg']}/shoal") as connection:
+        assert connection.execute("SELECT current_schema()").fetchall() == [("public",)]
         connection.execute("SET search_path = db, public")
         assert connection.execute("SELECT current_schema()").fetchall() == [("db",)]

@@ -159,8 +159,7 @@ impl NodeService {
             }
             CatalogRequest::ListNamespaces => encode_value(&tables.list_local_namespaces().await?),
             CatalogRequest::HasTables(namespace) => {
-                let has_objects = tables.catalog.has_objects(&namespace).await;
-                encode_value(&self.store_access.observe_catalog(has_objects, |it| !it).await?)
+                encode_value(&tables.has_local_tables(&namespace).await?)
             }
             CatalogRequest::ListTables => encode_value(&tables.list_local_tables().await?),
             CatalogRequest::LoadSchema(table) => {

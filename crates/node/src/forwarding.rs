@@ -116,9 +116,9 @@ impl Forwarder {
         request.decode(&self.users.load_full())
     }
 
-    /// Returns the peer that should run `request`, or `None` if this node must.
-    async fn choose_substitute(&self, request: &QueryRequest) -> Option<NodeId> {
-        if self.is_available() || !request.query.has_tables() {
+    /// Returns the peer that should run a new query, or `None` if this node must.
+    async fn choose_substitute(&self) -> Option<NodeId> {
+        if self.is_available() {
             return None;
         }
         self.find_substitute().await
@@ -247,7 +247,7 @@ impl NodeService {
     /// Submits a query at a peer if this node is unavailable, and here if that peer fails or is late.
     pub(crate) async fn submit_or_forward(&self, request: QueryRequest) -> Result<Progress> {
         let query_log_days = self.query_log_days;
-        let substitute = match self.forwarder.choose_substitute(&request).await {
+        let substitute = match self.forwarder.choose_substitute().await {
             Some(substitute) => substitute,
             None => match self.submit_locally(request.clone(), None, query_log_days).await {
                 Ok(progress) => return Ok(progress),

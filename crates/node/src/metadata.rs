@@ -31,17 +31,8 @@ impl MetadataSource for Tables {
     }
 
     async fn has_tables(&self, namespace: &str) -> Result<bool> {
-        let has_objects = self.catalog.has_objects(namespace).await;
-        if has_objects == Ok(true) {
-            return has_objects;
-        }
-        let local_read = self.router.store_access.observe_catalog(has_objects.clone(), |it| !it);
         let create_request = || Ok(CatalogRequest::HasTables(namespace.to_owned()));
-        let check = self.router.read_catalog(local_read, create_request, Ok);
-        match timeout(NAMESPACE_CHECK_TIMEOUT, check).await {
-            Ok(answer) => answer,
-            Err(_) => self.router.store_access.replace_after_fault(has_objects),
-        }
+        self.router.read_catalog(self.has_local_tables(namespace), create_request, Ok).await
     }
 
     async fn list_tables(&self) -> Result<Vec<TableEntry>> {
@@ -76,6 +67,14 @@ impl Tables {
     pub(crate) async fn list_local_namespaces(&self) -> Result<Vec<String>> {
         let namespaces = self.catalog.list_namespaces().await;
         self.router.store_access.observe_catalog(namespaces, Vec::is_empty).await
+    }
+
+    pub(crate) async fn has_local_tables(&self, namespace: &str) -> Result<bool> {
+        let (has_objects, store_access) =
+            (self.catalog.has_objects(namespace).await, &self.router.store_access);
+        let check = store_access.observe_catalog(has_objects.clone(), |it| !it);
+        let answer = timeout(NAMESPACE_CHECK_TIMEOUT, check).await;
+        answer.unwrap_or_else(|_| store_access.replace_after_fault(has_objects))
     }
 
     pub(crate) async fn list_local_tables(&self) -> Result<Vec<TableEntry>> {

@@ -148,7 +148,8 @@ impl SystemCatalog {
     }
 
     /// Returns `session` with the knowledge that `current_schema()` needs. Drivers call that function
-    /// when they connect, so a namespace about which the catalog does not answer counts as existing.
+    /// when they connect, so a namespace about which the catalog does not answer counts as existing,
+    /// unless it has the user's name: the default path begins with that, and it rarely exists.
     pub async fn resolve_search_path(&self, session: &Session) -> Session {
         let virtual_tables = self.source.list_virtual_tables();
         let keep_existing = async |name: String| {
@@ -156,8 +157,10 @@ impl SystemCatalog {
             let is_built_in = [PG_CATALOG, INFORMATION_SCHEMA, "public"].contains(&&*name)
                 || virtual_tables.iter().any(|(namespace, _)| *namespace == name);
             let lookup = tokio::time::timeout(SEARCH_PATH_TIMEOUT, self.source.has_tables(&name));
+            let has_tables = async { lookup.await.ok().and_then(Result::ok) };
             let exists = is_built_in
-                || session.get_grants().can_list_namespace(&name) && lookup.await != Ok(Ok(false));
+                || session.get_grants().can_list_namespace(&name)
+                    && has_tables.await.unwrap_or(name != session.get_user());
             exists.then(|| name.clone())
         };
         let names = session.get_search_path().into_iter().take(MAX_RESOLVED_NAMESPACES);
