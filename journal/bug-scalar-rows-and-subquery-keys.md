@@ -1,8 +1,8 @@
-# Two open wrong answers: the row of a scalar function, and a subquery as a key of grouping sets
+# The row of a scalar function, and a subquery as a key of grouping sets
 
-**Found** by a tester (a model). No fix was tried, for lack of time.
+**Found** by a tester (a model).
 
-- `json_agg(g) FROM generate_series(1, 2) g (x)` gives objects, where PostgreSQL gives numbers. A whole row is always a struct here.
-- A subquery with `USING` that is repeated as a key of `ROLLUP` is not NULL in the totals. The tester inferred that its copies get different markers.
+- `json_agg(g) FROM generate_series(1, 2) g (x)` gave objects for numbers, because a whole row was always a struct. The row of a function with one column is now that column.
+- A subquery with `USING` as a key of `ROLLUP` was not NULL in the totals, because its copies got different markers. Equal joins at one depth now share a marker.
 
-**Test.** `python/tests/test_known_name_bugs.py`, expected to fail, which also has the open parts of WRONG-42 and WRONG-46 to WRONG-48.
+**Test.** `tests/sql/set_returning.slt` and `tests/sql/repeated_keys.slt`. **Cost.** `row_to_json(g)` of such a function, which PostgreSQL refuses, is the scalar too.

@@ -5,8 +5,8 @@
 **Cause.** DataFusion lets a qualifier without a namespace match a name with any namespace, and searches the inner query first.
 
 **Fix.** `syntax/qualified_columns.rs` finds the table that the name means, and the binder refers to its column directly. An inner table without a
-namespace keeps the name if the namespace is in `search_path`. `a.t.*` as a value beside `b.t` had the columns of both, and is now refused as ambiguous.
+namespace keeps the name if `search_path` finds it in that namespace. `a.t.*` as a value beside `b.t` had the columns of both, and is now refused as ambiguous.
 
-**Still open.** If two namespaces of `search_path` have the table, a name with the later one still means the inner table of the earlier one.
+**Still open.** In `FROM trips JOIN archive.trips`, `archive.trips.city` means the first table.
 
-**Test.** `tests/sql/scopes.slt` and `python/tests/test_relational_rewrites.py`. **Cost.** None.
+**Test.** `tests/sql/scopes.slt`, `python/tests/test_namespaces.py` and `python/tests/test_relational_rewrites.py`. **Cost.** None.

@@ -4,9 +4,9 @@
 
 **Cause.** The rewrites of keys took any dotted name for a column with its table. DataFusion refuses that spelling of an outer column's field.
 
-**Fix.** `syntax/field_names.rs` first rewrites `column.field` to `(column).field`, unless a `FROM` item of the statement has the column's name.
+**Fix.** `syntax/field_names.rs` first rewrites `column.field` to `(column).field`, unless a `FROM` item in its scope has the column's name.
 
-**Still open.** With such an item, as in a query that also reads a table called `destination`, both bugs remain. So they do in Spark and Trino views,
-where the rewrite bypassed the dialect's rules for dotted names and failed `test_view_semantics.py`.
+**What failed.** The first fix looked at the items of the whole statement, so `WITH destination AS (…)` kept the bug. In Spark and Trino views, rewriting every name
+bypassed the dialect's rules. There it applies only beside grouping sets, to a field whose name also occurs alone.
 
-**Test.** `python/tests/test_struct_fields.py`. **Cost.** A misspelt table in `x.id` is reported as the missing column `x`.
+**Test.** `python/tests/test_struct_fields.py` and `test_view_semantics.py`. **Cost.** A misspelt table in `x.id` is reported as the missing column `x`.

@@ -32,3 +32,6 @@ To find these, each literal of the SQL tests was replaced by `$1`, and the descr
 | `$1 ~ '^[0-9]+$'` and `code LIKE $1` took the type of a later cast | The operands of a pattern match are text. |
 
 The tests are in `test_text_parameters.py` and `test_json_types.py`, and `tests/sql/conversions.slt`.
+
+**Still open.** In a catalog query and over Flight SQL, a parameter that is cast to `jsonb` stays text in its other uses, because neither runs that inference when it executes.
+A catalog query does not cut `::name` to 63 bytes. No fix was tried. Tests in `test_json_types.py`, `test_flight_parameters.py` and `test_catalog_values.py` are expected to fail.

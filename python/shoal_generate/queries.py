@@ -23,7 +23,8 @@ from shoal_generate.expressions import (
     Scope,
     join_sql,
 )
-from shoal_generate.tables import COMMON_TABLES, TIME_ZONES, Type
+from shoal_generate.nested import generate_nested_query
+from shoal_generate.tables import COMMON_TABLES, NESTED_TABLE, TIME_ZONES, Type
 from shoal_generate.windows import WindowGenerator
 
 DASHBOARD_SHARE = 0.4
@@ -263,6 +264,7 @@ class _QueryGenerator:
         def generate() -> Relation:
             weights = {self._generate_table: 6.0, self._generate_constant_rows: 0.5}
             weights |= {self._generate_sorted_table: 1, self._generate_series: 0.7}
+            weights |= {self._generate_nested_table: 1}
             if budget.depth > 0:
                 weights |= {self._generate_derived_table: 6, self._generate_join: 7}
                 weights |= {self._generate_lateral_join: 1.5, self._generate_order_reader: 0.3}
@@ -293,6 +295,11 @@ class _QueryGenerator:
         ordering = ExpressionGenerator(self._chooser, items).generate_ordering(keys)
         sql = f"({query.sql} {ordering}{self._chooser.choose(('', ' LIMIT 30'))})"
         return self._add_alias(sql, query.columns, query.row_estimate)
+
+    def _generate_nested_table(self, _budget: Budget) -> Relation:
+        items, clauses = generate_nested_query(self._chooser)
+        query = _create_select("SELECT", items, clauses, 2 * NESTED_TABLE.row_count)
+        return self._add_alias(f"({query.sql})", query.columns, query.row_estimate)
 
     def _generate_order_reader(self, budget: Budget) -> Relation:
         """Return an aggregate or a window that observes the order of a subquery."""

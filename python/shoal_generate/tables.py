@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 from enum import Enum
+from itertools import product
 from random import Random
 from typing import Any
 
@@ -30,6 +31,7 @@ class Column:
     """Earlier `values` are more frequent. Without any, the column holds the row number.
 
     An ascending column has disjoint bounds in the table's files, which lets filters prune them.
+    An array or a struct has a `nested_sql_type`, and its `type` is that of its first scalar.
     """
 
     type: Type
@@ -37,6 +39,7 @@ class Column:
     values: Sequence[Any] = ()
     null_probability: float = 0.12
     is_ascending: bool = False
+    nested_sql_type: str | None = None
 
 
 @dataclass(frozen=True)
@@ -149,7 +152,42 @@ FACT_TABLES = (
     Table("daily_facts", 2_000, 2, FACT_COLUMNS, partition_column="ship_date"),
     Table("bulk_facts", 20_000, 2, FACT_COLUMNS),
 )
-TABLES = COMMON_TABLES + FACT_TABLES
+
+ARRAYS: Sequence[list[int | None]] = (
+    [1, 2],
+    [],
+    [1],
+    [None],
+    [2, 1, None],
+    [1, 2, 3],
+    [0, 0],
+    [1, None],
+)
+ARRAY_TYPE = pa.list_(pa.int64())
+STRUCTS = [
+    {"k": number, "s": text, "a": ARRAYS[index % len(ARRAYS)] if index % 3 else None}
+    for index, (number, text) in enumerate(product((None, 1, 0, 2), (None, "a", TEXTS[5])))
+]
+STRUCT_TYPE = pa.struct({"k": pa.int64(), "s": pa.string(), "a": ARRAY_TYPE})
+STRUCT_DEFINITION = "item AS (k bigint, s text, a bigint[])"
+STRUCT_ARRAYS = [[], [None, STRUCTS[4]], *(STRUCTS[index:][: 1 + index % 3] for index in range(12))]
+NESTED_TABLE = Table(
+    "nested",
+    row_count=40,
+    append_count=3,
+    columns={
+        "id": COMMON_COLUMNS["id"],
+        "k": Column(Type.INTEGER, pa.int64(), range(5)),
+        "a": Column(Type.INTEGER, ARRAY_TYPE, ARRAYS, nested_sql_type="bigint[]"),
+        "r": Column(Type.INTEGER, STRUCT_TYPE, STRUCTS, nested_sql_type="item"),
+        # pyiceberg writes an empty list for a NULL list of structs.
+        "l": Column(
+            Type.INTEGER, pa.list_(STRUCT_TYPE), STRUCT_ARRAYS, 0, nested_sql_type="item[]"
+        ),
+    },
+    max_row_group_size=5,
+)
+TABLES = (*COMMON_TABLES, *FACT_TABLES, NESTED_TABLE)
 
 
 def generate_rows(table: Table, seed: int) -> pa.Table:

@@ -7,11 +7,13 @@ from random import Random
 
 import psycopg
 import pyarrow as pa
+from psycopg.types.json import Json
 
 from shoal_check.client import Failure, check_query, read_rows
 from shoal_check.compare import ExpectedResult, parse_row
 from shoal_generate import (
     INEXACT_PREFIX,
+    STRUCT_DEFINITION,
     TABLES,
     Query,
     generate_query,
@@ -59,17 +61,23 @@ def write_warehouse(directory: Path, seed: int) -> None:
 
 
 def _create_temporary_tables(connection: Connection, seed: int) -> None:
+    connection.execute(f"CREATE TYPE pg_temp.{STRUCT_DEFINITION}")
     for table in TABLES:
         columns = []
         for name, column in table.columns.items():
             type_name = "integer" if column.arrow_type == pa.int32() else column.type.value
             if pa.types.is_decimal(column.arrow_type):
                 type_name = "numeric"
-            columns.append(f"{name} {type_name}")
+            columns.append(f"{name} {column.nested_sql_type or type_name}")
         connection.execute(f"CREATE TEMPORARY TABLE {table.name} ({', '.join(columns)})")
-        with connection.cursor().copy(f"COPY {table.name} FROM STDIN") as copy:
-            for row in generate_rows(table, seed).to_pylist():
-                copy.write_row(list(row.values()))
+        rows = generate_rows(table, seed).to_pylist()
+        if any(column.nested_sql_type for column in table.columns.values()):
+            source = f"json_populate_recordset(NULL::{table.name}, %s)"
+            connection.execute(f"INSERT INTO {table.name} SELECT * FROM {source}", [Json(rows)])
+        else:
+            with connection.cursor().copy(f"COPY {table.name} FROM STDIN") as copy:
+                for row in rows:
+                    copy.write_row(list(row.values()))
         connection.execute(f"ANALYZE {table.name}")
 
 

@@ -1,53 +1,51 @@
-"""Names and keys that mean something else than in PostgreSQL. Each test is expected to fail."""
+"""Names that mean something else than in PostgreSQL. Each test is expected to fail."""
 
 import psycopg
 import pytest
-from local_nodes import LocalNodes, connect_postgres, run_query
-
-MERGED = "(SELECT max(id) FROM (SELECT 1 AS id) a JOIN (SELECT 1 AS id) b USING (id))"
+from local_nodes import LocalNodes, run_query
 
 
 @pytest.fixture(scope="module")
 def node(binary_directory, tmp_path_factory):
     with LocalNodes(binary_directory, tmp_path_factory.mktemp("cluster")) as nodes:
-        trips = {"city": ["Oslo", "Rome"], "stop": [{"city": "Bern"}] * 2}
-        nodes.write_table("public.trips", trips | {"items": [[{"sku": 1}], []]})
+        nodes.write_table(
+            "public.trips",
+            {
+                "city": ["Oslo", "Rome"],
+                "stops": [[{"city": "Lyon"}], []],
+                "dock": [{"ids": [1]}] * 2,
+            },
+        )
         nodes.write_table("archive.trips", {"city": ["Oslo", "Bonn"]})
         yield nodes.start_node()
 
 
-@pytest.mark.xfail(strict=True, raises=(AssertionError, psycopg.Error), reason="WRONG-42, 46, 47")
+@pytest.mark.xfail(strict=True, raises=(AssertionError, psycopg.Error), reason="WRONG-42, 47, 51")
 @pytest.mark.parametrize(
     ("sql", "expected_rows"),
     [
         (
-            "SELECT city FROM archive.trips"
-            " WHERE NOT EXISTS (SELECT FROM trips WHERE city = archive.trips.city)",
-            [("Bonn",)],
+            "SELECT public.trips.city FROM trips"
+            " JOIN archive.trips ON public.trips.city = archive.trips.city",
+            [("Oslo",)],
         ),
         (
-            "SELECT count(*) FROM (SELECT stop.city FROM trips"
-            " GROUP BY ROLLUP (stop.city, city)) stop",
-            [(4,)],
+            "SELECT city FROM trips WHERE EXISTS"
+            " (SELECT FROM unnest(stops) stops WHERE city = 'Lyon' AND stops IS NOT NULL)",
+            [("Oslo",)],
         ),
-        ("SELECT sku AS i FROM trips, unnest(items) i ORDER BY i", [(1,)]),
-        ("SELECT json_agg(g) FROM generate_series(1, 2) g (x)", [([1, 2],)]),
-        (
-            f"SELECT {MERGED} FROM (SELECT 1) t GROUP BY ROLLUP ({MERGED}) ORDER BY 1",
-            [(1,), (None,)],
-        ),
+        ("SELECT t.dock.ids[1] FROM trips t, (SELECT ARRAY[2] AS ids) dock", [(1,), (1,)]),
     ],
-    ids=["search_path", "field_and_table", "alias_in_order_by", "scalar_row", "subquery_key"],
+    ids=["search_path", "alias_and_column", "subscripted_field"],
 )
 def test_rows_equal_those_of_postgres(node, sql, expected_rows):
-    with connect_postgres(node) as connection:
-        connection.execute("SET search_path = public, archive")
-        assert connection.execute(sql).fetchall() == expected_rows
+    assert run_query(node, sql) == expected_rows
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="WRONG-48: it is answered")
 @pytest.mark.parametrize(
-    "subquery", ["SELECT (SELECT city) FROM trips a, trips b", "SELECT t.city FROM (SELECT 1) t"]
+    "subquery",
+    ["SELECT (SELECT city) FROM trips a, trips b", "SELECT (SELECT t.city) FROM (SELECT 1) t"],
 )
 def test_invalid_name_does_not_mean_an_outer_column(node, subquery):
     with pytest.raises(psycopg.ProgrammingError):

@@ -48,8 +48,52 @@ def node(binary_directory, tmp_path_factory):
             "SELECT s, s.city, city FROM trips, unnest(stops) s ORDER BY 2 LIMIT 1",
             [({"city": "Bonn"}, "Bonn", "Rome")],
         ),
+        (
+            "WITH destination AS (SELECT destination.city FROM trips"
+            " GROUP BY ROLLUP (destination.city, city)) SELECT count(*) FROM destination",
+            [(4,)],
+        ),
+        (
+            "SELECT count(*) FROM (SELECT destination.city FROM trips"
+            " GROUP BY ROLLUP (destination.city, city)) destination",
+            [(4,)],
+        ),
+        (
+            "SELECT s.city AS s FROM trips t, unnest(t.stops) s"
+            " WHERE EXISTS (SELECT FROM unnest(stops) i WHERE city = 'Lyon') ORDER BY s",
+            [("Lyon",)],
+        ),
+        (
+            "SELECT city AS s FROM (SELECT stops FROM trips) t, unnest(stops) s"
+            " GROUP BY s ORDER BY s",
+            [("Bonn",), ("Lyon",)],
+        ),
+        (
+            "SELECT city FROM trips WHERE cardinality(stops) > 0"
+            " AND EXISTS (SELECT * FROM unnest(stops) stops WHERE city = 'Lyon')",
+            [("Oslo",)],
+        ),
+        (
+            "SELECT t.destination.city, t.destination.dock.id, destination.city FROM trips t,"
+            " (SELECT 'Graz' AS city) destination, (SELECT 2 AS id) dock"
+            " GROUP BY t.destination.city, 2, 3",
+            [("Bern", 1, "Graz")],
+        ),
     ],
-    ids=["rollup", "distinct_on", "outer", "alias_of_argument", "alias_of_outer", "whole_element"],
+    ids=[
+        "rollup",
+        "distinct_on",
+        "outer",
+        "alias_of_argument",
+        "alias_of_outer",
+        "whole_element",
+        "cte_of_that_name",
+        "outer_item_of_that_name",
+        "sorted_alias",
+        "grouped_alias",
+        "wildcard_in_exists",
+        "joined_item_of_that_name",
+    ],
 )
 def test_name_means_the_field(node, sql, expected_rows):
     assert run_query(node, sql) == expected_rows

@@ -118,6 +118,13 @@ def test_float_remainder_of_zero_fails_in_spark(read_view):
         read_view("spark", "revenue % (id - 7)", "double")
 
 
+@pytest.mark.parametrize("dialect", ["spark", "trino"])
+def test_field_and_column_of_one_name_are_two_keys(read_view, dialect):
+    sql = """SELECT count(*) FROM (SELECT address.ZIPCODE FROM t, (VALUES (1), (2)) v (zipcode)
+             GROUP BY GROUPING SETS ((address.ZIPCODE), (address.ZIPCODE, zipcode))) g"""
+    assert read_view(dialect, sql, "long") == [3]
+
+
 def test_rollup_of_no_rows_has_no_row_in_spark(read_view):
     sql = "SELECT count(*) FROM t WHERE id < 0 GROUP BY %s"
     assert read_view("spark", sql % "ROLLUP (id)", "long") == []

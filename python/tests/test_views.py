@@ -351,3 +351,10 @@ def test_volatile_view_is_evaluated_once_for_each_reference(create_view, run_que
     assert run_query(joined.format("db.v")) == [(0,)]
     assert run_query(f"WITH w AS (SELECT * FROM db.v) {joined.format('w')}") == [(4,)]
     assert run_query("SELECT (SELECT sum(r) FROM db.v) = (SELECT sum(r) FROM db.v)") == [(False,)]
+
+
+def test_json_stays_json_in_a_query_that_reads_a_volatile_view(create_view, run_query):
+    create_view("postgresql", "SELECT random() AS r", {"r": "double"})
+    sql = """WITH w AS (SELECT to_json(4) AS j, to_jsonb(5) AS b FROM db.v)
+             SELECT j || '0', b || '0' FROM w"""
+    assert run_query(sql) == [("40", "[5, 0]")]

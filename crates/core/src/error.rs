@@ -79,6 +79,8 @@ define_error_kinds! {
     InvalidData = "22000",
     /// A number does not fit its type.
     NumericOverflow = "22003",
+    /// Text that has not the syntax of a date, a time or an interval.
+    InvalidDatetime = "22007",
     /// A field of a date or a time is out of range.
     DatetimeOverflow = "22008",
     /// A negative length of a substring.

@@ -69,6 +69,9 @@ impl Pinner<'_> {
         )
         .await?
         {
+            if reference.schema().is_none() {
+                sources.namespaces.insert(name.name.clone(), name.namespace.clone());
+            }
             match relation {
                 Relation::Table(table) => drop(sources.tables.insert(reference, table)),
                 Relation::View(view) => {

@@ -50,6 +50,7 @@ impl<'a> QueryContext<'a> {
         tables: &'a TableSources,
         binder: &Arc<Binder>,
     ) -> Self {
+        binder.lock_table_namespaces().clone_from(&tables.namespaces);
         let mut expr_planners: Vec<Arc<dyn ExprPlanner>> = vec![binder.clone()];
         expr_planners.extend_from_slice(state.expr_planners());
         Self {

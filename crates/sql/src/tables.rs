@@ -93,6 +93,8 @@ pub(crate) enum VersionClause {
 pub(crate) struct TableSources {
     pub(crate) tables: HashMap<TableReference, Arc<dyn TableProvider>>,
     pub(crate) views: HashMap<TableReference, PinnedView>,
+    /// The namespace of each table or view that is named without one.
+    pub(crate) namespaces: HashMap<String, String>,
 }
 
 impl TableSources {

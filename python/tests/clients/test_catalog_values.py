@@ -60,3 +60,9 @@ def test_rows_match_postgres(cluster, postgres_dsn, sql):
 )
 def test_missing_construct_is_refused(cluster, sql):
     assert run_script(cluster.get_dsn(), encode_catalog_query(sql))[0] == "E b'C0A000'"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a catalog query does not cut a name")
+def test_cast_to_name_keeps_63_bytes(connection):
+    sql = "SELECT length(repeat('a', 70)::name) FROM pg_namespace LIMIT 1"
+    assert connection.execute(sql).fetchall() == [(63,)]

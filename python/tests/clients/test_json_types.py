@@ -79,3 +79,9 @@ def test_parameter_is_jsonb_in_all_its_uses(connection):
 def test_elements_of_a_json_array_are_not_quoted(connection):
     sql = """SELECT to_json(ARRAY['{"b":1}']::json[]), to_json(ARRAY['{"b":1}']::jsonb[])"""
     assert connection.execute(sql).fetchall() == [('[{"b":1}]', '[{"b": 1}]')]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-5: the parameter stays text")
+def test_parameter_is_jsonb_in_all_its_uses_in_a_catalog_query(connection):
+    sql = "SELECT $1::jsonb, $1 || '[2]' FROM pg_namespace LIMIT 1"
+    assert psycopg.RawCursor(connection).execute(sql, ["[1]"]).fetchone()[1] == "[1, 2]"

@@ -67,3 +67,11 @@ def test_parameter_is_described(connection, expression, type_name):
 def test_array_of_regular_expressions_is_described(connection):
     connection.pgconn.prepare(b"", b"SELECT 'a' ~ ANY ($1)")
     assert connection.pgconn.describe_prepared(b"").nfields == 1
+
+
+@pytest.mark.parametrize(("value", "sqlstate"), [("junk", "22007"), ("2024-02-30", "22008")])
+@pytest.mark.parametrize("type_name", ["unknown", "date"])
+def test_invalid_date_has_the_sqlstate_of_postgres(connection, type_name, value, sqlstate):
+    type_oid = 0 if type_name == "unknown" else psycopg.postgres.types[type_name].oid
+    result = connection.pgconn.exec_params(b"SELECT $1::date", [value.encode()], [type_oid])
+    assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == sqlstate.encode()

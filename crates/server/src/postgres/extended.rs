@@ -294,6 +294,18 @@ fn create_target_error(target_type: u8) -> Error {
 
 /// Returns whether describing a statement may have failed only for lack of its parameters' values.
 fn needs_values(error: &Error) -> bool {
-    use ErrorKind::{InvalidData, InvalidParameter, InvalidQuery, InvalidText, Unsupported};
-    matches!(error.kind, InvalidData | InvalidParameter | InvalidQuery | InvalidText | Unsupported)
+    use ErrorKind::{
+        DatetimeOverflow, InvalidData, InvalidDatetime, InvalidParameter, InvalidQuery,
+        InvalidText, Unsupported,
+    };
+    matches!(
+        error.kind,
+        DatetimeOverflow
+            | InvalidData
+            | InvalidDatetime
+            | InvalidParameter
+            | InvalidQuery
+            | InvalidText
+            | Unsupported
+    )
 }

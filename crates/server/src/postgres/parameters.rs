@@ -50,7 +50,7 @@ pub(super) fn decode_parameter(
     parser: &LiteralParser,
 ) -> Result<ScalarValue> {
     let parameter_type = declared_type.map_or(&Type::TEXT, get_wire_type);
-    let value = decode_value(parameter_type, format, value, parser).and_then(|value| {
+    let decoded = decode_value(parameter_type, format, value, parser).and_then(|value| {
         match declared_type.and_then(get_planner_type) {
             Some(data_type)
                 if data_type.is_string()
@@ -62,10 +62,14 @@ pub(super) fn decode_parameter(
             _ => Some(value),
         }
     });
-    value.ok_or_else(|| {
+    decoded.ok_or_else(|| {
         let (kind, format_name) = match format {
             Format::Binary => (ErrorKind::InvalidBinary, "binary"),
-            _ => (ErrorKind::InvalidText, "text"),
+            _ => (
+                classify_invalid_datetime(parameter_type, value, parser)
+                    .unwrap_or(ErrorKind::InvalidText),
+                "text",
+            ),
         };
         let message = format!(
             "parameter ${number} is not a supported value of type {parameter_type} in \
@@ -73,6 +77,16 @@ pub(super) fn decode_parameter(
         );
         Error::new(kind, message)
     })
+}
+
+/// Returns the kind of error that `value` is as a literal, if `value_type` is a date, time or interval.
+fn classify_invalid_datetime(
+    value_type: &Type,
+    value: Option<&[u8]>,
+    parser: &LiteralParser,
+) -> Option<ErrorKind> {
+    let data_type = get_arrow_type(value_type).filter(DataType::is_temporal)?;
+    Some(parser.parse_value(str::from_utf8(value?).ok()?, &data_type).err()?.kind)
 }
 
 fn decode_value(

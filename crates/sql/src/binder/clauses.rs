@@ -13,6 +13,7 @@ use crate::volatility::attach_number;
 pub(super) const CLAUSE_MARKERS: &[&str] = &[
     markers::DISTINCT_KEY,
     markers::EXPANDED_ROW,
+    markers::FIELD_OR_COLUMN,
     markers::FIRST,
     markers::FRAME,
     markers::HYPOTHETICAL_RANK,
@@ -23,12 +24,14 @@ pub(super) const CLAUSE_MARKERS: &[&str] = &[
     markers::NAMED,
     markers::OUTPUT_COLUMN,
     markers::OWN_COLUMN,
+    markers::OWN_TABLE,
     markers::QUALIFIED_COLUMN,
     markers::ROW,
     markers::ROW_COMPARISON,
     markers::ROW_SUBQUERY,
     markers::TRY,
     markers::VOLATILE,
+    markers::WILDCARD_COLUMN,
 ];
 
 impl Binder {
@@ -54,6 +57,10 @@ impl Binder {
                 Ok(value.clone())
             }
             (markers::EXPANDED_ROW, _) => names::bind_expanded_row(arguments, schema),
+            (markers::FIELD_OR_COLUMN, [column, fields @ .., other]) => {
+                let field = self.find_nested_field(column, fields.iter().map(get_text), schema);
+                Ok(field.unwrap_or_else(|| other.clone()))
+            }
             (markers::FIRST, [value, _]) => Ok(value.clone()),
             (markers::FRAME, [call, frame @ ..]) if let Ok(frame) = frame.try_into() => {
                 self.bind_frame(call.clone().unalias(), frame, schema)
@@ -65,10 +72,10 @@ impl Binder {
                 let value = Operand::new(value.clone(), schema)?;
                 IDENTITY.call([value.expr, number.clone()], &value.data_type)
             }
-            (markers::LATERAL_ROW, [source, relation, may_be_padded, column @ ..]) => {
+            (markers::LATERAL_ROW, [source, relation, may_be_padded, scalar, column @ ..]) => {
                 let (names, may_be_padded) =
-                    ([source, relation].map(get_text), *may_be_padded == lit(true));
-                self.bind_lateral_row(names, may_be_padded, column.first())
+                    ([relation, scalar].map(get_text), *may_be_padded == lit(true));
+                self.bind_lateral_row(get_text(source), names, may_be_padded, column.first())
             }
             (markers::MERGED, [column]) => Ok(joins::prefer_merged_column(column, schema)),
             (markers::MODE, [values, direction]) => {
@@ -87,13 +94,19 @@ impl Binder {
                 Ok(ident(&column.name))
             }
             (markers::OWN_COLUMN, [column]) => Ok(column.clone()),
-            (markers::QUALIFIED_COLUMN, [source, namespace, name, column]) => {
-                let outer = self.find_outer_column([source, namespace, name].map(get_text));
+            (markers::OWN_TABLE, [column]) => names::check_own_table(column, schema),
+            (markers::QUALIFIED_COLUMN, [source, namespace, table, name, column]) => {
+                let outer = self.find_outer_column([source, namespace, table, name].map(get_text));
                 Ok(outer.unwrap_or_else(|| column.clone()))
             }
-            (markers::ROW, [relation, may_be_padded, column @ ..]) => {
+            (markers::ROW, [relation, may_be_padded, scalar, column @ ..]) => {
                 let may_be_padded = *may_be_padded == lit(true);
-                names::bind_whole_row(get_text(relation), may_be_padded, column.first(), schema)
+                names::bind_whole_row(
+                    [relation, scalar].map(get_text),
+                    may_be_padded,
+                    column.first(),
+                    schema,
+                )
             }
             (markers::ROW_COMPARISON, [left, right, operator]) => {
                 self.bind_row_comparison([left, right], get_text(operator), schema)
@@ -102,6 +115,11 @@ impl Binder {
                 .bind_row_subquery(fields.to_vec(), get_text(test), rows.subquery.clone(), schema),
             (markers::TRY, [value]) => try_call::bind_try(value.clone(), schema),
             (markers::VOLATILE, [call, number]) => attach_number(call.clone(), number),
+            (markers::WILDCARD_COLUMN, [name, other, tables @ ..]) => {
+                let tables: Vec<_> = tables.iter().map(get_text).collect();
+                let column = names::find_table_column(get_text(name), &tables, schema);
+                Ok(column.unwrap_or_else(|| other.clone()))
+            }
             _ => Err(wrap_error(
                 ErrorKind::UndefinedFunction,
                 format!("function {name} does not exist"),

@@ -130,16 +130,23 @@ pub(crate) mod markers {
     pub(crate) const OUTPUT_COLUMN: &str = "$output_column";
     /// `(column)`: a name that means no outer column if any column of this query has it.
     pub(crate) const OWN_COLUMN: &str = "$own_column";
+    /// `(table.column, fields…, other)`: that field if the column is a struct that has it, or else `other`.
+    pub(crate) const FIELD_OR_COLUMN: &str = "$field_or_column";
+    /// `(name, other, tables…)`: the column `name` if exactly one of the tables has it, or else `other`.
+    pub(crate) const WILDCARD_COLUMN: &str = "$wildcard_column";
+    /// `(table.column)`: a name that means no outer column if this query has that table.
+    pub(crate) const OWN_TABLE: &str = "$own_table";
     /// The alias of a derived table that sees the merged columns of the [`USING`] joins that it lists.
     pub(crate) const MERGED_SCOPE: &str = "$merged_scope";
     /// `(column)`: the merged column of a join that copies it or, if there is none, itself.
     pub(crate) const MERGED: &str = "$merged";
-    /// `(name, whether an outer join may pad it[, column of that name])`: a `FROM` item's row.
+    /// `(name, whether an outer join may pad it, scalar column[, column of that name])`: a `FROM` item's
+    /// row. That of a function is a scalar if its only column has the name in the third argument.
     pub(crate) const ROW: &str = "$row";
     /// `(source, arguments of ROW…)`: the row of an earlier `FROM` item, in a lateral function.
     pub(crate) const LATERAL_ROW: &str = "$lateral_row";
-    /// `(source, namespace, name, column)`: the column `name` of an outer table, or else `column` if the
-    /// namespace is in `search_path`.
+    /// `(source, namespace, table, name, column)`: the column `name` of an outer table, or else `column`
+    /// if `table` alone means the table in `namespace`.
     pub(crate) const QUALIFIED_COLUMN: &str = "$qualified_column";
     /// Starts the alias of the parentheses around the `FROM` item that is the `source` of those two.
     pub(crate) const ROW_SOURCE: &str = "$row_source#";
@@ -210,6 +217,8 @@ pub(crate) struct Binder {
     partition_columns: Mutex<HashSet<String>>,
     /// The schema of each [`markers::ROW_SOURCE`] and [`markers::USING`] so far, by its alias.
     marked_schemas: Mutex<HashMap<String, DFSchemaRef>>,
+    /// The namespace of each table that the query names without one.
+    table_namespaces: Mutex<HashMap<String, String>>,
     /// The number of operands of a recursive `UNION` that are being bound.
     recursive_term_depth: AtomicUsize,
 }
@@ -268,6 +277,7 @@ impl Binder {
             is_in_catalog_query: false,
             partition_columns: Mutex::default(),
             marked_schemas: Mutex::default(),
+            table_namespaces: Mutex::default(),
             recursive_term_depth: AtomicUsize::default(),
         })
     }

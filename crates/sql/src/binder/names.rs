@@ -4,10 +4,10 @@ use std::collections::HashMap;
 use std::mem;
 use std::sync::{Arc, MutexGuard};
 
-use arrow::datatypes::FieldRef;
+use arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema, DFSchemaRef, Result, TableReference};
-use datafusion::logical_expr::{Cast, Expr, TryCast, ident, lit, when};
+use datafusion::logical_expr::{Cast, Expr, ExprSchemable, TryCast, ident, lit, when};
 use itertools::Itertools;
 use shoal_core::ErrorKind;
 
@@ -48,7 +48,8 @@ impl Binder {
     /// Binds [`markers::LATERAL_ROW`]. DataFusion does not show the binder the preceding `FROM` items.
     pub(super) fn bind_lateral_row(
         &self,
-        [source, relation]: [&str; 2],
+        source: &str,
+        names @ [relation, _]: [&str; 2],
         may_be_padded: bool,
         column: Option<&Expr>,
     ) -> Result<Expr> {
@@ -62,15 +63,18 @@ impl Binder {
         };
         match column {
             Some(column) if schema.has_column_with_unqualified_name(relation) => Ok(column.clone()),
-            _ => bind_whole_row(relation, may_be_padded, column, &schema)?
+            _ => bind_whole_row(names, may_be_padded, column, &schema)?
                 .transform_up(convert_column)
                 .data(),
         }
     }
 
     /// Binds [`markers::QUALIFIED_COLUMN`]. Returns `None` if the name keeps DataFusion's meaning.
-    pub(super) fn find_outer_column(&self, [source, namespace, name]: [&str; 3]) -> Option<Expr> {
-        if self.session.get_search_path().iter().any(|it| it == namespace) {
+    pub(super) fn find_outer_column(
+        &self,
+        [source, namespace, table, name]: [&str; 4],
+    ) -> Option<Expr> {
+        if self.lock_table_namespaces().get(table).is_some_and(|it| it == namespace) {
             return None;
         }
         let schemas = self.lock_marked_schemas();
@@ -79,6 +83,26 @@ impl Binder {
             .qualified_field_with_unqualified_name(name)
             .ok()
             .map(create_outer_reference)
+    }
+
+    /// Returns the field of `column` at `path`, if it has one. Other dialects ignore the case of its name.
+    pub(super) fn find_nested_field<'a>(
+        &self,
+        column: &Expr,
+        mut path: impl Iterator<Item = &'a str>,
+        schema: &DFSchema,
+    ) -> Option<Expr> {
+        path.try_fold(column.clone(), |row, name| {
+            let DataType::Struct(fields) = row.get_type(schema).ok()? else { return None };
+            let field = fields.iter().find(|it| {
+                it.name() == name || self.dialect.is_some() && it.name().eq_ignore_ascii_case(name)
+            })?;
+            Some(call_builtin("get_field", vec![row, lit(field.name())]))
+        })
+    }
+
+    pub(crate) fn lock_table_namespaces(&self) -> MutexGuard<'_, HashMap<String, String>> {
+        self.table_namespaces.lock().expect("no holder of the lock panics")
     }
 
     pub(super) fn lock_marked_schemas(&self) -> MutexGuard<'_, HashMap<String, DFSchemaRef>> {
@@ -189,9 +213,29 @@ pub(super) fn resolve_input_or_alias(name: &str, column: Option<&Expr>, schema: 
     }
 }
 
-/// Binds a reference to the whole row of `relation`, unless `column` of the same name exists.
+/// Returns the column `name` of `schema`, if exactly one of `tables` has it.
+pub(super) fn find_table_column(name: &str, tables: &[&str], schema: &DFSchema) -> Option<Expr> {
+    let columns = schema.iter().filter(|(table, field)| {
+        field.name() == name && table.is_some_and(|it| tables.contains(&it.table()))
+    });
+    columns.exactly_one().ok().map(Expr::from)
+}
+
+/// Binds [`markers::OWN_TABLE`]. Fails if `column` is an outer column whose table `schema` hides.
+pub(super) fn check_own_table(column: &Expr, schema: &DFSchema) -> Result<Expr> {
+    if let Expr::OuterReferenceColumn(_, Column { relation: Some(relation), name, .. }) = column
+        && schema.iter().any(|(own, _)| own.is_some_and(|it| it.table() == relation.table()))
+    {
+        let message = format!("column {}.{name} does not exist", relation.table());
+        return Err(wrap_error(ErrorKind::UndefinedColumn, message));
+    }
+    Ok(column.clone())
+}
+
+/// Binds a reference to the whole row of `relation`, unless `column` of the same name exists. If its
+/// only column is `scalar_name`, that value stands for the row.
 pub(super) fn bind_whole_row(
-    relation: &str,
+    [relation, scalar_name]: [&str; 2],
     may_be_padded: bool,
     column: Option<&Expr>,
     schema: &DFSchema,
@@ -202,6 +246,11 @@ pub(super) fn bind_whole_row(
         None => {}
     }
     let (presence, columns) = list_row_columns(relation, schema)?;
+    if let [scalar] = &columns[..]
+        && scalar.name == scalar_name
+    {
+        return Ok(Expr::Column(scalar.clone()).alias(relation));
+    }
     let fields = columns.into_iter().flat_map(|it| [lit(&it.name), Expr::Column(it)]);
     let row = call_builtin("named_struct", fields.collect());
     let row = match presence {

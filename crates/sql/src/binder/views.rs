@@ -45,6 +45,7 @@ impl Binder {
             has_deferred_error: false.into(),
             partition_columns: Mutex::default(),
             marked_schemas: Mutex::default(),
+            table_namespaces: Mutex::default(),
             recursive_term_depth: 0.into(),
             ..*self
         })

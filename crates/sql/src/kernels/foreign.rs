@@ -12,7 +12,7 @@ use shoal_core::ErrorKind;
 
 use super::calendar::{self, MICROS_PER_DAY, MICROS_PER_SECOND};
 use super::datetime::parse_zone;
-use super::text::{create_input_error, parse_iso_offset};
+use super::text::{create_datetime_error, parse_iso_offset};
 use super::{Arguments, Kernel, create_division_error, create_range_error};
 use crate::IntervalFields;
 use crate::error::wrap_error;
@@ -110,7 +110,7 @@ fn fail_if(arguments: &Arguments, kind: ErrorKind) -> Result<arrow::array::Array
 
 /// Without a `default_zone`, it ignores the zone in `text`.
 fn parse_timestamp(text: &str, default_zone: Option<TimeZone>, rules: &str) -> Result<i64> {
-    let create_error = || create_input_error("timestamp", text);
+    let create_error = || create_datetime_error(ErrorKind::InvalidDatetime, "timestamp", text);
     let (local, zone_name) =
         split_timestamp(text.trim(), rules == SPARK_RULES).ok_or_else(create_error)?;
     let zone = match zone_name.trim_start() {

@@ -2,16 +2,19 @@
 
 use arrow::datatypes::IntervalMonthDayNano as Interval;
 use datafusion::common::Result;
+use shoal_core::ErrorKind;
 
 use super::calendar::{Field, MICROS_PER_DAY, MICROS_PER_HOUR, NANOS_PER_MICRO};
-use super::text::{create_input_error, parse_time};
+use super::text::{create_datetime_error, parse_time};
 use crate::IntervalFields;
 
 /// Parses amounts with units and an optional `[-]H:MM[:SS]`, then an optional `ago`. A number
 /// alone means seconds, or days before a time. ISO 8601 durations such as `P1DT2H` are accepted too.
 pub(crate) fn parse_interval(text: &str) -> Result<Interval> {
     let fields = parse_parts(&text.to_ascii_lowercase());
-    fields.and_then(IntervalFields::to_arrow).ok_or_else(|| create_input_error("interval", text))
+    fields
+        .and_then(IntervalFields::to_arrow)
+        .ok_or_else(|| create_datetime_error(ErrorKind::InvalidDatetime, "interval", text))
 }
 
 fn parse_parts(text: &str) -> Option<IntervalFields> {
@@ -53,7 +56,7 @@ fn take_while<'a>(text: &mut &'a str, predicate: impl Fn(char) -> bool) -> &'a s
 
 fn parse_clock(text: &str) -> Option<IntervalFields> {
     let (hours, rest) = text.split_once(':')?;
-    let micros = parse_time(&format!("0:{rest}"))?;
+    let micros = parse_time(&format!("0:{rest}")).ok()?;
     let sign = if hours.starts_with('-') { -1 } else { 1 };
     let micros =
         hours.parse::<i64>().ok()?.checked_mul(MICROS_PER_HOUR)?.checked_add(sign * micros)?;

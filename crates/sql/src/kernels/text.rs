@@ -13,7 +13,7 @@ use arrow::datatypes::{
 };
 use chrono::{Datelike, FixedOffset, NaiveDate};
 use datafusion::common::{DataFusionError, Result, internal_err};
-use shoal_core::ErrorKind;
+use shoal_core::ErrorKind::{self, DatetimeOverflow, InvalidDatetime};
 
 use super::calendar::{
     self, MICROS_PER_DAY, MICROS_PER_HOUR, MICROS_PER_MINUTE, MICROS_PER_SECOND,
@@ -52,6 +52,17 @@ pub(super) fn create_input_error(type_name: &str, text: &str) -> DataFusionError
         ErrorKind::InvalidText,
         format!("invalid input syntax for type {type_name}: {text:?}"),
     )
+}
+
+/// `kind` tells a field that is out of range from invalid syntax.
+pub(super) fn create_datetime_error(
+    kind: ErrorKind,
+    type_name: &str,
+    text: &str,
+) -> DataFusionError {
+    let reason =
+        if kind == DatetimeOverflow { "a field is out of range" } else { "invalid input syntax" };
+    wrap_error(kind, format!("{reason} for type {type_name}: {text:?}"))
 }
 
 fn parse_values(arguments: &Arguments, is_strict: bool) -> Result<ArrayRef> {
@@ -97,20 +108,28 @@ pub(crate) fn parse_days(text: &str) -> Result<i32> {
 
 /// Returns the date, the microseconds since its midnight, and the zone.
 fn split_timestamp_text(text: &str, default_zone: &TimeZone) -> Result<(NaiveDate, i64, TimeZone)> {
-    split_fields(text.trim(), default_zone).ok_or_else(|| create_input_error("timestamp", text))
+    split_fields(text.trim(), default_zone)
+        .map_err(|kind| create_datetime_error(kind, "timestamp", text))
 }
 
-fn split_fields(text: &str, default_zone: &TimeZone) -> Option<(NaiveDate, i64, TimeZone)> {
+fn split_fields(
+    text: &str,
+    default_zone: &TimeZone,
+) -> Result<(NaiveDate, i64, TimeZone), ErrorKind> {
     if text.eq_ignore_ascii_case("epoch") {
-        return Some((NaiveDate::default(), 0, TimeZone::UTC));
+        return Ok((NaiveDate::default(), 0, TimeZone::UTC));
     }
     let (date, rest) = text.split_once([' ', 'T', 't']).unwrap_or((text, ""));
+    let date = parse_date(date)?;
     let (time, zone) = split_time_and_zone(rest.trim_start(), default_zone)?;
-    Some((parse_date(date)?, time.unwrap_or(0), zone))
+    Ok((date, time.unwrap_or(0), zone))
 }
 
 /// Parses `[time [AM | PM]] [zone]`.
-fn split_time_and_zone(text: &str, default_zone: &TimeZone) -> Option<(Option<i64>, TimeZone)> {
+fn split_time_and_zone(
+    text: &str,
+    default_zone: &TimeZone,
+) -> Result<(Option<i64>, TimeZone), ErrorKind> {
     const HALF_DAY: i64 = MICROS_PER_DAY / 2;
     let time_length =
         text.find(|it: char| !matches!(it, '0'..='9' | ':' | '.')).unwrap_or(text.len());
@@ -121,7 +140,10 @@ fn split_time_and_zone(text: &str, default_zone: &TimeZone) -> Option<(Option<i6
     let word = &rest[..rest.len() - after_word.len()];
     let (time, zone) = match ["AM", "PM"].iter().position(|it| word.eq_ignore_ascii_case(it)) {
         Some(half) => {
-            let time = time.filter(|it| *it < HALF_DAY + MICROS_PER_HOUR)?;
+            let time = time.ok_or(InvalidDatetime)?;
+            if time >= HALF_DAY + MICROS_PER_HOUR {
+                return Err(DatetimeOverflow);
+            }
             (Some(time % HALF_DAY + half as i64 * HALF_DAY), after_word)
         }
         None => (time, rest),
@@ -129,10 +151,12 @@ fn split_time_and_zone(text: &str, default_zone: &TimeZone) -> Option<(Option<i6
     let zone = match zone.trim_start() {
         "" => *default_zone,
         "Z" | "z" => TimeZone::UTC,
-        offset if offset.starts_with(['+', '-']) => parse_iso_offset(offset)?,
-        name => parse_zone_argument(name, default_zone).ok()?,
+        offset if offset.starts_with(['+', '-']) => {
+            parse_iso_offset(offset).ok_or(InvalidDatetime)?
+        }
+        name => parse_zone_argument(name, default_zone).map_err(|_| InvalidDatetime)?,
     };
-    Some((time, zone))
+    Ok((time, zone))
 }
 
 pub(super) fn parse_iso_offset(text: &str) -> Option<TimeZone> {
@@ -146,32 +170,42 @@ pub(super) fn parse_iso_offset(text: &str) -> Option<TimeZone> {
 }
 
 /// The year comes first and has four digits or more: other orders are ambiguous.
-fn parse_date(text: &str) -> Option<NaiveDate> {
+fn parse_date(text: &str) -> Result<NaiveDate, ErrorKind> {
+    let (year, month, day) = split_date(text).ok_or(InvalidDatetime)?;
+    NaiveDate::from_ymd_opt(year, month, day).filter(|_| year > 0).ok_or(DatetimeOverflow)
+}
+
+fn split_date(text: &str) -> Option<(i32, u32, u32)> {
     let (year, month, day) = match text.split_once(['-', '/']) {
         Some((year, rest)) => rest.split_once(['-', '/']).map(|(month, day)| (year, month, day))?,
         None if text.len() == 8 => (text.get(..4)?, text.get(4..6)?, text.get(6..)?),
         None => return None,
     };
-    let year = year.parse().ok().filter(|number| year.len() >= 4 && *number > 0)?;
-    NaiveDate::from_ymd_opt(year, month.parse().ok()?, day.parse().ok()?)
+    Some((year.parse().ok().filter(|_| year.len() >= 4)?, month.parse().ok()?, day.parse().ok()?))
 }
 
 /// A zone is ignored, as in PostgreSQL. JDBC always sends one.
 pub(crate) fn parse_time_of_day(text: &str) -> Result<i64> {
-    let time = split_time_and_zone(text.trim(), &TimeZone::UTC).and_then(|(time, _)| time);
-    time.ok_or_else(|| create_input_error("time", text))
+    let time = split_time_and_zone(text.trim(), &TimeZone::UTC)
+        .and_then(|(time, _)| time.ok_or(InvalidDatetime));
+    time.map_err(|kind| create_datetime_error(kind, "time", text))
 }
 
-pub(super) fn parse_time(text: &str) -> Option<i64> {
+fn split_time(text: &str) -> Option<(u32, u32, f64)> {
     let (hour, rest) = text.split_once(':')?;
     let (minute, second) = rest.split_once(':').unwrap_or((rest, "0"));
-    let (hour, minute) =
-        (hour.parse::<u8>().ok()?, minute.parse::<u8>().ok().filter(|it| *it < 60)?);
-    let second = second.parse::<f64>().ok().filter(|second| *second <= 60.0)?;
+    Some((hour.parse().ok()?, minute.parse().ok()?, second.parse().ok()?))
+}
+
+pub(super) fn parse_time(text: &str) -> Result<i64, ErrorKind> {
+    let (hour, minute, second) = split_time(text).ok_or(InvalidDatetime)?;
+    if hour > 24 || minute >= 60 || second > 60.0 {
+        return Err(DatetimeOverflow);
+    }
     let micros = i64::from(hour) * MICROS_PER_HOUR
         + i64::from(minute) * MICROS_PER_MINUTE
         + (second * MICROS_PER_SECOND as f64).round_ties_even() as i64;
-    (micros <= MICROS_PER_DAY).then_some(micros)
+    (micros <= MICROS_PER_DAY).then_some(micros).ok_or(DatetimeOverflow)
 }
 
 /// Parses a one-dimensional array such as `{a,"b c",NULL}`.

@@ -9,7 +9,7 @@ use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    self, DataType, Expr, GroupByExpr, Ident, OrderByKind, Select, SelectItem, SetExpr,
+    self, DataType, Distinct, Expr, GroupByExpr, Ident, OrderByKind, Select, SelectItem, SetExpr,
     SetQuantifier, TableFactor, TimezoneInfo, TrimWhereField, VisitMut, VisitorMut,
 };
 
@@ -99,10 +99,35 @@ impl ColumnNamer {
         }
     }
 
+    /// Numbers each unqualified column that `*` could repeat and that is a sort key, in both clauses.
+    fn number_sorted_columns(&mut self, query: &mut ast::Query) {
+        let Some((select, keys)) = sort_keys::get_sorted_select(query) else { return };
+        if !sort_keys::has_wildcard(select) || matches!(select.distinct, Some(Distinct::On(_))) {
+            return;
+        }
+        for item in &mut select.projection {
+            let SelectItem::UnnamedExpr(Expr::Identifier(name)) = item else { continue };
+            let name = fold_identifier(name);
+            let is_key =
+                |key: &Expr| matches!(key, Expr::Identifier(it) if fold_identifier(it) == name);
+            if keys.iter().any(|key| is_key(&key.expr)) {
+                let alias = self.create_alias(name.clone());
+                set_alias(item, &alias);
+                for key in keys.iter_mut().filter(|key| is_key(&key.expr)) {
+                    key.expr = Expr::Identifier(Ident::with_quote('"', &alias));
+                }
+            }
+        }
+    }
+
     fn name_select(&mut self, select: &mut Select, sort_names: &HashSet<String>) {
         let group_names = match &select.group_by {
             GroupByExpr::Expressions(keys, _) => collect_bare_names(keys.iter()),
             GroupByExpr::All(_) => HashSet::new(),
+        };
+        let distinct_names = match &select.distinct {
+            Some(Distinct::On(keys)) => collect_bare_names(keys.iter()),
+            _ => HashSet::new(),
         };
         let has_wildcard = select.projection.iter().any(|item| get_item_name(item).is_none());
         let table_names = list_table_names(select);
@@ -118,8 +143,13 @@ impl ColumnNamer {
         {
             let Some(name) = get_item_name(item) else { continue };
             // Nothing but the client sees the other names of the outermost query.
-            let is_referable =
-                self.query_depth > 1 || sort_names.contains(&name) || group_names.contains(&name);
+            let is_referable = self.query_depth > 1
+                || sort_names.contains(&name)
+                || group_names.contains(&name)
+                || distinct_names.contains(&name)
+                    && is_derived
+                    && (!has_wildcard
+                        || matches!(item, SelectItem::UnnamedExpr(Expr::CompoundIdentifier(_))));
             let may_collide =
                 is_derived || has_wildcard && matches!(item, SelectItem::UnnamedExpr(_));
             if !used_names.insert(name.clone()) || may_collide && !is_referable {
@@ -138,6 +168,9 @@ impl VisitorMut for ColumnNamer {
     fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Infallible> {
         self.query_depth += 1;
         sort_keys::resolve_sort_keys(query);
+        if self.query_depth == 1 {
+            self.number_sorted_columns(query);
+        }
         let sort_names = match query.order_by.as_ref().map(|order_by| &order_by.kind) {
             Some(OrderByKind::Expressions(keys)) => {
                 collect_bare_names(keys.iter().map(|key| &key.expr))
@@ -208,7 +241,12 @@ pub(super) fn derive_name(expr: &Expr) -> Option<String> {
     let name = match expr {
         Expr::Identifier(name) => return Some(fold_identifier(name)),
         Expr::CompoundIdentifier(parts) => return parts.last().map(fold_identifier),
-        Expr::Function(call) if fold_object_name(&call.name) == [markers::QUALIFIED_COLUMN] => {
+        Expr::Function(call)
+            if matches!(
+                &*fold_object_name(&call.name).concat(),
+                markers::FIELD_OR_COLUMN | markers::QUALIFIED_COLUMN
+            ) =>
+        {
             return derive_name(list_plain_arguments(call)?.last()?);
         }
         Expr::Function(function) => return fold_object_name(&function.name).pop(),

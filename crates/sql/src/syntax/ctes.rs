@@ -17,6 +17,7 @@ use shoal_core::{Error, ErrorKind, Result};
 
 use super::grouping::get_expression;
 use super::joins::has_several_tables;
+use super::json_ctes::{mark_json_cte, may_have_jsonb};
 use super::normalize::select_all_from;
 use super::volatile::is_volatile_call;
 use super::{create_unsupported_error, fold_identifier, fold_object_name};
@@ -190,7 +191,8 @@ pub(crate) fn materialize_view_readers(query: &Query, sources: &TableSources) ->
     let view_names = views.map(|(name, _)| name.to_vec().join(".")).collect_vec();
     let mut tree = query.0.tree.clone();
     if !view_names.is_empty() {
-        let mut materializer = ReaderMaterializer { view_names };
+        let mut materializer =
+            ReaderMaterializer { view_names, may_have_jsonb: may_have_jsonb(&query.0.text) };
         let ControlFlow::Continue(()) = ast::VisitMut::visit(&mut tree, &mut materializer);
     }
     tree
@@ -203,6 +205,7 @@ fn is_volatile_view(view: &PinnedView) -> bool {
 
 struct ReaderMaterializer {
     view_names: Vec<String>,
+    may_have_jsonb: bool,
 }
 
 impl VisitorMut for ReaderMaterializer {
@@ -211,7 +214,11 @@ impl VisitorMut for ReaderMaterializer {
     fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Infallible> {
         for cte in query.with.iter_mut().flat_map(|with| &mut with.cte_tables) {
             if list_relations(&cte.query).iter().any(|name| self.view_names.contains(name)) {
-                cte.materialized = Some(CteAsMaterialized::Materialized);
+                let previous = cte.materialized.replace(CteAsMaterialized::Materialized);
+                // Parsing has marked the other materialised queries, and the recursive ones.
+                if self.may_have_jsonb && previous != cte.materialized && !is_recursive(cte) {
+                    mark_json_cte(cte);
+                }
             }
             if is_recursive(cte) {
                 inline_recursive_readers(cte);

@@ -88,7 +88,11 @@ impl Dialect for ShoalDialect {
     }
 
     fn prec_value(&self, precedence: Precedence) -> u8 {
-        BASE.prec_value(precedence)
+        match precedence {
+            // A subscript is any expression. The colon of a slice ends it, because it is no operator.
+            Precedence::Colon => BASE.prec_unknown(),
+            _ => BASE.prec_value(precedence),
+        }
     }
 
     fn is_delimited_identifier_start(&self, character: char) -> bool {

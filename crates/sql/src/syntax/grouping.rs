@@ -8,10 +8,10 @@ use datafusion::sql::sqlparser::ast::{
 use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result};
 
+use super::field_names::list_own_tables;
 use super::joins::has_merging_join;
 use super::normalize::{create_call, create_number};
 use super::rows::combine;
-use super::sort_keys::get_column_name;
 use super::{MAX_SQL_BYTES, fold_identifier, get_item_name};
 use crate::binder::markers;
 
@@ -36,7 +36,7 @@ pub(super) fn flatten_grouping(select: &mut Select) -> Result<()> {
     let mut items = items.into_iter().flat_map(flatten_lists).collect_vec();
     if has_grouping_sets(&items) {
         let mut keys = Keys {
-            has_merged_columns: select.from.iter().any(has_merging_join),
+            tables: list_unmerged_tables(select),
             projection: &mut select.projection,
             keys: Vec::new(),
         };
@@ -60,6 +60,12 @@ pub(super) fn flatten_grouping(select: &mut Select) -> Result<()> {
         *original = items;
     }
     Ok(())
+}
+
+/// Returns the names of the `FROM` items of `select`, or none if a join merges columns. Only the binder
+/// knows which table's column a merged column copies.
+pub(super) fn list_unmerged_tables(select: &mut Select) -> Vec<String> {
+    if select.from.iter().any(has_merging_join) { Vec::new() } else { list_own_tables(select) }
 }
 
 pub(super) fn has_grouping_sets(items: &[Expr]) -> bool {
@@ -92,7 +98,8 @@ enum Key {
 /// The distinct keys of one `GROUP BY`.
 struct Keys<'a> {
     projection: &'a mut [SelectItem],
-    has_merged_columns: bool,
+    /// The tables whose columns a name without a table may mean.
+    tables: Vec<String>,
     keys: Vec<Key>,
 }
 
@@ -159,14 +166,16 @@ impl Keys<'_> {
     }
 
     /// Returns whether the expressions are equal, or are one column with and without its table.
-    /// Only the binder knows which table's column a merged column copies.
     fn is_same(&self, left: &Expr, right: &Expr) -> bool {
         match (left, right) {
-            (Expr::Identifier(name), other) | (other, Expr::Identifier(name))
-                if !self.has_merged_columns =>
-            {
-                get_column_name(other)
-                    .is_some_and(|it| fold_identifier(it) == fold_identifier(name))
+            (Expr::Identifier(left), Expr::Identifier(right)) => {
+                fold_identifier(left) == fold_identifier(right)
+            }
+            (Expr::Identifier(name), Expr::CompoundIdentifier(parts))
+            | (Expr::CompoundIdentifier(parts), Expr::Identifier(name)) => {
+                matches!(&parts[..], [.., table, column]
+                    if fold_identifier(column) == fold_identifier(name)
+                        && self.tables.contains(&fold_identifier(table)))
             }
             _ => left == right,
         }

@@ -1,5 +1,7 @@
 //! Hands each join that merges columns to the binder.
 
+use std::collections::HashMap;
+use std::hash::BuildHasher;
 use std::mem;
 
 use datafusion::sql::sqlparser::ast::{
@@ -16,23 +18,38 @@ use crate::binder::markers;
 /// The parser has no `USING (k) AS x`, which is therefore parsed as `USING (k, <marker>.x)`.
 pub(super) const USING_ALIAS_MARKER: &str = "$alias";
 
-/// Rewrites `a JOIN b USING (k) JOIN c` to `(a JOIN b USING (k)) AS <marker> JOIN c`. The markers
-/// are numbered by `marker_count`, because they qualify the merged columns.
+/// Numbers the markers of joins, which qualify the merged columns. Equal joins at one depth share a
+/// number, so that a subquery that is a group key stays equal to its repetitions.
+#[derive(Default)]
+pub(super) struct JoinNumbers {
+    pub(super) query_depth: usize,
+    numbers_by_hash: HashMap<u64, usize>,
+}
+
+impl JoinNumbers {
+    fn assign_number(&mut self, join: &TableWithJoins) -> usize {
+        let hash = self.numbers_by_hash.hasher().hash_one((self.query_depth, join));
+        let next_number = self.numbers_by_hash.len() + 1;
+        *self.numbers_by_hash.entry(hash).or_insert(next_number)
+    }
+}
+
+/// Rewrites `a JOIN b USING (k) JOIN c` to `(a JOIN b USING (k)) AS <marker> JOIN c`.
 pub(super) fn mark_merging_joins(
     mut from: TableWithJoins,
-    marker_count: &mut usize,
+    numbers: &mut JoinNumbers,
 ) -> TableWithJoins {
     parenthesize_lateral_tables(&mut from);
     for join in mem::take(&mut from.joins) {
         let is_merging = merges_columns(&join);
         from.joins.push(join);
         if is_merging {
-            *marker_count += 1;
-            let alias = Some(create_alias(&format!("{}{marker_count}", markers::USING)));
             let table_with_joins = Box::new(TableWithJoins {
                 relation: from.relation,
                 joins: mem::take(&mut from.joins),
             });
+            let number = numbers.assign_number(&table_with_joins);
+            let alias = Some(create_alias(&format!("{}{number}", markers::USING)));
             from.relation = TableFactor::NestedJoin { table_with_joins, alias };
         }
     }

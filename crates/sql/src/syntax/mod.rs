@@ -26,8 +26,10 @@ mod long_chains;
 mod long_lists;
 mod macros;
 mod merged_scopes;
+mod name_counts;
 mod normalize;
 mod operand_names;
+mod outer_clauses;
 mod parser_steps;
 mod qualified_columns;
 mod relations;
@@ -46,6 +48,7 @@ mod untyped;
 mod views;
 mod volatile;
 mod whole_rows;
+mod wildcards;
 mod windows;
 
 use std::collections::HashMap;
@@ -176,6 +179,9 @@ fn normalize_query(
     size: &limits::TreeSize,
     dialect: Option<ForeignDialect>,
 ) -> Result<Query> {
+    if dialect.is_none() {
+        outer_clauses::merge_outer_clauses(&mut tree);
+    }
     let is_catalog_query = catalog_queries::is_catalog_query(&tree);
     if is_catalog_query {
         catalog_queries::adapt_fixed_text(&mut tree)?;
@@ -183,10 +189,7 @@ fn normalize_query(
     let (mut tables, mut column_names) = (Vec::new(), HashMap::new());
     if !is_catalog_query {
         check_calls(&tree)?;
-        // The binder of another dialect ignores the case of the fields in a dotted name.
-        if dialect.is_none() {
-            field_names::parenthesize_struct_columns(&mut tree);
-        }
+        field_names::parenthesize_struct_columns(&mut tree, dialect);
         let mut volatile_call_count = 0;
         volatile::number_calls(&mut tree, &mut volatile_call_count);
         scope::rewrite_selects(&mut tree, |select, order_by| {
@@ -210,10 +213,18 @@ fn normalize_query(
             Ok(())
         })?;
         normalize::normalize_tree(&mut tree)?;
-        if text.to_ascii_lowercase().contains("jsonb") {
+        if json_ctes::may_have_jsonb(text) {
             json_ctes::mark_json_ctes(&mut tree);
         }
+        scope::rewrite_selects(&mut tree, |select, _| {
+            wildcards::match_wildcard_qualifiers(select);
+            Ok(())
+        })?;
         ambiguous_names::mark_ambiguous_names(&mut tree);
+        // Spark looks for a column in each enclosing table of that name.
+        if dialect.is_none() {
+            ambiguous_names::mark_shadowing_tables(&mut tree);
+        }
         lateral_scopes::isolate_lateral_scopes(&mut tree);
     }
     for clause in tables.iter_mut().filter_map(|table| table.version.as_mut()) {

@@ -16,7 +16,7 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::parser::Parser;
 use shoal_core::{Error, Result};
 
-use super::joins::{mark_merging_joins, mark_unqualified_names};
+use super::joins::{JoinNumbers, mark_merging_joins, mark_unqualified_names};
 use super::long_lists::get_packed_list;
 use super::macros::expand_macro;
 use super::operand_names::mark_unnested_arrays;
@@ -64,14 +64,20 @@ pub(super) fn normalize_definition(body: &mut Expr) -> Result<()> {
 #[derive(Default)]
 struct Normalizer {
     is_in_definition: bool,
-    merging_join_count: usize,
+    join_numbers: JoinNumbers,
     row_source_count: usize,
 }
 
 impl VisitorMut for Normalizer {
     type Break = Error;
 
+    fn pre_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<Error> {
+        self.join_numbers.query_depth += 1;
+        ControlFlow::Continue(())
+    }
+
     fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
+        self.join_numbers.query_depth -= 1;
         if let SetExpr::Select(select) = &mut *query.body {
             merged_scopes::add_sort_scopes(select, &mut query.order_by);
             sort_keys::mark_ambiguous_keys(select, &mut query.order_by);
@@ -105,7 +111,7 @@ impl VisitorMut for Normalizer {
                 *expr = create_call(markers::BIND, [take_expr(expr)]);
             }
         }
-        let mark = |from| mark_merging_joins(from, &mut self.merging_join_count);
+        let mark = |from| mark_merging_joins(from, &mut self.join_numbers);
         select.from = mem::take(&mut select.from).into_iter().map(mark).collect();
         mark_unqualified_names(select);
         mark_whole_rows(select, &mut self.row_source_count);
@@ -132,7 +138,7 @@ impl VisitorMut for Normalizer {
     fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
         mark_unnested_arrays(factor);
         if let TableFactor::NestedJoin { table_with_joins: from, .. } = factor {
-            **from = mark_merging_joins((**from).clone(), &mut self.merging_join_count);
+            **from = mark_merging_joins((**from).clone(), &mut self.join_numbers);
         }
         ControlFlow::Continue(())
     }

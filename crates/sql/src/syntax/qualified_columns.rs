@@ -44,6 +44,8 @@ struct Item {
 
 impl ColumnMarker {
     fn mark_column(&mut self, expr: &mut Expr, [namespace, table, column]: [String; 3]) {
+        let own_item_count =
+            self.scopes.last().into_iter().flatten().filter(|it| it.name == table).count();
         let items = self.scopes.iter_mut().rev().flatten();
         let mut items: Vec<_> =
             items.filter(|it| it.name == table || it.name == namespace).collect();
@@ -54,7 +56,7 @@ impl ColumnMarker {
         let path = [namespace, table];
         let index = items.iter().position(|item| item.path.ends_with(&path));
         let index = index.or_else(|| items.iter().position(|item| item.path.len() == 1));
-        let Some(index @ 1..) = index else { return };
+        let Some(index) = index.filter(|it| *it >= own_item_count.max(1)) else { return };
         // `search_path` decides whether a table without a namespace is the same one.
         let has_bare_table = items[..index].iter().any(|item| item.path.len() == 1);
         let source = items[index].source.get_or_insert_with(|| {
@@ -62,7 +64,7 @@ impl ColumnMarker {
             format!("{}table#{}", markers::ROW_SOURCE, self.source_count)
         });
         let namespace = if has_bare_table { &path[0] } else { "" };
-        let arguments = [source, namespace, &column].map(create_string);
+        let arguments = [source, namespace, &path[1], &column].map(create_string);
         *expr =
             create_call(markers::QUALIFIED_COLUMN, arguments.into_iter().chain([take_expr(expr)]));
     }

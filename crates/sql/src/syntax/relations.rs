@@ -14,9 +14,10 @@ use shoal_core::{Error, ErrorKind, Result};
 use super::commands::create_read_only_error;
 use super::ctes::CteScopes;
 use super::macros::list_result_columns;
+use super::name_counts::count_bare_names;
 use super::normalize::{create_call, create_number, take_expr};
 use super::sampling::rewrite_sample;
-use super::sort_keys::{get_column_name, has_wildcard};
+use super::sort_keys::has_wildcard;
 use super::volatile::is_volatile_call;
 use super::whole_rows::hide_column;
 use super::{
@@ -33,15 +34,18 @@ pub(super) fn collect_tables(tree: &mut ast::Query) -> Result<Vec<TableMention>>
     let mut collector =
         TableCollector { total_name_counts: count_bare_names(tree), ..TableCollector::default() };
     let _: ControlFlow<()> = visit_expressions(tree, |expr| {
-        collector.column_names.extend(get_column_name(expr).map(fold_identifier));
+        if let Expr::CompoundIdentifier(parts) = expr {
+            collector.column_names.extend(parts.last().map(fold_identifier));
+        }
         ControlFlow::Continue(())
     });
+    collector.column_names.extend(collector.total_name_counts.keys().cloned());
     VisitMut::visit(tree, &mut collector).break_value().map_or(Ok(collector.tables), Err)
 }
 
 #[derive(Default)]
 struct TableCollector {
-    /// The last part of each name in the expressions of the statement.
+    /// The last part of each name in the statement that may mean an input column.
     column_names: HashSet<String>,
     /// For each enclosing `SELECT`, the aliases of functions that are also a copy of their column.
     copied_columns: Vec<Vec<Ident>>,
@@ -50,21 +54,12 @@ struct TableCollector {
     name_counts: Vec<Option<HashMap<String, usize>>>,
     /// The same for the whole statement.
     total_name_counts: HashMap<String, usize>,
+    /// Whether the next query is the operand of `EXISTS`, whose columns nothing reads.
+    is_at_exists: bool,
     ctes: CteScopes,
     tables: Vec<TableMention>,
     /// One for each enclosing `SELECT`, so that the repetitions of a subquery stay equal.
     unnamed_table_counts: Vec<usize>,
-}
-
-fn count_bare_names(root: &impl Visit) -> HashMap<String, usize> {
-    let mut counts = HashMap::new();
-    let _: ControlFlow<()> = visit_expressions(root, |expr| {
-        if let Expr::Identifier(name) = expr {
-            *counts.entry(fold_identifier(name)).or_default() += 1;
-        }
-        ControlFlow::Continue(())
-    });
-    counts
 }
 
 impl TableCollector {
@@ -176,7 +171,8 @@ impl VisitorMut for TableCollector {
         if !query.locks.is_empty() {
             return ControlFlow::Break(create_read_only_error("SELECT with a row lock"));
         }
-        let is_closed = query.body.as_select().is_some_and(|select| !has_wildcard(select));
+        let is_closed = mem::take(&mut self.is_at_exists)
+            || query.body.as_select().is_some_and(|select| !has_wildcard(select));
         self.name_counts.push(is_closed.then(|| count_bare_names(query)));
         break_on_error(self.ctes.enter_query(query))
     }
@@ -201,6 +197,11 @@ impl VisitorMut for TableCollector {
             let relation = fold_identifier(&alias);
             select.projection.iter_mut().for_each(|it| hide_column(it, &relation, alias.clone()));
         }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        self.is_at_exists = matches!(expr, Expr::Exists { .. });
         ControlFlow::Continue(())
     }
 

@@ -8,20 +8,20 @@ use std::convert::Infallible;
 
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, Distinct, Expr, Function, Ident, OrderByExpr, Select, SelectItem,
-    SetExpr, TableFactor, WindowSpec, WindowType,
+    SelectItemQualifiedWildcardKind, SetExpr, TableFactor, WindowSpec, WindowType,
 };
 
-use super::fold_identifier;
 use super::grouping::find_select_item;
 use super::normalize::{
-    create_call, create_function, create_marked_query, create_number, list_plain_arguments,
-    select_all_from,
+    create_call, create_function, create_marked_query, create_number, create_string,
+    list_plain_arguments, select_all_from,
 };
 use super::operand_names::{is_set_returning, returns_sets};
 use super::relations::create_alias;
 use super::rows::combine;
 use super::scope::visit_own_expressions;
 use super::sort_keys::{collect_names, get_sorted_select};
+use super::{fold_identifier, fold_object_name};
 use crate::binder::markers;
 
 /// Rewrites the keys of `query`. `finish` receives the query that has the original `SELECT`.
@@ -55,7 +55,7 @@ pub(super) fn project_keys(query: &mut ast::Query, finish: impl FnOnce(&mut ast:
         {
             continue;
         }
-        let expr = item.unwrap_or(key).clone();
+        let expr = resolve_key(&select.projection, key);
         let index = hidden_items.iter().position(|it| *it == expr).unwrap_or_else(|| {
             hidden_items.push(expr);
             hidden_items.len() - 1
@@ -88,6 +88,26 @@ pub(super) fn project_keys(query: &mut ast::Query, finish: impl FnOnce(&mut ast:
         finish(query);
     }
     *query = create_marked_query(markers::REMOVE_HIDDEN, query.clone());
+}
+
+/// Returns what `key` means, as an expression of input columns. A name means the output column first,
+/// which may be one that `table.*` selects.
+fn resolve_key(items: &[SelectItem], key: &Expr) -> Expr {
+    let tables = items.iter().filter_map(|item| match item {
+        SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), _) => {
+            fold_object_name(table).pop().map(create_string)
+        }
+        _ => None,
+    });
+    let tables: Vec<_> = tables.collect();
+    match (find_select_item(items, key), key) {
+        (Some((_, item)), _) => item.clone(),
+        (None, Expr::Identifier(name)) if !tables.is_empty() => {
+            let arguments = [create_string(fold_identifier(name)), key.clone()];
+            create_call(markers::WILDCARD_COLUMN, arguments.into_iter().chain(tables))
+        }
+        _ => key.clone(),
+    }
 }
 
 /// Returns the arguments, as a row, of each set-returning call that has another one among its operands.
@@ -128,8 +148,7 @@ fn reads_alias(key: &Expr, items: &[SelectItem]) -> bool {
 /// If a query is sorted and no key returns sets, PostgreSQL applies `DISTINCT ON` before it expands the
 /// sets. This does so with `QUALIFY`, and returns whether the query is such a one.
 fn filter_first_rows(select: &mut Select, keys: &[Expr], sort_keys: &[OrderByExpr]) -> bool {
-    let resolve =
-        |key: &Expr| find_select_item(&select.projection, key).map_or(key, |it| it.1).clone();
+    let resolve = |key: &Expr| resolve_key(&select.projection, key);
     let mut window = WindowSpec {
         window_name: None,
         partition_by: keys.iter().map(resolve).collect(),

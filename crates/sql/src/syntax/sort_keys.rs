@@ -18,8 +18,8 @@ use datafusion::sql::sqlparser::ast::{
 use itertools::Itertools;
 
 use super::column_names::derive_name;
-use super::grouping::{find_select_item, get_expression, list_keys};
-use super::joins::has_merging_join;
+use super::grouping::{find_select_item, get_expression, list_keys, list_unmerged_tables};
+use super::joins::{has_merging_join, has_several_tables};
 use super::macros::get_function_name;
 use super::normalize::{
     QUERY_TEMPLATE, create_call, create_marked_query, create_string, take_expr,
@@ -143,6 +143,12 @@ pub(super) fn mark_own_column(expr: &mut Expr) {
 /// Puts the keys of `DISTINCT ON` in the order in which `ORDER BY` lists them, and appends to that
 /// clause those that it lacks. DataFusion requires one list to start the other.
 pub(super) fn align_distinct_keys(select: &mut Select, order_by: &mut Option<OrderBy>) {
+    if !matches!(select.distinct, Some(Distinct::On(_))) {
+        return;
+    }
+    // Beside `t.*`, a name without a table may be an output column, which hides those of other tables.
+    let may_hide_columns = has_wildcard(select) && has_several_tables(select);
+    let tables = if may_hide_columns { Vec::new() } else { list_unmerged_tables(select) };
     let (Some(Distinct::On(keys)), Some(OrderBy { kind: OrderByKind::Expressions(sort_keys), .. })) =
         (&mut select.distinct, order_by)
     else {
@@ -151,9 +157,8 @@ pub(super) fn align_distinct_keys(select: &mut Select, order_by: &mut Option<Ord
     keys.iter_mut()
         .chain(sort_keys.iter_mut().map(|key| &mut key.expr))
         .for_each(remove_parentheses);
-    let has_merged_columns = select.from.iter().any(has_merging_join);
-    remove_repeated_keys(keys, |key| key, &select.projection, has_merged_columns);
-    remove_repeated_keys(sort_keys, |key| &key.expr, &select.projection, has_merged_columns);
+    remove_repeated_keys(keys, |key| key, &select.projection, &tables);
+    remove_repeated_keys(sort_keys, |key| &key.expr, &select.projection, &tables);
     let resolve = |key: &Expr| {
         fold_spelling(find_select_item(&select.projection, key).map_or(key, |it| it.1).clone())
     };
@@ -177,12 +182,12 @@ pub(super) fn align_distinct_keys(select: &mut Select, order_by: &mut Option<Ord
 }
 
 /// Removes each of `keys` that means the same as an earlier one. A name without a table means the
-/// column of that name in any table, unless it may be a merged column.
+/// column of that name in any of `tables`.
 fn remove_repeated_keys<T>(
     keys: &mut Vec<T>,
     get_expr: impl Fn(&T) -> &Expr,
     items: &[SelectItem],
-    has_merged_columns: bool,
+    tables: &[String],
 ) {
     let mut qualifiers_by_form = HashMap::<_, Vec<Vec<_>>>::new();
     keys.retain(|key| {
@@ -198,9 +203,11 @@ fn remove_repeated_keys<T>(
             }
             ControlFlow::Continue(())
         });
-        let is_same_column = |(left, right): (&Vec<String>, &Vec<String>)| {
-            left == right || !has_merged_columns && (left.is_empty() || right.is_empty())
-        };
+        let is_same_column =
+            |(left, right): (&Vec<String>, &Vec<String>)| match (&left[..], &right[..]) {
+                ([], [.., table, _]) | ([.., table, _], []) => tables.contains(table),
+                _ => left == right,
+            };
         let earlier_keys = qualifiers_by_form.entry(fold_spelling(expr.clone())).or_default();
         let is_new = !earlier_keys.iter().any(|it| zip(it, &qualifiers).all(is_same_column));
         earlier_keys.extend(is_new.then_some(qualifiers));

@@ -42,11 +42,14 @@ pub(super) fn convert_wildcard_arguments(expr: &mut Expr) {
 /// `source_count` numbers the items whose rows a lateral function reads.
 pub(super) fn mark_whole_rows(select: &mut Select, source_count: &mut usize) {
     let items = list_from_items(select);
-    let items: Vec<_> = items.into_iter().map(|item| (item.name, item.may_be_padded)).collect();
-    let find_item = |name: &str| items.iter().find(|(other, _)| other == name);
+    let items = items.into_iter().map(|it| (it.name, it.may_be_padded, get_scalar_name(it.factor)));
+    let items: Vec<_> = items.collect();
+    let find_item = |name: &str| items.iter().find(|(other, ..)| other == name);
     let create_row = |name: &str, column: Option<Expr>| {
         let may_be_padded = Expr::value(Value::Boolean(find_item(name).is_some_and(|it| it.1)));
-        create_call(markers::ROW, [create_string(name), may_be_padded].into_iter().chain(column))
+        let scalar_name = find_item(name).and_then(|it| it.2.as_deref()).unwrap_or_default();
+        let arguments = [create_string(name), may_be_padded, create_string(scalar_name)];
+        create_call(markers::ROW, arguments.into_iter().chain(column))
     };
     let mark_name = |name: String, expr: &mut Expr| {
         if matches!(expr, Expr::Identifier(_)) && find_item(&name).is_some() {
@@ -100,6 +103,22 @@ pub(super) fn mark_whole_rows(select: &mut Select, source_count: &mut usize) {
             mark_row_source(item.factor, source);
         }
     }
+}
+
+/// Returns the name of the column of `factor`, if that calls a function which may return scalars.
+fn get_scalar_name(factor: &TableFactor) -> Option<String> {
+    let (TableFactor::Table { alias: Some(alias), args: Some(_), .. }
+    | TableFactor::Function { alias: Some(alias), .. }
+    | TableFactor::UNNEST { alias: Some(alias), .. }) = factor
+    else {
+        return None;
+    };
+    match &alias.columns[..] {
+        [column] if column.name.value == markers::UNNAMED_COLUMN => Some(&alias.name),
+        [column] => Some(&column.name),
+        _ => None,
+    }
+    .map(fold_identifier)
 }
 
 pub(super) fn list_from_items(select: &mut Select) -> Vec<FromItem<'_>> {

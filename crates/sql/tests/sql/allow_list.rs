@@ -28,8 +28,9 @@ fn collect_calls(directory: &str) -> HashSet<(String, usize)> {
     for path in paths.filter(|path| path.extension().is_some_and(|it| it == "slt")) {
         for record in fs::read_to_string(path).unwrap().split("\nquery ").skip(1) {
             let sql = record.split("\n----").next().unwrap();
-            // This tokenizer refuses some of Shoal's escape strings. Such a record tests no call.
-            let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize().unwrap_or_default();
+            // This tokenizer refuses the bytes above 0x7F in an escape string, which Shoal accepts.
+            let sql = sql.replace('\\', "");
+            let tokens = Tokenizer::new(&PostgreSqlDialect {}, &sql).tokenize().unwrap();
             calls.extend((0..tokens.len()).filter_map(|start| parse_call(&tokens[start..])));
         }
     }

@@ -145,7 +145,7 @@ async fn values_that_cannot_be_exact_are_refused() {
         ),
         (format!("SELECT x * x FROM (VALUES ({large})) t(x)"), ErrorKind::NumericOverflow),
         ("SELECT to_char(now(), 'RM')".to_owned(), ErrorKind::Unsupported),
-        ("SELECT DATE '01/02/2024'".to_owned(), ErrorKind::InvalidText),
+        ("SELECT DATE '01/02/2024'".to_owned(), ErrorKind::InvalidDatetime),
         ("SELECT \"pg.extract\"(1, 2)".to_owned(), ErrorKind::UndefinedFunction),
     ] {
         assert_eq!(

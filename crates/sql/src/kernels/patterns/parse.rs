@@ -16,7 +16,7 @@ use crate::kernels::Arguments;
 use crate::kernels::calendar::{self, MICROS_PER_SECOND};
 use crate::kernels::datetime::parse_zone;
 use crate::kernels::numeric::divide_rounding;
-use crate::kernels::text::parse_iso_offset;
+use crate::kernels::text::{create_datetime_error, parse_iso_offset};
 use crate::session::TimeZone;
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -116,7 +116,9 @@ impl FieldReader<'_> {
         if is_strict && !self.rest.is_empty() {
             return Err(self.create_error(&format!("{:?} is left over", self.rest)));
         }
-        self.combine_fields().ok_or_else(|| self.create_error("a field is out of range"))
+        let create_error =
+            || create_datetime_error(ErrorKind::DatetimeOverflow, "timestamp", self.text);
+        self.combine_fields().ok_or_else(create_error)
     }
 
     fn read_field(&mut self, keyword: &Keyword, is_fixed_width: bool) -> Result<()> {
@@ -265,7 +267,7 @@ impl FieldReader<'_> {
 
     fn create_error(&self, reason: &str) -> DataFusionError {
         wrap_error(
-            ErrorKind::InvalidText,
+            ErrorKind::InvalidDatetime,
             format!("{:?} does not match the pattern: {reason}", self.text),
         )
     }

@@ -1,5 +1,6 @@
 //! Regular expressions with PostgreSQL's syntax and its rule that the longest match wins.
 
+mod cache;
 mod groups;
 pub(crate) mod java;
 mod syntax;
@@ -18,6 +19,7 @@ use regex_automata::{Anchored, Input, MatchKind, Span};
 use regex_syntax::hir::Hir;
 use shoal_core::ErrorKind;
 
+use self::cache::compile_column_pattern;
 use self::groups::Node;
 use self::syntax::{
     create_pattern_error, create_syntax_error, reserve_tree_memory, translate_pattern,
@@ -204,7 +206,7 @@ pub(crate) fn is_simple(pattern: &str) -> bool {
             .is_none_or(|tree| count_positions(&tree) <= MAX_SIMPLE_POSITION_COUNT)
 }
 
-/// Compiles each distinct pattern once, and holds one at a time.
+/// Tests the rows of one distinct pattern at a time.
 fn test_rows(arguments: &Arguments) -> Result<ArrayRef> {
     let [texts, patterns] = arguments.get_text_columns()?;
     let is_constant = matches!(arguments.values[1], ColumnarValue::Scalar(_));
@@ -219,7 +221,7 @@ fn test_rows(arguments: &Arguments) -> Result<ArrayRef> {
     {
         check_cancellation()?;
         let pattern = patterns.value(rows[0]);
-        let compile = if is_constant { compile_large_pattern } else { compile_test };
+        let compile = if is_constant { compile_large_pattern } else { compile_column_pattern };
         let (regex, position_count) = compile(pattern)?;
         let tester = Tester::new(pattern, position_count);
         for &row in rows {
