@@ -50,7 +50,9 @@ def save_result(node: dict, sql: str = "SELECT 1", **fields) -> str:
 
 
 def list_objects(nodes: LocalNodes, query_id: str) -> list[Path]:
-    return list(nodes.directory.glob(f"ledger/results/*/{query_id}.*"))
+    """Leave out `<key>#<n>`, the temporary file of a write in progress, such as a hedge."""
+    paths = nodes.directory.glob(f"ledger/results/*/{query_id}.*")
+    return [path for path in paths if "#" not in path.name]
 
 
 def age_records(paths, seconds: int) -> None:
@@ -152,10 +154,11 @@ def test_new_node_deletes_expired_results_and_interrupted_writes(nodes):
     stop_nodes(nodes)
     (manifest,) = list_objects(nodes, query_id)
     shutil.copy(manifest, f"{manifest}#1")
-    age_records(list_objects(nodes, query_id), 2 * DAY_SECONDS)
+    paths = [manifest, Path(f"{manifest}#1")]
+    age_records(paths, 2 * DAY_SECONDS)
 
     nodes.start_node()
-    wait_until(lambda: not list_objects(nodes, query_id))
+    wait_until(lambda: not any(path.exists() for path in paths))
 
 
 def test_reused_key_starts_a_query_with_a_new_id_and_new_rows(nodes):
