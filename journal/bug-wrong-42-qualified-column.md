@@ -7,6 +7,6 @@
 **Fix.** `syntax/qualified_columns.rs` finds the table that the name means, and the binder refers to its column directly. An inner table without a
 namespace keeps the name if `search_path` finds it in that namespace. `a.t.*` as a value beside `b.t` had the columns of both, and is now refused as ambiguous.
 
-**Still open.** In `FROM trips JOIN archive.trips`, `archive.trips.city` means the first table.
+In `FROM trips JOIN archive.trips`, the columns of both meant the first table. That table now gets a placeholder for its namespace.
 
 **Test.** `tests/sql/scopes.slt`, `python/tests/test_namespaces.py` and `python/tests/test_relational_rewrites.py`. **Cost.** None.

@@ -8,38 +8,16 @@ from local_nodes import LocalNodes, run_query
 @pytest.fixture(scope="module")
 def node(binary_directory, tmp_path_factory):
     with LocalNodes(binary_directory, tmp_path_factory.mktemp("cluster")) as nodes:
-        nodes.write_table(
-            "public.trips",
-            {
-                "city": ["Oslo", "Rome"],
-                "stops": [[{"city": "Lyon"}], []],
-                "dock": [{"ids": [1]}] * 2,
-            },
-        )
-        nodes.write_table("archive.trips", {"city": ["Oslo", "Bonn"]})
+        trips = {"city": ["Oslo", "Rome"], "stops": [[{"city": "Lyon"}], []]}
+        nodes.write_table("public.trips", trips)
         yield nodes.start_node()
 
 
-@pytest.mark.xfail(strict=True, raises=(AssertionError, psycopg.Error), reason="WRONG-42, 47, 51")
-@pytest.mark.parametrize(
-    ("sql", "expected_rows"),
-    [
-        (
-            "SELECT public.trips.city FROM trips"
-            " JOIN archive.trips ON public.trips.city = archive.trips.city",
-            [("Oslo",)],
-        ),
-        (
-            "SELECT city FROM trips WHERE EXISTS"
-            " (SELECT FROM unnest(stops) stops WHERE city = 'Lyon' AND stops IS NOT NULL)",
-            [("Oslo",)],
-        ),
-        ("SELECT t.dock.ids[1] FROM trips t, (SELECT ARRAY[2] AS ids) dock", [(1,), (1,)]),
-    ],
-    ids=["search_path", "alias_and_column", "subscripted_field"],
-)
-def test_rows_equal_those_of_postgres(node, sql, expected_rows):
-    assert run_query(node, sql) == expected_rows
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-47: the structs stay whole")
+def test_column_with_the_alias_of_unnest_does_not_hide_its_fields(node):
+    sql = """SELECT city FROM trips WHERE EXISTS
+             (SELECT FROM unnest(stops) stops WHERE city = 'Lyon' AND stops IS NOT NULL)"""
+    assert run_query(node, sql) == [("Oslo",)]
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="WRONG-48: it is answered")

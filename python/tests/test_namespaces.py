@@ -36,8 +36,18 @@ def node(binary_directory, tmp_path_factory):
             " (SELECT FROM public.trips, archive.trips WHERE archive.trips.city = 'Bonn')",
             ["Bonn", "Oslo"],
         ),
+        (
+            "SELECT public.trips.* FROM trips"
+            " JOIN archive.trips ON public.trips.city = archive.trips.city",
+            ["Oslo"],
+        ),
+        (
+            "SELECT archive.trips.city FROM trips, archive.trips WHERE public.trips.city = 'Rome'"
+            " AND EXISTS (SELECT WHERE public.trips.city > archive.trips.city)",
+            ["Bonn", "Oslo"],
+        ),
     ],
-    ids=["outer", "inner", "joined", "joined_in_subquery"],
+    ids=["outer", "inner", "joined", "joined_in_subquery", "joined_bare", "joined_bare_and_outer"],
 )
 def test_column_belongs_to_the_table_of_its_namespace(node, sql, expected_cities):
     with connect_postgres(node) as connection:

@@ -79,6 +79,11 @@ def node(binary_directory, tmp_path_factory):
             " GROUP BY t.destination.city, 2, 3",
             [("Bern", 1, "Graz")],
         ),
+        (
+            "SELECT t.dock.ids[1], dock.ids[1] FROM (SELECT d AS dock"
+            " FROM (SELECT ARRAY[1] AS ids) d) t, (SELECT ARRAY[2] AS ids) dock",
+            [(1, 2)],
+        ),
     ],
     ids=[
         "rollup",
@@ -93,6 +98,7 @@ def node(binary_directory, tmp_path_factory):
         "grouped_alias",
         "wildcard_in_exists",
         "joined_item_of_that_name",
+        "subscript_of_that_name",
     ],
 )
 def test_name_means_the_field(node, sql, expected_rows):

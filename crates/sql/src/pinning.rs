@@ -69,7 +69,7 @@ impl Pinner<'_> {
         )
         .await?
         {
-            if reference.schema().is_none() {
+            if query.0.tables.iter().any(|it| it.reference == reference && it.namespace.is_none()) {
                 sources.namespaces.insert(name.name.clone(), name.namespace.clone());
             }
             match relation {

@@ -135,6 +135,28 @@ impl VisitorMut for FieldRewriter {
         ControlFlow::Continue(())
     }
 
+    /// In `t.r.a[1]`, the parser makes only `t` the root. If `r` is also a table, the root becomes
+    /// `(t.r.a)`, which is resolved as any other name.
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
+        if let Expr::CompoundFieldAccess { root, access_chain } = expr
+            && let Expr::Identifier(first) = &**root
+        {
+            let names = access_chain.iter().map_while(|access| match access {
+                AccessExpr::Dot(Expr::Identifier(name)) => Some(name),
+                _ => None,
+            });
+            let parts: Vec<_> = [first].into_iter().chain(names).cloned().collect();
+            if let [_, middle @ .., _] = &parts[..]
+                && middle.iter().any(|it| self.is_table(it))
+                && access_chain.len() >= parts.len()
+            {
+                access_chain.drain(..parts.len() - 1);
+                **root = Expr::Nested(Box::new(Expr::CompoundIdentifier(parts)));
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
         // In `t.r.a`, `r` may be a column of `t`, although another item has that name.
         let field_path = match expr {

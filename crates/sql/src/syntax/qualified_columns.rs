@@ -1,4 +1,4 @@
-//! `namespace.table.column` in a subquery that has another `FROM` item called `table`.
+//! `namespace.table.column` in a query that has another `FROM` item called `table`.
 //!
 //! DataFusion matches such a name with any item that has no namespace. In PostgreSQL it means only
 //! that table, without an alias.
@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    self, Expr, Select, SetExpr, TableFactor, VisitMut, VisitorMut,
+    self, Expr, Ident, ObjectNamePart, Select, SetExpr, TableFactor, VisitMut, VisitorMut,
 };
 
 use super::normalize::{create_call, create_string, take_expr};
@@ -15,6 +15,9 @@ use super::relations::get_alias;
 use super::whole_rows::{list_from_items, mark_row_source};
 use super::{fold_identifier, fold_object_name};
 use crate::binder::markers;
+
+/// Stands for the namespace of a table that is named without one, beside a namesake that has one.
+pub(super) const SEARCH_PATH_MARKER: &str = "$search_path";
 
 /// Wraps each such name in a [`markers::QUALIFIED_COLUMN`]. `tree` must have its tables as written.
 pub(super) fn mark_qualified_columns(tree: &mut ast::Query) {
@@ -38,6 +41,8 @@ struct Item {
     name: String,
     /// The parts of the name of a table without an alias. Empty for any other item.
     path: Vec<String>,
+    /// Whether the table's name has been given [`SEARCH_PATH_MARKER`], which `path` omits.
+    has_marker: bool,
     /// The alias of its [`markers::ROW_SOURCE`], once a marked name reads it.
     source: Option<String>,
 }
@@ -56,7 +61,17 @@ impl ColumnMarker {
         let path = [namespace, table];
         let index = items.iter().position(|item| item.path.ends_with(&path));
         let index = index.or_else(|| items.iter().position(|item| item.path.len() == 1));
-        let Some(index) = index.filter(|it| *it >= own_item_count.max(1)) else { return };
+        let Some(index) = index else { return };
+        let is_outer = index >= own_item_count.max(1);
+        let candidates = &items[if is_outer { 0 } else { index }..=index];
+        if candidates.iter().find(|item| item.path.len() == 1).is_some_and(|item| item.has_marker)
+            && let Expr::CompoundIdentifier(parts) = expr
+        {
+            parts[0] = Ident::with_quote('"', SEARCH_PATH_MARKER);
+        }
+        if !is_outer {
+            return;
+        }
         // `search_path` decides whether a table without a namespace is the same one.
         let has_bare_table = items[..index].iter().any(|item| item.path.len() == 1);
         let source = items[index].source.get_or_insert_with(|| {
@@ -87,7 +102,23 @@ impl ColumnMarker {
         if path.len() == 1 && self.queries.iter().any(|query| query.cte_names.contains(&name)) {
             path.clear();
         }
-        Item { name, path, source: None }
+        Item { name, path, has_marker: false, source: None }
+    }
+}
+
+/// Gives [`SEARCH_PATH_MARKER`] to each table of `select` that would match the columns of another.
+fn mark_bare_namesakes(select: &mut Select, items: &mut [Item]) {
+    let qualified_items = items.iter().filter(|item| item.path.len() > 1);
+    let qualified_names: Vec<_> = qualified_items.map(|item| item.name.clone()).collect();
+    for (from_item, item) in list_from_items(select).into_iter().zip(items) {
+        if let TableFactor::Table { name, args: None, .. } = from_item.factor
+            && item.path.len() == 1
+            && qualified_names.contains(&item.name)
+        {
+            name.0
+                .insert(0, ObjectNamePart::Identifier(Ident::with_quote('"', SEARCH_PATH_MARKER)));
+            item.has_marker = true;
+        }
     }
 }
 
@@ -113,7 +144,8 @@ impl VisitorMut for ColumnMarker {
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Infallible> {
         let items = list_from_items(select).into_iter();
-        let items = items.map(|item| self.describe_item(item.name, item.factor)).collect();
+        let mut items: Vec<_> = items.map(|it| self.describe_item(it.name, it.factor)).collect();
+        mark_bare_namesakes(select, &mut items);
         self.scopes.push(items);
         ControlFlow::Continue(())
     }

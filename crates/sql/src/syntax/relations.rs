@@ -16,6 +16,7 @@ use super::ctes::CteScopes;
 use super::macros::list_result_columns;
 use super::name_counts::count_bare_names;
 use super::normalize::{create_call, create_number, take_expr};
+use super::qualified_columns::SEARCH_PATH_MARKER;
 use super::sampling::rewrite_sample;
 use super::sort_keys::has_wildcard;
 use super::volatile::is_volatile_call;
@@ -104,7 +105,9 @@ impl TableCollector {
                 }
                 *args = None;
                 let mut mention = parse_table_name(name)?;
-                if let (None, Some(cte)) = (&mention.namespace, self.ctes.find_cte(&mention.name)) {
+                if let (None, Some(cte)) =
+                    (mention.reference.schema(), self.ctes.find_cte(&mention.name))
+                {
                     *name = cte.clone().into();
                     alias.get_or_insert_with(|| create_alias(&mention.name));
                     let error = || create_unsupported_error("time travel on a WITH query");
@@ -318,7 +321,7 @@ fn parse_table_name(name: &ObjectName) -> Result<TableMention> {
             return Err(Error::new(ErrorKind::Syntax, format!("{name} has too many dotted names")));
         }
     };
-    let namespace = reference.schema().map(str::to_owned);
+    let namespace = reference.schema().filter(|it| *it != SEARCH_PATH_MARKER).map(str::to_owned);
     Ok(TableMention {
         database: reference.catalog().map(str::to_owned),
         namespace,
