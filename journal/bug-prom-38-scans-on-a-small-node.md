@@ -6,7 +6,7 @@ With 3 million rows at 512 MiB and `--cache-dir`, the memory guard stopped both 
 **Cause.** Neither aggregate was at fault. A scan's permit counted its decoded size, or half of it below an aggregate, so four or more scans of large row groups ran at once.
 Each also holds its compressed chunks and the decoded columns that it keeps for the caches, which no budget counts. The disk cache added up to 90 MiB.
 
-**Fix.** On a node with less than about 430 MiB for each thread, an analyst's scan takes a permit for twice its decoded size. At 512 MiB, two large scans then run at once.
+**Fix.** On a node with less than about 430 MiB for each thread, a scan takes a permit for twice its decoded size. At 512 MiB, two large scans then run at once.
 
 **Test.** `test_scans_on_many_threads_wait_for_the_memory_of_a_small_node` in `python/tests/test_memory_limits.py`. At 600 MiB, an unoptimised build peaked at 410 to 434 MiB in six runs.
 Without the fix, it peaked at 507 and 515 MiB, and failed once in three runs.
@@ -14,4 +14,4 @@ Without the fix, it peaked at 507 and 515 MiB, and failed once in three runs.
 **What failed.** At 512 MiB, an unoptimised build, whose code takes more of the limit, still failed in two of four runs with row groups of 750,000 rows.
 The margin is thin, because the retained columns and the disk cache's queue are still charged to nothing.
 
-**Cost.** Such a node runs fewer of an analyst's scans at once. Dashboards and larger nodes are unchanged.
+**Cost.** Such a node runs fewer large scans at once, also of cached columns. Larger nodes are unchanged.

@@ -14,7 +14,7 @@ use futures::future::try_join_all;
 use itertools::{Either, Itertools};
 use shoal_core::{
     Assignment, AttemptError, AttemptPhase, ErrorKind, InputMode, InputOutputs, OutputSummary,
-    QueryAccount, StageIndex, TaskIndex, WorkloadClass,
+    QueryAccount, StageIndex, TaskIndex,
 };
 use shoal_planner::{
     BucketRule, Exchange, Fragment, PlanRef, RowSource, TaskDescriptor, is_deterministic,
@@ -214,8 +214,8 @@ impl Attempt<'_> {
     /// A scan holds compressed columns and a few decoded batches, and unless it aggregates them,
     /// a chunk of output. Shuffled rows are held as they arrive, in an operator, and as output.
     ///
-    /// An uncached scan, as is usual for an analyst, also keeps its decoded columns until a cache
-    /// takes them. They are counted only on a node that has no room for them on every thread.
+    /// An uncached scan also keeps its decoded columns until a cache takes them. They are counted
+    /// only on a node that has no room for them on every thread.
     fn estimate_memory(&self, fragment: &Fragment, leaves: &[PlanRef]) -> u64 {
         let scans = leaves.iter().filter_map(|leaf| leaf.downcast_ref::<TableScanExec>());
         let scanned_bytes: u64 = scans
@@ -225,12 +225,12 @@ impl Attempt<'_> {
         let broadcast_bytes = self.measure_inputs(InputMode::Broadcast);
         let unshared_bytes =
             if broadcast_bytes > broadcast_limit_bytes { broadcast_bytes } else { 0 };
-        let scan_bytes = match self.assignment.priority.class {
-            WorkloadClass::Analyst if self.get_limits().is_memory_constrained() => {
-                scanned_bytes.saturating_mul(2)
-            }
-            _ if fragment.plan.is::<AggregateExec>() => scanned_bytes / 2,
-            _ => scanned_bytes,
+        let scan_bytes = if self.get_limits().is_memory_constrained() {
+            scanned_bytes.saturating_mul(2)
+        } else if fragment.plan.is::<AggregateExec>() {
+            scanned_bytes / 2
+        } else {
+            scanned_bytes
         };
         let shuffled_bytes = self.measure_inputs(InputMode::Partitioned) + unshared_bytes;
         scan_bytes.saturating_add(3 * shuffled_bytes)
