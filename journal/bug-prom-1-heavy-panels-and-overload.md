@@ -45,4 +45,7 @@ from between 11 and 40 s to between 11 and 42 s at a load of 0.3, and by up to 7
 - Admission learns from finished queries, so it is late when all shapes become ten times costlier (p99 6.2 s), when links saturate, and in a cold overload (8.6 s).
 - A frequent panel of 0.75 s on 20 nodes still has others refused: 32 in four runs, down from 243.
 
-Twenty careless queries at once doubled the dashboards' p99 on real nodes. The simulator has no model of that, so it was not attempted and has no test.
+Twenty careless queries at once doubled the dashboards' p99 on real nodes. The simulator has no model of that, and a ratio of latencies on real nodes is not repeatable enough for a strict test, so it has none.
+Three runs on seven cores that builds also used gave 1.9 to 2.7 times. In two, the slow dashboards waited mostly for the catalog's listing and the commit. In one of those, an outside probe
+saw the store stand-in, on one thread, stall for up to 260 ms, while a node answered within 40 ms. With eight threads for the stand-in and a busier machine, the waits were spread over all steps.
+No step without preemption was found. One untested lead remains: both classes share the queues for reads from the store, which matters only to a dashboard whose columns are not cached.
