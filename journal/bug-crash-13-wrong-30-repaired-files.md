@@ -17,6 +17,7 @@ and partial results.
 not told: see WRONG-29.
 
 **Later.** A tester found that a manifest with a flipped bit in a path decodes and is cached, so queries were `58P01` even after a restore. The scan that meets the error may run on
-another node than the cache. So the node that returns a failed query's error evicts the manifests that list the file that it names, and a list is evicted if one of its manifests fails to load
-(`test_manifest_with_a_damaged_path_is_read_again_after_its_repair`). That costs one pass over the cached URLs for each such failure. A node that planned the query for another node's client
-is not told, until it returns such an error itself.
+another node than the cache. So each node that learns a query's failure evicts the manifests that list the file that it names, and a list is evicted if one of its manifests fails to load
+(`test_manifest_with_a_damaged_path_is_read_again_after_its_repair`). That costs one pass over the cached URLs for each such failure.
+The first attempt acted only where a client fetched the error, which need not be where the query was planned
+(`test_manifest_is_read_again_after_a_failure_whose_result_nobody_fetched`).

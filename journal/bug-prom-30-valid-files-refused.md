@@ -12,5 +12,8 @@ the same local time at the historical offset. On 645 random times for each zone,
 **Test.** `test_position_delete_spares_a_file_with_the_same_name`, `test_legacy_timestamps_keep_their_local_time` and `test_excluded_legacy_timestamp_does_not_refuse_the_query`,
 in `python/tests/test_table_consistency.py`.
 
-**Cost.** Such a timestamp is still `0A000` in 25 zones whose early offsets differ from Spark's tables, and in Java's 13 `SystemV` zones. Legacy timestamps before 1900 prune no
+**Cost.** Such a timestamp is still `0A000` in 25 zones (and the three below) whose early offsets differ from Spark's tables, and in Java's 13 `SystemV` zones. Legacy timestamps before 1900 prune no
 row groups. Imported files that were moved within their bucket, with the deletes not rewritten, count as other files, as in the specification.
+
+**Later.** A tester found that the conversion shifted such timestamps by 18 to 31 minutes in `EST`, `MST` and `HST`. Java 17 takes these as fixed offsets, and the current time zone database
+as cities. The footer does not name the Java version, so they are `0A000` too (`test_julian_timestamps_of_a_revised_zone_are_refused`).

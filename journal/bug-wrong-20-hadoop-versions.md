@@ -13,8 +13,8 @@ and another catalog's versions from 1,000 and then 10,000 on were not listed.
 
 **Test.** The tests of versions and of another catalog in `python/tests/test_table_consistency.py` and `test_long_histories.py`.
 
-**Cost.** Two listings of up to 1,000 keys each replace three point requests, and are slower and dearer on S3. A first lookup also lists the five eighths of the manifests
-whose names start with a digit. A query that is one commit behind takes one more round trip.
+**Cost.** Two listings of up to 1,000 keys each replace three point requests, and are slower and dearer on S3. The five eighths of the manifests
+whose names start with a digit are listed in the background (PROM-39). A query that is one commit behind takes one more round trip.
 
 **Still open.** A longer number can sort between any two versions, so no listing that omits a page is complete, and complete ones took 10 s for each query on
 105,000 versions (PROM-27). Beyond 1,000 keys a lookup therefore covers only the next 1,000 versions or more, and the complete listing runs in the background. It misses a

@@ -19,7 +19,7 @@ probability near 10^-21.
 
 **Test.** `python/tests/test_table_consistency.py`, with an expected failure for the same row count.
 
-**Cost.** A split has up to about 20 more bytes for each checked column. A file with wrong bounds in its manifest is refused even
-without a filter.
+**Cost.** A split has up to about 20 more bytes for each checked column. Real writers record wrong bounds for intact files, so the check needs
+further evidence (WRONG-55).
 
 The cut list without counts is an expected failure in `python/tests/test_known_table_bugs.py`.

@@ -23,3 +23,6 @@ that refuses the one refuses the other.
 
 **Cost.** A file from an unknown writer with wrong integer bounds is refused, where it gave wrong rows only under a
 filter.
+
+**Later.** A tester paused a real Spark job with `partitionBy`, and half of it was read: a task has one file name in all partitions, so the first moved file stood for the others.
+Files are now matched by their destination (`test_spark_task_with_one_file_name_in_two_partitions_is_read_once_both_are_moved`).

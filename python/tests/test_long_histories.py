@@ -102,6 +102,16 @@ def test_first_lookup_finds_the_only_retained_commit_of_another_catalog(history,
         history.query_version()
 
 
+def test_first_lookup_finds_a_commit_of_another_catalog_among_many_manifests(history):
+    history.write_version(1)
+    for index in range(3000):
+        (history.directory / f"{index:08x}-m0.avro").touch()
+    for version in [9990, 10_400]:
+        history.write_version(version, format_foreign_name(version))
+    with pytest.raises(FeatureNotSupported, match=format_foreign_name(10_400)):
+        history.query_version()
+
+
 def test_later_lookup_finds_any_version_of_a_short_history(history):
     for version in [150, 999, 10_500, 2_000_000]:
         history.write_version(version)

@@ -444,11 +444,13 @@ def test_legacy_timestamps_keep_their_local_time(warehouse, zone, offset_hours):
     assert warehouse.run_query(sql) == [(local_times[1],)]
 
 
-def test_julian_timestamps_of_a_revised_zone_are_refused(warehouse):
-    write_julian_file(warehouse, "zoned", SPARK_LEGACY | {"org.apache.spark.timeZone": "WET"})
-    assert warehouse.run_query("SELECT min(day) FROM db.zoned") == [(date(1, 1, 1),)]
+@pytest.mark.parametrize("zone", ["WET", "EST", "MST", "HST"])
+def test_julian_timestamps_of_a_revised_zone_are_refused(warehouse, zone):
+    name = f"zoned_{zone.lower()}"
+    write_julian_file(warehouse, name, SPARK_LEGACY | {"org.apache.spark.timeZone": zone})
+    assert warehouse.run_query(f"SELECT min(day) FROM db.{name}") == [(date(1, 1, 1),)]
     with pytest.raises(FeatureNotSupported, match="before 1900"):
-        warehouse.run_query('SELECT min("at") FROM db.zoned')
+        warehouse.run_query(f'SELECT min("at") FROM db.{name}')
 
 
 def test_excluded_legacy_timestamp_does_not_refuse_the_query(warehouse):
@@ -714,6 +716,17 @@ def test_files_of_a_spark_job_are_read_once_all_are_moved(warehouse):
     assert compute_sum() == 7
     warehouse.write_text("db/jobs/day=1/_SUCCESS", "")
     assert compute_sum() == 23
+
+
+def test_spark_task_with_one_file_name_in_two_partitions_is_read_once_both_are_moved(warehouse):
+    name = f"part-00000-{uuid.uuid4()}.c000.snappy.parquet"
+    warehouse.write_file("db/task/day=0/old.parquet", {"n": [1]})
+    warehouse.write_file(f"db/task/day=1/{name}", {"n": [2]})
+    pending_path = warehouse.write_file(f"db/task/_temporary/0/task_1/day=2/{name}", {"n": [4]})
+    assert warehouse.run_query("SELECT sum(n) FROM db.task") == [(1,)]
+    pending_path.parent.rename(warehouse.directory / "db/task/day=2")
+    warehouse.write_file(f"db/task/_temporary/0/_temporary/attempt_1/day=2/{name}", {"n": [4]})
+    assert warehouse.run_query("SELECT sum(n) FROM db.task") == [(7,)]
 
 
 def assert_rows_or_refusal(warehouse: Warehouse, sql: str, expected: list[tuple]) -> None:

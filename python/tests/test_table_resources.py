@@ -1,22 +1,27 @@
 """The memory that loading tables takes, and a cache disk that stalls."""
 
 import gzip
+import itertools
 import json
 import os
 import re
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
 from pathlib import Path
 
+import flask
 import pyarrow as pa
 import pytest
-from catalog_servers import create_sqlite_writer
+from catalog_servers import create_sqlite_writer, run_vending_rest
 from http_mocks import run_s3_proxy
-from local_nodes import LocalNodes, connect_postgres, run_query
-from nodes import run_node, wait_until
+from local_nodes import LocalNodes, call_api, connect_postgres, run_query, submit_query
+from nodes import TIMEOUT_SECONDS, run_node, wait_until
 from psycopg.errors import ProgramLimitExceeded
+from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.manifest import write_manifest_list
+from test_catalogs import create_command
 from test_memory_limits import MIB, PREFIX, read_peak_bytes
 
 from shoal_tpch.warehouse import publish_table
@@ -40,6 +45,16 @@ class RequestCounter:
             time.sleep(REQUEST_DELAY_SECONDS)
             with self.lock:
                 self.running_count -= 1
+
+    def delay_read(self, request) -> None:
+        if request.command == "GET":
+            self.delay_request(request)
+
+
+def start_node_with_catalog(nodes: LocalNodes, catalog_url: str, proxy) -> dict:
+    command = nodes.create_command("--disable=hedging")
+    command[command.index(f"--catalog={nodes.root_url}/warehouse")] = f"--catalog={catalog_url}"
+    return nodes.enter_context(run_node(command, nodes.directory, proxy.get_environment()))
 
 
 def test_large_manifests_and_new_metadata_are_loaded_one_at_a_time(
@@ -73,14 +88,147 @@ def test_large_manifests_and_new_metadata_are_loaded_one_at_a_time(
         LocalNodes(binary_directory, tmp_path, memory_limit="1GiB") as nodes,
         ThreadPoolExecutor(4) as executor,
     ):
-        command = nodes.create_command("--disable=hedging")
-        command[command.index(f"--catalog={nodes.root_url}/warehouse")] = (
-            f"--catalog={catalog.properties['warehouse']}"
-        )
-        node = nodes.enter_context(run_node(command, tmp_path, proxy.get_environment()))
+        node = start_node_with_catalog(nodes, catalog.properties["warehouse"], proxy)
         results = executor.map(lambda _: run_query(node, "SELECT sum(id) FROM db.t"), range(4))
         assert list(results) == [[(6,)]] * 4
     assert (counters[0].max_running_count, counters[1].total_count) == (1, 1)
+
+
+def test_earlier_metadata_files_are_loaded_once_and_one_at_a_time(
+    binary_directory, stand_in, tmp_path
+):
+    catalog = create_sqlite_writer(stand_in, tmp_path)
+    catalog.create_namespace("db")
+    table = catalog.create_table("db.t", pa.schema({"id": pa.int64()}))
+    table.append(pa.table({"id": [1]}))
+    table.append(pa.table({"id": [2]}))
+    queries = []
+    # Time travel consults the metadata file that a rollback supersedes.
+    for snapshot in table.snapshots() * 2:
+        url, millis = table.metadata_location, table.metadata.last_updated_ms
+        content = table.io.new_input(url).open().read()
+        with table.io.new_output(url).create(overwrite=True) as file:
+            file.write(content.ljust(5 * MIB))
+        instant = datetime.fromtimestamp((millis + 0.5) / 1000, UTC)
+        queries.append(f"SELECT sum(id) FROM db.t FOR TIMESTAMP AS OF TIMESTAMPTZ '{instant}'")
+        time.sleep(0.005)
+        table.manage_snapshots().set_current_snapshot(snapshot.snapshot_id).commit()
+    publish_table(table)
+    counter = RequestCounter(r"/0000[2-5]-[^/]*\.metadata\.json$")
+    with (
+        run_s3_proxy(stand_in, counter.delay_read) as proxy,
+        LocalNodes(binary_directory, tmp_path, memory_limit="1GiB") as nodes,
+        ThreadPoolExecutor(8) as executor,
+    ):
+        node = start_node_with_catalog(nodes, catalog.properties["warehouse"], proxy)
+        results = executor.map(lambda sql: run_query(node, sql), queries * 4)
+        assert list(results) == [[(3,)], [(1,)]] * 8
+    assert (counter.total_count, counter.max_running_count) == (4, 1)
+
+
+@pytest.mark.parametrize("is_published", [True, False], ids=["hadoop", "sql_catalog"])
+def test_large_metadata_files_of_several_tables_are_read_one_at_a_time(
+    binary_directory, stand_in, tmp_path, is_published
+):
+    catalog = create_sqlite_writer(stand_in, tmp_path)
+    catalog.create_namespace("db")
+    for index in range(4):
+        table = catalog.create_table(f"db.t{index}", pa.schema({"id": pa.int64()}))
+        content = table.io.new_input(table.metadata_location).open().read()
+        for url in [table.metadata_location, f"{table.location()}/metadata/v1.metadata.json"]:
+            with table.io.new_output(url).create(overwrite=True) as file:
+                file.write(content.ljust(5 * MIB))
+    counter = RequestCounter(r"\.metadata\.json$")
+    with (
+        run_s3_proxy(stand_in, counter.delay_read) as proxy,
+        LocalNodes(binary_directory, tmp_path, memory_limit="1GiB") as nodes,
+    ):
+        url = catalog.properties["warehouse" if is_published else "uri"]
+        node = start_node_with_catalog(nodes, url, proxy)
+        sql = "SELECT count(*) FROM information_schema.columns WHERE table_schema = 'db'"
+        assert run_query(node, sql) == [(4,)]
+    assert counter.max_running_count == 1
+
+
+def test_large_responses_of_a_rest_catalog_are_read_two_at_a_time(
+    binary_directory, minio, tmp_path
+):
+    # The start and end of the last request for each table. Earlier ones may have been abandoned.
+    intervals = {}
+
+    def pad_response(response):
+        intervals[flask.request.path] = interval = [time.monotonic()]
+        response.set_data(response.get_data().ljust(5 * MIB))
+        time.sleep(REQUEST_DELAY_SECONDS)
+        interval.append(time.monotonic())
+        return response
+
+    def intercept_request(_) -> None:
+        if "/tables/" in flask.request.path and "snapshots" not in flask.request.args:
+            flask.after_this_request(pad_response)
+
+    with run_vending_rest(minio, tmp_path) as server:
+        server.writer.create_namespace("db")
+        for index in range(4):
+            server.writer.create_table(f"db.t{index}", pa.schema({"id": pa.int64()}))
+        server.rest_server.intercept_request = intercept_request
+        command = create_command(binary_directory, server, tmp_path)
+        command += ["--memory-limit=512MiB", "--disable=hedging"]
+        with run_node(command, tmp_path, server.environment) as node:
+            sql = "SELECT count(*) FROM information_schema.columns WHERE table_schema = 'db'"
+            assert run_query(node, sql) == [(4,)]
+    assert len(intervals) == 4
+    for start, _ in intervals.values():
+        assert sum(lower <= start <= upper for lower, upper in intervals.values()) <= 2
+
+
+def test_manifest_is_read_again_after_a_failure_whose_result_nobody_fetched(
+    binary_directory, tmp_path
+):
+    with LocalNodes(binary_directory, tmp_path) as nodes:
+        uri, warehouse = f"sqlite:///{tmp_path}/catalog.db", f"{nodes.root_url}/warehouse"
+        catalog = SqlCatalog("tables", uri=uri, warehouse=warehouse)
+        catalog.create_namespace("db")
+        properties = {"write.avro.compression-codec": "null"}
+        table = catalog.create_table("db.t", pa.schema({"id": pa.int64()}), properties=properties)
+        table.append(pa.table({"id": [1]}))
+        publish_table(table)
+        (path,) = (tmp_path / "warehouse/db/t/metadata").glob("*-m0.avro")
+        content = path.read_bytes()
+        path.write_bytes(content.replace(b"/db/", b"/dc/"))
+        node = nodes.start_node()
+        query_id = submit_query(node, "SELECT sum(id) FROM db.t")
+        wait_until(lambda: "58P01" in call_api(node, f"/v1/queries/{query_id}").text)
+        path.write_bytes(content)
+        assert run_query(node, "SELECT sum(id) FROM db.t") == [(1,)]
+
+
+def test_first_query_does_not_wait_for_a_listing_of_all_manifests(
+    binary_directory, stand_in, tmp_path
+):
+    catalog = create_sqlite_writer(stand_in, tmp_path)
+    catalog.create_namespace("db")
+    table = catalog.create_table("db.t", pa.schema({"id": pa.int64()}))
+    table.append(pa.table({"id": [1]}))
+    publish_table(table)
+    directory = stand_in.root / table.location().removeprefix("s3://") / "metadata"
+    for index in range(4000):
+        (directory / f"{1 + index % 9}{index:07x}-m0.avro").touch()
+    has_answered, page_numbers = threading.Event(), itertools.count(2)
+
+    def block_third_page(request) -> None:
+        if "continuation-token" in request.path and next(page_numbers) > 2:
+            has_answered.wait(TIMEOUT_SECONDS)
+
+    with (
+        run_s3_proxy(stand_in, block_third_page) as proxy,
+        LocalNodes(binary_directory, tmp_path) as nodes,
+    ):
+        node = start_node_with_catalog(nodes, catalog.properties["warehouse"], proxy)
+        with connect_postgres(node) as connection:
+            connection.execute("SET statement_timeout = '20s'")
+            assert connection.execute("SELECT sum(id) FROM db.t").fetchall() == [(1,)]
+        has_answered.set()
 
 
 def test_metadata_of_many_tables_stays_within_the_memory_limit(binary_directory, tmp_path):

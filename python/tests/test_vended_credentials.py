@@ -2,6 +2,7 @@
 
 import json
 import os
+import threading
 from collections.abc import Iterator
 from contextlib import ExitStack, suppress
 from dataclasses import replace
@@ -12,7 +13,8 @@ import pytest
 from catalog_servers import run_vending_rest
 from flask import after_this_request, request
 from http_mocks import run_s3_proxy
-from nodes import run_node, wait_until
+from local_nodes import run_query, submit_query
+from nodes import TIMEOUT_SECONDS, get_metric, run_node, wait_until
 from test_catalogs import Lake, create_command
 
 
@@ -100,6 +102,38 @@ def test_query_gets_credentials_after_another_table_takes_its_tables_name(lake):
     lake.server.rest_server.intercept_request = swap_tables
 
     assert lake.list_ids("db.loads") in ([1], [2])
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=(psycopg.errors.InsufficientPrivilege, psycopg.errors.UndefinedFile),
+    reason="PROM-23: a catalog vends by name",
+)
+def test_query_is_taken_over_after_another_table_takes_its_tables_name(
+    binary_directory, minio, tmp_path
+):
+    has_driver_ended = threading.Event()
+
+    def block_data_file(s3_request) -> None:
+        if s3_request.path.endswith(".parquet"):
+            has_driver_ended.wait(TIMEOUT_SECONDS)
+
+    with ExitStack() as stack:
+        server = stack.enter_context(run_vending_rest(minio, tmp_path))
+        proxy = stack.enter_context(run_s3_proxy(minio, block_data_file))
+        server.rest_server.vended_endpoint = proxy.endpoint
+        lake = Lake(server, tmp_path, [])
+        lake.create_table("db", "loads", 1)
+        lake.create_table("db", "replacement", 2)
+        command = create_command(binary_directory, server, tmp_path)
+        with run_node(command, tmp_path, server.environment) as driver:
+            query_id = submit_query(driver, "SELECT id FROM db.loads")
+            server.writer.rename_table("db.loads", "db.former")
+            server.writer.rename_table("db.replacement", "db.loads")
+            successor = stack.enter_context(run_node(command, tmp_path, server.environment))
+            wait_until(lambda: get_metric(successor, "shoal_cluster_members") == 2)
+        has_driver_ended.set()
+        assert run_query(successor, f"SELECT * FROM query_result('{query_id}')") == [(1,)]
 
 
 def test_table_without_a_metadata_location_is_read(lake):

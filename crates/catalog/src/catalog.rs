@@ -28,6 +28,9 @@ const DIRECTORY_MEMORY_DIVISOR: u64 = 8;
 /// One metadata file or manifest may be as large as the index's memory, or this if that is less.
 const MIN_FILE_SIZE_LIMIT: u64 = 32 << 20;
 
+/// See [`Catalog::create_failure_reporter`].
+pub type FailureReporter = Box<dyn Fn(&Error) + Send + Sync>;
+
 /// The tables of a warehouse, or of an Iceberg REST, Glue or SQL catalog. It knows no users.
 /// Dropping it stops its background tasks.
 pub struct Catalog {
@@ -69,9 +72,11 @@ impl Catalog {
         Ok(Self { backend, manifests })
     }
 
-    /// Takes the error of a failed query, so that a damaged manifest does not stay in the cache.
-    pub fn report_failure(&self, error: &Error) {
-        self.manifests.report_failure(error);
+    /// Returns a function to call with the error of each failed query, so that a damaged manifest
+    /// does not stay in the cache. It does not block.
+    pub fn create_failure_reporter(&self) -> FailureReporter {
+        let manifests = self.manifests.clone();
+        Box::new(move |error| manifests.report_failure(error))
     }
 
     /// Pins a snapshot of a table. For [`TableVersion::Current`] it is one that was current at some

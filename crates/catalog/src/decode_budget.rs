@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use shoal_core::Result;
+use shoal_storage::Storage;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -52,6 +53,21 @@ impl DecodeBudget {
         permits.expect("the semaphore is never closed")
     }
 
+    /// Like [`Self::reserve_memory`], for reading and decoding a file of `size` bytes.
+    pub(crate) async fn reserve_for_file(&self, size: u64) -> OwnedSemaphorePermit {
+        self.reserve_memory(size.saturating_mul(FILE_EXPANSION)).await
+    }
+
+    /// Reads a file of unknown size once there is memory to decode it. That takes one more request.
+    pub(crate) async fn read_file(
+        &self,
+        storage: &Storage,
+        url: &str,
+    ) -> Result<(OwnedSemaphorePermit, Bytes)> {
+        let size = storage.head_optional(url).await?.map_or(0, |object| object.size);
+        Ok((self.reserve_for_file(size).await, storage.read(url).await?))
+    }
+
     /// Runs `read` and then `decode`, each once there is memory for it. `expected_size` is the size
     /// of the file, or 0 if that is unknown.
     pub(crate) async fn decode_file<T: Send + 'static>(
@@ -60,11 +76,11 @@ impl DecodeBudget {
         read: impl Future<Output = Result<Bytes>>,
         decode: impl FnOnce(Bytes) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let mut permits = self.reserve_memory(expected_size.saturating_mul(FILE_EXPANSION)).await;
+        let mut permits = self.reserve_for_file(expected_size).await;
         let bytes = read.await?;
         if bytes.len() as u64 > expected_size {
             drop(permits);
-            permits = self.reserve_memory(bytes.len() as u64 * FILE_EXPANSION).await;
+            permits = self.reserve_for_file(bytes.len() as u64).await;
         }
         self.run_with_permits(permits, move || decode(bytes)).await
     }
@@ -79,7 +95,7 @@ impl DecodeBudget {
     }
 
     /// The decoder continues if the caller is cancelled, so it holds the reservation.
-    async fn run_with_permits<T: Send + 'static>(
+    pub(crate) async fn run_with_permits<T: Send + 'static>(
         &self,
         permits: OwnedSemaphorePermit,
         decode: impl FnOnce() -> Result<T> + Send + 'static,

@@ -28,6 +28,10 @@ const LEGACY_SUFFIX: &str = ".metadata.json.gz";
 /// The number of keys in one page of a listing.
 const PAGE_SIZE: usize = 1000;
 
+/// A lookup lists this many keys of [`Naming::Foreign`]. Of the others, it lists the sixteenth that
+/// can be versions below 10,000, and their successors.
+const FOREIGN_KEY_LIMIT: usize = 2 * PAGE_SIZE;
+
 /// The number of versions that share all digits but the last three, and so a prefix.
 const BLOCK_SIZE: u64 = 1000;
 
@@ -44,7 +48,7 @@ pub(crate) struct MetadataFile {
     pub url: String,
     version: u64,
     suffix: &'static str,
-    size: u64,
+    pub size: u64,
     /// It detects a table that was dropped and recreated.
     e_tag: Option<String>,
 }
@@ -108,10 +112,10 @@ impl Naming {
 #[derive(Clone, Copy)]
 struct History {
     highest_version: Option<u64>,
-    /// The number of keys in the last complete listing.
+    /// The number of keys in the last complete listing, or a lower bound before the first.
     key_count: usize,
     /// The start of that listing.
-    listed_at: Instant,
+    listed_at: Option<Instant>,
 }
 
 /// Objects with their keys relative to the directory.
@@ -152,14 +156,14 @@ impl MetadataDirectory {
         for naming in [Naming::Hadoop, Naming::Foreign] {
             let is_due = |history: &&mut History| {
                 let page_count = history.key_count.div_ceil(PAGE_SIZE) as u32;
-                page_count > 1
-                    && history.listed_at.elapsed() > REFRESH_INTERVAL_PER_PAGE * page_count
+                let interval = REFRESH_INTERVAL_PER_PAGE * page_count;
+                page_count > 1 && history.listed_at.is_none_or(|time| time.elapsed() > interval)
             };
             match self.histories.lock()[naming as usize].as_mut().filter(is_due) {
-                Some(history) => history.listed_at = Instant::now(),
+                Some(history) => history.listed_at = Some(Instant::now()),
                 None => continue,
             }
-            self.list_all_objects(naming).await?;
+            self.list_all_objects(naming, None).await?;
         }
         Ok(())
     }
@@ -198,10 +202,39 @@ impl MetadataDirectory {
     /// Returns objects that include those with the highest version.
     async fn list_latest_objects(&self, naming: Naming, is_recent: bool) -> Result<NamedObjects> {
         let history = self.histories.lock()[naming as usize];
-        let Some(history) = history.filter(|it| is_recent && it.key_count > PAGE_SIZE) else {
-            return self.list_all_objects(naming).await;
+        let known_version = history.and_then(|it| it.highest_version);
+        if history.is_some_and(|it| is_recent && it.key_count > PAGE_SIZE)
+            && let Some(objects) = self.list_from_version(naming, known_version).await?
+        {
+            return Ok(objects);
+        }
+        let key_limit = matches!(naming, Naming::Foreign).then_some(FOREIGN_KEY_LIMIT);
+        let mut objects = self.list_all_objects(naming, key_limit).await?;
+        if key_limit.is_none_or(|limit| objects.len() < limit) {
+            return Ok(objects);
+        }
+        let start_after = objects.last().map(|(name, _)| name.clone());
+        let range = ListRange { prefix: "0".into(), start_after, ..ListRange::default() };
+        objects.extend(self.list_objects(range).await?);
+        let highest_version = find_highest_version(naming, &objects).max(known_version);
+        let Some(latest_objects) = self.list_from_version(naming, highest_version).await? else {
+            return self.list_all_objects(naming, None).await;
         };
-        let mut known_version = history.highest_version;
+        // Without `listed_at`, the next poll starts a complete listing.
+        let history = &mut self.histories.lock()[naming as usize];
+        if history.is_none_or(|it| it.key_count <= PAGE_SIZE) {
+            let highest_version = find_highest_version(naming, &latest_objects);
+            *history = Some(History { highest_version, key_count: objects.len(), listed_at: None });
+        }
+        Ok(latest_objects)
+    }
+
+    /// Lists `known_version` and its successors. Returns `None` if it, or the hint's version, is missing.
+    async fn list_from_version(
+        &self,
+        naming: Naming,
+        mut known_version: Option<u64>,
+    ) -> Result<Option<NamedObjects>> {
         loop {
             let start = known_version.unwrap_or(0);
             let next_start = (start / BLOCK_SIZE + 1).saturating_mul(BLOCK_SIZE);
@@ -219,26 +252,34 @@ impl MetadataDirectory {
             objects.extend(next_objects);
             let highest_version = find_highest_version(naming, &objects);
             if highest_version < known_version.max(hint) {
-                return self.list_all_objects(naming).await;
+                return Ok(None);
             }
             if highest_version <= Some(next_start - 1).max(known_version) {
                 if let Some(history) = &mut self.histories.lock()[naming as usize] {
                     history.highest_version = history.highest_version.max(highest_version);
                 }
-                return Ok(objects);
+                return Ok(Some(objects));
             }
             known_version = highest_version;
         }
     }
 
-    async fn list_all_objects(&self, naming: Naming) -> Result<NamedObjects> {
+    /// The result may be incomplete if it has at least `key_limit` objects.
+    async fn list_all_objects(
+        &self,
+        naming: Naming,
+        key_limit: Option<usize>,
+    ) -> Result<NamedObjects> {
         metrics::counter!("shoal_catalog_listings_total").increment(1);
-        let listed_at = Instant::now();
+        let listed_at = Some(Instant::now());
         let key_count = self.histories.lock()[naming as usize].map(|it| it.key_count);
-        let objects = self.list_objects(naming.create_complete_range(key_count)).await?;
-        let highest_version = find_highest_version(naming, &objects);
-        self.histories.lock()[naming as usize] =
-            Some(History { highest_version, key_count: objects.len(), listed_at });
+        let range = ListRange { key_limit, ..naming.create_complete_range(key_count) };
+        let objects = self.list_objects(range).await?;
+        if key_limit.is_none_or(|limit| objects.len() < limit) {
+            let highest_version = find_highest_version(naming, &objects);
+            self.histories.lock()[naming as usize] =
+                Some(History { highest_version, key_count: objects.len(), listed_at });
+        }
         Ok(objects)
     }
 

@@ -30,7 +30,7 @@ mod tracker;
 mod warehouse;
 
 pub use backend::ObjectKind;
-pub use catalog::{Catalog, CatalogObject, TableVersions};
+pub use catalog::{Catalog, CatalogObject, FailureReporter, TableVersions};
 pub use iceberg::MetadataTableKind;
 pub use options::CatalogOptions;
 pub use table::Table;

@@ -4,11 +4,11 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::future::{join_all, ready};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use shoal_core::{ErrorKind, Result, TableVersion};
 use tokio::runtime::Handle;
-use tokio::sync::Mutex as AsyncMutex;
+use tokio::sync::{Mutex as AsyncMutex, OwnedSemaphorePermit};
 use tokio::task::JoinSet;
 
 use crate::create_unsupported_error;
@@ -199,10 +199,12 @@ impl TableTracker {
     ) -> Result<Option<Version>> {
         let mut loaded = self.loaded.lock().await;
         if loaded.as_ref().is_none_or(|version| version.file != *file) {
+            // The memory is reserved before the read: one query may load many tables at once.
+            let permits = self.manifests.budget.reserve_for_file(file.size).await;
             let Some((file, bytes)) = self.directory.read_file(file).await? else {
                 return Ok(None);
             };
-            *loaded = Some(self.open_version(file, bytes, previous).await?);
+            *loaded = Some(self.open_version(file, bytes, permits, previous).await?);
         }
         Ok(loaded.clone())
     }
@@ -212,11 +214,12 @@ impl TableTracker {
         &self,
         file: MetadataFile,
         bytes: Bytes,
+        permits: OwnedSemaphorePermit,
         previous: Option<&Version>,
     ) -> Result<Version> {
         let (url, max_bytes) = (file.url.clone(), self.manifests.storage.get_max_metadata_bytes());
-        let parse = move |bytes| TableMetadata::parse(&url, bytes, max_bytes).map(Arc::new);
-        let metadata = self.manifests.budget.decode_file(0, ready(Ok(bytes)), parse).await?;
+        let parse = move || TableMetadata::parse(&url, bytes, max_bytes).map(Arc::new);
+        let metadata = self.manifests.budget.run_with_permits(permits, parse).await?;
         let (manifests, current) = (self.manifests.clone(), metadata.clone());
         let previous = previous.map(|version| version.metadata.clone());
         self.spawn_task(&mut self.state.lock(), async move {
@@ -296,7 +299,9 @@ impl TableTracker {
                 match loaded.clone().filter(|version| version.file == last.0) {
                     Some(version) => version,
                     None => {
-                        loaded.insert(self.open_version(last.0, last.1, Some(known)).await?).clone()
+                        let permits = self.manifests.budget.reserve_for_file(last.0.size).await;
+                        let version = self.open_version(last.0, last.1, permits, Some(known));
+                        loaded.insert(version.await?).clone()
                     }
                 }
             };

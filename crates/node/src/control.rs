@@ -8,13 +8,14 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
+use shoal_catalog::FailureReporter;
 use shoal_cluster::{Cluster, ClusterEvent, Member};
 use shoal_core::{
     Assignment, AttemptError, AttemptId, Error, ErrorKind, NodeId, OutputLocation, QueryId, Result,
     TestSwitch, WorkloadClass, derive_user_key,
 };
 use shoal_executor::Executor;
-use shoal_ledger::{Ledger, Manifest, QueryHeader};
+use shoal_ledger::{Ledger, Manifest, Outcome, QueryHeader};
 use shoal_monitor::History;
 use shoal_scheduler::{
     Action, AdmissionRequest, Event, FinishedAttempt, Progress, Scheduler, SchedulerOptions,
@@ -128,6 +129,7 @@ pub(crate) struct ControlLoop {
     executor: Arc<Executor>,
     ledger: Arc<Ledger>,
     history: Arc<History>,
+    report_failure: FailureReporter,
     runtime: Handle,
     analyst_runtime: Handle,
     handle: ControlHandle,
@@ -147,6 +149,7 @@ impl ControlLoop {
         executor: Arc<Executor>,
         ledger: Arc<Ledger>,
         history: Arc<History>,
+        report_failure: FailureReporter,
         options: SchedulerOptions,
         analyst_runtime: Handle,
     ) -> Self {
@@ -166,6 +169,7 @@ impl ControlLoop {
             executor,
             ledger,
             history,
+            report_failure,
             runtime: Handle::current(),
             analyst_runtime,
             handle: ControlHandle {
@@ -339,7 +343,15 @@ impl ControlLoop {
             Action::RecordProfile(manifest, profile) => {
                 self.history.record_outcome(&manifest, profile)
             }
-            Action::Notify(query_id, progress) => self.waiters.notify(query_id, progress),
+            Action::Notify(query_id, progress) => {
+                // The node that planned a query need not be the one that returns its error.
+                if let Ok(Progress::Finished(manifest)) = &progress
+                    && let Outcome::Failed(error) = &manifest.outcome
+                {
+                    (self.report_failure)(error);
+                }
+                self.waiters.notify(query_id, progress);
+            }
         }
     }
 

@@ -166,6 +166,7 @@ impl Node {
             executor.clone(),
             ledger.clone(),
             history.clone(),
+            catalog.create_failure_reporter(),
             options.scheduler.clone(),
             analyst_threads.get_handle().clone(),
         );

@@ -8,7 +8,7 @@ use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::datasource::memory::MemorySourceConfig;
 use datafusion::scalar::ScalarValue;
 use shoal_catalog::Catalog;
-use shoal_core::{Error, RequiredGrants, Result, Snapshots};
+use shoal_core::{RequiredGrants, Result, Snapshots};
 use shoal_pgcatalog::{Backends, QueryLimiter, SystemCatalog};
 use shoal_planner::{SplitOptions, StagedPlan, plan_stages};
 use shoal_server::QueryRequest;
@@ -52,11 +52,6 @@ impl QueryPlanner {
             system_catalog: SystemCatalog::new(tables.clone(), backends, limiter),
             tables,
         }
-    }
-
-    /// See [`Catalog::report_failure`].
-    pub(crate) fn report_failure(&self, error: &Error) {
-        self.tables.catalog.report_failure(error);
     }
 
     pub(crate) async fn describe_query(

@@ -267,10 +267,7 @@ impl NodeService {
             Outcome::Succeeded(result) => {
                 self.results.read_result(user, result.clone(), &self.forwarder).await.map(Ok)
             }
-            Outcome::Failed(error) | Outcome::Cancelled(error) => {
-                self.planner.report_failure(error);
-                Ok(Err(error.clone()))
-            }
+            Outcome::Failed(error) | Outcome::Cancelled(error) => Ok(Err(error.clone())),
         }
     }
 

@@ -10,12 +10,13 @@ use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 /// 2022-01-15 and 2022-07-15. Spark has tables of the offsets, which are from that year.
 const REFERENCE_SECONDS: [i64; 2] = [1_642_204_800, 1_657_843_200];
 
-/// Separated by spaces. Spark's tables differ from today's rules for these zones.
+/// Separated by spaces. Spark's tables differ from today's rules for these zones. `EST`, `HST`
+/// and `MST` are fixed offsets in older Java versions, and links to cities in newer ones.
 const REVISED_ZONES: &str = "Africa/Blantyre Africa/Bujumbura Africa/Casablanca Africa/El_Aaiun \
     Africa/Gaborone Africa/Harare Africa/Kigali Africa/Lubumbashi Africa/Lusaka Africa/Maputo \
     America/Matamoros America/Nipigon America/Rainy_River America/Thunder_Bay America/Yellowknife \
-    Antarctica/Casey Antarctica/Vostok Asia/Choibalsan Asia/Manila CET EET Europe/Uzhgorod \
-    Europe/Zaporozhye MET WET";
+    Antarctica/Casey Antarctica/Vostok Asia/Choibalsan Asia/Manila CET EET EST Europe/Uzhgorod \
+    Europe/Zaporozhye HST MET MST WET";
 
 pub(crate) struct LegacyZone {
     rules: TimeZone,

@@ -256,9 +256,15 @@ impl Loader {
 
         let mut row_groups = Vec::with_capacity(files.len());
         for ((split, file), split_index) in splits.iter().zip(&files).zip(first_index..) {
-            let projection = (check_row_count(context, split, &file.footer).await)
-                .and_then(|()| self.scan.get_projection(split, &file.footer.schema, false))
-                .and_then(|it| check_column_bounds(split, &file.footer, &it).map(|()| it))
+            let scan = &self.scan;
+            let check_file = async {
+                check_row_count(context, split, &file.footer).await?;
+                let projection = scan.get_projection(split, &file.footer.schema, false)?;
+                check_column_bounds(context, &scan.spec, split, &file.footer, &projection).await?;
+                Ok(projection)
+            };
+            let projection = check_file
+                .await
                 .inspect_err(|error| context.abandon_if_corrupt(file.key, error))?;
             let rows = file.key.with_constants(&split.constants);
             let indices = file.footer.list_row_groups(split).filter(|&index| {

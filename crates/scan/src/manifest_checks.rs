@@ -6,7 +6,7 @@ use crate::error::create_corrupt_error;
 use crate::footer::Footer;
 use crate::projection::Projection;
 use crate::pruning::find_integer_bounds;
-use crate::{ScanContext, Split, get_field_id};
+use crate::{ScanContext, ScanSpec, Split, get_field_id};
 
 /// Fails if the file of `split` is not the one that the table's metadata describes. Some writers
 /// record a wrong size or a wrong row count, so both must differ.
@@ -18,26 +18,36 @@ pub(crate) async fn check_row_count(
     let Some(expected_count) = split.file_row_count.filter(|&it| it != footer.row_count) else {
         return Ok(());
     };
-    match Box::pin(context.get_storage(split).head_optional(&split.url)).await? {
-        Some(object) if object.size != split.file_size => {
+    match find_changed_size(context, split).await? {
+        Some(size) => {
             let cause = format!(
-                "it was overwritten: it has {} rows in {} bytes, but its manifest records \
+                "it was overwritten: it has {} rows in {size} bytes, but its manifest records \
                  {expected_count} rows in {} bytes",
-                footer.row_count, object.size, split.file_size
+                footer.row_count, split.file_size
             );
             Err(create_corrupt_error(&split.url, cause))
         }
-        _ => Ok(()),
+        None => Ok(()),
     }
 }
 
-/// Fails if `footer` has values outside the bounds by which the file of `split` is pruned. Wider
-/// bounds in a manifest are valid.
-pub(crate) fn check_column_bounds(
+/// Returns the size of the file of `split`, if its manifest records another.
+async fn find_changed_size(context: &ScanContext, split: &Split) -> Result<Option<u64>> {
+    let object = Box::pin(context.get_storage(split).head_optional(&split.url)).await?;
+    Ok(object.map(|object| object.size).filter(|&size| size != split.file_size))
+}
+
+/// Fails if `footer` has values outside the bounds in its manifest, and either such bounds have
+/// pruned other files of the scan or the file's size differs too. Some writers record wrong bounds
+/// for intact files, such as iceberg-rust 0.5 for those with several row groups.
+pub(crate) async fn check_column_bounds(
+    context: &ScanContext,
+    spec: &ScanSpec,
     split: &Split,
     footer: &Footer,
     projection: &Projection,
 ) -> Result<()> {
+    let mut is_size_verified = false;
     for &(field_id, lower, upper) in &split.column_bounds {
         let column = projection.columns.iter().find(|it| get_field_id(&it.field) == Some(field_id));
         let Some((column, index)) = column.and_then(|it| Some((it, it.find_unconverted_index()?)))
@@ -57,7 +67,12 @@ pub(crate) fn check_column_bounds(
         };
         let row_groups = footer.list_row_groups(split).filter(has_values);
         let mut bounds = row_groups.filter_map(|it| find_integer_bounds(footer, it, index));
-        if let Some((min, max)) = bounds.find(|&(min, max)| min < lower || max > upper) {
+        let Some((min, max)) = bounds.find(|&(min, max)| min < lower || max > upper) else {
+            continue;
+        };
+        if spec.pruning_field_ids.contains(&field_id)
+            || !is_size_verified && find_changed_size(context, split).await?.is_some()
+        {
             let cause = format!(
                 "it was overwritten, or its manifest is wrong: column \"{}\" has the stored values \
                  {min} and {max}, but the manifest's bounds are {lower} and {upper}",
@@ -65,6 +80,7 @@ pub(crate) fn check_column_bounds(
             );
             return Err(create_corrupt_error(&split.url, cause));
         }
+        is_size_verified = true;
     }
     Ok(())
 }

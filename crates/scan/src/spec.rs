@@ -1,6 +1,6 @@
 //! What all splits of a scan share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
@@ -40,6 +40,8 @@ pub struct ScanSpec {
     pub delete_groups: Vec<DeleteGroup>,
     /// The table's location and `write.data.path`, if the scan has delete files.
     pub table_directories: Vec<String>,
+    /// The columns among [`crate::Split::column_bounds`] by whose bounds files were pruned.
+    pub pruning_field_ids: BTreeSet<i32>,
     /// The top-level columns that hold the keys of `delete_groups`. They are read from the splits
     /// that have equality deletes. One that is also in `schema` must have the same fields there.
     #[serde(with = "schema_encoding")]
@@ -57,6 +59,7 @@ impl ScanSpec {
             defaults: BTreeMap::new(),
             delete_groups: Vec::new(),
             table_directories: Vec::new(),
+            pruning_field_ids: BTreeSet::new(),
             key_columns: Arc::new(Schema::empty()),
         }
     }

@@ -37,7 +37,7 @@ pub struct Split {
     /// The rows of the whole file according to the table's metadata, if that records them.
     pub file_row_count: Option<u64>,
     /// The least and greatest value of some integer, date and time columns according to the table's
-    /// metadata, by field ID. A footer that exceeds them is an error.
+    /// metadata, by field ID. They are compared with the footer's.
     pub column_bounds: Box<[(i32, i64, i64)]>,
     /// The values of the file's identity partition fields, by source field ID.
     pub constants: Vec<(i32, Constant)>,

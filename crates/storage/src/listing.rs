@@ -23,6 +23,8 @@ pub struct ListRange {
     pub end_before: Option<String>,
     /// Stores have no upper bound, so this limits the keys that are transferred in vain.
     pub first_page_size: Option<usize>,
+    /// With `end_before`, the listing may end after the page that reaches this number of keys.
+    pub key_limit: Option<usize>,
 }
 
 /// Which entries of a directory a listing returns.
@@ -67,7 +69,8 @@ impl Bucket {
                     max_keys: end.and(range.first_page_size),
                     ..PaginatedListOptions::default()
                 };
-                self.collect_pages(paginator.as_ref(), prefix, end, options).await?
+                let key_limit = end.and(range.key_limit).unwrap_or(usize::MAX);
+                self.collect_pages(paginator.as_ref(), prefix, end, key_limit, options).await?
             }
             None => {
                 let list = || self.list_local_directory(path, is_delimited);
@@ -91,6 +94,7 @@ impl Bucket {
         paginator: &dyn PaginatedListStore,
         prefix: &str,
         end: Option<&str>,
+        key_limit: usize,
         mut options: PaginatedListOptions,
     ) -> Result<ListResult> {
         let prefix = Some(prefix).filter(|prefix| !prefix.is_empty());
@@ -104,7 +108,7 @@ impl Bucket {
             options.page_token = page.page_token.filter(|token| !token.is_empty());
             options.max_keys = None;
             let is_past_end = listing.objects.last().is_some_and(|it| !is_before(it, end));
-            if options.page_token.is_none() || is_past_end {
+            if options.page_token.is_none() || is_past_end || listing.objects.len() >= key_limit {
                 return Ok(listing);
             }
         }

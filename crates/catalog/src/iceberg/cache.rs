@@ -10,6 +10,7 @@ use shoal_storage::Storage;
 use tokio::runtime::Handle;
 
 use super::avro::DecodeResult;
+use super::snapshot_log::EarlierVersion;
 use super::{Manifest, ManifestFile, ManifestList, Snapshot, TableMetadata};
 use crate::decode_budget::DecodeBudget;
 use crate::memory::{MemoryCache, create_cache};
@@ -18,6 +19,8 @@ use crate::{create_corrupt_error, create_unsupported_error};
 /// Manifest lists get one part in this many of the memory limit. A separate allowance keeps the
 /// lists of superseded snapshots from evicting manifests.
 const MANIFEST_LIST_MEMORY_DIVISOR: u64 = 8;
+
+const EARLIER_VERSIONS_MEMORY_BYTES: u64 = 1 << 20;
 
 const MAX_FAILURE_COUNT: usize = 64;
 
@@ -31,6 +34,8 @@ pub(crate) struct ManifestCache {
     lists: MemoryCache<(u64, String, i64), ManifestList>,
     /// The keys include [`ManifestList::date_columns_hash`].
     manifests: MemoryCache<(ManifestFile, u64), Manifest>,
+    /// The keys are the table's ID, a metadata file's URL and the ID of the snapshot logged for its time.
+    pub(super) earlier_versions: MemoryCache<(u64, String, i64), EarlierVersion>,
     /// The messages of [`Self::report_failure`] that have not been acted on.
     failure_messages: Mutex<Vec<String>>,
 }
@@ -46,6 +51,7 @@ impl ManifestCache {
             memory_bytes,
             lists,
             manifests,
+            earlier_versions: create_cache(EARLIER_VERSIONS_MEMORY_BYTES)?,
             failure_messages: Mutex::default(),
         })
     }
@@ -133,11 +139,12 @@ impl ManifestCache {
     ) -> Result<Arc<TableMetadata>> {
         let (storage, owned_url) = (self.storage.for_table(table_name.clone()), url.to_owned());
         let max_bytes = storage.get_max_metadata_bytes();
-        let parse = move |bytes| {
+        let (permits, bytes) = self.budget.read_file(&storage, url).await?;
+        let parse = move || {
             let metadata = TableMetadata::parse(&owned_url, bytes, max_bytes)?;
             Ok(Arc::new(table_name.into_iter().fold(metadata, TableMetadata::with_table_name)))
         };
-        self.budget.decode_file(0, storage.read(url), parse).await
+        self.budget.run_with_permits(permits, parse).await
     }
 
     /// The index of `file` is valid for every `list` that has it and the same date columns.

@@ -1,12 +1,14 @@
 //! Indexes the per-column statistics of a manifest's data files.
 
 use arrow::array::{BinaryArray, Int32Array, Int64Array};
-use arrow::datatypes::{DataType, Int32Type};
+use arrow::datatypes::{DataType, Int32Type, TimeUnit};
 use rustc_hash::FxHashMap;
 
 use super::avro::{DecodeResult, Records, get_element_range, get_value};
 use super::schema::ColumnTypes;
 use crate::pruning::{Bounds, BoundsIndexBuilder, Dimension, Key, KeyRange, decode_bound};
+
+const MICROS_PER_MILLI: Key = 1000;
 
 /// The statistics of one column in one file. An absent statistic is unknown, never zero.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -22,8 +24,12 @@ impl Metrics {
         if self.null_count == Some(row_count) {
             return Bounds::ALL_NULL;
         }
+        // Delta Lake truncates timestamps to milliseconds, and UniForm copies those bounds.
+        let may_be_truncated = matches!(data_type, DataType::Timestamp(TimeUnit::Microsecond, _))
+            && [self.lower, self.upper].iter().flatten().all(|key| key % MICROS_PER_MILLI == 0);
+        let margin = if may_be_truncated { MICROS_PER_MILLI - 1 } else { 0 };
         Bounds {
-            range: KeyRange::from_bounds(self.lower, self.upper),
+            range: KeyRange::from_bounds(self.lower, self.upper.map(|key| key + margin)),
             may_contain_null: self.null_count != Some(0),
             may_contain_nan: data_type.is_floating() && self.nan_count != Some(0),
         }
@@ -65,6 +71,7 @@ fn visit_entries<A>(
 }
 
 /// Adds the statistics of the records `rows` of `files` to `index`, one container for each.
+/// `index` must already have their partition values.
 pub(super) fn index_metrics(
     index: &mut BoundsIndexBuilder,
     files: &Records,
@@ -99,9 +106,16 @@ pub(super) fn index_metrics(
         });
         for (&(field_id, data_type), metrics) in columns.iter().zip(&mut metrics) {
             if *metrics != Metrics::default() {
+                let has_range = metrics.lower.is_some() && metrics.upper.is_some();
                 let bounds =
                     std::mem::take(metrics).convert_to_bounds(data_type, row_counts.value(row));
-                index.restrict_bounds(file, Dimension::Value(field_id), bounds);
+                // DuckDB 1.5 computes the partition of a timestamp in its session's time zone, and
+                // pyiceberg before it drops the nanoseconds.
+                if has_range && matches!(data_type, DataType::Timestamp(..)) {
+                    index.reconcile_bounds(file, Dimension::Value(field_id), bounds);
+                } else {
+                    index.restrict_bounds(file, Dimension::Value(field_id), bounds);
+                }
             }
         }
     }

@@ -18,6 +18,9 @@ use crate::pruning::{
 /// hash with this many buckets. Equality then separates values that have a long common prefix.
 const IDENTITY_BUCKET_COUNT: u32 = 1 << 31;
 
+/// No time zone has ever had a larger offset than these 16 hours.
+const MAX_ZONE_OFFSET_MICROS: Key = MICROS_PER_DAY * 16 / 24;
+
 #[derive(Debug, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub(super) struct PartitionSpec {
@@ -124,7 +127,7 @@ impl BoundField<'_> {
         let key = encode_constant(value, self.get_result_type());
         let range = KeyRange::from_bounds(key, key);
         let bounds = Bounds { range, may_contain_null: false, may_contain_nan: key.is_none() };
-        self.index_bounds(index, file, bounds);
+        self.index_bounds(index, file, bounds, 0);
         if let (Transform::Identity, Some(dimension)) =
             (self.transform, self.get_bucket_dimension())
         {
@@ -147,7 +150,16 @@ impl BoundField<'_> {
             may_contain_null: summary.contains_null != Some(false),
             may_contain_nan: self.source_type.is_floating() && summary.contains_nan != Some(false),
         };
-        self.index_bounds(index, manifest, bounds);
+        // DuckDB 1.5 applies these transforms in its session's time zone. Only the column statistics
+        // in the manifest reveal that.
+        let margin = match (self.transform, self.source_type) {
+            (
+                Transform::Year | Transform::Month | Transform::Day | Transform::Hour,
+                DataType::Timestamp(_, Some(_)),
+            ) => MAX_ZONE_OFFSET_MICROS,
+            _ => 0,
+        };
+        self.index_bounds(index, manifest, bounds, margin);
     }
 
     fn get_result_type(&self) -> &DataType {
@@ -157,14 +169,21 @@ impl BoundField<'_> {
         }
     }
 
-    /// Records `bounds`, which describe partition values.
-    fn index_bounds(&self, index: &mut BoundsIndexBuilder, container: usize, bounds: Bounds) {
+    /// Records `bounds`, which describe partition values. The source's range grows by `margin` at each end.
+    fn index_bounds(
+        &self,
+        index: &mut BoundsIndexBuilder,
+        container: usize,
+        bounds: Bounds,
+        margin: Key,
+    ) {
         if let (Transform::Bucket(_), Some(dimension)) =
             (self.transform, self.get_bucket_dimension())
         {
             index.restrict_bounds(container, dimension, bounds);
         }
-        let range = self.invert_range(bounds.range).unwrap_or(KeyRange::FULL);
+        let KeyRange { lower, upper } = self.invert_range(bounds.range).unwrap_or(KeyRange::FULL);
+        let range = KeyRange::new(lower.saturating_sub(margin), upper.saturating_add(margin));
         index.restrict_bounds(
             container,
             Dimension::Value(self.source_id),

@@ -107,6 +107,12 @@ impl PinnedSnapshot {
             let checked_columns = Vec::from_iter(
                 checked_ids.iter().filter_map(find_column).take(MAX_CHECKED_COLUMNS),
             );
+            for &(id, _) in &checked_columns {
+                let pruning_ids = &mut plan.spec.pruning_field_ids;
+                if !pruning_ids.contains(&id) && predicate.prunes_by_column(&manifest.bounds, id) {
+                    pruning_ids.insert(id);
+                }
+            }
             plan.add_files(&predicate, &manifest.bounds, |index| {
                 let file = &manifest.files[index];
                 let mut split = file.create_split(is_needed);

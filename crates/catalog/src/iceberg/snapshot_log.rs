@@ -13,6 +13,20 @@ use shoal_core::{Error, ErrorKind, Result, TableVersion};
 
 use super::metadata::SnapshotLogEntry;
 use super::{ManifestCache, Snapshot, TableMetadata};
+use crate::memory::MemorySize;
+
+/// The fields that time travel needs of a superseded metadata file.
+pub(super) struct EarlierVersion {
+    table_id: u64,
+    current_snapshot_id: Option<i64>,
+    last_updated_ms: i64,
+}
+
+impl MemorySize for EarlierVersion {
+    fn get_memory_bytes(&self) -> usize {
+        size_of::<Self>()
+    }
+}
 
 impl ManifestCache {
     /// Replaces a time by the ID of the snapshot that was current then.
@@ -26,7 +40,7 @@ impl ManifestCache {
         if let [entry, next, ..] = metadata.list_log_entries_from(millis)
             && !metadata.is_direct_commit(entry, next)
             && let Some(url) = metadata.find_version_at(millis)
-            && let Some(earlier) = self.load_earlier_version(metadata, url).await?
+            && let Some(earlier) = self.load_earlier_version(metadata, url, entry).await?
             && let Some(snapshot_id) = earlier.current_snapshot_id
             // An entry may be a little older than the metadata file that added it.
             && earlier.last_updated_ms >= entry.timestamp_ms
@@ -44,8 +58,19 @@ impl ManifestCache {
         &self,
         metadata: &TableMetadata,
         url: &str,
-    ) -> Result<Option<Arc<TableMetadata>>> {
-        match self.load_metadata(metadata.table_name.clone(), url).await {
+        entry: &SnapshotLogEntry,
+    ) -> Result<Option<Arc<EarlierVersion>>> {
+        let load = async {
+            let earlier = self.load_metadata(metadata.table_name.clone(), url).await?;
+            let TableMetadata { table_id, current_snapshot_id, last_updated_ms, .. } = *earlier;
+            Ok::<_, Error>(Arc::new(EarlierVersion {
+                table_id,
+                current_snapshot_id,
+                last_updated_ms,
+            }))
+        };
+        let key = (metadata.table_id, url.to_owned(), entry.snapshot_id);
+        match self.earlier_versions.get_or_insert_async(&key, Box::pin(load)).await {
             Err(error) if error.kind.is_transient() => Err(error),
             earlier => Ok(earlier.ok().filter(|earlier| earlier.table_id == metadata.table_id)),
         }

@@ -12,6 +12,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_storage::Storage;
+use tokio::sync::OwnedSemaphorePermit;
 use xxhash_rust::xxh3::xxh3_128;
 
 pub(crate) use self::glue::GlueCatalog;
@@ -69,6 +70,8 @@ pub(crate) enum Lookup {
         url: String,
         json: Bytes,
         e_tag: Option<String>,
+        /// Limits the number of large responses in memory. It is held until `json` is parsed.
+        permit: Option<OwnedSemaphorePermit>,
     },
 }
 
@@ -133,12 +136,14 @@ impl MetastoreBackend {
                 is_view: matches!(known.state, TableState::View(_)),
                 e_tag: known.e_tag.as_deref(),
             });
-        let (kind, url, json, e_tag) =
+        let (kind, url, json, e_tag, _response_permit) =
             match self.metastore.look_up_object(namespace, name, previous).await? {
                 Lookup::Absent => return Ok(None),
                 Lookup::Unchanged => return Ok(known),
-                Lookup::Location(kind, url) => (kind, url, None, None),
-                Lookup::Content { kind, url, json, e_tag } => (kind, url, Some(json), e_tag),
+                Lookup::Location(kind, url) => (kind, url, None, None, None),
+                Lookup::Content { kind, url, json, e_tag, permit } => {
+                    (kind, url, Some(json), e_tag, permit)
+                }
             };
         let table_name: Arc<str> = format!("{namespace}.{name}").into();
         let digest = match &json {
@@ -148,18 +153,18 @@ impl MetastoreBackend {
         if let Some(known) = known.filter(|known| known.digest == digest) {
             return Ok(Some(Version { e_tag, ..known }));
         }
-        let json = match json {
-            Some(json) => json,
-            None => self.storage.read(&url).await?,
+        let (permits, json) = match json {
+            Some(json) => (self.budget.reserve_for_file(json.len() as u64).await, json),
+            None => self.budget.read_file(&self.storage, &url).await?,
         };
         let max_bytes = self.storage.get_max_metadata_bytes();
-        let parse = move |json| match kind {
+        let parse = move || match kind {
             ObjectKind::Table => Ok(TableState::Iceberg(
                 TableMetadata::parse(&url, json, max_bytes)?.with_table_name(table_name).into(),
             )),
             ObjectKind::View => Ok(TableState::View(parse_view(&url, &json, max_bytes)?.into())),
         };
-        let state = self.budget.decode_file(0, std::future::ready(Ok(json)), parse).await?;
+        let state = self.budget.run_with_permits(permits, parse).await?;
         Ok(Some(Version { state, digest, e_tag }))
     }
 

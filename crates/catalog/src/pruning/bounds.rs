@@ -82,6 +82,21 @@ impl BoundsIndexBuilder {
         column[container] = column[container].compute_intersection(bounds);
     }
 
+    /// Like [`Self::restrict_bounds`], but if `bounds` exceed the recorded range, either may be wrong,
+    /// so their union is recorded.
+    pub(crate) fn reconcile_bounds(
+        &mut self,
+        container: usize,
+        dimension: Dimension,
+        bounds: Bounds,
+    ) {
+        let recorded = self.columns.get_mut(&dimension).map(|column| &mut column[container]);
+        match recorded.filter(|it| it.compute_union(bounds).range != it.range) {
+            Some(recorded) => *recorded = recorded.compute_union(bounds),
+            None => self.restrict_bounds(container, dimension, bounds),
+        }
+    }
+
     pub(crate) fn build(self) -> BoundsIndex {
         let columns = self.columns.into_iter();
         let columns = columns.map(|(dimension, bounds)| (dimension, BoundsColumn::new(&bounds)));

@@ -58,6 +58,20 @@ impl Predicate {
             }
         }
     }
+
+    /// Returns whether a comparison of the column `field_id` excludes a container of `index`.
+    pub(crate) fn prunes_by_column(&self, index: &BoundsIndex, field_id: i32) -> bool {
+        match self {
+            Self::And(terms) | Self::Or(terms) => {
+                terms.iter().any(|term| term.prunes_by_column(index, field_id))
+            }
+            Self::IsNull(_) => false,
+            Self::InRanges(dimension, _) => {
+                *dimension == Dimension::Value(field_id)
+                    && self.select_containers(index).count_set_bits() < index.get_container_count()
+            }
+        }
+    }
 }
 
 fn select_by_bounds(

@@ -34,7 +34,7 @@ pub(super) struct RestClient {
     /// The values of the options `header.<name>`, which errors must not repeat.
     header_values: Vec<String>,
     config: OnceCell<ServerConfig>,
-    max_response_bytes: usize,
+    pub(super) max_response_bytes: usize,
     /// For all requests but table lookups.
     pub(super) default_policy: RetryPolicy,
 }
@@ -112,8 +112,10 @@ impl RestClient {
     async fn fetch_config(&self) -> Result<ServerConfig> {
         let query = Vec::from_iter(self.warehouse.as_deref().map(|name| ("warehouse", name)));
         let url = format!("{}/config", self.api_url);
-        let response =
-            self.get_url(&self.default_policy, &url, &query, None).await?.ok_or_else(|| {
+        let response = self
+            .get_url(&self.default_policy, &url, &query, None, self.max_response_bytes)
+            .await?
+            .ok_or_else(|| {
                 let cause = format!("{url} was not found; check the URL and catalog.warehouse");
                 create_service_error(ErrorKind::InvalidParameter, cause)
             })?;
@@ -128,12 +130,24 @@ impl RestClient {
         query: &[(&str, &str)],
         header: Option<(&str, &str)>,
     ) -> Result<Option<Response>> {
+        self.get_limited_resource(policy, path, query, header, self.max_response_bytes).await
+    }
+
+    /// Like [`Self::get_resource`], but fails for a body of over `max_bytes`.
+    pub(super) async fn get_limited_resource(
+        &self,
+        policy: &RetryPolicy,
+        path: &[&str],
+        query: &[(&str, &str)],
+        header: Option<(&str, &str)>,
+        max_bytes: usize,
+    ) -> Result<Option<Response>> {
         let mut url = self.load_config().await?.derive_root_url(&self.api_url);
         for segment in path {
             url.push('/');
             url.extend(utf8_percent_encode(segment, RESERVED_CHARACTERS));
         }
-        self.get_url(policy, &url, query, header).await
+        self.get_url(policy, &url, query, header, max_bytes).await
     }
 
     async fn get_url(
@@ -142,6 +156,7 @@ impl RestClient {
         url: &str,
         query: &[(&str, &str)],
         header: Option<(&str, &str)>,
+        max_bytes: usize,
     ) -> Result<Option<Response>> {
         let send_authenticated = async |rejected_token: Option<String>| {
             let token = self.tokens.get_token(rejected_token).await?;
@@ -152,7 +167,7 @@ impl RestClient {
             if let Some(token) = &token {
                 request = request.bearer_auth(token);
             }
-            Result::<_>::Ok((send_limited_request(request, self.max_response_bytes).await?, token))
+            Result::<_>::Ok((send_limited_request(request, max_bytes).await?, token))
         };
         let retry_delay = Mutex::new(Duration::ZERO);
         let send = || async {

@@ -17,6 +17,7 @@ use serde_json::value::RawValue;
 use shoal_core::{ErrorKind, Result};
 use shoal_storage::{CredentialVendor, Storage, VendedCredentials};
 use tokio::runtime::Handle;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use self::client::{RestClient, take_headers};
 use self::credentials::{merge_catalog_properties, parse_credentials};
@@ -31,6 +32,11 @@ const LEVEL_SEPARATOR: &str = "\u{1f}";
 
 /// Bounds the listing of a server that invents a child for every namespace.
 const MAX_NAMESPACE_DEPTH: usize = 8;
+
+/// A table's response is large if it exceeds the size limit divided by this. One query may look up
+/// dozens of tables at once, so few large responses may be in memory at one time.
+const SMALL_RESPONSE_DIVISOR: usize = 16;
+const MAX_CONCURRENT_LARGE_LOOKUPS: usize = 2;
 
 const OPTION_KEYS: [&str; 10] = [
     "storage_credentials",
@@ -48,6 +54,7 @@ const OPTION_KEYS: [&str; 10] = [
 pub(crate) struct RestCatalog {
     client: RestClient,
     lookup_policy: RetryPolicy,
+    large_lookups: Arc<Semaphore>,
 }
 
 #[derive(Deserialize)]
@@ -96,6 +103,7 @@ impl RestCatalog {
                 storage.get_max_metadata_bytes() as usize,
             )?,
             lookup_policy: RetryPolicy::with_hedging(),
+            large_lookups: Arc::new(Semaphore::new(MAX_CONCURRENT_LARGE_LOOKUPS)),
         });
         match storage_credentials.as_deref() {
             None | Some("vended") => storage.set_credential_vendor(catalog.clone()),
@@ -131,8 +139,22 @@ impl RestCatalog {
     ) -> Result<Lookup> {
         let condition = e_tag.map(|e_tag| (IF_NONE_MATCH.as_str(), e_tag));
         // Time travel and the check of a manifest list need the snapshots that no ref names.
-        let response = self.load_table(&self.lookup_policy, namespace, name, &[], condition);
-        let Some(response) = response.await? else {
+        let path = ["namespaces", &encode_namespace(namespace), "tables", name];
+        let (client, policy) = (&self.client, &self.lookup_policy);
+        let max_bytes = client.max_response_bytes / SMALL_RESPONSE_DIVISOR;
+        let (permit, response) = match client
+            .get_limited_resource(policy, &path, &[], condition, max_bytes)
+            .await
+        {
+            // The request is repeated, because waiting for the permit could exceed its timeout.
+            Err(error) if error.kind == ErrorKind::LimitExceeded => {
+                let permit = self.large_lookups.clone().acquire_owned().await.ok();
+                // A hedge would double the memory.
+                (permit, client.get_resource(&client.default_policy, &path, &[], condition).await)
+            }
+            response => (None, response),
+        };
+        let Some(response) = response? else {
             return Ok(Lookup::Absent);
         };
         if response.status == StatusCode::NOT_MODIFIED && e_tag.is_some() {
@@ -142,7 +164,7 @@ impl RestCatalog {
         let planning_mode = self.get_planning_mode().await?;
         run_decoder(&Handle::current(), move || {
             response.parse_body::<Restrictions>()?.check_table(&table_name, planning_mode)?;
-            extract_metadata(&response, ObjectKind::Table, response.e_tag.clone())
+            extract_metadata(&response, ObjectKind::Table, response.e_tag.clone(), permit)
         })
         .await
     }
@@ -151,7 +173,7 @@ impl RestCatalog {
         let path = ["namespaces", &encode_namespace(namespace), "views", name];
         let request = self.client.get_resource(&self.lookup_policy, &path, &[], None);
         match self.request_views(request).await? {
-            Some(response) => extract_metadata(&response, ObjectKind::View, None),
+            Some(response) => extract_metadata(&response, ObjectKind::View, None, None),
             None => Ok(Lookup::Absent),
         }
     }
@@ -298,6 +320,7 @@ fn extract_metadata(
     response: &Response,
     kind: ObjectKind,
     e_tag: Option<String>,
+    permit: Option<OwnedSemaphorePermit>,
 ) -> Result<Lookup> {
     let LoadedObject { metadata_location, metadata } = response.parse_body()?;
     let url = match metadata_location {
@@ -313,6 +336,7 @@ fn extract_metadata(
         url,
         json: response.body.slice_ref(metadata.get().as_bytes()),
         e_tag,
+        permit,
     })
 }
 
