@@ -21,3 +21,4 @@ another node than the cache. So each node that learns a query's failure evicts t
 (`test_manifest_with_a_damaged_path_is_read_again_after_its_repair`). That costs one pass over the cached URLs for each such failure.
 The first attempt acted only where a client fetched the error, which need not be where the query was planned
 (`test_manifest_is_read_again_after_a_failure_whose_result_nobody_fetched`).
+The error for a damaged scheme omits the URL, which could hold a password, so it evicts the manifests that have an invalid URL.

@@ -278,6 +278,20 @@ def test_commit_of_another_catalog_is_awaited_and_then_refused(warehouse):
     publisher.join()
 
 
+def test_commit_of_another_catalog_that_was_staged_before_the_published_one_is_awaited(warehouse):
+    table = create_three_snapshots(warehouse, "staged")
+    warehouse.publish_table(table)
+    table.append(pa.table({"id": [3]}))
+    path = get_path(table.metadata_location)
+    document = json.loads(path.read_text())
+    document["last-updated-ms"] = document["metadata-log"][-1]["timestamp-ms"] - 1
+    path.write_text(json.dumps(document))
+    publisher = threading.Timer(0.5, os.link, [path, path.with_name("v2.metadata.json")])
+    publisher.start()
+    assert warehouse.run_query("SELECT count(*) FROM db.staged") == [(4,)]
+    publisher.join()
+
+
 def test_new_tag_of_another_catalog_does_not_refuse_the_table(warehouse):
     table = create_three_snapshots(warehouse, "tagged")
     warehouse.publish_table(table)
@@ -357,8 +371,19 @@ def test_bucket_of_a_uuid_prunes_nothing(warehouse):
         assert warehouse.run_query(sql) == [(1,)]
 
 
-@pytest.mark.parametrize("name", ["damaged_manifest", "damaged_list"])
-def test_manifest_with_a_damaged_path_is_read_again_after_its_repair(warehouse, name):
+@pytest.mark.parametrize("kind", ["manifest", "list"])
+@pytest.mark.parametrize(
+    ("part", "old", "new", "error_type"),
+    [
+        ("path", b"/db/", b"/dc/", psycopg.errors.UndefinedFile),
+        ("scheme", b"file:", b"bile:", InvalidParameterValue),
+        ("port", b"file:///", b"s3://:1/", InvalidParameterValue),
+    ],
+)
+def test_manifest_with_a_damaged_path_is_read_again_after_its_repair(
+    warehouse, kind, part, old, new, error_type
+):
+    name = f"damaged_{kind}_{part}"
     table = warehouse.create_table(name, pa.schema({"id": pa.int64()}))
     table.transaction().set_properties(
         {"write.avro.compression-codec": "null"}
@@ -366,11 +391,11 @@ def test_manifest_with_a_damaged_path_is_read_again_after_its_repair(warehouse, 
     table.append(pa.table({"id": [1]}))
     warehouse.publish_table(table)
     path = get_path(table.current_snapshot().manifests(table.io)[0].manifest_path)
-    if name == "damaged_list":
+    if kind == "list":
         path = get_path(table.current_snapshot().manifest_list)
     content = path.read_bytes()
-    path.write_bytes(content.replace(b"/db/", b"/dc/"))
-    with pytest.raises(psycopg.errors.UndefinedFile):
+    path.write_bytes(content.replace(old, new))
+    with pytest.raises(error_type):
         warehouse.run_query(f"SELECT sum(id) FROM db.{name}")
     path.write_bytes(content)
     assert warehouse.run_query(f"SELECT sum(id) FROM db.{name}") == [(1,)]

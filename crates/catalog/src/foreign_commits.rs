@@ -17,6 +17,8 @@ pub(crate) struct ForeignCommit {
     pub url: String,
     table_id: u64,
     last_updated_ms: i64,
+    /// The `last-updated-ms` of the versions that it was derived from.
+    ancestor_times_ms: Vec<i64>,
     state: CurrentState,
     manifest_list_url: Option<String>,
 }
@@ -24,9 +26,10 @@ pub(crate) struct ForeignCommit {
 impl ForeignCommit {
     /// Returns whether the commit is later than `published`, and changes what queries read.
     pub(crate) fn is_unpublished(&self, published: &TableMetadata) -> bool {
-        self.table_id == published.table_id
-            && self.last_updated_ms > published.last_updated_ms
-            && !published.matches_state(&self.state)
+        // pyiceberg records when a snapshot was staged, which may precede the commit before it.
+        let is_later = self.last_updated_ms > published.last_updated_ms
+            || self.ancestor_times_ms.contains(&published.last_updated_ms);
+        self.table_id == published.table_id && is_later && !published.matches_state(&self.state)
     }
 }
 
@@ -63,6 +66,7 @@ impl ForeignCommits {
                 url: url.clone(),
                 table_id: metadata.table_id,
                 last_updated_ms: metadata.last_updated_ms,
+                ancestor_times_ms: metadata.list_version_times(),
                 state: metadata.get_current_state(),
                 manifest_list_url: snapshot.and_then(|it| it.manifest_list.clone()),
             });

@@ -35,6 +35,7 @@ pub use crate::credentials::create_aws_provider;
 pub use crate::error::{attribute_to_store, classify_error, is_failed_precondition};
 pub use crate::listing::ListRange;
 use crate::listing::ListScope;
+pub use crate::location::is_valid_url;
 use crate::location::{Location, Provider};
 pub use crate::policy::{Policy, RequestClass, ServiceProfile};
 pub use crate::renewal::{IssuedSecret, RenewingSecret};

@@ -108,6 +108,11 @@ fn parse_key(key: &str) -> Result<Path, object_store::path::InvalidPart> {
     segments.try_fold(Path::default(), |path, segment| Ok(path.join(PathPart::parse(segment)?)))
 }
 
+/// Returns whether `url` has a supported scheme and a valid form.
+pub fn is_valid_url(url: &str) -> bool {
+    Location::parse(url).is_ok()
+}
+
 /// Drops the empty and `.` segments that a file system ignores and [`Path`] rejects.
 fn parse_local_path(path: &str) -> Result<Path, object_store::path::Error> {
     let segments: Vec<_> =

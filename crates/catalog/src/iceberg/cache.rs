@@ -6,7 +6,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use shoal_core::{Error, ErrorKind, Result};
-use shoal_storage::Storage;
+use shoal_storage::{Storage, is_valid_url};
 use tokio::runtime::Handle;
 
 use super::avro::DecodeResult;
@@ -77,8 +77,10 @@ impl ManifestCache {
         let words = messages.iter().flat_map(|message| message.split(' '));
         let words = FxHashSet::from_iter(words.map(trim_punctuation));
         let is_named = |url: &str| url.split(' ').all(|it| words.contains(trim_punctuation(it)));
+        let has_url_error = messages.iter().any(|message| is_url_error(message));
+        let is_suspect = |url: &str| is_named(url) || has_url_error && !is_valid_url(url);
         for (key, manifest) in self.manifests.iter() {
-            if manifest.list_urls().any(is_named) {
+            if manifest.list_urls().any(is_suspect) {
                 self.manifests.remove(&key);
             }
         }
@@ -198,7 +200,12 @@ impl ManifestCache {
 fn may_be_damage(error: &Error) -> bool {
     use ErrorKind::{Corrupt, InvalidParameter, MissingFile, PermissionDenied};
     matches!(error.kind, Corrupt | InvalidParameter | MissingFile | PermissionDenied)
-        && error.message.contains('/')
+        && (error.message.contains('/') || is_url_error(&error.message))
+}
+
+/// The error for an invalid URL may omit it, because it may hold a password.
+fn is_url_error(message: &str) -> bool {
+    message.contains("storage URL")
 }
 
 fn trim_punctuation(word: &str) -> &str {

@@ -202,6 +202,11 @@ impl TableMetadata {
         Self { table_id, table_name: Some(name), ..self }
     }
 
+    /// Returns the `last-updated-ms` of each earlier version in the metadata log.
+    pub(crate) fn list_version_times(&self) -> Vec<i64> {
+        self.metadata_log.iter().map(|entry| entry.timestamp_ms).collect()
+    }
+
     pub(crate) fn get_current_state(&self) -> CurrentState {
         let find_equal_parent = |snapshot_id: &i64| {
             let snapshot = self.snapshots.get(snapshot_id)?;
