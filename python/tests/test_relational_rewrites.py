@@ -54,3 +54,9 @@ def test_limit_restricts_the_left_input_of_a_lateral_left_join(connection):
     sql = """SELECT 1 FROM db.t a LEFT JOIN LATERAL
              (SELECT a.n FROM db.t b UNION ALL VALUES (1)) c ON true LIMIT 1"""
     assert connection.execute(sql).fetchall() == [(1,)]
+
+
+def test_second_element_of_many_groups_spills(connection):
+    sql = f"""SELECT sum(x::int) FROM (SELECT (array_agg(n::text ORDER BY n))[2] AS x
+              FROM db.t WHERE n < {ROW_COUNT // 2} GROUP BY n / 2) t"""
+    assert connection.execute(sql).fetchall() == [((ROW_COUNT // 4) ** 2,)]

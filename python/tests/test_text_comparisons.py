@@ -37,8 +37,16 @@ def test_comparison_of_text_with_a_declared_number_is_refused(connection):
         connection.execute("SELECT id FROM db.items WHERE id < 3 AND code = %s", [7])
 
 
-def test_partition_column_with_leading_zeros_is_compared_with_a_number(connection):
-    sql = "SELECT id FROM db.events WHERE month = 3 OR month IN (4, 5)"
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT id FROM db.events WHERE month = 3 OR month IN (4, 5)",
+        "SELECT id FROM (SELECT id, month AS m FROM db.events) e WHERE m = 3",
+        "WITH e AS (SELECT id, month AS m FROM db.events) SELECT id FROM e WHERE m = 3",
+        "SELECT id FROM db.events GROUP BY id HAVING max(month) = 3",
+    ],
+)
+def test_partition_column_with_leading_zeros_is_compared_with_a_number(connection, sql):
     assert connection.execute(sql).fetchall() == [(1,)]
 
 

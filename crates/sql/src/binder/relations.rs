@@ -142,6 +142,7 @@ impl RelationPlanner for Binder {
                     && let Some(plan) = context.get_cte(&name)
                 {
                     self.record_json_columns(plan, alias.as_ref(), context);
+                    self.record_partition_columns(plan.schema().as_arrow());
                 }
                 return Ok(match alias {
                     Some(mut alias) if matches!(relation, TableFactor::UNNEST { .. }) => {
@@ -179,6 +180,7 @@ impl Binder {
                 names.map(|name| ast::TableAliasColumnDef { name, data_type: None }).collect();
         }
         self.record_json_columns(&plan, Some(&alias), context);
+        self.record_partition_columns(plan.schema().as_arrow());
         RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, Some(alias))))
     }
 

@@ -58,9 +58,14 @@ impl Binder {
         self.lock_partition_columns().extend(fields.map(|field| field.name().clone()));
     }
 
+    /// Returns whether `operand` is such a column, or is computed only from those, as `max(month)` is.
     fn is_partition_column(&self, operand: &Operand) -> bool {
-        matches!(&operand.expr, Expr::Column(column) | Expr::OuterReferenceColumn(_, column)
-            if self.lock_partition_columns().contains(&column.name))
+        let names = self.lock_partition_columns();
+        let columns = match &operand.expr {
+            Expr::OuterReferenceColumn(_, column) => HashSet::from([column]),
+            expr => expr.column_refs(),
+        };
+        !columns.is_empty() && columns.iter().all(|column| names.contains(&column.name))
     }
 
     fn lock_partition_columns(&self) -> MutexGuard<'_, HashSet<String>> {
