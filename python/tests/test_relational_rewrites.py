@@ -3,7 +3,7 @@
 import numpy as np
 import psycopg
 import pytest
-from local_nodes import LocalNodes, connect_postgres
+from local_nodes import LocalNodes, connect_postgres, run_query
 
 ROW_COUNT = 200_000
 
@@ -56,7 +56,11 @@ def test_limit_restricts_the_left_input_of_a_lateral_left_join(connection):
     assert connection.execute(sql).fetchall() == [(1,)]
 
 
-def test_second_element_of_many_groups_spills(connection):
-    sql = f"""SELECT sum(x::int) FROM (SELECT (array_agg(n::text ORDER BY n))[2] AS x
-              FROM db.t WHERE n < {ROW_COUNT // 2} GROUP BY n / 2) t"""
-    assert connection.execute(sql).fetchall() == [((ROW_COUNT // 4) ** 2,)]
+def test_second_element_of_many_groups_spills(binary_directory, tmp_path):
+    ids = np.arange(1_000_000)
+    customers = np.random.default_rng(1).permutation(ids % 150_000)
+    sql = """SELECT count(x) FROM
+             (SELECT (array_agg(lpad(id::text, 16) ORDER BY id))[2] AS x FROM db.t GROUP BY c) t"""
+    with LocalNodes(binary_directory, tmp_path) as nodes:
+        nodes.write_table("db.t", {"id": ids, "c": customers})
+        assert run_query(nodes.start_node("--memory-limit=384MiB"), sql) == [(150_000,)]

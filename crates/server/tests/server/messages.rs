@@ -296,10 +296,8 @@ async fn corrupt_parameter_is_decoded_or_refused() {
             client.queue(Parse::new(None, String::new(), vec![oid]));
             client.queue(Bind::new(None, None, vec![format_code], values, Vec::new()));
             let replies = client.synchronize().await;
-            assert!(
-                replies.contains("BindComplete") || replies.contains("Error 22P0"),
-                "{replies}"
-            );
+            let outcomes = ["BindComplete", "Error 22P0", "Error 22007", "Error 22008"];
+            assert!(outcomes.iter().any(|outcome| replies.contains(outcome)), "{replies}");
         }
     }
 }

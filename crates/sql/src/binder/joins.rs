@@ -97,10 +97,7 @@ impl Binder {
     /// Converts the keys of `USING`, `NATURAL`, `INTERSECT` and `EXCEPT` as `=` would. At this
     /// stage no other join has keys.
     pub(super) fn bind_join_keys(&self, join: &mut Join) -> Result<()> {
-        if join.join_constraint == JoinConstraint::Using {
-            join.on.retain(|(left, right)| left != right);
-            join.join_constraint = JoinConstraint::On;
-        }
+        remove_using_names(join);
         for (left, right) in &mut join.on {
             let operands = vec![
                 Operand::new(left.clone(), join.left.schema())?,
@@ -115,6 +112,28 @@ impl Binder {
         }
         Ok(())
     }
+}
+
+fn remove_using_names(join: &mut Join) {
+    if join.join_constraint == JoinConstraint::Using {
+        join.on.retain(|(left, right)| left != right);
+        join.join_constraint = JoinConstraint::On;
+    }
+}
+
+/// Makes `*` select all columns of the finished query `plan`. Of those that have one name, DataFusion
+/// would keep one if they are keys of a join below.
+pub(super) fn expose_join_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
+    if plan.schema().fields().iter().map(|field| field.name()).all_unique() {
+        return Ok(plan);
+    }
+    let expose = |mut node: LogicalPlan| {
+        if let LogicalPlan::Join(join) = &mut node {
+            remove_using_names(join);
+        }
+        Ok(Transformed::yes(node))
+    };
+    plan.transform_down(expose).data()
 }
 
 /// Declares that a merged column and the column that it copies determine each other, so that a

@@ -25,7 +25,7 @@ use datafusion::sql::sqlparser::ast::{self, SetExpr, TableFactor};
 use itertools::Itertools;
 use shoal_core::{ErrorKind, TableVersion};
 
-use super::joins::hide_merged_keys;
+use super::joins::{expose_join_keys, hide_merged_keys};
 use super::structs::remove_field_names;
 use super::subqueries::name_outer_columns;
 use super::types::{
@@ -79,9 +79,9 @@ impl RelationPlanner for Binder {
                     self.recursive_term_depth.fetch_sub(1, Relaxed);
                     normalize_recursive_term(plan?)?
                 } else if alias.name.value == markers::REMOVE_HIDDEN {
-                    remove_hidden_columns(context.plan(relation)?)?
+                    expose_join_keys(remove_hidden_columns(context.plan(relation)?)?)?
                 } else {
-                    restore_aliases(context.plan(relation)?)?
+                    expose_join_keys(restore_aliases(context.plan(relation)?)?)?
                 }
             }
             TableFactor::Derived { subquery, alias: Some(alias), lateral, sample }

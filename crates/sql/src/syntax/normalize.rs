@@ -113,6 +113,7 @@ impl VisitorMut for Normalizer {
         }
         let mark = |from| mark_merging_joins(from, &mut self.join_numbers);
         select.from = mem::take(&mut select.from).into_iter().map(mark).collect();
+        sort_keys::prefer_wildcard_columns(select);
         mark_unqualified_names(select);
         mark_whole_rows(select, &mut self.row_source_count);
         merged_scopes::add_merged_scopes(select);

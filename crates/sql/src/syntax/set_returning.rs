@@ -92,7 +92,7 @@ pub(super) fn project_keys(query: &mut ast::Query, finish: impl FnOnce(&mut ast:
 
 /// Returns what `key` means, as an expression of input columns. A name means the output column first,
 /// which may be one that `table.*` selects.
-fn resolve_key(items: &[SelectItem], key: &Expr) -> Expr {
+pub(super) fn resolve_key(items: &[SelectItem], key: &Expr) -> Expr {
     let tables = items.iter().filter_map(|item| match item {
         SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), _) => {
             fold_object_name(table).pop().map(create_string)

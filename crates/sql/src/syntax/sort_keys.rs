@@ -25,7 +25,7 @@ use super::normalize::{
     QUERY_TEMPLATE, create_call, create_marked_query, create_string, take_expr,
 };
 use super::operand_names::returns_sets;
-use super::set_returning::project_keys;
+use super::set_returning::{project_keys, resolve_key};
 use super::{fold_identifier, fold_object_name};
 use crate::binder::markers;
 
@@ -114,6 +114,17 @@ pub(super) fn mark_ambiguous_keys(select: &Select, order_by: &mut Option<OrderBy
     }
 }
 
+/// Makes each key of `DISTINCT ON` prefer a column that `table.*` selects to a merged column.
+pub(super) fn prefer_wildcard_columns(select: &mut Select) {
+    if let Some(Distinct::On(keys)) = &mut select.distinct
+        && select.from.iter().any(has_merging_join)
+    {
+        for key in keys.iter_mut().filter(|it| find_select_item(&select.projection, it).is_none()) {
+            *key = resolve_key(&select.projection, key);
+        }
+    }
+}
+
 /// Hands to the binder each key of `DISTINCT ON` that may be an output column of a wildcard.
 pub(super) fn mark_distinct_keys(select: &mut Select) {
     if has_wildcard(select)
@@ -182,7 +193,7 @@ pub(super) fn align_distinct_keys(select: &mut Select, order_by: &mut Option<Ord
 }
 
 /// Removes each of `keys` that means the same as an earlier one. A name without a table means the
-/// column of that name in any of `tables`.
+/// column of that name in any of `tables`, except in a key that has a subquery.
 fn remove_repeated_keys<T>(
     keys: &mut Vec<T>,
     get_expr: impl Fn(&T) -> &Expr,
@@ -192,20 +203,28 @@ fn remove_repeated_keys<T>(
     let mut qualifiers_by_form = HashMap::<_, Vec<Vec<_>>>::new();
     keys.retain(|key| {
         let expr = find_select_item(items, get_expr(key)).map_or(get_expr(key), |it| it.1);
-        let mut qualifiers = Vec::new();
+        let (mut qualifiers, mut has_subquery) = (Vec::new(), false);
         let _: ControlFlow<()> = visit_expressions(expr, |node| {
             match node {
                 Expr::Identifier(_) => qualifiers.push(Vec::new()),
                 Expr::CompoundIdentifier(parts) => {
                     qualifiers.push(parts.iter().map(fold_identifier).collect());
                 }
+                Expr::Exists { .. }
+                | Expr::InSubquery { .. }
+                | Expr::Subquery(_)
+                | Expr::Function(ast::Function {
+                    args: ast::FunctionArguments::Subquery(_), ..
+                }) => has_subquery = true,
                 _ => {}
             }
             ControlFlow::Continue(())
         });
         let is_same_column =
             |(left, right): (&Vec<String>, &Vec<String>)| match (&left[..], &right[..]) {
-                ([], [.., table, _]) | ([.., table, _], []) => tables.contains(table),
+                ([], [.., table, _]) | ([.., table, _], []) => {
+                    !has_subquery && tables.contains(table)
+                }
                 _ => left == right,
             };
         let earlier_keys = qualifiers_by_form.entry(fold_spelling(expr.clone())).or_default();
