@@ -26,3 +26,7 @@ filter.
 
 **Later.** A tester paused a real Spark job with `partitionBy`, and half of it was read: a task has one file name in all partitions, so the first moved file stood for the others.
 Files are now matched by their destination (`test_spark_task_with_one_file_name_in_two_partitions_is_read_once_both_are_moved`).
+
+**Still open.** The rule also hides a finished job that has no later `_SUCCESS`, if a failed attempt left a file in `_temporary` whose destination does not exist. The tester built that state by hand, and
+did not get Spark to leave it. A job that is halfway through moving a task's files has the same listing, and Spark did produce that, so the rule stays. Deleting `_temporary` shows the job
+(`test_stale_temporary_file_does_not_hide_a_spark_job_without_a_success_marker`, an expected failure).

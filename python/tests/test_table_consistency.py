@@ -754,6 +754,18 @@ def test_spark_task_with_one_file_name_in_two_partitions_is_read_once_both_are_m
     assert warehouse.run_query("SELECT sum(n) FROM db.task") == [(7,)]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="WRONG-29: a running job has the same files"
+)
+def test_stale_temporary_file_does_not_hide_a_spark_job_without_a_success_marker(warehouse):
+    name = f"part-00000-{uuid.uuid4()}"
+    warehouse.write_file("db/stale/old.parquet", {"n": [1]})
+    warehouse.write_file(f"db/stale/{name}-c000.parquet", {"n": [2]})
+    attempt_directory = "db/stale/_temporary/0/_temporary/attempt_1"
+    warehouse.write_file(f"{attempt_directory}/{name}-c001.parquet", {"n": [4]})
+    assert warehouse.run_query("SELECT sum(n) FROM db.stale") == [(3,)]
+
+
 def assert_rows_or_refusal(warehouse: Warehouse, sql: str, expected: list[tuple]) -> None:
     with suppress(DataCorrupted):
         assert warehouse.run_query(sql) == expected
