@@ -1,0 +1,45 @@
+"""Answers and error codes that differ from PostgreSQL's. Each test is expected to fail."""
+
+import psycopg
+import pytest
+from local_nodes import LocalNodes, run_query
+
+
+@pytest.fixture(scope="module")
+def node(binary_directory, tmp_path_factory):
+    with LocalNodes(binary_directory, tmp_path_factory.mktemp("cluster")) as nodes:
+        yield nodes.start_node()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Q1: PostgreSQL's answer is true")
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT count(*) BETWEEN 1 AND 999 FROM generate_series(0, 0) a"
+        " JOIN generate_series(1, 1000) b ON a + floor(random() * 2) = b / 2000",
+        "SELECT count(to_json(r) ->> 'b') = 1 FROM"
+        " (SELECT t AS r FROM (SELECT 1 AS a) t UNION ALL SELECT t FROM (SELECT 2 AS b) t) u",
+    ],
+    ids=["volatile_join_key", "field_names_of_union"],
+)
+def test_answer_equals_that_of_postgres(node, sql):
+    assert run_query(node, sql) == [(True,)]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=(AssertionError, pytest.fail.Exception), reason="Q1: another outcome"
+)
+@pytest.mark.parametrize(
+    ("sql", "expected_sqlstate"),
+    [
+        ("SELECT '7'::text = 7", "42883"),
+        ("SELECT x = DATE '2024-01-01' FROM (VALUES ('2024-01-01')) t (x)", "42883"),
+        ("SELECT TIMESTAMPTZ '2024-01-01 10:00 No/Zone'", "22023"),
+        ("SELECT TIMESTAMPTZ '2024-01-01 10:00+99'", "22009"),
+        ("SELECT INTERVAL '999999999999 days'", "22015"),
+    ],
+)
+def test_error_equals_that_of_postgres(node, sql, expected_sqlstate):
+    with pytest.raises(psycopg.Error) as raised:
+        run_query(node, sql)
+    assert raised.value.sqlstate == expected_sqlstate
