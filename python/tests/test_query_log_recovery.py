@@ -10,7 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 from http_mocks import forward_request
 from local_nodes import LocalNodes, call_api, run_query, submit_query
-from nodes import get_metric, wait_until
+from nodes import LOG_NAME, get_metric, wait_until
 from test_hand_offs import has_exited
 from test_ledger_retention import save_result, start_proxied_node, stop_nodes
 
@@ -94,3 +94,25 @@ def test_rejected_statement_outlasts_an_immediate_crash(binary_directory, start_
 
         paths = store.root.glob("ledger/system/query_log/*/*")
         assert any(path.stat().st_size for path in paths)
+
+
+def test_query_is_recorded_although_its_commit_got_no_confirmation(
+    binary_directory, start_stand_in
+):
+    has_committed, has_recovered = threading.Event(), threading.Event()
+
+    def fail_after_commit(request, body):
+        reply = forward_request(store, request, body)
+        if request.command == "PUT" and request.path.endswith(".manifest"):
+            has_committed.set()
+        return (503, {}, b"") if has_committed.is_set() and not has_recovered.is_set() else reply
+
+    with start_stand_in() as store, LocalNodes(binary_directory, store.root, "s3:/") as nodes:
+        node = start_proxied_node(nodes, store, fail_after_commit)
+        with pytest.raises(psycopg.errors.IoError):
+            run_query(node, "SELECT 1")
+        wait_until(lambda: "stopped driving a query" in (nodes.directory / LOG_NAME).read_text())
+        has_recovered.set()
+
+        counter = 'shoal_queries_total{class="analyst",state="succeeded"}'
+        wait_until(lambda: get_metric(node, counter) == 1)

@@ -167,6 +167,14 @@ impl History {
         }
     }
 
+    /// Like [`Self::record_outcome`], for a query that this node has stopped driving. It may have
+    /// taken the query over again since, and then has its record.
+    pub fn record_late_outcome(&self, manifest: &Manifest, profile: QueryProfile) {
+        if manifest.driver == self.node_id && self.find_query(manifest.header.query_id).is_none() {
+            self.record_outcome(manifest, profile);
+        }
+    }
+
     pub(crate) fn list_foreign_outcomes(&self) -> Vec<QueryRecord> {
         self.state.lock().foreign_outcomes.clone()
     }

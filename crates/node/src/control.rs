@@ -28,6 +28,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use crate::ENGINE_VERSION;
 use crate::membership::convert_member;
 use crate::reservation::Reservation;
+use crate::unconfirmed_commits::record_unconfirmed_commit;
 use crate::waiters::{AcceptSender, OutcomeSender, Waiters};
 
 /// Callers wait while this many commands are queued.
@@ -351,6 +352,10 @@ impl ControlLoop {
                     (self.report_failure)(error);
                 }
                 self.waiters.notify(query_id, progress);
+            }
+            Action::RecordUnconfirmedCommit(query_id, profile) => {
+                let (ledger, history) = (Arc::clone(&self.ledger), Arc::clone(&self.history));
+                self.runtime.spawn(record_unconfirmed_commit(ledger, history, query_id, profile));
             }
         }
     }

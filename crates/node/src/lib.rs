@@ -40,6 +40,7 @@ mod seeds;
 mod service;
 mod store_access;
 mod system_tables;
+mod unconfirmed_commits;
 mod version;
 mod virtual_tables;
 mod waiters;

@@ -133,6 +133,9 @@ pub enum Action {
     /// Keep the profile of a finished query that this node drove. It precedes the
     /// [`Action::Notify`] of the same manifest.
     RecordProfile(Arc<Manifest>, QueryProfile),
+    /// This node drove the query, and its commit failed but may have been applied. No other node
+    /// would record that outcome.
+    RecordUnconfirmedCommit(QueryId, QueryProfile),
     /// Tell the clients that wait for the query on this node. An error ends their wait but is not
     /// the query's outcome.
     Notify(QueryId, Result<Progress>),

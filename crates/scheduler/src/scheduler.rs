@@ -490,8 +490,14 @@ impl Scheduler {
             Response::Replaced(query_id) => self.handle_replacement(query_id),
             Response::Committed(_, Ok(manifest)) => self.finish_query(manifest, true),
             Response::LookedUp(query_id, _, Err(error))
-            | Response::TookOver(query_id, Err(error))
-            | Response::Committed(query_id, Err(error)) => self.abandon_query(query_id, error),
+            | Response::TookOver(query_id, Err(error)) => self.abandon_query(query_id, error),
+            Response::Committed(query_id, Err(error)) => {
+                if let Some(driver) = self.drivers.get(&query_id) {
+                    let profile = driver.create_profile(self.context.now);
+                    self.context.emit(Action::RecordUnconfirmedCommit(query_id, profile));
+                }
+                self.abandon_query(query_id, error)
+            }
             // The sweep finds whatever a failed clean-up leaves.
             Response::CleanedUp(_) => {}
             Response::Probed(latency) => {

@@ -305,7 +305,7 @@ impl World {
             Action::CallLedger(request) => node.spawn_task(|ledger| async move {
                 Step::Event(Event::LedgerResponded(request.execute(&ledger).await))
             }),
-            Action::RecordProfile(..) => {}
+            Action::RecordProfile(..) | Action::RecordUnconfirmedCommit(..) => {}
             Action::Notify(query_id, progress) => {
                 self.notify_client(node_id, query_id, progress)?
             }

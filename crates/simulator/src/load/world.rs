@@ -400,7 +400,10 @@ impl LoadWorld {
                     (None, _) => {}
                 }
             }
-            Action::Notify(_, Err(_)) | Action::ImportOutput(..) | Action::RecordProfile(..) => {}
+            Action::Notify(_, Err(_))
+            | Action::ImportOutput(..)
+            | Action::RecordProfile(..)
+            | Action::RecordUnconfirmedCommit(..) => {}
         }
     }
 
