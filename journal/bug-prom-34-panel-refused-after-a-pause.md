@@ -5,8 +5,10 @@ queries of a 0.7 s panel. An idle cluster then refused that panel for 167 s.
 
 **Cause.** Any lateness was blamed on the shape, each late query added 250 arrivals to the refusal, and nothing bounded it in time.
 
-**Fix.** A query counts as late only if it took 1.5 times as long as the slowest light query beside it. At most two late queries are counted, for 60 s at most.
+**Fix.** A query counts as late only if it took 1.5 times as long as the slowest light query beside it, and as the longest period in which no query ended. At most two late queries are counted, for 60 s at most.
 
-**Test.** `panel_is_not_refused_after_a_pause_that_delayed_light_queries_too` fails without the comparison.
+**What failed.** Comparing only with light queries passed its unit test but not the tester's script: while the store pauses, new queries wait in planning.
+
+**Test.** `panel_is_not_refused_after_a_pause` fails without the comparison.
 
 **Cost.** Below about 200 dashboard queries a minute, the late queries of a heavy panel can exceed 1% again.

@@ -48,10 +48,10 @@ impl HeavyPanelLimit {
     }
 
     /// Returns whether a query is late because of its own cost. After a pause of the store or of a
-    /// node, the slowest light query beside it has a similar latency.
-    pub(super) fn is_late(&self, latency: Duration, light_latency: Duration) -> bool {
+    /// node, most of its latency is `shared_delay`.
+    pub(super) fn is_late(&self, latency: Duration, shared_delay: Duration) -> bool {
         latency.as_secs_f64() > LATE_SHARE_OF_OBJECTIVE * self.objective_seconds
-            && latency > light_latency.mul_f64(MIN_LATENCY_RATIO)
+            && latency > shared_delay.mul_f64(MIN_LATENCY_RATIO)
     }
 
     pub(super) fn record_arrival(&mut self, now: Instant, total_seconds: f64) {

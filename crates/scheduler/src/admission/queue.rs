@@ -49,6 +49,7 @@ pub(crate) struct QueryQueue {
     /// The share of the threads that the other class is expected to use.
     competing_share: f64,
     refused_at: Option<Instant>,
+    finished_at: Instant,
 }
 
 struct Entry {
@@ -59,8 +60,9 @@ struct Entry {
     served_seconds: f64,
     /// Without the correction.
     predicted_seconds: f64,
-    /// The highest latency of a light query that has ended since its arrival, if that was notable.
-    light_latency: Duration,
+    /// The longest notable delay since its arrival that was not its own: the latency of a light
+    /// query, or a period in which no query ended.
+    shared_delay: Duration,
 }
 
 impl Entry {
@@ -106,6 +108,7 @@ impl QueryQueue {
             heavy_panels: HeavyPanelLimit::new(max_latency_seconds, objective_seconds),
             competing_share: 0.0,
             refused_at: None,
+            finished_at: context.now,
         }
     }
 
@@ -129,7 +132,7 @@ impl QueryQueue {
             heard_at: now,
             served_seconds: 0.0,
             predicted_seconds: 0.0,
-            light_latency: Duration::ZERO,
+            shared_delay: Duration::ZERO,
         };
         entry.predicted_seconds =
             self.measure_backlog(context, entry.estimate_total_seconds(context)).seconds;
@@ -162,8 +165,10 @@ impl QueryQueue {
 
     /// Removes a query. If it was late because of a backlog, that was underestimated.
     pub(crate) fn finish_query(&mut self, context: &Context, id: QueryId) {
-        let Some(entry) = self.entries.remove(&id) else { return };
         let now = context.now;
+        let previous_end = std::mem::replace(&mut self.finished_at, now);
+        self.record_shared_delay(now, previous_end);
+        let Some(entry) = self.entries.remove(&id) else { return };
         if now < entry.heard_at + MAX_DRIVER_SILENCE {
             let total_seconds = entry.estimate_total_seconds(context);
             let latency = now - entry.arrived_at;
@@ -177,21 +182,27 @@ impl QueryQueue {
                 if self.is_entry_late(context, &entry) {
                     self.heavy_panels.record_late_query(now, entry.label.work.shape, total_seconds);
                 }
-            } else if latency.as_secs_f64() > self.max_latency_seconds / 2.0 {
-                for other in self.entries.values_mut() {
-                    other.light_latency = other.light_latency.max(latency);
-                }
+            } else {
+                self.record_shared_delay(now, entry.arrived_at);
+            }
+        }
+    }
+
+    fn record_shared_delay(&mut self, now: Instant, started_at: Instant) {
+        if (now - started_at).as_secs_f64() > self.max_latency_seconds / 2.0 {
+            for entry in self.entries.values_mut() {
+                entry.shared_delay = entry.shared_delay.max(now - started_at.max(entry.arrived_at));
             }
         }
     }
 
     /// See [`HeavyPanelLimit::is_late`].
     fn is_entry_late(&self, context: &Context, entry: &Entry) -> bool {
-        let light_latency = (self.entries.values())
+        let shared_delay = (self.entries.values())
             .filter(|other| !self.heavy_panels.is_heavy(other.estimate_total_seconds(context)))
             .map(|other| context.now - other.arrived_at)
-            .fold(entry.light_latency, Duration::max);
-        self.heavy_panels.is_late(context.now - entry.arrived_at, light_latency)
+            .fold(entry.shared_delay, Duration::max);
+        self.heavy_panels.is_late(context.now - entry.arrived_at, shared_delay)
     }
 
     /// Returns whether this node has recently refused a query.

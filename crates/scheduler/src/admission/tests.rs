@@ -95,7 +95,12 @@ fn late_panel_is_admitted_again_once_it_is_rare_or_alone() {
     };
     let run_late_panel = |node: &mut TestNode| {
         let query_count = node.fill_dashboard_queue(4000);
-        node.finish_dashboards_after(4);
+        for _ in 0..4 {
+            // A light query of another node ends.
+            node.context.now += Duration::from_secs(1);
+            node.queues[0].finish_query(&node.context, QueryId(u128::MAX));
+        }
+        node.finish_dashboards_after(0);
         query_count
     };
     let counts = [(); 9].map(|()| {
@@ -109,13 +114,15 @@ fn late_panel_is_admitted_again_once_it_is_rare_or_alone() {
 }
 
 #[test]
-fn panel_is_not_refused_after_a_pause_that_delayed_light_queries_too() {
-    for is_light_first in [false, true] {
+fn panel_is_not_refused_after_a_pause() {
+    // In a pause of the store, new light queries wait in planning, where no queue sees them.
+    for (has_light_queries, is_light_first) in [(false, false), (true, false), (true, true)] {
         let mut node = TestNode::new();
         node.fill_dashboard_queue(20);
         node.finish_dashboards_after(1);
         node.context.now += Duration::from_secs(7);
-        assert!(node.fill_dashboard_queue(700) >= 3 && node.fill_dashboard_queue(10) > 0);
+        assert!(node.fill_dashboard_queue(700) >= 3);
+        assert!(!has_light_queries || node.fill_dashboard_queue(10) > 0);
         if is_light_first {
             node.admitted.reverse();
         }
