@@ -20,7 +20,6 @@ A file for each second would have been simpler than a spool, but a first query r
 | A crash of a node with both its replicas | Only a node without peers had a spool | Every node of a cluster of up to 16 has one |
 | Any crash: the last second | Nothing durable named those queries but their manifests | A node has a marker until it drains. For a marker without a node, the manifests since its last write are compared with the log |
 | A write whose reply was an error; a spool or a replica of logged rows; a node that was only paused | Nothing recognised a logged row | Rows that may be logged are first looked up by ID in the recent files. Recovered files have deterministic names |
-| A periodic write whose lookup timed out repeated 281 rows | It wrote them all the same | It waits for the next interval (`logged_record_is_not_repeated_while_the_log_cannot_be_read`) |
 | A flood of refused statements | Only accepted queries started an early write | All rows do |
 
 Looking every row up was rejected: in a flood each node would read every other node's files. Spools on 400 nodes would add about one write to each query's two.
@@ -29,6 +28,9 @@ Looking every row up was rejected: in a flood each node would read every other n
 would prevent that, and a busy error must cost no write (`test_rejected_statement_outlasts_an_immediate_crash` is an expected failure).
 A write that the store applies after its repetition's lookup still repeats rows. So does a drain while the collector retries its write for longer than
 the drain may wait (`drain_during_a_slow_write_of_the_collector_repeats_no_record` is an expected failure), and, seen once by a tester, a drain of several successors of a crashed node.
+
+A write whose lookup times out repeats rows too, 281 in one run (`logged_record_is_not_repeated_while_the_log_cannot_be_read` is an expected failure).
+Making it wait for the next interval was tried and undone: a tester showed that one file that kept answering 503 then stopped the whole log.
 
 **Tests.** `test_drain_repeats_a_failed_write_of_the_query_log` failed before. `crates/monitor/src/tests.rs` has a test for each of the
 next three, and `test_query_that_is_cancelled_without_a_driver_is_listed` failed before. The last has none.

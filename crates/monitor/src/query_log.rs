@@ -40,21 +40,14 @@ const EARLY_WRITE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const LAST_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The part of [`LAST_WRITE_TIMEOUT`] for which a node waits for another writer of its records.
 const LAST_CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
+/// After this time, records are written although the log may have them.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same in a drain, and when the buffer of records is filling up.
 const URGENT_LOOKUP_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Exceeds the difference between the wall clocks of two nodes.
 const LOOKUP_MARGIN: Duration = Duration::from_secs(120);
 /// A spool costs a write each second. The nodes of a larger cluster rely on replicas and manifests.
 const MAX_SPOOLING_MEMBERS: usize = 16;
-
-/// Decides what happens to records that the log may have, if it cannot be read.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Urgency {
-    /// They wait for a later write, unless the error is permanent.
-    Periodic,
-    /// They are written, because the node drains or its buffer of records is filling up.
-    Urgent,
-}
 
 /// What the query log needs to know of the ledger that holds it.
 #[async_trait]
@@ -146,7 +139,7 @@ impl QueryLog {
         loop {
             sleep(EARLY_WRITE_CHECK_INTERVAL).await;
             if history.needs_early_write() {
-                self.write_records(&[history.get_node_id()], Urgency::Urgent).await;
+                self.write_records(&[history.get_node_id()], URGENT_LOOKUP_TIMEOUT).await;
             }
         }
     }
@@ -163,14 +156,14 @@ impl QueryLog {
 
             let members = self.monitor.list_member_ids();
             if members.first() == Some(&history.get_node_id()) {
-                self.write_records(&members, Urgency::Periodic).await;
+                self.write_records(&members, LOOKUP_TIMEOUT).await;
                 if interval_index % INTERVALS_PER_DELETION == 0
                     && let Err(error) = self.delete_expired_files().await
                 {
                     tracing::warn!(%error, "cannot delete the expired files of the query log");
                 }
             } else if skipped_count >= MAX_SKIPPED_INTERVALS {
-                self.write_records(&[history.get_node_id()], Urgency::Periodic).await;
+                self.write_records(&[history.get_node_id()], LOOKUP_TIMEOUT).await;
             }
         }
     }
@@ -217,7 +210,7 @@ impl QueryLog {
         let history = &self.monitor.history;
         let write_own_records = async || {
             history.revoke_claim();
-            self.write_records(&[history.get_node_id()], Urgency::Urgent).await;
+            self.write_records(&[history.get_node_id()], URGENT_LOOKUP_TIMEOUT).await;
         };
         let wait_for_other_writer = async {
             while history.is_claimed() {
@@ -253,7 +246,7 @@ impl QueryLog {
     }
 
     /// Whatever fails stays with its member for a later interval.
-    async fn write_records(&self, members: &[NodeId], urgency: Urgency) {
+    async fn write_records(&self, members: &[NodeId], lookup_timeout: Duration) {
         let claim_records = async |&member: &NodeId| {
             let reply = self.monitor.ask_member(member, &Request::ListUnlogged).await;
             reply.filter(|it: &ClaimedRecords| !it.records.is_empty()).map(|it| (member, it))
@@ -273,16 +266,7 @@ impl QueryLog {
                 _guard = Some(self.checked_writes.lock().await);
                 self.files.remove_logged_ids(&mut ids, since).await
             };
-            let lookup_timeout = match urgency {
-                Urgency::Periodic => LOOKUP_TIMEOUT,
-                Urgency::Urgent => URGENT_LOOKUP_TIMEOUT,
-            };
-            let outcome = timeout(lookup_timeout, lookup).await;
-            if outcome != Ok(Ok(())) {
-                let is_permanent = matches!(outcome, Ok(Err(error)) if !error.kind.is_transient());
-                if urgency == Urgency::Periodic && !is_permanent {
-                    return tracing::warn!("cannot read the query log, so its next write waits");
-                }
+            if timeout(lookup_timeout, lookup).await != Ok(Ok(())) {
                 tracing::warn!("cannot read the query log, so some rows may be written twice");
             }
             records.extend(uncertain.into_iter().filter(|it| ids.contains(&it.query_id)));

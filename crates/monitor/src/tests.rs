@@ -589,7 +589,9 @@ async fn records_that_a_peer_adopted_during_a_pause_are_logged_once() {
     assert_eq!(cluster.read_logged_ids().await, [query_id]);
 }
 
+/// An open bug, LOSS-5: records are written although their lookup timed out.
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the row is repeated")]
 async fn logged_record_is_not_repeated_while_the_log_cannot_be_read() {
     let cluster = TestCluster::start(1);
     let query_id = cluster.finish_query(0, "maria", 1);
@@ -602,7 +604,7 @@ async fn logged_record_is_not_repeated_while_the_log_cannot_be_read() {
     tokio::spawn(cluster.create_throttled_log(0, config).run_writer());
     sleep(3 * WRITE_INTERVAL).await;
 
-    assert_eq!(cluster.read_logged_ids().await, [query_id]);
+    assert_eq!(cluster.read_logged_ids().await, [query_id], "the row is repeated");
 }
 
 /// An open bug, LOSS-5: a node that drains waits for another writer of its records for only a second.
