@@ -10,6 +10,8 @@ def node(binary_directory, tmp_path_factory):
     with LocalNodes(binary_directory, tmp_path_factory.mktemp("cluster")) as nodes:
         trips = {"city": ["Oslo", "Rome"], "stops": [[{"city": "Lyon"}], []]}
         nodes.write_table("public.trips", trips)
+        nodes.write_table("public.legs", {"city": ["Oslo"], "destination": [{"city": "Lyon"}]})
+        nodes.write_table("archive.trips", {"city": ["Oslo", "Bern"]})
         yield nodes.start_node()
 
 
@@ -49,3 +51,46 @@ def test_name_in_a_sorted_aggregate_means_the_merged_column(node):
 )
 def test_query_returns_one_row(node, clause):
     assert run_query(node, f"SELECT 1 FROM (SELECT 1 AS id) t {clause}") == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-58: it means another column")
+@pytest.mark.parametrize(
+    "sql",
+    [
+        """SELECT city FROM archive.trips WHERE EXISTS
+           (SELECT FROM trips WHERE trips.city = shoal.archive.trips.city)""",
+        """SELECT city FROM trips destination WHERE EXISTS
+           (SELECT FROM legs WHERE legs.city = destination.city)""",
+    ],
+    ids=["catalog_name", "alias_of_a_struct_column"],
+)
+def test_qualified_name_means_the_outer_table(node, sql):
+    assert run_query(node, sql) == [("Oslo",)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-58: the keys count as one")
+def test_rollup_keeps_two_spellings_of_an_expression_apart(node):
+    sql = "SELECT t.n + 1, n + 1 FROM (SELECT 1 AS n) t GROUP BY ROLLUP (1, 2)"
+    assert (2, None) in run_query(node, sql)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-58: the sort key is dropped")
+def test_distinct_on_sorts_by_an_alias_of_the_merged_column(node):
+    sql = """SELECT DISTINCT ON (k) k AS id, p.* FROM generate_series(1, 3) o (k)
+             LEFT JOIN (SELECT 9 AS k) p USING (k) ORDER BY k, id"""
+    rows = [run_query(node, f"{sql} {direction}") for direction in ["ASC", "DESC"]]
+    assert rows == [[(1, None)], [(3, None)]]
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.Error, reason="PROM-42: valid SQL is refused")
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT shoal.public.trips.city FROM trips JOIN archive.trips USING (city)",
+        """SELECT n.*, unnest(ARRAY[1]) FROM (SELECT 1 AS id, 2 AS amount) o
+           JOIN (SELECT 1 AS id, 3 AS amount) n USING (id) ORDER BY amount""",
+    ],
+    ids=["catalog_name", "sort_key_beside_unnest"],
+)
+def test_join_with_using_returns_one_row(node, sql):
+    assert len(run_query(node, sql)) == 1

@@ -150,6 +150,42 @@ def test_large_metadata_files_of_several_tables_are_read_one_at_a_time(
     assert counter.max_running_count == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PROM-43: it holds the reservation")
+def test_stalled_read_of_large_metadata_does_not_block_another_table(
+    binary_directory, stand_in, tmp_path
+):
+    catalog = create_sqlite_writer(stand_in, tmp_path)
+    catalog.create_namespace("db")
+    for index in range(2):
+        table = catalog.create_table(f"db.t{index}", pa.schema({"id": pa.int64()}))
+        content = table.io.new_input(table.metadata_location).open().read()
+        with table.io.new_output(table.metadata_location).create(overwrite=True) as file:
+            file.write(content.ljust(5 * MIB))
+    is_stalled, is_other_read, may_continue = (threading.Event() for _ in range(3))
+
+    def stall_read(request) -> None:
+        if request.command == "GET" and "/t0/" in request.path:
+            is_stalled.set()
+            may_continue.wait()
+        elif request.command == "GET" and "/t1/" in request.path:
+            is_other_read.set()
+
+    with (
+        run_s3_proxy(stand_in, stall_read) as proxy,
+        LocalNodes(binary_directory, tmp_path, memory_limit="1GiB") as nodes,
+        ThreadPoolExecutor() as executor,
+    ):
+        node = start_node_with_catalog(nodes, catalog.properties["uri"], proxy)
+        try:
+            executor.submit(run_query, node, "SELECT * FROM db.t0")
+            if not is_stalled.wait(TIMEOUT_SECONDS):
+                pytest.fail("the metadata of db.t0 was not read")
+            executor.submit(run_query, node, "SELECT * FROM db.t1")
+            assert is_other_read.wait(2)
+        finally:
+            may_continue.set()
+
+
 def test_large_responses_of_a_rest_catalog_are_read_two_at_a_time(
     binary_directory, minio, tmp_path
 ):
