@@ -50,9 +50,13 @@ def save_result(node: dict, sql: str = "SELECT 1", **fields) -> str:
 
 
 def list_objects(nodes: LocalNodes, query_id: str) -> list[Path]:
-    """Leave out `<key>#<n>`, the temporary file of a write in progress, such as a hedge."""
-    paths = nodes.directory.glob(f"ledger/results/*/{query_id}.*")
-    return [path for path in paths if "#" not in path.name]
+    return list(nodes.directory.glob(f"ledger/results/*/{query_id}.*"))
+
+
+def find_manifest(nodes: LocalNodes, query_id: str) -> Path:
+    """On a slow disk, `<key>#<n>` beside it is the temporary file of a hedged write."""
+    (manifest,) = (path for path in list_objects(nodes, query_id) if "#" not in path.name)
+    return manifest
 
 
 def age_records(paths, seconds: int) -> None:
@@ -63,7 +67,7 @@ def age_records(paths, seconds: int) -> None:
 
     for path in paths:
         modified_at = path.stat().st_mtime - seconds
-        header, body = path.read_bytes().split(b"\n", 1)
+        header, _, body = path.read_bytes().partition(b"\n")
         header = re.sub(rb'("(?:accepted|bound)_at(?:_micros)?":)(\d+)', subtract, header)
         path.write_bytes(header + b"\n" + body)
         os.utime(path, (modified_at, modified_at))
@@ -152,13 +156,12 @@ def test_restore_with_old_modification_times_loses_no_result(nodes):
 def test_new_node_deletes_expired_results_and_interrupted_writes(nodes):
     query_id = save_result(nodes.start_node())
     stop_nodes(nodes)
-    (manifest,) = list_objects(nodes, query_id)
+    manifest = find_manifest(nodes, query_id)
     shutil.copy(manifest, f"{manifest}#1")
-    paths = [manifest, Path(f"{manifest}#1")]
-    age_records(paths, 2 * DAY_SECONDS)
+    age_records(list_objects(nodes, query_id), 2 * DAY_SECONDS)
 
     nodes.start_node()
-    wait_until(lambda: not any(path.exists() for path in paths))
+    wait_until(lambda: not list_objects(nodes, query_id))
 
 
 def test_reused_key_starts_a_query_with_a_new_id_and_new_rows(nodes):
@@ -176,7 +179,7 @@ def test_reused_key_starts_a_query_with_a_new_id_and_new_rows(nodes):
 
 def test_query_may_not_run_for_longer_than_its_retention(nodes):
     query_id = save_result(nodes.start_node("--result-retention=0"))
-    (manifest,) = list_objects(nodes, query_id)
+    manifest = find_manifest(nodes, query_id)
     header = json.loads(manifest.read_bytes().split(b"\n")[0])["record"]["header"]
     assert header["statement_timeout"] == header["retention"] == {"secs": 60, "nanos": 0}
 
@@ -206,7 +209,7 @@ def test_query_is_dated_by_the_store_after_a_suspend(binary_directory, store, fi
         node = start_proxied_node(nodes, store, shift_times)
         offsets[0] = timedelta()
         query_id = save_result(node, **fields)
-        (manifest,) = list_objects(nodes, query_id)
+        manifest = find_manifest(nodes, query_id)
         header = json.loads(manifest.read_bytes().split(b"\n")[0])["record"]["header"]
         assert header["accepted_at"] / 10**6 == pytest.approx(time.time(), abs=HOUR_SECONDS)
         if fields:
@@ -275,7 +278,7 @@ def test_forwarded_query_keeps_the_retention_of_the_clients_node(nodes):
         query_id = submit_query(draining, "SELECT id FROM sales.orders")
 
     assert fetch_result(peer, query_id) == [[1]]
-    (manifest,) = list_objects(nodes, query_id)
+    manifest = find_manifest(nodes, query_id)
     header = json.loads(manifest.read_bytes().split(b"\n")[0])["record"]["header"]
     assert header["retention"]["secs"] == DAY_SECONDS
     assert requests.delete(f"http://{peer['http']}/v1/queries/{endless_id}").ok
