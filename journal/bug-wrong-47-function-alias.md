@@ -9,6 +9,9 @@ nor sort, group and `DISTINCT ON` keys that name an output column.
 
 **What failed.** Offering both the fields and the whole struct would make names ambiguous in queries that follow the manual.
 
-**Still open.** A table's column with the alias's name still counts if the function's query reads it outside the arguments. Only the binder knows that it is a column.
+**A column with the alias's name.** Only the binder knows that the name is a column. It expands the struct if that column belongs to the same `FROM`,
+or if the query has the bare name of a field. In other subqueries the alias remains the struct, as the manual of `e546c42` says, so that `json_agg(items)` keeps its meaning.
 
-**Test.** `python/tests/test_struct_fields.py`. **Cost.** None.
+**Still open.** If the alias is a value, the fields are no columns, and a field's bare name can mean another table's column. Changing that would alter `WHERE i.city = city` in queries that follow that manual.
+
+**Test.** `python/tests/test_struct_fields.py`, `test_name_resolution.py` and, expected to fail, `test_known_name_bugs.py`. **Cost.** None.

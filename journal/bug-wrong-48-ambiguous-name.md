@@ -7,7 +7,7 @@
 **Fix.** `syntax/ambiguous_names.rs` hands the binder each bare name of a subquery that reads several tables. One that its own tables have is never an outer column.
 Likewise, `a.x` is an error if the subquery's own table `a` lacks `x`, except in Spark and Trino views.
 
-**Still open.** A name that is ambiguous in an enclosing query still means a column further out, and so does `a.x` if the table `a` of an enclosing query lacks `x`.
-Both take three levels of queries. DataFusion shows the binder the columns of only the innermost one.
+The same holds for the middle one of three nested queries. DataFusion shows the binder only the innermost query's columns,
+so `syntax/outer_names.rs` makes it record the schemas of the enclosing `FROM` items.
 
-**Test.** `tests/sql/scopes.slt`. **Cost.** Such a query is now an error.
+**Test.** `tests/sql/scopes.slt` and `python/tests/test_name_resolution.py`. **Cost.** Such a query is now an error.

@@ -18,7 +18,6 @@ def node(binary_directory, tmp_path_factory):
     "sql",
     [
         f"SELECT generate_series(1, 1) AS id {SOURCE} ORDER BY -id",
-        f"SELECT DISTINCT id AS x, generate_series(1, 1) {SOURCE} ORDER BY id",
         f"SELECT DISTINCT ON (id) unnest(ARRAY[1]) {SOURCE} ORDER BY id, rank() OVER ()",
         f"SELECT DISTINCT ON (id) *, unnest(ARRAY[1]) {SOURCE} ORDER BY id, 2",
         f"SELECT generate_series(generate_series(generate_series(1, id), id), n) {SOURCE}",

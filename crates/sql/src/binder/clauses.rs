@@ -22,6 +22,8 @@ pub(super) const CLAUSE_MARKERS: &[&str] = &[
     markers::MERGED,
     markers::MODE,
     markers::NAMED,
+    markers::OUTER_COLUMN,
+    markers::OUTER_NAME,
     markers::OUTPUT_COLUMN,
     markers::OWN_COLUMN,
     markers::OWN_TABLE,
@@ -77,7 +79,9 @@ impl Binder {
                     ([relation, scalar].map(get_text), *may_be_padded == lit(true));
                 self.bind_lateral_row(get_text(source), names, may_be_padded, column.first())
             }
-            (markers::MERGED, [column]) => Ok(joins::prefer_merged_column(column, schema)),
+            (markers::MERGED, [column]) => {
+                joins::qualify_merged_columns(joins::prefer_merged_column(column, schema), schema)
+            }
             (markers::MODE, [values, direction]) => {
                 super::aggregates::bind_mode(values.clone(), direction.clone(), schema)
             }
@@ -86,6 +90,13 @@ impl Binder {
                 let value = self.complete_name(value.clone(), schema)?;
                 let name = format!("{}#{}", value.schema_name(), number.schema_name());
                 Ok(value.alias(name))
+            }
+            (markers::OUTER_COLUMN, [source, table, name, may_be_padded, row]) => {
+                let names = [source, table, name].map(get_text);
+                Ok(self.bind_outer_column(names, *may_be_padded == lit(true), row, schema))
+            }
+            (markers::OUTER_NAME, [column, source_lists @ ..]) => {
+                self.check_outer_name(column, source_lists.iter().map(get_text), schema)
             }
             (markers::OUTPUT_COLUMN, [position]) => names::find_output_column(position, schema),
             (markers::OWN_COLUMN, [Expr::OuterReferenceColumn(_, column)])

@@ -193,6 +193,6 @@ pub(super) fn hide_merged_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
     LogicalPlanBuilder::from(plan).project(columns)?.build()
 }
 
-fn is_merged(column: &Column) -> bool {
+pub(super) fn is_merged(column: &Column) -> bool {
     column.relation.as_ref().is_some_and(|relation| relation.table().starts_with(markers::USING))
 }

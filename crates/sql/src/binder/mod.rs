@@ -25,6 +25,7 @@ mod json_columns;
 mod keys;
 mod names;
 mod outer_aggregates;
+mod outer_names;
 mod parameters;
 mod relations;
 mod signatures;
@@ -138,7 +139,7 @@ pub(crate) mod markers {
     pub(crate) const OWN_TABLE: &str = "$own_table";
     /// The alias of a derived table that sees the merged columns of the [`USING`] joins that it lists.
     pub(crate) const MERGED_SCOPE: &str = "$merged_scope";
-    /// `(column)`: the merged column of a join that copies it or, if there is none, itself.
+    /// `(column)`: the merged column that it names or that copies it or, if there is none, itself.
     pub(crate) const MERGED: &str = "$merged";
     /// `(name, whether an outer join may pad it, scalar column[, column of that name])`: a `FROM` item's
     /// row. That of a function is a scalar if its only column has the name in the third argument.
@@ -148,7 +149,13 @@ pub(crate) mod markers {
     /// `(source, namespace, table, name, column)`: the column `name` of an outer table, or else `column`
     /// if `table` alone means the table in `namespace`.
     pub(crate) const QUALIFIED_COLUMN: &str = "$qualified_column";
-    /// Starts the alias of the parentheses around the `FROM` item that is the `source` of those two.
+    /// `(source, table, name, whether an outer join may pad it, column)`: the column `name` of an outer
+    /// `FROM` item, or else that field of `column`, which has the name of the item.
+    pub(crate) const OUTER_COLUMN: &str = "$outer_column";
+    /// `(column, the sources of each enclosing query, from the innermost…)`: a name that is an error if
+    /// it is ambiguous in the first query that has it.
+    pub(crate) const OUTER_NAME: &str = "$outer_name";
+    /// Starts the alias of the parentheses around the `FROM` item that is a `source` of those four.
     pub(crate) const ROW_SOURCE: &str = "$row_source#";
     /// The alias of the parentheses around a `FROM` list that has a scope of its own.
     pub(crate) const LATERAL_SCOPE: &str = "$lateral_scope";
@@ -170,6 +177,9 @@ pub(crate) mod markers {
     pub(crate) const VOLATILE: &str = "$volatile";
     /// Stands for the name of the column of `unnest` in an alias that gives it none.
     pub(crate) const UNNAMED_COLUMN: &str = "$unnamed";
+    /// The type of that column if the query may use the alias as a value. The further parts of its name
+    /// are the query's `FROM` items, and its modifiers are the query's unqualified names.
+    pub(crate) const WHOLE_ELEMENT: &str = "$whole_element";
     /// The alias of a derived table that holds `VALUES` or a set operation.
     pub(crate) const UNIFY: &str = "$unify";
     /// The alias of a derived table that holds an operand of a recursive `UNION`.

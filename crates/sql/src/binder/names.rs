@@ -11,7 +11,7 @@ use datafusion::logical_expr::{Cast, Expr, ExprSchemable, TryCast, ident, lit, w
 use itertools::Itertools;
 use shoal_core::ErrorKind;
 
-use super::joins::qualify_merged_columns;
+use super::joins::{find_merged_column, qualify_merged_columns};
 use super::unnest::separate_levels;
 use super::{Binder, call_builtin, markers};
 use crate::error::wrap_error;
@@ -146,8 +146,10 @@ impl Binder {
     }
 }
 
+/// The result is nullable, because an outer join may pad the `FROM` item that has the column.
 fn create_outer_reference((qualifier, field): (Option<&TableReference>, &FieldRef)) -> Expr {
-    Expr::OuterReferenceColumn(Arc::clone(field), Column::from((qualifier, field)))
+    let nullable_field = Arc::new(field.as_ref().clone().with_nullable(true));
+    Expr::OuterReferenceColumn(nullable_field, Column::from((qualifier, field)))
 }
 
 /// Returns whether the name of `expr` starts or ends with that of an operand.
@@ -207,7 +209,9 @@ pub(super) fn find_output_column(position: &Expr, schema: &DFSchema) -> Result<E
 pub(super) fn resolve_input_or_alias(name: &str, column: Option<&Expr>, schema: &DFSchema) -> Expr {
     match (schema.qualified_field_with_unqualified_name(name), column) {
         (Ok(field), _) => Expr::Column(field.into()),
-        _ if schema.has_column_with_unqualified_name(name) => ident(name),
+        _ if schema.has_column_with_unqualified_name(name) => {
+            find_merged_column(name, schema).unwrap_or_else(|| ident(name))
+        }
         (_, Some(outer @ Expr::OuterReferenceColumn(..))) => outer.clone(),
         _ => ident(format!("{name}{}", markers::ALIAS_SUFFIX)),
     }

@@ -32,7 +32,7 @@ use super::types::{
     BIGINT_SCALE, Category, INEXACT_SCALE, INTERVAL, Operand, TEXT, TIMESTAMP, create_decimal_type,
     create_timestamptz_type, find_common_type, normalize_type,
 };
-use super::unnest::expand_structs;
+use super::unnest::{expand_structs, resolve_element_column};
 use super::{Binder, create_signature_error, evaluate_constant, markers, raise_deferred_errors};
 use crate::error::wrap_error;
 use crate::kernels::IDENTITY;
@@ -146,7 +146,9 @@ impl RelationPlanner for Binder {
                 }
                 return Ok(match alias {
                     Some(mut alias) if matches!(relation, TableFactor::UNNEST { .. }) => {
-                        let plan = expand_structs(context.plan(relation)?, &mut alias)?;
+                        let plan = context.plan(relation)?;
+                        resolve_element_column(&plan, &mut alias, context)?;
+                        let plan = expand_structs(plan, &mut alias)?;
                         self.apply_alias(plan, alias, context)
                     }
                     Some(alias) => self.apply_alias(

@@ -5,12 +5,38 @@ use std::mem;
 use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::expr::Unnest;
+use datafusion::logical_expr::planner::RelationPlannerContext;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, lit};
-use datafusion::sql::sqlparser::ast::{Ident, TableAlias, TableAliasColumnDef};
+use datafusion::sql::sqlparser::ast::{self, Ident, TableAlias, TableAliasColumnDef};
 
 use super::relations::list_columns;
 use super::{call_builtin, markers};
 use crate::kernels::IDENTITY;
+use crate::syntax::fold_object_name;
+
+/// Leaves a [`markers::WHOLE_ELEMENT`] of `plan` unnamed if what seemed a use of `alias` is a column:
+/// of an earlier `FROM` item or, if the query names a field of the element, of an outer query.
+pub(super) fn resolve_element_column(
+    plan: &LogicalPlan,
+    alias: &mut TableAlias,
+    context: &mut dyn RelationPlannerContext,
+) -> Result<()> {
+    if let Some(ast::DataType::Custom(path, names)) = &alias.columns[0].data_type
+        && let [marker, items @ ..] = &fold_object_name(path)[..]
+        && marker == markers::WHOLE_ELEMENT
+        && let DataType::Struct(members) = plan.schema().field(0).data_type()
+        && let name = ast::Expr::Identifier(alias.name.clone())
+        && let Expr::OuterReferenceColumn(field, column) =
+            context.sql_expr_to_logical_expr(name, &DFSchema::empty())?
+        // A struct may be the element of an outer `unnest`, which this alias hides.
+        && !matches!(field.data_type(), DataType::Struct(_))
+        && (column.relation.is_some_and(|it| items.iter().any(|item| item == it.table()))
+            || members.iter().any(|member| names.contains(member.name())))
+    {
+        alias.columns[0] = TableAliasColumnDef::from_name(markers::UNNAMED_COLUMN);
+    }
+    Ok(())
+}
 
 /// Expands the structs of `plan` if `alias` leaves its column unnamed, or has more names than `plan`
 /// has columns. Otherwise a name stands for a whole struct.

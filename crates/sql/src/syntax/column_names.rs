@@ -261,7 +261,7 @@ pub(super) fn derive_name(expr: &Expr) -> Option<String> {
         | Expr::Cast { expr, .. }
         | Expr::Collate { expr, .. }
         | Expr::Case { else_result: Some(expr), .. } => return derive_name(expr),
-        Expr::Subquery(query) => return get_item_name(query.body.as_select()?.projection.first()?),
+        Expr::Subquery(query) => return get_first_column_name(&query.body),
         Expr::Array(_) => "array",
         Expr::AtTimeZone { .. } => "timezone",
         Expr::Ceil { .. } => "ceil",
@@ -279,6 +279,14 @@ pub(super) fn derive_name(expr: &Expr) -> Option<String> {
         _ => return None,
     };
     Some(name.to_owned())
+}
+
+fn get_first_column_name(body: &SetExpr) -> Option<String> {
+    match body {
+        SetExpr::Query(query) => get_first_column_name(&query.body),
+        SetExpr::SetOperation { left, .. } => get_first_column_name(left),
+        _ => get_item_name(body.as_select()?.projection.first()?),
+    }
 }
 
 fn derive_fallback_name(expr: &Expr) -> Option<String> {

@@ -161,12 +161,13 @@ impl VisitorMut for FieldRewriter {
         // In `t.r.a`, `r` may be a column of `t`, although another item has that name.
         let field_path = match expr {
             Expr::CompoundIdentifier(parts)
-                if let [first, middle @ .., _] = &parts[..]
-                    && self.is_table(first)
+                if let Some(index) = parts.iter().position(|it| self.is_table(it))
+                    && let [_, middle @ .., _] = &parts[index..]
                     && middle.iter().any(|it| self.is_table(it)) =>
             {
-                let fields = parts[2..].iter().map(|field| create_string(fold_identifier(field)));
-                [Expr::CompoundIdentifier(parts[..2].to_vec())].into_iter().chain(fields).collect()
+                let (column, fields) = parts.split_at(index + 2);
+                let fields = fields.iter().map(|field| create_string(fold_identifier(field)));
+                [Expr::CompoundIdentifier(column.to_vec())].into_iter().chain(fields).collect()
             }
             _ => Vec::new(),
         };
@@ -199,13 +200,7 @@ pub(super) fn list_own_tables(select: &mut ast::Select) -> Vec<String> {
 
 /// Returns the names of the items of `from`, also of those in parentheses.
 fn list_table_names(from: &mut TableWithJoins) -> Vec<String> {
-    let mut names = Vec::new();
-    for join in &from.joins {
-        // The alias of merged columns ends the list of `USING`.
-        if let Some(JoinConstraint::Using(columns)) = get_constraint(join) {
-            names.extend(columns.iter().flat_map(|it| fold_object_name(it).into_iter().skip(1)));
-        }
-    }
+    let mut names: Vec<_> = from.joins.iter().flat_map(list_using_aliases).collect();
     let joined_factors = from.joins.iter_mut().map(|join| &mut join.relation);
     for factor in [&mut from.relation].into_iter().chain(joined_factors) {
         names.extend(get_item_name(factor));
@@ -216,7 +211,13 @@ fn list_table_names(from: &mut TableWithJoins) -> Vec<String> {
     names
 }
 
-fn get_item_name(factor: &mut TableFactor) -> Option<String> {
+/// Returns the alias of the merged columns of `join`, which ends the list of `USING`.
+pub(super) fn list_using_aliases(join: &ast::Join) -> Vec<String> {
+    let Some(JoinConstraint::Using(columns)) = get_constraint(join) else { return Vec::new() };
+    columns.iter().flat_map(|it| fold_object_name(it).into_iter().skip(1)).collect()
+}
+
+pub(super) fn get_item_name(factor: &mut TableFactor) -> Option<String> {
     let alias = get_alias(factor).and_then(|alias| Some(fold_identifier(&alias.as_ref()?.name)));
     alias.or_else(|| match factor {
         TableFactor::Table { name, .. } | TableFactor::Function { name, .. } => {

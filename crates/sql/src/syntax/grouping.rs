@@ -3,15 +3,16 @@
 use std::mem;
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, GroupByExpr, Ident, Select, SelectItem, Value,
+    BinaryOperator, Expr, GroupByExpr, Ident, Select, SelectItem, TableWithJoins, Value,
 };
 use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result};
 
 use super::field_names::list_own_tables;
-use super::joins::has_merging_join;
-use super::normalize::{create_call, create_number};
+use super::joins::{has_merging_join, may_merge_column};
+use super::normalize::{create_call, create_number, create_string};
 use super::rows::combine;
+use super::spelling::Spelling;
 use super::{MAX_SQL_BYTES, fold_identifier, get_item_name};
 use crate::binder::markers;
 
@@ -36,9 +37,16 @@ pub(super) fn flatten_grouping(select: &mut Select) -> Result<()> {
     let mut items = items.into_iter().flat_map(flatten_lists).collect_vec();
     if has_grouping_sets(&items) {
         let mut keys = Keys {
-            tables: list_unmerged_tables(select),
+            tables: list_own_tables(select),
+            from: &select.from,
+            item_spellings: select
+                .projection
+                .iter()
+                .map(|it| get_expression(it).map(Spelling::new))
+                .collect(),
             projection: &mut select.projection,
             keys: Vec::new(),
+            spelled_items: Vec::new(),
         };
         let mut sets = keys.expand_product(items)?;
         if is_distinct {
@@ -98,9 +106,13 @@ enum Key {
 /// The distinct keys of one `GROUP BY`.
 struct Keys<'a> {
     projection: &'a mut [SelectItem],
-    /// The tables whose columns a name without a table may mean.
+    item_spellings: Vec<Option<Spelling>>,
+    from: &'a [TableWithJoins],
+    /// The names of the items of `from`.
     tables: Vec<String>,
     keys: Vec<Key>,
+    /// The indices of the select items that a key repeats as an expression.
+    spelled_items: Vec<usize>,
 }
 
 impl Keys<'_> {
@@ -138,7 +150,7 @@ impl Keys<'_> {
 
     /// Returns the index of the key that `expr` denotes: as a position, an alias or an expression.
     fn resolve_key(&mut self, expr: Expr) -> Result<usize> {
-        let mut items = self.projection.iter();
+        let items = self.projection.iter();
         let item_index = match &expr {
             Expr::Value(value) if let Ok(position) = value.to_string().parse::<usize>() => {
                 // Positions are unknown after a wildcard.
@@ -150,8 +162,14 @@ impl Keys<'_> {
                 }
                 Some(position - 1)
             }
-            _ => items
-                .position(|item| get_expression(item).is_some_and(|it| self.is_same(it, &expr))),
+            _ => {
+                let spelling = Spelling::new(&expr);
+                let mut items = self.item_spellings.iter();
+                let index = items
+                    .position(|item| item.as_ref().is_some_and(|it| self.is_same(it, &spelling)));
+                self.spelled_items.extend(index);
+                index
+            }
         };
         let key = item_index.map_or(Key::Other(Box::new(expr)), Key::SelectItem);
         let index = self.keys.iter().position(|other| *other == key);
@@ -165,20 +183,12 @@ impl Keys<'_> {
         Ok(index.unwrap_or(self.keys.len() - 1))
     }
 
-    /// Returns whether the expressions are equal, or are one column with and without its table.
-    fn is_same(&self, left: &Expr, right: &Expr) -> bool {
-        match (left, right) {
-            (Expr::Identifier(left), Expr::Identifier(right)) => {
-                fold_identifier(left) == fold_identifier(right)
-            }
-            (Expr::Identifier(name), Expr::CompoundIdentifier(parts))
-            | (Expr::CompoundIdentifier(parts), Expr::Identifier(name)) => {
-                matches!(&parts[..], [.., table, column]
-                    if fold_identifier(column) == fold_identifier(name)
-                        && self.tables.contains(&fold_identifier(table)))
-            }
-            _ => left == right,
-        }
+    /// Returns whether the expressions are equal, with or without the tables of their columns.
+    fn is_same(&self, left: &Spelling, right: &Spelling) -> bool {
+        left.is_same(right, |table, column| {
+            self.tables.iter().any(|it| it == table)
+                && !self.from.iter().any(|from| may_merge_column(from, column))
+        })
     }
 
     /// Returns the index of the select item that `key` is or, by its alias, may be.
@@ -196,21 +206,35 @@ impl Keys<'_> {
     /// DataFusion would take every equal expression for that key.
     fn distinguish_items(&mut self) {
         let indices = self.keys.iter().filter_map(|key| self.find_item(key)).sorted().dedup();
-        let mut earlier_exprs = Vec::new();
+        let mut earlier_keys = Vec::<(Expr, Spelling)>::new();
         for index in indices {
             let item = &self.projection[index];
             let Some((expr, name)) = get_expression(item).cloned().zip(get_item_name(item)) else {
                 continue;
             };
-            if matches!(expr, Expr::Value(_))
-                || earlier_exprs.iter().any(|it| self.is_same(it, &expr))
+            let spelling = Spelling::new(&expr);
+            let similar_keys =
+                earlier_keys.iter().filter(|it| it.1.form == spelling.form).collect_vec();
+            let marked_expr = if matches!(expr, Expr::Value(_))
+                || similar_keys.iter().any(|it| self.is_same(&it.1, &spelling))
             {
-                let expr = create_call(markers::KEY, [expr, create_number(index as u64)]);
+                Some(create_call(markers::KEY, [expr.clone(), create_number(index as u64)]))
+            } else if !similar_keys.is_empty()
+                && !self.spelled_items.contains(&index)
+                && self.from.iter().any(has_merging_join)
+            {
+                // Only the binder knows which table's column a merged column copies.
+                let arguments = [expr.clone(), create_string(index)].into_iter();
+                let others = similar_keys.iter().map(|it| it.0.clone());
+                Some(create_call(markers::DISTINCT_KEY, arguments.chain(others)))
+            } else {
+                None
+            };
+            if let Some(expr) = marked_expr {
                 self.projection[index] =
                     SelectItem::ExprWithAlias { expr, alias: Ident::with_quote('"', name) };
-            } else {
-                earlier_exprs.push(expr);
             }
+            earlier_keys.push((expr, spelling));
         }
     }
 

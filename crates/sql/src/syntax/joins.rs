@@ -1,6 +1,7 @@
 //! Hands each join that merges columns to the binder.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::hash::BuildHasher;
 use std::mem;
 
@@ -9,9 +10,10 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::fold_object_name;
-use super::normalize::{create_call, take_expr};
+use super::normalize::{create_call, list_plain_arguments, take_expr};
 use super::relations::create_alias;
-use super::sort_keys::visit_names;
+use super::scope::visit_own_expressions;
+use super::sort_keys::{mark_input_column, visit_names};
 use super::subqueries::parenthesize_lateral_tables;
 use crate::binder::markers;
 
@@ -67,17 +69,51 @@ pub(super) fn mark_unqualified_names(select: &mut Select) {
             _ if has_sets => *expr = create_call(markers::MERGED, [take_expr(expr)]),
             _ => {}
         });
+        // The name of a column that `table.*` selects may be ambiguous among the input columns.
+        let Ok(()) = visit_own_expressions::<Infallible>(select, |expr| {
+            if let Some([name, other, tables @ ..]) =
+                list_marker_arguments(expr, markers::WILDCARD_COLUMN).as_deref()
+                && let Some([column]) = list_marker_arguments(other, markers::BIND).as_deref()
+            {
+                let mut arguments =
+                    [name, column].into_iter().chain(tables).copied().cloned().collect::<Vec<_>>();
+                mark_input_column(&mut arguments[1]);
+                *expr = create_call(markers::WILDCARD_COLUMN, arguments);
+            }
+            Ok(())
+        });
+    }
+}
+
+fn list_marker_arguments<'a>(expr: &'a Expr, marker: &str) -> Option<Vec<&'a Expr>> {
+    match expr {
+        Expr::Function(call) if fold_object_name(&call.name) == [marker] => {
+            list_plain_arguments(call)
+        }
+        _ => None,
     }
 }
 
 /// Returns whether `from` has a column that `USING` or `NATURAL` merges.
 pub(super) fn has_merging_join(from: &TableWithJoins) -> bool {
+    has_join(from, &merges_columns)
+}
+
+/// Returns whether `USING` or `NATURAL` in `from` may merge the columns called `name`.
+pub(super) fn may_merge_column(from: &TableWithJoins, name: &str) -> bool {
+    has_join(from, &|join| match get_constraint(join) {
+        Some(JoinConstraint::Using(keys)) => keys.iter().any(|key| fold_object_name(key) == [name]),
+        _ => is_natural_join(join),
+    })
+}
+
+fn has_join(from: &TableWithJoins, is_match: &impl Fn(&Join) -> bool) -> bool {
     let mut factors =
         std::iter::once(&from.relation).chain(from.joins.iter().map(|join| &join.relation));
-    from.joins.iter().any(merges_columns)
+    from.joins.iter().any(is_match)
         || factors.any(|factor| {
             matches!(factor, TableFactor::NestedJoin { table_with_joins, .. }
-                if has_merging_join(table_with_joins))
+                if has_join(table_with_joins, is_match))
         })
 }
 

@@ -28,6 +28,17 @@ struct ScopeIsolator {
 impl VisitorMut for ScopeIsolator {
     type Break = Infallible;
 
+    /// `ORDER BY` is in the scope of its `SELECT`, but is visited after it.
+    fn pre_visit_order_by_expr(&mut self, _: &mut ast::OrderByExpr) -> ControlFlow<Infallible> {
+        self.select_depth += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_order_by_expr(&mut self, _: &mut ast::OrderByExpr) -> ControlFlow<Infallible> {
+        self.select_depth -= 1;
+        ControlFlow::Continue(())
+    }
+
     fn pre_visit_select(&mut self, _: &mut Select) -> ControlFlow<Infallible> {
         self.select_depth += 1;
         ControlFlow::Continue(())

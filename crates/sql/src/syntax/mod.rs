@@ -30,6 +30,7 @@ mod name_counts;
 mod normalize;
 mod operand_names;
 mod outer_clauses;
+mod outer_names;
 mod parser_steps;
 mod qualified_columns;
 mod relations;
@@ -40,6 +41,7 @@ mod scope;
 mod set_returning;
 mod similar_keys;
 mod sort_keys;
+mod spelling;
 mod subqueries;
 mod time_travel;
 mod tokens;
@@ -224,6 +226,7 @@ fn normalize_query(
         // Spark looks for a column in each enclosing table of that name.
         if dialect.is_none() {
             ambiguous_names::mark_shadowing_tables(&mut tree);
+            outer_names::mark_outer_names(&mut tree);
         }
         lateral_scopes::isolate_lateral_scopes(&mut tree);
     }

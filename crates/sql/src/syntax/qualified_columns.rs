@@ -1,4 +1,4 @@
-//! `namespace.table.column` in a query that has another `FROM` item called `table`.
+//! `[catalog.]namespace.table.column` in a query that has another `FROM` item called `table`.
 //!
 //! DataFusion matches such a name with any item that has no namespace. In PostgreSQL it means only
 //! that table, without an alias.
@@ -52,12 +52,7 @@ impl ColumnMarker {
         let own_item_count =
             self.scopes.last().into_iter().flatten().filter(|it| it.name == table).count();
         let items = self.scopes.iter_mut().rev().flatten();
-        let mut items: Vec<_> =
-            items.filter(|it| it.name == table || it.name == namespace).collect();
-        // The name may be that of a field, as in `alias.column.field`.
-        if items.iter().any(|item| item.name != table) {
-            return;
-        }
+        let mut items: Vec<_> = items.filter(|it| it.name == table).collect();
         let path = [namespace, table];
         let index = items.iter().position(|item| item.path.ends_with(&path));
         let index = index.or_else(|| items.iter().position(|item| item.path.len() == 1));
@@ -67,7 +62,7 @@ impl ColumnMarker {
         if candidates.iter().find(|item| item.path.len() == 1).is_some_and(|item| item.has_marker)
             && let Expr::CompoundIdentifier(parts) = expr
         {
-            parts[0] = Ident::with_quote('"', SEARCH_PATH_MARKER);
+            parts.splice(..parts.len() - 2, [Ident::with_quote('"', SEARCH_PATH_MARKER)]);
         }
         if !is_outer {
             return;
@@ -160,7 +155,7 @@ impl VisitorMut for ColumnMarker {
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
         if let Expr::CompoundIdentifier(parts) = expr
-            && let [namespace, table, column] = &parts[..]
+            && let [namespace, table, column] | [_, namespace, table, column] = &parts[..]
         {
             let names = [namespace, table, column].map(fold_identifier);
             self.mark_column(expr, names);

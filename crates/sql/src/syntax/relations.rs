@@ -9,10 +9,12 @@ use datafusion::sql::sqlparser::ast::{
     self, Expr, FunctionArg, FunctionArgExpr, Ident, ObjectName, Select, TableAlias, TableFactor,
     TableFunctionArgs, Visit, VisitMut, VisitorMut, visit_expressions,
 };
+use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result};
 
 use super::commands::create_read_only_error;
 use super::ctes::CteScopes;
+use super::field_names::list_own_tables;
 use super::macros::list_result_columns;
 use super::name_counts::count_bare_names;
 use super::normalize::{create_call, create_number, take_expr};
@@ -57,6 +59,8 @@ struct TableCollector {
     total_name_counts: HashMap<String, usize>,
     /// Whether the next query is the operand of `EXISTS`, whose columns nothing reads.
     is_at_exists: bool,
+    /// The names of the `FROM` items of each enclosing `SELECT`.
+    item_names: Vec<Vec<String>>,
     ctes: CteScopes,
     tables: Vec<TableMention>,
     /// One for each enclosing `SELECT`, so that the repetitions of a subquery stay equal.
@@ -67,10 +71,21 @@ impl TableCollector {
     /// Returns whether the `alias` of a function occurs as a name that could mean it, which none in the
     /// function's own `arguments` can.
     fn is_read_as_value(&self, alias: &Ident, arguments: &impl Visit) -> bool {
-        let counts = self.name_counts.last().and_then(Option::as_ref);
         let name = fold_identifier(alias);
-        counts.unwrap_or(&self.total_name_counts).get(&name)
-            > count_bare_names(arguments).get(&name)
+        self.get_name_counts().get(&name) > count_bare_names(arguments).get(&name)
+    }
+
+    fn get_name_counts(&self) -> &HashMap<String, usize> {
+        self.name_counts.last().and_then(Option::as_ref).unwrap_or(&self.total_name_counts)
+    }
+
+    fn create_element_column(&self, alias: &Ident) -> ast::TableAliasColumnDef {
+        let names = self.get_name_counts().keys().cloned().sorted().collect();
+        let items = self.item_names.last().into_iter().flatten().map(String::as_str);
+        let path = [markers::WHOLE_ELEMENT].into_iter().chain(items);
+        let path = path.map(|part| Ident::with_quote('"', part)).collect_vec();
+        let data_type = ast::DataType::Custom(path.into(), names);
+        ast::TableAliasColumnDef { name: alias.clone(), data_type: Some(data_type) }
     }
 
     /// Gives `function`, which `factor` calls, a second column if the statement reads its only one both
@@ -140,12 +155,11 @@ impl TableCollector {
                     if alias.columns.is_empty() {
                         // An alias that is used as a value stands for the whole element.
                         let is_value = self.is_read_as_value(&alias.name, array_exprs);
-                        let name = if is_value {
-                            alias.name.clone()
-                        } else {
-                            markers::UNNAMED_COLUMN.into()
+                        let column = match is_value {
+                            true => self.create_element_column(&alias.name),
+                            false => ast::TableAliasColumnDef::from_name(markers::UNNAMED_COLUMN),
                         };
-                        alias.columns.push(ast::TableAliasColumnDef { name, data_type: None });
+                        alias.columns.push(column);
                     }
                 } else {
                     let columns = &mut alias.get_or_insert_with(|| create_alias("unnest")).columns;
@@ -187,6 +201,7 @@ impl VisitorMut for TableCollector {
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
         self.unnamed_table_counts.push(0);
+        self.item_names.push(list_own_tables(select));
         self.copied_columns.push(Vec::new());
         match select.into {
             Some(_) => ControlFlow::Break(create_read_only_error("SELECT INTO")),
@@ -196,6 +211,7 @@ impl VisitorMut for TableCollector {
 
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
         self.unnamed_table_counts.pop();
+        self.item_names.pop();
         for alias in self.copied_columns.pop().unwrap_or_default() {
             let relation = fold_identifier(&alias);
             select.projection.iter_mut().for_each(|it| hide_column(it, &relation, alias.clone()));

@@ -10,7 +10,8 @@ use std::mem;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    DataType, Expr, GroupByExpr, Ident, OrderBy, Select, SelectItem, visit_expressions_mut,
+    BinaryOperator, DataType, Expr, GroupByExpr, Ident, OrderBy, Select, SelectItem,
+    visit_expressions_mut,
 };
 use itertools::Itertools;
 
@@ -35,7 +36,11 @@ pub(super) fn distinguish_similar_keys(select: &mut Select, order_by: &mut Optio
     let keys = list_distinct_keys(select);
     let (mut keys_by_form, mut keys_by_item) = (Vec::new(), HashMap::new());
     for (index, key) in keys.iter().enumerate().filter(|(_, key)| !is_column(key)) {
-        let earlier_keys = keys[..index].iter().filter(|other| other.names == key.names);
+        let earlier_keys = keys[..index].iter().filter(|other| {
+            other.names == key.names
+                && !is_operand(&key.form, &other.form)
+                && !is_operand(&other.form, &key.form)
+        });
         // PostgreSQL removes a cast that changes nothing before it compares expressions. Such a key
         // differs only as a select item.
         let (similar, different): (Vec<_>, Vec<_>) =
@@ -103,6 +108,13 @@ fn list_distinct_keys(select: &mut Select) -> Vec<Key> {
     });
     let keys = keys.unique_by(|key| if is_column(key) { &key.expr } else { &key.form }.clone());
     keys.sorted_by_key(|key| !is_column(key)).collect()
+}
+
+/// Returns whether arithmetic computes `form` from `operand`, so that the binder keeps them apart.
+fn is_operand(operand: &Expr, form: &Expr) -> bool {
+    use BinaryOperator::{Divide, Minus, Modulo, Multiply, Plus};
+    matches!(form, Expr::BinaryOp { left, op: Plus | Minus | Multiply | Divide | Modulo, right }
+        if [left, right].into_iter().any(|it| **it == *operand || is_operand(operand, it)))
 }
 
 fn is_column(key: &Key) -> bool {

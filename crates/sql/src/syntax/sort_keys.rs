@@ -6,7 +6,6 @@
 
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
-use std::iter::zip;
 use std::mem;
 use std::ops::ControlFlow;
 
@@ -17,7 +16,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use itertools::Itertools;
 
-use super::column_names::derive_name;
+use super::column_names::{derive_name, get_field_name, get_item_name};
 use super::grouping::{find_select_item, get_expression, list_keys, list_unmerged_tables};
 use super::joins::{has_merging_join, has_several_tables};
 use super::macros::get_function_name;
@@ -26,6 +25,7 @@ use super::normalize::{
 };
 use super::operand_names::returns_sets;
 use super::set_returning::{project_keys, resolve_key};
+use super::spelling::Spelling;
 use super::{fold_identifier, fold_object_name};
 use crate::binder::markers;
 
@@ -42,7 +42,12 @@ pub(super) fn resolve_sort_keys(query: &mut ast::Query) {
     for key in keys {
         remove_parentheses(&mut key.expr);
         let index = match &key.expr {
-            Expr::Identifier(name) => find_output_column(select, name),
+            Expr::Identifier(name)
+                if select.distinct != Some(Distinct::Distinct)
+                    || may_be_output_column(select, name) =>
+            {
+                find_output_column(select, name)
+            }
             Expr::Value(_) => None,
             expr => items.clone().position(|item| item == expr),
         };
@@ -50,6 +55,13 @@ pub(super) fn resolve_sort_keys(query: &mut ast::Query) {
             key.expr = Expr::value(Value::Number((index + 1).to_string(), false));
         }
     }
+}
+
+fn may_be_output_column(select: &Select, name: &Ident) -> bool {
+    select
+        .projection
+        .iter()
+        .any(|item| get_item_name(item).is_none_or(|it| it == fold_identifier(name)))
 }
 
 fn remove_parentheses(key: &mut Expr) {
@@ -105,12 +117,24 @@ pub(super) fn resolve_distinct_positions(select: &mut Select) {
 /// Hands to the binder each name in `order_by` that several input columns may have, and that is yet no
 /// error: a merged column, or an output column of a wildcard.
 pub(super) fn mark_ambiguous_keys(select: &Select, order_by: &mut Option<OrderBy>) {
+    let Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) = order_by else { return };
     if select.from.iter().any(has_merging_join) {
-        visit_names(order_by, |_, expr| mark_own_column(expr));
-    } else if has_wildcard(select)
-        && let Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) = order_by
-    {
+        for key in keys {
+            match &mut key.expr {
+                name @ Expr::Identifier(_) => mark_own_column(name),
+                expr => visit_names(expr, |_, name| mark_input_column(name)),
+            }
+        }
+    } else if has_wildcard(select) {
         keys.iter_mut().for_each(|key| mark_own_column(&mut key.expr));
+    }
+}
+
+/// Makes a name without a table mean the merged column, if there is one.
+pub(super) fn mark_input_column(expr: &mut Expr) {
+    if matches!(expr, Expr::Identifier(_)) {
+        mark_own_column(expr);
+        *expr = create_call(markers::MERGED, [take_expr(expr)]);
     }
 }
 
@@ -160,6 +184,7 @@ pub(super) fn align_distinct_keys(select: &mut Select, order_by: &mut Option<Ord
     // Beside `t.*`, a name without a table may be an output column, which hides those of other tables.
     let may_hide_columns = has_wildcard(select) && has_several_tables(select);
     let tables = if may_hide_columns { Vec::new() } else { list_unmerged_tables(select) };
+    let has_merged_columns = select.from.iter().any(has_merging_join);
     let (Some(Distinct::On(keys)), Some(OrderBy { kind: OrderByKind::Expressions(sort_keys), .. })) =
         (&mut select.distinct, order_by)
     else {
@@ -168,26 +193,43 @@ pub(super) fn align_distinct_keys(select: &mut Select, order_by: &mut Option<Ord
     keys.iter_mut()
         .chain(sort_keys.iter_mut().map(|key| &mut key.expr))
         .for_each(remove_parentheses);
-    remove_repeated_keys(keys, |key| key, &select.projection, &tables);
-    remove_repeated_keys(sort_keys, |key| &key.expr, &select.projection, &tables);
+    let get_spelling = |key: &Expr| match find_select_item(&select.projection, key) {
+        None if has_merged_columns => Spelling::new(&resolve_key(&select.projection, key)),
+        item => Spelling::new(item.map_or(key, |it| it.1)),
+    };
+    remove_repeated_keys(keys, get_spelling, &tables);
+    remove_repeated_keys(sort_keys, |key| get_spelling(&key.expr), &tables);
     let resolve = |key: &Expr| {
         fold_spelling(find_select_item(&select.projection, key).map_or(key, |it| it.1).clone())
     };
     let forms = keys.iter().map(resolve).collect_vec();
+    let spellings = keys.iter().map(get_spelling).collect_vec();
     let indexes = sort_keys.iter().map_while(|key| {
         let form = resolve(&key.expr);
-        let exact_index = keys.iter().position(|other| *other == key.expr);
+        let spelling = get_spelling(&key.expr);
+        let exact_index = spellings.iter().position(|it| it.is_same(&spelling, |_, _| false));
         exact_index.or_else(|| forms.iter().positions(|other| *other == form).exactly_one().ok())
     });
     let indexes = indexes.take(keys.len()).collect_vec();
     let missing = (0..keys.len()).filter(|index| !indexes.contains(index)).collect_vec();
-    if indexes.iter().all_unique() && (missing.is_empty() || indexes.len() == sort_keys.len()) {
+    // Only the binder knows whether a column of `table.*` repeats a merged column. In a valid query it
+    // does, if the next sort key cannot be that column.
+    let may_repeat_key = |index: &usize| {
+        let next_form = sort_keys.get(indexes.len()).map(|key| resolve(&key.expr));
+        has_merged_columns
+            && may_hide_columns
+            && indexes.iter().any(|it| forms[*it] == forms[*index])
+            && next_form.is_some_and(|it| it != forms[*index] && !matches!(it, Expr::Value(_)))
+    };
+    if indexes.iter().all_unique()
+        && (missing.iter().all(may_repeat_key) || indexes.len() == sort_keys.len())
+    {
         let create_key = |index: &usize| OrderByExpr {
             expr: keys[*index].clone(),
             options: Default::default(),
             with_fill: None,
         };
-        sort_keys.extend(missing.iter().map(create_key));
+        sort_keys.splice(indexes.len()..indexes.len(), missing.iter().map(create_key));
         *keys = indexes.into_iter().chain(missing).map(|index| keys[index].clone()).collect();
     }
 }
@@ -196,40 +238,16 @@ pub(super) fn align_distinct_keys(select: &mut Select, order_by: &mut Option<Ord
 /// column of that name in any of `tables`, except in a key that has a subquery.
 fn remove_repeated_keys<T>(
     keys: &mut Vec<T>,
-    get_expr: impl Fn(&T) -> &Expr,
-    items: &[SelectItem],
+    get_spelling: impl Fn(&T) -> Spelling,
     tables: &[String],
 ) {
-    let mut qualifiers_by_form = HashMap::<_, Vec<Vec<_>>>::new();
+    let is_implied = |table: &str, _: &str| tables.iter().any(|it| it == table);
+    let mut spellings_by_form = HashMap::<_, Vec<Spelling>>::new();
     keys.retain(|key| {
-        let expr = find_select_item(items, get_expr(key)).map_or(get_expr(key), |it| it.1);
-        let (mut qualifiers, mut has_subquery) = (Vec::new(), false);
-        let _: ControlFlow<()> = visit_expressions(expr, |node| {
-            match node {
-                Expr::Identifier(_) => qualifiers.push(Vec::new()),
-                Expr::CompoundIdentifier(parts) => {
-                    qualifiers.push(parts.iter().map(fold_identifier).collect());
-                }
-                Expr::Exists { .. }
-                | Expr::InSubquery { .. }
-                | Expr::Subquery(_)
-                | Expr::Function(ast::Function {
-                    args: ast::FunctionArguments::Subquery(_), ..
-                }) => has_subquery = true,
-                _ => {}
-            }
-            ControlFlow::Continue(())
-        });
-        let is_same_column =
-            |(left, right): (&Vec<String>, &Vec<String>)| match (&left[..], &right[..]) {
-                ([], [.., table, _]) | ([.., table, _], []) => {
-                    !has_subquery && tables.contains(table)
-                }
-                _ => left == right,
-            };
-        let earlier_keys = qualifiers_by_form.entry(fold_spelling(expr.clone())).or_default();
-        let is_new = !earlier_keys.iter().any(|it| zip(it, &qualifiers).all(is_same_column));
-        earlier_keys.extend(is_new.then_some(qualifiers));
+        let spelling = get_spelling(key);
+        let earlier_keys = spellings_by_form.entry(spelling.form.clone()).or_default();
+        let is_new = !earlier_keys.iter().any(|it| it.is_same(&spelling, is_implied));
+        earlier_keys.extend(is_new.then_some(spelling));
         is_new
     });
 }
@@ -290,7 +308,7 @@ fn rename_hiding_aliases(query: &mut ast::Query, is_subquery: bool) {
             SelectItem::ExprWithAlias {
                 expr: expr @ (Expr::CompoundIdentifier(_) | Expr::CompoundFieldAccess { .. }),
                 alias,
-            } => derive_name(expr).filter(|name| *name == fold_identifier(alias)),
+            } => derive_name(expr).filter(|name| name == get_field_name(&fold_identifier(alias))),
             _ => None,
         });
         sort_names.extend(names);

@@ -165,7 +165,7 @@ pub(super) fn mark_row_source(factor: &mut TableFactor, source: &str) {
 pub(super) struct FromItem<'a> {
     pub(super) name: String,
     pub(super) factor: &'a mut TableFactor,
-    may_be_padded: bool,
+    pub(super) may_be_padded: bool,
 }
 
 fn list_items<'a>(from: &'a mut TableWithJoins, is_padded: bool, items: &mut Vec<FromItem<'a>>) {
