@@ -10,5 +10,8 @@
 | `ORDER BY count(id)` read the output column `q.id`. | DataFusion resolves an ambiguous name against the select list. | The binder takes the merged column. |
 | A lateral function in a sort key's subquery was refused (PROM-9). | That subquery did not count as nested. | It gets its own scope. |
 | `SELECT *, t.id, 1 AS id` with an outer `t` was refused (PROM-9). | The numbered alias of `t.id` was not recognised. | The number is ignored. |
+| `ROLLUP (o.id) ORDER BY grouping(o.id)` was refused (PROM-9). | Only the group key became the merged column. | The sort key does too. |
+
+**Still open,** with no fix tried: `SELECT id … FULL JOIN … USING (id) GROUP BY o.id, p.id` is refused. `test_known_name_bugs.py` shows it.
 
 **Test.** `tests/sql/repeated_keys.slt`, `set_returning.slt` and `python/tests/test_name_resolution.py`. **Cost.** None.

@@ -32,3 +32,9 @@ def test_alias_of_unnest_as_a_value_does_not_hide_its_fields(node):
 )
 def test_subquery_returns_a_row(node, subquery):
     assert run_query(node, f"SELECT 1 FROM trips WHERE EXISTS ({subquery})") == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.Error, reason="PROM-9: valid SQL is refused")
+def test_merged_column_of_a_full_join_depends_on_both_sources(node):
+    sql = "SELECT k FROM (SELECT 1 AS k) o FULL JOIN (SELECT 1 AS k) p USING (k) GROUP BY o.k, p.k"
+    assert run_query(node, sql) == [(1,)]

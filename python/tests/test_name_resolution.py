@@ -105,6 +105,12 @@ def test_distinct_on_sorts_by_an_alias_of_the_merged_column(node, keys, sort_key
     assert run_query(node, sql) == [(it, None) for it in expected_ids]
 
 
+def test_rollup_sorts_by_the_source_of_a_merged_column(node):
+    sql = f"""SELECT o.k FROM {MERGED_JOIN} GROUP BY ROLLUP (o.k)
+              ORDER BY grouping(o.k) DESC, -o.k"""
+    assert run_query(node, sql) == [(None,), (3,), (2,), (1,)]
+
+
 def test_distinct_on_repeats_the_merged_column_beside_a_wildcard(node):
     sql = f"""SELECT DISTINCT ON (k, id) k AS id, n.* FROM {MERGED_JOIN}, generate_series(1, 2) n
               ORDER BY k, n DESC"""

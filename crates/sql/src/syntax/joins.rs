@@ -62,8 +62,7 @@ pub(super) fn mark_merging_joins(
 /// merged column ambiguous, and would take an outer query's column of that name instead.
 pub(super) fn mark_unqualified_names(select: &mut Select) {
     if select.from.iter().any(has_merging_join) {
-        let has_sets = matches!(&select.group_by, GroupByExpr::Expressions(keys, _)
-            if matches!(keys[..], [Expr::GroupingSets(_)]));
+        let has_sets = is_grouped_by_sets(select);
         visit_names(select, |_, expr| match expr {
             Expr::Identifier(_) => *expr = create_call(markers::BIND, [take_expr(expr)]),
             _ if has_sets => *expr = create_call(markers::MERGED, [take_expr(expr)]),
@@ -83,6 +82,12 @@ pub(super) fn mark_unqualified_names(select: &mut Select) {
             Ok(())
         });
     }
+}
+
+/// `select` must have a flattened `GROUP BY`.
+pub(super) fn is_grouped_by_sets(select: &Select) -> bool {
+    matches!(&select.group_by, GroupByExpr::Expressions(keys, _)
+        if matches!(keys[..], [Expr::GroupingSets(_)]))
 }
 
 fn list_marker_arguments<'a>(expr: &'a Expr, marker: &str) -> Option<Vec<&'a Expr>> {

@@ -18,7 +18,7 @@ use itertools::Itertools;
 
 use super::column_names::{derive_name, get_field_name, get_item_name};
 use super::grouping::{find_select_item, get_expression, list_keys, list_unmerged_tables};
-use super::joins::{has_merging_join, has_several_tables};
+use super::joins::{has_merging_join, has_several_tables, is_grouped_by_sets};
 use super::macros::get_function_name;
 use super::normalize::{
     QUERY_TEMPLATE, create_call, create_marked_query, create_string, take_expr,
@@ -122,7 +122,13 @@ pub(super) fn mark_ambiguous_keys(select: &Select, order_by: &mut Option<OrderBy
         for key in keys {
             match &mut key.expr {
                 name @ Expr::Identifier(_) => mark_own_column(name),
-                expr => visit_names(expr, |_, name| mark_input_column(name)),
+                expr => visit_names(expr, |_, name| match name {
+                    // The key of a grouping set is the merged column that copies this one.
+                    Expr::CompoundIdentifier(_) if is_grouped_by_sets(select) => {
+                        *name = create_call(markers::MERGED, [take_expr(name)]);
+                    }
+                    _ => mark_input_column(name),
+                }),
             }
         }
     } else if has_wildcard(select) {
