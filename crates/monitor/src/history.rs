@@ -14,6 +14,7 @@ use shoal_ledger::{Manifest, QueryHeader};
 use tokio::time::Instant;
 
 use crate::latency::{LATENCY_METRIC, LatencySeries, MINUTE_MICROS, RETENTION_MICROS, round_down};
+use crate::log_files::FileStem;
 use crate::record::{QueryRecord, RecordState, get_unix_micros};
 use crate::rejections::{Rejection, RejectionLog, get_rejection_counter};
 use crate::replicas::{HistoryCopy, Position};
@@ -26,17 +27,22 @@ const MAX_UNLOGGED_BYTES: usize = 16 << 20;
 const EARLY_WRITE_BYTES: usize = MAX_UNLOGGED_BYTES / 4;
 /// The time for which one writer may keep the unlogged records from another.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
+/// While the log cannot be written, a node remembers only this many of the latest claims.
+const MAX_UNCONFIRMED_CLAIMS: usize = 8;
 /// A node that does not list this one as a member may have recovered a record of this age.
 const MAX_CERTAIN_AGE_MICROS: u64 = 35_000_000;
 
 /// One node's records for a writer of the query log.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(crate) struct ClaimedRecords {
+    /// No other writer has had these.
     pub(crate) records: Vec<Arc<QueryRecord>>,
+    /// The log may already have these.
+    pub(crate) uncertain_records: Vec<Arc<QueryRecord>>,
+    /// The files to which earlier writers may still write some of `uncertain_records`.
+    pub(crate) unconfirmed_stems: Vec<FileStem>,
     /// The sequence number after the last record.
     pub(crate) end_sequence: u64,
-    /// Whether the log may already have some of them.
-    pub(crate) may_be_logged: bool,
 }
 
 /// The time that a query took before its driver started.
@@ -67,6 +73,8 @@ pub struct History {
     /// The highest sample of each long query's compute time.
     sampled_compute_micros: Cache<QueryId, u64>,
     rejections: RejectionLog,
+    /// Each commit whose result this node does not know holds a clone.
+    unconfirmed_commits: Arc<()>,
     state: Mutex<State>,
 }
 
@@ -96,6 +104,8 @@ struct State {
     unlogged_bytes: usize,
     /// The log may already have the records before this sequence number.
     uncertain_end: u64,
+    /// The file and the end sequence of each claim whose records are still in `unlogged`.
+    unconfirmed_claims: VecDeque<(FileStem, u64)>,
     /// When a writer that has not yet finished got `unlogged`.
     claimed_at: Option<Instant>,
     /// The sequence number of the first record in `unlogged`.
@@ -122,6 +132,7 @@ impl History {
             planning_times: Cache::new(MAX_DRIVEN_QUERIES),
             sampled_compute_micros: Cache::new(MAX_DRIVEN_QUERIES),
             rejections: RejectionLog::default(),
+            unconfirmed_commits: Arc::default(),
             state: Mutex::default(),
         }
     }
@@ -173,6 +184,16 @@ impl History {
         if manifest.driver == self.node_id && self.find_query(manifest.header.query_id).is_none() {
             self.record_outcome(manifest, profile);
         }
+    }
+
+    /// Returns a guard to hold until [`Self::record_late_outcome`]. If the node drains meanwhile, the
+    /// query's row comes from its manifest, as after a crash.
+    pub fn track_unconfirmed_commit(&self) -> impl Send + use<> {
+        Arc::clone(&self.unconfirmed_commits)
+    }
+
+    pub(crate) fn has_unconfirmed_commits(&self) -> bool {
+        Arc::strong_count(&self.unconfirmed_commits) > 1
     }
 
     pub(crate) fn list_foreign_outcomes(&self) -> Vec<QueryRecord> {
@@ -291,17 +312,28 @@ impl History {
         (state.unlogged.clone().into(), state.get_log_end())
     }
 
-    /// Like [`Self::list_unlogged`], but returns no record while another writer is logging them.
-    pub(crate) fn claim_unlogged(&self) -> ClaimedRecords {
+    /// Returns the unlogged records for a writer of the files `stem`, or `None` if there are none or
+    /// another writer is logging them.
+    pub(crate) fn claim_unlogged(&self, stem: FileStem) -> Option<ClaimedRecords> {
         let mut state = self.state.lock();
-        let Some(oldest) = state.unlogged.front().filter(|_| !state.is_claimed()) else {
-            return ClaimedRecords::default();
-        };
-        let may_be_logged = state.first_unlogged < state.uncertain_end
-            || get_unix_micros().saturating_sub(oldest.get_end()) > MAX_CERTAIN_AGE_MICROS;
-        let end_sequence = state.get_log_end();
+        if state.unlogged.is_empty() || state.is_claimed() {
+            return None;
+        }
+        let (first_sequence, end_sequence) = (state.first_unlogged, state.get_log_end());
+        let min_certain_end = get_unix_micros().saturating_sub(MAX_CERTAIN_AGE_MICROS);
+        let last_old_index = state.unlogged.iter().rposition(|it| it.get_end() < min_certain_end);
+        let uncertain_count = (state.uncertain_end.saturating_sub(first_sequence) as usize)
+            .max(last_old_index.map_or(0, |index| index + 1));
+        let mut uncertain_records = Vec::from(state.unlogged.clone());
+        let records = uncertain_records.split_off(uncertain_count);
         (state.claimed_at, state.uncertain_end) = (Some(Instant::now()), end_sequence);
-        ClaimedRecords { records: state.unlogged.clone().into(), end_sequence, may_be_logged }
+
+        let claims = &mut state.unconfirmed_claims;
+        claims.retain(|&(_, claim_end)| claim_end > first_sequence);
+        claims.drain(..claims.len().saturating_sub(MAX_UNCONFIRMED_CLAIMS));
+        let unconfirmed_stems = claims.iter().map(|&(stem, _)| stem).collect();
+        claims.extend((!records.is_empty()).then_some((stem, end_sequence)));
+        Some(ClaimedRecords { records, uncertain_records, unconfirmed_stems, end_sequence })
     }
 
     pub(crate) fn is_claimed(&self) -> bool {

@@ -3,6 +3,10 @@
 //! A file's name ends with the retention of the nodes whose rows it holds, so no node's flag affects
 //! another's rows. A *spool* holds the rows that a node has not yet logged. A node's *marker* is an
 //! empty file that exists until it has drained.
+//!
+//! Rows that the log may already have are looked up in it and then *appended*: written to the day's
+//! next numbered file by a conditional create. So of two nodes that append a row at once, the later
+//! one reads the other's file.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -14,7 +18,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
-use shoal_core::{NodeId, QueryId, Result};
+use serde::{Deserialize, Serialize};
+use shoal_core::{Error, ErrorKind, NodeId, QueryId, Result};
 use shoal_retry::{RetryPolicy, send_with_retries};
 use shoal_storage::classify_error;
 use tokio::time::Instant;
@@ -27,6 +32,8 @@ pub(crate) const SPOOL_DIRECTORY: &str = "_spool";
 pub(crate) const MARKER_DIRECTORY: &str = "_nodes";
 /// The most by which the time in a file's name, from a wall clock, precedes the times of its rows.
 const MAX_NAME_SKEW: Duration = Duration::from_secs(30 * 60);
+/// The time in the names of appended files, by which every lookup of their day lists them.
+const APPEND_TIME: NaiveTime = NaiveTime::from_hms_opt(23, 59, 59).expect("the time is valid");
 const READ_CONCURRENCY: usize = 8;
 const HEDGE_DELAY: Duration = Duration::from_secs(2);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
@@ -44,6 +51,16 @@ struct LogFile {
     retention_days: Option<u32>,
 }
 
+/// The name of a file without its retention.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct FileStem {
+    pub(crate) time: DateTime<Utc>,
+    pub(crate) id: u64,
+}
+
+/// The files that a lookup listed.
+pub(crate) struct LogListing(HashSet<Path>);
+
 /// A spool or a marker.
 pub(crate) struct NodeFile {
     pub(crate) path: Path,
@@ -53,16 +70,7 @@ pub(crate) struct NodeFile {
 }
 
 impl LogFiles {
-    pub(crate) fn format_path(&self, time: DateTime<Utc>, retention_days: u32) -> Path {
-        self.format_path_with_id(time, rand::random(), retention_days)
-    }
-
-    pub(crate) fn format_path_with_id(
-        &self,
-        time: DateTime<Utc>,
-        id: u64,
-        retention_days: u32,
-    ) -> Path {
+    pub(crate) fn format_path(&self, FileStem { time, id }: FileStem, retention_days: u32) -> Path {
         let name = format!("{}-{id:016x}-{retention_days}d.parquet", time.format("%H%M%S"));
         self.directory.clone().join(format!("{PARTITION_COLUMN}={}", time.date_naive())).join(name)
     }
@@ -85,22 +93,51 @@ impl LogFiles {
         self.put_object(path, Bytes::new()).await
     }
 
-    /// Writes `rows`, if there are any, unless `path` exists.
-    pub(crate) async fn create_file(&self, path: &Path, rows: LogRows) -> Result<()> {
-        if rows.is_empty() {
-            return Ok(());
-        }
-        let content = rows.encode().await?;
+    /// Writes `rows` unless `path` exists. Returns the IDs of the `rows` that the stored file lacks.
+    pub(crate) async fn create_file(&self, path: &Path, rows: LogRows) -> Result<HashSet<QueryId>> {
+        let (ids, content) = (rows.list_ids(), rows.encode().await?);
         let create = || async {
             match self.store.put_opts(path, content.clone().into(), PutMode::Create.into()).await {
-                // S3 also gives this error while another write, which may fail, is in progress.
                 Err(object_store::Error::AlreadyExists { .. }) => {
-                    self.store.head(path).await.map(drop)
+                    match self.store.get(path).await {
+                        // S3 also gives this error while another write, which may fail, is in progress.
+                        Err(object_store::Error::NotFound { .. }) => {
+                            let message = format!("another write of {path} is in progress");
+                            let error = Error::new(ErrorKind::Unavailable, message);
+                            Err(object_store::Error::Generic { store: "", source: error.into() })
+                        }
+                        object => object?.bytes().await.map(Some),
+                    }
                 }
-                result => result.map(drop),
+                result => result.map(|_| None),
             }
         };
-        send_request(create).await
+        match send_request(create).await? {
+            Some(stored) if stored != content => Ok(&ids - &decode_readable_ids(stored).await),
+            _ => {
+                metrics::counter!("shoal_query_log_files_written_total").increment(1);
+                Ok(HashSet::new())
+            }
+        }
+    }
+
+    /// Writes those of `rows` that no node has appended on `day` since `listing`.
+    pub(crate) async fn append_rows(
+        &self,
+        mut rows: LogRows,
+        listing: &LogListing,
+        day: NaiveDate,
+        retention_days: u32,
+    ) -> Result<()> {
+        let mut stem = FileStem { time: day.and_time(APPEND_TIME).and_utc(), id: 0 };
+        while !rows.is_empty() {
+            let path = self.format_path(stem, retention_days);
+            if !listing.0.contains(&path) {
+                rows = rows.select_rows(&self.create_file(&path, rows.clone()).await?);
+            }
+            stem.id += 1;
+        }
+        Ok(())
     }
 
     async fn put_object(&self, path: &Path, content: Bytes) -> Result<()> {
@@ -143,16 +180,16 @@ impl LogFiles {
         &self,
         ids: &mut HashSet<QueryId>,
         since: DateTime<Utc>,
-    ) -> Result<()> {
-        let offset = self.format_path_with_id(since - MAX_NAME_SKEW, 0, 0);
+    ) -> Result<LogListing> {
+        let offset = self.format_path(FileStem { time: since - MAX_NAME_SKEW, id: 0 }, 0);
         let list = || self.store.list_with_offset(Some(&self.directory), &offset).try_collect();
         let objects: Vec<ObjectMeta> = send_request(list).await?;
+        let listing = LogListing(objects.iter().map(|object| object.location.clone()).collect());
         let recent = objects.into_iter().filter(|object| object.last_modified >= since);
         let files: Vec<_> = recent.filter_map(|object| self.parse_path(object.location)).collect();
         let read_ids = |LogFile { path, .. }| async move {
             let content = self.read_file(&path).await?.unwrap_or_default();
-            // A file that was deleted or is damaged has no readable row.
-            Result::<_>::Ok(LogRows::decode_ids(content).await.unwrap_or_default())
+            Result::<_>::Ok(decode_readable_ids(content).await)
         };
         let mut id_sets = stream::iter(files).map(read_ids).buffer_unordered(READ_CONCURRENCY);
         while !ids.is_empty()
@@ -160,7 +197,7 @@ impl LogFiles {
         {
             logged_ids.iter().for_each(|id| _ = ids.remove(id));
         }
-        Ok(())
+        Ok(listing)
     }
 
     /// Deletes each file whose retention has ended before `today`.
@@ -201,6 +238,11 @@ impl LogFiles {
         let retention_days = if is_id(rest) { None } else { Some(parse_spool_name(rest)?.1) };
         Some(LogFile { path, day, retention_days })
     }
+}
+
+/// A file that is empty or damaged has no readable row.
+async fn decode_readable_ids(content: Bytes) -> HashSet<QueryId> {
+    LogRows::decode_ids(content).await.unwrap_or_default()
 }
 
 /// Returns the ID and the retention in `<ID>-<days>d`.

@@ -1,8 +1,8 @@
 //! Logs the rows that crashed nodes had not written.
 //!
 //! Their spools hold all but the last second, with all figures. The manifests in the ledger supply
-//! every other finished query. Rows that the log already has are left out, and the name of each
-//! file depends only on its source, so recovery may be repeated, also by several nodes at once.
+//! every other finished query. Rows that the log already has are left out, and the others are
+//! appended, so recovery may be repeated, also by several nodes at once.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use tokio::time::sleep;
 
 use crate::log_files::{MARKER_DIRECTORY, NodeFile, SPOOL_DIRECTORY};
 use crate::log_rows::LogRows;
-use crate::query_log::{WRITE_INTERVAL, convert_store_time};
+use crate::query_log::WRITE_INTERVAL;
 use crate::replicas::{ADOPTION_DELAY, REPLICATION_INTERVAL};
 use crate::{QueryLog, QueryRecord};
 
@@ -72,8 +72,9 @@ impl QueryLog {
                 || spool.written_at >= self.get_store_time() - SPOOL_LIFETIME
             {
                 spooling_ids.insert(spool.node_id);
-            } else {
-                self.recover_spool(&spool).await?;
+            } else if let Err(error) = self.recover_spool(&spool).await {
+                tracing::warn!(%error, path = %spool.path, "cannot move a spool into the query log");
+                spooling_ids.insert(spool.node_id);
             }
         }
         let mut markers = self.files.list_node_files(MARKER_DIRECTORY).await?;
@@ -95,15 +96,13 @@ impl QueryLog {
 
     async fn recover_spool(&self, spool: &NodeFile) -> Result<()> {
         let Some(content) = self.files.read_file(&spool.path).await? else { return Ok(()) };
-        let _guard = self.checked_writes.lock().await;
         match LogRows::decode(content).await {
             Ok(rows) => {
                 let since = self.estimate_first_write(rows.find_earliest_end());
                 let mut ids = rows.list_ids();
-                self.files.remove_logged_ids(&mut ids, since).await?;
-                let NodeFile { written_at, node_id, retention_days, .. } = *spool;
-                let path = self.files.format_path_with_id(written_at, node_id.0, retention_days);
-                self.files.create_file(&path, rows.select_rows(&ids)).await?;
+                let listing = self.files.remove_logged_ids(&mut ids, since).await?;
+                let (rows, today) = (rows.select_rows(&ids), self.get_store_time().date_naive());
+                self.files.append_rows(rows, &listing, today, spool.retention_days).await?;
             }
             Err(error) => tracing::warn!(%error, path = %spool.path, "deleting a damaged spool"),
         }
@@ -118,7 +117,7 @@ impl QueryLog {
         let convert_time = |time: DateTime<Utc>| StoreTime(time.timestamp_micros() as u64);
         let commits = self.ledger.list_commits(convert_time(since)..convert_time(until)).await?;
         let mut ids = commits.keys().copied().collect();
-        self.files.remove_logged_ids(&mut ids, since).await?;
+        let listing = self.files.remove_logged_ids(&mut ids, since).await?;
 
         let (retentions, commits): (&HashMap<_, _>, _) =
             (&markers.iter().map(|it| (it.node_id, it.retention_days)).collect(), &commits);
@@ -138,17 +137,6 @@ impl QueryLog {
         };
         let records = stream::iter(ids).map(read_record).buffer_unordered(READ_CONCURRENCY);
         let records: Vec<_> = records.try_collect().await?;
-
-        let records = records.into_iter().flatten().map(Arc::new);
-        for ((driver, days), records) in
-            records.into_group_map_by(|it| (it.driver, it.log_retention_days))
-        {
-            let last_commit = records.iter().map(|it| commits[&it.query_id]).max();
-            let time = convert_store_time(last_commit.unwrap_or_default());
-            // The complement keeps the name apart from that of the driver's spool.
-            let path = self.files.format_path_with_id(time, !driver.0, days);
-            self.files.create_file(&path, LogRows::new(records)).await?;
-        }
-        Ok(())
+        self.append_records(records.into_iter().flatten().map(Arc::new).collect(), &listing).await
     }
 }

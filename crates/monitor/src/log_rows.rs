@@ -20,6 +20,7 @@ use crate::tables::create_log_batch;
 const ID_COLUMN: &str = "query_id";
 
 /// A spool may have the columns of another version, and they are kept.
+#[derive(Clone)]
 pub(crate) struct LogRows(RecordBatch);
 
 impl LogRows {

@@ -21,6 +21,7 @@ use shoal_ledger::Manifest;
 
 use crate::departures::{Departure, RecentMembers};
 use crate::latency::LatencySeries;
+use crate::log_files::FileStem;
 use crate::overview::{QueryLists, abbreviate_record};
 use crate::planning::PlannedStatements;
 use crate::record::RecordState;
@@ -78,7 +79,7 @@ pub(crate) enum Request {
     FindReport(QueryId),
     ListUsage,
     Ping,
-    ListUnlogged,
+    ListUnlogged(FileStem),
     MarkLogged { end_sequence: u64 },
     StoreReplica(Replica),
     FindReplica(NodeId),
@@ -274,7 +275,7 @@ impl Monitor {
                 encode_message(&())
             }
             Request::Ping => encode_message(&()),
-            Request::ListUnlogged => encode_message(&self.history.claim_unlogged()),
+            Request::ListUnlogged(stem) => encode_message(&self.history.claim_unlogged(stem)),
             Request::MarkLogged { end_sequence } => {
                 self.history.mark_logged(end_sequence);
                 encode_message(&())

@@ -5,7 +5,11 @@
 //! records until it hears that they are durable, and writes them itself if nobody else does. If
 //! it departs first, a peer adopts its replica of them. In a small cluster, whose nodes may all crash
 //! at once, each also keeps them in the store, as a spool. `log_recovery` logs what a crashed node
-//! left. Records that another write may have logged are first looked up in the log.
+//! left.
+//!
+//! Only the first writer of a record writes it without a lookup, to a file that it named in its claim.
+//! A later writer *fences* that file by creating it without rows, so that a delayed write cannot
+//! follow its lookup. If the lookup fails, it leaves the record to `log_recovery`, in a spool.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ops::Range;
@@ -24,7 +28,7 @@ use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::history::ClaimedRecords;
-use crate::log_files::{LogFiles, MARKER_DIRECTORY, SPOOL_DIRECTORY};
+use crate::log_files::{FileStem, LogFiles, LogListing, MARKER_DIRECTORY, SPOOL_DIRECTORY};
 use crate::log_rows::LogRows;
 use crate::monitor::Request;
 use crate::record::get_unix_micros;
@@ -40,7 +44,7 @@ const EARLY_WRITE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const LAST_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The part of [`LAST_WRITE_TIMEOUT`] for which a node waits for another writer of its records.
 const LAST_CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
-/// After this time, records are written although the log may have them.
+/// After this time, records that the log may have are written to a spool instead.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(10);
 /// The same in a drain, and when the buffer of records is filling up.
 const URGENT_LOOKUP_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -98,8 +102,6 @@ pub struct QueryLog {
     pub(crate) monitor: Arc<Monitor>,
     pub(crate) files: LogFiles,
     pub(crate) ledger: Arc<dyn LogLedger>,
-    /// Held from the lookup of rows in the log until their write, since two sources may have a row.
-    pub(crate) checked_writes: Mutex<()>,
     spools: Mutex<Spools>,
 }
 
@@ -119,8 +121,7 @@ impl QueryLog {
         (store, directory): (Arc<dyn ObjectStore>, Path),
         ledger: Arc<dyn LogLedger>,
     ) -> Self {
-        let (checked_writes, spools) = Default::default();
-        Self { monitor, files: LogFiles { store, directory }, ledger, checked_writes, spools }
+        Self { monitor, files: LogFiles { store, directory }, ledger, spools: Mutex::default() }
     }
 
     /// Writes and deletes files for as long as the node runs.
@@ -222,11 +223,14 @@ impl QueryLog {
             _ = timeout(LAST_CLAIM_TIMEOUT, wait_for_other_writer).await;
             write_own_records().await;
             self.monitor.adopt_records_of_silent_nodes().await;
+            let inspection = self.monitor.node.inspect_node().await;
+            let has_all_outcomes = inspection.is_ok_and(|(_, driven)| driven.is_empty())
+                && !history.has_unconfirmed_commits();
             write_own_records().await;
             let (spooling, ()) =
                 tokio::join!(self.update_spools(true), self.monitor.send_last_replicas());
             spooling?;
-            match self.format_own_marker_path() {
+            match self.format_own_marker_path().filter(|_| has_all_outcomes) {
                 Some(path) => self.files.delete_file(&path).await,
                 None => Ok(()),
             }
@@ -247,45 +251,91 @@ impl QueryLog {
 
     /// Whatever fails stays with its member for a later interval.
     async fn write_records(&self, members: &[NodeId], lookup_timeout: Duration) {
+        let stem = FileStem { time: Utc::now(), id: rand::random() };
         let claim_records = async |&member: &NodeId| {
-            let reply = self.monitor.ask_member(member, &Request::ListUnlogged).await;
-            reply.filter(|it: &ClaimedRecords| !it.records.is_empty()).map(|it| (member, it))
+            let reply: Option<ClaimedRecords> =
+                self.monitor.ask_member(member, &Request::ListUnlogged(stem)).await?;
+            Some((member, reply?))
         };
         let (mut records, mut uncertain, mut confirmations) = (Vec::new(), Vec::new(), Vec::new());
+        let mut unconfirmed_stems = HashSet::new();
         for (member, claim) in
             join_all(members.iter().map(claim_records)).await.into_iter().flatten()
         {
             confirmations.push((member, Request::MarkLogged { end_sequence: claim.end_sequence }));
-            (if claim.may_be_logged { &mut uncertain } else { &mut records }).extend(claim.records);
+            records.extend(claim.records);
+            uncertain.extend(claim.uncertain_records);
+            unconfirmed_stems.extend(claim.unconfirmed_stems);
         }
-        let mut _guard = None;
-        if !uncertain.is_empty() {
-            let since = self.estimate_first_write(uncertain.iter().map(|it| it.get_end()).min());
-            let mut ids = uncertain.iter().map(|record| record.query_id).collect();
-            let lookup = async {
-                _guard = Some(self.checked_writes.lock().await);
-                self.files.remove_logged_ids(&mut ids, since).await
-            };
-            if timeout(lookup_timeout, lookup).await != Ok(Ok(())) {
-                tracing::warn!("cannot read the query log, so some rows may be written twice");
-            }
-            records.extend(uncertain.into_iter().filter(|it| ids.contains(&it.query_id)));
-        }
-        // A node that was only cut off and the peer that adopted its records both have them.
-        let records = records.into_iter().unique_by(|record| record.query_id).collect();
-        let write_file = async |(retention_days, records)| -> Result<()> {
-            let path = self.files.format_path(Utc::now(), retention_days);
-            self.files.write_file(&path, LogRows::new(records)).await?;
-            metrics::counter!("shoal_query_log_files_written_total").increment(1);
-            Ok(())
+        let create_file = async |(retention_days, mut records): (u32, Vec<Arc<QueryRecord>>)| {
+            let path = self.files.format_path(stem, retention_days);
+            let fenced_ids = self.files.create_file(&path, LogRows::new(records.clone())).await?;
+            records.retain(|record| fenced_ids.contains(&record.query_id));
+            Result::<_>::Ok(records)
         };
-        let groups = group_by_retention(records);
-        if let Err(error) = try_join_all(groups.into_iter().map(write_file)).await {
+        let write = async {
+            let writes = group_by_retention(records).into_iter().map(create_file);
+            uncertain.extend(try_join_all(writes).await?.concat());
+            self.write_uncertain_records(uncertain, &unconfirmed_stems, lookup_timeout).await
+        };
+        if let Err(error) = write.await {
             return tracing::warn!(%error, "cannot write the query log");
         }
         let confirmations = confirmations.iter();
         join_all(confirmations.map(|(member, it)| self.monitor.ask_member::<()>(*member, it)))
             .await;
+    }
+
+    /// Makes `records` durable, which the log may have, or may yet get in the files `unconfirmed_stems`.
+    async fn write_uncertain_records(
+        &self,
+        mut records: Vec<Arc<QueryRecord>>,
+        unconfirmed_stems: &HashSet<FileStem>,
+        lookup_timeout: Duration,
+    ) -> Result<()> {
+        if records.is_empty() {
+            return Ok(());
+        }
+        let since = self.estimate_first_write(records.iter().map(|it| it.get_end()).min());
+        let retentions: HashSet<_> = records.iter().map(|it| it.log_retention_days).collect();
+        let fence_file = async |(&stem, &retention_days): (&FileStem, &u32)| {
+            let path = self.files.format_path(stem, retention_days);
+            self.files.create_file(&path, LogRows::new(Vec::new())).await
+        };
+        let append = async {
+            try_join_all(unconfirmed_stems.iter().cartesian_product(&retentions).map(fence_file))
+                .await?;
+            let mut ids = records.iter().map(|record| record.query_id).collect();
+            let listing = self.files.remove_logged_ids(&mut ids, since).await?;
+            records.retain(|record| ids.contains(&record.query_id));
+            self.append_records(records.clone(), &listing).await
+        };
+        let cause = match timeout(lookup_timeout, append).await {
+            Ok(Ok(())) => return Ok(()),
+            Ok(Err(error)) => error.message,
+            Err(_) => format!("no reply within {lookup_timeout:?}"),
+        };
+        tracing::warn!(cause, "cannot look up rows in the query log, so they wait in a spool");
+        for (retention_days, records) in group_by_retention(records) {
+            // No member has this ID, so the spool is recovered like that of a crashed node.
+            let owner = NodeId(rand::random());
+            let path = self.files.format_node_path(SPOOL_DIRECTORY, owner, retention_days);
+            self.files.write_file(&path, LogRows::new(records)).await?;
+        }
+        Ok(())
+    }
+
+    /// Appends `records`, which the files of `listing` lack.
+    pub(crate) async fn append_records(
+        &self,
+        records: Vec<Arc<QueryRecord>>,
+        listing: &LogListing,
+    ) -> Result<()> {
+        let today = self.get_store_time().date_naive();
+        for (retention_days, records) in group_by_retention(records) {
+            self.files.append_rows(LogRows::new(records), listing, today, retention_days).await?;
+        }
+        Ok(())
     }
 
     async fn delete_expired_files(&self) -> Result<()> {
@@ -314,5 +364,7 @@ pub(crate) fn convert_store_time(time: StoreTime) -> DateTime<Utc> {
 }
 
 fn group_by_retention(records: Vec<Arc<QueryRecord>>) -> HashMap<u32, Vec<Arc<QueryRecord>>> {
-    records.into_iter().into_group_map_by(|record| record.log_retention_days)
+    // A node that was only cut off and the peer that adopted its records both have them.
+    let records = records.into_iter().unique_by(|record| record.query_id);
+    records.into_group_map_by(|record| record.log_retention_days)
 }

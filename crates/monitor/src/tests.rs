@@ -10,7 +10,6 @@ use std::time::Duration;
 use arrow::array::AsArray;
 use async_trait::async_trait;
 use bytes::Bytes;
-use chrono::{DateTime, Utc};
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::path::Path;
@@ -25,6 +24,7 @@ use shoal_core::{
 use shoal_ledger::{Manifest, Outcome, StoreTime};
 use tokio::time::sleep;
 
+use crate::log_files::FileStem;
 use crate::overview::QueryLists;
 use crate::query_log::{MAX_SKIPPED_INTERVALS, WRITE_INTERVAL};
 use crate::record::get_unix_micros;
@@ -451,12 +451,12 @@ async fn log_with_a_retention_of_zero_writes_nothing() {
 async fn only_whole_expired_days_are_deleted() {
     let cluster = TestCluster::start(1);
     let log = cluster.create_log(0);
-    let parse_time = |text: &str| text.parse::<DateTime<Utc>>().unwrap();
-    let expired = log.files.format_path(parse_time("2030-02-26T23:59:59Z"), 2);
+    let parse_stem = |text: &str| FileStem { time: text.parse().unwrap(), id: 1 };
+    let expired = log.files.format_path(parse_stem("2030-02-26T23:59:59Z"), 2);
     let kept = [
         Path::from("log/log_date=2020-01-01/other.parquet"),
-        log.files.format_path(parse_time("2030-02-01T00:00:00Z"), 90),
-        log.files.format_path(parse_time("2030-02-27T00:00:00Z"), 2),
+        log.files.format_path(parse_stem("2030-02-01T00:00:00Z"), 90),
+        log.files.format_path(parse_stem("2030-02-27T00:00:00Z"), 2),
         Path::from("log/other/file"),
     ];
     for path in kept.iter().chain([&expired]) {
@@ -589,9 +589,7 @@ async fn records_that_a_peer_adopted_during_a_pause_are_logged_once() {
     assert_eq!(cluster.read_logged_ids().await, [query_id]);
 }
 
-/// An open bug, LOSS-5: records are written although their lookup timed out.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the row is repeated")]
 async fn logged_record_is_not_repeated_while_the_log_cannot_be_read() {
     let cluster = TestCluster::start(1);
     let query_id = cluster.finish_query(0, "maria", 1);
@@ -607,20 +605,55 @@ async fn logged_record_is_not_repeated_while_the_log_cannot_be_read() {
     assert_eq!(cluster.read_logged_ids().await, [query_id], "the row is repeated");
 }
 
-/// An open bug, LOSS-5: a node that drains waits for another writer of its records for only a second.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the row is repeated")]
 async fn drain_during_a_slow_write_of_the_collector_repeats_no_record() {
     let cluster = TestCluster::start(2);
     let config = ThrottleConfig { wait_put_per_call: Duration::from_secs(8), ..Default::default() };
     tokio::spawn(cluster.create_throttled_log(0, config).run_writer());
-    cluster.finish_query(1, "maria", 1);
+    let mut ids = [0, 1].map(|index| cluster.finish_query(index, "maria", 1));
     sleep(WRITE_INTERVAL + Duration::from_secs(1)).await;
 
     cluster.create_log(1).write_last_records().await;
+    assert_eq!(cluster.read_logged_ids().await, [ids[1]]);
     sleep(WRITE_INTERVAL).await;
 
-    assert!(cluster.read_logged_ids().await.len() <= 1, "the row is repeated");
+    ids.sort();
+    assert_eq!(cluster.read_logged_ids().await, ids, "the row is repeated");
+}
+
+#[tokio::test(start_paused = true)]
+async fn unreadable_log_delays_only_the_records_that_it_may_have() {
+    let cluster = TestCluster::start(1);
+    let uncertain_id = cluster.finish_query(0, "maria", 1);
+    cluster.monitors[0].history.mark_uncertain();
+    let certain_id = cluster.finish_query(0, "maria", 1);
+
+    let config = ThrottleConfig { wait_get_per_call: WRITE_INTERVAL, ..Default::default() };
+    cluster.create_throttled_log(0, config).write_last_records().await;
+    assert_eq!(cluster.read_logged_ids().await, [certain_id]);
+    tokio::spawn(cluster.create_log(0).run_writer());
+    sleep(WRITE_INTERVAL).await;
+
+    let mut ids = [uncertain_id, certain_id];
+    ids.sort();
+    assert_eq!(cluster.read_logged_ids().await, ids);
+}
+
+#[tokio::test(start_paused = true)]
+async fn record_that_several_draining_nodes_adopted_is_logged_once() {
+    let cluster = TestCluster::start(4);
+    let mut ids = [0, 1, 2, 3].map(|index| cluster.finish_query(index, "maria", 1));
+    let config =
+        ThrottleConfig { wait_put_per_call: Duration::from_millis(100), ..Default::default() };
+    let logs = [1, 2, 3].map(|index| cluster.create_throttled_log(index, config));
+    for log in &logs {
+        log.monitor.history.adopt_unlogged(cluster.monitors[0].history.list_unlogged().0);
+    }
+
+    futures::future::join_all(logs.iter().map(|log| log.write_last_records())).await;
+
+    ids.sort();
+    assert_eq!(cluster.read_logged_ids().await, ids);
 }
 
 #[tokio::test(start_paused = true)]
