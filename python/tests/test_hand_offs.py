@@ -117,6 +117,42 @@ def test_standby_keeps_the_deadline_of_a_second_driver_that_cannot_commit(store_
     assert get_status(observer, query_id)["error"]["code"] == "57P02"
 
 
+def test_deadline_holds_when_a_driver_and_its_standby_lose_the_store_just_before_it(store_cluster):
+    (store, cluster), timeout_seconds = store_cluster, 20
+    outage_at, informed_indexes = float("inf"), set()
+
+    def start_node(index: int) -> None:
+        def find_error_code(request):
+            """Cut off the nodes that have looked the query up, and so know its deadline."""
+            if time.monotonic() >= outage_at:
+                return "SlowDown" if index in informed_indexes else None
+            if request.command == "GET" and "/active/" in request.path:
+                informed_indexes.add(index)
+
+        def refuse_sweeps(request):
+            """A sweep may happen to find the query in time."""
+            is_sweep = "prefix=active" in request.path and outage_at < float("inf")
+            return "SlowDown" if is_sweep else find_error_code(request)
+
+        proxy = cluster.enter_context(run_s3_proxy(store, refuse_sweeps))
+        cluster.start_node(*ARGUMENTS, environment=proxy.get_environment())
+
+    for index in range(4):
+        start_node(index)
+    cluster.wait_for_members()
+    settings = {"shoal.takeover_timeout": f"{timeout_seconds}s"}
+    query_id = submit_query(cluster.nodes[0], ENDLESS_QUERY, settings=settings)
+    os.kill(cluster.nodes[0]["pid"], signal.SIGKILL)
+    killed_at = time.monotonic()
+    outage_at = killed_at + timeout_seconds - 6
+
+    wait_until(lambda: list(store.root.glob(f"ledger/results/*/{query_id}.manifest")))
+
+    assert time.monotonic() - killed_at < timeout_seconds
+    (observer_index,) = {1, 2, 3} - informed_indexes
+    assert get_status(cluster.nodes[observer_index], query_id)["error"]["code"] == "57P02"
+
+
 def test_idle_node_that_loses_the_store_finishes_a_transfer_through_a_peer(store_cluster):
     (store, cluster), failures, row_count = store_cluster, [], 300_000
     proxy = cluster.enter_context(run_s3_proxy(store, lambda _: failures and "SlowDown"))

@@ -181,6 +181,37 @@ def test_refused_node_reads_the_catalog_as_its_peer_does(store_cluster):
     assert read_catalog(faulty) == read_catalog(healthy)
 
 
+def start_refused_node(store, cluster, error_code: str, peer_count: int) -> dict:
+    is_refused = threading.Event()
+    proxy = cluster.enter_context(
+        run_s3_proxy(store, lambda _: error_code if is_refused.is_set() else None)
+    )
+    for endpoint in [proxy, *[store] * peer_count]:
+        cluster.start_node("--disable=avoidance", environment=endpoint.get_environment())
+    cluster.wait_for_members()
+    is_refused.set()
+    wait_until(lambda: not is_ready(cluster.nodes[0]))
+    return cluster.nodes[0]
+
+
+def test_refused_node_answers_explain_analyze_through_a_peer(store_cluster):
+    node = start_refused_node(*store_cluster, "ExpiredToken", peer_count=1)
+    assert "succeeded" in str(run_query(node, "EXPLAIN ANALYZE SELECT 1"))
+
+
+def test_paused_peer_does_not_stall_explain_at_a_refused_node(store_cluster):
+    store, cluster = store_cluster
+    node = start_refused_node(store, cluster, "SlowDown", peer_count=2)
+    os.kill(cluster.nodes[1]["pid"], signal.SIGSTOP)
+    cluster.callback(os.kill, cluster.nodes[1]["pid"], signal.SIGCONT)
+    started_at = time.monotonic()
+
+    with ThreadPoolExecutor(16) as pool:
+        assert all(pool.map(lambda _: run_query(node, "EXPLAIN SELECT n FROM db.t0"), range(16)))
+
+    assert time.monotonic() - started_at < 8
+
+
 def test_paused_peer_does_not_make_an_absent_schema_current(cluster):
     cluster.write_table("db.t", {"n": [1]})
     node, paused = cluster.start_node(), cluster.start_node()

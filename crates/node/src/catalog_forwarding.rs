@@ -11,13 +11,14 @@ use arrow::error::ArrowError;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
+use futures::stream::{FuturesUnordered, StreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shoal_core::{Error, Result};
+use shoal_core::{Error, NodeId, Result};
 use shoal_pgcatalog::TableEntry;
 use shoal_server::QueryRequest;
 use shoal_sql::Description;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::forwarding::{EncodedRequest, Forwarder, decode_value, encode_value};
 use crate::service::NodeService;
@@ -25,7 +26,9 @@ use crate::store_access::{StoreAccessChecker, may_be_local_fault};
 
 /// After this time a node that may be able to read the tables does so itself.
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
-/// The number of peers that a node without access to the tables asks, one after another.
+/// After this time another peer is asked too, in case the earlier ones are paused.
+const PEER_HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// The number of peers that a node without access to the tables asks.
 const MAX_PEER_ATTEMPTS: usize = 3;
 
 #[derive(Serialize, Deserialize)]
@@ -78,15 +81,27 @@ impl CatalogRouter {
         create_request: impl Fn() -> Result<CatalogRequest>,
         decode: impl Fn(Answer) -> Result<T>,
     ) -> Result<T> {
-        let ask_peer = || async {
-            let request = encode_value(&create_request()?);
-            decode(decode_value(&self.forwarder.send_catalog_request(request).await?)?)
+        let ask_peer = |(index, peer): (usize, NodeId)| {
+            let (create_request, decode) = (&create_request, &decode);
+            async move {
+                sleep(PEER_HEDGE_DELAY * index as u32).await;
+                let request = encode_value(&create_request()?);
+                decode(decode_value(&self.forwarder.send_catalog_request(peer, request).await?)?)
+            }
         };
-        let is_final =
-            |answer: &Result<T>| !answer.as_ref().is_err_and(|it| it.kind.is_transient());
+        let ask_peers = || async {
+            let peers = self.forwarder.list_substitutes(MAX_PEER_ATTEMPTS).await;
+            let mut answers =
+                FuturesUnordered::from_iter(peers.into_iter().enumerate().map(ask_peer));
+            loop {
+                match answers.next().await? {
+                    Err(error) if error.kind.is_transient() => {}
+                    answer => return Some(answer),
+                }
+            }
+        };
         if !self.forwarder.is_available()
-            && let Ok(answer) = timeout(PEER_TIMEOUT, ask_peer()).await
-            && is_final(&answer)
+            && let Ok(Some(answer)) = timeout(PEER_TIMEOUT, ask_peers()).await
         {
             return answer;
         }
@@ -96,12 +111,7 @@ impl CatalogRouter {
             || !self.forwarder.is_available()
                 && local_result.as_ref().is_err_and(may_be_local_fault)
         {
-            for _ in 0..MAX_PEER_ATTEMPTS {
-                let answer = ask_peer().await;
-                if is_final(&answer) {
-                    return answer;
-                }
-            }
+            return ask_peers().await.unwrap_or(local_result);
         }
         local_result
     }

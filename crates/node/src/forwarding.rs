@@ -105,10 +105,15 @@ impl Forwarder {
         self.control.state.borrow().is_available
     }
 
-    /// Returns any eligible peer's answer to an encoded `CatalogRequest`.
-    pub(crate) async fn send_catalog_request(&self, request: Bytes) -> Result<Bytes> {
-        let error = || Error::new(ErrorKind::Unavailable, "no peer is available");
-        let peer = self.find_substitute().await.ok_or_else(error)?;
+    /// Returns up to `max_count` different eligible peers, in random order.
+    pub(crate) async fn list_substitutes(&self, max_count: usize) -> Vec<NodeId> {
+        let key = rand::random();
+        let peers = self.control.inspect_scheduler(move |it| it.list_substitutes(key)).await;
+        peers.into_iter().flatten().take(max_count).collect()
+    }
+
+    /// Returns the answer of `peer` to an encoded `CatalogRequest`.
+    pub(crate) async fn send_catalog_request(&self, peer: NodeId, request: Bytes) -> Result<Bytes> {
         send_request(&self.cluster, peer, RequestKind::Catalog, &request).await
     }
 

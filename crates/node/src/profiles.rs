@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use object_store::ObjectStoreExt;
 use shoal_core::{NodeId, QueryId, Result};
-use shoal_ledger::{Lookup, Manifest, report_unknown_query};
+use shoal_ledger::Manifest;
 use shoal_monitor::{QueryRecord, QueryReport};
+use shoal_scheduler::Progress;
 use shoal_storage::classify_error;
 
 use crate::service::NodeService;
@@ -45,10 +46,9 @@ impl NodeService {
         if self.monitor.has_finished_query(query_id) {
             return Ok((self.node_id, None));
         }
-        match self.ledger.look_up(query_id).await? {
-            Lookup::Unknown => Err(report_unknown_query(query_id)),
-            Lookup::Running(query) => Ok((query.epoch.driver, None)),
-            Lookup::Finished(manifest) => Ok((manifest.driver, Some(manifest))),
+        match self.forwarder.find_query(query_id).await? {
+            Progress::Accepted { driver, .. } => Ok((driver, None)),
+            Progress::Finished(manifest) => Ok((manifest.driver, Some(manifest))),
         }
     }
 }

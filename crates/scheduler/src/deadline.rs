@@ -6,15 +6,55 @@
 //! Every replaced driver counts as lost until it releases the query in the ledger. One that drains,
 //! is slow or has paused briefly does so, and one that is dead or cut off from the store cannot.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
-use shoal_core::{Error, ErrorKind, Result};
+use shoal_core::{Error, ErrorKind, QueryId, Result};
 use shoal_ledger::{RELEASE_PERIOD, RunningQuery};
 
+use crate::context::Context;
 use crate::driver::STALE_DRIVER_SILENCE;
+use crate::message::ToWatcher;
 
 /// A query is failed this long before its takeover timeout, to leave time for the commit.
 const COMMIT_MARGIN: Duration = Duration::from_secs(4);
+/// The part of [`COMMIT_MARGIN`] that the driver and its watchers have for their own commit.
+const ESCALATION_DELAY: Duration = Duration::from_millis(1500);
+
+/// When to ask the whole group to fail each query whose deadline this node knows.
+///
+/// The few nodes that keep a deadline may all lose the store just before it, too late for a sweep.
+/// So an entry outlasts this node's driver or watcher, which ends at an error of the store.
+#[derive(Default)]
+pub(crate) struct Escalations(BTreeMap<QueryId, Instant>);
+
+impl Escalations {
+    /// A deadline that has passed adds no entry, so that the asked nodes do not ask each other.
+    pub(crate) fn record_deadline(&mut self, now: Instant, query: &RunningQuery) {
+        let Ok(remaining) = check_takeover_deadline(query) else { return };
+        match remaining.and_then(|it| (now + ESCALATION_DELAY).checked_add(it)) {
+            Some(due) => _ = self.0.insert(query.header.query_id, due),
+            None => self.remove_query(query.header.query_id),
+        }
+    }
+
+    pub(crate) fn remove_query(&mut self, query_id: QueryId) {
+        self.0.remove(&query_id);
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<Instant> {
+        self.0.values().min().copied()
+    }
+
+    pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
+        let now = context.now;
+        for (query_id, _) in self.0.extract_if(.., |_, due| *due <= now) {
+            for node_id in context.peers.rank_nodes(context.peers.get_local_group(), 0, 1) {
+                context.send(node_id, query_id, ToWatcher::Orphaned);
+            }
+        }
+    }
+}
 
 /// Returns the query's error if its deadline has passed, and otherwise the least time until it does.
 pub(crate) fn check_takeover_deadline(query: &RunningQuery) -> Result<Option<Duration>> {

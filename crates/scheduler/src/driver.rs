@@ -77,8 +77,7 @@ impl Driver {
 
     /// Continues a query that another node accepted, with the outputs that survive.
     pub(crate) fn resume(context: &mut Context, inheritance: Inheritance) -> Self {
-        let Inheritance { mut query, epoch, graph, checkpoint } = inheritance;
-        query.time_since_loss.get_or_insert_default();
+        let Inheritance { query, epoch, graph, checkpoint } = inheritance;
         let header = Arc::clone(&query.header);
         tracing::info!(query_id = %header.query_id, epoch = epoch.number, "took over a query");
         metrics::counter!("shoal_takeovers_total").increment(1);

@@ -31,6 +31,15 @@ pub enum Event {
         /// Its latest driver.
         driver: NodeId,
     },
+    /// This node deleted result files of a running query, which must therefore fail.
+    ResultDiscarded {
+        /// The query.
+        header: Arc<QueryHeader>,
+        /// Its latest driver.
+        driver: NodeId,
+        /// The cause.
+        error: shoal_core::Error,
+    },
     /// The node began to shut down: it claims no more work and hands its queries over.
     DrainStarted,
     /// A ledger call that the scheduler did not request failed, perhaps at this node alone.

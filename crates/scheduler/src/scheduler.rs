@@ -14,6 +14,7 @@ use shoal_ledger::{
 
 use crate::admission::check_admission;
 use crate::context::Context;
+use crate::deadline::Escalations;
 use crate::driver::Driver;
 use crate::durable::{Request, Response, Takeover};
 use crate::message::{Body, Offer, OfferKind, Subject, ToDriver, ToProber, ToWatcher, ToWorker};
@@ -37,6 +38,7 @@ pub struct Scheduler {
     /// A query has a driver or a watcher here, never both.
     drivers: BTreeMap<QueryId, Driver>,
     watchers: BTreeMap<QueryId, Watcher>,
+    escalations: Escalations,
     worker: Worker,
     warmer: Warmer,
     sweepers: [Sweeper; 2],
@@ -62,6 +64,7 @@ impl Scheduler {
             engine_version,
             drivers: BTreeMap::new(),
             watchers: BTreeMap::new(),
+            escalations: Escalations::default(),
             worker: Worker::new(&context),
             warmer: Warmer::new(now),
             sweepers: [SweepScope::Recent, SweepScope::Complete]
@@ -106,6 +109,14 @@ impl Scheduler {
     /// Returns a node to which an unavailable node should pass a new query, chosen by `key`.
     pub fn find_substitute(&self, key: u64) -> Option<NodeId> {
         self.context.peers.find_substitute(key)
+    }
+
+    /// Returns all nodes that [`Self::find_substitute`] chooses from, ranked by `key`.
+    pub fn list_substitutes(&self, key: u64) -> Vec<NodeId> {
+        let peers = &self.context.peers;
+        let mut node_ids = peers.rank_nodes(peers.get_local_group(), key, 0);
+        node_ids.retain(|&node_id| node_id != self.context.node_id);
+        node_ids
     }
 
     /// Returns whether `node_id` is a member that is not known to be slow, silent or draining.
@@ -215,6 +226,7 @@ impl Scheduler {
             .min();
         let due = drivers
             .chain(watchers)
+            .chain([self.escalations.poll_timeout()])
             .chain([sweeper, self.worker.poll_timeout(), self.prober.poll_timeout(now)])
             .flatten()
             .min();
@@ -230,6 +242,9 @@ impl Scheduler {
             }
             Event::OutcomeRequested(query_id) => self.watch_for_manifest(query_id),
             Event::Cancelled { header, driver } => self.cancel_query(&header, driver),
+            Event::ResultDiscarded { header, driver, error } => {
+                self.commit_outcome(&header, driver, Outcome::Failed(error))
+            }
             Event::DrainStarted => {
                 self.is_draining = true;
                 self.drivers.values_mut().for_each(|driver| driver.hand_off(context));
@@ -269,6 +284,7 @@ impl Scheduler {
             Event::Timeout => {
                 self.drivers.values_mut().for_each(|driver| driver.handle_timeout(context));
                 self.watchers.values_mut().for_each(|watcher| watcher.handle_timeout(context));
+                self.escalations.handle_timeout(context);
                 self.worker.handle_timeout(context);
                 self.prober.handle_timeout(context, self.worker.has_attempts());
                 for sweeper in &mut self.sweepers {
@@ -334,8 +350,11 @@ impl Scheduler {
 
     fn cancel_query(&mut self, header: &QueryHeader, driver: NodeId) {
         let error = Error::new(ErrorKind::Cancelled, "canceling statement due to user request");
-        let manifest =
-            Manifest { header: header.clone(), driver, outcome: Outcome::Cancelled(error) };
+        self.commit_outcome(header, driver, Outcome::Cancelled(error));
+    }
+
+    fn commit_outcome(&mut self, header: &QueryHeader, driver: NodeId, outcome: Outcome) {
+        let manifest = Manifest { header: header.clone(), driver, outcome };
         self.context.call_ledger(Request::Commit(Box::new(manifest)));
     }
 
@@ -456,6 +475,7 @@ impl Scheduler {
             self.context.look_up_query(query_id);
         } else {
             self.watchers.remove(&query_id);
+            self.escalations.remove_query(query_id);
             self.worker.release_query(&mut self.context, query_id);
         }
     }
@@ -469,7 +489,9 @@ impl Scheduler {
                 self.handle_unknown_query(query_id, started_at)
             }
             Response::LookedUp(query_id, _, Ok(lookup)) => self.handle_lookup(query_id, lookup),
-            Response::TookOver(query_id, Ok(Takeover::Won(inheritance))) => {
+            Response::TookOver(query_id, Ok(Takeover::Won(mut inheritance))) => {
+                inheritance.query.time_since_loss.get_or_insert_default();
+                self.escalations.record_deadline(self.context.now, &inheritance.query);
                 let is_draining = self.is_draining;
                 self.install_driver(query_id, |context| {
                     let mut driver = Driver::resume(context, *inheritance);
@@ -540,6 +562,7 @@ impl Scheduler {
         match lookup {
             Lookup::Finished(manifest) => self.finish_query(manifest, false),
             Lookup::Running(query) => {
+                self.escalations.record_deadline(self.context.now, &query);
                 if let Some(driver) = self.drivers.get_mut(&query_id) {
                     driver.apply_loss_limits(&mut self.context, &query);
                 } else if let Some(watcher) = self.watchers.get_mut(&query_id) {
@@ -593,6 +616,7 @@ impl Scheduler {
         let query_id = manifest.header.query_id;
         let driver = self.drivers.remove(&query_id);
         let watcher = self.watchers.remove(&query_id);
+        self.escalations.remove_query(query_id);
         let has_no_driver = is_own_commit
             && match manifest.outcome {
                 Outcome::Succeeded(_) => false,
