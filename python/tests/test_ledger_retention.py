@@ -384,22 +384,68 @@ def test_stalled_submission_yields_to_the_keys_later_query(binary_directory, sto
         assert first_id.result() == second_id
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="CRASH-9: a query whose own files fill the store cannot commit its cancellation",
+def list_result_files(store) -> list[Path]:
+    return list(store.root.glob("ledger/results/*/*.arrows"))
+
+
+@pytest.mark.parametrize(
+    ("node_count", "status", "code"),
+    [(1, 507, "XMinioStorageFull"), (3, 400, "XMinioAdminBucketQuotaExceeded")],
 )
-def test_query_that_fills_the_store_can_be_cancelled(binary_directory, store):
-    def list_files() -> list[Path]:
-        return list(store.root.glob("ledger/results/*/*.arrows"))
+def test_query_that_fills_the_store_fails_and_frees_it(
+    binary_directory, store, node_count, status, code
+):
+    def refuse_writes(request, body):
+        if request.command == "PUT" and len(list_result_files(store)) >= 8:
+            return status, {}, f"<Error><Code>{code}</Code></Error>".encode()
+        return forward_request(store, request, body)
+
+    sql = "SELECT rpad(n::text, 1000) FROM generate_series(1, {}) t(n)"
+    with LocalNodes(binary_directory, store.root, "s3:/") as nodes:
+        node, *_ = [start_proxied_node(nodes, store, refuse_writes) for _ in range(node_count)]
+        nodes.wait_for_members()
+        saved_id = save_result(node, sql.format(3000))
+        query_id = submit_query(node, sql.format(500_000))
+
+        wait_until(lambda: call_api(node, f"/v1/queries/{query_id}").json()["state"] != "running")
+
+        error = call_api(node, f"/v1/queries/{query_id}").json()["error"]
+        assert error["code"] == "58030"
+        assert "no space left" in error["message"]
+        wait_until(lambda: len(list_objects(nodes, query_id)) == 1)
+        assert len(fetch_result(node, saved_id)) == 3000
+        assert len(run_query(node, sql.format(3000))) == 3000
+
+
+@pytest.mark.parametrize(
+    "row_count",
+    [
+        10_000_000,
+        pytest.param(
+            60_000,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="CRASH-9: a driver may still commit the files of a complete result",
+            ),
+        ),
+    ],
+)
+def test_query_that_fills_the_store_can_be_cancelled(binary_directory, store, row_count):
+    has_refused = threading.Event()
 
     def refuse_writes(request, body):
-        if request.command == "PUT" and list_files():
+        """The smaller result fits, but its manifest does not."""
+        max_file_count = 4 if request.path.endswith(".arrows") else 1
+        if request.command == "PUT" and len(list_result_files(store)) >= max_file_count:
+            if "/results/" in request.path:
+                has_refused.set()
             return 507, {}, b"<Error><Code>XMinioStorageFull</Code></Error>"
         return forward_request(store, request, body)
 
     with LocalNodes(binary_directory, store.root, "s3:/") as nodes:
         node = start_proxied_node(nodes, store, refuse_writes)
-        query_id = submit_query(node, "SELECT md5(n::text) FROM generate_series(1, 60000) t(n)")
-        wait_until(list_files)
+        sql = f"SELECT md5(n::text) FROM generate_series(1, {row_count}) t(n)"
+        query_id = submit_query(node, sql)
+        wait_until(has_refused.is_set)
         assert requests.delete(f"http://{node['http']}/v1/queries/{query_id}").ok

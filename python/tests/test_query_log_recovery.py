@@ -116,3 +116,30 @@ def test_query_is_recorded_although_its_commit_got_no_confirmation(
 
         counter = 'shoal_queries_total{class="analyst",state="succeeded"}'
         wait_until(lambda: get_metric(node, counter) == 1)
+
+
+def test_query_is_logged_although_its_node_drains_before_the_commit_is_confirmed(
+    binary_directory, start_stand_in
+):
+    has_committed = threading.Event()
+
+    def hide_manifest(request, body):
+        reply = forward_request(store, request, body)
+        is_manifest = request.path.endswith(".manifest")
+        if request.command == "PUT" and is_manifest:
+            has_committed.set()
+        return (503, {}, b"") if is_manifest and has_committed.is_set() else reply
+
+    with start_stand_in() as store, LocalNodes(binary_directory, store.root, "s3:/") as nodes:
+        node = start_proxied_node(nodes, store, hide_manifest)
+        query_id = submit_query(node, "SELECT 1")
+        wait_until(has_committed.is_set)
+        os.kill(node["pid"], signal.SIGTERM)
+        wait_until(lambda: has_exited(node))
+        stop_nodes(nodes)
+
+        node = nodes.start_node("--query-log-days=0", environment=store.get_environment())
+        wait_until(lambda: not list(store.root.glob("ledger/system/query_log/_nodes/*")))
+
+        rows = run_query(node, "SELECT query_id, state FROM system.query_log")
+        assert rows == [(query_id, "succeeded")]

@@ -15,12 +15,12 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::PeerFetcher;
 use crate::message::create_format_error;
 use crate::output::{BucketRange, OutputPart};
 use crate::packing::decode_page;
 use crate::serve::{MIN_PART_BYTES, Page, Request, Selection, Trailer, read_page};
 use crate::store::QueryStore;
+use crate::{PeerFetcher, ResultStore};
 
 /// For an input that fits in memory.
 const LOADING: Pacing = Pacing { holder_count: 64, page_bytes: 4 << 20 };
@@ -46,6 +46,7 @@ pub(crate) struct Fetcher {
     pub(crate) query_id: QueryId,
     pub(crate) store: Arc<QueryStore>,
     pub(crate) peers: Arc<dyn PeerFetcher>,
+    pub(crate) results: Arc<dyn ResultStore>,
 }
 
 impl Fetcher {
@@ -176,7 +177,7 @@ impl Fetcher {
     /// Any failure, even of this node's disk, means that the outputs must be computed again.
     async fn fetch_page(&self, holder: NodeId, request: &Request) -> Result<Page> {
         let page = if holder == self.node_id {
-            read_page(&self.store, request.clone()).await
+            read_page(&self.store, &*self.results, request.clone()).await
         } else {
             self.fetch_remote_page(holder, request).await
         };

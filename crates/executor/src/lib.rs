@@ -103,12 +103,19 @@ pub trait PeerFetcher: Send + Sync {
 pub trait ResultStore: Send + Sync {
     /// Stores `chunk` durably under a new key.
     async fn write_file(&self, query_id: QueryId, chunk: ResultChunk) -> Result<ResultFile>;
+
+    /// See [`Ledger::pin_result_file`].
+    fn pin_file(&self, query_id: QueryId, file: &ResultFile) -> Result<()>;
 }
 
 #[async_trait]
 impl ResultStore for Ledger {
     async fn write_file(&self, query_id: QueryId, chunk: ResultChunk) -> Result<ResultFile> {
         self.write_result_file(query_id, chunk).await
+    }
+
+    fn pin_file(&self, query_id: QueryId, file: &ResultFile) -> Result<()> {
+        self.pin_result_file(query_id, file)
     }
 }
 
@@ -197,7 +204,7 @@ impl Executor {
     }
 
     /// Encodes a stored output for [`Self::import_output`], unless it is empty or needs more than
-    /// about `limit_bytes`. An uploaded output needs only the names of its files.
+    /// about `limit_bytes`. An uploaded output stays here, since its files are not pinned yet.
     pub fn export_output(
         &self,
         query_id: QueryId,
@@ -205,7 +212,8 @@ impl Executor {
         limit_bytes: u64,
     ) -> Option<Bytes> {
         let output = self.store.get_output(query_id, attempt_id)?.get_rows()?;
-        let is_small = output.estimate_encoded_bytes() as u64 <= limit_bytes;
+        let is_small =
+            output.files.is_empty() && output.estimate_encoded_bytes() as u64 <= limit_bytes;
         (is_small && output.get_row_count() > 0).then(|| output.encode().ok())?
     }
 
@@ -217,7 +225,7 @@ impl Executor {
 
     /// Answers another node's [`PeerFetcher::fetch`].
     pub async fn serve_fetch(&self, request: Bytes) -> Result<Bytes> {
-        serve::serve_fetch(&self.store, &request).await.map_err(convert_error)
+        serve::serve_fetch(&self.store, &*self.results, &request).await.map_err(convert_error)
     }
 
     /// Returns whether `request`, an argument of [`Self::serve_fetch`], is for an analyst's query.
@@ -328,7 +336,13 @@ impl Executor {
 
     fn create_fetcher(&self, query_id: QueryId) -> Fetcher {
         let (store, peers) = (Arc::clone(&self.store), Arc::clone(&self.peers));
-        Fetcher { node_id: self.node_id, query_id, store, peers }
+        Fetcher {
+            node_id: self.node_id,
+            query_id,
+            store,
+            peers,
+            results: Arc::clone(&self.results),
+        }
     }
 }
 

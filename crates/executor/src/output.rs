@@ -201,21 +201,22 @@ impl Output {
         sizes
     }
 
+    /// The output must have no files.
     pub(crate) fn encode(&self) -> Result<Bytes> {
         let mut batches = Vec::new();
         for slice in self.slice_buckets(&[ALL_BUCKETS]) {
             batches.extend(concatenate_batches(&slice.read_batches()?)?);
         }
         let offsets = self.chunks.iter().map(|chunk| &chunk.offsets).collect_vec();
-        encode_message(&batches, &(offsets, &self.files))
+        encode_message(&batches, &offsets)
     }
 
     pub(crate) fn decode(encoded: Bytes) -> Result<Self> {
-        let (batches, (offsets, files)): (_, (Vec<Vec<u32>>, _)) = decode_message(encoded)?;
+        let (batches, offsets): (_, Vec<Vec<u32>>) = decode_message(encoded)?;
         let chunks = std::iter::zip(batches, offsets);
         Ok(Self {
             chunks: chunks.map(|(rows, offsets)| Chunk::new(rows, offsets)).collect(),
-            files,
+            files: Vec::new(),
         })
     }
 }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use shoal_core::{AttemptId, QueryId};
 use shoal_planner::compact_batch;
 
+use crate::ResultStore;
 use crate::batches::{concatenate_batches, measure_batch};
 use crate::disk_stalls::await_read;
 use crate::message::create_format_error;
@@ -56,19 +57,29 @@ pub(crate) fn peek_query_id(request: &[u8]) -> Option<QueryId> {
 }
 
 /// Answers a request of another node.
-pub(crate) async fn serve_fetch(store: &QueryStore, request: &[u8]) -> Result<Bytes> {
+pub(crate) async fn serve_fetch(
+    store: &QueryStore,
+    results: &dyn ResultStore,
+    request: &[u8],
+) -> Result<Bytes> {
     let request = postcard::from_bytes(request).map_err(create_format_error)?;
-    let (batches, trailer) = read_page(store, request).await?;
+    let (batches, trailer) = read_page(store, results, request).await?;
     let size_bytes: usize = batches.iter().map(measure_batch).sum();
     let encode = move || encode_page(concatenate_batches(&batches)?, &trailer);
     run_blocking_if(size_bytes > MAX_INLINE_PAGE_BYTES, encode).await
 }
 
 /// Answers a request from this node's outputs.
-pub(crate) async fn read_page(store: &QueryStore, request: Request) -> Result<Page> {
+pub(crate) async fn read_page(
+    store: &QueryStore,
+    results: &dyn ResultStore,
+    request: Request,
+) -> Result<Page> {
     let Request { query_id, attempt_ids, selection } = request;
     let (outputs, missing): (Vec<_>, Vec<_>) = attempt_ids.iter().partition_map(|&attempt_id| {
         let rows = store.get_output(query_id, attempt_id).and_then(|stored| stored.get_rows());
+        let rows = rows
+            .filter(|it| it.files.iter().all(|(_, file)| results.pin_file(query_id, file).is_ok()));
         rows.map_or(Either::Right(attempt_id), Either::Left)
     });
     if !missing.is_empty() {

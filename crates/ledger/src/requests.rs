@@ -51,6 +51,10 @@ impl HedgedStore {
         self.store.get_wall_time()
     }
 
+    pub(crate) fn is_full(&self) -> bool {
+        self.store.is_full()
+    }
+
     pub(crate) fn get_url(&self, key: &str) -> String {
         self.store.get_url(key)
     }

@@ -31,7 +31,7 @@ pub struct ResultChunk {
 pub enum ResultPart<Rows = ResultChunk> {
     /// Rows that have not been written yet.
     Rows(Rows),
-    /// What [`Ledger::write_result_file`] returned, on any node.
+    /// What [`Ledger::write_result_file`] returned on any node, which has pinned it.
     File(ResultFile),
 }
 
@@ -87,6 +87,7 @@ impl Ledger {
             .try_buffered(TRANSFER_CONCURRENCY)
             .try_collect()
             .await?;
+        files.iter().try_for_each(|file| self.pin_result_file(query_id, file))?;
         let row_count = files.iter().map(|file| file.row_count).sum();
         Ok(SavedResult { row_count, files, inline: Bytes::new() })
     }
@@ -106,7 +107,7 @@ impl Ledger {
             byte_count: bytes.len() as u64,
             checksum: compute_checksum(&bytes),
         };
-        self.record_written_file(query_id, &file.key);
+        self.record_written_file(query_id, &file)?;
         self.store.put(&file.key, bytes).await?;
         Ok(file)
     }

@@ -48,6 +48,11 @@ pub trait RecordStore: Send + Sync {
     /// Returns the key of any object that is not empty. Directory markers are empty.
     async fn find_any_key(&self) -> Result<Option<String>>;
 
+    /// Returns whether the store has just refused a write for lack of space. It sends no request.
+    fn is_full(&self) -> bool {
+        false
+    }
+
     /// Returns the URL of an object.
     fn get_url(&self, key: &str) -> String;
 

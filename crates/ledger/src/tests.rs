@@ -404,3 +404,38 @@ fn query_id_holds_its_retention_in_whole_minutes() {
     assert_eq!(parse_retention_hint(create_query_id(u128::MAX, MINUTE / 2 * 3)), Some(2 * MINUTE));
     assert!((0..10_000).all(|number| parse_retention_hint(QueryId(number << 60)).is_none()));
 }
+
+#[test]
+fn full_store_loses_only_the_unpinned_files_of_the_largest_result() {
+    let node = TestNode::start_first();
+    let [small_id, large_id] = [1, 2].map(|number| {
+        let header = node.create_header(number, Some(HOUR));
+        node.accept_query(&header);
+        header.query_id
+    });
+    let ledger = &node.ledger;
+    let write_file = |query_id, size_bytes| {
+        let chunk = ResultChunk { ipc: vec![0; size_bytes].into(), row_count: 1 };
+        block_on(ledger.write_result_file(query_id, chunk))
+    };
+    let [small, pinned, unpinned] = [(small_id, 10), (large_id, 20), (large_id, 20)]
+        .map(|(query_id, size_bytes)| write_file(query_id, size_bytes).unwrap());
+    ledger.pin_result_file(large_id, &pinned).unwrap();
+
+    ledger.discard_largest_result();
+    let failed_ids = Mutex::new(Vec::new());
+    let fail_query = |query: RunningQuery, _| failed_ids.lock().push(query.header.query_id);
+    let written_files = ledger.written_files.lock().clone();
+    for (query_id, files) in written_files {
+        block_on(ledger.check_query_files(query_id, files, &fail_query)).unwrap();
+    }
+
+    assert_eq!(*failed_ids.lock(), [large_id]);
+    for (query_id, file, is_kept) in
+        [(small_id, small, true), (large_id, pinned, true), (large_id, unpinned, false)]
+    {
+        assert_eq!(block_on(ledger.read_result_file(&file)).is_ok(), is_kept);
+        assert_eq!(ledger.pin_result_file(query_id, &file).is_ok(), is_kept);
+    }
+    assert!(write_file(large_id, 1).is_err());
+}

@@ -1,74 +1,145 @@
 //! Deletes the result files that this node wrote in vain: for a query that then failed, or in an
 //! attempt that lost. Those of a node that crashed are left to expire.
+//!
+//! A full store refuses the manifest that would make a query's files garbage. So the key of a file
+//! leaves its writer only once the file is *pinned*. No manifest can name any other file, and its
+//! writer may *discard* it to make room.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use shoal_core::{QueryId, Result};
+use shoal_core::{Error, ErrorKind, QueryId, Result};
 
 use crate::collection::DELETE_BATCH_SIZE;
-use crate::{Ledger, Lookup, MIN_RETENTION, Outcome};
+use crate::{Ledger, Lookup, MIN_RETENTION, Outcome, ResultFile, RunningQuery};
 
 /// The time after a query's last write, and between later checks. An abandoned request ends in it.
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const CHECK_CONCURRENCY: usize = 8;
 
-/// For each query whose outcome is not known: the uptime at its last write, and the keys.
-pub(crate) type WrittenFiles = BTreeMap<QueryId, (Duration, Vec<String>)>;
+/// The files of each query whose outcome is not known.
+pub(crate) type WrittenFiles = BTreeMap<QueryId, QueryFiles>;
+
+#[derive(Clone, Default)]
+pub(crate) struct QueryFiles {
+    /// The uptime at the last write.
+    written_at: Duration,
+    pinned_keys: BTreeSet<String>,
+    /// The size of every other file, by key.
+    unpinned_sizes: BTreeMap<String, u64>,
+    is_discarded: bool,
+}
 
 impl Ledger {
-    pub(crate) fn record_written_file(&self, query_id: QueryId, key: &str) {
+    pub(crate) fn record_written_file(&self, query_id: QueryId, file: &ResultFile) -> Result<()> {
         let mut written_files = self.written_files.lock();
-        let (written_at, keys) = written_files.entry(query_id).or_default();
-        *written_at = self.store.get_uptime();
-        keys.push(key.to_owned());
+        let files = written_files.entry(query_id).or_default();
+        if files.is_discarded {
+            return Err(report_full_store());
+        }
+        files.written_at = self.store.get_uptime();
+        files.unpinned_sizes.insert(file.key.clone(), file.byte_count);
+        Ok(())
+    }
+
+    /// Keeps a `file` of this node's [`Self::write_result_file`] until the query has a manifest. It
+    /// must succeed before any driver learns of the file, and fails if that was discarded.
+    pub fn pin_result_file(&self, query_id: QueryId, file: &ResultFile) -> Result<()> {
+        if let Some(files) = self.written_files.lock().get_mut(&query_id)
+            && files.unpinned_sizes.contains_key(&file.key)
+        {
+            if files.is_discarded {
+                return Err(report_full_store());
+            }
+            files.unpinned_sizes.remove(&file.key);
+            files.pinned_keys.insert(file.key.clone());
+        }
+        Ok(())
     }
 
     /// Deletes each file of [`Self::write_result_file`] within seconds of the commit of a manifest
-    /// that does not name it. It runs until it is dropped.
-    pub async fn delete_unused_files(self: Arc<Self>) {
+    /// that does not name it. It calls `fail_query` after deleting the discarded files of a running
+    /// query. It runs until it is dropped.
+    pub async fn delete_unused_files(self: Arc<Self>, fail_query: impl Fn(RunningQuery, Error)) {
+        let mut was_full = false;
         loop {
             let cutoff = self.store.get_uptime();
             self.store.sleep(CHECK_INTERVAL).await;
-            let due: Vec<_> =
-                self.written_files.lock().extract_if(.., |_, (time, _)| *time < cutoff).collect();
-            let checks = futures::stream::iter(due).map(|(query_id, (written_at, keys))| {
-                self.check_query_files(query_id, written_at, keys)
-            });
-            checks.buffer_unordered(CHECK_CONCURRENCY).collect::<()>().await;
+            let is_full = self.store.is_full();
+            if is_full && was_full {
+                self.discard_largest_result();
+            }
+            was_full = is_full && !was_full;
+            let due: Vec<_> = (self.written_files.lock().iter())
+                .filter(|(_, files)| files.written_at < cutoff || files.is_discarded)
+                .map(|(&query_id, files)| (query_id, files.clone()))
+                .collect();
+            let checks = futures::stream::iter(due)
+                .map(|(query_id, files)| self.check_query_files(query_id, files, &fail_query));
+            // A check that fails is repeated in the next interval.
+            checks.buffer_unordered(CHECK_CONCURRENCY).count().await;
         }
     }
 
-    async fn check_query_files(&self, query_id: QueryId, written_at: Duration, keys: Vec<String>) {
-        if self.try_settle_files(query_id, written_at, &keys).await != Ok(true) {
-            let mut written_files = self.written_files.lock();
-            written_files.entry(query_id).or_insert((written_at, Vec::new())).1.extend(keys);
+    pub(crate) fn discard_largest_result(&self) {
+        let mut written_files = self.written_files.lock();
+        let candidates = (written_files.values_mut())
+            .filter(|files| !files.is_discarded && !files.unpinned_sizes.is_empty());
+        if let Some(files) = candidates.max_by_key(|it| it.unpinned_sizes.values().sum::<u64>()) {
+            files.is_discarded = true;
         }
     }
 
-    /// Returns whether `keys` need no further check.
-    async fn try_settle_files(
+    pub(crate) async fn check_query_files(
         &self,
         query_id: QueryId,
-        written_at: Duration,
-        keys: &[String],
-    ) -> Result<bool> {
-        let manifest = match self.look_up(query_id).await? {
-            Lookup::Finished(manifest) => manifest,
-            Lookup::Running(_) => return Ok(false),
+        files: QueryFiles,
+        fail_query: &impl Fn(RunningQuery, Error),
+    ) -> Result<()> {
+        match self.look_up(query_id).await? {
+            Lookup::Finished(manifest) => {
+                let used: BTreeSet<_> = match &manifest.outcome {
+                    Outcome::Succeeded(result) => result.files.iter().map(|it| &it.key).collect(),
+                    Outcome::Failed(_) | Outcome::Cancelled(_) => BTreeSet::new(),
+                };
+                let keys = files.pinned_keys.iter().chain(files.unpinned_sizes.keys());
+                let unused = keys.filter(|key| !used.contains(key)).cloned().collect();
+                self.delete_files(unused).await?;
+            }
+            Lookup::Running(query) if files.is_discarded => {
+                self.delete_files(files.unpinned_sizes.into_keys().collect()).await?;
+                fail_query(query, report_full_store());
+                return Ok(());
+            }
             // It has expired, unless its accept record is still being written.
-            Lookup::Unknown => return Ok(self.store.get_uptime() > written_at + MIN_RETENTION),
-        };
-        let used: BTreeSet<_> = match &manifest.outcome {
-            Outcome::Succeeded(result) => result.files.iter().map(|file| &file.key).collect(),
-            Outcome::Failed(_) | Outcome::Cancelled(_) => BTreeSet::new(),
-        };
-        let unused: Vec<_> = keys.iter().filter(|key| !used.contains(key)).cloned().collect();
-        for batch in unused.chunks(DELETE_BATCH_SIZE) {
+            Lookup::Unknown if self.store.get_uptime() > files.written_at + MIN_RETENTION => {}
+            Lookup::Running(_) | Lookup::Unknown => return Ok(()),
+        }
+        let mut written_files = self.written_files.lock();
+        let latest = written_files.entry(query_id).or_default();
+        for key in files.pinned_keys.iter().chain(files.unpinned_sizes.keys()) {
+            latest.pinned_keys.remove(key);
+            latest.unpinned_sizes.remove(key);
+        }
+        if latest.pinned_keys.is_empty() && latest.unpinned_sizes.is_empty() {
+            written_files.remove(&query_id);
+        }
+        Ok(())
+    }
+
+    async fn delete_files(&self, keys: Vec<String>) -> Result<()> {
+        for batch in keys.chunks(DELETE_BATCH_SIZE) {
             self.store.delete(batch).await?;
         }
-        Ok(true)
+        Ok(())
     }
+}
+
+fn report_full_store() -> Error {
+    Error::new(
+        ErrorKind::Unavailable,
+        "the ledger's store has no space left for the query's result",
+    )
 }

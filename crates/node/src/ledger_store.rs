@@ -11,9 +11,13 @@ use bytes::Bytes;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
+use parking_lot::Mutex;
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_ledger::{CLUSTER_KEY, ListEntry, RecordStore, StoreTime, StoredObject};
-use shoal_storage::{Storage, attribute_to_store, is_failed_precondition};
+use shoal_storage::{Storage, attribute_to_store, is_failed_precondition, is_out_of_space};
+
+/// The store counts as full for this long after a refusal. It exceeds the backoff of a retry.
+const FULL_STORE_PERIOD: Duration = Duration::from_millis(1500);
 
 pub(crate) struct LedgerStore {
     store: Arc<dyn ObjectStore>,
@@ -23,6 +27,8 @@ pub(crate) struct LedgerStore {
     started_at: Instant,
     /// Whether the ledger is in a file system, and has had its cluster record.
     has_seen_cluster_record: AtomicBool,
+    /// When the store last refused a write for lack of space.
+    out_of_space_at: Mutex<Option<Instant>>,
 }
 
 impl LedgerStore {
@@ -36,6 +42,7 @@ impl LedgerStore {
             url: url.trim_end_matches('/').to_owned(),
             started_at: Instant::now(),
             has_seen_cluster_record: AtomicBool::new(false),
+            out_of_space_at: Mutex::default(),
         })
     }
 
@@ -53,6 +60,13 @@ impl LedgerStore {
             return Err(Error::new(ErrorKind::Unavailable, message));
         }
         Ok(())
+    }
+
+    fn classify_write_error(&self, error: object_store::Error) -> Error {
+        if is_out_of_space(&error) {
+            *self.out_of_space_at.lock() = Some(Instant::now());
+        }
+        classify_error(error)
     }
 
     fn resolve_key(&self, key: &str) -> Path {
@@ -90,7 +104,8 @@ impl RecordStore for LedgerStore {
 
     async fn put(&self, key: &str, value: Bytes) -> Result<()> {
         self.check_mount().await?;
-        self.store.put(&self.resolve_key(key), value.into()).await.map(drop).map_err(classify_error)
+        let result = self.store.put(&self.resolve_key(key), value.into()).await;
+        result.map(drop).map_err(|error| self.classify_write_error(error))
     }
 
     async fn create(&self, key: &str, value: Bytes) -> Result<()> {
@@ -103,7 +118,7 @@ impl RecordStore for LedgerStore {
             Err(error) if is_failed_precondition(&error) => {
                 Err(Error::new(ErrorKind::AlreadyExists, error.to_string()))
             }
-            result => result.map(drop).map_err(classify_error),
+            result => result.map(drop).map_err(|error| self.classify_write_error(error)),
         }
     }
 
@@ -146,6 +161,10 @@ impl RecordStore for LedgerStore {
         let mut entries =
             self.list_objects(&self.root).try_filter(|entry| ready(entry.size_bytes > 0));
         Ok(entries.try_next().await?.map(|entry| entry.key))
+    }
+
+    fn is_full(&self) -> bool {
+        self.out_of_space_at.lock().is_some_and(|time| time.elapsed() < FULL_STORE_PERIOD)
     }
 
     fn get_url(&self, key: &str) -> String {

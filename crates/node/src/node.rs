@@ -246,7 +246,12 @@ impl Node {
 
         let mut tasks = JoinSet::new();
         tasks.spawn_on(control_loop.run(cluster_events).map(Ok), control_thread.get_handle());
-        tasks.spawn(Arc::clone(&ledger).delete_unused_files().map(Ok));
+        let failure_control = control.clone();
+        let file_deletion = Arc::clone(&ledger).delete_unused_files(move |query, error| {
+            let (header, driver) = (query.header, query.epoch.driver);
+            failure_control.send_event(Event::ResultDiscarded { header, driver, error });
+        });
+        tasks.spawn(file_deletion.map(Ok));
         tasks.spawn(result_index.run_replication().map(Ok));
         tasks.spawn(store_access.run_checks().map(Ok));
         tasks.spawn(memory_guard.map(|()| Err(report_failure("the memory guard panicked"))));

@@ -213,7 +213,9 @@ impl World {
             Step::Registered(Ok(())) => {
                 node.is_serving = true;
                 node.spawn_task(|ledger| async move {
-                    ledger.delete_unused_files().await;
+                    ledger
+                        .delete_unused_files(|_, _| unreachable!("the store is never full"))
+                        .await;
                     Step::CollectedGarbage
                 });
                 self.handle_event(node_id, Event::Timeout)?;

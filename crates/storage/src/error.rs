@@ -26,6 +26,9 @@ const TRANSIENT_CODES: [&str; 12] = [
     "TooManyRequestsException",
 ];
 
+/// The codes with which Ceph and MinIO refuse a write beyond a bucket's quota.
+const QUOTA_CODES: [&str; 2] = ["QuotaExceeded", "XMinioAdminBucketQuotaExceeded"];
+
 /// Maps an error to its kind. Only [`ErrorKind::Unavailable`] is worth retrying.
 pub fn classify_error(error: object_store::Error) -> Error {
     use object_store::Error as Source;
@@ -71,6 +74,16 @@ pub fn is_failed_precondition(error: &object_store::Error) -> bool {
             && !has_code(response, "BlobAlreadyExists")
     });
     matches!(error, object_store::Error::AlreadyExists { .. }) && !is_conflict
+}
+
+/// Returns whether a write failed because the store or its quota is full.
+pub fn is_out_of_space(error: &object_store::Error) -> bool {
+    let local_kind = find_source(error).map(io::Error::kind);
+    matches!(local_kind, Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
+        || find_source::<RetryError>(error).is_some_and(|response| {
+            response.status().is_some_and(|status| status == 507)
+                || QUOTA_CODES.into_iter().any(|code| has_code(response, code))
+        })
 }
 
 /// Removes `user:password@` from each HTTP URL in `text`.

@@ -32,7 +32,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::client::{Client, SharedConnector};
 pub use crate::credentials::create_aws_provider;
-pub use crate::error::{attribute_to_store, classify_error, is_failed_precondition};
+pub use crate::error::{
+    attribute_to_store, classify_error, is_failed_precondition, is_out_of_space,
+};
 pub use crate::listing::ListRange;
 use crate::listing::ListScope;
 pub use crate::location::is_valid_url;

@@ -61,6 +61,8 @@ pub(crate) struct ResultFiles {
     pub(crate) chunks: Mutex<Vec<ResultChunk>>,
     /// Writes fail once this many files exist.
     pub(crate) max_count: OnceLock<usize>,
+    /// The file that cannot be pinned.
+    pub(crate) discarded_key: OnceLock<String>,
 }
 
 #[async_trait]
@@ -74,6 +76,13 @@ impl ResultStore for ResultFiles {
         let file = ResultFile { key, row_count: chunk.row_count, byte_count, checksum: "".into() };
         chunks.push(chunk);
         Ok(file)
+    }
+
+    fn pin_file(&self, _: QueryId, file: &ResultFile) -> Result<()> {
+        match self.discarded_key.get() == Some(&file.key) {
+            true => Err(Error::new(ErrorKind::Unavailable, "the store is full")),
+            false => Ok(()),
+        }
     }
 }
 
@@ -283,8 +292,8 @@ pub(crate) async fn run_attempt(
 ) -> Result<(OutputLocation, OutputSummary), AttemptError> {
     let attempt_id = assignment.attempt_id;
     let summary = executors[node].run_attempt(assignment, || ()).await?;
-    if is_moved && summary.row_count > 0 {
-        let encoded = executors[node].export_output(QUERY_ID, attempt_id, u64::MAX).unwrap();
+    if is_moved && let Some(encoded) = executors[node].export_output(QUERY_ID, attempt_id, u64::MAX)
+    {
         executors[node].remove_output(QUERY_ID, attempt_id);
         node = (node + 1) % EXECUTOR_COUNT;
         executors[node].import_output(QUERY_ID, attempt_id, encoded);

@@ -40,17 +40,20 @@ async fn result_has_only_the_files_of_the_winning_attempts() {
 }
 
 #[tokio::test]
-async fn uploaded_output_is_exported_as_file_names_and_outlives_its_producer() {
+async fn name_of_a_discarded_file_reaches_no_driver() {
     let (tables, mut cluster) = start_cluster();
     let sql = "select rpad(value::text, 3000) from generate_series(1, 2000) t (value)";
     let (graph, mut outputs) = (create_graph(&tables, sql).await, StageOutputs::new());
     cluster.run_next_stage(&graph, &mut outputs).await.unwrap();
     let (location, _) = outputs[0][0];
     let holder = &cluster.executors[location.holder.0 as usize];
-    let encoded = holder.export_output(QUERY_ID, location.attempt_id, 1000).unwrap();
-    cluster.release_query();
-    holder.import_output(QUERY_ID, location.attempt_id, encoded);
-    assert_eq!(cluster.finish_graph(&graph, outputs).await.unwrap().len(), 2000);
+    assert_eq!(holder.export_output(QUERY_ID, location.attempt_id, u64::MAX), None);
+    cluster.result_files.discarded_key.set("0".into()).unwrap();
+    for executor in &cluster.executors {
+        let mut parts = executor.read_result(QUERY_ID, graph.result_schema.clone(), vec![location]);
+        let part = futures::StreamExt::next(&mut parts).await;
+        assert!(matches!(part, Some(Err(shoal_core::AttemptError::InputsLost(_)))));
+    }
 }
 
 #[tokio::test]
