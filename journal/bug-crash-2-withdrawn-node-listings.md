@@ -29,3 +29,10 @@ Testers (models) found the first three, and a new test the others. Each test is 
 | With vended credentials, a missing imported file withdrew a new node for good | Its probe had no table, so it used its own key and its peers the table's | A failed read carries its table's name | `test_imported_file_probes.py` |
 | A refused listing of a bucket's root withdrew no node | The probe read the empty key, which fails everywhere | It lists the root | `test_refused_node_reads_the_catalog_as_its_peer_does` |
 | A listing was empty if it was the first request after a mount was lost | An empty listing was no failed read | An empty local warehouse is probed | `test_node_without_its_mount_of_the_warehouse_withdraws_and_returns` |
+
+## A paused peer, and profiles
+
+A tester (a model) saw `EXPLAIN` take 42 s at a withdrawn node, and `EXPLAIN ANALYZE` give `42501`. The node asked one random peer before it retried its own reads,
+and looked up a profile's driver in the ledger itself. It now asks up to three different peers, a second apart, and forwards that lookup.
+So three peers may plan a statement that takes seconds to plan. The tests are `test_paused_peer_does_not_stall_explain_at_a_refused_node` and
+`test_refused_node_answers_explain_analyze_through_a_peer`.

@@ -11,12 +11,23 @@ a lower bound: the newest registration, or its wall clock less 15 minutes.
 
 **Cost.** Such a node waits and warns, where it used to exit.
 
-**Open.** A second tester (a model) filled the store with one running query's files. Its failure or cancellation needs a manifest, which the
-store refuses, so the files stay until other results or the query expire. Deleting them without a manifest is unsafe, because another driver may still
+## A running query that fills the store
+
+A second tester (a model) filled the store with one running query's files. Its failure or cancellation needs a manifest, which the
+store refuses, so the files stayed until other results or the query expired. Deleting them without a manifest is unsafe, because another driver may still
 commit them. Three designs were examined, and none was built:
 
 - Deleting only the files of failed attempts is safe, but finished tasks hold most of the space.
 - Deleting the accept record first needs no write, but does not stop a paused driver's commit, which would confirm a result without its files.
 - A reserved object that a refused commit deletes is consumed by the writes in flight.
 
-`test_query_that_fills_the_store_can_be_cancelled` is an expected failure.
+**Fix.** A file's key stays at its writer until a driver lists the parts of the complete result, which *pins* the file. No manifest can name an
+unpinned file. While the store reports that it is full, a node deletes those of its largest result, refuses to pin them, and commits the query's failure.
+
+**Tests.** `test_query_that_fills_the_store_fails_and_frees_it` and the first case of `test_query_that_fills_the_store_can_be_cancelled` failed before.
+`full_store_loses_only_the_unpinned_files_of_the_largest_result` and `name_of_a_discarded_file_reaches_no_driver` cover the pins.
+
+**Cost.** An uploaded output no longer travels with its report. The driver needs one more request to each producer, and such an output is
+recomputed like any other if its producer is lost. A query with result files no longer outlasts a store that is full for a few seconds.
+
+**Open.** Pinned files and those of a crashed node stay. The second case of `test_query_that_fills_the_store_can_be_cancelled` is an expected failure.

@@ -26,11 +26,24 @@ Looking every row up was rejected: in a flood each node would read every other n
 
 **Still open.** Refused and rejected statements have no manifest, so a crash loses their last second. Only a write before each error
 would prevent that, and a busy error must cost no write (`test_rejected_statement_outlasts_an_immediate_crash` is an expected failure).
-A write that the store applies after its repetition's lookup still repeats rows. So does a drain while the collector retries its write for longer than
-the drain may wait (`drain_during_a_slow_write_of_the_collector_repeats_no_record` is an expected failure), and, seen once by a tester, a drain of several successors of a crashed node.
 
-A write whose lookup times out repeats rows too, 281 in one run (`logged_record_is_not_repeated_while_the_log_cannot_be_read` is an expected failure).
-Making it wait for the next interval was tried and undone: a tester showed that one file that kept answering 503 then stopped the whole log.
+## Repeated rows
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| An unreadable log after a failed write | Rows were written when their lookup timed out | They wait in a spool without an owner, and the others are written |
+| A drain during the collector's write; a write that is applied late | The write followed the next writer's lookup | A claim names its file, and the next writer first creates that file without rows |
+| Drains of several successors of a crashed node | Their lookups preceded each other's writes | Rows that need a lookup go to numbered files by conditional create, and the loser reads the winner's |
+| A drain before a commit is confirmed (a lost row) | The marker was deleted | It stays, so the row comes from the manifest |
+
+Making the whole write wait for its lookup was tried and undone: a tester showed that one file that kept answering 503 then stopped the whole log.
+Numbering all files was rejected, because the nodes of a large cluster that drains would have to take turns.
+Replicas and spools do not carry the names of claims, and the numbers restart each day, so the two cases in the manual remain. Neither has been observed.
+
+`logged_record_is_not_repeated_while_the_log_cannot_be_read` and `drain_during_a_slow_write_of_the_collector_repeats_no_record` were expected failures.
+`record_that_several_draining_nodes_adopted_is_logged_once` and `unreadable_log_delays_only_the_records_that_it_may_have` cover the rest.
+
+## Tests and cost
 
 **Tests.** `test_drain_repeats_a_failed_write_of_the_query_log` failed before. `crates/monitor/src/tests.rs` has a test for each of the
 next three, and `test_query_that_is_cancelled_without_a_driver_is_listed` failed before. The last has none.

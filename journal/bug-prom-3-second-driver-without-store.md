@@ -14,5 +14,9 @@ the deadline itself. A failed read of the ledger marks the node unavailable and 
 
 **Cost.** One or two lookups for each takeover.
 
-**What remains.** If a driver and its standby both lose the store just before the deadline, the outcome waits for a sweep. The
+**A driver and its standby that both lose the store** just before the deadline left the outcome to a sweep. Now a node that knows a deadline,
+and has seen no manifest 1.5 s after it, asks its whole group to look the query up. That costs up to 64 lookups and commits for such a query.
+`test_deadline_holds_when_a_driver_and_its_standby_lose_the_store_just_before_it` failed before.
+
+**What remains.** If a whole group of a large cluster loses the store, the outcome waits for a sweep. The
 documented exceptions to the takeover timeout stay: a driver that hands over or keeps working was never lost.
