@@ -4,9 +4,8 @@
 
 **Cause.** The search for another catalog's commits listed all names that start with a digit, within the query, and a cancelled query kept nothing.
 
-**Fix.** After 2,000 such names, a lookup lists only those that start with `0`, and the successors of the highest version among them. The first poll starts the complete listing.
+**Fix.** After 2,000 such names, a lookup lists only those that start with two digits, concurrently, and the successors of the highest version among them. The first poll starts the complete listing.
 
 **Test.** `test_first_query_does_not_wait_for_a_listing_of_all_manifests` in `python/tests/test_table_resources.py`.
 
-**Cost.** Until that listing ends, another catalog's commit is missed if the table has that many manifests and the catalog retains only versions from 10,000 on. That is
-within the open part of WRONG-20. A first query still lists a sixteenth of the manifests.
+**Cost.** A first query still lists two fifths of the manifests, in 100 requests. Listing only the prefix `0` missed versions from 10,000 on (WRONG-20).

@@ -12,5 +12,10 @@ a missing sequence number, a broken chain of parents or a snapshot that is logge
 
 **Cost.** Such a query reads one more metadata file. Without that file the whole gap is refused.
 
-**Still open.** After a rollback to a snapshot that has since expired, and from there to another retained one, pyiceberg's log equals that of one direct rollback. Once the metadata
-file of that time is deleted or no longer logged, nothing records the difference. That is an expected failure in `python/tests/test_known_table_bugs.py`.
+**Later.** After a rollback to a snapshot that has since expired, and from there to a retained one, pyiceberg's log equals that of one direct rollback. Without the metadata file of that
+time, the period before any rollback is now `22023` if pyiceberg may have expired a snapshot: a parent ID is cleared, or a sequence number is missing and no parent ID names an expired
+snapshot. That also refuses the direct rollback. Iceberg's Java library keeps the parent ID and truncates the log, so its tables are still read
+(`test_time_before_a_rollback_is_read_after_an_expiry_that_truncates_the_log`).
+
+**Still open, and why no reader can fix it.** An expiry that leaves a gap and clears no parent ID gives exactly the metadata of one direct rollback in a table that follows the specification,
+which must be read. pyiceberg does that if it expires only snapshots without children, in format 1 or after an expiry by Java. `python/tests/test_known_table_bugs.py` has an expected failure.

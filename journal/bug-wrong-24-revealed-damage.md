@@ -23,3 +23,6 @@ probability near 10^-21.
 further evidence (WRONG-55).
 
 The cut list without counts is an expected failure in `python/tests/test_known_table_bugs.py`.
+
+**Not yet tried.** A replacement with the same row count and another size could be confirmed by the manifest's `column_sizes`, which the file index does not keep.
+If those are equal too, the manifest is the one that a writer would record for the new file, so no reader can detect it.

@@ -27,6 +27,11 @@ filter.
 **Later.** A tester paused a real Spark job with `partitionBy`, and half of it was read: a task has one file name in all partitions, so the first moved file stood for the others.
 Files are now matched by their destination (`test_spark_task_with_one_file_name_in_two_partitions_is_read_once_both_are_moved`).
 
-**Still open.** The rule also hides a finished job that has no later `_SUCCESS`, if a failed attempt left a file in `_temporary` whose destination does not exist. The tester built that state by hand, and
-did not get Spark to leave it. A job that is halfway through moving a task's files has the same listing, and Spark did produce that, so the rule stays. Deleting `_temporary` shows the job
-(`test_stale_temporary_file_does_not_hide_a_spark_job_without_a_success_marker`, an expected failure).
+That rule also hid a finished job without `_SUCCESS`, if a failed attempt left a file whose destination does not exist. The tester wrote that state with a script, and did not get Spark to leave it.
+An attempt is now disregarded if one of its files has another size than the moved one. Otherwise, if every task with such a file has moved another, the listing equals that of a last task in
+mid-commit. So the lookup waits up to 5 s for a move, and is then `0A000`. The cost is that wait, and an error if one move of a job's last task takes longer
+(`test_spark_job_that_may_have_finished_is_not_ignored` and the two tests after it).
+
+**Still open, and why no reader can fix it.** If the failed attempt's task has no moved file at all, because its retry had no rows or they were deleted, the listing equals that of any running job with
+one slow task. Reading it gives half of such a job, and refusing it fails queries during ordinary writes. Deleting `_temporary` shows the job
+(`test_stale_file_of_a_task_without_output_does_not_hide_a_spark_job`, an expected failure).

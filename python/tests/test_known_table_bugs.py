@@ -21,8 +21,14 @@ def test_time_of_a_rollback_without_a_trace_selects_no_other(warehouse):
     sleep(0.005)
     table.manage_snapshots().set_current_snapshot(second).commit()
     rollback_millis = table.metadata.snapshot_log[-2].timestamp_ms
-    table.maintenance.expire_snapshots().by_id(first).commit()
-    warehouse.publish_table(table, lambda document: document.pop("metadata-log"))
+
+    def expire_first_snapshot(document: dict) -> None:
+        """Leave a gap in the log, as pyiceberg does, but keep the parent ID, as Java does."""
+        del document["snapshots"][0], document["metadata-log"]
+        entries = document["snapshot-log"]
+        document["snapshot-log"] = [it for it in entries if it["snapshot-id"] != first]
+
+    warehouse.publish_table(table, expire_first_snapshot)
 
     instant = datetime.fromtimestamp((rollback_millis + 0.5) / 1000, UTC)
     sql = f"SELECT count(*) FROM db.rolled_back FOR TIMESTAMP AS OF TIMESTAMPTZ '{instant}'"

@@ -102,13 +102,14 @@ def test_first_lookup_finds_the_only_retained_commit_of_another_catalog(history,
         history.query_version()
 
 
-def test_first_lookup_finds_a_commit_of_another_catalog_among_many_manifests(history):
+@pytest.mark.parametrize("versions", [[9990, 10_400], [10_400], [7, 912_000]])
+def test_first_lookup_finds_a_commit_of_another_catalog_among_many_manifests(history, versions):
     history.write_version(1)
     for index in range(3000):
         (history.directory / f"{index:08x}-m0.avro").touch()
-    for version in [9990, 10_400]:
+    for version in versions:
         history.write_version(version, format_foreign_name(version))
-    with pytest.raises(FeatureNotSupported, match=format_foreign_name(10_400)):
+    with pytest.raises(FeatureNotSupported, match=format_foreign_name(versions[-1])):
         history.query_version()
 
 

@@ -201,7 +201,7 @@ def test_time_of_an_expired_snapshot_selects_no_other(warehouse, format_version)
 
 @pytest.mark.parametrize(
     ("successor", "has_metadata_log"),
-    [("same", False), ("other", True), ("append", False), ("append", True)],
+    [("same", False), ("other", False), ("other", True), ("append", False), ("append", True)],
 )
 def test_time_of_a_rollback_to_an_expired_snapshot_selects_no_other(
     warehouse, successor, has_metadata_log
@@ -227,6 +227,21 @@ def test_time_of_a_rollback_to_an_expired_snapshot_selects_no_other(
     with pytest.raises(InvalidParameterValue, match="has expired"):
         count_rows(rollback_millis)
     assert count_rows(rollback_millis - 1 if has_metadata_log else third_millis) == 3
+
+
+def test_time_before_a_rollback_is_read_after_an_expiry_that_truncates_the_log(warehouse):
+    table = create_three_snapshots(warehouse, "truncated_log")
+    _, second, third = table.metadata.snapshots
+    sleep(0.005)
+    table.manage_snapshots().set_current_snapshot(second.snapshot_id).commit()
+
+    def expire_first_snapshot(document: dict) -> None:
+        del document["snapshots"][0], document["snapshot-log"][0], document["metadata-log"]
+
+    warehouse.publish_table(table, expire_first_snapshot)
+    instant = datetime.fromtimestamp((third.timestamp_ms + 2.5) / 1000, UTC)
+    sql = f"SELECT count(*) FROM db.truncated_log FOR TIMESTAMP AS OF TIMESTAMPTZ '{instant}'"
+    assert warehouse.run_query(sql) == [(3,)]
 
 
 def test_version_after_a_deleted_one_is_read_despite_the_hint(warehouse):
@@ -754,15 +769,52 @@ def test_spark_task_with_one_file_name_in_two_partitions_is_read_once_both_are_m
     assert warehouse.run_query("SELECT sum(n) FROM db.task") == [(7,)]
 
 
+def write_partly_moved_task(warehouse: Warehouse, table_name: str) -> tuple[Path, Path]:
+    """Return the paths of the task's moved file and of its temporary file."""
+    directory, name = f"db/{table_name}", f"part-00000-{uuid.uuid4()}"
+    warehouse.write_file(f"{directory}/old.parquet", {"n": [1]})
+    attempt_directory = f"{directory}/_temporary/0/_temporary/attempt_1"
+    return (
+        warehouse.write_file(f"{directory}/{name}-c000.parquet", {"n": [2]}),
+        warehouse.write_file(f"{attempt_directory}/{name}-c001.parquet", {"n": [4]}),
+    )
+
+
+def test_spark_job_that_may_have_finished_is_not_ignored(warehouse):
+    _, temporary_path = write_partly_moved_task(warehouse, "ambiguous_job")
+    with pytest.raises(FeatureNotSupported, match=temporary_path.name):
+        warehouse.run_query("SELECT sum(n) FROM db.ambiguous_job")
+    temporary_path.unlink()
+    assert warehouse.run_query("SELECT sum(n) FROM db.ambiguous_job") == [(3,)]
+
+
+def test_superseded_attempt_does_not_hide_a_spark_job(warehouse):
+    moved_path, temporary_path = write_partly_moved_task(warehouse, "superseded")
+    pq.write_table(pa.table({"n": [8, 16]}), temporary_path.with_name(moved_path.name))
+    assert warehouse.run_query("SELECT sum(n) FROM db.superseded") == [(3,)]
+
+
+@pytest.mark.parametrize(("is_last_file", "expected_sum"), [(True, 7), (False, 1)])
+def test_spark_task_that_moves_its_files_fails_no_query(warehouse, is_last_file, expected_sum):
+    name = f"moving_{expected_sum}"
+    moved_path, path = write_partly_moved_task(warehouse, name)
+    if not is_last_file:
+        path.with_name(path.name.replace("-c001.", "-c002.")).hardlink_to(path)
+    timer = threading.Timer(1.5, path.rename, [moved_path.with_name(path.name)])
+    timer.start()
+    assert warehouse.run_query(f"SELECT sum(n) FROM db.{name}") == [(expected_sum,)]
+    timer.join()
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="WRONG-29: a running job has the same files"
 )
-def test_stale_temporary_file_does_not_hide_a_spark_job_without_a_success_marker(warehouse):
-    name = f"part-00000-{uuid.uuid4()}"
+def test_stale_file_of_a_task_without_output_does_not_hide_a_spark_job(warehouse):
+    name = f"{uuid.uuid4()}-c000.parquet"
     warehouse.write_file("db/stale/old.parquet", {"n": [1]})
-    warehouse.write_file(f"db/stale/{name}-c000.parquet", {"n": [2]})
+    warehouse.write_file(f"db/stale/part-00000-{name}", {"n": [2]})
     attempt_directory = "db/stale/_temporary/0/_temporary/attempt_1"
-    warehouse.write_file(f"{attempt_directory}/{name}-c001.parquet", {"n": [4]})
+    warehouse.write_file(f"{attempt_directory}/part-00001-{name}", {"n": [4]})
     assert warehouse.run_query("SELECT sum(n) FROM db.stale") == [(3,)]
 
 

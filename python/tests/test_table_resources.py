@@ -27,6 +27,8 @@ from test_memory_limits import MIB, PREFIX, read_peak_bytes
 from shoal_tpch.warehouse import publish_table
 
 REQUEST_DELAY_SECONDS = 0.2
+# A node with a limit of 512 MiB may read two files of this size at a time.
+LARGE_FILE_BYTES = 24 * MIB
 
 
 class RequestCounter:
@@ -57,7 +59,7 @@ def start_node_with_catalog(nodes: LocalNodes, catalog_url: str, proxy) -> dict:
     return nodes.enter_context(run_node(command, nodes.directory, proxy.get_environment()))
 
 
-def test_large_manifests_and_new_metadata_are_loaded_one_at_a_time(
+def test_large_manifests_and_new_metadata_are_read_two_at_a_time(
     binary_directory, stand_in, tmp_path
 ):
     catalog = create_sqlite_writer(stand_in, tmp_path)
@@ -69,7 +71,7 @@ def test_large_manifests_and_new_metadata_are_loaded_one_at_a_time(
     manifests = snapshot.manifests(table.io)
     for manifest in manifests:
         # The memory for a manifest is reserved by its recorded size.
-        manifest[1] = 8 << 20
+        manifest[1] = LARGE_FILE_BYTES
     table.io.delete(snapshot.manifest_list)
     output = table.io.new_output(snapshot.manifest_list)
     ids = snapshot.snapshot_id, snapshot.parent_snapshot_id, snapshot.sequence_number
@@ -85,16 +87,16 @@ def test_large_manifests_and_new_metadata_are_loaded_one_at_a_time(
 
     with (
         run_s3_proxy(stand_in, delay_request) as proxy,
-        LocalNodes(binary_directory, tmp_path, memory_limit="1GiB") as nodes,
+        LocalNodes(binary_directory, tmp_path, memory_limit="512MiB") as nodes,
         ThreadPoolExecutor(4) as executor,
     ):
         node = start_node_with_catalog(nodes, catalog.properties["warehouse"], proxy)
         results = executor.map(lambda _: run_query(node, "SELECT sum(id) FROM db.t"), range(4))
         assert list(results) == [[(6,)]] * 4
-    assert (counters[0].max_running_count, counters[1].total_count) == (1, 1)
+    assert (counters[0].max_running_count, counters[1].total_count) == (2, 1)
 
 
-def test_earlier_metadata_files_are_loaded_once_and_one_at_a_time(
+def test_earlier_metadata_files_are_read_once_and_two_at_a_time(
     binary_directory, stand_in, tmp_path
 ):
     catalog = create_sqlite_writer(stand_in, tmp_path)
@@ -108,7 +110,7 @@ def test_earlier_metadata_files_are_loaded_once_and_one_at_a_time(
         url, millis = table.metadata_location, table.metadata.last_updated_ms
         content = table.io.new_input(url).open().read()
         with table.io.new_output(url).create(overwrite=True) as file:
-            file.write(content.ljust(5 * MIB))
+            file.write(content.ljust(LARGE_FILE_BYTES))
         instant = datetime.fromtimestamp((millis + 0.5) / 1000, UTC)
         queries.append(f"SELECT sum(id) FROM db.t FOR TIMESTAMP AS OF TIMESTAMPTZ '{instant}'")
         time.sleep(0.005)
@@ -117,17 +119,17 @@ def test_earlier_metadata_files_are_loaded_once_and_one_at_a_time(
     counter = RequestCounter(r"/0000[2-5]-[^/]*\.metadata\.json$")
     with (
         run_s3_proxy(stand_in, counter.delay_read) as proxy,
-        LocalNodes(binary_directory, tmp_path, memory_limit="1GiB") as nodes,
+        LocalNodes(binary_directory, tmp_path, memory_limit="512MiB") as nodes,
         ThreadPoolExecutor(8) as executor,
     ):
         node = start_node_with_catalog(nodes, catalog.properties["warehouse"], proxy)
         results = executor.map(lambda sql: run_query(node, sql), queries * 4)
         assert list(results) == [[(3,)], [(1,)]] * 8
-    assert (counter.total_count, counter.max_running_count) == (4, 1)
+    assert (counter.total_count, counter.max_running_count) == (4, 2)
 
 
 @pytest.mark.parametrize("is_published", [True, False], ids=["hadoop", "sql_catalog"])
-def test_large_metadata_files_of_several_tables_are_read_one_at_a_time(
+def test_large_metadata_files_of_several_tables_are_read_two_at_a_time(
     binary_directory, stand_in, tmp_path, is_published
 ):
     catalog = create_sqlite_writer(stand_in, tmp_path)
@@ -137,20 +139,19 @@ def test_large_metadata_files_of_several_tables_are_read_one_at_a_time(
         content = table.io.new_input(table.metadata_location).open().read()
         for url in [table.metadata_location, f"{table.location()}/metadata/v1.metadata.json"]:
             with table.io.new_output(url).create(overwrite=True) as file:
-                file.write(content.ljust(5 * MIB))
+                file.write(content.ljust(LARGE_FILE_BYTES))
     counter = RequestCounter(r"\.metadata\.json$")
     with (
         run_s3_proxy(stand_in, counter.delay_read) as proxy,
-        LocalNodes(binary_directory, tmp_path, memory_limit="1GiB") as nodes,
+        LocalNodes(binary_directory, tmp_path, memory_limit="512MiB") as nodes,
     ):
         url = catalog.properties["warehouse" if is_published else "uri"]
         node = start_node_with_catalog(nodes, url, proxy)
         sql = "SELECT count(*) FROM information_schema.columns WHERE table_schema = 'db'"
         assert run_query(node, sql) == [(4,)]
-    assert counter.max_running_count == 1
+    assert counter.max_running_count == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PROM-43: it holds the reservation")
 def test_stalled_read_of_large_metadata_does_not_block_another_table(
     binary_directory, stand_in, tmp_path
 ):
@@ -186,14 +187,19 @@ def test_stalled_read_of_large_metadata_does_not_block_another_table(
             may_continue.set()
 
 
-def test_large_responses_of_a_rest_catalog_are_read_two_at_a_time(
+def test_large_responses_of_a_rest_catalog_are_read_two_at_a_time_until_their_size_is_known(
     binary_directory, minio, tmp_path
 ):
     # The start and end of the last request for each table. Earlier ones may have been abandoned.
     intervals = {}
+    # Once it is set, no response is sent until all four tables are requested.
+    barrier = None
 
     def pad_response(response):
         intervals[flask.request.path] = interval = [time.monotonic()]
+        response.headers.remove("ETag")
+        if barrier:
+            barrier.wait(TIMEOUT_SECONDS)
         response.set_data(response.get_data().ljust(5 * MIB))
         time.sleep(REQUEST_DELAY_SECONDS)
         interval.append(time.monotonic())
@@ -213,9 +219,14 @@ def test_large_responses_of_a_rest_catalog_are_read_two_at_a_time(
         with run_node(command, tmp_path, server.environment) as node:
             sql = "SELECT count(*) FROM information_schema.columns WHERE table_schema = 'db'"
             assert run_query(node, sql) == [(4,)]
-    assert len(intervals) == 4
-    for start, _ in intervals.values():
-        assert sum(lower <= start <= upper for lower, upper in intervals.values()) <= 2
+            assert len(intervals) == 4
+            for start, _ in intervals.values():
+                assert sum(lower <= start <= upper for lower, upper in intervals.values()) <= 2
+            barrier = threading.Barrier(4)
+            queries = [f"SELECT count(*) FROM db.t{index}" for index in range(4)]
+            with ThreadPoolExecutor(4) as executor:
+                assert list(executor.map(lambda it: run_query(node, it), queries)) == [[(0,)]] * 4
+            assert not barrier.broken
 
 
 def test_manifest_is_read_again_after_a_failure_whose_result_nobody_fetched(

@@ -10,12 +10,13 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::future::select;
-use futures::try_join;
+use futures::future::{BoxFuture, Shared, select};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream, try_join};
 use object_store::ObjectMeta;
 use parking_lot::Mutex;
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_storage::{ListRange, Storage, get_e_tag};
+use tokio::task::JoinError;
 
 use crate::contains_uuid;
 
@@ -28,9 +29,10 @@ const LEGACY_SUFFIX: &str = ".metadata.json.gz";
 /// The number of keys in one page of a listing.
 const PAGE_SIZE: usize = 1000;
 
-/// A lookup lists this many keys of [`Naming::Foreign`]. Of the others, it lists the sixteenth that
-/// can be versions below 10,000, and their successors.
+/// A lookup lists this many keys of [`Naming::Foreign`] page by page, and the others concurrently.
 const FOREIGN_KEY_LIMIT: usize = 2 * PAGE_SIZE;
+
+const MAX_CONCURRENT_LISTINGS: usize = 32;
 
 /// The number of versions that share all digits but the last three, and so a prefix.
 const BLOCK_SIZE: u64 = 1000;
@@ -121,17 +123,22 @@ struct History {
 /// Objects with their keys relative to the directory.
 type NamedObjects = Vec<(String, ObjectMeta)>;
 
+/// A task that returns the highest version of [`Naming::Foreign`], and the time at which it ended.
+type VersionSearch = Shared<BoxFuture<'static, Result<(Option<u64>, Instant)>>>;
+
 /// A table's `metadata` directory.
 pub(crate) struct MetadataDirectory {
     storage: Storage,
     url: String,
     /// By [`Naming`].
     histories: Mutex<[Option<History>; 2]>,
+    version_search: Mutex<Option<VersionSearch>>,
 }
 
 impl MetadataDirectory {
     pub(crate) fn new(storage: Storage, table_url: &str) -> Self {
-        Self { storage, url: format!("{table_url}/metadata"), histories: Mutex::default() }
+        let url = format!("{table_url}/metadata");
+        Self { storage, url, histories: Mutex::default(), version_search: Mutex::default() }
     }
 
     /// Lists the directory. `is_recent` says that its current version was known moments ago.
@@ -209,14 +216,11 @@ impl MetadataDirectory {
             return Ok(objects);
         }
         let key_limit = matches!(naming, Naming::Foreign).then_some(FOREIGN_KEY_LIMIT);
-        let mut objects = self.list_all_objects(naming, key_limit).await?;
+        let objects = self.list_all_objects(naming, key_limit).await?;
         if key_limit.is_none_or(|limit| objects.len() < limit) {
             return Ok(objects);
         }
-        let start_after = objects.last().map(|(name, _)| name.clone());
-        let range = ListRange { prefix: "0".into(), start_after, ..ListRange::default() };
-        objects.extend(self.list_objects(range).await?);
-        let highest_version = find_highest_version(naming, &objects).max(known_version);
+        let highest_version = self.search_foreign_version().await?.max(known_version);
         let Some(latest_objects) = self.list_from_version(naming, highest_version).await? else {
             return self.list_all_objects(naming, None).await;
         };
@@ -227,6 +231,27 @@ impl MetadataDirectory {
             *history = Some(History { highest_version, key_count: objects.len(), listed_at: None });
         }
         Ok(latest_objects)
+    }
+
+    /// Returns a version that was recently the highest of [`Naming::Foreign`]. Lookups share one
+    /// search, which continues if they are cancelled.
+    async fn search_foreign_version(&self) -> Result<Option<u64>> {
+        let start_search = || {
+            let (storage, url) = (self.storage.clone(), self.url.clone());
+            let task = tokio::spawn(async move {
+                Ok((list_highest_foreign_version(&storage, &url).await?, Instant::now()))
+            });
+            task.map(|outcome| outcome.map_err(convert_join_error)?).boxed().shared()
+        };
+        loop {
+            let search = self.version_search.lock().get_or_insert_with(start_search).clone();
+            let outcome = search.clone().await;
+            self.version_search.lock().take_if(|current| current.ptr_eq(&search));
+            let (version, finished_at) = outcome?;
+            if finished_at.elapsed() < REFRESH_INTERVAL_PER_PAGE {
+                return Ok(version);
+            }
+        }
     }
 
     /// Lists `known_version` and its successors. Returns `None` if it, or the hint's version, is missing.
@@ -355,12 +380,28 @@ impl MetadataDirectory {
             Ok(outcome) => outcome,
             Err(_) => select(first, start_request()).await.factor_first().0,
         };
-        outcome.map_err(|error| Error::new(ErrorKind::Unavailable, error.to_string()))?
+        outcome.map_err(convert_join_error)?
     }
 
     fn format_url(&self, version: u64, suffix: &str) -> String {
         format!("{}/v{version}{suffix}", self.url)
     }
+}
+
+/// Lists each prefix of two digits in the directory `url`. One has a 256th of the manifests.
+async fn list_highest_foreign_version(storage: &Storage, url: &str) -> Result<Option<u64>> {
+    let list_prefix = |number: u32| async move {
+        let range = ListRange { prefix: format!("{number:02}"), ..ListRange::default() };
+        let objects = storage.list_range(url, range).await?;
+        let names = objects.iter().filter_map(|object| object.location.filename());
+        Result::<_>::Ok(names.filter_map(parse_foreign_version).max())
+    };
+    let listings = stream::iter(0..100).map(list_prefix).buffer_unordered(MAX_CONCURRENT_LISTINGS);
+    Ok(listings.try_collect::<Vec<_>>().await?.into_iter().flatten().max())
+}
+
+fn convert_join_error(error: JoinError) -> Error {
+    Error::new(ErrorKind::Unavailable, error.to_string())
 }
 
 fn find_highest_version(naming: Naming, objects: &NamedObjects) -> Option<u64> {

@@ -8,10 +8,11 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use shoal_core::{ErrorKind, Result, TableVersion};
 use tokio::runtime::Handle;
-use tokio::sync::{Mutex as AsyncMutex, OwnedSemaphorePermit};
+use tokio::sync::Mutex as AsyncMutex;
 use tokio::task::JoinSet;
 
 use crate::create_unsupported_error;
+use crate::decode_budget::ReadReservation;
 use crate::foreign_commits::ForeignCommits;
 use crate::hadoop::{ForeignFiles, Listing, MetadataDirectory, MetadataFile, report_deletion};
 use crate::iceberg::{ManifestCache, TableMetadata};
@@ -200,11 +201,11 @@ impl TableTracker {
         let mut loaded = self.loaded.lock().await;
         if loaded.as_ref().is_none_or(|version| version.file != *file) {
             // The memory is reserved before the read: one query may load many tables at once.
-            let permits = self.manifests.budget.reserve_for_file(file.size).await;
+            let reservation = self.manifests.budget.reserve_for_read(file.size).await;
             let Some((file, bytes)) = self.directory.read_file(file).await? else {
                 return Ok(None);
             };
-            *loaded = Some(self.open_version(file, bytes, permits, previous).await?);
+            *loaded = Some(self.open_version(file, bytes, Some(reservation), previous).await?);
         }
         Ok(loaded.clone())
     }
@@ -214,12 +215,12 @@ impl TableTracker {
         &self,
         file: MetadataFile,
         bytes: Bytes,
-        permits: OwnedSemaphorePermit,
+        reservation: Option<ReadReservation>,
         previous: Option<&Version>,
     ) -> Result<Version> {
         let (url, max_bytes) = (file.url.clone(), self.manifests.storage.get_max_metadata_bytes());
-        let parse = move || TableMetadata::parse(&url, bytes, max_bytes).map(Arc::new);
-        let metadata = self.manifests.budget.run_with_permits(permits, parse).await?;
+        let parse = move |bytes| TableMetadata::parse(&url, bytes, max_bytes).map(Arc::new);
+        let metadata = self.manifests.budget.decode_bytes(reservation, bytes, parse).await?;
         let (manifests, current) = (self.manifests.clone(), metadata.clone());
         let previous = previous.map(|version| version.metadata.clone());
         self.spawn_task(&mut self.state.lock(), async move {
@@ -299,8 +300,7 @@ impl TableTracker {
                 match loaded.clone().filter(|version| version.file == last.0) {
                     Some(version) => version,
                     None => {
-                        let permits = self.manifests.budget.reserve_for_file(last.0.size).await;
-                        let version = self.open_version(last.0, last.1, permits, Some(known));
+                        let version = self.open_version(last.0, last.1, None, Some(known));
                         loaded.insert(version.await?).clone()
                     }
                 }

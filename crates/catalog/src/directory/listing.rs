@@ -1,14 +1,17 @@
 //! Decides which objects of a directory are data files.
 
+use std::time::{Duration, Instant};
+
 use futures::try_join;
 use object_store::{ListResult, ObjectMeta};
+use rustc_hash::FxHashSet;
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_scan::find_uuid;
 use shoal_storage::Storage;
 
 use super::ListedFile;
 use super::commit_markers::is_commit_marker;
-use super::pending_jobs::list_pending_jobs;
+use super::pending_jobs::{PendingJobs, find_job_uuid, list_pending_jobs};
 use super::table_formats::{
     detect_format_by_directory, detect_format_by_file, detect_format_in_path,
 };
@@ -17,13 +20,48 @@ use crate::create_unsupported_error;
 /// A directory with more data files is refused.
 const MAX_FILE_COUNT: usize = 1_000_000;
 
+/// A lookup waits this long for a Spark task that has moved some of its files to move another.
+const TASK_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+const TASK_COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
 /// The objects below a directory, in order of their paths.
 pub(super) struct Listing {
     pub files: Vec<ListedFile>,
     pub commit_markers: Vec<ListedFile>,
 }
 
+/// Fails if the listing does not show whether a Spark job has finished, and the job makes no progress.
 pub(super) async fn list_directory(storage: &Storage, url: &str) -> Result<Listing> {
+    let (mut listing, mut stalled_paths) = list_files(storage, url).await?;
+    // It is measured before a listing, which may itself take longer than the timeout.
+    let (started_at, mut waited_time) = (Instant::now(), Duration::ZERO);
+    while let Some(path) = stalled_paths.first() {
+        if waited_time > TASK_COMMIT_TIMEOUT {
+            let feature = format!(
+                "a Spark job without _SUCCESS that has not moved its file {path}; if the job has \
+                 finished, delete the _temporary directory"
+            );
+            return Err(create_unsupported_error(url, feature));
+        }
+        tokio::time::sleep(TASK_COMMIT_POLL_INTERVAL).await;
+        waited_time = started_at.elapsed();
+        let (latest_listing, latest_paths) = list_files(storage, url).await?;
+        listing = latest_listing;
+        stalled_paths = select_stalled_paths(&stalled_paths, &latest_paths);
+    }
+    Ok(listing)
+}
+
+/// Returns the `previous_paths` of the jobs that still have all of them in `latest_paths`.
+fn select_stalled_paths(previous_paths: &[String], latest_paths: &[String]) -> Vec<String> {
+    let latest_paths = FxHashSet::from_iter(latest_paths);
+    let moved_paths = previous_paths.iter().filter(|path| !latest_paths.contains(path));
+    let running_jobs = FxHashSet::from_iter(moved_paths.map(|path| find_job_uuid(path)));
+    previous_paths.iter().filter(|it| !running_jobs.contains(&find_job_uuid(it))).cloned().collect()
+}
+
+/// Lists `url` once. Also returns the `ambiguous_paths` of its pending jobs.
+async fn list_files(storage: &Storage, url: &str) -> Result<(Listing, Vec<String>)> {
     metrics::counter!("shoal_catalog_directory_listings_total").increment(1);
     let (_, directory) = storage.resolve(url)?;
     let (mut files, mut commit_markers) = (Vec::new(), Vec::new());
@@ -35,7 +73,7 @@ pub(super) async fn list_directory(storage: &Storage, url: &str) -> Result<Listi
         let path = object.location.as_ref().strip_prefix(directory.as_ref())?;
         Some((path.strip_prefix('/')?, object))
     }));
-    let pending_jobs = list_pending_jobs(&paths);
+    let PendingJobs { uuids: pending_jobs, ambiguous_paths } = list_pending_jobs(&paths);
     let is_pending = |name| {
         !pending_jobs.is_empty() && find_uuid(name).is_some_and(|it| pending_jobs.contains(it))
     };
@@ -57,7 +95,7 @@ pub(super) async fn list_directory(storage: &Storage, url: &str) -> Result<Listi
         let message = format!("{url} has {} files; the limit is {MAX_FILE_COUNT}", files.len());
         return Err(Error::new(ErrorKind::LimitExceeded, message));
     }
-    Ok(Listing { files, commit_markers })
+    Ok((Listing { files, commit_markers }, ambiguous_paths.into_iter().map(String::from).collect()))
 }
 
 /// An empty object is a marker unless it is named like a data file. A listing drops the final slash

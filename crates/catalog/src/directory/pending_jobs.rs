@@ -1,7 +1,8 @@
 //! The commit protocol of Hadoop's `FileOutputCommitter`, as Spark uses it.
 //!
 //! A job writes its files below `_temporary`, moves them into the directory one by one, and then
-//! writes `_SUCCESS`. All of its files have the job's UUID in their names.
+//! writes `_SUCCESS`. All of its files have the job's UUID in their names. In version 2 of the
+//! protocol, each task attempt moves its own files when it succeeds.
 
 use object_store::ObjectMeta;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -10,44 +11,104 @@ use shoal_scan::find_uuid;
 const TEMPORARY_DIRECTORY: &str = "_temporary/";
 const SUCCESS_MARKER: &str = "_SUCCESS";
 
-/// Returns the UUIDs of the jobs that have moved only some of their files. `objects` have their
-/// paths relative to the table's directory.
-pub(super) fn list_pending_jobs<'a>(objects: &[(&'a str, &ObjectMeta)]) -> FxHashSet<&'a str> {
-    let find_job = |path: &'a str| {
-        find_uuid(path.rsplit('/').next().filter(|name| name.starts_with("part-"))?)
-    };
-    // A speculative attempt leaves a file with the destination of one that another attempt has moved.
-    let find_unmoved_file = |&(path, _): &(&'a str, _)| {
-        let (output_directory, job) = (find_output_directory(path)?, find_job(path)?);
-        Some((compute_destination(path, output_directory), (job, output_directory)))
-    };
-    let mut unmoved_files = FxHashMap::from_iter(objects.iter().filter_map(find_unmoved_file));
-    if unmoved_files.is_empty() {
-        return FxHashSet::default();
+/// The jobs that have moved some of their files, have others in `_temporary`, and have no `_SUCCESS`.
+#[derive(Default)]
+pub(super) struct PendingJobs<'a> {
+    pub uuids: FxHashSet<&'a str>,
+    /// The temporary files of those jobs whose tasks have all moved a file, in the listing's order.
+    /// Either the last tasks are moving the rest, or the job has finished and these attempts failed.
+    pub ambiguous_paths: Vec<&'a str>,
+}
+
+/// A data file below `_temporary`.
+struct TemporaryFile<'a> {
+    path: &'a str,
+    size: u64,
+    task: Task<'a>,
+    output_directory: &'a str,
+    /// Ends in `_temporary/<n>/task_…/` or `_temporary/<n>/_temporary/attempt_…/`.
+    attempt_directory: &'a str,
+    /// Whether it is in `task_…`, where only a successful attempt puts files.
+    is_task_committed: bool,
+    /// The path to which it is moved. A task's files in different partitions have one name.
+    destination: String,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Task<'a> {
+    job_uuid: &'a str,
+    number: &'a str,
+}
+
+/// `objects` have their paths relative to the table's directory.
+pub(super) fn list_pending_jobs<'a>(objects: &[(&'a str, &ObjectMeta)]) -> PendingJobs<'a> {
+    let temporary_files = Vec::from_iter(
+        objects.iter().filter_map(|(path, object)| parse_temporary_file(path, object.size)),
+    );
+    if temporary_files.is_empty() {
+        return PendingJobs::default();
     }
     let (mut last_write_times, mut success_times) = (FxHashMap::default(), FxHashMap::default());
+    let (mut moved_sizes, mut moved_tasks) = (FxHashMap::default(), FxHashSet::default());
     for (path, object) in objects.iter().filter(|(path, _)| find_output_directory(path).is_none()) {
-        if let Some(job) = find_job(path) {
-            unmoved_files.remove(*path);
-            let time = last_write_times.entry(job).or_insert(object.last_modified);
+        if let Some(task) = parse_task(path) {
+            moved_sizes.insert(*path, object.size);
+            moved_tasks.insert(task);
+            let time = last_write_times.entry(task.job_uuid).or_insert(object.last_modified);
             *time = object.last_modified.max(*time);
         } else if let Some(output_directory) = path.strip_suffix(SUCCESS_MARKER) {
             success_times.insert(output_directory, object.last_modified);
         }
     }
-    let jobs = FxHashSet::from_iter(unmoved_files.into_values()).into_iter();
-    let pending =
-        jobs.filter(|(job, directory)| last_write_times.get(job) > success_times.get(directory));
-    pending.map(|(job, _)| job).collect()
+    let find_moved_size = |file: &TemporaryFile| moved_sizes.get(&*file.destination).copied();
+    // An equal size proves nothing: an object store moves a file by copying and then deleting it.
+    let superseded_attempts: FxHashSet<_> = (temporary_files.iter())
+        .filter(|file| find_moved_size(file).is_some_and(|size| size != file.size))
+        .map(|file| file.attempt_directory)
+        .collect();
+    // A speculative attempt leaves a file with the destination of one that another attempt has moved.
+    let unmoved_files = temporary_files.iter().filter(|file| {
+        find_moved_size(file).is_none()
+            && (file.is_task_committed || !superseded_attempts.contains(file.attempt_directory))
+            && last_write_times.get(file.task.job_uuid) > success_times.get(file.output_directory)
+    });
+    let (mut uuids, mut unfinished_uuids) = (FxHashSet::default(), FxHashSet::default());
+    for file in unmoved_files {
+        uuids.insert(file.task.job_uuid);
+        if file.is_task_committed || !moved_tasks.contains(&file.task) {
+            unfinished_uuids.insert(file.task.job_uuid);
+        }
+    }
+    let is_ambiguous = |uuid| uuids.contains(uuid) && !unfinished_uuids.contains(uuid);
+    let ambiguous_files = temporary_files.iter().filter(|file| is_ambiguous(file.task.job_uuid));
+    PendingJobs { ambiguous_paths: ambiguous_files.map(|file| file.path).collect(), uuids }
 }
 
-/// Returns the path to which the temporary file `path` is moved. A task's files in different
-/// partitions have one name.
-fn compute_destination(path: &str, output_directory: &str) -> String {
-    // The partition directories follow `_temporary/<n>/task_…/` or `_temporary/<n>/_temporary/attempt_…/`.
+pub(super) fn find_job_uuid(path: &str) -> Option<&str> {
+    parse_task(path).map(|task| task.job_uuid)
+}
+
+/// Parses the file name `part-<number>-<uuid>…` at the end of `path`.
+fn parse_task(path: &str) -> Option<Task<'_>> {
+    let name = path.rsplit('/').next()?.strip_prefix("part-")?;
+    Some(Task { job_uuid: find_uuid(name)?, number: name.split('-').next()? })
+}
+
+fn parse_temporary_file(path: &str, size: u64) -> Option<TemporaryFile<'_>> {
+    let (output_directory, task) = (find_output_directory(path)?, parse_task(path)?);
     let is_before_task = |name: &&str| !name.starts_with("task_") && !name.starts_with("attempt_");
-    let names = path[output_directory.len()..].split('/').skip_while(is_before_task).skip(1);
-    format!("{output_directory}{}", Vec::from_iter(names).join("/"))
+    let mut names = path[output_directory.len()..].split('/').skip_while(is_before_task);
+    let is_task_committed = names.next().is_some_and(|name| name.starts_with("task_"));
+    let relative_path = Vec::from_iter(names).join("/");
+    Some(TemporaryFile {
+        path,
+        size,
+        task,
+        output_directory,
+        attempt_directory: path.strip_suffix(&relative_path)?,
+        is_task_committed,
+        destination: format!("{output_directory}{relative_path}"),
+    })
 }
 
 /// Returns the part of `path` before `_temporary`. A job may write to one partition's directory.

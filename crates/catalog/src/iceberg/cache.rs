@@ -141,12 +141,12 @@ impl ManifestCache {
     ) -> Result<Arc<TableMetadata>> {
         let (storage, owned_url) = (self.storage.for_table(table_name.clone()), url.to_owned());
         let max_bytes = storage.get_max_metadata_bytes();
-        let (permits, bytes) = self.budget.read_file(&storage, url).await?;
-        let parse = move || {
+        let (reservation, bytes) = self.budget.read_file(&storage, url).await?;
+        let parse = move |bytes| {
             let metadata = TableMetadata::parse(&owned_url, bytes, max_bytes)?;
             Ok(Arc::new(table_name.into_iter().fold(metadata, TableMetadata::with_table_name)))
         };
-        self.budget.run_with_permits(permits, parse).await
+        self.budget.decode_bytes(Some(reservation), bytes, parse).await
     }
 
     /// The index of `file` is valid for every `list` that has it and the same date columns.

@@ -126,7 +126,10 @@ impl TableMetadata {
         let mut oldest = successor.as_ref();
         for ancestor in ancestors.take(self.snapshots.len()) {
             if ancestor.snapshot_id == snapshot.snapshot_id {
-                return false;
+                let is_roll_forward = successor.timestamp_ms < next.timestamp_ms;
+                return is_roll_forward
+                    && entry.timestamp_ms < millis
+                    && self.may_have_unlogged_rollback(millis);
             }
             oldest = ancestor;
         }
@@ -138,7 +141,26 @@ impl TableMetadata {
         entry.timestamp_ms < millis
             && (entry.snapshot_id == next.snapshot_id
                 || follows_expired_snapshot
+                || self.may_have_unlogged_rollback(millis)
                 || first_number.is_some_and(|number| self.has_missing_number(number, millis)))
+    }
+
+    /// Returns whether a snapshot that existed at `millis` may have been expired by a library that
+    /// leaves gaps in the log. pyiceberg also clears the parent ID of that snapshot's children. The
+    /// libraries that truncate the log keep that ID.
+    fn may_have_unlogged_rollback(&self, millis: i64) -> bool {
+        let snapshots = || self.snapshots.values();
+        if snapshots().any(|it| it.parent_snapshot_id.is_none() && !is_first_of_history(it)) {
+            return true;
+        }
+        if snapshots().any(|it| it.parent_snapshot_id.is_some() && self.find_parent(it).is_none()) {
+            return false;
+        }
+        // A snapshot without children leaves only a missing sequence number.
+        let earlier = snapshots().filter(|it| it.timestamp_ms <= millis);
+        let last_number = earlier.filter_map(|it| it.sequence_number).max().unwrap_or(0);
+        let numbers = snapshots().filter_map(|it| it.sequence_number);
+        (numbers.filter(|it| (1..=last_number).contains(it)).count() as i64) < last_number
     }
 
     /// Returns whether a snapshot from `first_number` on that existed at `millis` was followed by

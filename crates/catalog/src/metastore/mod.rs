@@ -55,6 +55,8 @@ pub(crate) trait Metastore: Send + Sync {
 pub(crate) struct PreviousLookup<'a> {
     is_view: bool,
     e_tag: Option<&'a str>,
+    /// The size of the metadata in the response, or 0.
+    content_size: usize,
 }
 
 /// What a service says of a table.
@@ -70,7 +72,7 @@ pub(crate) enum Lookup {
         url: String,
         json: Bytes,
         e_tag: Option<String>,
-        /// Limits the number of large responses in memory. It is held until `json` is parsed.
+        /// Limits the memory of large responses. It is held until `json` is parsed.
         permit: Option<OwnedSemaphorePermit>,
     },
 }
@@ -81,6 +83,8 @@ struct Version {
     /// Of the location or of the content, whichever the service gave. Equal versions are parsed once.
     digest: u128,
     e_tag: Option<String>,
+    /// See [`PreviousLookup::content_size`].
+    content_size: usize,
 }
 
 /// Asks the service for each query, with at most one lookup per table in flight: queries that
@@ -135,6 +139,7 @@ impl MetastoreBackend {
             known.as_ref().map_or_else(PreviousLookup::default, |known| PreviousLookup {
                 is_view: matches!(known.state, TableState::View(_)),
                 e_tag: known.e_tag.as_deref(),
+                content_size: known.content_size,
             });
         let (kind, url, json, e_tag, _response_permit) =
             match self.metastore.look_up_object(namespace, name, previous).await? {
@@ -153,19 +158,23 @@ impl MetastoreBackend {
         if let Some(known) = known.filter(|known| known.digest == digest) {
             return Ok(Some(Version { e_tag, ..known }));
         }
-        let (permits, json) = match json {
-            Some(json) => (self.budget.reserve_for_file(json.len() as u64).await, json),
-            None => self.budget.read_file(&self.storage, &url).await?,
+        let content_size = json.as_ref().map_or(0, Bytes::len);
+        let (reservation, json) = match json {
+            Some(json) => (None, json),
+            None => {
+                let (reservation, json) = self.budget.read_file(&self.storage, &url).await?;
+                (Some(reservation), json)
+            }
         };
         let max_bytes = self.storage.get_max_metadata_bytes();
-        let parse = move || match kind {
+        let parse = move |json: Bytes| match kind {
             ObjectKind::Table => Ok(TableState::Iceberg(
                 TableMetadata::parse(&url, json, max_bytes)?.with_table_name(table_name).into(),
             )),
             ObjectKind::View => Ok(TableState::View(parse_view(&url, &json, max_bytes)?.into())),
         };
-        let state = self.budget.run_with_permits(permits, parse).await?;
-        Ok(Some(Version { state, digest, e_tag }))
+        let state = self.budget.decode_bytes(reservation, json, parse).await?;
+        Ok(Some(Version { state, digest, e_tag, content_size }))
     }
 
     /// Returns a digest that changes with the content of the metadata file at `url`. A name without

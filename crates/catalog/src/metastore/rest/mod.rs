@@ -34,9 +34,12 @@ const LEVEL_SEPARATOR: &str = "\u{1f}";
 const MAX_NAMESPACE_DEPTH: usize = 8;
 
 /// A table's response is large if it exceeds the size limit divided by this. One query may look up
-/// dozens of tables at once, so few large responses may be in memory at one time.
+/// dozens of tables at once, so a large response needs a permit for each such fraction of the limit.
 const SMALL_RESPONSE_DIVISOR: usize = 16;
-const MAX_CONCURRENT_LARGE_LOOKUPS: usize = 2;
+const LARGE_RESPONSE_PERMIT_COUNT: usize = 2 * SMALL_RESPONSE_DIVISOR;
+
+/// A response is expected to exceed the previous metadata by at most its size divided by this.
+const RESPONSE_GROWTH_DIVISOR: usize = 8;
 
 const OPTION_KEYS: [&str; 10] = [
     "storage_credentials",
@@ -103,7 +106,7 @@ impl RestCatalog {
                 storage.get_max_metadata_bytes() as usize,
             )?,
             lookup_policy: RetryPolicy::with_hedging(),
-            large_lookups: Arc::new(Semaphore::new(MAX_CONCURRENT_LARGE_LOOKUPS)),
+            large_lookups: Arc::new(Semaphore::new(LARGE_RESPONSE_PERMIT_COUNT)),
         });
         match storage_credentials.as_deref() {
             None | Some("vended") => storage.set_credential_vendor(catalog.clone()),
@@ -131,33 +134,58 @@ impl RestCatalog {
         self.client.get_resource(policy, &path, query, header).await
     }
 
+    /// Requests the table at `path` once there is memory for a response of the `previous` size.
+    async fn fetch_table(
+        &self,
+        path: &[&str],
+        previous: PreviousLookup<'_>,
+    ) -> Result<(Option<OwnedSemaphorePermit>, Option<Response>)> {
+        let condition = previous.e_tag.map(|e_tag| (IF_NONE_MATCH.as_str(), e_tag));
+        let client = &self.client;
+        let permit_bytes = client.max_response_bytes.div_ceil(SMALL_RESPONSE_DIVISOR).max(1);
+        let expected_size = previous.content_size + previous.content_size / RESPONSE_GROWTH_DIVISOR;
+        let expected_count = expected_size.div_ceil(permit_bytes).clamp(1, SMALL_RESPONSE_DIVISOR);
+        // A conditional request usually gets no body, so it does not wait for permits.
+        let mut permit_count = if condition.is_some() { 1 } else { expected_count };
+        loop {
+            let (permit, policy) = if permit_count == 1 {
+                (None, &self.lookup_policy)
+            } else {
+                let permit = self.large_lookups.clone().acquire_many_owned(permit_count as u32);
+                // A hedge would double the memory.
+                (permit.await.ok(), &client.default_policy)
+            };
+            let max_bytes =
+                permit_bytes.saturating_mul(permit_count).min(client.max_response_bytes);
+            match client.get_limited_resource(policy, path, &[], condition, max_bytes).await {
+                // The request is repeated, because waiting for more permits could exceed its timeout.
+                Err(error)
+                    if error.kind == ErrorKind::LimitExceeded
+                        && permit_count < SMALL_RESPONSE_DIVISOR =>
+                {
+                    permit_count = if permit_count < expected_count {
+                        expected_count
+                    } else {
+                        SMALL_RESPONSE_DIVISOR
+                    };
+                }
+                response => return Ok((permit, response?)),
+            }
+        }
+    }
+
     async fn look_up_table(
         &self,
         namespace: &str,
         name: &str,
-        e_tag: Option<&str>,
+        previous: PreviousLookup<'_>,
     ) -> Result<Lookup> {
-        let condition = e_tag.map(|e_tag| (IF_NONE_MATCH.as_str(), e_tag));
         // Time travel and the check of a manifest list need the snapshots that no ref names.
         let path = ["namespaces", &encode_namespace(namespace), "tables", name];
-        let (client, policy) = (&self.client, &self.lookup_policy);
-        let max_bytes = client.max_response_bytes / SMALL_RESPONSE_DIVISOR;
-        let (permit, response) = match client
-            .get_limited_resource(policy, &path, &[], condition, max_bytes)
-            .await
-        {
-            // The request is repeated, because waiting for the permit could exceed its timeout.
-            Err(error) if error.kind == ErrorKind::LimitExceeded => {
-                let permit = self.large_lookups.clone().acquire_owned().await.ok();
-                // A hedge would double the memory.
-                (permit, client.get_resource(&client.default_policy, &path, &[], condition).await)
-            }
-            response => (None, response),
-        };
-        let Some(response) = response? else {
+        let (permit, Some(response)) = self.fetch_table(&path, previous).await? else {
             return Ok(Lookup::Absent);
         };
-        if response.status == StatusCode::NOT_MODIFIED && e_tag.is_some() {
+        if response.status == StatusCode::NOT_MODIFIED && previous.e_tag.is_some() {
             return Ok(Lookup::Unchanged);
         }
         let table_name = format!("{namespace}.{name}");
@@ -246,7 +274,7 @@ impl Metastore for RestCatalog {
         previous: PreviousLookup<'_>,
     ) -> Result<Lookup> {
         let mut lookups = [
-            self.look_up_table(namespace, name, previous.e_tag).boxed(),
+            self.look_up_table(namespace, name, previous).boxed(),
             self.look_up_view(namespace, name).boxed(),
         ];
         if previous.is_view {
