@@ -9,3 +9,4 @@
 **Test.** `test_first_query_does_not_wait_for_a_listing_of_all_manifests` in `python/tests/test_table_resources.py`.
 
 **Cost.** A first query still lists two fifths of the manifests, in 100 requests. Listing only the prefix `0` missed versions from 10,000 on (WRONG-20).
+With 80,000 manifests on the store stand-in and three cores, one such query took 6.3 s in an unoptimised node. An optimised one that listed only that prefix took 2.2 s. The listing outlives a cancelled query.
