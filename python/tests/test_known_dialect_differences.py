@@ -32,7 +32,7 @@ def test_answer_equals_that_of_postgres(node, sql):
 @pytest.mark.parametrize(
     ("sql", "expected_sqlstate"),
     [
-        ("SELECT '7'::text = 7", "42883"),
+        ("SELECT '2024-01-01'::text = DATE '2024-01-01'", "42883"),
         ("SELECT x = DATE '2024-01-01' FROM (VALUES ('2024-01-01')) t (x)", "42883"),
     ],
 )
