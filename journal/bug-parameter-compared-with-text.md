@@ -16,7 +16,7 @@ so each use converts it as a literal, as in the release. PostgreSQL refuses the 
 `code = 7` matched `'007'`, in the release too, and `coalesce(code, 7)` or a `UNION` turned it into 7. PostgreSQL and Trino refuse these, and the manual promised PostgreSQL's meaning.
 
 **Fix.** `binder/text_operands.rs` refuses them with `42883` or `42804`. Four cases keep the cast:
-- Parameters, because JDBC declares every string as `varchar`. A constant such as `'007'::text` is refused, unless a parameter has the same value: both are literals in the plan.
+- Constants and parameters, because JDBC declares every string as `varchar`.
 - Views in Spark's or Trino's dialect, which have their own rules.
 - Catalog queries, in which some columns are numbers only in PostgreSQL.
 - The partition columns of a Parquet directory. Their values decide their type, so `month = 12` would start to fail when `month=01` is written.

@@ -132,3 +132,16 @@ WRONG: when a constant such as `current_date` is a key of ROLLUP, the same const
 - Trigger: a key that is a typed literal, a cast of a literal or `current_date`, repeated inside another expression. Bare literals (`'All'`, `1`) are right.
 - Cause (inferred): subexpressions of the select list are replaced by equal group keys, constant ones included.
 - `e546c42` has it too.
+
+## Reverted fixes
+
+`70808d6` to `0791118` are reverted because a test of `shoal-server` failed with them. The cause is not confirmed.
+
+```
+thread 'messages::corrupt_parameter_is_decoded_or_refused' (27130) panicked at crates/server/tests/server/messages.rs:300:13:
+ParseComplete; Error 22009; Ready Idle
+stack backtrace:
+   0: __rustc::rust_begin_unwind
+             at /rustc/59807616e1fa2540724bfbac14d7976d7e4a3860/library/std/src/panicking.rs:689:5
+   1: core::panicking::panic_fmt
+```

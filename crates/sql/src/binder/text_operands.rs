@@ -9,13 +9,13 @@ use datafusion::logical_expr::Expr;
 use shoal_core::ErrorKind;
 
 use super::parameters::find_inferred_index;
-use super::types::{Category, Operand, TEXT, format_type};
+use super::types::{Category, Operand, format_type};
 use super::views::FIELD_ID_KEY;
 use super::{Binder, is_constant};
 use crate::error::wrap_error;
 
 impl Binder {
-    /// Fails with `kind` if `operands` or their elements have both a number and text that is not a literal or a parameter.
+    /// Fails with `kind` if `operands` or their elements have both a number and text that is not a constant.
     pub(super) fn refuse_text_with_number(
         &self,
         operands: &[Operand],
@@ -31,7 +31,7 @@ impl Binder {
                 && find_inferred_index(&it.expr).is_none()
         };
         let is_text = |it: &Operand| {
-            let converts_implicitly = it.is_untyped() && !self.is_text_constant(it)
+            let converts_implicitly = it.is_untyped()
                 || it.data_type.is_list() && is_constant(&it.expr)
                 || self.is_partition_column(it);
             get_element_type(it).is_string() && !converts_implicitly
@@ -47,14 +47,6 @@ impl Binder {
             }
             _ => Ok(()),
         }
-    }
-
-    /// Returns whether `operand` is a constant of the type `text`, as `'7'::text` is. A parameter's
-    /// value is not, because JDBC declares every string as `varchar`.
-    fn is_text_constant(&self, operand: &Operand) -> bool {
-        let mut values = self.parameters.iter().filter_map(|it| it.get()?.try_as_str()?);
-        operand.data_type == TEXT
-            && operand.get_text().is_some_and(|text| values.all(|it| it != text))
     }
 
     /// Exempts the partition columns of a Parquet directory, which have negative field IDs. Their
