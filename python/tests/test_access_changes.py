@@ -7,7 +7,7 @@ import signal
 import psycopg
 import pytest
 from local_nodes import LocalNodes, call_api, connect_postgres, is_ready, run_query, submit_query
-from nodes import LOG_NAME, get_metric, wait_until
+from nodes import LOG_NAME, get_metric, run_node, wait_until
 
 PRIVATE_TEXT = "customer-4711"
 ADMIN, ALL_TABLES = "admin = true", 'tables = ["*"]'
@@ -153,6 +153,25 @@ def test_reload_refuses_a_catalog_key_with_which_no_node_starts(cluster):
     metrics = ["shoal_config_reload_failed", "shoal_config_reloads_total"]
     wait_until(lambda: any(get_metric(node, name) for name in metrics))
     assert run_query(node, "SELECT 1", "maria") == [(1,)]
+
+
+def test_reload_refuses_a_file_without_the_required_peer_secret(cluster):
+    cluster.config_path.write_text('peer_secret = "0123456789abcdef"')
+    node = cluster.start_node("--peer-listen=0.0.0.0:0", "--advertise=127.0.0.1")
+
+    cluster.config_path.write_text("max_connections = 100")
+
+    metrics = ["shoal_config_reload_failed", "shoal_config_reloads_total"]
+    wait_until(lambda: any(get_metric(node, name) for name in metrics))
+    assert [get_metric(node, name) for name in metrics] == [1, 0]
+
+
+def test_node_without_a_config_file_ignores_sighup(cluster):
+    command = [it for it in cluster.create_command() if not str(it).startswith("--config")]
+    with run_node(command, cluster.directory) as node:
+        os.kill(node["pid"], signal.SIGHUP)
+
+        assert run_query(node, "SELECT id FROM sales.orders") == [(1,)]
 
 
 def test_reload_that_could_not_read_its_file_is_repeated(cluster):

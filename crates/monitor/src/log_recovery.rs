@@ -17,7 +17,7 @@ use tokio::time::sleep;
 
 use crate::log_files::{MARKER_DIRECTORY, NodeFile, SPOOL_DIRECTORY};
 use crate::log_rows::LogRows;
-use crate::query_log::WRITE_INTERVAL;
+use crate::query_log::{LOOKUP_MARGIN, WRITE_INTERVAL, convert_store_time};
 use crate::replicas::{ADOPTION_DELAY, REPLICATION_INTERVAL};
 use crate::{QueryLog, QueryRecord};
 
@@ -36,6 +36,8 @@ const MAX_MARKER_INTERVAL: Duration = Duration::from_secs(600);
 /// A crashed node's unlogged queries ended at most this long before its marker's last write.
 const MAX_UNLOGGED_AGE: Duration = Duration::from_secs(300);
 const READ_CONCURRENCY: usize = 16;
+/// Bounds the records in memory: after a restore, every manifest of the ledger is a candidate.
+const MANIFEST_BATCH_SIZE: usize = 1024;
 
 impl QueryLog {
     /// Rewrites this node's marker, whose time tells which manifests to read after a crash.
@@ -113,30 +115,50 @@ impl QueryLog {
     async fn recover_manifests(&self, markers: &[NodeFile]) -> Result<()> {
         let times = markers.iter().map(|marker| marker.written_at);
         let Some((first, last)) = times.minmax().into_option() else { return Ok(()) };
-        let (since, until) = (first - MAX_UNLOGGED_AGE, last + 2 * MAX_MARKER_INTERVAL);
+        let (mut since, until) = (first - MAX_UNLOGGED_AGE, last + 2 * MAX_MARKER_INTERVAL);
         let convert_time = |time: DateTime<Utc>| StoreTime(time.timestamp_micros() as u64);
         let commits = self.ledger.list_commits(convert_time(since)..convert_time(until)).await?;
-        let mut ids = commits.keys().copied().collect();
-        let listing = self.files.remove_logged_ids(&mut ids, since).await?;
+        let retentions: HashMap<_, _> =
+            markers.iter().map(|marker| (marker.node_id, marker.retention_days)).collect();
+        let today = self.get_store_time().date_naive();
+        let mut ids: HashSet<_> = commits.keys().copied().collect();
+        let mut listing = self.files.remove_logged_ids(&mut ids, since).await?;
+        while !ids.is_empty() {
+            let batch: Vec<_> = ids.iter().copied().take(MANIFEST_BATCH_SIZE).collect();
+            let records = stream::iter(batch.clone()).map(|id| self.read_record(id, commits[&id]));
+            let records: Vec<_> = records.buffer_unordered(READ_CONCURRENCY).try_collect().await?;
+            // A restore resets modification times, so a row can be much older than its manifest.
+            if let Some(accepted_at) = records.iter().flatten().map(|(_, time)| *time).min()
+                && accepted_at - LOOKUP_MARGIN < since
+            {
+                since = accepted_at - LOOKUP_MARGIN;
+                listing = self.files.remove_logged_ids(&mut ids, since).await?;
+            }
+            let unlogged = records.into_iter().flatten().filter_map(|(mut record, accepted_at)| {
+                let days = record.log_retention_days.max(*retentions.get(&record.driver)?);
+                record.log_retention_days = days;
+                let has_expired = (today - accepted_at.date_naive()).num_days() > days.into();
+                (ids.contains(&record.query_id) && !has_expired).then(|| Arc::new(record))
+            });
+            self.append_records(unlogged.collect(), &listing).await?;
+            batch.iter().for_each(|id| _ = ids.remove(id));
+        }
+        Ok(())
+    }
 
-        let (retentions, commits): (&HashMap<_, _>, _) =
-            (&markers.iter().map(|it| (it.node_id, it.retention_days)).collect(), &commits);
-        let read_record = |query_id: QueryId| async move {
-            let manifest = match self.ledger.find_manifest(query_id).await {
-                Err(error) if matches!(error.kind, ErrorKind::Corrupt | ErrorKind::Unsupported) => {
-                    None
-                }
-                manifest => manifest?,
-            };
-            Result::<_>::Ok(manifest.and_then(|manifest| {
-                let mut record = QueryRecord::from_manifest(&manifest, commits[&query_id].0);
-                record.log_retention_days =
-                    record.log_retention_days.max(*retentions.get(&manifest.driver)?);
-                Some(record)
-            }))
+    /// Returns the record of a readable manifest, and the store's time of the query's acceptance.
+    async fn read_record(
+        &self,
+        query_id: QueryId,
+        committed_at: StoreTime,
+    ) -> Result<Option<(QueryRecord, DateTime<Utc>)>> {
+        let manifest = match self.ledger.find_manifest(query_id).await {
+            Err(error) if matches!(error.kind, ErrorKind::Corrupt | ErrorKind::Unsupported) => None,
+            manifest => manifest?,
         };
-        let records = stream::iter(ids).map(read_record).buffer_unordered(READ_CONCURRENCY);
-        let records: Vec<_> = records.try_collect().await?;
-        self.append_records(records.into_iter().flatten().map(Arc::new).collect(), &listing).await
+        Ok(manifest.map(|manifest| {
+            let accepted_at = convert_store_time(manifest.header.accepted_at);
+            (QueryRecord::from_manifest(&manifest, committed_at.0), accepted_at)
+        }))
     }
 }

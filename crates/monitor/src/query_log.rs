@@ -49,7 +49,7 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(10);
 /// The same in a drain, and when the buffer of records is filling up.
 const URGENT_LOOKUP_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Exceeds the difference between the wall clocks of two nodes.
-const LOOKUP_MARGIN: Duration = Duration::from_secs(120);
+pub(crate) const LOOKUP_MARGIN: Duration = Duration::from_secs(120);
 /// A spool costs a write each second. The nodes of a larger cluster rely on replicas and manifests.
 const MAX_SPOOLING_MEMBERS: usize = 16;
 

@@ -24,7 +24,8 @@ use shoal_core::{
 use shoal_ledger::{Manifest, Outcome, StoreTime};
 use tokio::time::sleep;
 
-use crate::log_files::FileStem;
+use crate::log_files::{FileStem, MARKER_DIRECTORY};
+use crate::log_rows::LogRows;
 use crate::overview::QueryLists;
 use crate::query_log::{MAX_SKIPPED_INTERVALS, WRITE_INTERVAL};
 use crate::record::get_unix_micros;
@@ -213,7 +214,7 @@ fn create_manifest(driver: NodeId, user: &str) -> Manifest {
             "tables": [],
             "priority": {"class": "dashboard", "accepted_at_micros": 2 * get_unix_micros()},
             "accepted_by": driver,
-            "accepted_at": 0,
+            "accepted_at": get_unix_micros(),
             "engine_version": "",
         },
     }))
@@ -567,6 +568,38 @@ async fn crashed_node_has_each_query_once_from_the_log_its_spool_and_the_manifes
 
     ids.sort();
     assert_eq!(cluster.read_logged_ids().await, ids);
+}
+
+/// Every object has the modification time of the restore.
+#[tokio::test(start_paused = true)]
+async fn restored_ledger_repeats_no_row_and_revives_no_expired_one() {
+    let cluster = TestCluster::start(2);
+    *cluster.departed.lock() = [NodeId(0)].into();
+    let log = cluster.create_log(1);
+    let commit_query = |age_hours: u64| {
+        let mut manifest = create_manifest(NodeId(0), "maria");
+        manifest.header.accepted_at = StoreTime(get_unix_micros() - age_hours * 3_600_000_000);
+        cluster.ledger.manifests.lock().insert(manifest.header.query_id, manifest.clone());
+        Arc::new(QueryRecord::from_manifest(&manifest, 0))
+    };
+    let mut expected_ids = vec![commit_query(2).query_id];
+    for (age_hours, row_count) in [(2, 3000), (50, 1)] {
+        let records: Vec<_> = (0..row_count).map(|_| commit_query(age_hours)).collect();
+        expected_ids.extend(records.iter().map(|record| record.query_id));
+        let stem = FileStem { time: chrono::Utc::now() - Duration::from_hours(age_hours), id: 1 };
+        log.files.write_file(&log.files.format_path(stem, 7), LogRows::new(records)).await.unwrap();
+    }
+    commit_query(9 * 24);
+    let marker = log.files.format_node_path(MARKER_DIRECTORY, NodeId(0), 7);
+    log.files.write_marker(&marker).await.unwrap();
+
+    tokio::spawn(log.run_writer());
+    sleep(3 * WRITE_INTERVAL).await;
+
+    expected_ids.sort();
+    let logged_ids = cluster.read_logged_ids().await;
+    assert_eq!(logged_ids.len(), expected_ids.len());
+    assert!(logged_ids == expected_ids);
 }
 
 #[tokio::test(start_paused = true)]

@@ -46,7 +46,7 @@ mod virtual_tables;
 mod waiters;
 
 pub use allocator::Allocator;
-pub use node::{Node, NodeAddresses, RUNTIME_STACK_BYTES};
+pub use node::{Node, NodeAddresses, RUNTIME_STACK_BYTES, check_peer_secret};
 pub use options::NodeOptions;
 pub use shoal_scheduler::{Mechanism, SchedulerOptions};
 pub use version::ENGINE_VERSION;

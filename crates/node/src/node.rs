@@ -108,9 +108,7 @@ impl Node {
         let (flight_listener, flight) =
             bind_listener("--flight-listen", options.flight_listen, &options)?;
         let (http_listener, http) = bind_listener("--http-listen", options.http_listen, &options)?;
-        if options.peer_secret.is_none() {
-            require_loopback("--peer-listen", options.peer_listen, "peer_secret")?;
-        }
+        check_peer_secret(options.peer_listen, options.peer_secret.is_some())?;
         let is_hedging_enabled = options.scheduler.is_enabled(Mechanism::Hedging);
         storage.set_hedging(is_hedging_enabled);
         let query_log_url = format_query_log_url(&options.ledger_url);
@@ -461,6 +459,14 @@ fn bind_listener(
             format!("cannot listen on {flag} {address}: {error}"),
         )
     })
+}
+
+/// Fails if `peer_listen` requires a peer secret and the configuration has none.
+pub fn check_peer_secret(peer_listen: SocketAddr, has_peer_secret: bool) -> Result<()> {
+    if has_peer_secret {
+        return Ok(());
+    }
+    require_loopback("--peer-listen", peer_listen, "peer_secret")
 }
 
 /// `config_key` is the setting that would authenticate the port.

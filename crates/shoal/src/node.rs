@@ -190,8 +190,9 @@ async fn serve_until_signal(
     files: SourceFiles,
 ) -> anyhow::Result<()> {
     let metrics = install_metrics_recorder()?;
-    let reloader =
-        config_path.map(|path| ConfigReloader::new(path, files, &options)).transpose()?;
+    // Tokio's handler outlives the stream, so a node without `--config` ignores SIGHUP.
+    let hangups = signal(SignalKind::hangup())?;
+    let reloader = config_path.map(|path| ConfigReloader::new(path, files, hangups, &options));
     let node = Node::start(options, Storage::new(Handle::current()), metrics).await?;
     let mut interrupts = signal(SignalKind::interrupt())?;
     let mut terminations = signal(SignalKind::terminate())?;

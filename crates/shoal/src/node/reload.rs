@@ -1,5 +1,6 @@
 //! Applies a changed configuration file or certificate to a running node.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,9 +9,9 @@ use anyhow::{Result, bail, ensure};
 use arc_swap::ArcSwap;
 use shoal_catalog::Catalog;
 use shoal_core::LimitPolicy;
-use shoal_node::{Node, NodeOptions};
+use shoal_node::{Node, NodeOptions, check_peer_secret};
 use shoal_server::ServerOptions;
-use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::signal::unix::Signal;
 use tokio::time::timeout;
 
 use super::config::{Config, read_config};
@@ -21,6 +22,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct ConfigReloader {
     path: PathBuf,
     catalog_url: String,
+    peer_listen: SocketAddr,
     /// As of the last load, whether or not it succeeded.
     files: SourceFiles,
     hangups: Signal,
@@ -30,18 +32,16 @@ pub(super) struct ConfigReloader {
 
 impl ConfigReloader {
     /// `files` are those that `options` was read from.
-    pub(super) fn new(path: PathBuf, files: SourceFiles, options: &NodeOptions) -> Result<Self> {
+    pub(super) fn new(
+        path: PathBuf,
+        files: SourceFiles,
+        hangups: Signal,
+        options: &NodeOptions,
+    ) -> Self {
         set_failure_gauge(false);
         let (server, limits) = (options.server.clone(), options.limits.clone());
-        let catalog_url = options.catalog_url.clone();
-        Ok(Self {
-            path,
-            catalog_url,
-            files,
-            hangups: signal(SignalKind::hangup())?,
-            server,
-            limits,
-        })
+        let (catalog_url, peer_listen) = (options.catalog_url.clone(), options.peer_listen);
+        Self { path, catalog_url, peer_listen, files, hangups, server, limits }
     }
 
     /// Applies every change to `node`, and never completes.
@@ -85,6 +85,7 @@ impl ConfigReloader {
     fn apply_config(&self, config: Config, node: &Node) -> Result<()> {
         // These options take effect at the next start, which they must not prevent.
         Catalog::check_options(&self.catalog_url, &config.catalog)?;
+        check_peer_secret(self.peer_listen, config.peer_secret.is_some())?;
         ensure!(
             config.users.is_empty() == self.server.users.load().is_empty(),
             "adding the first user or removing the last one requires a restart"
