@@ -4,6 +4,7 @@ import json
 import os
 import secrets
 import subprocess
+import sys
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
@@ -355,6 +356,38 @@ def test_node_starts_while_the_catalog_is_down(get_lake, start_lake):
         assert lake.run_query("SELECT 1") == [(1,)]
         with pytest.raises(psycopg.errors.IoError, match="catalog request failed"):
             lake.list_ids("db.t")
+
+
+CRASHING_SQLITE_WRITER = """
+import os, sqlite3, sys
+connection = sqlite3.connect(sys.argv[1])
+connection.execute(f"PRAGMA journal_mode = {sys.argv[2]}")
+connection.execute("PRAGMA cache_size = 1")
+connection.execute("UPDATE iceberg_tables SET table_name = 'uncommitted'")
+connection.execute("CREATE TABLE padding AS SELECT zeroblob(1000000)")
+os._exit(0)
+"""
+
+
+@pytest.mark.parametrize("journal_mode", ["delete", "persist", "wal"])
+def test_sqlite_catalog_is_read_and_unchanged_after_a_writer_crashes(
+    start_lake, stand_in, tmp_path, journal_mode
+):
+    path, link = tmp_path / "catalog.db", tmp_path / "link.db"
+    journal_path = Path(f"{path}-{'wal' if journal_mode == 'wal' else 'journal'}")
+    link.symlink_to(path)
+    with catalog_servers.run_sqlite(stand_in, tmp_path) as server, start_lake(server) as lake:
+        table = lake.create_table("db", "t", 1)
+        command = [sys.executable, "-c", CRASHING_SQLITE_WRITER, path, journal_mode]
+        subprocess.run(command, check=True)
+        expected_contents = path.read_bytes(), journal_path.read_bytes()
+        assert b"uncommitted" in b"".join(expected_contents)
+        assert lake.list_ids("db.t") == [1]
+        with start_lake(replace(server, url=f"sqlite://{link}")) as new_lake:
+            assert new_lake.list_ids("db.t") == [1]
+        assert (path.read_bytes(), journal_path.read_bytes()) == expected_contents
+        lake.append_ids(table, 2)
+        assert lake.list_ids("db.t") == [1, 2]
 
 
 @pytest.mark.parametrize(

@@ -244,6 +244,33 @@ def test_time_before_a_rollback_is_read_after_an_expiry_that_truncates_the_log(w
     assert warehouse.run_query(sql) == [(3,)]
 
 
+@pytest.mark.parametrize("log_length", [1, 3, 100])
+def test_time_before_a_fast_forward_is_read_after_an_expiry(warehouse, log_length):
+    name = f"fast_forward_{log_length}"
+    table = create_three_snapshots(warehouse, name)
+    first, _, third = table.metadata.snapshots
+    sleep(0.005)
+    properties = {"write.metadata.previous-versions-max": str(log_length)}
+    table.transaction().set_properties(properties).commit_transaction()
+    table.manage_snapshots().create_branch(third.snapshot_id, "audit").commit()
+    table.append(pa.table({"id": [3]}), branch="audit")
+    sleep(0.005)
+    table.manage_snapshots().set_current_snapshot(ref_name="audit").commit()
+    fast_forward_millis = table.metadata.snapshot_log[-1].timestamp_ms
+    for _ in range(4):
+        table.append(pa.table({"id": [4]}))
+    table.maintenance.expire_snapshots().by_id(first.snapshot_id).commit()
+    warehouse.publish_table(table)
+    for millis, expected_count in [
+        (third.timestamp_ms + 2, 3),
+        (fast_forward_millis - 2, 3),
+        (fast_forward_millis, 4),
+    ]:
+        instant = datetime.fromtimestamp((millis + 0.5) / 1000, UTC)
+        sql = f"SELECT count(*) FROM db.{name} FOR TIMESTAMP AS OF TIMESTAMPTZ '{instant}'"
+        assert warehouse.run_query(sql) == [(expected_count,)]
+
+
 def test_version_after_a_deleted_one_is_read_despite_the_hint(warehouse):
     table = create_three_snapshots(warehouse, "gap")
     warehouse.publish_table(table)
@@ -803,6 +830,15 @@ def test_spark_task_that_moves_its_files_fails_no_query(warehouse, is_last_file,
     timer = threading.Timer(1.5, path.rename, [moved_path.with_name(path.name)])
     timer.start()
     assert warehouse.run_query(f"SELECT sum(n) FROM db.{name}") == [(expected_sum,)]
+    timer.join()
+
+
+def test_spark_task_that_copies_a_large_file_fails_no_query(warehouse):
+    moved_path, path = write_partly_moved_task(warehouse, "copying")
+    pq.write_table(pa.table({"n": [4], "payload": [bytes(50 << 20)]}), path, compression="none")
+    timer = threading.Timer(7, path.rename, [moved_path.with_name(path.name)])
+    timer.start()
+    assert warehouse.run_query("SELECT sum(n) FROM db.copying") == [(7,)]
     timer.join()
 
 

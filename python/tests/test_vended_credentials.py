@@ -44,7 +44,7 @@ def test_table_that_was_absent_once_gets_credentials_later(lake):
     lake.server.rest_server.intercept_request = deny_table
     assert not is_readable()
     lake.server.rest_server.intercept_request = lambda _: None
-    wait_until(is_readable)
+    assert is_readable()
 
 
 def test_file_of_a_dropped_table_is_read_by_the_table_that_imported_it(lake):
@@ -102,6 +102,42 @@ def test_query_gets_credentials_after_another_table_takes_its_tables_name(lake):
     lake.server.rest_server.intercept_request = swap_tables
 
     assert lake.list_ids("db.loads") in ([1], [2])
+
+
+@pytest.mark.parametrize(("source_name", "expected_id"), [("replacement", 2), ("former", 1)])
+def test_query_after_a_swap_ignores_a_request_for_credentials_during_it(
+    lake, source_name, expected_id
+):
+    writer = lake.server.writer
+    lake.create_table("db", "loads", 1)
+    lake.create_table("db", "replacement", 2)
+
+    def rename_table(_) -> None:
+        if "X-Iceberg-Access-Delegation" in request.headers:
+            lake.server.rest_server.intercept_request = lambda _: None
+            writer.rename_table("db.loads", "db.former")
+
+    lake.server.rest_server.intercept_request = rename_table
+    with pytest.raises(psycopg.errors.UndefinedTable):
+        lake.list_ids("db.loads")
+    writer.rename_table(f"db.{source_name}", "db.loads")
+    assert lake.list_ids("db.loads") == [expected_id]
+
+
+def test_query_after_a_swap_ignores_the_credentials_of_a_table_with_imported_files(lake):
+    staging = lake.create_table("db", "staging", 1)
+    lake.create_table("db", "replacement", 2)
+    lake.server.rest_server.external_locations["loads"] = staging.location()
+    (task,) = staging.scan().plan_files()
+    with (
+        lake.create_table("db", "loads").transaction() as transaction,
+        transaction.update_snapshot().fast_append() as append,
+    ):
+        append.append_data_file(task.file)
+    assert lake.list_ids("db.loads") == [1]
+    lake.server.writer.rename_table("db.loads", "db.former")
+    lake.server.writer.rename_table("db.replacement", "db.loads")
+    assert lake.list_ids("db.loads") == [2]
 
 
 @pytest.mark.xfail(

@@ -104,6 +104,13 @@ impl VendedTable {
         (grant.issued_at.elapsed() < grant.lifetime).then(|| grant.clone())
     }
 
+    /// Waits for a grant that was requested at or after `time`. A request in flight may be older.
+    async fn renew_grant_after(&self, time: Instant) -> Result<()> {
+        let is_older = |grant: &Arc<Grant>| grant.requested_at < time;
+        while is_older(&self.grant.replace_value_if(is_older).await?) {}
+        Ok(())
+    }
+
     /// Returns whether `grant` was not recorded before.
     fn record_grant(&self, grant: &Arc<Grant>) -> bool {
         let mut grants = self.used_grants.lock();
@@ -123,6 +130,7 @@ impl VendedTable {
 struct Grant {
     directories: Vec<String>,
     prefixes: Vec<(String, StoreAccess)>,
+    requested_at: Instant,
     issued_at: Instant,
     lifetime: Duration,
     /// Whether it was requested anew for a file that is nevertheless outside its directories.
@@ -136,6 +144,7 @@ impl Grant {
         vendor: Arc<dyn CredentialVendor>,
         table_name: String,
     ) -> Result<IssuedSecret<Arc<Self>>> {
+        let requested_at = Instant::now();
         let VendedCredentials { directories, prefixes, expires_at } =
             vendor.vend_credentials(&table_name).await?;
         let lifetime = expires_at.map_or(Duration::MAX, |time| {
@@ -144,6 +153,7 @@ impl Grant {
         let value = Arc::new(Self {
             directories: directories.iter().map(|url| normalize_url(url)).collect(),
             prefixes: prefixes.into_iter().map(|(url, it)| (normalize_url(&url), it)).collect(),
+            requested_at,
             issued_at: Instant::now(),
             lifetime,
             has_external_files: false.into(),
@@ -224,7 +234,10 @@ impl Storage {
                 && table.find_used_grant(&key).is_none()
         };
         let grant = table.grant.replace_value_if(has_moved).await?;
-        grant.has_external_files.fetch_or(has_moved(&grant), Relaxed);
+        // A grant without directories is that of an absent table.
+        grant
+            .has_external_files
+            .fetch_or(has_moved(&grant) && !grant.directories.is_empty(), Relaxed);
         if table.record_grant(&grant) {
             let entries = grant.directories.iter().map(|it| (it.clone(), Some(table.clone())));
             self.inner.vending.owners.write().extend(entries);
@@ -272,10 +285,17 @@ impl Storage {
         } else if table.as_ref().is_some_and(is_internal) {
             return self.read_as(&table, location, key, &read).await;
         }
-        let mut best_error = None;
-        let candidates =
-            if matches!(last_reader, Some(None)) { [None, table] } else { [table, None] };
-        for candidate in candidates {
+        let (mut best_error, started_at) = (None, Instant::now());
+        let mut attempts = vec![(table.clone(), false), (None, false)];
+        if matches!(last_reader, Some(None)) {
+            attempts.reverse();
+        }
+        // Even a recent grant may be from before another table took the name.
+        attempts.extend(self.table_name.is_some().then_some((table, true)));
+        for (candidate, needs_new_grant) in attempts {
+            if needs_new_grant && let Some(table) = &candidate {
+                table.renew_grant_after(started_at).await?;
+            }
             match self.read_as(&candidate, location, key, &read).await {
                 Ok(value) => {
                     vending.record_external_reader(directory, candidate);

@@ -20,8 +20,10 @@ use crate::create_unsupported_error;
 /// A directory with more data files is refused.
 const MAX_FILE_COUNT: usize = 1_000_000;
 
-/// A lookup waits this long for a Spark task that has moved some of its files to move another.
+/// A lookup waits this long for a Spark task that has moved some of its files to move another,
+/// plus the time to copy the largest one: an object store moves a file by copying it.
 const TASK_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_COPY_BYTES_PER_SECOND: u64 = 5 << 20;
 const TASK_COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The objects below a directory, in order of their paths.
@@ -32,36 +34,41 @@ pub(super) struct Listing {
 
 /// Fails if the listing does not show whether a Spark job has finished, and the job makes no progress.
 pub(super) async fn list_directory(storage: &Storage, url: &str) -> Result<Listing> {
-    let (mut listing, mut stalled_paths) = list_files(storage, url).await?;
+    let (mut listing, mut stalled_files) = list_files(storage, url).await?;
     // It is measured before a listing, which may itself take longer than the timeout.
     let (started_at, mut waited_time) = (Instant::now(), Duration::ZERO);
-    while let Some(path) = stalled_paths.first() {
-        if waited_time > TASK_COMMIT_TIMEOUT {
+    while let Some((path, size)) = stalled_files.iter().max_by_key(|(_, size)| size) {
+        let copy_time = Duration::from_secs(size / MIN_COPY_BYTES_PER_SECOND);
+        if waited_time > TASK_COMMIT_TIMEOUT + copy_time {
             let feature = format!(
                 "a Spark job without _SUCCESS that has not moved its file {path}; if the job has \
                  finished, delete the _temporary directory"
             );
             return Err(create_unsupported_error(url, feature));
         }
-        tokio::time::sleep(TASK_COMMIT_POLL_INTERVAL).await;
+        tokio::time::sleep(TASK_COMMIT_POLL_INTERVAL.max(waited_time / 10)).await;
         waited_time = started_at.elapsed();
-        let (latest_listing, latest_paths) = list_files(storage, url).await?;
+        let (latest_listing, latest_files) = list_files(storage, url).await?;
         listing = latest_listing;
-        stalled_paths = select_stalled_paths(&stalled_paths, &latest_paths);
+        stalled_files = select_stalled_files(&stalled_files, &latest_files);
     }
     Ok(listing)
 }
 
-/// Returns the `previous_paths` of the jobs that still have all of them in `latest_paths`.
-fn select_stalled_paths(previous_paths: &[String], latest_paths: &[String]) -> Vec<String> {
-    let latest_paths = FxHashSet::from_iter(latest_paths);
-    let moved_paths = previous_paths.iter().filter(|path| !latest_paths.contains(path));
-    let running_jobs = FxHashSet::from_iter(moved_paths.map(|path| find_job_uuid(path)));
-    previous_paths.iter().filter(|it| !running_jobs.contains(&find_job_uuid(it))).cloned().collect()
+/// Returns the `previous_files` of the jobs that still have all of them in `latest_files`.
+fn select_stalled_files(
+    previous_files: &[(String, u64)],
+    latest_files: &[(String, u64)],
+) -> Vec<(String, u64)> {
+    let latest_paths = FxHashSet::from_iter(latest_files.iter().map(|(path, _)| path));
+    let moved_files = previous_files.iter().filter(|(path, _)| !latest_paths.contains(path));
+    let running_jobs = FxHashSet::from_iter(moved_files.map(|(path, _)| find_job_uuid(path)));
+    let is_stalled = |(path, _): &&(String, u64)| !running_jobs.contains(&find_job_uuid(path));
+    previous_files.iter().filter(is_stalled).cloned().collect()
 }
 
-/// Lists `url` once. Also returns the `ambiguous_paths` of its pending jobs.
-async fn list_files(storage: &Storage, url: &str) -> Result<(Listing, Vec<String>)> {
+/// Lists `url` once. Also returns the `ambiguous_files` of its pending jobs.
+async fn list_files(storage: &Storage, url: &str) -> Result<(Listing, Vec<(String, u64)>)> {
     metrics::counter!("shoal_catalog_directory_listings_total").increment(1);
     let (_, directory) = storage.resolve(url)?;
     let (mut files, mut commit_markers) = (Vec::new(), Vec::new());
@@ -73,7 +80,7 @@ async fn list_files(storage: &Storage, url: &str) -> Result<(Listing, Vec<String
         let path = object.location.as_ref().strip_prefix(directory.as_ref())?;
         Some((path.strip_prefix('/')?, object))
     }));
-    let PendingJobs { uuids: pending_jobs, ambiguous_paths } = list_pending_jobs(&paths);
+    let PendingJobs { uuids: pending_jobs, ambiguous_files } = list_pending_jobs(&paths);
     let is_pending = |name| {
         !pending_jobs.is_empty() && find_uuid(name).is_some_and(|it| pending_jobs.contains(it))
     };
@@ -95,7 +102,7 @@ async fn list_files(storage: &Storage, url: &str) -> Result<(Listing, Vec<String
         let message = format!("{url} has {} files; the limit is {MAX_FILE_COUNT}", files.len());
         return Err(Error::new(ErrorKind::LimitExceeded, message));
     }
-    Ok((Listing { files, commit_markers }, ambiguous_paths.into_iter().map(String::from).collect()))
+    Ok((Listing { files, commit_markers }, ambiguous_files))
 }
 
 /// An empty object is a marker unless it is named like a data file. A listing drops the final slash

@@ -15,9 +15,9 @@ const SUCCESS_MARKER: &str = "_SUCCESS";
 #[derive(Default)]
 pub(super) struct PendingJobs<'a> {
     pub uuids: FxHashSet<&'a str>,
-    /// The temporary files of those jobs whose tasks have all moved a file, in the listing's order.
+    /// The paths and sizes of the temporary files of those jobs whose tasks have all moved a file.
     /// Either the last tasks are moving the rest, or the job has finished and these attempts failed.
-    pub ambiguous_paths: Vec<&'a str>,
+    pub ambiguous_files: Vec<(String, u64)>,
 }
 
 /// A data file below `_temporary`.
@@ -81,7 +81,8 @@ pub(super) fn list_pending_jobs<'a>(objects: &[(&'a str, &ObjectMeta)]) -> Pendi
     }
     let is_ambiguous = |uuid| uuids.contains(uuid) && !unfinished_uuids.contains(uuid);
     let ambiguous_files = temporary_files.iter().filter(|file| is_ambiguous(file.task.job_uuid));
-    PendingJobs { ambiguous_paths: ambiguous_files.map(|file| file.path).collect(), uuids }
+    let ambiguous_files = ambiguous_files.map(|file| (file.path.to_owned(), file.size)).collect();
+    PendingJobs { ambiguous_files, uuids }
 }
 
 pub(super) fn find_job_uuid(path: &str) -> Option<&str> {

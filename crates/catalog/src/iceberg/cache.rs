@@ -20,7 +20,7 @@ use crate::{create_corrupt_error, create_unsupported_error};
 /// lists of superseded snapshots from evicting manifests.
 const MANIFEST_LIST_MEMORY_DIVISOR: u64 = 8;
 
-const EARLIER_VERSIONS_MEMORY_BYTES: u64 = 1 << 20;
+const EARLIER_VERSIONS_MEMORY_BYTES: u64 = 4 << 20;
 
 const MAX_FAILURE_COUNT: usize = 64;
 

@@ -89,11 +89,11 @@ pub(super) struct SnapshotLogEntry {
     pub timestamp_ms: i64,
 }
 
-#[derive(Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 #[serde(rename_all = "kebab-case")]
-struct MetadataLogEntry {
-    metadata_file: String,
-    timestamp_ms: i64,
+pub(super) struct MetadataLogEntry {
+    pub metadata_file: String,
+    pub timestamp_ms: i64,
 }
 
 /// Some writers print snapshot IDs as unsigned.
@@ -118,7 +118,7 @@ pub(crate) struct TableMetadata {
     pub(super) current_snapshot_id: Option<i64>,
     pub(super) snapshots: FxHashMap<i64, Box<Snapshot>>,
     pub(super) snapshot_log: Vec<SnapshotLogEntry>,
-    metadata_log: Vec<MetadataLogEntry>,
+    pub(super) metadata_log: Vec<MetadataLogEntry>,
     pub(super) last_sequence_number: i64,
     pub last_updated_ms: i64,
     pub(super) refs: BTreeMap<String, SnapshotRef>,
@@ -254,12 +254,6 @@ impl TableMetadata {
     pub(super) fn find_version_with_parent(&self, snapshot: &Snapshot) -> Option<&str> {
         let entry = self.metadata_log.iter().find(|it| it.timestamp_ms >= snapshot.timestamp_ms);
         entry.or(self.metadata_log.last()).map(|entry| entry.metadata_file.as_str())
-    }
-
-    /// Returns the URL of the logged metadata file that was current at `millis`, unless that is this one.
-    pub(super) fn find_version_at(&self, millis: i64) -> Option<&str> {
-        let entry = self.metadata_log.iter().rfind(|it| it.timestamp_ms <= millis);
-        entry.filter(|_| millis < self.last_updated_ms).map(|entry| entry.metadata_file.as_str())
     }
 
     /// Returns the snapshot that `version` selects, or `None` for a table that was never written.

@@ -11,20 +11,25 @@ use chrono::{DateTime, Utc};
 use rustc_hash::FxHashSet;
 use shoal_core::{Error, ErrorKind, Result, TableVersion};
 
-use super::metadata::SnapshotLogEntry;
+use super::metadata::{MetadataLogEntry, SnapshotLogEntry};
 use super::{ManifestCache, Snapshot, TableMetadata};
 use crate::memory::MemorySize;
+
+/// Limits the metadata files that are read for one time. By default each logs 100 earlier versions.
+const MAX_EARLIER_VERSION_COUNT: usize = 200;
 
 /// The fields that time travel needs of a superseded metadata file.
 pub(super) struct EarlierVersion {
     table_id: u64,
     current_snapshot_id: Option<i64>,
     last_updated_ms: i64,
+    metadata_log: Vec<MetadataLogEntry>,
 }
 
 impl MemorySize for EarlierVersion {
     fn get_memory_bytes(&self) -> usize {
-        size_of::<Self>()
+        let url_bytes: usize = self.metadata_log.iter().map(|it| it.metadata_file.len()).sum();
+        size_of::<Self>() + size_of_val(&*self.metadata_log) + url_bytes
     }
 }
 
@@ -39,8 +44,10 @@ impl ManifestCache {
         let millis = micros.div_euclid(1000);
         if let [entry, next, ..] = metadata.list_log_entries_from(millis)
             && !metadata.is_direct_commit(entry, next)
-            && let Some(url) = metadata.find_version_at(millis)
-            && let Some(earlier) = self.load_earlier_version(metadata, url, entry).await?
+            && millis < metadata.last_updated_ms
+            && (find_version_at(&metadata.metadata_log, millis).is_some()
+                || metadata.may_have_gap(entry, next, millis))
+            && let Some(earlier) = self.load_version_at(metadata, millis, entry).await?
             && let Some(snapshot_id) = earlier.current_snapshot_id
             // An entry may be a little older than the metadata file that added it.
             && earlier.last_updated_ms >= entry.timestamp_ms
@@ -51,6 +58,27 @@ impl ManifestCache {
             };
         }
         metadata.find_snapshot_id_at(micros).map(TableVersion::Snapshot)
+    }
+
+    /// Loads the superseded metadata file that was current at `millis`. If a metadata log starts
+    /// later, the search continues in the log of its oldest file.
+    async fn load_version_at(
+        &self,
+        metadata: &TableMetadata,
+        millis: i64,
+        entry: &SnapshotLogEntry,
+    ) -> Result<Option<Arc<EarlierVersion>>> {
+        let mut version: Option<Arc<EarlierVersion>> = None;
+        for _ in 0..MAX_EARLIER_VERSION_COUNT {
+            let log = version.as_ref().map_or(&metadata.metadata_log, |it| &it.metadata_log);
+            let Some(file) = find_version_at(log, millis).or(log.first()) else { break };
+            let is_match = file.timestamp_ms <= millis;
+            version = self.load_earlier_version(metadata, &file.metadata_file, entry).await?;
+            if is_match || version.is_none() {
+                return Ok(version);
+            }
+        }
+        Ok(None)
     }
 
     /// Returns `None` if the file is deleted, is out of reach after a move, or is another table's.
@@ -67,6 +95,7 @@ impl ManifestCache {
                 table_id,
                 current_snapshot_id,
                 last_updated_ms,
+                metadata_log: earlier.metadata_log.clone(),
             }))
         };
         let key = (metadata.table_id, url.to_owned(), entry.snapshot_id);
@@ -174,6 +203,10 @@ impl TableMetadata {
                 && !numbers.contains(&(number + 1))
         })
     }
+}
+
+fn find_version_at(log: &[MetadataLogEntry], millis: i64) -> Option<&MetadataLogEntry> {
+    log.iter().rfind(|entry| entry.timestamp_ms <= millis)
 }
 
 fn convert_micros(micros: i64) -> DateTime<Utc> {
