@@ -8,10 +8,13 @@ use super::types::Operand;
 use super::{Binder, joins, markers, names, try_call};
 use crate::error::wrap_error;
 use crate::kernels::IDENTITY;
+use crate::unnesting::reads_schema;
 use crate::volatility::attach_number;
 
 pub(super) const CLAUSE_MARKERS: &[&str] = &[
+    markers::CONSTANT_KEY,
     markers::DISTINCT_KEY,
+    markers::EQUAL_KEY,
     markers::EXPANDED_ROW,
     markers::FIELD_OR_COLUMN,
     markers::FIRST,
@@ -44,6 +47,10 @@ impl Binder {
         schema: &DFSchema,
     ) -> Result<Expr> {
         match (name, &arguments[..]) {
+            (markers::CONSTANT_KEY, [value, _]) if reads_schema(value, schema)? => {
+                Ok(value.clone())
+            }
+            (markers::CONSTANT_KEY, [_, _]) => self.bind_clause(markers::KEY, arguments, schema),
             (markers::DISTINCT_KEY, [value, number, others @ ..]) => {
                 let form = names::create_key_form(value, schema);
                 // The name of a key omits the casts of its parameters.
@@ -57,6 +64,15 @@ impl Binder {
                     return self.bind_clause(markers::KEY, vec![value.clone(), number], schema);
                 }
                 Ok(value.clone())
+            }
+            (markers::EQUAL_KEY, [value, candidates @ ..]) => {
+                let create_form = |it| {
+                    names::create_key_form(&joins::prefer_merged_columns(it, schema).ok()?, schema)
+                };
+                let (form, mut candidates) = (create_form(value), candidates.as_chunks().0.iter());
+                let candidate =
+                    candidates.find(|[key, _]| form.is_some() && create_form(key) == form);
+                Ok(candidate.map_or(value, |[_, result]| result).clone())
             }
             (markers::EXPANDED_ROW, _) => names::bind_expanded_row(arguments, schema),
             (markers::FIELD_OR_COLUMN, [column, fields @ .., other]) => {

@@ -181,6 +181,15 @@ pub(super) fn prefer_merged_column(expr: &Expr, schema: &DFSchema) -> Expr {
     merged.filter(|merged| get_source(merged) == get_source(expr)).unwrap_or_else(|| expr.clone())
 }
 
+/// Applies [`prefer_merged_column`] to each column of `expr`.
+pub(super) fn prefer_merged_columns(expr: &Expr, schema: &DFSchema) -> Result<Expr> {
+    let replace = |node: Expr| {
+        let field = node.try_as_col().and_then(|it| schema.qualified_field_from_column(it).ok());
+        Ok(Transformed::yes(prefer_merged_column(&field.map_or(node, Expr::from), schema)))
+    };
+    expr.clone().transform_up(replace).data()
+}
+
 /// Returns the name of the `FROM` item that supplies the values of `column`.
 fn get_source_name(column: &Column) -> Option<&str> {
     let qualifier = column.relation.as_ref()?.table();

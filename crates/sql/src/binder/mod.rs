@@ -127,7 +127,12 @@ pub(crate) mod markers {
     pub(crate) const KEY: &str = "$key";
     /// `(value, number, other keys…)`: a [`KEY`] if `value` binds to one of the other keys, or else `value`.
     pub(crate) const DISTINCT_KEY: &str = "$distinct_key";
-    /// `(position)`: that column of the select list, in `DISTINCT ON`.
+    /// `(value, number)`: a [`KEY`] if `value` reads no column of this query, or else `value`.
+    pub(crate) const CONSTANT_KEY: &str = "$constant_key";
+    /// `(value, [key, result]…)`: the result of the first key that `value` binds to, or else `value`. A
+    /// merged column equals the column that it copies.
+    pub(crate) const EQUAL_KEY: &str = "$equal_key";
+    /// `(position)`: that column of the select list, in `DISTINCT ON` or `ORDER BY`.
     pub(crate) const OUTPUT_COLUMN: &str = "$output_column";
     /// `(column)`: a name that means no outer column if any column of this query has it.
     pub(crate) const OWN_COLUMN: &str = "$own_column";

@@ -224,6 +224,17 @@ fn set_alias(item: &mut SelectItem, alias: &str) {
     }
 }
 
+/// Applies `rewrite` to the expression of `item`, which keeps its name.
+pub(super) fn rewrite_item(item: &mut SelectItem, rewrite: impl FnOnce(&mut Expr)) {
+    let name = get_item_name(item);
+    if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item {
+        rewrite(expr);
+    }
+    if let Some(name) = name.filter(|name| Some(name) != get_item_name(item).as_ref()) {
+        set_alias(item, &name);
+    }
+}
+
 /// Returns the name of an output column, or `None` for a wildcard.
 pub fn get_item_name(item: &SelectItem) -> Option<String> {
     match item {

@@ -8,6 +8,7 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
+use super::keywords;
 use super::parser_steps::count_step;
 use super::tokens::{get_keyword, is_word};
 
@@ -32,6 +33,9 @@ impl Dialect for ShoalDialect {
     /// The pattern-matching operators have the precedence of `||`, not that of `=`.
     fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {
         let token = &parser.peek_token_ref().token;
+        if keywords::is_column_alias(get_keyword(token), &parser.peek_nth_token_ref(1).token) {
+            return Some(Ok(BASE.prec_unknown()));
+        }
         let is_match_operator = matches!(
             token,
             Token::Tilde
@@ -56,6 +60,9 @@ impl Dialect for ShoalDialect {
         if is_at_quantified_subquery(parser) {
             return Some(parser.parse_query().map(Expr::Subquery));
         }
+        if keywords::is_at_column_name(parser) && !is_at_symmetric_bounds(parser) {
+            return Some(parser.parse_identifier().map(Expr::Identifier));
+        }
         // A sign binds more tightly than `^`, `AT TIME ZONE` and everything below those.
         let sign_precedence = BASE.prec_value(Precedence::AtTz);
         Some(match parser.peek_tokens_ref::<3>().map(|it| &it.token) {
@@ -67,7 +74,7 @@ impl Dialect for ShoalDialect {
             [Token::LParen, Token::RParen, _] => parse_list(parser, 0).map(Expr::Tuple),
             [Token::LParen, ..] if starts_unusual_subquery(parser) => parse_subquery(parser),
             // No other syntax of the dialect yields `Prior`, so it can mark the lower bound.
-            [name, ..] if is_word(name, "symmetric") && follows_between(parser) => {
+            _ if is_at_symmetric_bounds(parser) => {
                 parser.advance_token();
                 let bound = parser.parse_subexpr(BASE.prec_value(Precedence::Between));
                 bound.map(|bound| Expr::Prior(Box::new(bound)))
@@ -116,7 +123,12 @@ impl Dialect for ShoalDialect {
     }
 
     fn is_table_alias(&self, keyword: &Keyword, parser: &mut Parser) -> bool {
-        BASE.is_table_alias(keyword, parser)
+        BASE.is_table_alias(keyword, parser) || keywords::is_table_alias(*keyword, parser)
+    }
+
+    fn is_column_alias(&self, keyword: &Keyword, parser: &mut Parser) -> bool {
+        BASE.is_column_alias(keyword, parser)
+            || keywords::is_column_alias(*keyword, &parser.peek_token_ref().token)
     }
 
     // The other flags of `BASE` concern only statements that write.
@@ -135,8 +147,9 @@ impl Dialect for ShoalDialect {
     }
 }
 
-fn follows_between(parser: &Parser) -> bool {
-    get_keyword(&parser.get_current_token().token) == Keyword::BETWEEN
+fn is_at_symmetric_bounds(parser: &Parser) -> bool {
+    is_word(&parser.peek_token_ref().token, "symmetric")
+        && get_keyword(&parser.get_current_token().token) == Keyword::BETWEEN
 }
 
 fn parse_unary(

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result};
 
 use super::field_names::list_own_tables;
-use super::joins::{has_merging_join, may_merge_column};
+use super::joins::has_merging_join;
 use super::normalize::{create_call, create_number, create_string};
 use super::rows::combine;
 use super::spelling::Spelling;
@@ -28,8 +28,7 @@ type KeySet = Vec<usize>;
 
 pub(super) fn flatten_grouping(select: &mut Select) -> Result<()> {
     let GroupByExpr::Expressions(items, _) = &mut select.group_by else { return Ok(()) };
-    let marker = Expr::value(Value::SingleQuotedByteStringLiteral(DISTINCT_MARKER.to_owned()));
-    let is_distinct = items.first() == Some(&marker);
+    let is_distinct = items.first().is_some_and(is_distinct_marker);
     let items = mem::take(items).split_off(usize::from(is_distinct));
     if items.is_empty() && select.having.is_none() {
         return Ok(());
@@ -74,6 +73,10 @@ pub(super) fn flatten_grouping(select: &mut Select) -> Result<()> {
 /// knows which table's column a merged column copies.
 pub(super) fn list_unmerged_tables(select: &mut Select) -> Vec<String> {
     if select.from.iter().any(has_merging_join) { Vec::new() } else { list_own_tables(select) }
+}
+
+pub(super) fn is_distinct_marker(item: &Expr) -> bool {
+    *item == Expr::value(Value::SingleQuotedByteStringLiteral(DISTINCT_MARKER.to_owned()))
 }
 
 pub(super) fn has_grouping_sets(items: &[Expr]) -> bool {
@@ -185,10 +188,7 @@ impl Keys<'_> {
 
     /// Returns whether the expressions are equal, with or without the tables of their columns.
     fn is_same(&self, left: &Spelling, right: &Spelling) -> bool {
-        left.is_same(right, |table, column| {
-            self.tables.iter().any(|it| it == table)
-                && !self.from.iter().any(|from| may_merge_column(from, column))
-        })
+        left.is_same_in(right, self.from, &self.tables)
     }
 
     /// Returns the index of the select item that `key` is or, by its alias, may be.

@@ -7,10 +7,12 @@ mod ambiguous_names;
 mod catalog_queries;
 mod column_names;
 mod commands;
+mod constant_keys;
 mod copy;
 mod ctes;
 mod cursors;
 mod dialect;
+mod equal_keys;
 mod escapes;
 mod expansion;
 mod field_names;
@@ -19,6 +21,7 @@ mod foreign;
 mod grouping;
 mod joins;
 mod json_ctes;
+mod keywords;
 mod lateral_scopes;
 mod limits;
 mod listings;
@@ -200,6 +203,12 @@ fn normalize_query(
             sort_keys::align_distinct_keys(select, order_by);
             volatile::share_numbers(select, order_by);
             similar_keys::distinguish_similar_keys(select, order_by);
+            // Trino and Spark replace every expression that equals a key.
+            if dialect.is_none() {
+                constant_keys::mark_constant_keys(select, order_by);
+            }
+            equal_keys::match_sort_keys(select, order_by);
+            equal_keys::match_group_keys(select, order_by);
             grouping::flatten_grouping(select)
         })?;
         fixed_text::check_padding(&tree)?;

@@ -9,16 +9,17 @@ use shoal_core::{Error, Result};
 
 use super::break_on_error;
 
-type SelectRewrite = fn(&mut Select, &mut Option<OrderBy>) -> Result<()>;
-
 /// Applies `rewrite` to each `SELECT` in `tree` and its `ORDER BY`, from the innermost outwards.
-pub(super) fn rewrite_selects(tree: &mut Query, rewrite: SelectRewrite) -> Result<()> {
+pub(super) fn rewrite_selects(
+    tree: &mut Query,
+    rewrite: impl Fn(&mut Select, &mut Option<OrderBy>) -> Result<()>,
+) -> Result<()> {
     tree.visit(&mut SelectVisitor(rewrite)).break_value().map_or(Ok(()), Err)
 }
 
-struct SelectVisitor(SelectRewrite);
+struct SelectVisitor<F>(F);
 
-impl SelectVisitor {
+impl<F: Fn(&mut Select, &mut Option<OrderBy>) -> Result<()>> SelectVisitor<F> {
     fn visit_body(&self, body: &mut SetExpr, order_by: &mut Option<OrderBy>) -> Result<()> {
         match body {
             SetExpr::Select(select) => (self.0)(select, order_by),
@@ -31,7 +32,7 @@ impl SelectVisitor {
     }
 }
 
-impl VisitorMut for SelectVisitor {
+impl<F: Fn(&mut Select, &mut Option<OrderBy>) -> Result<()>> VisitorMut for SelectVisitor<F> {
     type Break = Error;
 
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {

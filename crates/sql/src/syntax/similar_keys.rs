@@ -10,17 +10,17 @@ use std::mem;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, DataType, Expr, GroupByExpr, Ident, OrderBy, Select, SelectItem,
-    visit_expressions_mut,
+    BinaryOperator, DataType, Expr, GroupByExpr, OrderBy, Select, visit_expressions_mut,
 };
 use itertools::Itertools;
 
+use super::column_names::rewrite_item;
+use super::fixed_text;
 use super::grouping::{find_select_item, has_grouping_sets, list_keys};
 use super::macros::get_function_name;
 use super::normalize::{create_call, create_number, list_plain_arguments, take_expr};
 use super::scope::visit_own_expressions;
 use super::sort_keys::{collect_names, fold_spelling, get_column_name};
-use super::{fixed_text, get_item_name};
 use crate::binder::markers;
 
 struct Key {
@@ -61,19 +61,12 @@ pub(super) fn distinguish_similar_keys(select: &mut Select, order_by: &mut Optio
         Ok::<_, Infallible>(())
     };
     for (index, item) in select.projection.iter_mut().enumerate() {
-        let name = get_item_name(item);
-        let Ok(()) = visit_own_expressions(item, mark);
-        if let Some(earlier_keys) = keys_by_item.get(&index)
-            && let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item
-        {
-            mark_key(expr, keys_by_form.len() + index, earlier_keys);
-        }
-        if let Some(name) = name.filter(|name| Some(name) != get_item_name(item).as_ref())
-            && let SelectItem::UnnamedExpr(expr) = item
-        {
-            let (expr, alias) = (take_expr(expr), Ident::with_quote('"', name));
-            *item = SelectItem::ExprWithAlias { expr, alias };
-        }
+        rewrite_item(item, |expr| {
+            let Ok(()) = visit_own_expressions(expr, mark);
+            if let Some(earlier_keys) = keys_by_item.get(&index) {
+                mark_key(expr, keys_by_form.len() + index, earlier_keys);
+            }
+        });
     }
     let Ok(()) = visit_own_expressions(&mut select.group_by, mark);
     let Ok(()) = visit_own_expressions(&mut select.having, mark);

@@ -25,7 +25,7 @@ use super::normalize::{
 };
 use super::operand_names::returns_sets;
 use super::set_returning::{project_keys, resolve_key};
-use super::spelling::Spelling;
+use super::spelling::{Spelling, convert_typed_literal, fold_type_name};
 use super::{fold_identifier, fold_object_name};
 use crate::binder::markers;
 
@@ -57,14 +57,14 @@ pub(super) fn resolve_sort_keys(query: &mut ast::Query) {
     }
 }
 
-fn may_be_output_column(select: &Select, name: &Ident) -> bool {
+pub(super) fn may_be_output_column(select: &Select, name: &Ident) -> bool {
     select
         .projection
         .iter()
         .any(|item| get_item_name(item).is_none_or(|it| it == fold_identifier(name)))
 }
 
-fn remove_parentheses(key: &mut Expr) {
+pub(super) fn remove_parentheses(key: &mut Expr) {
     while let Expr::Nested(inner) = key {
         *key = take_expr(inner);
     }
@@ -123,8 +123,10 @@ pub(super) fn mark_ambiguous_keys(select: &Select, order_by: &mut Option<OrderBy
             match &mut key.expr {
                 name @ Expr::Identifier(_) => mark_own_column(name),
                 expr => visit_names(expr, |_, name| match name {
-                    // The key of a grouping set is the merged column that copies this one.
-                    Expr::CompoundIdentifier(_) if is_grouped_by_sets(select) => {
+                    // The key of a grouping set or of `DISTINCT *` is the merged column that copies this one.
+                    Expr::CompoundIdentifier(_)
+                        if is_grouped_by_sets(select) || has_distinct_wildcard(select) =>
+                    {
                         *name = create_call(markers::MERGED, [take_expr(name)]);
                     }
                     _ => mark_input_column(name),
@@ -134,6 +136,11 @@ pub(super) fn mark_ambiguous_keys(select: &Select, order_by: &mut Option<OrderBy
     } else if has_wildcard(select) {
         keys.iter_mut().for_each(|key| mark_own_column(&mut key.expr));
     }
+}
+
+fn has_distinct_wildcard(select: &Select) -> bool {
+    select.distinct == Some(Distinct::Distinct)
+        && select.projection.iter().any(|item| matches!(item, SelectItem::Wildcard(_)))
 }
 
 /// Makes a name without a table mean the merged column, if there is one.
@@ -258,18 +265,23 @@ fn remove_repeated_keys<T>(
     });
 }
 
-/// Returns `form` without parentheses, qualifiers and differences in case.
+/// Returns `form` without parentheses, qualifiers, synonyms of types and differences in case.
 pub(super) fn fold_spelling(mut form: Expr) -> Expr {
     let fold_name = |name: &Ident| Expr::Identifier(Ident::new(fold_identifier(name)));
     let _: ControlFlow<()> = visit_expressions_mut(&mut form, |node| {
+        convert_typed_literal(node);
         match node {
             Expr::Nested(inner) => *node = take_expr(inner),
             Expr::Identifier(name) => *node = fold_name(name),
             Expr::CompoundIdentifier(parts) => *node = fold_name(&parts[parts.len() - 1]),
             Expr::Function(call) => call.name = Ident::new(get_function_name(call)).into(),
-            Expr::Cast { kind: kind @ ast::CastKind::DoubleColon, .. } => {
-                *kind = ast::CastKind::Cast;
+            Expr::Cast { kind, data_type, .. } => {
+                if *kind == ast::CastKind::DoubleColon {
+                    *kind = ast::CastKind::Cast;
+                }
+                fold_type_name(data_type);
             }
+            Expr::Substring { special, .. } => *special = false,
             _ => {}
         }
         ControlFlow::Continue(())

@@ -7,6 +7,7 @@ use shoal_core::{Error, ErrorKind, Result};
 
 use super::grouping::DISTINCT_MARKER;
 use super::joins::USING_ALIAS_MARKER;
+use super::keywords::{ends_from_item, is_plain_name};
 use super::normalize::COLLATIONS;
 use super::{DIALECT, convert_parser_error, create_unsupported_error};
 
@@ -51,7 +52,7 @@ pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSp
                 if word.keyword == Keyword::FROM && starts_trim(&tokens[..index]) => {}
             (token, _)
                 if get_previous_keyword(1) == Keyword::BETWEEN && is_word(token, "asymmetric") => {}
-            (token, _) if is_word(token, "isnull") => {
+            (token, _) if is_word(token, "isnull") && !ends_before_name(&rewritten) => {
                 let keywords = ["IS", "NULL"].map(Token::make_keyword);
                 rewritten.extend(keywords.map(locate));
             }
@@ -73,9 +74,10 @@ pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSp
                 parts.retain(|token| !matches!(token, Token::Whitespace(_)));
                 rewritten.extend(parts.into_iter().map(locate));
             }
-            // Without a keyword, these reach the dialect, which allows them to nest.
+            // Without a keyword, grouping sets reach the dialect, which allows them to nest.
             (Token::Word(word), _)
-                if matches!(word.keyword, Keyword::CUBE | Keyword::GROUPING | Keyword::ROLLUP) =>
+                if matches!(word.keyword, Keyword::CUBE | Keyword::GROUPING | Keyword::ROLLUP)
+                    || is_plain_name(tokens, index) =>
             {
                 rewritten.push(locate(Token::Word(Word {
                     keyword: Keyword::NoKeyword,
@@ -120,10 +122,10 @@ pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSp
                 );
             }
             // No table inherits from another.
-            (Token::Word(word), Some(Token::Word(next)))
+            (Token::Word(word), Some(next @ Token::Word(_)))
                 if word.keyword == Keyword::ONLY
                     && matches!(get_previous_keyword(1), Keyword::FROM | Keyword::JOIN)
-                    && !RESERVED_FOR_TABLE_ALIAS.contains(&next.keyword) => {}
+                    && !ends_from_item(next) => {}
             // The parser refuses `COLLATE` after a cast. These collations change nothing.
             (Token::Word(word), _)
                 if get_previous_keyword(1) == Keyword::COLLATE
@@ -143,6 +145,13 @@ pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSp
         }
     }
     Ok(rewritten)
+}
+
+/// Returns whether `tokens` end with `AS` or a period, after which any word is a name.
+fn ends_before_name(tokens: &[TokenWithSpan]) -> bool {
+    tokens
+        .last()
+        .is_some_and(|it| it.token == Token::Period || get_keyword(&it.token) == Keyword::AS)
 }
 
 /// Returns whether `tokens` end with `USING (<names>) AS`.

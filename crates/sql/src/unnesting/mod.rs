@@ -43,8 +43,9 @@ use self::plans::{
     add_filter, any_expression, any_operator, contains_subquery, get_subquery, grow_stack,
     list_columns, may_restrict_join_key, rebuild_aggregate, rename_columns, restore_columns,
 };
+pub(crate) use self::references::reads_schema;
 use self::references::{
-    check_aggregate_levels, check_cte_references, check_resolved, expose_sort_columns, reads_schema,
+    check_aggregate_levels, check_cte_references, check_resolved, expose_sort_columns,
 };
 use crate::error::wrap_error;
 use crate::timeout::check_deadline;

@@ -189,7 +189,7 @@ pub(super) fn refers_to_schema(plan: &LogicalPlan, schema: &DFSchema) -> Result<
 }
 
 /// Returns whether `expr` or one of its subqueries reads a column of `schema`.
-pub(super) fn reads_schema(expr: &Expr, schema: &DFSchema) -> Result<bool> {
+pub(crate) fn reads_schema(expr: &Expr, schema: &DFSchema) -> Result<bool> {
     let mut is_read = expr.column_refs().iter().any(|column| schema.has_column(column));
     expr.apply(|node| {
         if let Some(nested) = get_subquery(node) {
