@@ -12,6 +12,9 @@ nor sort, group and `DISTINCT ON` keys that name an output column.
 **A column with the alias's name.** Only the binder knows that the name is a column. It expands the struct if that column belongs to the same `FROM`,
 or if the query has the bare name of a field. In other subqueries the alias remains the struct, as the manual of `e546c42` says, so that `json_agg(items)` keeps its meaning.
 
-**Still open.** If the alias is a value, the fields are no columns, and a field's bare name can mean another table's column. Changing that would alter `WHERE i.city = city` in queries that follow that manual.
+**The alias as a value.** The fields were then no columns, so a bare name was refused or meant an outer column. `syntax/element_fields.rs` marks each bare name,
+and the binder takes the field unless the same or a nearer query has such a column. `WHERE i.city = city` keeps its meaning within one `FROM`, and in a subquery has PostgreSQL's.
+
+**Still open.** `*` selects the whole struct, as the manual of `e546c42` says.
 
 **Test.** `python/tests/test_struct_fields.py`, `test_name_resolution.py` and, expected to fail, `test_known_name_bugs.py`. **Cost.** None.

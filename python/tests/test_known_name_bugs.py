@@ -13,9 +13,9 @@ def node(binary_directory, tmp_path_factory):
         yield nodes.start_node()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-47: the structs stay whole")
-def test_alias_of_unnest_as_a_value_does_not_hide_its_fields(node):
-    sql = """SELECT (SELECT city FROM unnest(stops) s WHERE s IS NOT NULL)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-47: * selects the struct")
+def test_wildcard_selects_the_fields_of_an_element_that_is_also_a_value(node):
+    sql = """SELECT (SELECT city FROM (SELECT * FROM unnest(stops) s WHERE s IS NOT NULL) u)
              FROM trips, (SELECT 'Oslo' AS city) c"""
     assert run_query(node, sql) == [("Lyon",)]
 

@@ -138,3 +138,27 @@ def test_subquery_with_a_set_operation_has_the_name_of_its_first_column(node):
     with connect_postgres(node) as connection:
         cursor = connection.execute("SELECT (SELECT city FROM legs UNION SELECT 'Oslo')")
         assert cursor.description[0].name == "city"
+
+
+@pytest.mark.parametrize(
+    ("subquery", "expected_city"),
+    [
+        ("SELECT city FROM unnest(stops) s WHERE s IS NOT NULL", "Lyon"),
+        ("SELECT city FROM unnest(stops) s GROUP BY s.city HAVING count(s) = 1", "Lyon"),
+        ("SELECT max(city) AS city FROM unnest(stops) s ORDER BY min(city), count(s)", "Lyon"),
+        ("SELECT (SELECT city) FROM unnest(stops) s WHERE s IS NOT NULL", "Lyon"),
+        ("SELECT x FROM unnest(stops) s, unnest(ARRAY[city]) x WHERE s IS NOT NULL", "Lyon"),
+        ("SELECT (SELECT min(city) FROM archive.trips) FROM unnest(stops) s GROUP BY s", "Bern"),
+        ("SELECT (SELECT city) FROM unnest(stops) s, (SELECT 'Bern' city) b WHERE s = s", "Bern"),
+        ("SELECT city FROM unnest(stops) u (s) WHERE s IS NOT NULL", "Oslo"),
+    ],
+)
+def test_alias_of_unnest_as_a_value_does_not_hide_its_fields(node, subquery, expected_city):
+    sql = f"SELECT ({subquery}) FROM trips t WHERE city = 'Oslo'"
+    assert run_query(node, sql) == [(expected_city,)]
+
+
+def test_field_of_a_whole_element_names_its_column(node):
+    sql = """SELECT city, count(s) FROM (SELECT stops FROM trips) t, unnest(stops) s
+             GROUP BY city ORDER BY city, max(city)"""
+    assert run_query(node, f"SELECT u.city, u.count FROM ({sql}) u") == [("Lyon", 1)]

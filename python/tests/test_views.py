@@ -187,6 +187,7 @@ def test_view_has_the_meaning_of_its_dialect(
         ("spark", r"'a\nb'", "backslash"),
         ("spark", "date_format(at, 'yyyy')", "date_format"),
         ("spark", "id DIV 2", "syntax"),
+        ("spark", "(SELECT max(z) FROM (SELECT 5 AS id, id + 1 AS z))", "lateral column alias id"),
         ("flink", "id", 'dialect "flink"'),
     ],
 )
@@ -231,6 +232,49 @@ def test_wildcard_is_matched_by_name_and_a_stale_view_fails(create_view, run_que
         create_view("trino", "SELECT * FROM orders", columns)
         with pytest.raises(psycopg.Error, match="no longer matches its schema"):
             run_query("SELECT * FROM db.v")
+
+
+@pytest.fixture(scope="module")
+def changed_tables(catalog):
+    """`moved` and `widened` had the columns of `lanes` when their views were created."""
+    rows = pa.table({"origin": ["Oslo"], "destination": ["Rome"]})
+    for name in ["lanes", "moved", "widened"]:
+        catalog.create_table(f"db.{name}", rows.schema).append(rows)
+    catalog.load_table("db.moved").update_schema().move_first("destination").commit()
+    catalog.load_table("db.widened").update_schema().add_column("note", StringType()).commit()
+    catalog.load_table("db.widened").append(rows.append_column("note", [["new"]]))
+
+
+@pytest.mark.usefixtures("changed_tables")
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT * FROM lanes WHERE false UNION ALL SELECT * FROM moved",
+        "SELECT * FROM moved UNION SELECT m.* FROM db.moved m UNION SELECT * FROM lanes",
+        "WITH m AS (SELECT * FROM moved) SELECT origin, destination FROM lanes"
+        " INTERSECT SELECT * FROM m",
+        "SELECT * FROM lanes EXCEPT SELECT * FROM (SELECT destination, origin FROM moved) m",
+        "SELECT DISTINCT * FROM db.widened WHERE db.widened.origin = widened.origin",
+        "SELECT * FROM widened UNION SELECT * FROM lanes",
+        pytest.param(
+            "SELECT a, b FROM (SELECT * FROM moved) m (a, b)",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="WRONG-67: the move has no timestamp"
+            ),
+        ),
+    ],
+)
+def test_wildcard_keeps_its_columns_after_a_schema_change(create_view, run_query, sql):
+    create_view("postgresql", sql, {"origin": "string", "destination": "string"})
+    assert run_query("SELECT * FROM db.v") == [("Oslo", "Rome")]
+
+
+@pytest.mark.usefixtures("changed_tables")
+def test_foreign_view_that_would_swap_moved_columns_is_stale(create_view, run_query):
+    sql = "SELECT * FROM lanes UNION ALL SELECT * FROM moved"
+    create_view("spark", sql, {"origin": "string", "destination": "string"})
+    with pytest.raises(psycopg.Error, match="no longer matches its schema"):
+        run_query("SELECT * FROM db.v")
 
 
 def test_view_cannot_write_recurse_or_expand_without_limit(create_view, run_query):

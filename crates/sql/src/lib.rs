@@ -28,6 +28,7 @@ mod tables;
 mod timeout;
 mod unnesting;
 mod value_set;
+mod view_columns;
 mod views;
 mod volatility;
 mod workarounds;

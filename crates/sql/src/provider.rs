@@ -16,7 +16,7 @@ use datafusion::logical_expr::planner::{
 };
 use datafusion::logical_expr::{
     AggregateUDF, Expr, HigherOrderUDF, LogicalPlan, LogicalPlanBuilder, ScalarUDF, TableSource,
-    WindowUDF,
+    WindowUDF, ident,
 };
 use datafusion::sql::planner::SqlToRel;
 use datafusion::sql::sqlparser::ast;
@@ -27,6 +27,7 @@ use crate::error::{convert_error, wrap_error};
 use crate::kernels;
 use crate::syntax::materialize_view_readers;
 use crate::tables::TableSources;
+use crate::view_columns::{VisibleColumns, select_visible_columns};
 use crate::views::{PinnedView, attach_view_name, check_view_limits};
 use crate::volatility::project_volatile_calls;
 use crate::workarounds::dependencies::HideDependencies;
@@ -42,6 +43,7 @@ pub(crate) struct QueryContext<'a> {
     is_case_insensitive: bool,
     /// The views that the whole statement has expanded so far.
     view_count: Rc<Cell<usize>>,
+    visible_columns: VisibleColumns,
 }
 
 impl<'a> QueryContext<'a> {
@@ -61,6 +63,7 @@ impl<'a> QueryContext<'a> {
             relation_planners: [Arc::new(HideDependencies::default()), binder.clone()],
             is_case_insensitive: false,
             view_count: Rc::default(),
+            visible_columns: VisibleColumns::new(),
         }
     }
 
@@ -72,6 +75,7 @@ impl<'a> QueryContext<'a> {
         let binder = self.binder.create_view_binder(view.body.dialect);
         let mut context = QueryContext::new(self.state, &view.sources, &binder);
         context.view_count = self.view_count.clone();
+        context.visible_columns = select_visible_columns(view)?;
         if let Some(dialect) = view.body.dialect {
             context
                 .expr_planners
@@ -130,6 +134,10 @@ impl ContextProvider for QueryContext<'_> {
             let message = format!("table \"{name}\" does not exist");
             return Err(wrap_error(ErrorKind::UndefinedTable, message));
         };
+        if let Some(columns) = self.visible_columns.get(&name) {
+            let scan = LogicalPlanBuilder::scan(name, source, None)?;
+            return scan.project(columns.iter().map(ident))?.build().map(create_inline_source);
+        }
         if self.is_case_insensitive { lower_column_names(name, source) } else { Ok(source) }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use shoal_core::{Error, ErrorKind, Result};
 
-use crate::syntax::{ForeignDialect, parse_view_query};
+use crate::syntax::{ForeignDialect, ViewWildcards, parse_view_query};
 use crate::tables::TableSources;
 use crate::{Query, TableName};
 
@@ -83,6 +83,7 @@ pub(crate) struct ViewQuery {
     pub(crate) dialect: Option<ForeignDialect>,
     /// Whether its columns follow those of a table, and so may have moved since its creation.
     pub(crate) has_wildcard: bool,
+    pub(crate) wildcards: ViewWildcards,
 }
 
 /// A view whose tables are pinned.

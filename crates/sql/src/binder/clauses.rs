@@ -5,15 +5,17 @@ use datafusion::logical_expr::{Expr, ident, lit};
 use shoal_core::ErrorKind;
 
 use super::types::Operand;
-use super::{Binder, joins, markers, names, try_call};
+use super::{Binder, joins, markers, names, try_call, unnest};
 use crate::error::wrap_error;
 use crate::kernels::IDENTITY;
+use crate::syntax::ForeignDialect;
 use crate::unnesting::reads_schema;
 use crate::volatility::attach_number;
 
 pub(super) const CLAUSE_MARKERS: &[&str] = &[
     markers::CONSTANT_KEY,
     markers::DISTINCT_KEY,
+    markers::ELEMENT_FIELD,
     markers::EQUAL_KEY,
     markers::EXPANDED_ROW,
     markers::FIELD_OR_COLUMN,
@@ -21,6 +23,7 @@ pub(super) const CLAUSE_MARKERS: &[&str] = &[
     markers::FRAME,
     markers::HYPOTHETICAL_RANK,
     markers::KEY,
+    markers::LATERAL_ALIAS,
     markers::LATERAL_ROW,
     markers::MERGED,
     markers::MODE,
@@ -65,6 +68,11 @@ impl Binder {
                 }
                 Ok(value.clone())
             }
+            (markers::ELEMENT_FIELD, [column, name, is_output, sources @ ..]) => {
+                let (name, is_output) = (get_text(name), *is_output == lit(true));
+                let field = unnest::find_element_field(column, name, is_output, sources, schema)?;
+                Ok(field.unwrap_or_else(|| column.clone()))
+            }
             (markers::EQUAL_KEY, [value, candidates @ ..]) => {
                 let create_form = |it| {
                     names::create_key_form(&joins::prefer_merged_columns(it, schema).ok()?, schema)
@@ -90,6 +98,14 @@ impl Binder {
                 let value = Operand::new(value.clone(), schema)?;
                 IDENTITY.call([value.expr, number.clone()], &value.data_type)
             }
+            (markers::LATERAL_ALIAS, [Expr::OuterReferenceColumn(_, column)])
+                if !schema.has_column_with_unqualified_name(&column.name) =>
+            {
+                let error = ForeignDialect::Spark
+                    .create_refusal(format!("the lateral column alias {}", column.name));
+                Err(wrap_error(error.kind, error.message))
+            }
+            (markers::LATERAL_ALIAS, [column]) => Ok(column.clone()),
             (markers::LATERAL_ROW, [source, relation, may_be_padded, scalar, column @ ..]) => {
                 let (names, may_be_padded) =
                     ([relation, scalar].map(get_text), *may_be_padded == lit(true));

@@ -22,6 +22,7 @@ use super::keys::has_equality_key;
 use super::types::Operand;
 use super::{Binder, call_builtin, markers};
 use crate::error::wrap_error;
+use crate::unnesting::plans::{any_operator, get_subquery_mut};
 
 /// In the qualifier of a merged column, precedes that of the column which it copies.
 const SOURCE_SEPARATOR: char = ':';
@@ -121,10 +122,24 @@ fn remove_using_names(join: &mut Join) {
     }
 }
 
-/// Makes `*` select all columns of the finished query `plan`. Of those that have one name, DataFusion
-/// would keep one if they are keys of a join below.
-pub(super) fn expose_join_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
-    if plan.schema().fields().iter().map(|field| field.name()).all_unique() {
+/// Applies [`expose_join_keys`] to the query of `expr`, if that is a subquery.
+pub(super) fn expose_subquery_keys(expr: &mut Expr) -> Result<()> {
+    if let Some(subquery) = get_subquery_mut(expr).filter(|it| has_using_join(&it.subquery)) {
+        subquery.subquery = Arc::new(expose_join_keys(subquery.subquery.as_ref().clone())?);
+    }
+    Ok(())
+}
+
+fn has_using_join(plan: &LogicalPlan) -> bool {
+    any_operator(plan, |it| {
+        matches!(it, LogicalPlan::Join(Join { join_constraint: JoinConstraint::Using, .. }))
+    })
+}
+
+/// Ends the effect of `USING` on names outside the finished query `plan`. DataFusion would merge all
+/// columns of an enclosing query that are spelled like the keys of a join anywhere below it.
+pub(crate) fn expose_join_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
+    if !has_using_join(&plan) {
         return Ok(plan);
     }
     let expose = |mut node: LogicalPlan| {
@@ -196,10 +211,16 @@ fn get_source_name(column: &Column) -> Option<&str> {
     Some(if is_merged(column) { qualifier.split_once(SOURCE_SEPARATOR)?.1 } else { qualifier })
 }
 
+/// Returns the name of the `FROM` item that has `column`, which for a merged one is its join's marker.
+pub(super) fn get_item_name(column: &Column) -> Option<&str> {
+    let qualifier = column.relation.as_ref()?.table();
+    Some(if is_merged(column) { qualifier.split_once(SOURCE_SEPARATOR)?.0 } else { qualifier })
+}
+
 /// Removes from the join `plan` the columns that its merged columns hide from `*`.
 pub(super) fn hide_merged_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
     let columns = expand_wildcard(plan.schema(), &plan, None)?;
-    LogicalPlanBuilder::from(plan).project(columns)?.build()
+    expose_join_keys(LogicalPlanBuilder::from(plan).project(columns)?.build()?)
 }
 
 pub(super) fn is_merged(column: &Column) -> bool {

@@ -68,9 +68,11 @@ pub(crate) use self::decimals::adapt_inexact_results;
 pub(crate) use self::deferred_errors::raise_deferred_errors;
 pub(crate) use self::foreign::ForeignBinder;
 pub(crate) use self::functions::find_function;
+pub(crate) use self::joins::expose_join_keys;
 use self::json_columns::JsonColumns;
 pub(crate) use self::keys::extract_key;
 use self::types::Operand;
+pub(crate) use self::views::{FIELD_ID_KEY, create_stale_error};
 use crate::Session;
 use crate::context::get_shared_state;
 use crate::error::wrap_error;
@@ -185,6 +187,12 @@ pub(crate) mod markers {
     /// The type of that column if the query may use the alias as a value. The further parts of its name
     /// are the query's `FROM` items, and its modifiers are the query's unqualified names.
     pub(crate) const WHOLE_ELEMENT: &str = "$whole_element";
+    /// `(column, name, whether it names a select item, [tables, aliases…]…)`: the field `name` of a
+    /// [`WHOLE_ELEMENT`] with one of the aliases, unless `column` belongs to the same or a nearer query.
+    /// The queries start with the innermost, and NUL separates the names of their tables.
+    pub(crate) const ELEMENT_FIELD: &str = "$element_field";
+    /// `(column)`: in a Spark view, a name that an earlier select item has as its alias.
+    pub(crate) const LATERAL_ALIAS: &str = "$lateral_alias";
     /// The alias of a derived table that holds `VALUES` or a set operation.
     pub(crate) const UNIFY: &str = "$unify";
     /// The alias of a derived table that holds an operand of a recursive `UNION`.
@@ -431,9 +439,10 @@ impl ExprPlanner for Binder {
 
     fn plan_scalar(
         &self,
-        raw: RawScalarExpr,
+        mut raw: RawScalarExpr,
         schema: &DFSchema,
     ) -> Result<PlannerResult<RawScalarExpr>> {
+        raw.args.iter_mut().try_for_each(joins::expose_subquery_keys)?;
         check_deadline()?;
         if clauses::CLAUSE_MARKERS.contains(&raw.func.name()) {
             return self.bind_clause(raw.func.name(), raw.args, schema).map(PlannerResult::Planned);

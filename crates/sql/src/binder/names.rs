@@ -204,15 +204,17 @@ pub(super) fn find_output_column(position: &Expr, schema: &DFSchema) -> Result<E
     })
 }
 
-/// Returns the input column `name`, or else `column` if it belongs to an outer query. A name that is
-/// only an alias is accepted as an extension, which TPC-DS uses.
+/// Returns the input column `name`, or else `column` if it belongs to an outer query or is the field of
+/// an element. A name that is only an alias is accepted as an extension, which TPC-DS uses.
 pub(super) fn resolve_input_or_alias(name: &str, column: Option<&Expr>, schema: &DFSchema) -> Expr {
     match (schema.qualified_field_with_unqualified_name(name), column) {
         (Ok(field), _) => Expr::Column(field.into()),
         _ if schema.has_column_with_unqualified_name(name) => {
             find_merged_column(name, schema).unwrap_or_else(|| ident(name))
         }
-        (_, Some(outer @ Expr::OuterReferenceColumn(..))) => outer.clone(),
+        (_, Some(outer @ (Expr::OuterReferenceColumn(..) | Expr::ScalarFunction(_)))) => {
+            outer.clone()
+        }
         _ => ident(format!("{name}{}", markers::ALIAS_SUFFIX)),
     }
 }

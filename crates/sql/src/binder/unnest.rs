@@ -3,12 +3,15 @@
 use std::mem;
 
 use arrow::datatypes::DataType;
-use datafusion::common::{DFSchema, Result};
+use datafusion::common::{Column, DFSchema, Result, SchemaError, schema_err};
 use datafusion::logical_expr::expr::Unnest;
 use datafusion::logical_expr::planner::RelationPlannerContext;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, lit};
 use datafusion::sql::sqlparser::ast::{self, Ident, TableAlias, TableAliasColumnDef};
+use itertools::Itertools;
 
+use super::clauses::get_text;
+use super::joins::get_item_name;
 use super::relations::list_columns;
 use super::{call_builtin, markers};
 use crate::kernels::IDENTITY;
@@ -70,4 +73,45 @@ pub(super) fn separate_levels(mut unnest: Unnest, schema: &DFSchema) -> Result<E
         *unnest.expr = IDENTITY.call([mem::take(&mut *unnest.expr)], &data_type)?;
     }
     Ok(Expr::Unnest(unnest))
+}
+
+/// Binds [`markers::ELEMENT_FIELD`]. Returns `None` if `name` keeps the meaning of `column`.
+pub(super) fn find_element_field(
+    column: &Expr,
+    name: &str,
+    is_output: bool,
+    sources: &[Expr],
+    schema: &DFSchema,
+) -> Result<Option<Expr>> {
+    // A column without a table is an output column, which may be this field itself.
+    if schema
+        .columns_with_unqualified_name(name)
+        .iter()
+        .any(|it| it.relation.is_some() || !is_output)
+    {
+        return Ok(None);
+    }
+    let outer_table = match column {
+        Expr::OuterReferenceColumn(_, column) => get_item_name(column),
+        _ => None,
+    };
+    let has_field = |element: &&Expr| {
+        matches!(element, Expr::Column(it) | Expr::OuterReferenceColumn(_, it)
+            if it.relation.as_ref().is_some_and(|relation| relation.table() == it.name))
+            && matches!(element.get_type(schema), Ok(DataType::Struct(it)) if it.find(name).is_some())
+    };
+    for scope in sources.chunk_by(|_, next| next.as_literal().is_none()) {
+        if get_text(&scope[0]).split('\0').any(|table| Some(table) == outer_table) {
+            break;
+        }
+        let Ok(element) = scope.iter().filter(has_field).at_most_one() else {
+            let field = Box::new(Column::new_unqualified(name));
+            return schema_err!(SchemaError::AmbiguousReference { field });
+        };
+        if let Some(element) = element {
+            let field = call_builtin("get_field", vec![element.clone(), lit(name)]);
+            return Ok(Some(if is_output { field.alias(name) } else { field }));
+        }
+    }
+    Ok(None)
 }

@@ -80,10 +80,13 @@ impl ColumnNamer {
         }
     }
 
-    /// Numbers each alias that `*` could repeat, unless another clause of `query` names it.
+    /// Numbers each alias that `*` could repeat, unless another clause of `query` names it. DataFusion also
+    /// takes the alias `"t.x"` for a repetition of the column `t.x`.
     fn number_aliases_beside_wildcard(&mut self, query: &mut ast::Query) {
         let SetExpr::Select(select) = &mut *query.body else { return };
-        if select.projection.iter().all(|item| get_item_name(item).is_some()) {
+        let has_wildcard = sort_keys::has_wildcard(select);
+        let may_repeat = |name: &String| has_wildcard || name.contains('.');
+        if !select.projection.iter().filter_map(get_item_name).any(|name| may_repeat(&name)) {
             return;
         }
         let mut used_names: HashSet<_> = self.client_names.keys().cloned().collect();
@@ -93,7 +96,9 @@ impl ColumnNamer {
         sort_keys::collect_names(&select.having, &mut used_names);
         sort_keys::collect_names(&select.qualify, &mut used_names);
         for item in &mut select.projection {
-            if let Some(name) = get_item_name(item).filter(|name| !used_names.contains(name)) {
+            if let Some(name) =
+                get_item_name(item).filter(|name| may_repeat(name) && !used_names.contains(name))
+            {
                 set_alias(item, &self.create_alias(name));
             }
         }

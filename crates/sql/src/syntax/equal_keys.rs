@@ -29,12 +29,13 @@ pub(super) fn match_sort_keys(select: &mut Select, order_by: &mut Option<OrderBy
     let spellings = items.iter().map(|it| Spelling::new(it)).collect_vec();
     for key in keys.iter_mut().map(|key| &mut key.expr) {
         remove_parentheses(key);
-        if items.contains(&&*key) || is_output_reference(select, key) {
+        if is_output_reference(select, key) {
             continue;
         }
         let spelling = Spelling::new(key);
         let is_same = |it: &Spelling| it.is_same_in(&spelling, &select.from, &tables);
-        if let Some(index) = spellings.iter().position(is_same) {
+        let exact_index = items.iter().position(|item| *item == key);
+        if let Some(index) = exact_index.or_else(|| spellings.iter().position(is_same)) {
             *key = create_number(index as u64 + 1);
         } else if select.from.iter().any(has_merging_join) {
             let indexes = spellings.iter().positions(|it| it.form == spelling.form);

@@ -12,6 +12,7 @@ mod copy;
 mod ctes;
 mod cursors;
 mod dialect;
+mod element_fields;
 mod equal_keys;
 mod escapes;
 mod expansion;
@@ -50,6 +51,7 @@ mod time_travel;
 mod tokens;
 mod tree_size;
 mod untyped;
+mod view_wildcards;
 mod views;
 mod volatile;
 mod whole_rows;
@@ -80,6 +82,7 @@ pub(crate) use self::relations::get_alias;
 pub(crate) use self::rows::{ROW_OPERATORS, expand_field_comparisons};
 pub(crate) use self::scalars::mark_json_expressions;
 pub(crate) use self::untyped::reorder_clauses;
+pub(crate) use self::view_wildcards::{MAX_ITEM_COUNT, OutputItem, QueryOutput, ViewWildcards};
 pub(crate) use self::views::parse_view_query;
 use crate::statement::{ParsedQuery, Query, Statement};
 use crate::tables::VersionClause;
@@ -209,7 +212,11 @@ fn normalize_query(
             }
             equal_keys::match_sort_keys(select, order_by);
             equal_keys::match_group_keys(select, order_by);
-            grouping::flatten_grouping(select)
+            grouping::flatten_grouping(select)?;
+            if dialect == Some(ForeignDialect::Spark) {
+                foreign::mark_lateral_aliases(select);
+            }
+            Ok(())
         })?;
         fixed_text::check_padding(&tree)?;
         qualified_columns::mark_qualified_columns(&mut tree);
@@ -236,6 +243,7 @@ fn normalize_query(
         if dialect.is_none() {
             ambiguous_names::mark_shadowing_tables(&mut tree);
             outer_names::mark_outer_names(&mut tree);
+            element_fields::mark_element_fields(&mut tree)?;
         }
         lateral_scopes::isolate_lateral_scopes(&mut tree);
     }

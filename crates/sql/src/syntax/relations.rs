@@ -319,7 +319,7 @@ fn add_ordinality(arrays: &mut Vec<Expr>, alias: &mut Option<TableAlias>) {
 }
 
 /// Parses `[[<database>.]<namespace>.]<table>`.
-fn parse_table_name(name: &ObjectName) -> Result<TableMention> {
+pub(super) fn parse_table_name(name: &ObjectName) -> Result<TableMention> {
     let parts = fold_object_name(name);
     let mut identifiers = name.0.iter().filter_map(|part| part.as_ident());
     if identifiers.any(|identifier| identifier.quote_style == Some('\''))

@@ -331,6 +331,11 @@ fn rename_hiding_aliases(query: &mut ast::Query, is_subquery: bool) {
         });
         sort_names.extend(names);
     }
+    // DataFusion takes the alias `"t.x"` for a repetition of the sort key `t.x`.
+    if is_subquery && !keys.is_empty() {
+        let names = select.projection.iter().filter_map(get_item_name);
+        sort_names.extend(names.filter(|name| name.contains('.')));
+    }
     // Below `unnest`, DataFusion projects the select items beside the columns that they read.
     if returns_sets(&mut select.projection) {
         collect_names(&select.projection, &mut sort_names);

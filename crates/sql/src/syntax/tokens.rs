@@ -11,6 +11,28 @@ use super::keywords::{ends_from_item, is_plain_name};
 use super::normalize::COLLATIONS;
 use super::{DIALECT, convert_parser_error, create_unsupported_error};
 
+/// The names that `pg_type` has for the types of values.
+const TYPE_NAMES: [&str; 18] = [
+    "bool",
+    "bytea",
+    "date",
+    "float4",
+    "float8",
+    "int2",
+    "int4",
+    "int8",
+    "interval",
+    "json",
+    "jsonb",
+    "numeric",
+    "text",
+    "time",
+    "timestamp",
+    "timestamptz",
+    "uuid",
+    "varchar",
+];
+
 /// Respells PostgreSQL's syntax that the parser lacks, and refuses what it would read as an alias
 /// or as bytes.
 pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSpan>> {
@@ -121,6 +143,24 @@ pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSp
                     [select.clone(), from, Token::LParen, select, one, Token::RParen].map(locate),
                 );
             }
+            // The parser accepts only a literal as the count of `FETCH`.
+            (Token::Word(word), _)
+                if word.keyword == Keyword::ONLY
+                    && let Some(start) = find_parenthesized_fetch(&rewritten) =>
+            {
+                rewritten.pop();
+                rewritten.splice(start..start + 2, [locate(Token::make_keyword("LIMIT"))]);
+            }
+            // The parser knows a type only by its unquoted, unqualified name.
+            (Token::Word(word), _)
+                if TYPE_NAMES.contains(&word.value.as_str())
+                    && let [.., cast, namespace, period] = &rewritten[..]
+                    && [&cast.token, &period.token] == [&Token::DoubleColon, &Token::Period]
+                    && matches!(&namespace.token, Token::Word(it) if it.value == "pg_catalog") =>
+            {
+                rewritten.truncate(rewritten.len() - 2);
+                rewritten.push(locate(Token::make_word(&word.value, None)));
+            }
             // No table inherits from another.
             (Token::Word(word), Some(next @ Token::Word(_)))
                 if word.keyword == Keyword::ONLY
@@ -145,6 +185,23 @@ pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSp
         }
     }
     Ok(rewritten)
+}
+
+/// Returns the index of `FETCH` if `tokens` end with `FETCH FIRST (<count>) ROWS`.
+fn find_parenthesized_fetch(tokens: &[TokenWithSpan]) -> Option<usize> {
+    let (unit, tokens) = tokens.split_last()?;
+    if !matches!(get_keyword(&unit.token), Keyword::ROW | Keyword::ROWS)
+        || tokens.last()?.token != Token::RParen
+    {
+        return None;
+    }
+    let mut depth = 0;
+    let count_index = tokens.iter().rposition(|it| {
+        depth += i32::from(it.token == Token::RParen) - i32::from(it.token == Token::LParen);
+        depth == 0
+    })?;
+    let keywords = tokens[..count_index].last_chunk()?.each_ref().map(|it| get_keyword(&it.token));
+    matches!(keywords, [Keyword::FETCH, Keyword::FIRST | Keyword::NEXT]).then(|| count_index - 2)
 }
 
 /// Returns whether `tokens` end with `AS` or a period, after which any word is a name.

@@ -35,7 +35,7 @@ pub(crate) fn get_subquery(expr: &Expr) -> Option<&Subquery> {
     }
 }
 
-pub(super) fn get_subquery_mut(expr: &mut Expr) -> Option<&mut Subquery> {
+pub(crate) fn get_subquery_mut(expr: &mut Expr) -> Option<&mut Subquery> {
     match expr {
         Expr::ScalarSubquery(subquery) => Some(subquery),
         Expr::Exists(test) => Some(&mut test.subquery),

@@ -18,6 +18,8 @@ use datafusion::logical_expr::{LogicalPlan, MaterializedCtePlan};
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 use datafusion::sql::sqlparser::ast::TableFactor;
 
+use crate::binder::expose_join_keys;
+
 /// The rules that read functional dependencies.
 pub(super) const RULE_NAMES: [&str; 4] = [
     "eliminate_duplicated_expr",
@@ -75,7 +77,7 @@ fn correct_operator(mut plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
 }
 
 /// Hides the dependencies of each `FROM` item from the SQL planner, which adds to `GROUP BY` every
-/// column that the keys seem to determine.
+/// column that the keys seem to determine. Also hides the `USING` joins inside the item.
 #[derive(Debug, Default)]
 pub(crate) struct HideDependencies {
     /// Set between passing a relation to the other planners and being offered it again.
@@ -93,7 +95,7 @@ impl RelationPlanner for HideDependencies {
         if is_join || self.is_delegating.fetch_not(Ordering::Relaxed) {
             return Ok(RelationPlanning::Original(Box::new(relation)));
         }
-        let plan = clear_dependencies(context.plan(relation)?)?.data;
+        let plan = clear_dependencies(expose_join_keys(context.plan(relation)?)?)?.data;
         Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, None))))
     }
 }

@@ -21,6 +21,7 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use shoal_core::{Error, ErrorKind, Result};
 
 use self::ForeignDialect::{Spark, Trino};
+pub(super) use self::spark::mark_lateral_aliases;
 use super::{break_on_error, time_travel, tokenize};
 
 /// The dialect of another engine.

@@ -1,18 +1,30 @@
 //! The clauses and names that mean something else in Spark.
 
+use std::collections::HashSet;
+
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, BinaryOperator, Expr, GroupByExpr, JoinConstraint, Select, SelectItem, Subscript,
     UnaryOperator,
 };
 
+use crate::binder::markers;
+use crate::syntax::column_names::rewrite_item;
+use crate::syntax::fold_identifier;
+use crate::syntax::grouping::{find_select_item, list_keys};
 use crate::syntax::joins::get_constraint;
-use crate::syntax::normalize::{create_call, create_number, create_string};
+use crate::syntax::normalize::{create_call, create_number, create_string, take_expr};
 use crate::syntax::rows::combine;
+use crate::syntax::sort_keys::{fold_spelling, get_column_name, visit_names};
 
 pub(super) fn translate_grouping(select: &mut Select) {
-    let GroupByExpr::Expressions(keys, _) = &select.group_by else { return };
+    let GroupByExpr::Expressions(keys, _) = &mut select.group_by else { return };
     if let Some(having) = &mut select.having {
-        replace_aliases(having, &select.projection, keys);
+        let mut key_forms = Vec::new();
+        for key in list_keys(keys) {
+            let item = find_select_item(&select.projection, key).map(|it| it.1);
+            key_forms.extend(item.into_iter().chain([&*key]).map(create_key_form));
+        }
+        replace_aliases(having, &select.projection, &key_forms);
     }
     // Unless there is no key at all, no grouping set has a row if the input has none.
     let has_keys = |item: &Expr| match item {
@@ -29,10 +41,12 @@ pub(super) fn translate_grouping(select: &mut Select) {
     }
 }
 
-/// Outside of calls, a name in `HAVING` is a grouping key or else an alias, before it is an input.
+/// Outside of calls, a name in `HAVING` is part of a grouping key or else an alias, before it is an input.
+/// `keys` are results of [`create_key_form`].
 fn replace_aliases(expr: &mut Expr, projection: &[SelectItem], keys: &[Expr]) {
     match expr {
-        Expr::Identifier(name) if !keys.iter().any(|key| has_column_key(key, &name.value)) => {
+        _ if keys.contains(&create_key_form(expr)) => {}
+        Expr::Identifier(name) => {
             let aliased = projection.iter().find_map(|item| match item {
                 SelectItem::ExprWithAlias { expr, alias } => {
                     alias.value.eq_ignore_ascii_case(&name.value).then_some(expr)
@@ -58,18 +72,30 @@ fn replace_aliases(expr: &mut Expr, projection: &[SelectItem], keys: &[Expr]) {
     }
 }
 
-fn has_column_key(key: &Expr, name: &str) -> bool {
-    match key {
-        Expr::Identifier(column) => column.value.eq_ignore_ascii_case(name),
-        Expr::CompoundIdentifier(parts) => {
-            parts.last().is_some_and(|it| it.value.eq_ignore_ascii_case(name))
-        }
-        Expr::Nested(key) => has_column_key(key, name),
-        Expr::Tuple(keys) => keys.iter().any(|key| has_column_key(key, name)),
-        Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) => {
-            sets.iter().flatten().any(|key| has_column_key(key, name))
-        }
-        _ => false,
+/// Returns `expr` in one spelling. Quotes do not make a name case-sensitive.
+fn create_key_form(expr: &Expr) -> Expr {
+    let mut form = fold_spelling(expr.clone());
+    visit_names(&mut form, |name, column| *column = Expr::Identifier(name.as_str().into()));
+    form
+}
+
+/// Marks each name that an earlier select item has as its alias, which Spark prefers to an outer column.
+pub(in crate::syntax) fn mark_lateral_aliases(select: &mut Select) {
+    let mut aliases = HashSet::new();
+    for item in &mut select.projection {
+        let alias = match item {
+            SelectItem::ExprWithAlias { expr, alias } => Some(fold_identifier(alias))
+                .filter(|it| get_column_name(expr).map(fold_identifier).as_ref() != Some(it)),
+            _ => None,
+        };
+        rewrite_item(item, |expr| {
+            visit_names(expr, |name, column| {
+                if matches!(column, Expr::Identifier(_)) && aliases.contains(&name) {
+                    *column = create_call(markers::LATERAL_ALIAS, [take_expr(column)]);
+                }
+            });
+        });
+        aliases.extend(alias);
     }
 }
 
