@@ -11,6 +11,7 @@ A REST lookup reserves the size of the table's previous metadata plus an eighth,
 
 **Test.** `test_stalled_read_of_large_metadata_does_not_block_another_table` and `test_large_responses_of_a_rest_catalog_…`, in `python/tests/test_table_resources.py`.
 Three tests there required one read at a time, which is this bug. They now require two at a time of files that each take half of the budget.
+`large_files_are_decoded_one_at_a_time` in `decode_budget.rs` keeps their former sizes and limit, for the decoding.
 
 **Cost.** Files that wait to be decoded take as much memory as the file index, or are two. Stalled reads that fill this budget still delay other large files. A large REST table is still requested twice
 on first use, after a failed lookup, after a commit if the server has entity tags, and if it outgrows its reservation.

@@ -152,3 +152,29 @@ async fn acquire_bytes(
     let permits = semaphore.clone().acquire_many_owned(permit_count as u32).await;
     permits.expect("the semaphore is never closed")
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+    use std::time::Duration;
+
+    use super::*;
+
+    /// The budget is that of a node with a memory limit of 1 GiB.
+    #[tokio::test]
+    async fn large_files_are_decoded_one_at_a_time() {
+        let budget = DecodeBudget::new(Handle::current(), (1 << 30) / 10);
+        for (size, expected_size) in [(5 << 20, 5 << 20), (8 << 20, 8 << 20), (5 << 20, 0)] {
+            let running_count = Arc::new(AtomicUsize::new(0));
+            let decode = move |_| {
+                let other_count = running_count.fetch_add(1, SeqCst);
+                std::thread::sleep(Duration::from_millis(100));
+                running_count.fetch_sub(1, SeqCst);
+                Ok(other_count)
+            };
+            let read = || async { Ok(Bytes::from(vec![0; size])) };
+            let loads = (0..4).map(|_| budget.decode_file(expected_size, read(), decode.clone()));
+            assert_eq!(futures::future::try_join_all(loads).await.unwrap(), [0; 4]);
+        }
+    }
+}

@@ -4,7 +4,9 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
+use arrow::datatypes::Schema;
 use arrow::ipc::reader::StreamReader;
+use arrow::ipc::writer::StreamWriter;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -292,8 +294,16 @@ pub(crate) async fn run_attempt(
 ) -> Result<(OutputLocation, OutputSummary), AttemptError> {
     let attempt_id = assignment.attempt_id;
     let summary = executors[node].run_attempt(assignment, || ()).await?;
-    if is_moved && let Some(encoded) = executors[node].export_output(QUERY_ID, attempt_id, u64::MAX)
-    {
+    let location = OutputLocation { holder: NodeId(node as u64), attempt_id };
+    if is_moved && summary.row_count > 0 {
+        let Some(encoded) = executors[node].export_output(QUERY_ID, attempt_id, u64::MAX) else {
+            let writer = StreamWriter::try_new(Vec::new(), &Schema::empty()).unwrap();
+            let schema = writer.into_inner().unwrap().into();
+            let part =
+                executors[node].read_result(QUERY_ID, schema, vec![location]).try_next().await;
+            assert!(matches!(part, Ok(Some(ResultPart::File(_)))), "only an uploaded output stays");
+            return Ok((location, summary));
+        };
         executors[node].remove_output(QUERY_ID, attempt_id);
         node = (node + 1) % EXECUTOR_COUNT;
         executors[node].import_output(QUERY_ID, attempt_id, encoded);

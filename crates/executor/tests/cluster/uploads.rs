@@ -1,6 +1,9 @@
 //! Results that the attempts of the last stage write to the ledger.
 
+use arrow::ipc::reader::StreamReader;
+use futures::TryStreamExt;
 use shoal_core::ErrorKind;
+use shoal_ledger::ResultPart;
 
 use crate::failures::{create_graph, get_error_kind};
 use crate::harness::{Cluster, QUERY_ID, StageOutputs, list_strategies};
@@ -37,6 +40,32 @@ async fn result_has_only_the_files_of_the_winning_attempts() {
     cluster.release_query();
     assert_eq!(cluster.run_graph(&graph).await.unwrap().len(), 6000);
     assert!(count_uploaded_rows(&cluster) > 6000);
+}
+
+#[tokio::test]
+async fn uploaded_output_is_fetched_as_file_names_and_outlives_its_producer() {
+    let (tables, mut cluster) = start_cluster();
+    let sql = "select rpad(value::text, 3000) from generate_series(1, 2000) t (value)";
+    let (graph, mut outputs) = (create_graph(&tables, sql).await, StageOutputs::new());
+    cluster.run_next_stage(&graph, &mut outputs).await.unwrap();
+    let (location, _) = outputs[0][0];
+    let driver = &cluster.executors[(location.holder.0 as usize + 1) % cluster.executors.len()];
+    let parts = driver.read_result(QUERY_ID, graph.result_schema.clone(), vec![location]);
+    let parts: Vec<_> = parts.try_collect().await.unwrap();
+    cluster.release_query();
+    let count_rows = |part| {
+        let ResultPart::File(file) = part else {
+            panic!("rows were sent instead of a file's name")
+        };
+        let chunk = cluster.result_files.chunks.lock()[file.key.parse::<usize>().unwrap()].clone();
+        let batches = StreamReader::try_new(&chunk.ipc[..], None).unwrap();
+        batches.map(|batch| batch.unwrap().num_rows()).sum::<usize>()
+    };
+    assert_eq!(parts.into_iter().map(count_rows).sum::<usize>(), 2000);
+    // A driver that had not fetched the names computes the output again.
+    let outcome = cluster.finish_graph(&graph, outputs).await;
+    assert!(matches!(outcome, Err(shoal_core::AttemptError::InputsLost(_))));
+    assert_eq!(cluster.run_graph(&graph).await.unwrap().len(), 2000);
 }
 
 #[tokio::test]
