@@ -1,4 +1,4 @@
-"""Intact files whose bounds or partition values are not what the specification requires."""
+"""Intact files whose statistics or partition values are not what the specification requires."""
 
 from datetime import UTC, datetime, timedelta
 
@@ -7,7 +7,7 @@ import pytest
 from psycopg.errors import DataCorrupted
 from pyiceberg.conversions import to_bytes
 from pyiceberg.io.pyarrow import _dataframe_to_data_files as write_data_files
-from pyiceberg.manifest import DataFile
+from pyiceberg.manifest import DataFile, write_manifest_list
 from pyiceberg.table import Table
 from pyiceberg.transforms import DayTransform, HourTransform, YearTransform
 from pyiceberg.types import LongType
@@ -77,3 +77,54 @@ def test_wrong_bounds_are_refused_only_if_they_pruned_a_file(warehouse):
         assert warehouse.run_query(f"SELECT sum(c) FROM db.low_bounds WHERE {condition}") == [(36,)]
     with pytest.raises(DataCorrupted, match="its manifest is wrong"):
         warehouse.run_query("SELECT sum(c) FROM db.low_bounds WHERE c > 5")
+
+
+@pytest.mark.parametrize("has_commit_totals", [False, True])
+def test_statistics_of_a_whole_commit_lose_no_rows(warehouse, has_commit_totals):
+    """ClickHouse 26.5 sums the files' null counts, and 26.3 also their row counts and sizes."""
+    name = f"summed_{int(has_commit_totals)}"
+    table = warehouse.create_table(name, pa.schema({"c": pa.int64()}))
+    with table.transaction() as transaction, transaction.update_snapshot().fast_append() as append:
+        for values in [[None, 1], [None, 3], [4, 5]]:
+            data_file = write_file(table, values)
+            data_file.value_counts.clear()
+            data_file.column_sizes[1], data_file.null_value_counts[1] = 54, 2
+            if has_commit_totals:
+                data_file[4], data_file[5] = 6, 3 * data_file.file_size_in_bytes
+            append.append_data_file(data_file)
+    warehouse.publish_table(table)
+    for clause, expected_count in [
+        ("", 6),
+        ("LIMIT 5", 5),
+        ("WHERE c = 1", 1),
+        ("WHERE c IS NOT NULL", 4),
+    ]:
+        assert len(warehouse.run_query(f"SELECT c FROM db.{name} {clause}")) == expected_count
+
+
+def test_manifest_with_the_size_and_file_count_of_a_whole_commit_is_read(warehouse):
+    """ClickHouse 26.3 records them for each manifest of a partitioned table."""
+    table = warehouse.import_file("summed_manifests", {"c": [1]})
+    snapshot = table.current_snapshot()
+    (manifest,) = snapshot.manifests(table.io)
+    manifest[1], manifest[8] = 3 * manifest.manifest_length, 3
+    assert manifest.existing_files_count == 3
+    table.io.delete(snapshot.manifest_list)
+    output = table.io.new_output(snapshot.manifest_list)
+    with write_manifest_list(2, output, snapshot.snapshot_id, None, 1, "null") as writer:
+        writer.add_manifests([manifest])
+    warehouse.publish_table(table)
+    assert warehouse.run_query("SELECT c FROM db.summed_manifests") == [(1,)]
+
+
+@pytest.mark.parametrize("field_name", ["file_size", "column_size"])
+def test_file_with_one_wrong_size_is_read(warehouse, field_name):
+    table = warehouse.create_table(field_name, pa.schema({"c": pa.list_(pa.int64())}))
+    data_file = write_file(table, [[1, 2]])
+    if field_name == "file_size":
+        data_file[5] *= 2
+    else:
+        data_file.column_sizes[2] *= 2
+    append_file(table, data_file)
+    warehouse.publish_table(table)
+    assert warehouse.run_query(f"SELECT c FROM db.{field_name}") == [([1, 2],)]

@@ -116,6 +116,28 @@ def test_directory_widens_units_and_unsigned_integers(warehouse):
     assert warehouse.run_query("SELECT * FROM db.units ORDER BY x") == expected
 
 
+@pytest.mark.parametrize("second_unit", ["ns", "us"])
+def test_durations_in_different_units_are_not_compared(warehouse, second_unit):
+    name, hour = f"durations_{second_unit}", timedelta(hours=1)
+    for row_id, unit in enumerate(["ns", second_unit]):
+        duration = pa.duration(unit)
+        columns = {
+            "id": [row_id],
+            "transit": pa.array([hour], duration),
+            "legs": pa.array([[{"wait": hour}]], pa.large_list(pa.struct({"wait": duration}))),
+            "stops": pa.array([{"a": hour}], pa.map_(pa.string(), duration)),
+        }
+        warehouse.write_file(f"db/{name}/{row_id}.parquet", columns)
+    assert warehouse.run_query(f"SELECT sum(id) FROM db.{name}") == [(1,)]
+    for expression in ["transit", "(legs[1]).wait", "stops['a']"]:
+        sql = f"SELECT count(*) FROM db.{name} WHERE {expression} = 3600000000000"
+        if second_unit == "ns":
+            assert warehouse.run_query(sql) == [(2,)]
+        else:
+            with pytest.raises(FeatureNotSupported, match=r"Microsecond in .*1\.parquet"):
+                warehouse.run_query(sql)
+
+
 def test_null_in_a_required_column_is_null(warehouse):
     rows = pa.table({"id": [1, 2], "carrier": [5, None], "stop": [{"n": 1}, {"n": None}]})
     table = warehouse.create_table("required", rows.schema)
@@ -658,6 +680,13 @@ def test_overwritten_data_file_is_refused_until_it_is_restored(warehouse):
         warehouse.run_query("SELECT sum(id) FROM db.overwritten")
     warehouse.write_file("db/overwritten/data/a.parquet", {"id": [1, 2]})
     assert warehouse.run_query("SELECT sum(id) FROM db.overwritten") == [(3,)]
+
+
+def test_overwritten_file_with_other_column_sizes_is_refused(warehouse):
+    warehouse.publish_table(warehouse.import_file("corrected", {"status": ["new", "open"]}))
+    warehouse.write_file("db/corrected/data/a.parquet", {"status": ["new", "on hold"]})
+    with pytest.raises(DataCorrupted, match=r"a\.parquet: it was overwritten"):
+        warehouse.run_query("SELECT status FROM db.corrected")
 
 
 @pytest.mark.parametrize(

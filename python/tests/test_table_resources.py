@@ -293,6 +293,31 @@ def test_metadata_of_many_tables_stays_within_the_memory_limit(binary_directory,
         assert int(re.search(r"RssAnon:\s*(\d+)", status)[1]) < 512 << 10
 
 
+@pytest.mark.parametrize("snapshot_count", [1000, 40_000])
+def test_query_on_many_tables_with_large_metadata_stays_within_the_memory_limit(
+    binary_directory, tmp_path, snapshot_count
+):
+    summary = {"operation": "append", "padding": "x" * (8 * MIB // snapshot_count)}
+    snapshot = {"timestamp-ms": 0, "manifest-list": "unused", "summary": summary}
+    document = {"format-version": 1, "schema": {"type": "struct", "fields": []}}
+    document["snapshots"] = [snapshot | {"snapshot-id": it} for it in range(snapshot_count)]
+    (tmp_path / "metadata.json").write_text(json.dumps(document).ljust(16 * MIB))
+    for index in range(32):
+        directory = tmp_path / f"warehouse/db/t{index}/metadata"
+        directory.mkdir(parents=True)
+        (directory / "v1.metadata.json").hardlink_to(tmp_path / "metadata.json")
+    sql = " UNION ALL ".join(f"SELECT count(*) FROM db.t{index}" for index in range(32))
+    with LocalNodes(binary_directory, tmp_path, memory_limit="768MiB") as nodes:
+        node = nodes.start_node(prefix=PREFIX)
+        if snapshot_count == 1000:
+            assert run_query(node, sql) == [(0,)] * 32
+        else:
+            with pytest.raises(ProgramLimitExceeded, match="metadata of the query's tables"):
+                run_query(node, sql)
+        assert run_query(node, "SELECT count(*) FROM db.t0") == [(0,)]
+        assert read_peak_bytes(node) < 768 * MIB
+
+
 @pytest.mark.parametrize("is_compressed", [False, True])
 def test_large_metadata_file_stays_within_the_memory_limit(
     binary_directory, tmp_path, is_compressed

@@ -28,6 +28,9 @@ const DIRECTORY_MEMORY_DIVISOR: u64 = 8;
 /// One metadata file or manifest may be as large as the index's memory, or this if that is less.
 const MIN_FILE_SIZE_LIMIT: u64 = 32 << 20;
 
+/// The metadata of one query's tables may take this many times the size limit of one file.
+const PINNED_METADATA_FACTOR: u64 = 5;
+
 /// See [`Catalog::create_failure_reporter`].
 pub type FailureReporter = Box<dyn Fn(&Error) + Send + Sync>;
 
@@ -100,6 +103,28 @@ impl Catalog {
     /// It fails like [`Self::load_table`].
     pub async fn pin_object(&self, namespace: &str, name: &str) -> Result<CatalogObject> {
         self.find_object(namespace, name, self.backend.pin_table(namespace, name)).await
+    }
+
+    /// Adds the memory of `object` to `pinned_bytes`, the total of one query, and fails if that exceeds
+    /// the limit. A query keeps its tables' metadata while it is planned, even if the cache evicts it.
+    pub fn charge_metadata(&self, object: &CatalogObject, pinned_bytes: &mut u64) -> Result<()> {
+        let CatalogObject::Table(TableVersions { name, format: Format::Iceberg(metadata, _) }) =
+            object
+        else {
+            return Ok(());
+        };
+        let table_bytes = metadata.get_memory_bytes() as u64;
+        let max_bytes =
+            self.manifests.storage.get_max_metadata_bytes().saturating_mul(PINNED_METADATA_FACTOR);
+        *pinned_bytes += table_bytes;
+        if *pinned_bytes > max_bytes {
+            let message = format!(
+                "the metadata of the query's tables exceeds the limit of {max_bytes} bytes, of which \
+                 \"{name}\" needs {table_bytes}; expire snapshots or raise --memory-limit"
+            );
+            return Err(Error::new(ErrorKind::LimitExceeded, message));
+        }
+        Ok(())
     }
 
     /// Like [`Self::pin_object`], for an object that no query is expected to read.

@@ -15,7 +15,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream, try_join};
 use object_store::ObjectMeta;
 use parking_lot::Mutex;
 use shoal_core::{Error, ErrorKind, Result};
-use shoal_storage::{ListRange, Storage, get_e_tag};
+use shoal_storage::{ListRange, Storage, get_e_tag, strip_byte_order_mark};
 use tokio::task::JoinError;
 
 use crate::contains_uuid;
@@ -339,7 +339,9 @@ impl MetadataDirectory {
             Err(error) if error.kind == ErrorKind::Corrupt => None,
             hint => hint?,
         };
-        Ok(hint.and_then(|bytes| parse_version(str::from_utf8(&bytes).ok()?.trim())))
+        Ok(hint.and_then(|bytes| {
+            parse_version(str::from_utf8(strip_byte_order_mark(&bytes)).ok()?.trim())
+        }))
     }
 
     async fn read_version(

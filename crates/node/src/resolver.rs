@@ -23,6 +23,8 @@ pub(crate) struct SnapshotRecorder<'a> {
     session: &'a Session,
     /// One lookup serves all versions and metadata tables of a table, in all views.
     lookups: Mutex<BTreeMap<ObjectName, Arc<OnceCell<CatalogObject>>>>,
+    /// The memory of the metadata in `lookups`.
+    pinned_bytes: Mutex<u64>,
     pub(crate) catalog_time: Mutex<Duration>,
     pub(crate) snapshots: Mutex<Snapshots>,
     /// The tables and views whose grants the query needed.
@@ -33,16 +35,30 @@ pub(crate) struct SnapshotRecorder<'a> {
 
 impl<'a> SnapshotRecorder<'a> {
     pub(crate) fn new(tables: &'a Tables, session: &'a Session) -> Self {
-        let (lookups, catalog_time, snapshots, names, virtual_tables) = Default::default();
-        Self { tables, session, lookups, catalog_time, snapshots, names, virtual_tables }
+        let (lookups, pinned_bytes, catalog_time, snapshots, names, virtual_tables) =
+            Default::default();
+        Self {
+            tables,
+            session,
+            lookups,
+            pinned_bytes,
+            catalog_time,
+            snapshots,
+            names,
+            virtual_tables,
+        }
     }
 
     async fn pin_object(&self, namespace: &str, name: &str) -> Result<CatalogObject> {
         self.session.get_grants().check_table(namespace, name)?;
         let key = (namespace.to_owned(), name.to_owned());
         let lookup = self.lookups.lock().entry(key.clone()).or_default().clone();
-        let object =
-            lookup.get_or_try_init(|| self.tables.catalog.pin_object(namespace, name)).await?;
+        let pin_object = || async {
+            let object = self.tables.catalog.pin_object(namespace, name).await?;
+            self.tables.catalog.charge_metadata(&object, &mut self.pinned_bytes.lock())?;
+            Result::<_>::Ok(object)
+        };
+        let object = lookup.get_or_try_init(pin_object).await?;
         self.names.lock().insert(key);
         Ok(object.clone())
     }

@@ -20,6 +20,7 @@ use crate::cache::{ColumnKey, FileKey, ScanCache};
 use crate::damaged_files::AbandonedKeys;
 use crate::deletes::SharedDeletes;
 use crate::disk_cache::DiskCache;
+use crate::durations::{DurationField, list_duration_fields};
 use crate::file_schema::FileSchemaInterner;
 use crate::footer::open_file;
 use crate::fragment_cache::ReuseHistory;
@@ -188,6 +189,7 @@ impl ScanContext {
             fields: footer.schema.fields.clone(),
             row_count: footer.row_count,
             created_by,
+            duration_fields: list_duration_fields(&split.url, footer.metadata.file_metadata()),
         })
     }
 }
@@ -201,6 +203,8 @@ pub struct FileSummary {
     pub row_count: u64,
     /// The name and version of the writer. It may be empty.
     pub created_by: Box<str>,
+    /// These are integers in `fields`.
+    pub duration_fields: Box<[DurationField]>,
 }
 
 impl fmt::Debug for ScanContext {

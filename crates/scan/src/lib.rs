@@ -29,6 +29,7 @@ mod decoder;
 mod deletes;
 mod direct;
 mod disk_cache;
+mod durations;
 mod error;
 mod exec;
 mod expression;
@@ -67,6 +68,7 @@ pub use deletes::{
     DeleteFile, DeleteGroup, Deletes, contains_uuid, find_uuid, get_url_suffix, is_same_data_file,
 };
 pub use disk_cache::DiskCache;
+pub use durations::DurationField;
 pub use exec::TableScanExec;
 pub use expression::{RowExpression, SegmentExpression};
 pub use filter::SegmentFilter;
@@ -78,5 +80,5 @@ pub use ranges::{ColumnRange, declare_ranges, remove_split_details};
 pub use segment::Segment;
 pub use sharing::WeakMap;
 pub use spec::{MappedField, ScanSpec, contains_field_id, get_field_id};
-pub use split::Split;
+pub use split::{FileTotals, Split};
 pub use tasks::TaskSplits;

@@ -18,7 +18,7 @@ use crate::deletes::{GroupKeys, add_row_filters};
 use crate::error::run_decoder;
 use crate::file_schema::FileSchema;
 use crate::footer::open_files;
-use crate::manifest_checks::{check_column_bounds, check_row_count};
+use crate::manifest_checks::{check_column_bounds, check_file_totals};
 use crate::memory::{Reservation, can_read_ahead};
 use crate::projection::{ProjectedColumn, Projection};
 use crate::pruning::{has_only_ordered_casts, prune_row_groups};
@@ -258,7 +258,7 @@ impl Loader {
         for ((split, file), split_index) in splits.iter().zip(&files).zip(first_index..) {
             let scan = &self.scan;
             let check_file = async {
-                check_row_count(context, split, &file.footer).await?;
+                check_file_totals(context, split, &file.footer).await?;
                 let projection = scan.get_projection(split, &file.footer.schema, false)?;
                 check_column_bounds(context, &scan.spec, split, &file.footer, &projection).await?;
                 Ok(projection)

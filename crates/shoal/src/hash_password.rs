@@ -10,9 +10,12 @@ pub(crate) fn print_password_hash() -> Result<()> {
         true => rpassword::prompt_password("Password: ")?,
         false => read_to_string(stdin())?,
     };
-    let mut lines = input.lines();
+    let mut lines = input.trim_start_matches('\u{feff}').split(['\r', '\n']);
     let password = lines.next().unwrap_or_default();
-    ensure!(lines.next().is_none(), "standard input must have one line: the password");
+    ensure!(
+        lines.all(|line| line.trim().is_empty()),
+        "standard input must have one line: the password"
+    );
     println!("{}", PasswordHash::new(password)?.encode_text());
     Ok(())
 }

@@ -10,6 +10,7 @@ mod numbered_files;
 mod policy;
 mod renewal;
 mod request;
+mod text;
 mod vending;
 
 use std::collections::HashMap;
@@ -42,6 +43,7 @@ use crate::location::{Location, Provider};
 pub use crate::policy::{Policy, RequestClass, ServiceProfile};
 pub use crate::renewal::{IssuedSecret, RenewingSecret};
 pub use crate::request::get_e_tag;
+pub use crate::text::strip_byte_order_mark;
 use crate::vending::Vending;
 pub use crate::vending::{CredentialVendor, Credentials, StoreAccess, VendedCredentials};
 

@@ -18,14 +18,14 @@ use arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::common::Statistics;
 use object_store::ObjectMeta;
 use rustc_hash::FxHashMap;
-use shoal_core::Result;
-use shoal_scan::{Constant, FileSummary, Split, get_field_id};
+use shoal_core::{Error, Result};
+use shoal_scan::{Constant, FileSummary, FileTotals, Split, get_field_id};
 use shoal_storage::get_e_tag;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::loader::DirectoryLoader;
 use self::partitions::{PartitionColumn, parse_partitions};
-use self::schema::merge_schemas;
+use self::schema::{find_unit_conflicts, merge_schemas};
 pub(crate) use self::table_formats::detect_enclosing_format;
 use crate::file_groups::{assign_groups, weigh_file};
 use crate::iceberg::{PartitionField, Transform};
@@ -63,6 +63,7 @@ impl ListedFile {
         Split {
             e_tag: self.e_tag.clone(),
             generation: self.generation,
+            file_totals: FileTotals::Rows(row_count),
             ..Split::new(self.url.clone(), self.size, row_count)
         }
     }
@@ -85,6 +86,8 @@ pub(crate) struct Directory {
     /// The partition values of each of `files`.
     bounds: BoundsIndex,
     bucket_dimensions: Vec<Dimension>,
+    /// The errors of the columns that cannot be read, by their names.
+    column_errors: FxHashMap<String, Error>,
 }
 
 impl Directory {
@@ -119,8 +122,15 @@ impl Directory {
                 field.index_value(&mut bounds, index, value);
             }
         }
-        let schema = Arc::new(Schema::new(fields));
-        Ok(Self { schema, files, partitions, bounds: bounds.build(), bucket_dimensions })
+        let (schema, column_errors) = (Arc::new(Schema::new(fields)), find_unit_conflicts(&files));
+        Ok(Self {
+            schema,
+            files,
+            partitions,
+            bounds: bounds.build(),
+            bucket_dimensions,
+            column_errors,
+        })
     }
 
     pub(crate) fn estimate_statistics(&self) -> Statistics {
@@ -132,6 +142,10 @@ impl Directory {
 
     /// Adds the files whose partitions may match the filters of `plan`, in order of their paths.
     pub(crate) fn plan_scan(&self, plan: &mut ScanPlan) -> Result<()> {
+        let mut columns = plan.spec.schema.fields().iter();
+        if let Some(error) = columns.find_map(|column| self.column_errors.get(column.name())) {
+            return Err(error.clone());
+        }
         let predicate = compile_filters(plan.filters, &self.schema, &self.bucket_dimensions);
         let ids: Vec<_> =
             plan.spec.schema.fields().iter().filter_map(|it| get_field_id(it)).collect();

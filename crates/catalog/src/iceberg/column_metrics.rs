@@ -3,6 +3,7 @@
 use arrow::array::{BinaryArray, Int32Array, Int64Array};
 use arrow::datatypes::{DataType, Int32Type, TimeUnit};
 use rustc_hash::FxHashMap;
+use shoal_scan::FileTotals;
 
 use super::avro::{DecodeResult, Records, get_element_range, get_value};
 use super::schema::ColumnTypes;
@@ -15,13 +16,15 @@ const MICROS_PER_MILLI: Key = 1000;
 struct Metrics {
     lower: Option<Key>,
     upper: Option<Key>,
+    value_count: Option<i64>,
     null_count: Option<i64>,
     nan_count: Option<i64>,
 }
 
 impl Metrics {
     fn convert_to_bounds(self, data_type: &DataType, row_count: i64) -> Bounds {
-        if self.null_count == Some(row_count) {
+        // ClickHouse may record the null count of all files of a manifest, and no value count.
+        if self.null_count == Some(row_count) && self.value_count == self.null_count {
             return Bounds::ALL_NULL;
         }
         // Delta Lake truncates timestamps to milliseconds, and UniForm copies those bounds.
@@ -70,6 +73,33 @@ fn visit_entries<A>(
     }
 }
 
+/// Returns the totals of the records `rows` of `files`, where they can be trusted.
+///
+/// ClickHouse before 26.5 gives each file the row count and the size of its whole commit. Its entries
+/// have column sizes, which are those in memory, but no value counts.
+pub(super) fn read_file_totals(files: &Records, rows: &[usize]) -> DecodeResult<Vec<FileTotals>> {
+    let read_counts = |name| MetricMaps::<Int64Array>::read(files, name, Records::get_numbers);
+    let (column_sizes, value_counts) = (read_counts("column_sizes")?, read_counts("value_counts")?);
+    let row_counts: Int64Array = files.get_numbers("record_count")?;
+    let read_totals = |&row: &usize| {
+        let [sizes, counts] = [&column_sizes, &value_counts].map(|maps| match maps {
+            Some(maps) => &maps.values.values()[get_element_range(maps.offsets, row)],
+            None => &[],
+        });
+        let row_count = row_counts.value(row).max(0) as u64;
+        match (sizes, counts) {
+            ([], _) => FileTotals::Rows(row_count),
+            (_, []) => FileTotals::Unknown,
+            _ => FileTotals::RowsAndColumns {
+                row_count,
+                column_count: sizes.len() as u32,
+                column_bytes: sizes.iter().map(|&size| size as u32).fold(0, u32::wrapping_add),
+            },
+        }
+    };
+    Ok(rows.iter().map(read_totals).collect())
+}
+
 /// Adds the statistics of the records `rows` of `files` to `index`, one container for each.
 /// `index` must already have their partition values.
 pub(super) fn index_metrics(
@@ -82,6 +112,7 @@ pub(super) fn index_metrics(
     let read_bounds = |name| MetricMaps::<BinaryArray>::read(files, name, Records::get_bytes);
     let (null_counts, nan_counts) =
         (read_counts("null_value_counts")?, read_counts("nan_value_counts")?);
+    let value_counts = read_counts("value_counts")?;
     let (lower_bounds, upper_bounds) = (read_bounds("lower_bounds")?, read_bounds("upper_bounds")?);
     let row_counts: Int64Array = files.get_numbers("record_count")?;
 
@@ -97,6 +128,9 @@ pub(super) fn index_metrics(
         });
         visit_entries(&upper_bounds, row, &indexes, |column, bounds, element| {
             metrics[column].upper = decode(column, bounds, element);
+        });
+        visit_entries(&value_counts, row, &indexes, |column, counts, element| {
+            metrics[column].value_count = get_value(counts, element);
         });
         visit_entries(&null_counts, row, &indexes, |column, counts, element| {
             metrics[column].null_count = get_value(counts, element);

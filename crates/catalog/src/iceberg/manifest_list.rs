@@ -34,9 +34,12 @@ pub(crate) struct ManifestFile {
     /// `None` if only the manifest's header has it.
     pub spec_id: Option<i32>,
     /// The number of added and existing files. Format 1 may omit it.
-    pub live_file_count: Option<u64>,
+    live_file_count: Option<u64>,
     /// The number of rows in those files. Format 1 may omit it.
     live_row_count: Option<u64>,
+    /// `live_file_count`, less the existing files if only the added ones have rows. ClickHouse counts
+    /// all files of the table as existing.
+    pub min_file_count: Option<u64>,
 }
 
 /// The manifests of a snapshot that may have live files.
@@ -86,6 +89,12 @@ impl ManifestList {
             spec_id: Some(spec_ids.value(row)),
             live_file_count: file_counts.get_count(row),
             live_row_count: row_counts.get_count(row),
+            min_file_count: match row_counts.get_added_count(row) {
+                added @ Some(1..) if added == row_counts.get_count(row) => {
+                    file_counts.get_added_count(row)
+                }
+                _ => file_counts.get_count(row),
+            },
         };
         let manifests: Vec<_> = rows.iter().map(create_manifest_file).collect();
         let bounds = index_summaries(&records, &rows, &manifests, metadata, &column_types)?;
@@ -171,6 +180,10 @@ impl LiveCounts {
             DecodeResult::Ok(counts)
         };
         Ok(Self { added: read_field("added")?, existing: read_field("existing")? })
+    }
+
+    fn get_added_count(&self, row: usize) -> Option<u64> {
+        u64::try_from(get_value(&self.added, row)?).ok()
     }
 
     fn get_count(&self, row: usize) -> Option<u64> {

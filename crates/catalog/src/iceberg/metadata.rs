@@ -22,6 +22,8 @@ use super::summary::SnapshotSummary;
 use crate::pruning::Dimension;
 use crate::{create_corrupt_error, create_unsupported_error};
 
+const CONTENT_COMPRESSION_LEVEL: i32 = 1;
+
 const MAIN_BRANCH: &str = "main";
 const BRANCH_TYPE: &str = "branch";
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
@@ -96,6 +98,10 @@ pub(super) struct MetadataLogEntry {
     pub timestamp_ms: i64,
 }
 
+fn convert_zstd_error(error: std::io::Error) -> Error {
+    Error::internal(format!("zstd failed on a table's retained metadata: {error}"))
+}
+
 /// Some writers print snapshot IDs as unsigned.
 fn deserialize_id<'de, D: Deserializer<'de>>(deserializer: D) -> Result<i64, D::Error> {
     i128::deserialize(deserializer).map(|id| id as i64)
@@ -122,8 +128,8 @@ pub(crate) struct TableMetadata {
     pub(super) last_sequence_number: i64,
     pub last_updated_ms: i64,
     pub(super) refs: BTreeMap<String, SnapshotRef>,
-    /// The file's content, for the fields that only metadata tables show.
-    content: Bytes,
+    /// The file's content, compressed with zstd, for the fields that only metadata tables show.
+    content: Box<[u8]>,
     pub name_mapping: Vec<MappedField>,
     /// See [`shoal_scan::ScanSpec::name_mapping_conflict`].
     pub name_mapping_conflict: Option<String>,
@@ -173,6 +179,8 @@ impl TableMetadata {
             let branch = SnapshotRef { r#type: BRANCH_TYPE.to_owned(), ..SnapshotRef::default() };
             refs.entry(MAIN_BRANCH.to_owned()).or_insert(branch).snapshot_id = snapshot_id;
         }
+        let content =
+            zstd::encode_all(&*content, CONTENT_COMPRESSION_LEVEL).map_err(convert_zstd_error)?;
         Ok(Self {
             url: url.to_owned(),
             format_version: document.format_version,
@@ -184,7 +192,7 @@ impl TableMetadata {
             partition_specs: document.partition_specs.unwrap_or(Vec::from_iter(legacy_spec)),
             current_snapshot_id,
             refs,
-            content,
+            content: content.into_boxed_slice(),
             snapshots: snapshots.map(|snapshot| (snapshot.snapshot_id, snapshot)).collect(),
             snapshot_log: document.snapshot_log.unwrap_or_default(),
             metadata_log: document.metadata_log.unwrap_or_default(),
@@ -232,7 +240,8 @@ impl TableMetadata {
 
     /// Parses the file again, into a type that has other fields.
     pub(super) fn parse_content<T: DeserializeOwned>(&self) -> Result<T> {
-        parse_document(&self.url, &self.content, u64::MAX)
+        let content = zstd::decode_all(&*self.content).map_err(convert_zstd_error)?;
+        parse_document(&self.url, &content, u64::MAX)
     }
 
     /// Returns an estimate. A compressed file is small beside its snapshots.

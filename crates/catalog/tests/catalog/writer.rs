@@ -241,6 +241,7 @@ fn create_entry_schema(partition_types: &[Json]) -> Json {
         ("partition", create_record_type("r102", PARTITION_NAMES.into_iter().zip(partition_types))),
         ("record_count", json!("long")),
         ("file_size_in_bytes", json!("long")),
+        create_map("value_counts", "long"),
         create_map("null_value_counts", "long"),
         create_map("nan_value_counts", "long"),
         create_map("lower_bounds", "bytes"),
@@ -270,6 +271,8 @@ fn encode_entry(entry: &Entry) -> Avro {
         };
         Avro::Array(pairs.iter().map(encode_pair).collect())
     };
+    let value_counts =
+        Vec::from_iter(entry.null_counts.iter().map(|(id, _)| (*id, entry.row_count.into())));
     let partition =
         entry.partition.iter().map(|it| Some(it.clone()).filter(|it| *it != Avro::Null).into());
     let file = create_record([
@@ -278,6 +281,7 @@ fn encode_entry(entry: &Entry) -> Avro {
         ("partition", create_record(PARTITION_NAMES.into_iter().zip(partition))),
         ("record_count", entry.row_count.into()),
         ("file_size_in_bytes", entry.size.into()),
+        ("value_counts", encode_map(&value_counts)),
         ("null_value_counts", encode_map(&entry.null_counts)),
         ("nan_value_counts", encode_map(&entry.nan_counts)),
         ("lower_bounds", encode_map(&entry.lower_bounds)),

@@ -9,6 +9,7 @@ use shoal_catalog::CatalogOptions;
 use shoal_cluster::PeerSecret;
 use shoal_core::{LimitPolicy, QueryLimits, WorkloadClass};
 use shoal_server::{Tls, Users};
+use shoal_storage::strip_byte_order_mark;
 
 use super::document::{Entry, parse_document};
 use super::source_files::SourceFiles;
@@ -61,7 +62,8 @@ fn parse_tls(tls: &Entry, directory: &Path, files: &mut SourceFiles) -> Result<T
         content.ok_or_else(|| entry.create_error("missing key"))
     };
     let [certificate, private_key] = tls.get_fields(["certificate", "private_key"])?;
-    Tls::parse(&read_file(certificate)?, &read_file(private_key)?)
+    let (certificate, private_key) = (read_file(certificate)?, read_file(private_key)?);
+    Tls::parse(strip_byte_order_mark(&certificate), strip_byte_order_mark(&private_key))
         .map_err(|error| tls.create_error(error))
 }
 

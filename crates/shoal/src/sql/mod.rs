@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use reqwest::{Certificate, Url};
+use shoal_storage::strip_byte_order_mark;
 use tokio::runtime::Builder;
 
 use self::client::{Client, Credentials};
@@ -69,7 +70,8 @@ pub(crate) fn run_sql(arguments: SqlArguments) -> Result<()> {
 
 fn read_certificates(path: &Path) -> Result<Vec<Certificate>> {
     let pem = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let certificates = Certificate::from_pem_bundle(&pem).unwrap_or_default();
+    let certificates =
+        Certificate::from_pem_bundle(strip_byte_order_mark(&pem)).unwrap_or_default();
     ensure!(!certificates.is_empty(), "--ca-certificate {} has no certificate", path.display());
     Ok(certificates)
 }

@@ -154,7 +154,8 @@ impl Drop for RunningQuery<'_> {
 
 fn read_roots(path: &str) -> Result<RootCertStore, Box<dyn std::error::Error>> {
     let mut roots = RootCertStore::empty();
-    for certificate in CertificateDer::pem_file_iter(path)? {
+    let pem = std::fs::read(path)?;
+    for certificate in CertificateDer::pem_slice_iter(shoal_storage::strip_byte_order_mark(&pem)) {
         roots.add(certificate?)?;
     }
     if roots.is_empty() { Err(format!("{path} has no PEM certificate").into()) } else { Ok(roots) }

@@ -1,0 +1,60 @@
+//! Arrow's durations. Parquet stores them as plain integers, so only the Arrow schema that is embedded
+//! in a footer has their unit.
+
+use arrow::datatypes::{DataType, TimeUnit};
+use parquet::arrow::{ARROW_SCHEMA_META_KEY, parquet_to_arrow_schema};
+use parquet::file::metadata::FileMetaData;
+
+use crate::error::run_decoder;
+
+/// A field, at any depth, that was written as a duration.
+#[derive(Clone, Debug)]
+pub struct DurationField {
+    /// The names of the column and of the struct fields that lead to it.
+    pub path: Vec<String>,
+    /// The unit of the stored integers.
+    pub unit: TimeUnit,
+}
+
+/// Returns nothing if the embedded schema is invalid, because the file is readable without it.
+pub(crate) fn list_duration_fields(url: &str, metadata: &FileMetaData) -> Box<[DurationField]> {
+    let entries = metadata.key_value_metadata();
+    let mut durations = Vec::new();
+    if entries.into_iter().flatten().any(|entry| entry.key == ARROW_SCHEMA_META_KEY)
+        && let Ok(schema) =
+            run_decoder(url, || parquet_to_arrow_schema(metadata.schema_descr(), entries))
+    {
+        collect_durations(&DataType::Struct(schema.fields), &mut Vec::new(), &mut durations);
+    }
+    durations.into()
+}
+
+/// Writers differ in the names of a list's element and of a map's key and value.
+fn collect_durations(
+    data_type: &DataType,
+    path: &mut Vec<String>,
+    output: &mut Vec<DurationField>,
+) {
+    let children = match data_type {
+        &DataType::Duration(unit) => {
+            return output.push(DurationField { path: path.clone(), unit });
+        }
+        DataType::Dictionary(_, values) => return collect_durations(values, path, output),
+        DataType::List(element)
+        | DataType::LargeList(element)
+        | DataType::ListView(element)
+        | DataType::LargeListView(element)
+        | DataType::FixedSizeList(element, _) => vec![("element", element)],
+        DataType::Map(entries, _) => match entries.data_type() {
+            DataType::Struct(pair) => ["key", "value"].into_iter().zip(pair).collect(),
+            _ => return,
+        },
+        DataType::Struct(fields) => fields.iter().map(|it| (it.name().as_str(), it)).collect(),
+        _ => return,
+    };
+    for (name, field) in children {
+        path.push(name.to_owned());
+        collect_durations(field.data_type(), path, output);
+        path.pop();
+    }
+}
