@@ -7,7 +7,7 @@ import os
 import re
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, as_completed, wait
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -316,6 +316,45 @@ def test_query_on_many_tables_with_large_metadata_stays_within_the_memory_limit(
                 run_query(node, sql)
         assert run_query(node, "SELECT count(*) FROM db.t0") == [(0,)]
         assert read_peak_bytes(node) < 768 * MIB
+
+
+@pytest.mark.xfail(strict=True, reason="CRASH-16: the limit is for each query")
+def test_simultaneous_queries_share_the_limit_on_table_metadata(
+    binary_directory, stand_in, tmp_path
+):
+    catalog = create_sqlite_writer(stand_in, tmp_path)
+    catalog.create_namespace("db")
+    table = catalog.create_table("db.t", pa.schema({"id": pa.int64()}))
+    table.append(pa.table({"id": [1]}))
+    document = json.loads(table.metadata.model_dump_json())
+    snapshot = {"timestamp-ms": 0, "manifest-list": "unused"}
+    document["snapshots"] += [snapshot | {"snapshot-id": it} for it in range(60_000)]
+    (tmp_path / "metadata.json").write_text(json.dumps(document))
+    for index in range(10):
+        directory = stand_in.root / f"{table.location().removeprefix('s3://')}{index}/metadata"
+        directory.mkdir(parents=True)
+        (directory / "v1.metadata.json").hardlink_to(tmp_path / "metadata.json")
+    may_continue = threading.Event()
+
+    def stall_manifest_list(request) -> None:
+        if request.path.endswith(".avro"):
+            may_continue.wait()
+
+    with (
+        run_s3_proxy(stand_in, stall_manifest_list) as proxy,
+        LocalNodes(binary_directory, tmp_path, memory_limit="512MiB") as nodes,
+        ThreadPoolExecutor(10) as executor,
+    ):
+        node = start_node_with_catalog(nodes, catalog.properties["warehouse"], proxy)
+        queries = [f"SELECT id FROM db.t{index}" for index in range(10)]
+        futures = [executor.submit(run_query, node, sql) for sql in queries]
+        try:
+            error = next(as_completed(futures, TIMEOUT_SECONDS)).exception()
+        finally:
+            may_continue.set()
+        assert (error.sqlstate, "table metadata" in str(error)) == ("53000", True)
+        wait(futures)
+        assert [run_query(node, sql) for sql in queries] == [[(1,)]] * 10
 
 
 @pytest.mark.parametrize("is_compressed", [False, True])
