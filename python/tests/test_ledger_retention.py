@@ -142,6 +142,30 @@ def test_each_result_is_kept_for_the_retention_of_its_accept(nodes):
     wait_until(lambda: not list_objects(nodes, short_id))
 
 
+@pytest.mark.parametrize("upgrade_age_seconds", [None, 2 * DAY_SECONDS])
+def test_result_of_format_1_is_kept_after_a_raise_of_the_retention(nodes, upgrade_age_seconds):
+    new_id, query_id = save_result(nodes.start_node("--result-retention=30d")), "1" * 32
+    stop_nodes(nodes)
+    record = find_manifest(nodes, new_id).read_bytes().replace(new_id.encode(), query_id.encode())
+    manifest = nodes.directory / f"ledger/results/1/{query_id}.manifest"
+    manifest.parent.mkdir(exist_ok=True)
+    manifest.write_bytes(re.sub(rb'"retention":\{.*?\},', b"", record, count=1))
+    age_records([manifest], 3 * DAY_SECONDS)
+    # The last collection of format 1 had a retention of one minute.
+    collected_at = int(time.time()) - 4 * DAY_SECONDS
+    watermark = nodes.directory / f"ledger/watermarks/{(collected_at - 60) * 10**6}"
+    watermark.parent.mkdir()
+    watermark.touch()
+    os.utime(watermark, (collected_at, collected_at))
+    for path in nodes.directory.glob("ledger/retentions/*"):
+        if upgrade_age_seconds is None:
+            path.unlink()
+        else:
+            os.utime(path, (time.time() - upgrade_age_seconds,) * 2)
+
+    assert fetch_result(wait_for_collection(nodes, SHORT_RETENTION), query_id) == [[1]]
+
+
 def test_restore_with_old_modification_times_loses_no_result(nodes):
     sql = "SELECT n::text || md5(n::text) FROM generate_series(1, 60000) t(n)"
     query_id = save_result(nodes.start_node(), sql)

@@ -4,17 +4,16 @@
 //! decides. Nothing has to be written first, so collection also frees a store that is full.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use shoal_core::{Error, ErrorKind, QueryId, Result};
 
 use crate::codec::decode_record;
+use crate::format_1::Format1Expiry;
 use crate::idempotency::BINDING_MARGIN;
 use crate::members::REGISTRATION_LIFETIME;
-use crate::{Ledger, ListEntry, MIN_RETENTION, QueryHeader, StoreTime, keys, parse_retention_hint};
+use crate::{Ledger, ListEntry, MIN_RETENTION, QueryHeader, StoreTime, keys};
 
 /// The most keys that S3 deletes in one request.
 pub(crate) const DELETE_BATCH_SIZE: usize = 1000;
@@ -22,29 +21,12 @@ pub(crate) const DELETE_BATCH_SIZE: usize = 1000;
 const DELETION_DELAY: Duration = Duration::from_secs(15);
 const READ_CONCURRENCY: usize = 16;
 
-/// How one collection treats the records of format 1.
-struct Format1Expiry {
-    retention: Duration,
-    /// The queries that were accepted before this time may be deleted.
-    watermark: StoreTime,
-    is_watermark_written: AtomicBool,
-}
-
-impl Format1Expiry {
-    fn estimate_retention(&self, query_id: QueryId) -> Duration {
-        parse_retention_hint(query_id).unwrap_or(self.retention)
-    }
-}
-
 impl Ledger {
     /// Deletes the objects of expired queries and all other garbage. Any number of nodes may do this
     /// at once. `local_retention` is a lower bound for the records that have no retention.
     pub async fn collect_garbage(&self, local_retention: Duration) -> Result<()> {
         let now = self.get_store_time();
-        let retention = local_retention.max(self.read_watermarks().await?.retention);
-        let wall_time = StoreTime::default() + self.store.get_wall_time();
-        let watermark = now.min(wall_time) - retention;
-        let format_1 = Format1Expiry { retention, watermark, is_watermark_written: false.into() };
+        let format_1 = self.plan_format_1_expiry(local_retention).await?;
         for directory in keys::list_result_directories() {
             self.delete_expired_queries(&directory, &format_1).await?;
         }
@@ -113,12 +95,11 @@ impl Ledger {
                 committed_at.is_some() || matches!(self.read_manifest(query_id).await, Ok(None))
             );
         }
-        if !format_1.is_watermark_written.swap(true, Ordering::Relaxed) {
-            // It only stops a driver that was paused for the whole period. A full store refuses it.
-            let key = format!("{}/{}", keys::WATERMARKS, format_1.watermark.0);
-            _ = self.store.put(&key, Bytes::new()).await;
+        if header.accepted_at >= format_1.watermark {
+            return Ok(false);
         }
-        Ok(header.accepted_at < format_1.watermark)
+        self.write_watermark(format_1).await;
+        Ok(true)
     }
 
     /// Returns the query's header, with the modification time of its manifest if it has one.

@@ -1,5 +1,7 @@
 //! The layout of the ledger under its URL.
 
+use std::time::Duration;
+
 use shoal_core::{NodeId, QueryId};
 
 use crate::ListEntry;
@@ -20,6 +22,8 @@ pub(crate) const BINDINGS: &str = "bindings";
 pub(crate) const CHALLENGES: &str = "challenges";
 /// Empty objects named after the times up to which the queries of format 1 have expired.
 pub(crate) const WATERMARKS: &str = "watermarks";
+/// Empty objects named after the retentions, in seconds, with which nodes have started.
+pub(crate) const RETENTIONS: &str = "retentions";
 /// Manifests and result files, sharded so that one listing stays small.
 const RESULTS: &str = "results";
 const RESULT_SHARD_BITS: u32 = 4;
@@ -38,6 +42,14 @@ pub(crate) fn format_binding(key_hash: QueryId, generation: u64) -> String {
 
 pub(crate) fn format_challenge(nonce: u128) -> String {
     format!("{CHALLENGES}/{nonce}")
+}
+
+pub(crate) fn format_retention(retention: Duration) -> String {
+    format!("{RETENTIONS}/{}", retention.as_secs())
+}
+
+pub(crate) fn parse_retention(key: &str) -> Option<Duration> {
+    get_file_name(key).parse().ok().map(Duration::from_secs)
 }
 
 pub(crate) fn format_progress_directory(query_id: QueryId) -> String {
@@ -97,6 +109,7 @@ pub(crate) fn is_ledger_object(ListEntry { key, size_bytes, .. }: &ListEntry) ->
             *size_bytes == 0 && name.split('_').next().and_then(parse_node_id).is_some()
         }
         [WATERMARKS, micros] => *size_bytes == 0 && micros.parse::<u64>().is_ok(),
+        [RETENTIONS, _] => *size_bytes == 0 && parse_retention(key).is_some(),
         [CHALLENGES, nonce] => *size_bytes == 0 && nonce.parse::<u128>().is_ok(),
         _ => reformat_query_key(key).as_ref() == Some(key),
     }

@@ -15,14 +15,12 @@ use std::time::Duration;
 use shoal_core::{QueryId, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Ledger, QueryHeader, StoreTime, keys};
+use crate::{Ledger, QueryHeader, StoreTime};
 
 /// The shortest retention period.
 pub const MIN_RETENTION: Duration = Duration::from_secs(60);
 /// Extends each period, to cover the rounding of modification times and of the clock.
 const CLOCK_MARGIN: Duration = Duration::from_secs(5);
-/// The default retention of the nodes that wrote format 1.
-const DEFAULT_FORMAT_1_RETENTION: Duration = Duration::from_secs(24 * 3600);
 
 /// From the lowest bit, a query ID has 64 random bits, the retention in minutes, a checksum of
 /// both, and 12 more random bits.
@@ -57,14 +55,6 @@ impl QueryHeader {
     }
 }
 
-/// What the watermarks show of the records of format 1.
-pub(crate) struct Watermarks {
-    /// The queries that were accepted before this time have expired.
-    pub(crate) latest: StoreTime,
-    /// The longest retention of the nodes that wrote them.
-    pub(crate) retention: Duration,
-}
-
 impl Ledger {
     /// Returns whether the query's retention period has ended. `committed_at` is the modification
     /// time of its manifest, if it has one. Call it after reading or writing that record.
@@ -76,7 +66,7 @@ impl Ledger {
         match header.get_retention() {
             Some(retention) => Ok(self.has_outlived(header, committed_at, retention)),
             None if self.measure_elapsed(header.accepted_at) < MIN_RETENTION / 2 => Ok(false),
-            None => Ok(header.accepted_at < self.read_watermarks().await?.latest),
+            None => self.precedes_watermark(header.accepted_at).await,
         }
     }
 
@@ -93,23 +83,5 @@ impl Ledger {
         let wall_start = Duration::from_micros(header.priority.accepted_at_micros);
         self.measure_elapsed(start) >= period.saturating_add(CLOCK_MARGIN)
             && self.store.get_wall_time().saturating_sub(wall_start) >= period
-    }
-
-    pub(crate) async fn read_watermarks(&self) -> Result<Watermarks> {
-        let entries = self.store.list(keys::WATERMARKS).await?;
-        let watermarks = entries.iter().filter_map(|entry| {
-            Some((StoreTime(keys::get_file_name(&entry.key).parse().ok()?), entry.modified_at))
-        });
-        // A later one was written while the store's clock was ahead.
-        let now = self.get_store_time();
-        let watermarks: Vec<_> = watermarks.filter(|&(time, _)| time < now).collect();
-        // A watermark is written one retention after its time, unless a restore has changed that.
-        let retentions =
-            watermarks.iter().map(|&(time, written_at)| written_at.measure_since(time));
-        Ok(Watermarks {
-            latest: watermarks.iter().map(|&(time, _)| time).max().unwrap_or_default(),
-            retention: (retentions.filter(|&it| it >= MIN_RETENTION / 2).max())
-                .unwrap_or(DEFAULT_FORMAT_1_RETENTION),
-        })
     }
 }

@@ -88,6 +88,10 @@ impl RecordStore for TestStore {
         Ok(self.world.lock().objects.keys().next().cloned())
     }
 
+    fn is_full(&self) -> bool {
+        self.world.lock().is_full
+    }
+
     fn get_url(&self, key: &str) -> String {
         key.to_owned()
     }
@@ -189,6 +193,16 @@ impl TestNode {
     fn is_readable(&self, query_id: QueryId) -> bool {
         block_on(self.ledger.collect_garbage(MINUTE)).unwrap();
         matches!(block_on(self.ledger.look_up(query_id)).unwrap(), Lookup::Finished(_))
+    }
+
+    /// Writes the watermark of a collection by a node of format 1.
+    fn write_format_1_watermark(&self, retention: Duration) {
+        let key = format!("watermarks/{}", (self.ledger.get_store_time() - retention).0);
+        block_on(self.store.put(&key, Bytes::new())).unwrap();
+    }
+
+    fn record_retention(&self, retention: Duration) {
+        block_on(self.ledger.record_retention(retention)).unwrap();
     }
 
     fn count_objects(&self, directory: &str) -> usize {
@@ -352,12 +366,57 @@ fn full_store_is_collected() {
 #[test]
 fn result_of_format_1_is_kept_for_the_retention_that_its_watermarks_show() {
     let node = TestNode::start_first();
-    let watermark = format!("watermarks/{}", (node.ledger.get_store_time() - 30 * DAY).0);
-    block_on(node.store.put(&watermark, Bytes::new())).unwrap();
+    node.write_format_1_watermark(30 * DAY);
     let query_id = node.run_query(1, None);
     node.advance_time(30 * DAY);
     assert!(node.is_readable(query_id));
     node.advance_time(MINUTE);
+    assert!(!node.is_readable(query_id));
+}
+
+#[test]
+fn result_of_format_1_is_kept_for_the_longest_recorded_retention() {
+    let node = TestNode::start_first();
+    node.write_format_1_watermark(MINUTE);
+    let query_id = node.run_query(1, None);
+    node.record_retention(30 * DAY);
+    node.record_retention(MINUTE);
+    node.advance_time(30 * DAY);
+    assert!(node.is_readable(query_id));
+    node.advance_time(MINUTE);
+    assert!(!node.is_readable(query_id));
+    assert_eq!(node.count_objects("results"), 0);
+}
+
+#[test]
+fn watermark_shows_only_the_retention_of_earlier_results() {
+    let node = TestNode::start_first();
+    let earlier_id = node.run_query(1, None);
+    node.advance_time(MINUTE / 2);
+    node.write_format_1_watermark(MINUTE);
+    node.advance_time(MINUTE / 2);
+    let later_id = node.run_query(2, None);
+    node.record_retention(MINUTE);
+    for _ in 0..24 * 60 {
+        node.advance_time(MINUTE);
+        assert!(!node.is_readable(earlier_id) && node.is_readable(later_id));
+    }
+    node.advance_time(MINUTE);
+    assert!(!node.is_readable(later_id));
+}
+
+#[test]
+fn first_node_of_format_2_deletes_no_result_of_unknown_retention() {
+    let node = TestNode::start_first();
+    let query_id = node.run_query(1, None);
+    node.advance_time(2 * DAY);
+    node.record_retention(MINUTE);
+    node.advance_time(23 * HOUR);
+    assert!(node.is_readable(query_id));
+    node.advance_time(DAY);
+    block_on(node.store.put(&format!("members/{}_test", NodeId(2)), Bytes::new())).unwrap();
+    assert!(node.is_readable(query_id));
+    node.advance_time(HOUR);
     assert!(!node.is_readable(query_id));
 }
 

@@ -126,6 +126,8 @@ impl Node {
         let result_retention = options.result_retention.max(MIN_RETENTION);
         let cluster_id =
             write_or_collect(&ledger, result_retention, || ledger.get_cluster_id()).await?;
+        write_or_collect(&ledger, result_retention, || ledger.record_retention(result_retention))
+            .await?;
         let query_log_directory = storage.resolve(&query_log_url)?;
 
         let control_thread = DedicatedRuntime::start("control", 1, || ())?;

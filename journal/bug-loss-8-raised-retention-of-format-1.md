@@ -1,0 +1,18 @@
+# LOSS-8: a new node with a short retention deleted results of format 1
+
+**Found by** a tester (a model). A cluster of `e546c42` had its retention raised from 1m to 30d, confirmed a result and was upgraded. One new
+node with 1m then deleted the result.
+
+**Cause.** The collector inferred format 1's retention from the watermarks, which showed the earlier value, or assumed 24 h if there was none.
+`e546c42` writes its first watermark after a 24th of its retention. The other new nodes' flags were stored nowhere.
+
+**Fix.** Each node records its retention under `retentions/` when it starts, and the collector uses the longest. A watermark is evidence only for
+the queries that were accepted before it was written. Later ones are kept for 24 h at least, while a node of format 1 runs, and for 24 h after
+the first record, so that an ad hoc node may also be the first new one.
+
+**Tests.** `test_result_of_format_1_is_kept_after_a_raise_of_the_retention`, and three tests of format 1 in `crates/ledger/src/tests.rs`.
+
+**Limit.** `e546c42` stores a retention nowhere else. If no node with it starts within that day, or the store is full, the cluster's retention counts as lowered.
+
+**Cost.** One write at each start, and one or two listings in each collection. With a retention under 24 h, the last results of format 1 stay for a day. A
+node with a very long retention extends that of all results of format 1.
