@@ -188,6 +188,24 @@ def test_new_node_deletes_expired_results_and_interrupted_writes(nodes):
     wait_until(lambda: not list_objects(nodes, query_id))
 
 
+def test_late_manifest_gives_no_second_outcome_at_a_node_with_a_slow_clock(nodes):
+    node = nodes.start_node(SHORT_RETENTION)
+    query_id = save_result(node)
+    wait_until(lambda: not any(nodes.directory.glob(f"ledger/active/{query_id}")))
+    stop_nodes(nodes)
+    manifest = find_manifest(nodes, query_id)
+    age_records([manifest], 120)
+    record = manifest.read_bytes()
+    node = nodes.start_node(SHORT_RETENTION)
+    wait_until(lambda: not manifest.exists())
+
+    # A paused driver commits. By the reader's wall clock, the accept is still in the future.
+    wall_micros = b"%d" % ((time.time() + 480) * 10**6)
+    manifest.write_bytes(re.sub(rb'(?<="accepted_at_micros":)\d+', wall_micros, record, count=1))
+
+    assert fetch_result(node, query_id) == "42704"
+
+
 def test_reused_key_starts_a_query_with_a_new_id_and_new_rows(nodes):
     node, sql = nodes.start_node(SHORT_RETENTION), "SELECT now()::text"
     old_id = save_result(node, sql, idempotency_key="key")

@@ -10,6 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use shoal_core::{Error, ErrorKind, QueryId, Result};
 
 use crate::codec::decode_record;
+use crate::deletion_marks::DeletionMarks;
 use crate::format_1::Format1Expiry;
 use crate::idempotency::BINDING_MARGIN;
 use crate::members::REGISTRATION_LIFETIME;
@@ -21,15 +22,25 @@ pub(crate) const DELETE_BATCH_SIZE: usize = 1000;
 const DELETION_DELAY: Duration = Duration::from_secs(15);
 const READ_CONCURRENCY: usize = 16;
 
+/// What a collection does with the objects of a query.
+enum Verdict {
+    Keep,
+    /// With the query's retention and accept time, if a record has both.
+    Delete(Option<(Duration, StoreTime)>),
+}
+
 impl Ledger {
     /// Deletes the objects of expired queries and all other garbage. Any number of nodes may do this
     /// at once. `local_retention` is a lower bound for the records that have no retention.
     pub async fn collect_garbage(&self, local_retention: Duration) -> Result<()> {
         let now = self.get_store_time();
         let format_1 = self.plan_format_1_expiry(local_retention).await?;
+        let mut marks = self.read_deletion_marks().await?;
         for directory in keys::list_result_directories() {
-            self.delete_expired_queries(&directory, &format_1).await?;
+            self.delete_expired_queries(&directory, &format_1, &mut marks).await?;
         }
+        self.flush_deletion_marks(&mut marks).await;
+        self.delete_keys(std::mem::take(&mut marks.superseded_keys)).await?;
         self.delete_expired_bindings(local_retention).await?;
         for directory in [keys::MEMBERS, keys::CHALLENGES] {
             let entries = self.store.list_bulk(directory).await?;
@@ -39,7 +50,7 @@ impl Ledger {
         self.delete_with_directories(select_older(heartbeats, now - local_retention)).await?;
 
         // These come last, because their listings may time out in a versioned bucket.
-        self.delete_expired_queries(keys::ACTIVE, &format_1).await?;
+        self.delete_expired_queries(keys::ACTIVE, &format_1, &mut marks).await?;
         // Late writes and skipped listings leave progress records of finished queries.
         let mut progress = self.store.list_bulk(keys::PROGRESS).await?;
         let active = self.store.list_bulk(keys::ACTIVE).await?;
@@ -53,6 +64,7 @@ impl Ledger {
         &self,
         directory: &str,
         format_1: &Format1Expiry,
+        marks: &mut DeletionMarks,
     ) -> Result<()> {
         let find_candidate = |entry: &ListEntry| {
             let age = self.measure_elapsed(entry.modified_at);
@@ -67,39 +79,48 @@ impl Ledger {
             }
         }
         let checks = stream::iter(candidates).map(|(query_id, keys)| async move {
-            Ok(if self.may_delete_query(query_id, format_1).await? { keys } else { Vec::new() })
+            (self.judge_query(query_id, format_1).await, keys)
         });
         // Deleting as it goes, a collection makes progress even if its node lives only briefly.
         let mut batches = checks.buffered(READ_CONCURRENCY).chunks(DELETE_BATCH_SIZE);
         while let Some(batch) = batches.next().await {
-            self.delete_keys(batch.into_iter().collect::<Result<Vec<_>>>()?.concat()).await?;
+            let (mut queries, mut expired_keys) = (Vec::new(), Vec::new());
+            for (verdict, keys) in batch {
+                if let Verdict::Delete(query) = verdict {
+                    queries.extend(query);
+                    expired_keys.extend(keys);
+                }
+            }
+            self.mark_deletions(marks, queries).await;
+            self.delete_keys(expired_keys).await?;
         }
         Ok(())
     }
 
-    async fn may_delete_query(&self, query_id: QueryId, format_1: &Format1Expiry) -> Result<bool> {
+    async fn judge_query(&self, query_id: QueryId, format_1: &Format1Expiry) -> Verdict {
         let (header, committed_at) = match self.read_header(query_id).await {
             Ok(Some(record)) => record,
-            Ok(None) => return Ok(true),
-            Err(error) if error.kind == ErrorKind::Corrupt => return Ok(true),
+            Ok(None) => return Verdict::Delete(None),
+            Err(error) if error.kind == ErrorKind::Corrupt => return Verdict::Delete(None),
             // A later version wrote it, or the store cannot read it. That must not keep the others.
-            Err(_) => return Ok(false),
+            Err(_) => return Verdict::Keep,
         };
         let period = header.get_retention().unwrap_or(format_1.retention);
         if !self.has_outlived(&header, committed_at, period.saturating_add(DELETION_DELAY)) {
-            return Ok(false);
+            return Verdict::Keep;
         }
-        if header.get_retention().is_some() {
+        if let Some(retention) = header.get_retention() {
             // A commit after `read_header` may have restarted the period.
-            return Ok(
-                committed_at.is_some() || matches!(self.read_manifest(query_id).await, Ok(None))
-            );
+            if committed_at.is_none() && !matches!(self.read_manifest(query_id).await, Ok(None)) {
+                return Verdict::Keep;
+            }
+            return Verdict::Delete(Some((retention, header.accepted_at)));
         }
         if header.accepted_at >= format_1.watermark {
-            return Ok(false);
+            return Verdict::Keep;
         }
         self.write_watermark(format_1).await;
-        Ok(true)
+        Verdict::Delete(None)
     }
 
     /// Returns the query's header, with the modification time of its manifest if it has one.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use shoal_core::{NodeId, QueryId};
 
-use crate::ListEntry;
+use crate::{ListEntry, StoreTime};
 
 /// Holds the cluster's ID. It is never deleted.
 pub const CLUSTER: &str = "cluster";
@@ -24,6 +24,8 @@ pub(crate) const CHALLENGES: &str = "challenges";
 pub(crate) const WATERMARKS: &str = "watermarks";
 /// Empty objects named after the retentions, in seconds, with which nodes have started.
 pub(crate) const RETENTIONS: &str = "retentions";
+/// Empty objects named after a retention and the accept time of its latest deleted query.
+pub(crate) const DELETIONS: &str = "deletions";
 /// Manifests and result files, sharded so that one listing stays small.
 const RESULTS: &str = "results";
 const RESULT_SHARD_BITS: u32 = 4;
@@ -50,6 +52,15 @@ pub(crate) fn format_retention(retention: Duration) -> String {
 
 pub(crate) fn parse_retention(key: &str) -> Option<Duration> {
     get_file_name(key).parse().ok().map(Duration::from_secs)
+}
+
+pub(crate) fn format_deletion_mark(retention_seconds: u64, accepted_at: StoreTime) -> String {
+    format!("{DELETIONS}/{retention_seconds}-{}", accepted_at.0)
+}
+
+pub(crate) fn parse_deletion_mark(key: &str) -> Option<(u64, StoreTime)> {
+    let (seconds, micros) = get_file_name(key).split_once('-')?;
+    Some((seconds.parse().ok()?, StoreTime(micros.parse().ok()?)))
 }
 
 pub(crate) fn format_progress_directory(query_id: QueryId) -> String {
@@ -110,6 +121,7 @@ pub(crate) fn is_ledger_object(ListEntry { key, size_bytes, .. }: &ListEntry) ->
         }
         [WATERMARKS, micros] => *size_bytes == 0 && micros.parse::<u64>().is_ok(),
         [RETENTIONS, _] => *size_bytes == 0 && parse_retention(key).is_some(),
+        [DELETIONS, _] => *size_bytes == 0 && parse_deletion_mark(key).is_some(),
         [CHALLENGES, nonce] => *size_bytes == 0 && nonce.parse::<u128>().is_ok(),
         _ => reformat_query_key(key).as_ref() == Some(key),
     }

@@ -14,6 +14,7 @@
 mod clock;
 mod codec;
 mod collection;
+mod deletion_marks;
 mod format_1;
 mod idempotency;
 mod keys;

@@ -7,6 +7,7 @@
 //! Deleting a manifest is dangerous, because a driver that was paused for the whole period could
 //! then create it again with another outcome. Such a manifest is *late*: it was written over one
 //! period after the accept. A late manifest's period starts at the accept, so it has expired.
+//! A deletion mark shows that to the nodes whose own clocks disagree.
 //!
 //! The records of format 1 have no retention. They expire when a *watermark* passes their accept.
 
@@ -64,7 +65,14 @@ impl Ledger {
         committed_at: Option<StoreTime>,
     ) -> Result<bool> {
         match header.get_retention() {
-            Some(retention) => Ok(self.has_outlived(header, committed_at, retention)),
+            Some(retention) if self.has_outlived(header, committed_at, retention) => Ok(true),
+            // Either the store's clock has stepped, or this node's clocks are behind.
+            Some(retention)
+                if header.is_commit_late(committed_at.unwrap_or(self.get_store_time())) =>
+            {
+                self.has_deletion_mark(retention, header.accepted_at).await
+            }
+            Some(_) => Ok(false),
             None if self.measure_elapsed(header.accepted_at) < MIN_RETENTION / 2 => Ok(false),
             None => self.precedes_watermark(header.accepted_at).await,
         }

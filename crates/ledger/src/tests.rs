@@ -25,6 +25,7 @@ struct World {
     /// How far the store's clock is ahead.
     store_offset: Duration,
     is_full: bool,
+    is_full_until_deletion: bool,
     /// The next reads of a manifest that find none, as if they preceded its commit.
     stale_read_count: usize,
 }
@@ -53,7 +54,7 @@ impl RecordStore for TestStore {
 
     async fn put(&self, key: &str, bytes: Bytes) -> Result<()> {
         let mut world = self.world.lock();
-        if world.is_full {
+        if world.is_full || world.is_full_until_deletion {
             return Err(Error::new(ErrorKind::LimitExceeded, "the store is full"));
         }
         let modified_at = StoreTime::default() + world.true_time + world.store_offset;
@@ -69,7 +70,9 @@ impl RecordStore for TestStore {
     }
 
     async fn delete(&self, keys: &[String]) -> Result<()> {
-        self.world.lock().objects.retain(|key, _| !keys.contains(key));
+        let mut world = self.world.lock();
+        world.is_full_until_deletion = false;
+        world.objects.retain(|key, _| !keys.contains(key));
         Ok(())
     }
 
@@ -311,6 +314,54 @@ fn paused_or_suspended_driver_does_not_revive_a_collected_query() {
         assert_eq!(driver.commit_query(&header).unwrap_err().kind, ErrorKind::UnknownQuery);
         assert!(!peer.is_readable(header.query_id));
     }
+}
+
+#[test]
+fn node_with_a_slow_wall_clock_sees_no_record_that_follows_a_collection() {
+    for is_full in [false, true] {
+        let driver = TestNode::start_first();
+        let mut header = driver.create_header(1, Some(MINUTE));
+        driver.commit_query(&header).unwrap();
+        driver.advance_time(2 * MINUTE);
+        driver.store.world.lock().is_full_until_deletion = is_full;
+        assert!(!driver.is_readable(header.query_id));
+
+        // Only the difference between the wall clocks matters.
+        header.priority.accepted_at_micros += (10 * MINUTE).as_micros() as u64;
+        let reader = driver.start_peer();
+        driver.accept_query(&header);
+        assert!(matches!(block_on(reader.ledger.look_up(header.query_id)), Ok(Lookup::Unknown)));
+        driver.accept_query(&header);
+        assert_eq!(driver.commit_query(&header).unwrap_err().kind, ErrorKind::UnknownQuery);
+        assert!(!reader.is_readable(header.query_id));
+    }
+}
+
+#[test]
+fn deletions_of_other_queries_do_not_expire_one_that_ran_across_a_step_of_the_stores_clock() {
+    let node = TestNode::start_first();
+    let earlier_id = node.run_query(1, Some(HOUR));
+    node.advance_time(HOUR / 2);
+    let header = node.create_header(2, Some(HOUR));
+    node.accept_query(&header);
+    node.store.world.lock().store_offset = DAY;
+    node.register_node();
+    let (query_id, shorter_id) =
+        (node.commit_query(&header).unwrap(), node.run_query(3, Some(MINUTE)));
+    node.advance_time(HOUR - MINUTE);
+    assert!(!node.is_readable(earlier_id) && !node.is_readable(shorter_id));
+    assert!(node.is_readable(query_id) && node.start_peer().is_readable(query_id));
+}
+
+#[test]
+fn superseded_deletion_marks_are_collected() {
+    let node = TestNode::start_first();
+    for number in 0..10 {
+        let query_id = node.run_query(number, Some(MINUTE));
+        node.advance_time(HOUR);
+        assert!(!node.is_readable(query_id));
+    }
+    assert_eq!(node.count_objects("deletions"), 2);
 }
 
 #[test]
