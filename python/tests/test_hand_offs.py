@@ -1,5 +1,6 @@
 """Drains and lost drivers at awkward moments, and the limits that span planning and saving."""
 
+import json
 import os
 import signal
 import socket
@@ -13,6 +14,7 @@ import requests
 from http_mocks import run_s3_proxy
 from local_nodes import LocalNodes, call_api, connect_postgres, is_ready, run_query, submit_query
 from nodes import TIMEOUT_SECONDS, wait_until
+from test_ledger_retention import age_records
 
 from shoal_check.cluster import REPOSITORY_ROOT
 
@@ -61,6 +63,57 @@ def test_drain_without_a_peer_starts_no_takeover_timeout(cluster, is_replacement
         assert time.monotonic() - signalled_at < 19, "the query waited for the end of the drain"
     time.sleep(6)
     assert get_status(second, query_id)["state"] == "running"
+
+
+def test_stop_of_all_nodes_after_a_short_pause_is_no_loss_and_no_crash(cluster):
+    first, second = (cluster.start_node(*ARGUMENTS) for _ in range(2))
+    cluster.wait_for_members()
+    query_id = submit_query(first, ENDLESS_QUERY)
+    progress = cluster.directory / "ledger/progress" / query_id
+    wait_until((progress / "0.checkpoint").exists)
+    os.kill(first["pid"], signal.SIGSTOP)
+    wait_until((progress / "1.epoch").exists)
+    os.kill(first["pid"], signal.SIGCONT)
+    wait_until((progress / "released-0").exists)
+    for node in (first, second):
+        os.kill(node["pid"], signal.SIGTERM)
+    wait_until(lambda: has_exited(first) and has_exited(second))
+    for path in progress.iterdir():
+        os.utime(path, (path.stat().st_mtime - 120,) * 2)
+    age_records([cluster.directory / "ledger/active" / query_id], 120)
+    number = len(list(progress.glob("*.epoch"))) + 1
+
+    third = cluster.start_node(*ARGUMENTS)
+
+    checkpoint = progress / f"{number}.checkpoint"
+    wait_until(lambda: checkpoint.exists() or get_status(third, query_id)["state"] != "running")
+    assert get_status(third, query_id)["state"] == "running"
+    assert json.loads((progress / f"{number}.epoch").read_text())["record"]["crash_count"] == 0
+
+
+def test_successor_of_a_drained_driver_outlasts_a_failed_lookup(store_cluster):
+    (store, cluster), refused_at, has_outage = store_cluster, [], threading.Event()
+
+    def refuse_lookups(request):
+        if has_outage.is_set() and request.command == "GET" and "/active/" in request.path:
+            refused_at.append(time.monotonic())
+            return "SlowDown"
+
+    first = cluster.start_node(*ARGUMENTS, environment=store.get_environment())
+    proxy = cluster.enter_context(run_s3_proxy(store, refuse_lookups))
+    second = cluster.start_node(*ARGUMENTS, environment=proxy.get_environment())
+    cluster.wait_for_members()
+    query_id = submit_query(first, ENDLESS_QUERY, settings={"shoal.takeover_timeout": "12s"})
+    progress = store.root / "ledger/progress" / query_id
+    os.kill(first["pid"], signal.SIGTERM)
+    wait_until((progress / "1.epoch").exists)
+    has_outage.set()
+    wait_until(lambda: refused_at and time.monotonic() > refused_at[0] + 10)
+    has_outage.clear()
+    time.sleep(8)
+
+    assert get_status(second, query_id)["state"] == "running"
+    assert not (progress / "2.epoch").exists()
 
 
 def test_probe_is_answered_for_as_long_as_a_drain_serves_a_session(cluster):

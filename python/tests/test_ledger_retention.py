@@ -219,6 +219,18 @@ def test_reused_key_starts_a_query_with_a_new_id_and_new_rows(nodes):
     assert submit_query(nodes.start_node(), sql, idempotency_key="key") == new_id
 
 
+def test_restored_binding_of_an_expired_query_does_not_free_a_key(nodes):
+    node = nodes.start_node()
+    query_id = save_result(node, idempotency_key="key")
+    (binding,) = nodes.directory.glob("ledger/bindings/*/0")
+    restored = binding.with_name("1")
+    restored.write_text(binding.read_text().replace(query_id, "0" * 32))
+    age_records([restored], 3 * DAY_SECONDS)
+    restored.touch()
+
+    assert submit_query(node, "SELECT 1", idempotency_key="key") == query_id
+
+
 def test_query_may_not_run_for_longer_than_its_retention(nodes):
     query_id = save_result(nodes.start_node("--result-retention=0"))
     manifest = find_manifest(nodes, query_id)

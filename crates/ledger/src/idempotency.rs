@@ -9,6 +9,7 @@
 
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use futures::try_join;
 use serde::{Deserialize, Serialize};
 use shoal_core::{QueryId, Result};
@@ -46,20 +47,37 @@ impl IdempotencyKey {
 impl Ledger {
     /// Returns the state of the key with `hash`, and the query that it is bound to.
     pub async fn look_up_key(&self, hash: QueryId) -> Result<(IdempotencyKey, Lookup)> {
-        let look_up_binding = async {
-            let entries = self.store.list(&keys::format_binding_directory(hash)).await?;
-            let generations = entries.iter().map(|it| keys::get_file_name(&it.key).parse::<u64>());
-            if let Some(generation) = generations.flatten().max()
-                && let Some(it) = self.read_binding(&keys::format_binding(hash, generation)).await?
-            {
-                return Ok((Some((generation, it)), self.look_up(it.query_id).await?));
-            }
-            Ok((None, Lookup::Unknown))
-        };
-        let ((latest_binding, bound_query), format_1_query, has_format_1_members) =
-            try_join!(look_up_binding, self.look_up(hash), self.has_format_1_members())?;
+        let ((latest_binding, bound_query), format_1_query, has_format_1_members) = try_join!(
+            self.look_up_bindings(hash),
+            self.look_up(hash),
+            self.has_format_1_members()
+        )?;
         let key = IdempotencyKey { hash, latest_binding, has_format_1_members, withdrawn_id: None };
         Ok((key, if matches!(bound_query, Lookup::Unknown) { format_1_query } else { bound_query }))
+    }
+
+    /// Returns the key's binding of the highest generation, and the key's query.
+    async fn look_up_bindings(&self, hash: QueryId) -> Result<(Option<(u64, Binding)>, Lookup)> {
+        let entries = self.store.list(&keys::format_binding_directory(hash)).await?;
+        let generations: Vec<u64> =
+            entries.iter().filter_map(|it| keys::get_file_name(&it.key).parse().ok()).collect();
+        let reads = generations.into_iter().map(|generation| async move {
+            let binding = self.read_binding(&keys::format_binding(hash, generation)).await;
+            binding.map(|binding| Some((generation, binding?)))
+        });
+        let bindings = try_join_all(reads).await?;
+        let Some(&highest) = bindings.iter().flatten().max_by_key(|it| it.0) else {
+            return Ok((None, Lookup::Unknown));
+        };
+        let mut query = self.look_up(highest.1.query_id).await?;
+        // Generations restart once all bindings are deleted, and a restore may bring those back.
+        if matches!(query, Lookup::Unknown)
+            && let Some(&(_, newest)) = bindings.iter().flatten().max_by_key(|it| it.1.bound_at)
+            && newest.bound_at > highest.1.bound_at
+        {
+            query = self.look_up(newest.query_id).await?;
+        }
+        Ok((Some(highest), query))
     }
 
     /// Binds `key` to the query of `header`, or changes `header` to the ID that another submission

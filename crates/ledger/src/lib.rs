@@ -26,6 +26,7 @@ mod requests;
 mod results;
 mod retention;
 mod store;
+mod stored_error;
 #[cfg(test)]
 mod tests;
 mod unused_files;

@@ -47,6 +47,8 @@ pub struct RunningQuery {
     pub lossless_silence: Duration,
     /// The time since that driver was replaced, if it was.
     pub time_since_loss: Option<Duration>,
+    /// Whether the driver of `epoch` has released the query without a successor, as at its exit.
+    pub is_released: bool,
     /// The nodes that have a [crash marker](Ledger::write_crash_marker) for the query.
     pub endangered_nodes: Vec<NodeId>,
     latest_checkpoint_key: Option<String>,
@@ -193,6 +195,9 @@ impl Ledger {
                 _ => break replaced_at,
             }
         };
+        if epoch.last_lossless == epoch.number {
+            epoch.released_loss_count = epoch.loss_count;
+        }
         let checkpoints = progress.iter().filter(|entry| keys::is_checkpoint(&entry.key));
         Ok(Some(RunningQuery {
             epoch,
@@ -200,6 +205,7 @@ impl Ledger {
             driver_silence: measure_silence(epoch.number, is_clock_checked),
             lossless_silence: measure_silence(epoch.last_lossless, is_clock_checked),
             time_since_loss: lost_at.map(|time| measure_age(time, is_clock_checked)),
+            is_released: find_entry(keys::format_release(query_id, epoch.number)).is_some(),
             endangered_nodes: (progress.iter())
                 .filter_map(|entry| keys::parse_crash_marker(&entry.key))
                 .collect(),

@@ -94,6 +94,9 @@ pub struct Epoch {
     pub loss_count: u32,
     /// How many of those drivers were [`TakeoverReason::Crashed`].
     pub crash_count: u32,
+    /// `loss_count` as of the latest epoch whose predecessors were all seen to have released the query.
+    #[serde(default)]
+    pub released_loss_count: u32,
     /// The first epoch whose driver is not known to have released the query. The takeover timeout
     /// runs from its last write.
     pub last_lossless: u32,
@@ -113,7 +116,14 @@ pub enum TakeoverReason {
 impl Epoch {
     /// Returns the epoch of the node that accepts a query.
     pub fn create_first(driver: NodeId) -> Self {
-        Self { number: 0, driver, loss_count: 0, crash_count: 0, last_lossless: 0 }
+        Self {
+            number: 0,
+            driver,
+            loss_count: 0,
+            crash_count: 0,
+            released_loss_count: 0,
+            last_lossless: 0,
+        }
     }
 
     /// Returns the epoch of a node that takes over.
@@ -143,7 +153,7 @@ pub enum Outcome {
     /// With rows.
     Succeeded(SavedResult),
     /// With an error.
-    Failed(Error),
+    Failed(#[serde(with = "crate::stored_error")] Error),
     /// At a client's request.
     Cancelled(Error),
 }

@@ -419,6 +419,7 @@ fn result_of_format_1_is_kept_for_the_retention_that_its_watermarks_show() {
     let node = TestNode::start_first();
     node.write_format_1_watermark(30 * DAY);
     let query_id = node.run_query(1, None);
+    node.record_retention(MINUTE);
     node.advance_time(30 * DAY);
     assert!(node.is_readable(query_id));
     node.advance_time(MINUTE);
@@ -488,6 +489,25 @@ fn reused_key_gets_a_new_id_and_its_bindings_are_collected() {
 }
 
 #[test]
+fn restored_binding_of_a_higher_generation_does_not_free_a_key() {
+    let node = TestNode::start_first();
+    node.run_keyed_query(1);
+    node.advance_time(2 * MINUTE);
+    let expired_id = node.run_keyed_query(2);
+    let object_key = keys::format_binding(KEY_HASH, 1);
+    let backup = node.store.world.lock().objects[&object_key].clone();
+    node.advance_time(HOUR);
+    assert!(!node.is_readable(expired_id));
+    let query_id = node.run_keyed_query(3);
+    node.store.world.lock().objects.insert(object_key, backup);
+
+    assert_eq!(node.run_keyed_query(4), query_id);
+    node.advance_time(2 * MINUTE);
+    let later_id = node.run_keyed_query(5);
+    assert!(later_id != query_id && node.run_keyed_query(6) == later_id);
+}
+
+#[test]
 fn concurrent_submissions_of_a_key_get_one_id() {
     let node = TestNode::start_first();
     let keys =
@@ -548,4 +568,23 @@ fn full_store_loses_only_the_unpinned_files_of_the_largest_result() {
         assert_eq!(ledger.pin_result_file(query_id, &file).is_ok(), is_kept);
     }
     assert!(write_file(large_id, 1).is_err());
+}
+
+#[test]
+fn failure_is_stored_with_a_sqlstate_that_format_1_knows() {
+    let header = TestNode::start_first().create_header(1, Some(HOUR));
+    for (sqlstate, expected) in [
+        ("22007", "22P02"),
+        ("2201B", "22000"),
+        ("42804", "42000"),
+        ("22012", "22012"),
+        ("57P02", "57P02"),
+    ] {
+        let outcome = Outcome::Failed(Error::new(sqlstate.to_owned().into(), "message"));
+        let manifest = Manifest { header: header.clone(), driver: NodeId(1), outcome };
+        let (record, _) =
+            codec::decode_record::<serde_json::Value>("key", &manifest.encode()).unwrap();
+        assert_eq!(record["outcome"]["failed"]["kind"], expected);
+        assert_eq!(Manifest::decode(&manifest.encode()).unwrap(), manifest);
+    }
 }

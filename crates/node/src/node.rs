@@ -64,6 +64,7 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
 /// After [`DRAIN_TIMEOUT`], clients get this long to read the errors that end their requests.
 const DRAIN_ERROR_TIMEOUT: Duration = Duration::from_secs(2);
 const DRAIN_RELEASE_TIMEOUT: Duration = Duration::from_secs(4);
+const TAKEOVER_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Peers get this long to fetch the last outputs of a draining node, and clients its last results.
 const DRAIN_IDLE_PERIOD: Duration = Duration::from_secs(1);
 
@@ -338,6 +339,18 @@ impl Node {
 
     /// Keeps the exit from starting the takeover timeout of the queries that no peer has taken.
     async fn release_queries(&self) {
+        self.control.send_event(Event::DrainEnded);
+        loop {
+            let is_final = self.control.inspect_scheduler(|it| it.have_takeovers_ended()).await;
+            self.release_driven_queries().await;
+            if is_final.unwrap_or(true) {
+                return;
+            }
+            sleep(TAKEOVER_POLL_INTERVAL).await;
+        }
+    }
+
+    async fn release_driven_queries(&self) {
         let queries = self.control.inspect_scheduler(|it| it.list_driven_queries(Instant::now()));
         let releases = queries.await.into_iter().flatten().map(|(header, profile)| {
             // A release that precedes its replacement counts even after an interruption.

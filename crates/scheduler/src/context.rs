@@ -22,6 +22,8 @@ pub(crate) struct Context {
     pub(crate) options: SchedulerOptions,
     /// The number of queries that this node drives.
     pub(crate) driver_count: usize,
+    /// Whether the node takes over no more queries, because it could not release them.
+    pub(crate) is_exiting: bool,
     /// What congestion currently adds to every timeout for a peer's message.
     pub(crate) congestion_delay: Duration,
     pub(crate) costs: CostModel,
@@ -42,6 +44,7 @@ impl Context {
             peers,
             options,
             driver_count: 0,
+            is_exiting: false,
             congestion_delay: Duration::ZERO,
             costs: CostModel::new(),
             speeds: Speeds::default(),

@@ -66,7 +66,8 @@ pub(crate) fn check_takeover_deadline(query: &RunningQuery) -> Result<Option<Dur
     let until_timeout = allowed.saturating_sub(time_since_loss.max(query.lossless_silence));
     let until_stale = STALE_DRIVER_SILENCE.min(allowed).saturating_sub(query.lossless_silence);
     // However short the timeout, a driver that asked to be replaced has time for its release.
-    let release_period = if query.epoch.loss_count == 0 { RELEASE_PERIOD } else { Duration::ZERO };
+    let is_hand_off = query.epoch.loss_count == query.epoch.released_loss_count;
+    let release_period = if is_hand_off { RELEASE_PERIOD } else { Duration::ZERO };
     let remaining =
         until_timeout.max(until_stale).max(release_period.saturating_sub(time_since_loss));
     if remaining.is_zero() {

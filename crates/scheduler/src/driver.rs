@@ -21,6 +21,7 @@ use crate::{Action, Submission};
 const FIRST_CHECKPOINT_DELAY: Duration = Duration::from_secs(1);
 /// A node that has written a crash marker may be dead before this one learns of it.
 const MARKER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const LOOKUP_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Checkpoints are also the driver's heartbeat in the ledger, so they never stop.
 const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(3);
 /// A driver that has written nothing for this long is presumed dead.
@@ -147,6 +148,10 @@ impl Driver {
             }
             Err(error) => self.fail(context, error),
         }
+    }
+
+    pub(crate) fn retry_lookup(&mut self, context: &Context) {
+        self.next_lookup_at = Some(context.now + LOOKUP_RETRY_DELAY);
     }
 
     fn get_query_id(&self) -> QueryId {

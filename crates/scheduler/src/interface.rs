@@ -42,6 +42,8 @@ pub enum Event {
     },
     /// The node began to shut down: it claims no more work and hands its queries over.
     DrainStarted,
+    /// The node is about to release its queries and exit, so it takes over no more.
+    DrainEnded,
     /// A ledger call that the scheduler did not request failed, perhaps at this node alone.
     LedgerFailed,
     /// False once this node cannot read a table's file that its peers can, or may not write to the

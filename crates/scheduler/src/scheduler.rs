@@ -144,6 +144,11 @@ impl Scheduler {
         self.is_draining
     }
 
+    /// Returns whether [`Event::DrainEnded`] has happened, and every earlier takeover has ended.
+    pub fn have_takeovers_ended(&self) -> bool {
+        self.context.is_exiting && !self.watchers.values().any(Watcher::is_taking_over)
+    }
+
     /// Returns whether this node judges itself much slower than its peers.
     pub fn is_slow(&self) -> bool {
         self.prober.is_slow()
@@ -249,6 +254,7 @@ impl Scheduler {
                 self.is_draining = true;
                 self.drivers.values_mut().for_each(|driver| driver.hand_off(context));
             }
+            Event::DrainEnded => context.is_exiting = true,
             Event::LedgerFailed => self.is_store_unreachable = true,
             Event::StoreAccessChanged(has_access) => self.has_store_access = has_access,
             Event::UserLimitsChanged(limits) => context.options.user_query_limits = limits,
@@ -490,7 +496,9 @@ impl Scheduler {
             }
             Response::LookedUp(query_id, _, Ok(lookup)) => self.handle_lookup(query_id, lookup),
             Response::TookOver(query_id, Ok(Takeover::Won(mut inheritance))) => {
-                inheritance.query.time_since_loss.get_or_insert_default();
+                if !inheritance.query.is_released {
+                    inheritance.query.time_since_loss.get_or_insert_default();
+                }
                 self.escalations.record_deadline(self.context.now, &inheritance.query);
                 let is_draining = self.is_draining;
                 self.install_driver(query_id, |context| {
@@ -511,8 +519,14 @@ impl Scheduler {
             }
             Response::Replaced(query_id) => self.handle_replacement(query_id),
             Response::Committed(_, Ok(manifest)) => self.finish_query(manifest, true),
-            Response::LookedUp(query_id, _, Err(error))
-            | Response::TookOver(query_id, Err(error)) => self.abandon_query(query_id, error),
+            Response::LookedUp(query_id, _, Err(error)) => match self.drivers.get_mut(&query_id) {
+                // A driver that stopped could not release the query, and would count as lost.
+                Some(driver) if error.kind.may_be_node_local() => {
+                    driver.retry_lookup(&self.context)
+                }
+                _ => self.abandon_query(query_id, error),
+            },
+            Response::TookOver(query_id, Err(error)) => self.abandon_query(query_id, error),
             Response::Committed(query_id, Err(error)) => {
                 if let Some(driver) = self.drivers.get(&query_id) {
                     let profile = driver.create_profile(self.context.now);

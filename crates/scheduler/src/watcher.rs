@@ -195,11 +195,12 @@ impl Watcher {
             false if query.header.statement_timeout.is_some_and(|it| query.age >= it) => is_stale,
             false => self.foreign_silence.record_lookup(context.now, is_stale),
         };
-        if !is_lost && cause != Some(Cause::HandOff) {
+        if context.is_exiting || !is_lost && cause != Some(Cause::HandOff) {
             return self.follow_driver(context, driver);
         }
 
         let reason = match cause {
+            _ if query.is_released => TakeoverReason::HandedOff,
             Some(Cause::HandOff) => TakeoverReason::HandedOff,
             Some(Cause::Silent) | None if context.peers.is_member(driver) => TakeoverReason::Silent,
             Some(Cause::Gone | Cause::Silent) | None => TakeoverReason::Crashed,
