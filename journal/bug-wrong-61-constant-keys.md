@@ -7,6 +7,6 @@
 **Fix.** `syntax/constant_keys.rs` marks the key, its select item, and its uses in `grouping` and as a sort, window or `DISTINCT ON` key.
 The binder decides for subqueries and qualified outer columns. Spark and Trino views are unchanged.
 
-**What failed.** The first version took the marker of `GROUP BY DISTINCT` for a key, which `grouping.slt` showed.
+**What failed.** The first version took the marker of `GROUP BY DISTINCT` for a key, which `grouping.slt` showed. It also turned a `uuid` key into `bytea`.
 
 **Test.** `tests/sql/constant_keys.slt`. **Cost.** None.

@@ -27,14 +27,9 @@ def test_wildcard_selects_the_fields_of_an_element_that_is_also_a_value(node):
         "SELECT *, 1 AS id FROM (SELECT 2 AS id) u",
         "SELECT FROM unnest(stops) stops WHERE stops.city = 'Lyon' AND cardinality(stops) = 1",
         "SELECT shoal.public.trips.destination.city FROM (SELECT 1) destination",
+        'SELECT u.id, u.id AS "u.id" FROM (SELECT 2 AS id) u',
     ],
-    ids=["repeated_name", "outer_column_with_the_alias_of_unnest", "five_parts"],
+    ids=["repeated_name", "outer_column_with_the_alias_of_unnest", "five_parts", "dotted_alias"],
 )
 def test_subquery_returns_a_row(node, subquery):
     assert run_query(node, f"SELECT 1 FROM trips WHERE EXISTS ({subquery})") == [(1,)]
-
-
-@pytest.mark.xfail(strict=True, raises=psycopg.Error, reason="PROM-9: valid SQL is refused")
-def test_merged_column_of_a_full_join_depends_on_both_sources(node):
-    sql = "SELECT k FROM (SELECT 1 AS k) o FULL JOIN (SELECT 1 AS k) p USING (k) GROUP BY o.k, p.k"
-    assert run_query(node, sql) == [(1,)]

@@ -1,7 +1,7 @@
 //! The markers that stand for a clause or a name, whose arguments are not plain operands.
 
 use datafusion::common::{DFSchema, Result};
-use datafusion::logical_expr::{Expr, ident, lit};
+use datafusion::logical_expr::{Cast, Expr, ExprSchemable, ident, lit};
 use shoal_core::ErrorKind;
 
 use super::types::Operand;
@@ -96,7 +96,13 @@ impl Binder {
             }
             (markers::KEY, [value, number]) => {
                 let value = Operand::new(value.clone(), schema)?;
-                IDENTITY.call([value.expr, number.clone()], &value.data_type)
+                let field = value.expr.to_field(schema)?.1;
+                let key = IDENTITY.call([value.expr, number.clone()], &value.data_type)?;
+                // Only the field tells `uuid` from other bytes.
+                Ok(match field.extension_type_name() {
+                    Some(_) => Expr::Cast(Cast { expr: Box::new(key), field }),
+                    None => key,
+                })
             }
             (markers::LATERAL_ALIAS, [Expr::OuterReferenceColumn(_, column)])
                 if !schema.has_column_with_unqualified_name(&column.name) =>

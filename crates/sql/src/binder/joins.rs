@@ -152,7 +152,7 @@ pub(crate) fn expose_join_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
 }
 
 /// Declares that a merged column and the column that it copies determine each other, so that a
-/// query may group by one and select the other.
+/// query may group by one and select the other. A computed one is determined by its operands.
 fn declare_copies(mut projection: Projection) -> Result<Projection> {
     let mut dependencies = Vec::new();
     for (index, expr) in projection.expr.iter().enumerate() {
@@ -161,6 +161,13 @@ fn declare_copies(mut projection: Projection) -> Result<Projection> {
             dependencies.extend([(index, original), (original, index)].map(|(source, target)| {
                 FunctionalDependence::new(vec![source], vec![target], false)
                     .with_mode(Dependency::Multi)
+            }));
+        } else {
+            let sources = alias.expr.column_refs().into_iter().map(|column| {
+                projection.expr.iter().position(|other| other.try_as_col() == Some(column))
+            });
+            dependencies.extend(sources.sorted().collect::<Option<_>>().map(|sources| {
+                FunctionalDependence::new(sources, vec![index], false).with_mode(Dependency::Multi)
             }));
         }
     }
