@@ -5,7 +5,8 @@
 **Cause.** A query keeps each table's metadata while it is planned, outside the cache's limit. That included the whole file, for the metadata tables.
 
 **Fix.** The file is kept compressed. A query whose tables' metadata still takes over half of `--memory-limit` is `54000`.
+Eight simultaneous queries of eight tables each still took 523 MiB, so all queries share that limit, and one that would exceed it is `53000`.
 
-**Test.** `test_query_on_many_tables_with_large_metadata_stays_within_the_memory_limit` in `python/tests/test_table_resources.py`.
+**Test.** `test_query_on_many_tables_with_large_metadata_stays_within_the_memory_limit` and `test_simultaneous_queries_share_the_limit_on_table_metadata`, in `python/tests/test_table_resources.py`.
 
-**Cost.** Each new metadata file is compressed once. The limit is for one query, so simultaneous queries on different tables of this size still add up.
+**Cost.** Each new metadata file is compressed once. Metadata below 1 MiB counts only for its own query.

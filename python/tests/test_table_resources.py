@@ -318,7 +318,6 @@ def test_query_on_many_tables_with_large_metadata_stays_within_the_memory_limit(
         assert read_peak_bytes(node) < 768 * MIB
 
 
-@pytest.mark.xfail(strict=True, reason="CRASH-16: the limit is for each query")
 def test_simultaneous_queries_share_the_limit_on_table_metadata(
     binary_directory, stand_in, tmp_path
 ):

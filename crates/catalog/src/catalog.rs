@@ -1,10 +1,11 @@
 //! Resolves table names, in any kind of catalog.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use arrow::datatypes::SchemaRef;
 use datafusion::catalog::TableProvider;
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use shoal_core::{Error, ErrorKind, Result, TableVersion};
 use shoal_sql::View;
 use shoal_storage::Storage;
@@ -28,8 +29,11 @@ const DIRECTORY_MEMORY_DIVISOR: u64 = 8;
 /// One metadata file or manifest may be as large as the index's memory, or this if that is less.
 const MIN_FILE_SIZE_LIMIT: u64 = 32 << 20;
 
-/// The metadata of one query's tables may take this many times the size limit of one file.
+/// The metadata that queries pin may take this many times the size limit of one file.
 const PINNED_METADATA_FACTOR: u64 = 5;
+
+/// Smaller metadata counts only towards the limit of its own query.
+const MIN_TRACKED_METADATA_BYTES: u64 = 1 << 20;
 
 /// See [`Catalog::create_failure_reporter`].
 pub type FailureReporter = Box<dyn Fn(&Error) + Send + Sync>;
@@ -39,6 +43,8 @@ pub type FailureReporter = Box<dyn Fn(&Error) + Send + Sync>;
 pub struct Catalog {
     backend: Box<dyn Backend>,
     manifests: Arc<ManifestCache>,
+    /// The large metadata that queries have pinned, with its memory in bytes.
+    pinned_metadata: Mutex<Vec<(Weak<TableMetadata>, u64)>>,
 }
 
 impl Catalog {
@@ -72,7 +78,7 @@ impl Catalog {
         )?);
         let backend =
             open_backend(url, options, storage, manifests.clone(), directory_bytes).await?;
-        Ok(Self { backend, manifests })
+        Ok(Self { backend, manifests, pinned_metadata: Mutex::default() })
     }
 
     /// Returns a function to call with the error of each failed query, so that a damaged manifest
@@ -105,8 +111,9 @@ impl Catalog {
         self.find_object(namespace, name, self.backend.pin_table(namespace, name)).await
     }
 
-    /// Adds the memory of `object` to `pinned_bytes`, the total of one query, and fails if that exceeds
-    /// the limit. A query keeps its tables' metadata while it is planned, even if the cache evicts it.
+    /// Adds the memory of `object` to `pinned_bytes`, the total of one query, and fails if that or the
+    /// total of all queries exceeds the limit. A query keeps its tables' metadata while it is planned,
+    /// even if the cache evicts it.
     pub fn charge_metadata(&self, object: &CatalogObject, pinned_bytes: &mut u64) -> Result<()> {
         let CatalogObject::Table(TableVersions { name, format: Format::Iceberg(metadata, _) }) =
             object
@@ -124,6 +131,21 @@ impl Catalog {
             );
             return Err(Error::new(ErrorKind::LimitExceeded, message));
         }
+        if table_bytes < MIN_TRACKED_METADATA_BYTES {
+            return Ok(());
+        }
+        let (mut entries, reference) = (self.pinned_metadata.lock(), Arc::downgrade(metadata));
+        entries.retain(|(other, _)| other.strong_count() > 0);
+        if entries.iter().any(|(other, _)| other.ptr_eq(&reference)) {
+            return Ok(());
+        }
+        if table_bytes + entries.iter().map(|(_, bytes)| bytes).sum::<u64>() > max_bytes {
+            let message = format!(
+                "the table metadata of this node's queries exceeds the limit of {max_bytes} bytes"
+            );
+            return Err(Error::new(ErrorKind::Busy, message));
+        }
+        entries.push((reference, table_bytes));
         Ok(())
     }
 
