@@ -126,6 +126,116 @@ def test_cut_off_node_answers_statements_without_tables(store_cluster, is_catalo
         assert connection.execute(f"SELECT current_schema() {suffix}").fetchall() == [("db",)]
 
 
+def start_faulty_node(store_cluster, find_error) -> tuple[dict, dict, threading.Event]:
+    """Return a healthy node, a faulty one, and the event that starts the fault. `find_error` maps a
+    request to a status and an S3 error code, or to None."""
+    (store, cluster), is_faulty = store_cluster, threading.Event()
+
+    def create_reply(request, body):
+        if is_faulty.is_set() and (error := find_error(request)):
+            return error[0], {}, f"<Error><Code>{error[1]}</Code></Error>".encode()
+        return forward_request(store, request, body)
+
+    proxy = replace(store, endpoint=cluster.enter_context(run_http_server(create_reply)))
+    healthy, faulty = (
+        cluster.start_node("--disable=avoidance,admission", environment=it.get_environment())
+        for it in [store, proxy]
+    )
+    cluster.wait_for_members()
+    return healthy, faulty, is_faulty
+
+
+@pytest.mark.parametrize(
+    ("path_prefix", "error"),
+    [("/warehouse", (503, "SlowDown")), ("/warehouse?", (403, "AccessDenied"))],
+)
+def test_query_whose_planning_cannot_read_the_lake_runs_at_a_peer(
+    store_cluster, path_prefix, error
+):
+    _, faulty, is_faulty = start_faulty_node(
+        store_cluster, lambda request: error if request.path.startswith(path_prefix) else None
+    )
+    is_faulty.set()
+
+    assert run_query(faulty, "SELECT max(n) FROM db.t0") == [(10,)]
+    assert not is_ready(faulty)
+
+    is_faulty.clear()
+    wait_until(lambda: is_ready(faulty))
+
+
+def test_node_whose_ledger_writes_fail_withdraws_until_one_succeeds(store_cluster):
+    _, faulty, is_faulty = start_faulty_node(
+        store_cluster, lambda request: (503, "SlowDown") if request.command == "PUT" else None
+    )
+    is_faulty.set()
+    # Its outcome is unknown, so no peer may repeat it.
+    with suppress(psycopg.errors.IoError):
+        run_query(faulty, "SELECT min(n) FROM db.t0")
+
+    for _ in range(12):
+        time.sleep(1)
+        assert not is_ready(faulty)
+        assert run_query(faulty, "SELECT max(n) FROM db.t0") == [(10,)]
+
+    is_faulty.clear()
+    wait_until(lambda: is_ready(faulty))
+
+
+def test_exceeded_quota_is_no_lack_of_privileges(store_cluster):
+    store, cluster = store_cluster
+    is_full = threading.Event()
+
+    def create_reply(request, body):
+        if is_full.is_set() and request.command == "PUT":
+            return 403, {}, b"<Error><Code>QuotaExceeded</Code></Error>"
+        return forward_request(store, request, body)
+
+    proxy = replace(store, endpoint=cluster.enter_context(run_http_server(create_reply)))
+    node = cluster.start_node(environment=proxy.get_environment())
+    is_full.set()
+
+    with pytest.raises(psycopg.errors.IoError, match="QuotaExceeded"):
+        run_query(node, "SELECT max(n) FROM db.t0")
+
+
+def test_node_whose_endpoint_has_no_bucket_reads_results_through_a_peer(store_cluster):
+    healthy, faulty, is_faulty = start_faulty_node(store_cluster, lambda _: (404, "NoSuchBucket"))
+    query_id = submit_query(healthy, "SELECT md5(n::text) FROM generate_series(1, 100000) t (n)")
+    sql = f"SELECT * FROM query_result('{query_id}')"
+    expected = run_query(healthy, sql)
+    is_faulty.set()
+    assert run_query(faulty, "SELECT count(*) FROM generate_series(1, 3)") == [(3,)]
+    wait_until(lambda: not is_ready(faulty))
+
+    assert run_query(faulty, sql) == expected
+
+
+def test_cancel_request_ends_the_planning_of_a_forwarded_query(store_cluster):
+    (store, cluster), is_planning, may_reply = store_cluster, threading.Event(), threading.Event()
+
+    def delay_table(request):
+        if "t3" in request.path:
+            is_planning.set()
+            may_reply.wait(TIMEOUT_SECONDS)
+
+    proxies = [run_s3_proxy(store, delay_table), run_refusing_proxy(store, "/warehouse")]
+    _, faulty = (
+        cluster.start_node(environment=cluster.enter_context(it).get_environment())
+        for it in proxies
+    )
+    cluster.callback(may_reply.set)
+    cluster.wait_for_members()
+    assert run_query(faulty, "SELECT max(n) FROM db.t0") == [(10,)]
+
+    with connect_postgres(faulty) as connection, ThreadPoolExecutor() as pool:
+        outcome = pool.submit(connection.execute, "SELECT max(n) FROM db.t3")
+        assert is_planning.wait(TIMEOUT_SECONDS)
+        connection.cancel_safe()
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            outcome.result()
+
+
 def describe_statement(connection: psycopg.Connection, sql: bytes, types=()):
     """psycopg's blocking calls would keep the GIL from the proxy's threads."""
     pgconn = connection.pgconn

@@ -56,6 +56,11 @@ impl Ledger {
         Ok(commits)
     }
 
+    /// Returns whether the store has just refused a write for lack of space.
+    pub fn is_store_full(&self) -> bool {
+        self.store.is_full()
+    }
+
     /// Returns a query's manifest, even if that has expired.
     pub async fn find_manifest(&self, query_id: QueryId) -> Result<Option<Manifest>> {
         Ok(self.read_manifest(query_id).await?.map(|(manifest, _)| manifest))

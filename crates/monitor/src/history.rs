@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 use shoal_core::{AttemptProfile, ErrorKind, NodeId, QueryId, QueryProfile, WorkloadClass};
-use shoal_ledger::{Manifest, QueryHeader};
+use shoal_ledger::{Manifest, QueryHeader, StoreTime};
 use tokio::time::Instant;
 
 use crate::latency::{LATENCY_METRIC, LatencySeries, MINUTE_MICROS, RETENTION_MICROS, round_down};
@@ -21,6 +21,9 @@ use crate::replicas::{HistoryCopy, Position};
 
 /// Exceeds the number of queries that one node drives at a time.
 const MAX_DRIVEN_QUERIES: usize = 4096;
+/// Wall clocks are more exact than estimates of the store's, unless they differ from those by more
+/// than this. Then one was stepped, or those of two drivers disagree.
+const MAX_STORE_CLOCK_ERROR_MICROS: u64 = 2_000_000;
 /// Records that wait for the query log beyond this size are dropped, oldest first.
 const MAX_UNLOGGED_BYTES: usize = 16 << 20;
 /// A node writes its records at once when they have this size.
@@ -69,6 +72,7 @@ pub struct History {
     node_id: NodeId,
     memory_limit_bytes: usize,
     pub(crate) log_retention_days: u32,
+    get_store_time: Box<dyn Fn() -> StoreTime + Send + Sync>,
     planning_times: Cache<QueryId, PlanningTimes>,
     /// The highest sample of each long query's compute time.
     sampled_compute_micros: Cache<QueryId, u64>,
@@ -123,12 +127,18 @@ impl History {
     /// Recent queries use at most `memory_limit_bytes`, the slowest ones as much again, and rejected
     /// statements a quarter of it. The query log keeps them for `log_retention_days` after the end of
     /// their day, and with 0 does not get them, unless [`QueryHeader::query_log_days`] is greater.
-    pub fn new(node_id: NodeId, memory_limit_bytes: u64, log_retention_days: u32) -> Self {
+    pub fn new(
+        node_id: NodeId,
+        memory_limit_bytes: u64,
+        log_retention_days: u32,
+        get_store_time: impl Fn() -> StoreTime + Send + Sync + 'static,
+    ) -> Self {
         register_alert_metrics();
         Self {
             node_id,
             memory_limit_bytes: memory_limit_bytes as usize,
             log_retention_days,
+            get_store_time: Box::new(get_store_time),
             planning_times: Cache::new(MAX_DRIVEN_QUERIES),
             sampled_compute_micros: Cache::new(MAX_DRIVEN_QUERIES),
             rejections: RejectionLog::default(),
@@ -255,7 +265,13 @@ impl History {
         header: &QueryHeader,
         profile: &QueryProfile,
     ) -> QueryRecord {
-        QueryRecord::new(header, self.node_id, self.planning_times.peek(&header.query_id), profile)
+        let planning = self.planning_times.peek(&header.query_id);
+        let mut record = QueryRecord::new(header, self.node_id, planning, profile);
+        let store_micros = (self.get_store_time)().0.saturating_sub(header.accepted_at.0);
+        if record.elapsed_micros.abs_diff(store_micros) > MAX_STORE_CLOCK_ERROR_MICROS {
+            record.elapsed_micros = store_micros.max(profile.elapsed_micros);
+        }
+        record
     }
 
     pub(crate) fn find_query(&self, query_id: QueryId) -> Option<Arc<FinishedQuery>> {

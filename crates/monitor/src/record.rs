@@ -124,7 +124,6 @@ impl QueryRecord {
         let scans = winners().filter(|attempt| profile.stages[attempt.stage as usize].is_scan);
         let task_count = profile.stages.iter().map(|stage| u64::from(stage.task_count)).sum();
         let started_at_micros = header.priority.accepted_at_micros;
-        // After a takeover the two wall clocks may disagree.
         let elapsed_micros = get_unix_micros().saturating_sub(started_at_micros);
         let application_name = header.settings.get("application_name").map_or("", String::as_str);
         Self {
@@ -167,7 +166,7 @@ impl QueryRecord {
         let (Manifest { header, driver, outcome }, profile) = (manifest, QueryProfile::default());
         let mut record = Self::new(header, *driver, None, &profile);
         record.set_outcome(outcome, &profile);
-        record.elapsed_micros = written_at_micros.saturating_sub(record.started_at_micros);
+        record.elapsed_micros = written_at_micros.saturating_sub(header.accepted_at.0);
         record
     }
 

@@ -135,7 +135,9 @@ impl TestCluster {
     fn start_with_retentions(log_retention_days: &[u32]) -> Arc<Self> {
         Arc::new_cyclic(|cluster| {
             let create_monitor = |(index, &days)| {
-                let history = Arc::new(History::new(NodeId(index), HISTORY_BYTES, days));
+                let history = Arc::new(History::new(NodeId(index), HISTORY_BYTES, days, || {
+                    StoreTime(get_unix_micros())
+                }));
                 Arc::new(Monitor::new(
                     history,
                     Box::new(TestNode(cluster.clone())),
@@ -568,6 +570,25 @@ async fn crashed_node_has_each_query_once_from_the_log_its_spool_and_the_manifes
 
     ids.sort();
     assert_eq!(cluster.read_logged_ids().await, ids);
+}
+
+#[tokio::test]
+async fn elapsed_time_ignores_the_first_drivers_wall_clock() {
+    let cluster = TestCluster::start(1);
+    for skew_micros in [-600_000_000, 600_000_000] {
+        let mut manifest = create_manifest(NodeId(1), "maria");
+        let accepted_at = get_unix_micros() - 8_000_000;
+        manifest.header.accepted_at = StoreTime(accepted_at);
+        manifest.header.priority.accepted_at_micros = accepted_at.strict_add_signed(skew_micros);
+
+        let history = &cluster.monitors[0].history;
+        let resumed = history.summarize_query(&manifest.header, &QueryProfile::default());
+        let recovered = QueryRecord::from_manifest(&manifest, get_unix_micros());
+
+        for QueryRecord { elapsed_micros, .. } in [resumed, recovered] {
+            assert!((8_000_000..60_000_000).contains(&elapsed_micros), "{elapsed_micros}");
+        }
+    }
 }
 
 /// Every object has the modification time of the restore.

@@ -22,6 +22,13 @@ pub(crate) struct PlannedSubmission {
     pub(crate) started_at: Instant,
 }
 
+/// A submission that has not yet written to the ledger.
+pub(crate) enum Preparation {
+    /// Its idempotency key has a query.
+    Existing(Progress),
+    Planned(Box<PlannedSubmission>, Option<IdempotencyKey>, Reservation),
+}
+
 impl NodeService {
     pub(crate) fn create_query_id(&self) -> QueryId {
         create_query_id(rand::random(), self.result_retention)

@@ -11,6 +11,7 @@ use arrow::error::ArrowError;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -105,7 +106,12 @@ impl CatalogRouter {
         {
             return answer;
         }
-        let local_result = local_read.await;
+        let local_result = tokio::select! {
+            result = local_read => result,
+            Some(answer) = self.forwarder.wait_for_store_fault().then(|_| ask_peers()) => {
+                return answer;
+            }
+        };
         // After a fault, even a listing that succeeded may lack tables.
         if self.store_access.has_table_fault()
             || !self.forwarder.is_available()

@@ -5,6 +5,8 @@
 //! Such a node also asks a peer for the outcomes and result files that its clients wait for, and
 //! to cancel queries.
 
+use std::convert::Infallible;
+use std::future::pending;
 use std::io::Cursor;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -31,6 +33,7 @@ use shoal_server::{QueryRequest, Users};
 use shoal_sql::{Session, StartTimes, Statement, convert_error, parse};
 use shoal_storage::FailedRead;
 use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use crate::acceptance::convert_lookup;
 use crate::control::ControlHandle;
@@ -56,6 +59,7 @@ enum Request {
     FindQuery(QueryId),
     WaitForOutcome(QueryId),
     Cancel(QueryId),
+    CancelPlanning(QueryId),
     ReadResultFile(ResultFile),
     ProbeAccess { url: String, table_name: Option<String> },
 }
@@ -88,6 +92,8 @@ pub(crate) struct Forwarder {
     users: Arc<ArcSwap<Users>>,
     /// The peer that received each forwarded query.
     substitutes: Cache<QueryId, NodeId>,
+    /// Of the queries that peers have forwarded.
+    cancellations: Cache<QueryId, CancellationToken>,
 }
 
 impl Forwarder {
@@ -97,7 +103,14 @@ impl Forwarder {
         ledger: Arc<Ledger>,
         users: Arc<ArcSwap<Users>>,
     ) -> Self {
-        Self { cluster, control, ledger, users, substitutes: Cache::new(REMEMBERED_QUERY_COUNT) }
+        Self {
+            cluster,
+            control,
+            ledger,
+            users,
+            substitutes: Cache::new(REMEMBERED_QUERY_COUNT),
+            cancellations: Cache::new(REMEMBERED_QUERY_COUNT),
+        }
     }
 
     /// Returns false while this node is slow, draining, cut off or withdrawn.
@@ -127,6 +140,42 @@ impl Forwarder {
             return None;
         }
         self.find_substitute().await
+    }
+
+    async fn has_store_fault(&self) -> bool {
+        !self.is_available()
+            && self.control.inspect_scheduler(|it| it.has_store_fault()).await.unwrap_or(false)
+    }
+
+    /// Completes with an available peer once the store fails this node's requests.
+    pub(crate) async fn wait_for_store_fault(&self) -> NodeId {
+        loop {
+            sleep(WATCH_DELAY).await;
+            if self.has_store_fault().await
+                && let Some(peer) = self.find_substitute().await
+            {
+                return peer;
+            }
+        }
+    }
+
+    /// Ends the planning of `query_id` at `substitute`, whose answer then tells if it was accepted.
+    async fn relay_cancellation(
+        &self,
+        substitute: NodeId,
+        query_id: QueryId,
+        cancellation: CancellationToken,
+    ) -> Infallible {
+        cancellation.cancelled().await;
+        _ = self.call_peer::<()>(substitute, &Request::CancelPlanning(query_id)).await;
+        pending().await
+    }
+
+    /// A cancellation may arrive before its submission.
+    fn get_cancellation(&self, query_id: QueryId) -> CancellationToken {
+        let create_token = || Ok::<_, Infallible>(CancellationToken::new());
+        let Ok(token) = self.cancellations.get_or_insert_with(&query_id, create_token);
+        token
     }
 
     async fn forward_query(&self, substitute: NodeId, request: Request) -> Result<Progress> {
@@ -207,12 +256,16 @@ impl Forwarder {
     ) -> Result<T> {
         let error = tokio::select! {
             result = local_read => match result {
-                Err(error) if error.kind.may_be_node_local() => error,
+                Err(error) if error.kind.may_be_node_local() => {
+                    self.control.send_event(Event::LedgerFailed);
+                    error
+                }
+                // A faulty endpoint may report every key as absent.
+                Err(error) if self.has_store_fault().await => error,
                 result => return result,
             },
             answer = self.ask_peers_while_unavailable(request) => return decode(answer),
         };
-        self.control.send_event(Event::LedgerFailed);
         let Some(peer) = self.find_substitute().await else { return Err(error) };
         // The query may run for long, so this request has no timeout.
         tokio::select! {
@@ -254,15 +307,34 @@ impl NodeService {
         let query_log_days = self.query_log_days;
         let substitute = match self.forwarder.choose_substitute().await {
             Some(substitute) => substitute,
-            None => match self.submit_locally(request.clone(), None, query_log_days).await {
-                Ok(progress) => return Ok(progress),
-                Err(error) => self.find_substitute_after(&error).await.ok_or(error)?,
+            None => tokio::select! {
+                preparation = self.prepare_submission(request.clone(), None, query_log_days) => {
+                    let error = match preparation {
+                        Ok(preparation) => match self.submit_prepared(preparation).await {
+                            Err(error) if !error.kind.is_transient() => error,
+                            // After a transient error the query may have been accepted.
+                            outcome => return outcome,
+                        },
+                        Err(error) => error,
+                    };
+                    self.find_substitute_after(&error).await.ok_or(error)?
+                }
+                substitute = self.forwarder.wait_for_store_fault() => substitute,
             },
         };
         let query_id = self.create_query_id();
         let submission =
             Request::Submit { query_id, query_log_days, request: EncodedRequest::new(&request)? };
-        let answer = self.forwarder.forward_query(substitute, submission).shared();
+        let cancellation = request.cancellation.clone();
+        let answer = self.forwarder.forward_query(substitute, submission);
+        let answer = async {
+            let relay = self.forwarder.relay_cancellation(substitute, query_id, cancellation);
+            tokio::select! {
+                outcome = answer => outcome,
+                never = relay => match never {},
+            }
+        };
+        let answer = answer.shared();
         if let Ok(outcome) = timeout(SUBMIT_TIMEOUT, answer.clone()).await
             && is_definite(&outcome)
         {
@@ -301,9 +373,9 @@ impl NodeService {
     }
 
     /// Returns the peer that should repeat a submission which failed with `error`, if the store
-    /// refuses this node alone. After a transient error the query may have been accepted.
+    /// fails or refuses this node alone.
     async fn find_substitute_after(&self, error: &Error) -> Option<NodeId> {
-        if !may_be_local_fault(error) || error.kind.is_transient() {
+        if !may_be_local_fault(error) {
             return None;
         }
         let is_available = self.store_access.check_access().await
@@ -315,7 +387,8 @@ impl NodeService {
     pub(crate) async fn serve_forwarded(&self, request: &[u8]) -> Result<Bytes> {
         Ok(match decode_value(request)? {
             Request::Submit { query_id, query_log_days, request } => {
-                let request = self.forwarder.decode_request(request)?;
+                let mut request = self.forwarder.decode_request(request)?;
+                request.cancellation = self.forwarder.get_cancellation(query_id);
                 encode_value(&EncodedProgress::new(
                     self.submit_locally(request, Some(query_id), query_log_days).await?,
                 ))
@@ -329,6 +402,10 @@ impl NodeService {
             Request::Cancel(query_id) => {
                 let progress = read_progress(&self.ledger, query_id).await?;
                 encode_value(&self.forwarder.cancel_locally(progress).await?.encode())
+            }
+            Request::CancelPlanning(query_id) => {
+                self.forwarder.get_cancellation(query_id).cancel();
+                encode_value(&())
             }
             Request::ReadResultFile(file) => {
                 encode_value(&self.ledger.read_result_file(&file).await?)

@@ -65,6 +65,8 @@ impl LedgerStore {
     fn classify_write_error(&self, error: object_store::Error) -> Error {
         if is_out_of_space(&error) {
             *self.out_of_space_at.lock() = Some(Instant::now());
+            // The status of an exceeded quota can be 403, although the credentials are valid.
+            return Error::new(ErrorKind::Unavailable, classify_error(error).message);
         }
         classify_error(error)
     }

@@ -160,8 +160,13 @@ impl Node {
         cluster.set_introduction_handler(seeds.clone());
         write_or_collect(&ledger, result_retention, || join_cluster(&ledger, &cluster, &seeds))
             .await?;
-        let history =
-            Arc::new(History::new(id, options.get_history_bytes(), options.query_log_days));
+        let clock = Arc::clone(&ledger);
+        let history = Arc::new(History::new(
+            id,
+            options.get_history_bytes(),
+            options.query_log_days,
+            move || clock.get_store_time(),
+        ));
         let control_loop = ControlLoop::new(
             cluster.clone(),
             executor.clone(),

@@ -26,7 +26,7 @@ use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::ENGINE_VERSION;
-use crate::acceptance::{PlannedSubmission, convert_lookup};
+use crate::acceptance::{PlannedSubmission, Preparation, convert_lookup};
 use crate::control::{ControlHandle, NodeState, report_shutdown};
 use crate::forwarding::Forwarder;
 use crate::limiter::NodeLimiter;
@@ -236,6 +236,17 @@ impl NodeService {
         forwarded_id: Option<QueryId>,
         query_log_days: u32,
     ) -> Result<Progress> {
+        let preparation = self.prepare_submission(request, forwarded_id, query_log_days).await?;
+        self.submit_prepared(preparation).await
+    }
+
+    /// The part of [`Self::submit_locally`] that writes nothing.
+    pub(crate) async fn prepare_submission(
+        &self,
+        request: QueryRequest,
+        forwarded_id: Option<QueryId>,
+        query_log_days: u32,
+    ) -> Result<Preparation> {
         request.session.get_grants().check_workload_class(request.session.get_workload_class())?;
         let planning = self.rejections.track_planning(&request.session, request.query.get_text());
         let mut key = None;
@@ -244,7 +255,7 @@ impl NodeService {
             let (state, lookup) =
                 self.store_access.observe_ledger(self.ledger.look_up_key(hash).await).await?;
             if let Some(progress) = convert_lookup(lookup) {
-                return Ok(progress);
+                return Ok(Preparation::Existing(progress));
             }
             key = Some(state);
         }
@@ -255,7 +266,17 @@ impl NodeService {
         let is_keyed = key.is_some() || forwarded_id.is_some();
         let planned = self.plan_submission(request, query_id, is_keyed, query_log_days).await?;
         drop(planning);
-        self.store_access.observe_ledger(self.accept_query(planned, key, reservation).await).await
+        Ok(Preparation::Planned(Box::new(planned), key, reservation))
+    }
+
+    pub(crate) async fn submit_prepared(&self, preparation: Preparation) -> Result<Progress> {
+        match preparation {
+            Preparation::Existing(progress) => Ok(progress),
+            Preparation::Planned(planned, key, reservation) => {
+                let outcome = self.accept_query(*planned, key, reservation).await;
+                self.store_access.observe_ledger(outcome).await
+            }
+        }
     }
 
     /// The inner error is the query's saved outcome.

@@ -38,6 +38,7 @@ struct State {
     fault: Option<AccessFault>,
 }
 
+#[derive(Clone)]
 enum AccessFault {
     UnreadableUrl(FailedRead),
     /// Successful reads do not show that this has ended.
@@ -60,8 +61,8 @@ impl StoreAccessChecker {
     pub(crate) async fn run_checks(self: Arc<Self>) {
         loop {
             sleep(CHECK_INTERVAL).await;
-            let mut state = self.state.lock().await;
-            let has_recovered = match &state.fault {
+            let fault = self.state.lock().await.fault.clone();
+            let has_recovered = match &fault {
                 None => false,
                 Some(AccessFault::UnreadableUrl(read)) => {
                     self.find_local_error(read).await.is_none()
@@ -70,11 +71,11 @@ impl StoreAccessChecker {
             };
             if has_recovered {
                 tracing::info!("this node has the same access to the store as its peers again");
+                let mut state = self.state.lock().await;
                 state.fault = None;
                 self.has_table_fault.store(false, Ordering::Relaxed);
                 self.control.send_event(Event::StoreAccessChanged(true));
             }
-            drop(state);
             self.check_access().await;
         }
     }
@@ -125,9 +126,13 @@ impl StoreAccessChecker {
         Err(Error::new(ErrorKind::Unavailable, message))
     }
 
-    /// Returns the `result` of calls to the ledger, after withdrawing the node if it was refused.
+    /// Returns the `result` of calls to the ledger, after withdrawing the node if they were refused
+    /// or failed. A full store fails every node's writes, and its results remain readable.
     pub(crate) async fn observe_ledger<T>(&self, result: Result<T>) -> Result<T> {
-        if let Err(error @ Error { kind: ErrorKind::PermissionDenied, .. }) = &result {
+        if let Err(error) = &result
+            && matches!(error.kind, ErrorKind::PermissionDenied | ErrorKind::Unavailable)
+            && !self.ledger.is_store_full()
+        {
             self.withdraw_node(
                 &mut *self.state.lock().await,
                 AccessFault::RefusedLedgerWrite,

@@ -86,7 +86,12 @@ impl Scheduler {
 
     /// Returns whether this node takes work from other nodes, and should take new queries.
     pub fn is_available(&self) -> bool {
-        !self.is_store_unreachable && self.has_store_access && !self.is_draining && !self.is_slow()
+        !self.has_store_fault() && !self.is_draining && !self.is_slow()
+    }
+
+    /// Returns whether the store fails or refuses this node's requests.
+    pub fn has_store_fault(&self) -> bool {
+        self.is_store_unreachable || !self.has_store_access
     }
 
     /// Returns the busy error if a new query would be late, or would make the admitted ones late.

@@ -15,12 +15,15 @@ mod vending;
 
 use std::collections::HashMap;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryFutureExt;
 use object_store::aws::AmazonS3ConfigKey;
+use object_store::list::PaginatedListOptions;
 use object_store::path::Path;
 use object_store::{
     ClientConfigKey, GetRange, ListResult, ObjectMeta, ObjectStore, ObjectStoreExt,
@@ -29,6 +32,7 @@ use parking_lot::{Mutex, RwLock};
 use shoal_core::{Error, ErrorKind, Result};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::client::{Client, SharedConnector};
@@ -46,6 +50,11 @@ pub use crate::request::get_e_tag;
 pub use crate::text::strip_byte_order_mark;
 use crate::vending::Vending;
 pub use crate::vending::{CredentialVendor, Credentials, StoreAccess, VendedCredentials};
+
+/// A read that takes longer is reported while its retries go on.
+const STALLED_READ_DURATION: Duration = Duration::from_secs(2);
+/// Includes the retries of [`Storage::probe_access`].
+const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The object stores that a process reads. Clones share connections and limits.
 ///
@@ -80,7 +89,7 @@ struct Inner {
 /// A read that another node can repeat with the same credentials.
 #[derive(Clone, Default)]
 pub struct FailedRead {
-    /// The object or directory.
+    /// The object or directory. It ends with `/` if the read was a listing.
     pub url: String,
     /// See [`Storage::for_table`].
     pub table_name: Option<Arc<str>>,
@@ -249,7 +258,7 @@ impl Storage {
         self.get_if_match(url, byte_count, GetRange::Suffix(byte_count), e_tag).await
     }
 
-    /// Returns a receiver of each read that fails with an error that may be this node's
+    /// Returns a receiver of each read that stalls, or fails with an error that may be this node's
     /// alone. An absent object counts only if a range of it was read.
     pub fn watch_failures(&self) -> watch::Receiver<FailedRead> {
         self.inner.last_failed_read.subscribe()
@@ -268,18 +277,30 @@ impl Storage {
         }
     }
 
-    /// Reads the first byte of `url`, without reporting to [`Self::watch_failures`]. It also succeeds
-    /// for a local directory that is not empty.
+    /// Reads the first byte or key of a [`FailedRead::url`], without reporting to
+    /// [`Self::watch_failures`]. It also succeeds for a local directory that is not empty.
     pub async fn probe_access(&self, url: &str) -> Result<()> {
+        let is_listing = url.ends_with('/');
         let read = |bucket: Arc<Bucket>, path: Path| async move {
-            // No object has the empty key.
-            if path.is_root() {
-                return bucket.list_directory(&path, ListScope::Children).await.map(drop);
+            // The bucket's own policy would queue the probe behind other reads.
+            let policy = Policy::new(true);
+            if let Some(paginator) = bucket.client.paginator.as_ref().filter(|_| is_listing) {
+                let prefix = (!path.is_root()).then(|| format!("{path}/"));
+                let options = PaginatedListOptions { max_keys: Some(1), ..Default::default() };
+                let list = || paginator.list_paginated(prefix.as_deref(), options.clone());
+                let send = || request::apply_timeout(list());
+                return policy.run(RequestClass::List, send).await.map(drop);
             }
             let send = || request::get(&*bucket.client.store, &path, Some((0..1).into()), u64::MAX);
-            bucket.policy.run(RequestClass::Metadata, send).await.map(drop)
+            policy.run(RequestClass::Metadata, send).await.map(drop)
         };
-        let outcome = self.spawn_unreported(url, read).await;
+        let outcome =
+            timeout(PROBE_TIMEOUT, self.spawn_unreported(url, read)).await.map_err(|_| {
+                Error::new(
+                    ErrorKind::Unavailable,
+                    format!("cannot read {url} within {PROBE_TIMEOUT:?}"),
+                )
+            })?;
         if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::MissingFile)
             && self.list_local_names(url).await?.is_some_and(|names| !names.is_empty())
         {
@@ -323,7 +344,9 @@ impl Storage {
             let scope = scope.clone();
             async move { bucket.list_directory(&path, scope).await }
         };
-        let mut listing = self.spawn(url, list).await?;
+        let directory_url = format!("{}/", url.trim_end_matches('/'));
+        let mut listing =
+            self.observe_read(&directory_url, self.spawn_unreported(url, list)).await?;
         if let Some(hidden_url) = &self.hidden_url
             && let Some(hidden) = Location::parse(url)?.find_overlap(&Location::parse(hidden_url)?)
         {
@@ -433,7 +456,25 @@ impl Storage {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        self.spawn_unreported(url, operation).await.inspect_err(|error| {
+        self.observe_read(url, self.spawn_unreported(url, operation)).await
+    }
+
+    /// Reports `url` to [`Self::watch_failures`] if `read` stalls or fails.
+    async fn observe_read<T>(&self, url: &str, read: impl Future<Output = Result<T>>) -> Result<T> {
+        let mut read = pin!(read);
+        let first_wait = {
+            // A compute thread has no timer.
+            let _context = self.inner.runtime.enter();
+            timeout(STALLED_READ_DURATION, &mut read)
+        };
+        let result = match first_wait.await {
+            Ok(result) => result,
+            Err(_) => {
+                self.report_failure(url);
+                read.await
+            }
+        };
+        result.inspect_err(|error| {
             if error.kind.may_be_node_local() && error.kind != ErrorKind::MissingFile {
                 self.report_failure(url);
             }
