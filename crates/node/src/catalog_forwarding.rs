@@ -138,11 +138,12 @@ impl NodeService {
             let types = types.map(Option::transpose).collect::<Result<_>>()?;
             Ok(CatalogRequest::Describe(EncodedRequest::new(&request)?, types))
         };
-        let decode = |(types, schema): (Vec<EncodedSchema>, EncodedSchema)| {
+        let decode = |(types, schema, ambiguity_error): (Vec<EncodedSchema>, EncodedSchema, _)| {
             let types = types.into_iter().map(EncodedSchema::decode_type);
             Ok(Description {
                 parameter_types: types.collect::<Result<_>>()?,
                 schema: schema.decode()?,
+                ambiguity_error,
             })
         };
         self.planner.tables.router.read_catalog(local_read, create_request, decode).await
@@ -165,10 +166,11 @@ impl NodeService {
                 let types = types.into_iter().map(|it| it.map(EncodedSchema::decode_type));
                 let types = types.map(Option::transpose).collect::<Result<_>>()?;
                 let request = self.forwarder.decode_request(request)?;
-                let Description { parameter_types, schema } =
+                let Description { parameter_types, schema, ambiguity_error } =
                     self.describe_locally(request, types).await?;
                 let types = parameter_types.iter().map(EncodedSchema::from_type);
-                encode_value(&(types.collect::<Result<Vec<_>>>()?, EncodedSchema::new(&schema)?))
+                let types = types.collect::<Result<Vec<_>>>()?;
+                encode_value(&(types, EncodedSchema::new(&schema)?, ambiguity_error))
             }
             CatalogRequest::Explain(request) => {
                 encode_value(&self.explain_locally(self.forwarder.decode_request(request)?).await?)

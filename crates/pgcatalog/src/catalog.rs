@@ -228,7 +228,11 @@ impl SystemCatalog {
             declared_types.iter().map(create_null).try_collect().map_err(convert_error)?;
         parameters.resize(query.get_parameter_count().max(parameters.len()), None);
         self.compile_query(session, query, parameters, None, |compiled, _| {
-            Ok(Description { parameter_types: compiled.parameter_types, schema: compiled.schema })
+            Ok(Description {
+                parameter_types: compiled.parameter_types,
+                schema: compiled.schema,
+                ambiguity_error: None,
+            })
         })
         .await
     }

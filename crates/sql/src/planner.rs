@@ -37,6 +37,9 @@ pub struct Description {
     pub parameter_types: Vec<DataType>,
     /// The result's columns under their client-facing names, which may repeat.
     pub schema: SchemaRef,
+    /// Set if an operator did not decide a parameter's type, as in `$1 + $2`, so that `integer` was
+    /// assumed. It is the error for a client that would convert 1.5 to that type.
+    pub ambiguity_error: Option<Error>,
 }
 
 /// A query that is ready to be split into stages.
@@ -88,12 +91,19 @@ impl SqlPlanner {
                 binder = Binder::for_types(session, &binder.get_parameter_types())
                     .map_err(convert_error)?;
             }
+            let mut ambiguity_error = None;
             while types.contains(&None) {
-                let known_types = binder.get_parameter_types();
+                let mut known_types = binder.get_parameter_types();
                 types = match self.create_logical_plan(query, &sources, &binder) {
                     Ok(plan) => binder.infer_parameter_types(&plan).map_err(convert_error)?,
                     Err(error) if binder.get_parameter_types() == known_types => {
-                        return Err(convert_error(error));
+                        let index = binder.get_ambiguous_parameter_index();
+                        let Some(slot @ None) = index.and_then(|it| known_types.get_mut(it)) else {
+                            return Err(ambiguity_error.unwrap_or_else(|| convert_error(error)));
+                        };
+                        *slot = Some(DataType::Int32);
+                        ambiguity_error.get_or_insert_with(|| convert_error(error));
+                        known_types
                     }
                     // A group key differs from its select item if a parameter got its type between them.
                     Err(_) => binder.get_parameter_types(),
@@ -108,7 +118,11 @@ impl SqlPlanner {
                 )
             });
             let schema = rename_columns(query, plan.map_err(convert_error)?.schema().as_arrow());
-            Ok(Description { parameter_types: types.into_iter().flatten().collect(), schema })
+            Ok(Description {
+                parameter_types: types.into_iter().flatten().collect(),
+                schema,
+                ambiguity_error,
+            })
         })
         .await
     }

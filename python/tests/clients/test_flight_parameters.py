@@ -51,6 +51,22 @@ def test_type_keeps_the_value(cluster, expression, value, arrow_type, expected):
     assert fetch_text(cluster, expression, pa.array([value], arrow_type)) == expected
 
 
+@pytest.mark.parametrize(
+    ("sql", "values", "expected"),
+    [
+        ("SELECT id FROM freight.shipments ORDER BY id LIMIT $1 OFFSET $1 * $2", (2, 3), [6, 7]),
+        ("SELECT max(id) FROM freight.shipments WHERE id BETWEEN $1 AND $1 + $2", (3, 2), [5]),
+        ("SELECT min(id) FROM freight.shipments WHERE weight > $1 * $2", (1.5, 3), [19]),
+        ("SELECT -$1 + ($2 - $3)", (1.5, 2**40, 2**40), [-1.5]),
+    ],
+)
+def test_operands_have_the_types_of_their_values(cluster, sql, values, expected):
+    uri = f"grpc://{cluster.nodes[0]['flight']}"
+    with dbapi.connect(uri, autocommit=True) as connection, connection.cursor() as cursor:
+        cursor.execute(sql, values)
+        assert [value for (value,) in cursor.fetchall()] == expected
+
+
 def test_null_of_a_huge_type_is_refused(start_cluster, tmp_path):
     union = pa.sparse_union([pa.field("a", pa.int64())])
     huge_type = pa.list_(pa.list_(union, 1 << 24), 1 << 24)

@@ -22,6 +22,7 @@ TEXT_CASES = [
         "SELECT count(*) FROM {} WHERE shipped_at >= $1 AND shipped_at < $2 AND $1 < $2",
         ["2025-03-01 09:00+09", "2025-03-01 02:30+00"],
     ),
+    ("SELECT id FROM {} WHERE id BETWEEN $1 AND $1 + $2 ORDER BY id", ["3", "2"]),
     ("SELECT count(*) FROM {} WHERE $1 BETWEEN weight AND 5", ["1.5"]),
     ("SELECT id FROM {} ORDER BY id LIMIT $1 OFFSET $2", ["2", "1"]),
     ("SELECT count(*) FROM {} WHERE $1 OR id = 1", ["false"]),
@@ -94,6 +95,34 @@ def test_described_parameters_agree_with_postgresql(cluster, postgres_dsn, templ
         for dsn in (cluster.get_dsn(), postgres_dsn)
     )
     assert actual == expected
+
+
+@pytest.mark.parametrize(
+    ("template", "values"),
+    [
+        ("SELECT id FROM {} WHERE id BETWEEN $1 AND $1 + $2 ORDER BY id", [3, 2]),
+        ("SELECT count(*) FROM {} WHERE id NOT BETWEEN SYMMETRIC $1 AND -$1", [3]),
+        ("SELECT sum(id) FROM {} WHERE weight BETWEEN $1 AND $1 + 1", [Decimal("1.5")]),
+        ("SELECT sum(id) FROM {} WHERE $1 BETWEEN weight AND $1 + id", [Decimal("1.5")]),
+        ("SELECT sum(CASE weight WHEN $1 THEN $1 + 1 END) FROM {}", [Decimal("1.5")]),
+        ("SELECT sum(CASE id WHEN $1 THEN $1 * $2 END) FROM {}", [3, 2]),
+        ("SELECT percentile_cont($1::float8[]) WITHIN GROUP (ORDER BY id) FROM {}", [[0.5, 1]]),
+        ("SELECT percentile_cont($1::float8[]) WITHIN GROUP (ORDER BY id) FROM {}", [[]]),
+        ("SELECT percentile_disc($1::float8[]) WITHIN GROUP (ORDER BY id) FROM {}", [None]),
+        ("SELECT unnest(percentile_disc($1::float8[]) WITHIN GROUP (ORDER BY id)) FROM {}", [[1]]),
+    ],
+)
+def test_inferred_types_agree_with_postgresql(cluster, postgres_dsn, template, values):
+    actual, expected = (
+        asyncio.run(fetch_with_asyncpg(dsn, template.format(SHIPMENTS), *values))
+        for dsn in (cluster.get_dsn(), postgres_dsn)
+    )
+    assert actual == expected
+
+
+def test_product_of_repeated_text_parameters_is_an_integer(cluster):
+    sql = f"SELECT id FROM {SHIPMENTS} WHERE id >= $1 * $2 AND $1 < $2 ORDER BY id LIMIT 1"
+    assert fetch_without_describing(cluster.get_dsn(), sql, ["2", "10"]) == [[b"20"]]
 
 
 @pytest.mark.parametrize(("sql", "values"), [("SELECT -$1", [1.5]), ("SELECT $1 + $2", [1.5, 1])])

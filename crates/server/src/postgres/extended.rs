@@ -102,7 +102,7 @@ impl Connection {
                 && types[index].is_none()
         });
         if has_untyped_bytes || has_repeats && types.contains(&None) {
-            match self.infer_types(&statement_name).await {
+            match self.infer_types(&statement_name, !has_untyped_bytes).await {
                 // A function may need a parameter's value, as `date_add` does its unit. Planning
                 // with the values reports any other error again.
                 Err(Failure::Statement(error)) if !has_untyped_bytes && needs_values(&error) => {}
@@ -169,7 +169,7 @@ impl Connection {
     }
 
     async fn describe_prepared(&mut self, name: &str) -> Result<Option<SchemaRef>, Failure> {
-        let schema = self.infer_types(name).await?;
+        let schema = self.infer_types(name, false).await?;
         let statement = self.get_statement(name)?.statement.clone();
         let schema = statement.and_then(|it| self.take_corrected_schema(&it)).or(schema);
         if schema.is_some() {
@@ -184,7 +184,11 @@ impl Connection {
     }
 
     /// Gives every parameter of a prepared statement a type, and returns the statement's columns.
-    async fn infer_types(&mut self, name: &str) -> Result<Option<SchemaRef>, Failure> {
+    async fn infer_types(
+        &mut self,
+        name: &str,
+        allows_ambiguous_types: bool,
+    ) -> Result<Option<SchemaRef>, Failure> {
         let prepared = self.get_statement(name)?;
         let declared: Vec<_> = (prepared.parameter_types.iter())
             .map(|declared| declared.as_ref().and_then(get_planner_type))
@@ -194,7 +198,9 @@ impl Connection {
             None => None,
         };
         let (inferred, schema) = match statement {
-            Some(statement) => self.describe_statement(&statement, &declared).await?,
+            Some(statement) => {
+                self.describe_statement(&statement, &declared, allows_ambiguous_types).await?
+            }
             None => (Vec::new(), None),
         };
         for (index, slot) in self.get_statement(name)?.parameter_types.iter_mut().enumerate() {

@@ -109,7 +109,7 @@ impl Connection {
                 let types: Vec<Option<DataType>> =
                     portal.parameters.iter().map(|value| Some(value.data_type())).collect();
                 match self.load_statement(&statement).await? {
-                    Some(statement) => self.describe_statement(&statement, &types).await?.1,
+                    Some(statement) => self.describe_statement(&statement, &types, false).await?.1,
                     None => None,
                 }
             }

@@ -25,16 +25,21 @@ pub(super) enum Outcome {
 
 impl Connection {
     /// Returns the types of a query's parameters, and the columns if `statement` returns rows.
+    /// An assumed type is an error unless `allows_ambiguous_types`.
     pub(super) async fn describe_statement(
         &mut self,
         statement: &Statement,
         declared_types: &[Option<DataType>],
+        allows_ambiguous_types: bool,
     ) -> Result<(Vec<DataType>, Option<SchemaRef>), Failure> {
         self.users.apply_changes(&mut self.transaction);
         if let Some(query) = statement.get_query() {
             let describe =
                 self.service.describe(self.transaction.get_session(), query, declared_types);
             let description = run_interruptibly(describe, &mut self.wire, &mut self.cancel).await?;
+            if let Some(error) = description.ambiguity_error.filter(|_| !allows_ambiguous_types) {
+                return Err(error.into());
+            }
             let schema = match statement {
                 Statement::Query(_) => Some(description.schema),
                 Statement::Explain { .. } => Some(create_text_schema(EXPLAIN_COLUMNS)),

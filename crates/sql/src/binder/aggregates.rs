@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use arrow::compute::SortOptions;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType};
-use datafusion::common::{DFSchema, Result};
+use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::functions_aggregate::approx_distinct::approx_distinct_udaf;
 use datafusion::functions_aggregate::array_agg::array_agg_udaf;
 use datafusion::functions_aggregate::count::count_udaf;
@@ -30,7 +30,7 @@ use super::keys::{
 use super::types::{
     BIGINT_SCALE, Category, INEXACT_SCALE, INTERVAL, Operand, TEXT, create_decimal_type,
 };
-use super::{Binder, call_builtin, create_signature_error};
+use super::{Binder, call_builtin, create_signature_error, evaluate_constant};
 use crate::context::get_shared_state;
 use crate::error::wrap_error;
 use crate::kernels::moving_frame::find_moving_variant;
@@ -255,15 +255,29 @@ impl Binder {
                 kernel.call([values, fraction, direction.clone()], &interval::ENCODED_TYPE)?;
             interval::DECODE.call([encoded], &INTERVAL)
         };
-        let fractions =
-            if fraction.data_type.is_nested() { get_constant_elements(&fraction)? } else { None };
-        match fractions {
-            Some(fractions) => {
-                let results = fractions.into_iter().map(bind_fraction).try_collect()?;
-                when(value_count.gt(lit(0_i64)), call_builtin("make_array", results)).end()
-            }
-            None => bind_fraction(fraction),
+        if !fraction.data_type.is_list() {
+            return bind_fraction(fraction);
         }
+        let fraction =
+            self.convert_operand(fraction, DataType::new_list(DataType::Float64, true))?;
+        let results = match get_constant_elements(&fraction)? {
+            Some(fractions) if fractions.is_empty() => {
+                lit(ScalarValue::List(ScalarValue::new_list_nullable(&[], &element_type)))
+            }
+            Some(fractions) => {
+                call_builtin("make_array", fractions.into_iter().map(bind_fraction).try_collect()?)
+            }
+            // A parameter is also NULL while its statement is described.
+            None if evaluate_constant(&fraction.expr)?.is_some_and(|it| it.is_null()) => {
+                lit(ScalarValue::try_from(DataType::new_list(element_type, true))?)
+            }
+            None => {
+                let message =
+                    "a percentile's array of fractions must be a one-dimensional constant";
+                return Err(wrap_error(ErrorKind::Unsupported, message));
+            }
+        };
+        when(value_count.gt(lit(0_i64)), results).end()
     }
 
     /// Binds [`markers::HYPOTHETICAL_RANK`](super::markers::HYPOTHETICAL_RANK).

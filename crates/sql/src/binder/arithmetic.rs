@@ -4,7 +4,6 @@ use arrow::datatypes::{DataType, IntervalMonthDayNano};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::Operator::{self, Divide, Minus, Multiply, Plus};
 use datafusion::logical_expr::{Expr, binary_expr, cast, lit};
-use shoal_core::ErrorKind;
 
 use super::decimals::{is_wide_literal, refuse_wide_literals};
 use super::types::Category::{
@@ -12,7 +11,6 @@ use super::types::Category::{
 };
 use super::types::{INTERVAL, Operand, TIME, TIMESTAMP, find_common_type, normalize_type};
 use super::{Binder, create_signature_error};
-use crate::error::wrap_error;
 use crate::kernels::{datetime, floats, interval, numeric};
 
 impl Binder {
@@ -112,7 +110,7 @@ impl Binder {
         let data_type = match (other.get_category(), operator) {
             _ if !operand.is_untyped() => return Ok(operand),
             _ if other.is_untyped() => {
-                refuse_untyped_parameters(operator, [&operand, other])?;
+                self.refuse_untyped_parameters(operator, [&operand, other])?;
                 DataType::Int32
             }
             (Decimal, _) => return self.convert_to_decimal(operand),
@@ -189,7 +187,7 @@ impl Binder {
     }
 
     pub(super) fn bind_negation(&self, operand: Operand) -> Result<Expr> {
-        refuse_untyped_parameters(Minus, [&operand])?;
+        self.refuse_untyped_parameters(Minus, [&operand])?;
         match operand.get_category() {
             Integer | Category::Null => {
                 self.bind_integers(Operand::from_value(0_i16.into()), Minus, operand)
@@ -201,21 +199,6 @@ impl Binder {
             Decimal | Float | Interval => Ok(-operand.expr),
             _ => Err(create_signature_error("operator -", [&operand])),
         }
-    }
-}
-
-/// A client converts a value to the type that it is told, so a guess of `integer` would cut 1.5 to 1.
-fn refuse_untyped_parameters<const N: usize>(
-    operator: Operator,
-    operands: [&Operand; N],
-) -> Result<()> {
-    match operands.into_iter().find(|it| matches!(it.expr, Expr::Placeholder(_)) && it.is_untyped())
-    {
-        Some(Operand { expr, .. }) => Err(wrap_error(
-            ErrorKind::UndefinedFunction,
-            format!("operator {operator} does not decide the type of parameter {expr}; add a cast"),
-        )),
-        None => Ok(()),
     }
 }
 

@@ -226,6 +226,8 @@ pub(crate) struct Binder {
     /// For each parameter without a declared type, whether it was compared with text after an earlier
     /// use gave it another type.
     type_conflicts: HashMap<usize, AtomicBool>,
+    /// The index of the parameter for which binding failed because an operator did not decide its type.
+    ambiguous_parameter_index: OnceLock<usize>,
     /// The operands of the aggregates and window functions so far.
     exprs_by_name: Mutex<HashMap<String, Vec<Expr>>>,
     /// The aggregates of outer columns whose subqueries are still being planned.
@@ -292,6 +294,7 @@ impl Binder {
             parameters,
             is_describing,
             type_conflicts,
+            ambiguous_parameter_index: OnceLock::new(),
             exprs_by_name: Mutex::default(),
             outer_aggregates: Mutex::default(),
             has_jsonb: AtomicBool::default(),

@@ -9,12 +9,14 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::Placeholder;
 use datafusion::logical_expr::type_coercion::functions::fields_with_udf;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, ScalarUDF, lit};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, ScalarUDF, lit};
 use itertools::Itertools;
+use shoal_core::ErrorKind;
 
 use super::Binder;
 use super::conversions::protect_bigint;
 use super::types::{Category, Operand, TEXT};
+use crate::error::wrap_error;
 use crate::kernels::json::binary::{JSONB, NORMALIZE};
 
 /// The metadata key by which the NULL that stands for an inferred parameter has its index.
@@ -77,6 +79,32 @@ impl Binder {
             }
         }
         Ok(())
+    }
+
+    /// Fails if one of the `operands` of `operator`, which are all untyped, is a parameter.
+    pub(super) fn refuse_untyped_parameters<const N: usize>(
+        &self,
+        operator: Operator,
+        operands: [&Operand; N],
+    ) -> Result<()> {
+        for operand in operands.into_iter().filter(|it| it.is_untyped()) {
+            if let Expr::Placeholder(placeholder) = &operand.expr
+                && let Some(index) = parse_index(placeholder)
+            {
+                self.ambiguous_parameter_index.get_or_init(|| index);
+                let message = format!(
+                    "operator {operator} does not decide the type of parameter {}; add a cast",
+                    placeholder.id
+                );
+                return Err(wrap_error(ErrorKind::UndefinedFunction, message));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the index of the parameter that [`Self::refuse_untyped_parameters`] refused.
+    pub(crate) fn get_ambiguous_parameter_index(&self) -> Option<usize> {
+        self.ambiguous_parameter_index.get().copied()
     }
 
     /// Gives the untyped parameters among `arguments` the types that `function` expects.

@@ -38,6 +38,7 @@ impl Binder {
             dialect,
             parameters: Vec::new(),
             type_conflicts: HashMap::new(),
+            ambiguous_parameter_index: Default::default(),
             exprs_by_name: Mutex::default(),
             outer_aggregates: Mutex::default(),
             has_jsonb: false.into(),

@@ -19,8 +19,9 @@ pub(super) fn cast_untyped_values(tree: &mut Query) {
 }
 
 /// Makes DataFusion plan the clauses of the normalised `tree` in PostgreSQL's order: the select list,
-/// `WHERE`, `HAVING` and then `ORDER BY`, and a window function's arguments before its window. The
-/// first use of a parameter decides its type, which is all that the result is good for.
+/// `WHERE`, `HAVING` and then `ORDER BY`, a window function's arguments before its window, and each
+/// comparison of `BETWEEN` or `CASE` before the later operands. The first use of a parameter decides
+/// its type, which is all that the result is good for.
 pub(crate) fn reorder_clauses(tree: &mut Query) {
     let _ = tree.visit(&mut ClauseMover);
 }
@@ -196,8 +197,49 @@ impl VisitorMut for ClauseMover {
                 window.partition_by.splice(..0, arguments);
             }
         }
+        reorder_comparisons(expr);
         ControlFlow::Continue(())
     }
+}
+
+/// DataFusion plans all operands of `BETWEEN` and `CASE` before the binder compares any.
+fn reorder_comparisons(expr: &mut Expr) {
+    match expr {
+        Expr::Between { expr: value, low, high, .. } if !is_normalized_parameter(high) => {
+            let (left, right) = (take_expr(value).into(), take_expr(low).into());
+            let comparison = Expr::BinaryOp { left, op: BinaryOperator::GtEq, right };
+            *expr = create_call(markers::FIRST, [comparison, take_expr(high)]);
+        }
+        // A `CASE` in `operand` would be copied again at each level.
+        Expr::Case { operand: Some(operand), conditions, .. } if !has_case(operand) => {
+            let values = conditions.iter().map(|branch| &branch.condition);
+            let list: Vec<_> = values.filter(|it| is_normalized_parameter(it)).cloned().collect();
+            if !list.is_empty() {
+                let comparison = Expr::InList { expr: operand.clone(), list, negated: false };
+                let comparison = create_call(markers::BIND, [comparison]);
+                **operand = create_call(markers::FIRST, [take_expr(operand), comparison]);
+            }
+        }
+        _ => {}
+    }
+}
+
+fn is_normalized_parameter(expr: &Expr) -> bool {
+    match expr {
+        Expr::Nested(inner) => is_normalized_parameter(inner),
+        Expr::Function(call) if get_function_name(call) == markers::BIND => {
+            list_plain_arguments(call).is_some_and(|it| it.into_iter().all(is_normalized_parameter))
+        }
+        _ => is_parameter(expr),
+    }
+}
+
+fn has_case(root: &Expr) -> bool {
+    let find = |expr: &Expr| match expr {
+        Expr::Case { .. } => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
+    visit_expressions(root, find).is_break()
 }
 
 fn has_subquery(root: &Expr) -> bool {
