@@ -2,11 +2,12 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use std::cell::LazyCell;
 use std::mem;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Cast, Expr, LogicalPlan, Operator, binary_expr, ident, lit};
 use itertools::Itertools;
@@ -14,6 +15,7 @@ use shoal_core::ErrorKind;
 
 use super::Binder;
 use super::comparisons::get_constant_elements;
+use super::decimal_scales::InexactColumns;
 use super::types::{
     BIGINT_SCALE, Category, INEXACT_SCALE, Operand, TEXT, create_decimal_type, find_common_type,
 };
@@ -196,26 +198,39 @@ pub(super) fn is_wide_literal(expr: &Expr) -> bool {
 }
 
 /// Lets a result underflow where the query at once rounds it, and keep its own scale where the
-/// query at once converts it to text. This runs on the finished plan, because `round(a / b)` must
-/// first be matched with `GROUP BY a / b`.
+/// query at once converts it to text or computes with it. This runs on the finished plan, because
+/// `round(a / b)` must first be matched with `GROUP BY a / b`.
 pub(crate) fn adapt_inexact_results(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let mut columns = InexactColumns::default();
     plan.transform_up_with_subqueries(|mut plan| {
+        let inputs = plan.inputs().into_iter().map(|it| it.schema().clone()).collect_vec();
+        let schema = LazyCell::new(|| {
+            let mut schema = DFSchema::empty();
+            inputs.iter().for_each(|input| schema.merge(input));
+            schema
+        });
+        let adapt_expr = |expr: Expr| {
+            expr.transform_up(allow_underflow)?
+                .transform_data(|expr| columns.propagate_scales(expr, &schema))?
+                .transform_data(|expr| expr.transform_up(format_with_own_scale))
+        };
         // The keys of grouping sets can keep their names only in a projection.
         let mut has_new_keys = false;
         if let LogicalPlan::Aggregate(aggregate) = &mut plan
             && let [sets @ Expr::GroupingSet(_)] = &mut aggregate.group_expr[..]
         {
-            let adapted = mem::take(sets).transform_up(adapt_operand)?;
+            let adapted = adapt_expr(mem::take(sets))?;
             (*sets, has_new_keys) = (adapted.data, adapted.transformed);
         }
         let names = NamePreserver::new(&plan);
         let plan = plan.map_expressions(|expr| {
-            if !expr.exists(|node| Ok(has_underflow_policy(node)))? {
+            if !columns.has_inexact_value(&expr) {
                 return Ok(Transformed::no(expr));
             }
             let name = names.save(&expr);
-            Ok(expr.transform_up(adapt_operand)?.update_data(|expr| name.restore(expr)))
+            Ok(adapt_expr(expr)?.update_data(|expr| name.restore(expr)))
         })?;
+        columns.record_outputs(&plan.data)?;
         match plan.data {
             LogicalPlan::Aggregate(aggregate) if has_new_keys => {
                 let input = aggregate.input.as_ref().clone();
@@ -227,33 +242,52 @@ pub(crate) fn adapt_inexact_results(plan: LogicalPlan) -> Result<LogicalPlan> {
     .data()
 }
 
-fn adapt_operand(mut expr: Expr) -> Result<Transformed<Expr>> {
-    let is_text = decimal::FORMAT_INEXACT.is_called_by(&expr);
-    let mut operand = match &mut expr {
-        Expr::ScalarFunction(call) if is_text || matches!(call.name(), "round" | "trunc") => {
-            call.args.first_mut()
-        }
-        Expr::Cast(Cast { expr, field })
-            if matches!(field.data_type(), DataType::Decimal128(_, ..BIGINT_SCALE)) =>
-        {
-            Some(&mut **expr)
-        }
-        _ => None,
-    };
-    while let Some(Expr::Alias(alias)) = operand {
-        operand = Some(&mut *alias.expr);
-    }
-    if let Some(Expr::ScalarFunction(call)) = operand.filter(|it| has_underflow_policy(it)) {
-        if is_text && let Some(type_marker) = call.args.last_mut() {
-            *type_marker = lit(ScalarValue::try_from(TEXT)?);
-            return Ok(Transformed::yes(Expr::ScalarFunction(call.clone())));
-        }
+fn allow_underflow(mut expr: Expr) -> Result<Transformed<Expr>> {
+    if !decimal::FORMAT_INEXACT.is_called_by(&expr)
+        && let Some(Expr::ScalarFunction(call)) =
+            get_rounded_operand(&mut expr).filter(|it| has_underflow_policy(it))
+    {
         call.args[0] = lit(decimal::ALLOW_UNDERFLOW);
         return Ok(Transformed::yes(expr));
     }
     Ok(Transformed::no(expr))
 }
 
-fn has_underflow_policy(expr: &Expr) -> bool {
+fn format_with_own_scale(mut expr: Expr) -> Result<Transformed<Expr>> {
+    if decimal::FORMAT_INEXACT.is_called_by(&expr)
+        && let Some(Expr::ScalarFunction(call)) =
+            get_rounded_operand(&mut expr).filter(|it| has_underflow_policy(it))
+        && let Some(type_marker) = call.args.last_mut()
+    {
+        *type_marker = lit(ScalarValue::try_from(TEXT)?);
+        return Ok(Transformed::yes(Expr::ScalarFunction(call.clone())));
+    }
+    Ok(Transformed::no(expr))
+}
+
+/// Returns the operand that `expr` rounds to a scale or converts to text.
+pub(super) fn get_rounded_operand(expr: &mut Expr) -> Option<&mut Expr> {
+    let is_text = decimal::FORMAT_INEXACT.is_called_by(expr);
+    match expr {
+        Expr::ScalarFunction(call) if is_text || matches!(call.name(), "round" | "trunc") => {
+            call.args.first_mut().map(skip_aliases)
+        }
+        Expr::Cast(Cast { expr, field })
+            if matches!(field.data_type(), DataType::Decimal128(_, ..BIGINT_SCALE)) =>
+        {
+            Some(skip_aliases(expr))
+        }
+        _ => None,
+    }
+}
+
+pub(super) fn skip_aliases(mut expr: &mut Expr) -> &mut Expr {
+    while let Expr::Alias(alias) = expr {
+        expr = &mut alias.expr;
+    }
+    expr
+}
+
+pub(super) fn has_underflow_policy(expr: &Expr) -> bool {
     matches!(expr, Expr::ScalarFunction(call) if call.name().starts_with(decimal::NAME_PREFIX))
 }

@@ -14,6 +14,7 @@ mod clauses;
 mod comparisons;
 mod conversions;
 mod datetime;
+mod decimal_scales;
 mod decimals;
 mod deferred_errors;
 mod foreign;

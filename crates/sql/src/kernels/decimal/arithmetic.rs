@@ -1,4 +1,4 @@
-//! Products, quotients and casts.
+//! Sums, products, quotients and casts.
 
 use std::fmt::Write;
 
@@ -7,11 +7,21 @@ use arrow::datatypes::{DataType, Decimal128Type, DecimalType, Float64Type};
 use datafusion::common::Result;
 use num_bigint::BigInt;
 
-use super::{Decimal, Format, Operation, TARGET_SIGNIFICANT_DIGITS, collect_results, map_rows};
-use crate::kernels::numeric::split_decimal;
+use super::{
+    Decimal, Format, Operation, TARGET_SIGNIFICANT_DIGITS, append_zeros, collect_results, map_rows,
+};
+use crate::kernels::numeric::{rescale, split_decimal};
 use crate::kernels::text::create_input_error;
 use crate::kernels::{Arguments, Kernel, create_division_error, create_range_error};
 
+pub(crate) const ADD: Operation<2> = Operation {
+    kernel: Kernel::new("pg.decimal_add", |it| map_rows(it, add_decimals)),
+    compute: add_decimals,
+};
+pub(crate) const SUBTRACT: Operation<2> = Operation {
+    kernel: Kernel::new("pg.decimal_subtract", |it| map_rows(it, subtract_decimals)),
+    compute: subtract_decimals,
+};
 pub(crate) const MULTIPLY: Operation<2> = Operation {
     kernel: Kernel::new("pg.decimal_multiply", |it| map_rows(it, multiply_decimals)),
     compute: multiply_decimals,
@@ -36,18 +46,18 @@ pub(crate) const FROM_TEXT: Kernel = Kernel::new("pg.decimal_from_text", |argume
 });
 
 /// PostgreSQL stores a number in groups of this many digits, aligned at the decimal point.
-const GROUP_DIGIT_COUNT: i32 = 4;
+pub(super) const GROUP_DIGIT_COUNT: i32 = 4;
 
 /// The first group of digits that is not zero.
 #[derive(Clone, Copy, Default)]
-struct LeadingGroup {
+pub(super) struct LeadingGroup {
     /// The group before the decimal point has the weight 0.
-    weight: i32,
+    pub(super) weight: i32,
     value: u128,
 }
 
 impl LeadingGroup {
-    fn from_decimal(number: Decimal) -> Self {
+    pub(super) fn from_decimal(number: Decimal) -> Self {
         let magnitude = number.digits.unsigned_abs();
         let Some(exponent) = magnitude.checked_ilog10() else { return Self::default() };
         let weight = (exponent as i32 - number.scale).div_euclid(GROUP_DIGIT_COUNT);
@@ -66,6 +76,21 @@ pub(super) fn select_quotient_scale(dividend: Decimal, divisor: Decimal) -> i32 
     let weight = left.weight - right.weight - i32::from(left.value <= right.value);
     let scale = TARGET_SIGNIFICANT_DIGITS - weight * GROUP_DIGIT_COUNT;
     scale.max(dividend.scale).max(divisor.scale).max(0)
+}
+
+fn add_decimals(operands @ [left, right]: [Decimal; 2], format: Format) -> Result<Decimal> {
+    let scale = left.scale.max(right.scale);
+    if let [Some(left), Some(right)] = operands.map(|it| rescale(it.digits, scale - it.scale))
+        && let Some(digits) = left.checked_add(right)
+    {
+        return format.round_quotient(Decimal { digits, scale }, 1, scale);
+    }
+    let [left, right] = operands.map(|it| append_zeros(it.digits.into(), scale - it.scale));
+    format.round_fraction(left + right, scale, 1.into(), scale)
+}
+
+fn subtract_decimals([left, right]: [Decimal; 2], format: Format) -> Result<Decimal> {
+    add_decimals([left, Decimal { digits: -right.digits, ..right }], format)
 }
 
 fn multiply_decimals([left, right]: [Decimal; 2], format: Format) -> Result<Decimal> {

@@ -6,20 +6,23 @@
 
 mod arithmetic;
 mod powers;
+mod scaled;
 mod variance;
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, Decimal128Array, StringViewArray};
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, Decimal128Type, DecimalType};
+use arrow::array::{ArrayRef, Decimal128Array, StringViewArray};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, DecimalType};
 use datafusion::common::{DataFusionError, Result, ScalarValue};
 use num_bigint::{BigInt, Sign};
 use shoal_core::ErrorKind;
 
-pub(crate) use self::arithmetic::{DIVIDE, FROM_FLOAT, FROM_TEXT, MULTIPLY};
+pub(crate) use self::arithmetic::{ADD, DIVIDE, FROM_FLOAT, FROM_TEXT, MULTIPLY, SUBTRACT};
 pub(crate) use self::powers::{EXPONENTIAL, LOGARITHM, NATURAL_LOGARITHM, POWER, SQUARE_ROOT};
+use self::scaled::{DecimalColumn, collect_scaled_values, narrow_extended_value};
+pub(crate) use self::scaled::{ESTIMATE_SCALE, TRIM_ZEROS, create_scaled_type};
 pub(crate) use self::variance::{ENCODE_SQUARE, TRIM_SCALE, VARIANCE};
-use super::numeric::{divide_rounding, fit_decimal, get_scale, rescale};
+use super::numeric::{divide_rounding, fit_decimal, rescale};
 use super::{Arguments, Kernel};
 use crate::error::wrap_error;
 
@@ -29,6 +32,21 @@ pub(crate) const NAME_PREFIX: &str = "pg.decimal_";
 pub(crate) const REFUSE_UNDERFLOW: &str = "checked";
 /// The policy for a result that the query rounds further.
 pub(crate) const ALLOW_UNDERFLOW: &str = "unchecked";
+/// Ends the policy of a result that keeps PostgreSQL's scale even if its column's is less.
+pub(crate) const EXTENDED_SUFFIX: &str = " extended";
+
+/// The kernels whose operands may be [scaled values](scaled).
+pub(crate) const OPERATIONS: &[Kernel] = &[
+    ADD.kernel,
+    DIVIDE.kernel,
+    EXPONENTIAL.kernel,
+    LOGARITHM.kernel,
+    MULTIPLY.kernel,
+    NATURAL_LOGARITHM.kernel,
+    POWER.kernel,
+    SQUARE_ROOT.kernel,
+    SUBTRACT.kernel,
+];
 
 /// The lesser of the scales that a column of inexact results has.
 const NARROW_TEXT_SCALE: i32 = 19;
@@ -66,7 +84,11 @@ impl<const N: usize> Operation<N> {
             _ => None,
         });
         let operands = operands.collect::<Option<Vec<_>>>()?.try_into().ok()?;
-        let format = Format { max_scale: DECIMAL128_MAX_PRECISION.into(), allows_underflow: false };
+        let format = Format {
+            max_scale: DECIMAL128_MAX_PRECISION.into(),
+            allows_underflow: false,
+            is_extended: false,
+        };
         let Decimal { digits, scale } = (self.compute)(operands, format).ok()?;
         let (digits, precision, scale) = fit_decimal(digits, scale)?;
         Some(ScalarValue::Decimal128(Some(digits), precision, scale))
@@ -106,25 +128,34 @@ impl Decimal {
 struct Format {
     max_scale: i32,
     allows_underflow: bool,
+    /// Whether the policy has [`EXTENDED_SUFFIX`].
+    is_extended: bool,
 }
 
 impl Format {
     fn from_arguments(arguments: &Arguments) -> Self {
         Self {
-            max_scale: match arguments.return_type.is_string() {
-                true => DECIMAL128_MAX_PRECISION.into(),
-                false => get_scale(arguments.return_type).into(),
+            max_scale: match *arguments.return_type {
+                DataType::Decimal128(_, scale) | DataType::Decimal256(_, scale) => scale.into(),
+                _ => DECIMAL128_MAX_PRECISION.into(),
             },
-            allows_underflow: arguments.get_literal(0) == ALLOW_UNDERFLOW,
+            allows_underflow: arguments.get_literal(0).starts_with(ALLOW_UNDERFLOW),
+            is_extended: arguments.get_literal(0).ends_with(EXTENDED_SUFFIX),
         }
     }
 
-    /// Calls `compute`. Text that would need over 38 digits at PostgreSQL's scale gets a column's.
+    /// Calls `compute`. Text or an extended result that would need over 38 digits at PostgreSQL's
+    /// scale gets a column's.
     fn compute_fitting(
         self,
         arguments: &Arguments,
         compute: impl Fn(Self) -> Result<Decimal>,
     ) -> Result<Decimal> {
+        if self.is_extended
+            && let Ok(value) = compute(Self { max_scale: DECIMAL128_MAX_PRECISION.into(), ..self })
+        {
+            return Ok(value);
+        }
         match compute(self) {
             Err(_) if arguments.return_type.is_string() => {
                 compute(Self { max_scale: NARROW_TEXT_SCALE, ..self })
@@ -201,13 +232,10 @@ fn map_rows<const N: usize>(
     compute: impl Fn([Decimal; N], Format) -> Result<Decimal>,
 ) -> Result<ArrayRef> {
     let format = Format::from_arguments(arguments);
-    let columns = (1..=N).map(|index| arguments.get_primitives::<Decimal128Type>(index));
+    let columns = (1..=N).map(|index| DecimalColumn::from_argument(arguments, index));
     let columns = columns.collect::<Result<Vec<_>>>()?;
     let compute_row = |row| {
-        let operands = std::array::from_fn(|index| Decimal {
-            digits: columns[index].value(row),
-            scale: columns[index].scale().into(),
-        });
+        let operands = std::array::from_fn(|index| columns[index].get_value(row));
         format.compute_fitting(arguments, |format| compute(operands, format))
     };
     let results = (0..arguments.row_count).map(|row| {
@@ -216,7 +244,7 @@ fn map_rows<const N: usize>(
     collect_results(arguments, results)
 }
 
-/// Returns decimals, or text with each value's own scale if that is the return type.
+/// Returns decimals, or text or scaled values with each result's own scale if that is the return type.
 fn collect_results(
     arguments: &Arguments,
     results: impl Iterator<Item = Result<Option<Decimal>>>,
@@ -224,9 +252,15 @@ fn collect_results(
     if arguments.return_type.is_string() {
         let texts = results.map(|result| Ok(result?.map(Decimal::format_digits)));
         return Ok(Arc::new(texts.collect::<Result<StringViewArray>>()?));
+    } else if let DataType::Decimal256(..) = arguments.return_type {
+        return collect_scaled_values(arguments, results);
     }
     let format = Format::from_arguments(arguments);
-    let digits = results.map(|result| result?.map(|it| format.widen_digits(it)).transpose());
+    let convert = |value| match format.is_extended {
+        true => format.widen_digits(narrow_extended_value(value, format)),
+        false => format.widen_digits(value),
+    };
+    let digits = results.map(|result| result?.map(convert).transpose());
     arguments.finish(digits.collect::<Result<Decimal128Array>>()?)
 }
 
