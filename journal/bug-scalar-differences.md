@@ -10,7 +10,7 @@ A second comparison, of pairs of types, found the rows on `real` and on arrays. 
 | Three classes like `[[:print:]]{1,255}` exceeded the size limit | The reversed automaton, which only the lazy DFA needs, is several times larger | Such a pattern runs without the DFA. |
 | `stddev(x::numeric)` of floats had more digits | The cast pads to 19 fractional digits, and the result's scale follows the argument's | The padding is removed from the sums. |
 | `stddev(x::numeric)::text` and `(a / b * c)::text` were `22003` | PostgreSQL's scale needed over 38 digits | Such a text has 19 fractional digits. |
-| `::name` kept over 63 bytes | It was `text` | It is cut, except in a catalog query. |
+| `::name` kept over 63 bytes | It was `text` | It is cut. |
 | `substring(x FROM '2' FOR '3')` took positions | In PostgreSQL they are a `SIMILAR` pattern and its escape | It is `0A000`: dividing such a match would be a new feature. |
 | `BETWEEN SYMMETRIC`, `LIMIT 1.5`, `bool_and('t')`, `::jsonb[]` and `array_position` of rows were refused | The parser or DataFusion lacks them | Each is respelled or converted. |
 | `(a, b) > ALL (subquery)` was `42000` | Only `= ANY` and `<> ALL` of rows are joins | It is `0A000`. |
@@ -18,6 +18,7 @@ A second comparison, of pairs of types, found the rows on `real` and on arrays. 
 | `0.1 IN (0.1::real, 1)` was true | The value became `real` with the list | Only the constants of the list do. |
 | `array_position($1, id)`, `legs[$1]`, `timestamp + time` and `sum` of times were refused | Missing conversions | They are added. |
 | `E'\xC3\xA9'` was a syntax error | The tokenizer fails on a byte above 127 | It gets a masked text, and then the decoded string. |
+| `SIMILAR TO '[]_]'` matched `.` and not `_` | A leading `]` ended the brackets | It is a member. |
 | `current_schemas` repeated a namespace | It copied `search_path` | It drops duplicates. |
 | A negative length in `substring` was `22000`; likewise logarithms, powers, regular expressions, `make_date` and integers out of range | Shoal had few error kinds | They have PostgreSQL's codes. Invalid dates stay `22P02`. |
 

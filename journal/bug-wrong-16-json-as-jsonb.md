@@ -12,9 +12,11 @@ rows. A reference to a materialised or recursive `WITH` query does not hold its 
 **What failed.** The first fix listed the expressions that keep `json`, and so missed arrays, rows, windows, aggregates and recursion. Arrow has no free type of bytes or
 text for `json`, and a mark in a field's metadata would be lost by `unnest` and by window functions.
 
-**Still open.** The binder finds a column by its table's alias and its name. If a `jsonb` column elsewhere in the query has both, a `json` column counts as `jsonb`.
-`||` with an untyped string that is valid JSON is then `0A000`, and such a string beside it in `CASE`, `coalesce` or `UNION` is normalised.
-The planner has no hook at the start of a subquery expression, which scoping the names would need.
+**Columns of one name.** The binder found a column by its table's alias and its name in the whole query, so a `jsonb` column `t.j` anywhere made every `t.j` `jsonb`.
+The columns are now a stack (`binder/json_scopes.rs`): each `FROM` item and subquery removes its inner ones when it ends. The planner has no hook around a subquery
+expression, so in a query that mentions `jsonb`, marker calls enclose it. They leave nothing in the plan.
 
-**Test.** The last records of `tests/sql/untyped_literals.slt`, and `python/tests/clients/test_json_types.py`, in which
-`test_json_column_stays_json_beside_a_jsonb_column_of_the_same_name` is expected to fail.
+**Still open.** A `WITH` query and an operand of a set operation have no such hook, and share their query's scope. In the middle one of three nested queries, their `t.j`
+gives its type to the innermost query's reference to the outermost `t.j`.
+
+**Test.** The last records of `tests/sql/untyped_literals.slt`, and `python/tests/clients/test_json_types.py`, whose last test is expected to fail.

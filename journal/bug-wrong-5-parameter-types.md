@@ -33,5 +33,12 @@ To find these, each literal of the SQL tests was replaced by `$1`, and the descr
 
 The tests are in `test_text_parameters.py` and `test_json_types.py`, and `tests/sql/conversions.slt`.
 
-**Still open.** In a catalog query and over Flight SQL, a parameter that is cast to `jsonb` stays text in its other uses, because neither runs that inference when it executes.
-A catalog query does not cut `::name` to 63 bytes. No fix was tried. Tests in `test_json_types.py`, `test_flight_parameters.py` and `test_catalog_values.py` are expected to fail.
+**Catalog queries and Flight SQL:**
+
+| Case | Fix |
+|---|---|
+| The interpreter of catalog queries made every parameter that it handed to the dialect text, also in `$1::jsonb` | It infers `jsonb`, and parses the value once. |
+| Flight SQL keeps no inferred types, so a parameter that is cast to `jsonb` was text in its other uses | A statement that mentions `jsonb` and repeats a parameter is described again before it runs, which costs a catalog lookup and logical plans. |
+| In a catalog query, `::name` was `::text` | It cuts the value, or each element of `name[]`, to 63 bytes. |
+
+The tests are in `test_json_types.py`, `test_flight_parameters.py` and `test_catalog_values.py`.

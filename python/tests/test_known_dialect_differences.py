@@ -36,9 +36,6 @@ def test_answer_equals_that_of_postgres(node, sql):
     [
         ("SELECT '7'::text = 7", "42883"),
         ("SELECT x = DATE '2024-01-01' FROM (VALUES ('2024-01-01')) t (x)", "42883"),
-        ("SELECT TIMESTAMPTZ '2024-01-01 10:00 No/Zone'", "22023"),
-        ("SELECT TIMESTAMPTZ '2024-01-01 10:00+99'", "22009"),
-        ("SELECT INTERVAL '999999999999 days'", "22015"),
     ],
 )
 def test_error_equals_that_of_postgres(node, sql, expected_sqlstate):

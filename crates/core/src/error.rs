@@ -83,6 +83,10 @@ define_error_kinds! {
     InvalidDatetime = "22007",
     /// A field of a date or a time is out of range.
     DatetimeOverflow = "22008",
+    /// The offset of a time zone is out of range.
+    ZoneOffsetOverflow = "22009",
+    /// A field of an interval is out of range.
+    IntervalOverflow = "22015",
     /// A negative length of a substring.
     InvalidSubstring = "22011",
     /// Division by zero.

@@ -134,3 +134,23 @@ pub trait QueryService: Send + Sync + 'static {
 fn report_missing_monitor() -> Error {
     Error::new(ErrorKind::Unsupported, "this service does not monitor queries")
 }
+
+/// Returns whether describing a statement may have failed only for lack of its parameters' values.
+pub(crate) fn needs_values(error: &Error) -> bool {
+    use ErrorKind::{
+        DatetimeOverflow, IntervalOverflow, InvalidData, InvalidDatetime, InvalidParameter,
+        InvalidQuery, InvalidText, Unsupported, ZoneOffsetOverflow,
+    };
+    matches!(
+        error.kind,
+        DatetimeOverflow
+            | IntervalOverflow
+            | InvalidData
+            | InvalidDatetime
+            | InvalidParameter
+            | InvalidQuery
+            | InvalidText
+            | Unsupported
+            | ZoneOffsetOverflow
+    )
+}

@@ -22,7 +22,7 @@ use datafusion::sql::planner::SqlToRel;
 use datafusion::sql::sqlparser::ast;
 use shoal_core::ErrorKind;
 
-use crate::binder::{self, Binder, ForeignBinder};
+use crate::binder::{self, Binder, ForeignBinder, JsonScopePlanner};
 use crate::error::{convert_error, wrap_error};
 use crate::kernels;
 use crate::syntax::materialize_view_readers;
@@ -60,7 +60,10 @@ impl<'a> QueryContext<'a> {
             tables,
             binder: binder.clone(),
             expr_planners,
-            relation_planners: [Arc::new(HideDependencies::default()), binder.clone()],
+            relation_planners: [
+                Arc::new(HideDependencies::default()),
+                Arc::new(JsonScopePlanner(binder.clone())),
+            ],
             is_case_insensitive: false,
             view_count: Rc::default(),
             visible_columns: VisibleColumns::new(),

@@ -221,6 +221,11 @@ impl Query {
         self.0.text.to_ascii_lowercase().contains(name)
     }
 
+    /// Returns whether the query's own text may create a `jsonb` value.
+    pub fn may_have_jsonb(&self) -> bool {
+        self.may_call_function("jsonb")
+    }
+
     /// Returns whether the query is about `pg_catalog` or `information_schema`. Such a query is
     /// not for [`SqlPlanner`](crate::SqlPlanner).
     pub fn is_catalog_query(&self) -> bool {

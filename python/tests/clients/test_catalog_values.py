@@ -16,6 +16,8 @@ QUERIES = [
     "SELECT x || x FROM (VALUES ('[1]'::jsonb)) t (x)",
     "SELECT x FROM (VALUES ('10'::jsonb), ('9'), ('\"a\"')) t (x) ORDER BY x",
     "SELECT '{'::json",
+    "SELECT repeat('é', 40)::name::text, length((ARRAY[repeat('a', 70)]::name[])[1])",
+    "SELECT length(repeat('a', x)::name) FROM (VALUES (63), (64), (NULL)) t (x)",
     "SELECT 'a'::char(3), 'b'::char(2) || 'c'",
     "SELECT INTERVAL '1 day' < INTERVAL '36 hours', INTERVAL '1 mon' IN ('30 days')",
     f"SELECT extract(epoch FROM x)::int, count(*) FROM {INTERVALS} GROUP BY x ORDER BY x",
@@ -62,7 +64,6 @@ def test_missing_construct_is_refused(cluster, sql):
     assert run_script(cluster.get_dsn(), encode_catalog_query(sql))[0] == "E b'C0A000'"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a catalog query does not cut a name")
 def test_cast_to_name_keeps_63_bytes(connection):
     sql = "SELECT length(repeat('a', 70)::name) FROM pg_namespace LIMIT 1"
     assert connection.execute(sql).fetchall() == [(63,)]

@@ -83,7 +83,6 @@ def test_repeated_string_is_limited(cluster):
         fetch_text(cluster, "$1", pa.ListArray.from_arrays([0, 1000], repeats))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-5: the parameter stays text")
 def test_parameter_is_jsonb_in_all_its_uses(cluster):
     expression = "concat($1::jsonb, ' ', $1 || '[2]')"
     assert fetch_text(cluster, expression, pa.array(["[1]"])) == "[1] [1, 2]"

@@ -57,14 +57,38 @@ def test_json_stays_json_through_a_function(connection, template):
     assert connection.execute(sql).fetchall() == EXPECTED
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=psycopg.errors.FeatureNotSupported,
-    reason="WRONG-16: a json column is taken for a jsonb column with the same table alias and name",
+@pytest.mark.parametrize(
+    "template",
+    [
+        "SELECT j || '0' FROM (SELECT {call} AS j FROM {other} t) t",
+        "SELECT t.j || '0' FROM {own} t, (SELECT j FROM {other} t) u",
+        "SELECT t.j || '0' FROM (SELECT j FROM {other} t) u LEFT JOIN {own} t ON true",
+        "SELECT j || '0' FROM {own} t WHERE EXISTS (SELECT j FROM {other} t)",
+        "SELECT j || '0' FROM {own} t WHERE 1 IN (SELECT 1 FROM {other} t)",
+        "SELECT j || '0' FROM {own} t WHERE 2 > ALL (SELECT 1 FROM {other} t)",
+        "SELECT j || '0' FROM {own} t WHERE (SELECT true FROM {other} t)",
+        "SELECT j || '0' FROM {own} t WHERE (j || '0')::text NOT IN (SELECT 'a' FROM {other} t)",
+        "SELECT j || '0' FROM {own} t WHERE (j || '0')::text < ALL (SELECT 'a' FROM {other} t)",
+        "SELECT (SELECT j || '0' FROM {own} t) FROM {other} t",
+        "SELECT (SELECT j FROM {own} t) || '0' FROM {other} t",
+        "SELECT (SELECT (SELECT t.j || '0') FROM {own} t) FROM {other} t",
+        "SELECT x || '0' FROM (SELECT x FROM {own} t, LATERAL (SELECT t.j AS x) l) u, {other} t",
+        "WITH a AS (SELECT j FROM {other} t) SELECT (SELECT t.j || '0') FROM {own} t, a",
+        "WITH a AS {own}, b AS {other} SELECT j || '0' FROM a t WHERE EXISTS (SELECT j FROM b t)",
+        "SELECT 'a' FROM {other} t WHERE false UNION ALL SELECT (j || '0')::text FROM {own} t",
+    ],
 )
-def test_json_column_stays_json_beside_a_jsonb_column_of_the_same_name(connection):
-    sql = "SELECT j || '0' FROM (SELECT to_json(4) AS j FROM (SELECT to_jsonb(5) AS j) t) t"
-    assert connection.execute(sql).fetchall() == [("40",)]
+@pytest.mark.parametrize(
+    ("call", "other_call", "expected"),
+    [("to_json(4)", "to_jsonb(5)", "40"), ("to_jsonb(5)", "to_json(4)", "[5, 0]")],
+)
+def test_column_keeps_its_type_beside_one_of_the_same_name(
+    connection, template, call, other_call, expected
+):
+    sql = template.format(
+        call=call, own=f"(SELECT {call} AS j)", other=f"(SELECT {other_call} AS j)"
+    )
+    assert connection.execute(sql).fetchall() == [(expected,)]
 
 
 def test_parameter_is_jsonb_in_all_its_uses(connection):
@@ -81,7 +105,17 @@ def test_elements_of_a_json_array_are_not_quoted(connection):
     assert connection.execute(sql).fetchall() == [('[{"b":1}]', '[{"b": 1}]')]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-5: the parameter stays text")
 def test_parameter_is_jsonb_in_all_its_uses_in_a_catalog_query(connection):
     sql = "SELECT $1::jsonb, $1 || '[2]' FROM pg_namespace LIMIT 1"
-    assert psycopg.RawCursor(connection).execute(sql, ["[1]"]).fetchone()[1] == "[1, 2]"
+    assert psycopg.RawCursor(connection).execute(sql, ["[1]"]).fetchone() == ([1], [1, 2])
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=psycopg.errors.FeatureNotSupported,
+    reason="WRONG-16: a WITH query has no scope of its own",
+)
+def test_outer_json_column_is_not_hidden_by_a_with_query(connection):
+    subquery = "WITH a AS (SELECT j FROM (SELECT to_jsonb(5) AS j) t) SELECT (SELECT t.j || '0')"
+    sql = f"SELECT ({subquery}) FROM (SELECT to_json(4) AS j) t"
+    assert connection.execute(sql).fetchall() == [("40",)]

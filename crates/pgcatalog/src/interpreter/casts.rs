@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use arrow::datatypes::DataType;
+use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result};
 
@@ -126,6 +127,27 @@ impl Compiler {
         }
     }
 
+    /// Makes `operand` `jsonb` in its later uses, if it is a parameter that has no type yet.
+    pub(super) fn infer_jsonb_parameter(&mut self, operand: &ast::Expr) -> Result<()> {
+        if let ast::Expr::Nested(inner) = operand {
+            return self.infer_jsonb_parameter(inner);
+        }
+        if matches!(operand, ast::Expr::Value(_))
+            && let Expression { sql_type: SqlType::Unknown, kind: ExpressionKind::Parameter(index) } =
+                self.compile_expression(operand)?
+        {
+            self.parameters[index] = self.parse_jsonb(Value::Null)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn parse_jsonb(&mut self, text: Value) -> Result<Expression> {
+        self.delegate_template(
+            "CAST(x AS jsonb)",
+            vec![Expression::from_value(SqlType::Text, text)],
+        )
+    }
+
     /// Casts `operands` to their common type, and returns it too.
     pub(super) fn unify_types(
         &mut self,
@@ -227,6 +249,31 @@ impl Compiler {
             };
             (relation.produce_rows)(frame)?.iter().map(convert_row).collect()
         }))
+    }
+}
+
+/// Returns whether `data_type` is `name` or an array of it.
+pub(super) fn is_name_type(data_type: &ast::DataType) -> bool {
+    let type_name = data_type.to_string().to_lowercase();
+    matches!(type_name.split('[').next(), Some("name" | "pg_catalog.name"))
+}
+
+/// Cuts text, or each element of an array of text, to the whole characters that fit in a `name`.
+pub(super) fn truncate_names(operand: Expression) -> Expression {
+    fn truncate_value(value: &Value) -> Value {
+        const MAX_NAME_BYTES: usize = 63;
+        match value {
+            Value::Text(text) => text[..text.floor_char_boundary(MAX_NAME_BYTES)].into(),
+            Value::Array(elements) => elements.iter().map(truncate_value).collect(),
+            _ => value.clone(),
+        }
+    }
+    let sql_type = operand.sql_type.clone();
+    match operand.get_constant() {
+        Some(value) => Expression::from_value(sql_type, truncate_value(value)),
+        None => Expression::from_call(sql_type, vec![operand], |values| {
+            reserve_copies(values).map(|()| truncate_value(&values[0]))
+        }),
     }
 }
 

@@ -11,7 +11,7 @@ use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_sql::names::fold_identifier;
 
-use super::casts::{OPERAND_LEVEL, read_operand};
+use super::casts::{OPERAND_LEVEL, is_name_type, read_operand, truncate_names};
 use super::{
     Compiler, Expression, Frame, Relation, cache_result, create_invalid_query_error,
     create_unsupported_error,
@@ -42,7 +42,19 @@ impl Compiler {
             }
             Expr::Cast {
                 kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, ..
-            } if let Some(target) = SqlType::parse(data_type) => self.compile_as(expr, &target),
+            } if let Some(target) = SqlType::parse(data_type) => {
+                let value = self.compile_as(expr, &target)?;
+                Ok(if is_name_type(data_type) { truncate_names(value) } else { value })
+            }
+            Expr::Cast {
+                kind: CastKind::Cast | CastKind::DoubleColon,
+                expr: operand,
+                data_type: ast::DataType::JSONB,
+                ..
+            } => {
+                self.infer_jsonb_parameter(operand)?;
+                self.delegate_node(expr)
+            }
             Expr::BinaryOp { left, op, right } => self.compile_binary(expr, left, op, right),
             Expr::UnaryOp { op: UnaryOperator::Not, expr } => {
                 Ok(negate_if(true, self.compile_as(expr, &SqlType::Boolean)?))

@@ -27,6 +27,7 @@ use datafusion::scalar::ScalarValue;
 use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result};
+use shoal_sql::{JSONB_PARAMETER_TYPE, convert_error};
 
 use self::dialect::Delegation;
 use self::queries::CommonTable;
@@ -196,16 +197,25 @@ impl CompiledQuery {
         query: &ast::Query,
         parameters: Vec<Option<ScalarValue>>,
     ) -> Result<Self> {
-        let parameters = parameters.into_iter().enumerate().map(compile_parameter).try_collect()?;
         let (scopes, common_tables, references) = Default::default();
         let mut compiler = Compiler {
             context,
             scopes,
             common_tables,
             references,
-            parameters,
+            parameters: Vec::new(),
             volatile_call_count: 0,
         };
+        for (index, value) in parameters.into_iter().enumerate() {
+            let parameter = match value {
+                Some(value) if value.data_type() == JSONB_PARAMETER_TYPE => {
+                    let text = value.cast_to(&DataType::Utf8).map_err(convert_error)?;
+                    compiler.parse_jsonb(Value::from_scalar(text)?)?
+                }
+                _ => compile_parameter((index, value))?,
+            };
+            compiler.parameters.push(parameter);
+        }
         let relation = compiler.compile_query(query)?;
         let types = relation.columns.iter().map(|column| column.sql_type.get_result_type());
         let types = types.collect_vec();

@@ -22,6 +22,7 @@ use super::results::{
 };
 use crate::encoding::convert_encoding_error;
 use crate::parsing::parse_script;
+use crate::service::needs_values;
 use crate::{Permit, QueryRequest, QueryResult, QueryService};
 
 pub(super) struct FlightHandlers {
@@ -44,6 +45,7 @@ impl FlightHandlers {
     ) -> Result<FlightInfo> {
         let status = match self.parse_command(session, &command).await? {
             Some((RowSource::Query(query, _permit), parameters)) => {
+                let parameters = self.type_jsonb_parameters(session, &query, parameters).await?;
                 let session = session.clone();
                 let request = QueryRequest::new(session, query, parameters);
                 self.service.submit(request).await?
@@ -138,6 +140,29 @@ impl FlightHandlers {
             QueryState::Running => CancelStatus::Cancelling,
             QueryState::Succeeded | QueryState::Failed(_) => CancelStatus::NotCancellable,
         })
+    }
+
+    /// Converts each string in `parameters` that `query` infers as `jsonb`, which Arrow has no type for.
+    async fn type_jsonb_parameters(
+        &self,
+        session: &Session,
+        query: &Query,
+        mut parameters: Vec<ScalarValue>,
+    ) -> Result<Vec<ScalarValue>> {
+        let types: Vec<_> = parameters.iter().map(get_declared_type).collect();
+        if !(types.contains(&None) && query.may_have_jsonb() && query.has_repeated_parameter()) {
+            return Ok(parameters);
+        }
+        let inferred_types = match self.service.describe(session, query, &types).await {
+            Err(error) if needs_values(&error) => return Ok(parameters),
+            description => description?.parameter_types,
+        };
+        for (value, data_type) in parameters.iter_mut().zip(inferred_types) {
+            if data_type == JSONB_PARAMETER_TYPE {
+                *value = value.cast_to(&data_type).map_err(shoal_sql::convert_error)?;
+            }
+        }
+        Ok(parameters)
     }
 
     /// Returns the statement of `command` and its parameters, if it has SQL text.

@@ -27,6 +27,7 @@ use super::wire::{Failure, create_protocol_error};
 use crate::Permit;
 use crate::encoding::Format;
 use crate::large_input::decode_input;
+use crate::service::needs_values;
 use crate::types::{get_arrow_type, get_parameter_type};
 
 const MAX_STATEMENTS_PER_CONNECTION: usize = 10_000;
@@ -296,22 +297,4 @@ pub(super) fn expand_formats(codes: &[i16], count: usize) -> Result<Vec<Format>>
 
 fn create_target_error(target_type: u8) -> Error {
     create_protocol_error(format!("target type {:?} is neither S nor P", char::from(target_type)))
-}
-
-/// Returns whether describing a statement may have failed only for lack of its parameters' values.
-fn needs_values(error: &Error) -> bool {
-    use ErrorKind::{
-        DatetimeOverflow, InvalidData, InvalidDatetime, InvalidParameter, InvalidQuery,
-        InvalidText, Unsupported,
-    };
-    matches!(
-        error.kind,
-        DatetimeOverflow
-            | InvalidData
-            | InvalidDatetime
-            | InvalidParameter
-            | InvalidQuery
-            | InvalidText
-            | Unsupported
-    )
 }

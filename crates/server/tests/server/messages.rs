@@ -289,6 +289,12 @@ async fn corrupt_parameter_is_decoded_or_refused() {
         (1114, 0, b"2024-02-29 01:02:03.5+02"),
         (1186, 0, b"1 day -02:03:04.5"),
     ] {
+        let type_errors: &[&str] = match oid {
+            1114 => &["Error 22007", "Error 22008", "Error 22009"],
+            1186 => &["Error 22007", "Error 22015"],
+            _ => &[],
+        };
+        let outcomes = [&["BindComplete", "Error 22P0"], type_errors].concat();
         for _ in 0..300 {
             let mut value = valid.to_vec();
             value[random.random_range(0..valid.len())] = random.random();
@@ -296,7 +302,6 @@ async fn corrupt_parameter_is_decoded_or_refused() {
             client.queue(Parse::new(None, String::new(), vec![oid]));
             client.queue(Bind::new(None, None, vec![format_code], values, Vec::new()));
             let replies = client.synchronize().await;
-            let outcomes = ["BindComplete", "Error 22P0", "Error 22007", "Error 22008"];
             assert!(outcomes.iter().any(|outcome| replies.contains(outcome)), "{replies}");
         }
     }

@@ -11,7 +11,7 @@ use shoal_core::ErrorKind;
 
 use super::conversions::lift_conversion;
 use super::types::{Category, Operand, TEXT};
-use super::{Binder, call_builtin, create_signature_error};
+use super::{Binder, call_builtin, create_signature_error, markers};
 use crate::error::wrap_error;
 use crate::kernels::Kernel;
 use crate::kernels::json::binary::{self, JSONB};
@@ -25,6 +25,7 @@ pub(super) const JSON_FUNCTIONS: &[&str] = &[
     "$json_encode_all",
     "$json_object_agg",
     "$json_path",
+    markers::JSON_SCOPE,
     "$json_text",
     "$json_unquote_all",
     "$jsonb",

@@ -6,7 +6,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::MutexGuard;
 
-use datafusion::common::{Column, TableReference};
+use datafusion::common::{Column, DFSchemaRef, TableReference};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::planner::RelationPlannerContext;
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, MaterializedCtePlan};
@@ -26,13 +26,32 @@ type Origins = BTreeSet<(Vec<String>, Flavor)>;
 /// The origins of the columns that the binder has seen so far.
 #[derive(Debug, Default)]
 pub(super) struct JsonColumns {
-    /// A name that several `FROM` items of the query share has the origins of all of them.
-    by_column: HashMap<Column, Origins>,
+    /// The columns of the `FROM` items in scope. A later one hides an earlier one of the same name.
+    columns: Vec<(Column, Origins)>,
+    /// For each subquery or `FROM` item that is being planned, the index of its first own column.
+    scope_starts: Vec<usize>,
     /// For each materialised or recursive `WITH` query, whose references do not contain its plan.
     by_cte_name: HashMap<String, Vec<Origins>>,
 }
 
+/// Returns the origins of a column.
+type ColumnTracer<'a> = &'a dyn Fn(&Column) -> Origins;
+
 impl Binder {
+    /// Starts the scope of a subquery or a `FROM` item.
+    pub(super) fn enter_json_scope(&self) {
+        let state = &mut *self.lock_json_columns();
+        state.scope_starts.push(state.columns.len());
+    }
+
+    /// Ends the innermost scope. Its columns join the enclosing scope if `keeps_columns`.
+    pub(super) fn leave_json_scope(&self, keeps_columns: bool) {
+        let state = &mut *self.lock_json_columns();
+        if let Some(start) = state.scope_starts.pop().filter(|_| !keeps_columns) {
+            state.columns.truncate(start);
+        }
+    }
+
     /// Records the origins of the columns of `plan`, under the names that `alias` gives them.
     pub(super) fn record_json_columns(
         &self,
@@ -40,7 +59,8 @@ impl Binder {
         alias: Option<&TableAlias>,
         context: &dyn RelationPlannerContext,
     ) {
-        let outputs = plan.schema().iter().zip(self.trace_outputs(plan)).enumerate();
+        let outputs = self.trace_outputs(plan, &|column| self.get_column_origins(column));
+        let outputs = plan.schema().iter().zip(outputs).enumerate();
         for (index, (field, origins)) in outputs.filter(|(_, (_, origins))| !origins.is_empty()) {
             let mut column = Column::from(field);
             if let Some(alias) = alias {
@@ -50,30 +70,37 @@ impl Binder {
                     column.name = context.normalize_ident(definition.name.clone());
                 }
             }
-            self.lock_json_columns().by_column.entry(column).or_default().extend(origins);
+            self.lock_json_columns().columns.push((column, origins));
         }
     }
 
     /// Records that the `WITH` query `name` has the column types of `plan`.
     pub(super) fn record_json_cte(&self, name: &str, plan: &LogicalPlan) {
-        let outputs = self.trace_outputs(plan);
+        let outputs = self.trace_outputs(plan, &|column| self.get_outer_origins(column));
         self.lock_json_columns().by_cte_name.insert(name.to_owned(), outputs);
     }
 
     /// Returns whether `expr`, which has the type [`binary::JSONB`], is known to be `json`.
     pub(super) fn creates_json(&self, expr: &Expr) -> bool {
-        let origins = self.trace_expr(expr, &|column| self.get_column_origins(column));
+        let trace_outer = |column: &Column| self.get_outer_origins(column);
+        let origins =
+            self.trace_expr(expr, &|column| self.get_column_origins(column), &trace_outer);
         origins.into_iter().map(|(_, flavor)| flavor).all_equal_value() == Ok(Flavor::Json)
     }
 
-    fn trace_expr(&self, expr: &Expr, trace_column: &dyn Fn(&Column) -> Origins) -> Origins {
-        let trace = |expr: &Expr| grow_stack(|| self.trace_expr(expr, trace_column));
+    fn trace_expr(
+        &self,
+        expr: &Expr,
+        trace_column: ColumnTracer,
+        trace_outer: ColumnTracer,
+    ) -> Origins {
+        let trace = |expr: &Expr| grow_stack(|| self.trace_expr(expr, trace_column, trace_outer));
         match expr {
             Expr::Alias(alias) => trace(&alias.expr),
             Expr::Cast(cast) => trace(&cast.expr),
             Expr::Unnest(unnest) => trace(&unnest.expr),
             Expr::Column(column) => trace_column(column),
-            Expr::OuterReferenceColumn(_, column) => self.get_column_origins(column),
+            Expr::OuterReferenceColumn(_, column) => trace_outer(column),
             Expr::Case(case) => {
                 let results = case.when_then_expr.iter().map(|(_, result)| result);
                 results.chain(&case.else_expr).flat_map(|result| trace(result)).collect()
@@ -81,31 +108,38 @@ impl Binder {
             Expr::ScalarFunction(call) => trace_call(call, &trace),
             Expr::AggregateFunction(call) => call.params.args.iter().flat_map(trace).collect(),
             Expr::WindowFunction(call) => call.params.args.iter().flat_map(trace).collect(),
-            Expr::ScalarSubquery(query) => {
-                self.trace_outputs(&query.subquery).into_iter().next().unwrap_or_default()
-            }
+            Expr::ScalarSubquery(query) => self
+                .trace_outputs(&query.subquery, trace_column)
+                .into_iter()
+                .next()
+                .unwrap_or_default(),
             _ => Origins::new(),
         }
     }
 
     /// Returns the origins of each column of `plan`.
-    fn trace_outputs(&self, plan: &LogicalPlan) -> Vec<Origins> {
+    fn trace_outputs(&self, plan: &LogicalPlan, trace_outer: ColumnTracer) -> Vec<Origins> {
         let schema = plan.schema();
         let has_json =
             schema.fields().iter().map(|it| contains_jsonb(it.data_type())).collect_vec();
         if !has_json.contains(&true) {
             return vec![Origins::new(); has_json.len()];
         }
-        let inputs = plan.inputs().into_iter();
-        let inputs = inputs.map(|it| (it.schema(), grow_stack(|| self.trace_outputs(it))));
-        let inputs = inputs.collect_vec();
-        let trace_column = |column: &Column| {
+        let trace_in = |inputs: &[(&DFSchemaRef, Vec<Origins>)], column: &Column| {
             let origins = inputs.iter().rev().find_map(|(schema, outputs)| {
                 Some(outputs[schema.maybe_index_of_column(column)?].clone())
             });
-            origins.unwrap_or_else(|| self.get_column_origins(column))
+            origins.unwrap_or_else(|| trace_outer(column))
         };
-        let trace = |expr: &Expr| self.trace_expr(expr, &trace_column);
+        let mut inputs = Vec::new();
+        for input in plan.inputs() {
+            // The right input of a join may be lateral.
+            let visible = if matches!(plan, LogicalPlan::Join(_)) { &inputs[..] } else { &[] };
+            let outputs = grow_stack(|| self.trace_outputs(input, &|it| trace_in(visible, it)));
+            inputs.push((input.schema(), outputs));
+        }
+        let trace_column = |column: &Column| trace_in(&inputs, column);
+        let trace = |expr: &Expr| self.trace_expr(expr, &trace_column, trace_outer);
         let trace_output = |index: usize| match plan {
             LogicalPlan::Projection(projection) => trace(&projection.expr[index]),
             LogicalPlan::Distinct(Distinct::On(distinct)) => trace(&distinct.select_expr[index]),
@@ -140,7 +174,14 @@ impl Binder {
     }
 
     fn get_column_origins(&self, column: &Column) -> Origins {
-        self.lock_json_columns().by_column.get(column).cloned().unwrap_or_default()
+        find_origins(&self.lock_json_columns().columns, column).unwrap_or_default()
+    }
+
+    fn get_outer_origins(&self, column: &Column) -> Origins {
+        let state = self.lock_json_columns();
+        let (outer, own) = state.columns.split_at(state.scope_starts.last().copied().unwrap_or(0));
+        // To a function in `FROM`, the earlier items of its own query are outer too.
+        find_origins(outer, column).or_else(|| find_origins(own, column)).unwrap_or_default()
     }
 
     fn get_cte_origins(&self, name: &str, index: usize) -> Origins {
@@ -151,6 +192,10 @@ impl Binder {
     fn lock_json_columns(&self) -> MutexGuard<'_, JsonColumns> {
         self.json_columns.lock().expect("no holder of the lock panics")
     }
+}
+
+fn find_origins(columns: &[(Column, Origins)], column: &Column) -> Option<Origins> {
+    columns.iter().rfind(|(name, _)| name == column).map(|(_, origins)| origins.clone())
 }
 
 fn trace_call(call: &ScalarFunction, trace: &dyn Fn(&Expr) -> Origins) -> Origins {

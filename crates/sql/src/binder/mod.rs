@@ -23,6 +23,7 @@ mod functions;
 mod joins;
 mod json;
 mod json_columns;
+mod json_scopes;
 mod keys;
 mod names;
 mod outer_aggregates;
@@ -71,6 +72,7 @@ pub(crate) use self::foreign::ForeignBinder;
 pub(crate) use self::functions::find_function;
 pub(crate) use self::joins::expose_join_keys;
 use self::json_columns::JsonColumns;
+pub(crate) use self::json_scopes::JsonScopePlanner;
 pub(crate) use self::keys::extract_key;
 use self::types::Operand;
 pub(crate) use self::views::{FIELD_ID_KEY, create_stale_error};
@@ -201,6 +203,9 @@ pub(crate) mod markers {
     /// Starts the alias of a derived table that has the column types of the `WITH` query whose name
     /// follows.
     pub(crate) const JSON_CTE: &str = "$json_cte#";
+    /// `(true)` starts the scope of a subquery's JSON columns, and `(false)` ends it.
+    /// `(such a call, value[, such a call])` is `value`.
+    pub(crate) const JSON_SCOPE: &str = "$json_scope";
     /// Starts the alias of a parenthesised join with `USING` or `NATURAL`.
     pub(crate) const USING: &str = "$using";
     /// `(name[, column])`: the input column of that name, or else `column` if that is an outer
@@ -448,6 +453,9 @@ impl ExprPlanner for Binder {
     ) -> Result<PlannerResult<RawScalarExpr>> {
         raw.args.iter_mut().try_for_each(joins::expose_subquery_keys)?;
         check_deadline()?;
+        if raw.func.name() == markers::JSON_SCOPE {
+            return Ok(PlannerResult::Planned(self.bind_json_scope(raw.args)));
+        }
         if clauses::CLAUSE_MARKERS.contains(&raw.func.name()) {
             return self.bind_clause(raw.func.name(), raw.args, schema).map(PlannerResult::Planned);
         }

@@ -181,7 +181,6 @@ impl Binder {
             alias.columns =
                 names.map(|name| ast::TableAliasColumnDef { name, data_type: None }).collect();
         }
-        self.record_json_columns(&plan, Some(&alias), context);
         self.record_partition_columns(plan.schema().as_arrow());
         RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, Some(alias))))
     }

@@ -5,16 +5,18 @@ use datafusion::common::Result;
 use shoal_core::ErrorKind;
 
 use super::calendar::{Field, MICROS_PER_DAY, MICROS_PER_HOUR, NANOS_PER_MICRO};
-use super::text::{create_datetime_error, parse_time};
+use super::text::{create_datetime_error, parse_time, zero_digits};
 use crate::IntervalFields;
 
 /// Parses amounts with units and an optional `[-]H:MM[:SS]`, then an optional `ago`. A number
 /// alone means seconds, or days before a time. ISO 8601 durations such as `P1DT2H` are accepted too.
 pub(crate) fn parse_interval(text: &str) -> Result<Interval> {
     let fields = parse_parts(&text.to_ascii_lowercase());
-    fields
-        .and_then(IntervalFields::to_arrow)
-        .ok_or_else(|| create_datetime_error(ErrorKind::InvalidDatetime, "interval", text))
+    fields.and_then(IntervalFields::to_arrow).ok_or_else(|| {
+        let kind = parse_parts(&zero_digits(&text.to_ascii_lowercase()))
+            .map_or(ErrorKind::InvalidDatetime, |_| ErrorKind::IntervalOverflow);
+        create_datetime_error(kind, "interval", text)
+    })
 }
 
 fn parse_parts(text: &str) -> Option<IntervalFields> {

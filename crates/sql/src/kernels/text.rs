@@ -13,7 +13,9 @@ use arrow::datatypes::{
 };
 use chrono::{Datelike, FixedOffset, NaiveDate};
 use datafusion::common::{DataFusionError, Result, internal_err};
-use shoal_core::ErrorKind::{self, DatetimeOverflow, InvalidDatetime};
+use shoal_core::ErrorKind::{
+    self, DatetimeOverflow, IntervalOverflow, InvalidDatetime, InvalidParameter, ZoneOffsetOverflow,
+};
 
 use super::calendar::{
     self, MICROS_PER_DAY, MICROS_PER_HOUR, MICROS_PER_MINUTE, MICROS_PER_SECOND,
@@ -60,9 +62,18 @@ pub(super) fn create_datetime_error(
     type_name: &str,
     text: &str,
 ) -> DataFusionError {
-    let reason =
-        if kind == DatetimeOverflow { "a field is out of range" } else { "invalid input syntax" };
+    let reason = match kind {
+        DatetimeOverflow | IntervalOverflow => "a field is out of range",
+        ZoneOffsetOverflow => "the time zone's offset is out of range",
+        InvalidParameter => "unknown time zone",
+        _ => "invalid input syntax",
+    };
     wrap_error(kind, format!("{reason} for type {type_name}: {text:?}"))
+}
+
+/// Returns `text` with every digit replaced by 0, which keeps its syntax and removes any overflow.
+pub(super) fn zero_digits(text: &str) -> String {
+    text.replace(|it: char| it.is_ascii_digit(), "0")
 }
 
 fn parse_values(arguments: &Arguments, is_strict: bool) -> Result<ArrayRef> {
@@ -151,10 +162,16 @@ fn split_time_and_zone(
     let zone = match zone.trim_start() {
         "" => *default_zone,
         "Z" | "z" => TimeZone::UTC,
-        offset if offset.starts_with(['+', '-']) => {
-            parse_iso_offset(offset).ok_or(InvalidDatetime)?
-        }
-        name => parse_zone_argument(name, default_zone).map_err(|_| InvalidDatetime)?,
+        offset if offset.starts_with(['+', '-']) => parse_iso_offset(offset).ok_or_else(|| {
+            parse_iso_offset(&zero_digits(offset)).map_or(InvalidDatetime, |_| ZoneOffsetOverflow)
+        })?,
+        name => parse_zone_argument(name, default_zone).map_err(|_| {
+            if name.contains('/') && !name.contains(' ') {
+                InvalidParameter
+            } else {
+                InvalidDatetime
+            }
+        })?,
     };
     Ok((time, zone))
 }

@@ -1,15 +1,16 @@
 //! Shows the binder the plan of each `WITH` query that its references do not contain, because that
-//! plan decides whether a column is `json` or `jsonb`.
+//! plan decides whether a column is `json` or `jsonb`. Also shows it where each subquery starts and ends.
 
 use std::mem;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Cte, CteAsMaterialized, Query, SetExpr, VisitMut, VisitorMut,
+    Cte, CteAsMaterialized, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Query,
+    SetExpr, Value, VisitMut, VisitorMut,
 };
 
 use super::fold_identifier;
-use super::normalize::{QUERY_TEMPLATE, create_marked_query, mark_body};
+use super::normalize::{QUERY_TEMPLATE, create_call, create_marked_query, mark_body};
 use crate::binder::markers;
 
 /// Returns whether a query with this `text` may create a `jsonb` value.
@@ -17,7 +18,7 @@ pub(super) fn may_have_jsonb(text: &str) -> bool {
     text.to_ascii_lowercase().contains("jsonb")
 }
 
-/// Marks the materialised and recursive `WITH` queries of the normalised `tree`.
+/// Marks the subqueries and the materialised and recursive `WITH` queries of the normalised `tree`.
 pub(super) fn mark_json_ctes(tree: &mut Query) {
     let _ = tree.visit(&mut CteMarker);
 }
@@ -31,6 +32,49 @@ impl VisitorMut for CteMarker {
         query.with.iter_mut().flat_map(|with| &mut with.cte_tables).for_each(mark_json_cte);
         ControlFlow::Continue(())
     }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        let create_boundary =
+            |is_start| create_call(markers::JSON_SCOPE, [Expr::value(Value::Boolean(is_start))]);
+        let prepend_boundary = |expr: &mut Expr, is_start| {
+            *expr = create_call(markers::JSON_SCOPE, [create_boundary(is_start), take_expr(expr)]);
+        };
+        // DataFusion plans the subquery of a comparison before its left operand.
+        match expr {
+            Expr::AnyOp { left, right, .. } | Expr::AllOp { left, right, .. } => {
+                let Some(subquery) = find_marked_subquery(right) else {
+                    return ControlFlow::Continue(());
+                };
+                **right = take_expr(subquery);
+                prepend_boundary(left, false);
+            }
+            Expr::InSubquery { expr: left, .. } => prepend_boundary(left, false),
+            Expr::Subquery(_) | Expr::Exists { .. } => {
+                let arguments = [create_boundary(true), take_expr(expr), create_boundary(false)];
+                *expr = create_call(markers::JSON_SCOPE, arguments);
+                return ControlFlow::Continue(());
+            }
+            _ => return ControlFlow::Continue(()),
+        }
+        prepend_boundary(expr, true);
+        ControlFlow::Continue(())
+    }
+}
+
+fn take_expr(expr: &mut Expr) -> Expr {
+    mem::replace(expr, Expr::value(Value::Null))
+}
+
+/// Returns the subquery in `expr`, if that is a [`markers::JSON_SCOPE`] around one.
+fn find_marked_subquery(expr: &mut Expr) -> Option<&mut Expr> {
+    if let Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) = expr
+        && name.0.first()?.as_ident()?.value == markers::JSON_SCOPE
+        && let [_, FunctionArg::Unnamed(FunctionArgExpr::Expr(it @ Expr::Subquery(_))), _] =
+            &mut list.args[..]
+    {
+        return Some(it);
+    }
+    None
 }
 
 pub(super) fn mark_json_cte(cte: &mut Cte) {

@@ -132,7 +132,7 @@ pub(super) fn reserve_tree_memory(pattern: &str) -> Result<Option<MemoryCharge>>
 
 /// Translates the pattern of `SIMILAR TO` to one of PostgreSQL's regular expressions.
 pub(super) fn translate_similar_pattern(pattern: &str, escape: Option<char>) -> String {
-    let (mut output, mut characters) = (String::from("^(?:"), pattern.chars());
+    let (mut output, mut characters) = (String::from("^(?:"), pattern.chars().peekable());
     let mut bracket_depth = 0;
     while let Some(character) = characters.next() {
         match character {
@@ -144,6 +144,14 @@ pub(super) fn translate_similar_pattern(pattern: &str, escape: Option<char>) -> 
             '_' if bracket_depth == 0 => output.push('.'),
             '.' | '^' | '$' if bracket_depth == 0 => output.extend(['\\', character]),
             '\\' => output.push_str(r"\\"),
+            '[' if bracket_depth == 0 => {
+                bracket_depth = 1;
+                output.push(character);
+                // A `]` that is the first member does not end the brackets.
+                for prefix in ['^', ']'].iter().filter(|it| Some(**it) != escape) {
+                    output.extend(characters.next_if_eq(prefix));
+                }
+            }
             _ => {
                 bracket_depth += i32::from(character == '[');
                 bracket_depth -= i32::from(character == ']' && bracket_depth > 0);
