@@ -64,6 +64,11 @@ pub enum Statement {
     Commit,
     /// `ROLLBACK` or `ABORT`.
     Rollback,
+    /// `COMMIT AND CHAIN` or `ROLLBACK AND CHAIN`, which also start the next transaction.
+    ChainTransaction {
+        /// Whether the statement is `COMMIT`.
+        is_commit: bool,
+    },
     /// `SAVEPOINT`.
     Savepoint {
         /// The new savepoint.

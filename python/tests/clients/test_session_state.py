@@ -26,6 +26,14 @@ SCRIPTS = {
         *[TOKYO, "BEGIN", "SET LOCAL TimeZone = 'Africa/Lagos'", "SAVEPOINT a", OSLO],
         *["ROLLBACK TO a", ZONE, "COMMIT", ZONE],
     ],
+    "chained transactions": [
+        *["COMMIT AND CHAIN", "BEGIN", TOKYO, "SAVEPOINT a", "COMMIT AND CHAIN", OSLO],
+        *["ROLLBACK AND CHAIN", ZONE, OSLO, "RELEASE a", "COMMIT AND CHAIN", ZONE, "COMMIT"],
+    ],
+    "SET SCHEMA": [
+        *["SET SCHEMA 'billing'", "BEGIN", "set local schema 'A, b'", "SHOW search_path"],
+        *["COMMIT", "SELECT count(*) FROM samples"],
+    ],
     "unknown savepoint": ["SAVEPOINT a", "ROLLBACK TO a", "BEGIN", "ROLLBACK TO a", ZONE],
     "cursor after a savepoint": [
         *["BEGIN", "SAVEPOINT a", "DECLARE c CURSOR FOR SELECT 1", "ROLLBACK TO a", "FETCH c"]

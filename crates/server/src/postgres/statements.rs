@@ -138,6 +138,14 @@ impl Connection {
                 self.finish_transaction(self.transaction.status != TransactionStatus::Error)
             }
             Statement::Rollback => self.finish_transaction(false),
+            Statement::ChainTransaction { is_commit } => {
+                self.transaction.check_explicit("AND CHAIN")?;
+                let is_aborted = self.transaction.status == TransactionStatus::Error;
+                let tag = self.finish_transaction(is_commit && !is_aborted);
+                self.transaction.status = TransactionStatus::Transaction;
+                self.transaction.start_statement();
+                tag
+            }
             Statement::Deallocate { name } => self.deallocate_statements(name.as_deref())?,
             Statement::Discard => {
                 self.transaction.change_settings(false, |session| session.reset(None))?;

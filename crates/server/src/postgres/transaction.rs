@@ -116,7 +116,7 @@ impl Transaction {
         })
     }
 
-    fn check_explicit(&self, command: &str) -> Result<()> {
+    pub(super) fn check_explicit(&self, command: &str) -> Result<()> {
         if self.status != TransactionStatus::Idle {
             return Ok(());
         }
@@ -171,7 +171,12 @@ impl Transaction {
     pub(super) fn check_statement(&self, statement: Option<&Statement>) -> Result<()> {
         let is_exit = matches!(
             statement,
-            Some(Statement::Commit | Statement::Rollback | Statement::RollbackToSavepoint { .. })
+            Some(
+                Statement::Commit
+                    | Statement::Rollback
+                    | Statement::ChainTransaction { .. }
+                    | Statement::RollbackToSavepoint { .. }
+            )
         );
         if is_exit || self.status != TransactionStatus::Error {
             return Ok(());

@@ -117,6 +117,9 @@ impl Binder {
             (_, Text) if source.is_binary() => {
                 Ok(cast_if_needed(bytes::FORMAT.call([expr], &TEXT)?, &TEXT, target))
             }
+            (_, Text) if matches!(source, DataType::Struct(_)) && self.dialect.is_none() => {
+                Ok(cast(self.format_row(Operand { expr, data_type: source })?, target.clone()))
+            }
             (Text, Integer | Decimal) => {
                 Ok(cast(call_builtin("btrim", vec![expr]), target.clone()))
             }
@@ -157,6 +160,16 @@ impl Binder {
                 && *element_type != create_decimal_type(BIGINT_SCALE) =>
             {
                 Ok(cast(expr, target))
+            }
+            // The text of a row is no chain of kernels.
+            _ if matches!(field.data_type(), DataType::Struct(_))
+                && element_type.is_string()
+                && !is_json_column(field.data_type()) =>
+            {
+                Err(wrap_error(
+                    ErrorKind::Unsupported,
+                    "a cast of record[] to text[] is not supported",
+                ))
             }
             expr => {
                 let element =
@@ -260,7 +273,10 @@ impl Binder {
     pub(super) fn bind_concatenation(&self, left: Operand, right: Operand) -> Result<Expr> {
         let is_text = |it: &Operand| it.get_category() == Category::Text && !it.is_unknown();
         let operands = [&left, &right];
-        if operands.iter().any(|it| it.data_type.is_nested()) {
+        let is_row = |it: &&Operand| matches!(it.data_type, DataType::Struct(_));
+        let joins_row_text =
+            operands.iter().any(is_row) && operands.iter().any(|it| it.data_type.is_string());
+        if operands.iter().any(|it| it.data_type.is_nested()) && !joins_row_text {
             // PostgreSQL reads a string literal as an array here, and DataFusion as an element.
             let has_text = is_text(&left) || is_text(&right);
             let (left, right) =

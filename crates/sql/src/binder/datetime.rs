@@ -28,10 +28,14 @@ impl Binder {
 
     /// Binds `value AT TIME ZONE zone`.
     pub(super) fn bind_timezone(&self, zone: Operand, value: Operand) -> Result<Expr> {
-        let zone = self.expect_text("AT TIME ZONE", zone)?;
         let value = self.convert_to_timestamp("AT TIME ZONE", value)?;
         let data_type =
             if value.data_type == TIMESTAMP { create_timestamptz_type() } else { TIMESTAMP };
+        if zone.get_category() == Category::Interval && self.dialect.is_none() {
+            return datetime::AT_OFFSET
+                .call([value.expr, self.convert(zone, &INTERVAL)?], &data_type);
+        }
+        let zone = self.expect_text("AT TIME ZONE", zone)?;
         datetime::AT_TIME_ZONE.call([value.expr, zone, self.get_zone_literal()], &data_type)
     }
 
@@ -97,6 +101,22 @@ impl Binder {
         else {
             return Ok(Operand::from_value(ScalarValue::Decimal128(None, FIELD_PRECISION, 0)));
         };
+        if value.get_category() == Category::TimestampTz
+            && self.dialect.is_none()
+            && let Some(unit @ ("" | "_hour" | "_minute")) =
+                name.to_ascii_lowercase().strip_prefix("timezone")
+        {
+            let arguments =
+                [self.convert(value, &create_timestamptz_type())?, self.get_zone_literal()];
+            let seconds = datetime::ZONE_OFFSET.call(arguments, &DataType::Int32)?;
+            let expr = match unit {
+                "_hour" => seconds / lit(3600),
+                "_minute" => seconds / lit(60) % lit(60),
+                _ => seconds,
+            };
+            let offset = Operand { expr, data_type: DataType::Int32 };
+            return self.convert_operand(offset, DataType::Decimal128(FIELD_PRECISION, 0));
+        }
         let field = Field::parse(&name)?;
         let precision = if field == Field::Epoch { EPOCH_PRECISION } else { FIELD_PRECISION };
         let data_type = DataType::Decimal128(precision, field.get_scale());

@@ -8,10 +8,10 @@ use datafusion::sql::sqlparser::ast::BinaryOperator;
 use itertools::Itertools;
 use shoal_core::ErrorKind;
 
-use super::types::{Category, Operand};
+use super::types::{Category, Operand, TEXT};
 use super::{Binder, call_builtin};
 use crate::error::wrap_error;
-use crate::kernels::lists;
+use crate::kernels::{lists, strings};
 use crate::syntax::{ROW_OPERATORS, expand_field_comparisons};
 
 impl Binder {
@@ -63,6 +63,21 @@ impl Binder {
             when(row.expr.is_not_null(), call_builtin("named_struct", arguments)).end()?,
             target,
         ))
+    }
+
+    /// Returns the text of `row`, such as `(1,"a b",)`.
+    pub(super) fn format_row(&self, row: Operand) -> Result<Expr> {
+        let mut parts = vec![lit("(")];
+        for (index, field) in list_fields(&row).unwrap_or_default().into_iter().enumerate() {
+            parts.extend((index > 0).then(|| lit(",")));
+            parts.push(strings::QUOTE_FIELD.call([self.convert_to_output_text(field)?], &TEXT)?);
+        }
+        parts.push(lit(")"));
+        let text = call_builtin("concat", parts);
+        match get_constructor_arguments(&row.expr) {
+            Some(_) => Ok(text),
+            None => when(row.expr.is_not_null(), text).end(),
+        }
     }
 
     /// Binds [`markers::ROW_COMPARISON`](super::markers::ROW_COMPARISON).

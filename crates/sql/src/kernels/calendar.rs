@@ -44,8 +44,8 @@ pub(crate) enum Field {
 impl Field {
     pub(crate) fn parse(name: &str) -> Result<Self> {
         Ok(match name.to_ascii_lowercase().as_str() {
-            "microsecond" | "microseconds" | "us" => Self::Microsecond,
-            "millisecond" | "milliseconds" | "ms" => Self::Millisecond,
+            "microsecond" | "microseconds" | "usec" | "us" => Self::Microsecond,
+            "millisecond" | "milliseconds" | "msec" | "ms" => Self::Millisecond,
             "second" | "seconds" | "sec" | "s" => Self::Second,
             "minute" | "minutes" | "min" | "m" => Self::Minute,
             "hour" | "hours" | "hr" | "h" => Self::Hour,

@@ -4,15 +4,18 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, TimestampMicrosecondArray};
 use arrow::datatypes::{
-    DataType, Date32Type, Decimal128Type, Int64Type, IntervalMonthDayNanoType as Intervals,
-    TimestampMicrosecondType as Timestamps,
+    DataType, Date32Type, Decimal128Type, Int32Type, Int64Type,
+    IntervalMonthDayNanoType as Intervals, TimestampMicrosecondType as Timestamps,
 };
 use datafusion::common::{DataFusionError, Result};
 use itertools::izip;
+use shoal_core::ErrorKind;
 
 use super::calendar::{self, Field};
 use super::text::parse_iso_offset;
 use super::{Arguments, Kernel};
+use crate::IntervalFields;
+use crate::error::wrap_error;
 use crate::session::{TimeZone, resolve_abbreviation};
 
 /// `(timestamptz, zone) -> timestamp`.
@@ -39,6 +42,22 @@ pub(crate) const AT_TIME_ZONE: Kernel = Kernel::new("pg.at_time_zone", |argument
     };
     let parse = |name: &str| parse_zone_argument(name, &session_zone);
     arguments.map_with_compiled::<Timestamps, Timestamps, _>(parse, shift)
+});
+/// As [`AT_TIME_ZONE`], with an interval that is the zone's offset east of Greenwich.
+pub(crate) const AT_OFFSET: Kernel = Kernel::new("pg.at_offset", |arguments| {
+    let sign = if matches!(arguments.return_type, DataType::Timestamp(_, None)) { 1 } else { -1 };
+    arguments.map_pairs::<Timestamps, Intervals, Timestamps>(|timestamp, offset| {
+        let IntervalFields { months: 0, days: 0, micros } = offset.into() else {
+            let message = "an interval that is a time zone must not include months or days";
+            return Err(wrap_error(ErrorKind::InvalidParameter, message));
+        };
+        calendar::add_micros(timestamp, sign * (micros - micros % calendar::MICROS_PER_SECOND))
+    })
+});
+/// `(timestamptz, zone) -> integer`: the zone's offset in seconds east of Greenwich.
+pub(crate) const ZONE_OFFSET: Kernel = Kernel::new("pg.zone_offset", |arguments| {
+    let get_offset = |utc, zone: &TimeZone| Ok(zone.get_offset_seconds(utc));
+    arguments.map_with_compiled::<Timestamps, Int32Type, _>(parse_zone, get_offset)
 });
 /// `(timestamp, zone as Trino names it) -> timestamptz`.
 pub(crate) const WITH_TIME_ZONE: Kernel = Kernel::new("pg.with_timezone", |arguments| {

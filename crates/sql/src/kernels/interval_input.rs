@@ -8,7 +8,7 @@ use super::calendar::{Field, MICROS_PER_DAY, MICROS_PER_HOUR, NANOS_PER_MICRO};
 use super::text::{create_datetime_error, parse_time, zero_digits};
 use crate::IntervalFields;
 
-/// Parses amounts with units and an optional `[-]H:MM[:SS]`, then an optional `ago`. A number
+/// Parses amounts with units and an optional `[-]Y-M` and `[-]H:MM[:SS]`, then an optional `ago`. A number
 /// alone means seconds, or days before a time. ISO 8601 durations such as `P1DT2H` are accepted too.
 pub(crate) fn parse_interval(text: &str) -> Result<Interval> {
     let fields = parse_parts(&text.to_ascii_lowercase());
@@ -37,9 +37,16 @@ fn parse_parts(text: &str) -> Option<IntervalFields> {
     let (mut total, mut rest) =
         (IntervalFields::default(), Some(text).filter(|text| !text.is_empty())?);
     while !rest.is_empty() {
-        let amount = take_while(&mut rest, |it| matches!(it, '0'..='9' | '.' | ':' | '+' | '-'));
+        let sign = take_while(&mut rest, |it| matches!(it, '+' | '-'));
+        let magnitude = take_while(&mut rest, |it| matches!(it, '0'..='9' | '.' | ':' | '+' | '-'));
+        let amount = &[sign, magnitude].concat();
         let part = match take_while(&mut rest, |it| it.is_ascii_alphabetic()) {
             "" if amount.contains(':') => parse_clock(amount)?,
+            "" if let Some((years, months)) = magnitude.split_once('-') => {
+                let months = months.parse::<u32>().ok().filter(|it| *it < 12)?;
+                let count = years.parse::<u32>().ok()?.checked_mul(12)?.checked_add(months)?;
+                scale_unit(&format!("{sign}{count}"), "month")?
+            }
             "" if rest.is_empty() => scale_unit(amount, "second")?,
             "" if rest.contains(':') => scale_unit(amount, "day")?,
             unit => scale_unit(amount, unit)?,

@@ -45,6 +45,15 @@ pub(crate) const QUOTE_IDENTIFIER: Kernel =
 /// `(text) -> text`.
 pub(crate) const QUOTE_LITERAL: Kernel =
     Kernel::new("pg.quote_literal", |it| format_each(&it.get_texts(0)?, write_literal));
+/// `(text) -> text`: the value as a field in the text of a row.
+pub(crate) const QUOTE_FIELD: Kernel = Kernel::new("pg.quote_field", |arguments| {
+    format_each(&arguments.get_texts(0)?, |output, text| {
+        let is_special = |it| matches!(it, '"' | '\\' | '(' | ')' | ',' | ' ' | '\t'..='\r');
+        let quote = if text.is_empty() || text.contains(is_special) { "\"" } else { "" };
+        output.extend([quote, &text.replace('\\', r"\\").replace('"', r#""""#), quote]);
+        Ok(())
+    })
+});
 /// `(pattern of LIKE, escape) -> text`: the same pattern with the backslash as its escape.
 pub(crate) const TRANSLATE_LIKE: Kernel = Kernel::new("pg.translate_like", |arguments| {
     arguments.map_texts(|[pattern, escape]| translate_like_pattern(pattern, escape).map(Some))

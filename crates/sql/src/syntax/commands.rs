@@ -4,7 +4,7 @@ use datafusion::sql::sqlparser::ast::{
     self, ContextModifier, DiscardObject, Expr, FunctionArg, FunctionArgExpr, Reset, SelectItem,
     Set, SetExpr, TableFactor, TransactionIsolationLevel, TransactionMode, UnaryOperator, Value,
 };
-use datafusion::sql::sqlparser::tokenizer::Token;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result};
 
@@ -69,6 +69,10 @@ pub(super) fn convert_statement(statement: ast::Statement, text: &str) -> Result
         Parsed::Rollback { chain: false, savepoint: Some(name) } => {
             Statement::RollbackToSavepoint { name: fold_savepoint_name(&name) }
         }
+        Parsed::Commit { chain: true, .. } => Statement::ChainTransaction { is_commit: true },
+        Parsed::Rollback { chain: true, savepoint: None } => {
+            Statement::ChainTransaction { is_commit: false }
+        }
         Parsed::Savepoint { name } => Statement::Savepoint { name: fold_savepoint_name(&name) },
         Parsed::ReleaseSavepoint { name } => {
             Statement::ReleaseSavepoint { name: fold_savepoint_name(&name) }
@@ -131,6 +135,19 @@ fn join_setting_name(parts: Vec<String>) -> String {
         name if name == "session.authorization" => "session_authorization".to_owned(),
         name => name,
     }
+}
+
+/// Recognises `SET [SESSION | LOCAL] SCHEMA '<namespace>'`, which the parser lacks.
+pub(super) fn parse_set_schema(tokens: &[TokenWithSpan]) -> Option<Statement> {
+    let (last, words) = tokens.split_last().filter(|(_, words)| words.len() <= 3)?;
+    let Token::SingleQuotedString(namespace) = &last.token else { return None };
+    let is_local = match words.iter().join(" ").to_ascii_uppercase().as_str() {
+        "SET SCHEMA" | "SET SESSION SCHEMA" => false,
+        "SET LOCAL SCHEMA" => true,
+        _ => return None,
+    };
+    let (name, value) = ("search_path".to_owned(), quote_identifier(namespace));
+    Some(Statement::Set { name, value, is_local })
 }
 
 fn convert_set(set: Set) -> Result<Statement> {

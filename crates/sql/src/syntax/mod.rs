@@ -146,6 +146,9 @@ fn parse_statement(tokens: &[TokenWithSpan], text: &str) -> Result<Statement> {
     if let Some(fetch) = cursors::parse_fetch(tokens) {
         return fetch;
     }
+    if let Some(set) = commands::parse_set_schema(tokens) {
+        return Ok(set);
+    }
     if let Some(listing) = listings::parse_listing(tokens, text)? {
         return Ok(listing);
     }
