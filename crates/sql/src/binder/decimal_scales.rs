@@ -27,11 +27,14 @@ pub(super) struct InexactColumns(HashMap<String, Origin>);
 impl InexactColumns {
     /// Records the inexact columns that `plan` computes.
     pub(super) fn record_outputs(&mut self, plan: &LogicalPlan) -> Result<()> {
-        let fields = plan.schema().fields().iter();
-        let names: Vec<_> = fields
-            .filter(|it| get_padded_scale(it.data_type()).is_some())
-            .map(|it| it.name())
-            .collect();
+        // A sum has 256 bits.
+        let fields = plan.schema().fields().iter().filter(|field| {
+            matches!(
+                field.data_type(),
+                DataType::Decimal128(_, BIGINT_SCALE..) | DataType::Decimal256(_, BIGINT_SCALE..)
+            )
+        });
+        let names: Vec<_> = fields.map(|field| field.name()).collect();
         if names.is_empty() {
             return Ok(());
         }

@@ -214,13 +214,17 @@ pub(crate) fn adapt_inexact_results(plan: LogicalPlan) -> Result<LogicalPlan> {
                 .transform_data(|expr| columns.propagate_scales(expr, &schema))?
                 .transform_data(|expr| expr.transform_up(format_with_own_scale))
         };
-        // The keys of grouping sets can keep their names only in a projection.
+        // The keys of grouping sets and of `grouping` can keep their names only in a projection.
         let mut has_new_keys = false;
         if let LogicalPlan::Aggregate(aggregate) = &mut plan
-            && let [sets @ Expr::GroupingSet(_)] = &mut aggregate.group_expr[..]
+            && (matches!(aggregate.group_expr[..], [Expr::GroupingSet(_)])
+                || aggregate.aggr_expr.iter().any(is_grouping_call))
         {
-            let adapted = adapt_expr(mem::take(sets))?;
-            (*sets, has_new_keys) = (adapted.data, adapted.transformed);
+            for key in &mut aggregate.group_expr {
+                let adapted = adapt_expr(mem::take(key))?;
+                *key = adapted.data;
+                has_new_keys |= adapted.transformed;
+            }
         }
         let names = NamePreserver::new(&plan);
         let plan = plan.map_expressions(|expr| {
@@ -242,10 +246,15 @@ pub(crate) fn adapt_inexact_results(plan: LogicalPlan) -> Result<LogicalPlan> {
     .data()
 }
 
+fn is_grouping_call(expr: &Expr) -> bool {
+    matches!(expr, Expr::AggregateFunction(call) if call.func.name() == "grouping")
+}
+
 fn allow_underflow(mut expr: Expr) -> Result<Transformed<Expr>> {
     if !decimal::FORMAT_INEXACT.is_called_by(&expr)
         && let Some(Expr::ScalarFunction(call)) =
             get_rounded_operand(&mut expr).filter(|it| has_underflow_policy(it))
+        && call.args[0] == lit(decimal::REFUSE_UNDERFLOW)
     {
         call.args[0] = lit(decimal::ALLOW_UNDERFLOW);
         return Ok(Transformed::yes(expr));
