@@ -19,8 +19,7 @@ def node(binary_directory, tmp_path_factory):
         " JOIN generate_series(1, 1000) b ON a + floor(random() * 2) = b / 2000",
         "SELECT count(to_json(r) ->> 'b') = 1 FROM"
         " (SELECT t AS r FROM (SELECT 1 AS a) t UNION ALL SELECT t FROM (SELECT 2 AS b) t) u",
-        "SELECT floor(q / 7 * 7) = 19 FROM"
-        " (SELECT x / 12 * 40 AS q FROM (VALUES (6.00)) t (x)) u",
+        "SELECT floor(q / 7 * 7) = 20 FROM (SELECT x / 12 * 40 AS q FROM (VALUES (6.00)) t (x)) u",
     ],
     ids=["volatile_join_key", "field_names_of_union", "scale_of_quotient_column"],
 )
