@@ -11,6 +11,8 @@ def connection(binary_directory, tmp_path_factory):
         cluster.write_table("db.items", {"id": [1, 2, 7, 10], "code": ["007", "7", "x", "y"]})
         cluster.write_table("db.events.month=03", {"id": [1]})
         cluster.write_table("db.events.month=12", {"id": [2]})
+        for index, rate in enumerate(["0.19", "0.2", "0.24", "10"]):
+            cluster.write_table(f"db.invoices.vat={rate.replace('.', '%2E')}", {"id": [index]})
         with connect_postgres(cluster.start_node()) as connection:
             yield connection
 
@@ -55,3 +57,20 @@ def test_inferred_parameter_in_a_rollup_key_is_described(connection, key):
     sql = f"SELECT {key}, code, count(*) FROM db.items GROUP BY ROLLUP (1, 2)"
     connection.pgconn.prepare(b"", sql.encode())
     assert connection.pgconn.describe_prepared(b"").nfields == 3
+
+
+@pytest.mark.parametrize(
+    ("condition", "expected_ids"),
+    [
+        ("vat = 0.2", [1]),
+        ("vat > 0.2", [2, 3]),
+        ("vat IN (0.2, 0.3)", [1]),
+        ("vat IN (SELECT 0.2)", [1]),
+        ("vat = ANY (ARRAY[0.2, id * 0.0])", [1]),
+        ("ARRAY[vat] = ARRAY[0.2]", [1]),
+        ("coalesce(vat, 0.0) = 0.19", [0]),
+    ],
+)
+def test_partition_column_is_not_rounded_beside_a_decimal(connection, condition, expected_ids):
+    rows = connection.execute(f"SELECT id FROM db.invoices WHERE {condition} ORDER BY id")
+    assert [value for (value,) in rows] == expected_ids

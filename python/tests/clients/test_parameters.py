@@ -3,6 +3,7 @@
 import asyncio
 from datetime import UTC, datetime
 from decimal import Decimal
+from uuid import UUID
 
 import asyncpg
 import psycopg
@@ -142,3 +143,24 @@ def test_repeated_parameter_beside_one_that_must_be_constant(cluster, condition)
     sql = f"SELECT min(id), date_add($1, 1, DATE '2025-01-01') FROM {SHIPMENTS} WHERE {condition}"
     rows = fetch_without_describing(cluster.get_dsn(), sql, ["day", "2", "10"])
     assert rows == [[b"2", b"2025-01-02"]]
+
+
+@pytest.mark.parametrize(
+    ("sql", "value"),
+    [
+        ('SELECT quote_literal($1::"pg_catalog"."int4")', 1),
+        ('SELECT quote_literal($1::"pg_catalog"."numeric")', Decimal("1.50")),
+        (f"SELECT id FROM {SHIPMENTS} ORDER BY id OFFSET 1 ROW FETCH FIRST ($1::int) ROWS ONLY", 2),
+        pytest.param(
+            "SELECT coalesce(token, $1::uuid) FROM billing.samples",
+            UUID(int=1),
+            marks=pytest.mark.xfail(strict=True, reason="PROM-59: the result is bytea"),
+        ),
+    ],
+)
+def test_generated_statement_agrees_with_postgresql(cluster, postgres_dsn, sql, value):
+    actual, expected = (
+        asyncio.run(fetch_with_asyncpg(dsn, sql, value))
+        for dsn in (cluster.get_dsn(), postgres_dsn)
+    )
+    assert actual == expected

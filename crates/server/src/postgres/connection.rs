@@ -38,6 +38,9 @@ pub(super) struct Connection {
     pub(super) wire: Wire,
     pub(super) service: Arc<dyn QueryService>,
     pub(super) cancel: CancelSignal,
+    /// Whether a cancel request reached a query of this exchange. If that query had already
+    /// succeeded, the next statement fails instead.
+    pub(super) is_exchange_cancelled: bool,
     pub(super) transaction: Transaction,
     pub(super) users: UserWatcher,
     /// The unnamed statement and the unnamed portal have the empty name.
@@ -71,6 +74,7 @@ impl Connection {
             wire,
             service,
             cancel,
+            is_exchange_cancelled: false,
             transaction: Transaction::new(session, memory.clone()),
             memory,
             message_permit: None,
@@ -143,6 +147,7 @@ impl Connection {
         if self.wire.wait_for_input(closer.wait_for_timeout(state)).await? {
             // A cancellation that arrived between exchanges applies to none.
             self.cancel.take_request();
+            self.is_exchange_cancelled = false;
             let Some((request, check)) = self.read_message().await? else {
                 return Ok(None);
             };
@@ -158,6 +163,7 @@ impl Connection {
         if self.wire.is_awaiting_client() {
             self.wire.wait_for_input(std::future::pending()).await?;
             self.cancel.take_request();
+            self.is_exchange_cancelled = false;
         }
         self.read_message().await
     }

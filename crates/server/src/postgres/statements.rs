@@ -70,6 +70,9 @@ impl Connection {
         statement: Statement,
         parameters: Vec<ScalarValue>,
     ) -> Result<Outcome, Failure> {
+        if self.is_exchange_cancelled {
+            return Err(create_cancellation_error().into());
+        }
         self.users.apply_changes(&mut self.transaction);
         self.transaction.check_statement(Some(&statement))?;
         self.transaction.start_statement();
@@ -229,6 +232,7 @@ impl Connection {
             status = &mut submission => status?,
             () = self.cancel.wait_for_request() => {
                 cancellation.cancel();
+                self.is_exchange_cancelled = true;
                 let user = self.transaction.get_session().get_user();
                 self.service.cancel(user, submission.await?.query_id).await?
             }
@@ -250,7 +254,10 @@ impl Connection {
             tokio::select! {
                 result = &mut result => return Ok(result?),
                 error = self.wire.wait_for_disconnect() => return Err(error.into()),
-                () = self.cancel.wait_for_request() => drop(self.service.cancel(user, id).await?),
+                () = self.cancel.wait_for_request() => {
+                    self.is_exchange_cancelled = true;
+                    self.service.cancel(user, id).await?;
+                }
             }
         }
     }
@@ -287,10 +294,12 @@ pub(super) async fn run_cancellably<T>(
 ) -> Result<T> {
     tokio::select! {
         result = work => result,
-        () = cancel.wait_for_request() => {
-            Err(Error::new(ErrorKind::Cancelled, "the query was cancelled"))
-        }
+        () = cancel.wait_for_request() => Err(create_cancellation_error()),
     }
+}
+
+fn create_cancellation_error() -> Error {
+    Error::new(ErrorKind::Cancelled, "the query was cancelled")
 }
 
 fn create_plan_rows(plan: &str) -> Outcome {

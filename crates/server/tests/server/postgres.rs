@@ -12,7 +12,8 @@ use shoal_server::{QueryService, ServerOptions};
 use tokio_postgres::{AsyncMessage, Client, NoTls, SimpleQueryMessage};
 
 use crate::service::{
-    BLOCKED, BUSY, ENDLESS, NUMBER_COUNT, TRUNCATED, TestServer, UNPLANNABLE, run_with_timeout,
+    BLOCKED, BUSY, ENDLESS, NUMBER_COUNT, TRUNCATED, TestServer, UNCANCELLABLE, UNPLANNABLE,
+    run_with_timeout,
 };
 
 /// Returns the first column of each row.
@@ -88,6 +89,23 @@ async fn notice_names_the_query_and_cancel_request_cancels_it() {
     assert_eq!(get_sqlstate(run_with_timeout(query).await.unwrap()), "57014");
     let status = server.service.get_status("a", QueryId(0)).await.unwrap();
     assert!(matches!(status.state, QueryState::Cancelled(_)));
+}
+
+#[tokio::test]
+async fn late_cancel_request_ends_the_rest_of_a_script() {
+    let server = TestServer::start().await;
+    let client = server.connect().await;
+    let sql = format!("SELECT {BLOCKED} {UNCANCELLABLE} 1; SELECT 2");
+    let cancel = async {
+        while server.service.get_status("a", QueryId(0)).await.is_err() {
+            tokio::task::yield_now().await;
+        }
+        client.cancel_token().cancel_query(NoTls).await.unwrap();
+    };
+    let (outcome, ()) = tokio::join!(run_with_timeout(client.simple_query(&sql)), cancel);
+    assert_eq!(get_sqlstate(outcome), "57014");
+    assert!(server.service.get_status("a", QueryId(1)).await.is_err());
+    assert_eq!(query_text(&client, "SELECT 1").await, ["1"]);
 }
 
 #[tokio::test]

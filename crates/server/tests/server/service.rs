@@ -30,6 +30,8 @@ use tokio_postgres::{Client, NoTls};
 pub(crate) const BUSY: &str = "/* busy */";
 /// The query runs until it is cancelled or [`TestService::finish_query`] is called.
 pub(crate) const BLOCKED: &str = "/* blocked */";
+/// A blocked query succeeds just before its cancellation.
+pub(crate) const UNCANCELLABLE: &str = "/* uncancellable */";
 /// `describe` and `explain` never return.
 pub(crate) const UNPLANNABLE: &str = "/* unplannable */";
 /// The result's stream ends with an error.
@@ -168,6 +170,9 @@ impl QueryService for TestService {
     }
 
     async fn cancel(&self, user: &str, id: QueryId) -> Result<QueryStatus> {
+        if self.find_record(id)?.request.query.get_text().contains(UNCANCELLABLE) {
+            self.finish_query(id);
+        }
         let error = Error::new(ErrorKind::Cancelled, "cancelled");
         self.find_record(id)?.commit_state(QueryState::Cancelled(error));
         self.get_status(user, id).await

@@ -1,6 +1,6 @@
 //! The arguments of the functions that DataFusion defines.
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, Operator, cast, lit, when};
 use shoal_core::ErrorKind;
@@ -180,7 +180,16 @@ impl Binder {
                 let result = call_builtin(name, vec![value.expr, scale]);
                 Ok(cast(result, create_decimal_type(count.max(0) as i8)))
             }
-            _ => Ok(call_builtin(name, vec![value.expr, scale])),
+            Some(count) => Ok(call_builtin(name, vec![value.expr, lit(count)])),
+            // The type of DataFusion's `round` would change if the optimiser made `scale` a literal.
+            None if let ("round", DataType::Decimal128(precision, value_scale)) =
+                (name, &value.data_type) =>
+            {
+                let precision = DECIMAL128_MAX_PRECISION.min(precision + 1);
+                numeric::ROUND_DECIMAL
+                    .call([value.expr, scale], &DataType::Decimal128(precision, *value_scale))
+            }
+            None => Ok(call_builtin(name, vec![value.expr, scale])),
         }
     }
 }

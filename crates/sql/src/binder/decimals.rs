@@ -276,9 +276,10 @@ fn format_with_own_scale(mut expr: Expr) -> Result<Transformed<Expr>> {
 
 /// Returns the operand that `expr` rounds to a scale or converts to text.
 pub(super) fn get_rounded_operand(expr: &mut Expr) -> Option<&mut Expr> {
-    let is_text = decimal::FORMAT_INEXACT.is_called_by(expr);
+    let is_kernel =
+        [decimal::FORMAT_INEXACT, numeric::ROUND_DECIMAL].iter().any(|it| it.is_called_by(expr));
     match expr {
-        Expr::ScalarFunction(call) if is_text || matches!(call.name(), "round" | "trunc") => {
+        Expr::ScalarFunction(call) if is_kernel || matches!(call.name(), "round" | "trunc") => {
             call.args.first_mut().map(skip_aliases)
         }
         Expr::Cast(Cast { expr, field })

@@ -238,8 +238,11 @@ fn bind_calls(plan: LogicalPlan) -> Result<LogicalPlan> {
             if is_aggregate {
                 return Ok(Transformed::no(call));
             }
+        } else if is_distinct && name == "count" {
+            // DataFusion would charge each distinct array or row with the memory of its whole batch.
+            normalize_sort_keys(arguments, &schema)?;
         } else if is_distinct && !matches!(name, "min" | "max") {
-            if name != "count" && arguments.iter().any(|argument| needs_key(argument, &schema)) {
+            if arguments.iter().any(|argument| needs_key(argument, &schema)) {
                 let message =
                     format!("{name}(DISTINCT …) of intervals, jsonb or maps is not supported");
                 return Err(wrap_error(ErrorKind::Unsupported, message));

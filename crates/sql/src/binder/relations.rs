@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use arrow::datatypes::{DataType, TimeUnit};
+use arrow::datatypes::{DataType, Field, TimeUnit};
 use datafusion::catalog::TableProvider;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{
@@ -18,7 +18,7 @@ use datafusion::logical_expr::planner::{
     PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning,
 };
 use datafusion::logical_expr::{
-    Distinct, Expr, ExprFunctionExt, ExprSchemable, Join, JoinType, LogicalPlan,
+    Cast, Distinct, Expr, ExprFunctionExt, ExprSchemable, Join, JoinType, LogicalPlan,
     LogicalPlanBuilder, Operator, Subquery, TableSource, Union, cast, col, lit,
 };
 use datafusion::sql::sqlparser::ast::{self, SetExpr, TableFactor};
@@ -33,6 +33,7 @@ use super::types::{
     create_timestamptz_type, find_common_type, normalize_type,
 };
 use super::unnest::{expand_structs, resolve_element_column};
+use super::views::FIELD_ID_KEY;
 use super::{Binder, create_signature_error, evaluate_constant, markers, raise_deferred_errors};
 use crate::error::wrap_error;
 use crate::kernels::IDENTITY;
@@ -470,15 +471,49 @@ fn normalize_recursive_term(plan: LogicalPlan) -> Result<LogicalPlan> {
                 IDENTITY.call([cast(column, data_type.clone())], &data_type)?
             }
             DataType::Utf8 => IDENTITY.call([cast(column, TEXT)], &TEXT)?,
-            _ if field.metadata().is_empty() || field.extension_type_name().is_some() => {
-                return Ok(column);
+            _ if field.extension_type_name().is_some() => {
+                let value = IDENTITY.call([column], field.data_type())?;
+                Expr::Cast(Cast { expr: value.into(), field: remove_field_ids(field).into() })
             }
+            ref source if source.is_nested() => {
+                let target = remove_field_ids(field);
+                IDENTITY.call([cast(column, target.data_type().clone())], target.data_type())?
+            }
+            _ if field.metadata().is_empty() => return Ok(column),
             _ => IDENTITY.call([column], field.data_type())?,
         };
         Ok(copy.alias_qualified(qualifier.cloned(), field.name()))
     });
     let columns: Vec<_> = columns.collect::<Result<_>>()?;
     LogicalPlanBuilder::from(plan).project(columns)?.build()
+}
+
+/// Makes the fields of equal columns of tables equal. The fields of a struct keep an empty ID, which
+/// tells them from those of a row constructor.
+fn remove_field_ids(field: &Field) -> Field {
+    let clear_id = |child: &Field| {
+        let mut metadata = child.metadata().clone();
+        if metadata.contains_key(FIELD_ID_KEY) {
+            metadata.insert(FIELD_ID_KEY.to_owned(), String::new());
+        }
+        remove_field_ids(child).with_metadata(metadata)
+    };
+    let data_type = match field.data_type() {
+        DataType::List(element) => {
+            let element = remove_field_ids(element).with_name(Field::LIST_FIELD_DEFAULT_NAME);
+            DataType::List(element.with_nullable(true).into())
+        }
+        DataType::Map(entries, is_sorted) => {
+            DataType::Map(remove_field_ids(entries).into(), *is_sorted)
+        }
+        DataType::Struct(children) => {
+            DataType::Struct(children.iter().map(|it| clear_id(it)).collect())
+        }
+        other => other.clone(),
+    };
+    let mut metadata = field.metadata().clone();
+    metadata.remove(FIELD_ID_KEY);
+    field.clone().with_data_type(data_type).with_metadata(metadata)
 }
 
 /// Plans `subquery` as if the innermost query around it had the columns of `scope`.

@@ -11,8 +11,8 @@ use crate::kernels::{fallible, find_kernel};
 const STRICT_FUNCTIONS: &str = "abs btrim ceil floor ln log10 round sqrt pg.add pg.add_floats pg.add_intervals \
     pg.decimal_divide pg.decimal_from_float pg.decimal_from_text pg.decimal_multiply \
     pg.divide_floats pg.expect_between pg.expect_positive pg.from_local pg.identity pg.json_extract \
-    pg.json_unquote pg.multiply pg.multiply_floats pg.narrow_float pg.round_to_even pg.subtract \
-    pg.subtract_floats pg.subtract_intervals pg.to_local";
+    pg.json_unquote pg.multiply pg.multiply_floats pg.narrow_float pg.round_decimal pg.round_to_even \
+    pg.subtract pg.subtract_floats pg.subtract_intervals pg.to_local";
 
 /// Makes each operation of `expr` return NULL instead of failing, if that NULL must reach the root.
 /// Any other operation still fails, because `coalesce` or `CASE` would replace its NULL with a value.

@@ -171,7 +171,8 @@ fn widen_type(left: &DataType, right: &DataType) -> Option<DataType> {
     if left == right {
         Some(left.clone())
     } else if let (DataType::List(left), DataType::List(right)) = (left, right)
-        && [left, right].iter().all(|it| it.data_type().is_numeric())
+        && ([left, right].iter().all(|it| it.data_type().is_numeric())
+            || is_text_with_decimal(left.data_type(), right.data_type()))
     {
         let elements = [left, right].map(|it| Operand::from_element(it));
         Some(DataType::new_list(find_element_type(&elements)?, true))
@@ -196,9 +197,16 @@ fn widen_type(left: &DataType, right: &DataType) -> Option<DataType> {
         && [left_category, right_category].iter().all(|it| !it.is_number())
     {
         Some(greater.clone())
+    } else if is_text_with_decimal(left, right) {
+        // The text converts as in a cast to plain `numeric`, and is not rounded to the other's scale.
+        comparison_coercion(&create_decimal_type(BIGINT_SCALE), greater)
     } else {
         comparison_coercion(left, right)
     }
+}
+
+fn is_text_with_decimal(left: &DataType, right: &DataType) -> bool {
+    left.is_string() && right.is_decimal() || left.is_decimal() && right.is_string()
 }
 
 /// Maps the types that only DataFusion's own functions return to PostgreSQL's.

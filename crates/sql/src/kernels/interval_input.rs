@@ -52,6 +52,7 @@ fn parse_parts(text: &str) -> Option<IntervalFields> {
             unit => scale_unit(amount, unit)?,
         };
         total = total.checked_add(part)?;
+        take_while(&mut rest, |it| it == ',');
     }
     Some(total)
 }

@@ -210,6 +210,7 @@ const KERNELS: &[Kernel] = &[
     numeric::CLAMP_NEGATIVE,
     numeric::FACTORIAL,
     numeric::MULTIPLY,
+    numeric::ROUND_DECIMAL,
     numeric::ROUND_TO_EVEN,
     numeric::SUBTRACT,
     numeric::WIDE_LITERAL,

@@ -3,7 +3,7 @@
 use arrow::array::{ArrayRef, Datum};
 use arrow::compute::kernels::numeric;
 use arrow::datatypes::{
-    DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, Float64Type, Int32Type,
+    DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, DecimalType, Float64Type, Int32Type,
 };
 use arrow::error::ArrowError;
 use datafusion::common::Result;
@@ -22,6 +22,19 @@ pub(crate) const MULTIPLY: Kernel =
 pub(crate) const ROUND_TO_EVEN: Kernel = Kernel::new("pg.round_to_even", |arguments| {
     let values = arguments.get_primitives::<Float64Type>(0)?;
     arguments.finish(values.unary::<_, Float64Type>(f64::round_ties_even))
+});
+/// `(numeric, integer fractional digit count) -> numeric` with the scale of the first argument.
+pub(crate) const ROUND_DECIMAL: Kernel = Kernel::new("pg.round_decimal", |arguments| {
+    let scale = i32::from(get_scale(arguments.return_type));
+    arguments.map_pairs::<Decimal128Type, Int32Type, Decimal128Type>(|digits, digit_count| {
+        let removed_count = scale.saturating_sub(digit_count).max(0);
+        rescale(digits, -removed_count)
+            .and_then(
+                |rounded| if rounded == 0 { Some(0) } else { rescale(rounded, removed_count) },
+            )
+            .filter(|it| Decimal128Type::is_valid_decimal_precision(*it, DECIMAL128_MAX_PRECISION))
+            .ok_or_else(|| create_range_error("numeric"))
+    })
 });
 /// `(float8) -> float8`: marks the float that stands for a `numeric` literal of over 38 digits.
 pub(crate) const WIDE_LITERAL: Kernel = Kernel::new("pg.wide_literal", |it| it.get_array(0));
