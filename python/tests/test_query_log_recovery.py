@@ -1,6 +1,7 @@
 """The query log has one row for each query after crashes and failed writes."""
 
 import os
+import re
 import signal
 import threading
 import time
@@ -112,6 +113,33 @@ def test_query_is_recorded_although_its_commit_got_no_confirmation(
         with pytest.raises(psycopg.errors.IoError):
             run_query(node, "SELECT 1")
         wait_until(lambda: "stopped driving a query" in (nodes.directory / LOG_NAME).read_text())
+        has_recovered.set()
+
+        counter = 'shoal_queries_total{class="analyst",state="succeeded"}'
+        wait_until(lambda: get_metric(node, counter) == 1)
+
+
+def test_query_is_recorded_although_its_accept_got_no_confirmation(
+    binary_directory, start_stand_in
+):
+    has_committed, has_recovered = threading.Event(), threading.Event()
+
+    def withhold_confirmations(request, body):
+        reply = forward_request(store, request, body)
+        if has_recovered.is_set():
+            return reply
+        if request.command == "PUT" and request.path.endswith(".manifest"):
+            has_committed.set()
+            has_recovered.wait(30)
+        if re.search(r"/active/\w{32}$", request.path) and has_committed.wait(30):
+            # This status is not retried, so the accept fails while the commit is in progress.
+            return 403, {}, b""
+        return reply
+
+    with start_stand_in() as store, LocalNodes(binary_directory, store.root, "s3:/") as nodes:
+        node = start_proxied_node(nodes, store, withhold_confirmations)
+        with pytest.raises(psycopg.Error, match="403 Forbidden"):
+            run_query(node, "SELECT 1")
         has_recovered.set()
 
         counter = 'shoal_queries_total{class="analyst",state="succeeded"}'

@@ -170,6 +170,10 @@ impl Driver {
         self.epoch.number == 0
     }
 
+    pub(crate) fn is_committing(&self) -> bool {
+        self.phase == Phase::Committing
+    }
+
     /// Returns whether the query has epoch or checkpoint records.
     pub(crate) fn has_progress_records(&self) -> bool {
         self.has_checkpointed || self.epoch.number > 0

@@ -537,6 +537,7 @@ impl Scheduler {
                     let profile = driver.create_profile(self.context.now);
                     self.context.emit(Action::RecordUnconfirmedCommit(query_id, profile));
                 }
+                self.stop_driver(query_id, &error);
                 self.abandon_query(query_id, error)
             }
             // The sweep finds whatever a failed clean-up leaves.
@@ -687,11 +688,18 @@ impl Scheduler {
     /// ledger, the standby or a sweep gives it another driver.
     fn abandon_query(&mut self, query_id: QueryId, error: Error) {
         self.watchers.remove(&query_id);
+        // A commit in progress may be applied, and only its driver can record that outcome.
+        if !self.drivers.get(&query_id).is_some_and(Driver::is_committing) {
+            self.stop_driver(query_id, &error);
+        }
+        self.context.emit(Action::Notify(query_id, Err(error)));
+    }
+
+    fn stop_driver(&mut self, query_id: QueryId, error: &Error) {
         if let Some(mut driver) = self.drivers.remove(&query_id) {
             tracing::warn!(%query_id, %error, "stopped driving a query");
             driver.hand_off(&mut self.context);
         }
-        self.context.emit(Action::Notify(query_id, Err(error)));
     }
 }
 
