@@ -39,7 +39,7 @@ use shoal_core::NodeId;
 
 pub use idempotency::IdempotencyKey;
 pub use keys::CLUSTER as CLUSTER_KEY;
-pub use members::REGISTRATION_INTERVAL;
+pub use members::{MAX_CLOCK_SKEW, REGISTRATION_INTERVAL};
 pub use orphans::{Orphan, SweepScope};
 pub use queries::{Lookup, RELEASE_PERIOD, RunningQuery, report_unknown_query};
 pub use records::{

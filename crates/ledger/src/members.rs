@@ -13,7 +13,7 @@ pub const REGISTRATION_INTERVAL: Duration = Duration::from_secs(60);
 /// A registration of this age belongs to a node that is gone.
 pub(crate) const REGISTRATION_LIFETIME: Duration = Duration::from_secs(180);
 /// S3 rejects the signatures of a node whose wall clock is off by more.
-const MAX_CLOCK_SKEW: Duration = Duration::from_secs(15 * 60);
+pub const MAX_CLOCK_SKEW: Duration = Duration::from_secs(15 * 60);
 /// Ends the registrations of nodes that write format 2.
 const FORMAT_SUFFIX: &str = "_format2";
 

@@ -23,7 +23,7 @@ use itertools::Itertools;
 use object_store::ObjectStore;
 use object_store::path::Path;
 use shoal_core::{NodeId, QueryId, Result};
-use shoal_ledger::{Ledger, Manifest, StoreTime};
+use shoal_ledger::{Ledger, MAX_CLOCK_SKEW, Manifest, StoreTime};
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -48,7 +48,7 @@ const LAST_CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(10);
 /// The same in a drain, and when the buffer of records is filling up.
 const URGENT_LOOKUP_TIMEOUT: Duration = Duration::from_millis(1500);
-/// Exceeds the difference between the wall clocks of two nodes.
+/// Exceeds the error of an estimate of the store's time.
 pub(crate) const LOOKUP_MARGIN: Duration = Duration::from_secs(120);
 /// A spool costs a write each second. The nodes of a larger cluster rely on replicas and manifests.
 const MAX_SPOOLING_MEMBERS: usize = 16;
@@ -349,9 +349,12 @@ impl QueryLog {
     /// Returns a time of the store before which no file has a query that ended at `end_micros`.
     pub(crate) fn estimate_first_write(&self, end_micros: Option<u64>) -> DateTime<Utc> {
         let now_micros = get_unix_micros();
-        let age =
-            Duration::from_micros(now_micros.saturating_sub(end_micros.unwrap_or(now_micros)));
-        convert_store_time(self.ledger.get_store_time() - age - LOOKUP_MARGIN)
+        let end_micros = end_micros.unwrap_or(now_micros);
+        let age = Duration::from_micros(now_micros.saturating_sub(end_micros));
+        // `end_micros` is from this node's wall clock, whose offset is known, or from another's.
+        let local_end = self.ledger.get_store_time() - age;
+        let earliest_remote_end = StoreTime(end_micros) - MAX_CLOCK_SKEW;
+        convert_store_time(local_end.min(earliest_remote_end) - LOOKUP_MARGIN)
     }
 
     pub(crate) fn get_store_time(&self) -> DateTime<Utc> {

@@ -644,6 +644,19 @@ async fn records_that_a_peer_adopted_during_a_pause_are_logged_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn lookup_covers_a_record_from_a_skewed_clock() {
+    let cluster = TestCluster::start(1);
+    let log = cluster.create_log(0);
+    let written_at = chrono::Utc::now() - Duration::from_secs(200);
+
+    for skew_minutes in [-15, 0, 10, 15] {
+        let ended_at = written_at + chrono::TimeDelta::minutes(skew_minutes);
+        let since = log.estimate_first_write(Some(ended_at.timestamp_micros() as u64));
+        assert!(since <= written_at, "the lookup skips the file at a skew of {skew_minutes} min");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn logged_record_is_not_repeated_while_the_log_cannot_be_read() {
     let cluster = TestCluster::start(1);
     let query_id = cluster.finish_query(0, "maria", 1);
