@@ -394,6 +394,35 @@ def test_advertised_name_must_not_resolve_to_loopback(binary_directory, tmp_path
     assert "no non-loopback address" in result.stderr
 
 
+CURRENT_SCHEMA_QUERIES = [
+    "SELECT current_schema FROM db.t",
+    "SELECT table_schema FROM information_schema.tables WHERE table_schema = current_schema",
+]
+
+
+@pytest.mark.parametrize("sql", ["SELECT current_schema", CURRENT_SCHEMA_QUERIES[1]])
+def test_current_schema_waits_for_a_slow_catalog(start_lake, catalog, sql):
+    lake = start_lake(catalog)
+    catalog.rest_server.intercept_request = lambda it: time.sleep(2.5 * ("absent" in it.path))
+
+    with psycopg.connect(f"postgresql://analyst@{lake.nodes[0]['pg']}/shoal") as connection:
+        connection.execute("SET search_path = absent, db")
+        assert connection.execute(sql).fetchall() == [("db",)]
+
+
+@pytest.mark.parametrize("sql", CURRENT_SCHEMA_QUERIES)
+def test_query_of_tables_fails_if_current_schema_is_unknown(start_lake, catalog, sql):
+    lake = start_lake(catalog)
+    catalog.rest_server.intercept_request = lambda it: ({}, 503) if "absent" in it.path else None
+
+    with psycopg.connect(f"postgresql://analyst@{lake.nodes[0]['pg']}/shoal") as connection:
+        connection.execute("SET search_path = db, absent")
+        assert connection.execute(sql).fetchall() == [("db",)]
+        connection.execute("SET search_path = absent, db")
+        with pytest.raises(psycopg.errors.IoError):
+            connection.execute(sql)
+
+
 def test_current_schema_needs_no_answer_from_the_catalog(start_lake, catalog):
     lake = start_lake(catalog)
     catalog.rest_server.required_headers = {"Absent": "so every request fails"}

@@ -13,7 +13,7 @@ use crate::VirtualTables;
 use crate::catalog_forwarding::{CatalogRequest, CatalogRouter, EncodedSchema};
 
 /// After this time a namespace counts as this node found it. A paused peer delays the check of this
-/// node's access for longer than the caller of `has_tables` waits.
+/// node's access for seconds, and drivers need `has_tables` to connect.
 const NAMESPACE_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Every table that a query can name.

@@ -1,5 +1,7 @@
 //! The entry points, which also enforce a session's grants.
 
+use std::future::ready;
+use std::ops::ControlFlow;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -8,7 +10,8 @@ use arrow::datatypes::{DataType, Schema, SchemaRef};
 use arrow::record_batch::RecordBatch;
 use async_trait::async_trait;
 use datafusion::scalar::ScalarValue;
-use futures::future::join_all;
+use datafusion::sql::sqlparser::ast::visit_relations;
+use futures::stream::FuturesOrdered;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -24,7 +27,6 @@ use crate::lanes::Lanes;
 use crate::{Backends, SettingChange};
 
 const MAX_CONCURRENT_SCHEMA_LOADS: usize = 32;
-const SEARCH_PATH_TIMEOUT: Duration = Duration::from_secs(2);
 /// Further entries of a search path count as existing.
 const MAX_RESOLVED_NAMESPACES: usize = 32;
 
@@ -147,26 +149,35 @@ impl SystemCatalog {
         Ok(namespaces.filter(is_visible).chain(virtual_namespaces).sorted().dedup().collect())
     }
 
-    /// Returns `session` with the knowledge that `current_schema()` needs. Drivers call that function
-    /// when they connect, so a namespace about which the catalog does not answer counts as existing,
-    /// unless it has the user's name: the default path begins with that, and it rarely exists.
-    pub async fn resolve_search_path(&self, session: &Session) -> Session {
+    /// Returns `session` with the knowledge that `current_schema()` needs in `query`.
+    ///
+    /// Drivers call that function when they connect. So in a query without tables, a namespace whose
+    /// lookup fails counts as existing, unless it has the user's name: the default path begins with
+    /// that, and it rarely exists. In every query, the same holds for a forbidden listing.
+    pub async fn resolve_search_path(&self, session: &Session, query: &Query) -> Session {
         let virtual_tables = self.source.list_virtual_tables();
-        let keep_existing = async |name: String| {
+        let has_relations =
+            query.inspect_tree(|tree| visit_relations(tree, |_| ControlFlow::Break(())).is_break());
+        let look_up_namespace = |name: String| async {
             // Tools count on `public`, which every new database of PostgreSQL has.
             let is_built_in = [PG_CATALOG, INFORMATION_SCHEMA, "public"].contains(&&*name)
                 || virtual_tables.iter().any(|(namespace, _)| *namespace == name);
-            let lookup = tokio::time::timeout(SEARCH_PATH_TIMEOUT, self.source.has_tables(&name));
-            let has_tables = async { lookup.await.ok().and_then(Result::ok) };
             let exists = is_built_in
                 || session.get_grants().can_list_namespace(&name)
-                    && has_tables.await.unwrap_or(name != session.get_user());
-            exists.then(|| name.clone())
+                    && match self.source.has_tables(&name).await {
+                        Err(error)
+                            if !has_relations || error.kind == ErrorKind::PermissionDenied =>
+                        {
+                            name != session.get_user()
+                        }
+                        has_tables => has_tables?,
+                    };
+            Result::<_>::Ok((name, exists))
         };
         let names = session.get_search_path().into_iter().take(MAX_RESOLVED_NAMESPACES);
-        let existing = join_all(names.map(keep_existing)).await.into_iter().flatten();
-        let unresolved = session.get_search_path().into_iter().skip(MAX_RESOLVED_NAMESPACES);
-        session.clone().with_namespaces(&existing.chain(unresolved).collect_vec())
+        let lookups = FuturesOrdered::from_iter(names.map(look_up_namespace));
+        let missing = lookups.try_take_while(|(_, exists)| ready(Ok(!exists))).map_ok(|it| it.0);
+        session.clone().with_missing_namespaces(missing.try_collect().await)
     }
 
     /// Returns the tables that the user of `session` may read, in order.
@@ -266,7 +277,7 @@ impl SystemCatalog {
     ) -> Result<T> {
         let run = async {
             let mut resolved = match query.may_call_function("current_schema") {
-                true => self.resolve_search_path(session).await,
+                true => self.resolve_search_path(session, query).await,
                 false => session.clone(),
             };
             // Each operator is bound on its own, and all must see one time.

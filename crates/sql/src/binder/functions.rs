@@ -237,7 +237,10 @@ impl Binder {
                 Ok(lit(self.session.get_user()))
             }
             "current_database" | "current_catalog" => Ok(lit(self.session.get_database())),
-            "current_schema" => Ok(lit(ScalarValue::Utf8(self.session.get_current_schema()))),
+            "current_schema" => match self.session.get_current_schema() {
+                Ok(name) => Ok(lit(ScalarValue::Utf8(name))),
+                Err(error) => Err(wrap_error(error.kind, error.message)),
+            },
             "version" => Ok(lit(format!(
                 "PostgreSQL {SERVER_VERSION} (Shoal {})",
                 env!("CARGO_PKG_VERSION")

@@ -51,7 +51,7 @@ pub struct Session {
     overrides: BTreeMap<&'static str, String>,
     start_times: Option<StartTimes>,
     /// The namespaces of the search path that do not exist. Without a listing, that is the user's.
-    missing_namespaces: BTreeSet<String>,
+    missing_namespaces: Result<BTreeSet<String>>,
 }
 
 impl Session {
@@ -64,7 +64,7 @@ impl Session {
         }
         let (database, grants) = (database.into(), Grants::default());
         let (overrides, start_times) = Default::default();
-        let missing_namespaces = BTreeSet::from([user.clone()]);
+        let missing_namespaces = Ok(BTreeSet::from([user.clone()]));
         Self { user, database, grants, defaults, overrides, start_times, missing_namespaces }
     }
 
@@ -81,16 +81,15 @@ impl Session {
         })
     }
 
-    /// Makes `current_schema()` skip all but the `existing` namespaces.
-    pub fn with_namespaces(self, existing: &[String]) -> Self {
-        let mut missing_namespaces = BTreeSet::from_iter(self.get_search_path());
-        missing_namespaces.retain(|name| !existing.contains(name));
+    /// Makes `current_schema()` skip `missing_namespaces`, or fail with the error of their lookup.
+    pub fn with_missing_namespaces(self, missing_namespaces: Result<BTreeSet<String>>) -> Self {
         Self { missing_namespaces, ..self }
     }
 
     /// Returns the first namespace of the search path that exists.
-    pub fn get_current_schema(&self) -> Option<String> {
-        self.get_search_path().into_iter().find(|name| !self.missing_namespaces.contains(name))
+    pub fn get_current_schema(&self) -> Result<Option<String>> {
+        let missing_namespaces = self.missing_namespaces.as_ref().map_err(Error::clone)?;
+        Ok(self.get_search_path().into_iter().find(|name| !missing_namespaces.contains(name)))
     }
 
     /// Restricts the session, which otherwise may do everything.
