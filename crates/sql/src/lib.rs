@@ -7,6 +7,7 @@
 mod alternatives;
 mod binder;
 mod bounded_functions;
+mod compared_sums;
 mod context;
 mod cross_joins;
 mod dimensions;

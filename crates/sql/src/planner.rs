@@ -14,6 +14,7 @@ use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result};
 
 use crate::binder::{Binder, adapt_inexact_results, raise_deferred_errors};
+use crate::compared_sums::replace_compared_sums;
 use crate::context::get_shared_state;
 use crate::dimensions::check_dimensions;
 use crate::kernels::json::binary::JSONB;
@@ -157,7 +158,9 @@ impl SqlPlanner {
                     .map_err(convert_error)?;
             }
             let plan =
-                unwrap_plan(&state.create_physical_plan(&plan).await.map_err(convert_error)?);
+                state.optimize(&plan).and_then(replace_compared_sums).map_err(convert_error)?;
+            let plan = state.query_planner().create_physical_plan(&plan, &state).await;
+            let plan = unwrap_plan(&plan.map_err(convert_error)?);
             Ok(PlannedQuery { schema: rename_columns(query, &plan.schema()), plan })
         })
         .await

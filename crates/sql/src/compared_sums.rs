@@ -1,0 +1,82 @@
+//! Makes float sums reproducible in a query that may compare two of them.
+//!
+//! Tasks add their rows in no fixed order, so two plain sums of the same rows can differ, and
+//! `HAVING sum(x) = (SELECT max(total) …)` would lose its row. Other queries keep the faster sum.
+
+use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::expr::AggregateFunction;
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator};
+use itertools::Itertools;
+
+use crate::kernels::reproducible_sums::find_reproducible_variant;
+
+/// Rewrites an optimised `plan`, whose subqueries are joins. It replaces all sums or none, so that
+/// the copies of a `WITH` query stay equal.
+pub(crate) fn replace_compared_sums(plan: LogicalPlan) -> Result<LogicalPlan> {
+    if !plan.exists(|node| Ok(has_float_comparison(node)? && node.exists(is_join_of_sums)?))? {
+        return Ok(plan);
+    }
+    let replace_sums = |node: LogicalPlan| {
+        let LogicalPlan::Aggregate(aggregate) = &node else { return Ok(Transformed::no(node)) };
+        let (schema, names) = (aggregate.input.schema().clone(), NamePreserver::new(&node));
+        node.map_expressions(|expr| {
+            let name = names.save(&expr);
+            let replaced = expr.transform_up(|expr| {
+                Ok(find_replacement(&expr, &schema).map_or(Transformed::no(expr), Transformed::yes))
+            })?;
+            Ok(replaced.update_data(|expr| name.restore(expr)))
+        })
+    };
+    plan.transform_up(replace_sums).data()
+}
+
+fn find_replacement(expr: &Expr, schema: &DFSchema) -> Option<Expr> {
+    let Expr::AggregateFunction(AggregateFunction { func, params }) = expr else { return None };
+    let func = find_reproducible_variant(func)?;
+    (!params.distinct && params.args[0].get_type(schema).ok()? == DataType::Float64)
+        .then(|| Expr::AggregateFunction(AggregateFunction { func, params: params.clone() }))
+}
+
+fn is_join_of_sums(node: &LogicalPlan) -> Result<bool> {
+    let LogicalPlan::Join(join) = node else { return Ok(false) };
+    Ok(join.right.exists(has_float_sum)? && join.left.exists(has_float_sum)?)
+}
+
+fn has_float_sum(node: &LogicalPlan) -> Result<bool> {
+    let LogicalPlan::Aggregate(aggregate) = node else { return Ok(false) };
+    has_expression(node, |expr| find_replacement(expr, aggregate.input.schema()).is_some())
+}
+
+/// Returns whether a comparison or a pair of join keys of `node` reads several float columns.
+fn has_float_comparison(node: &LogicalPlan) -> Result<bool> {
+    use Operator::{Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq};
+    let inputs = node.inputs();
+    let count_float_columns = |expr: &Expr| {
+        (expr.column_refs().into_iter().cartesian_product(&inputs))
+            .filter_map(|(column, input)| input.schema().qualified_field_from_column(column).ok())
+            .filter(|(_, field)| field.data_type().is_floating())
+            .count()
+    };
+    let has_floats =
+        |left: &Expr, right: &Expr| count_float_columns(left) + count_float_columns(right) > 1;
+    if let LogicalPlan::Join(join) = node
+        && join.on.iter().any(|(left, right)| has_floats(left, right))
+    {
+        return Ok(true);
+    }
+    has_expression(node, |expr| {
+        let Expr::BinaryExpr(binary) = expr else { return false };
+        matches!(binary.op, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
+            && has_floats(&binary.left, &binary.right)
+    })
+}
+
+fn has_expression(node: &LogicalPlan, predicate: impl Fn(&Expr) -> bool) -> Result<bool> {
+    let visit = |expr: &Expr| {
+        Ok(if predicate(expr) { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+    };
+    Ok(node.apply_expressions(|expr| expr.apply(visit))? == TreeNodeRecursion::Stop)
+}
