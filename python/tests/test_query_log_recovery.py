@@ -13,7 +13,16 @@ from http_mocks import forward_request
 from local_nodes import LocalNodes, call_api, run_query, submit_query
 from nodes import LOG_NAME, get_metric, wait_until
 from test_hand_offs import has_exited
-from test_ledger_retention import save_result, start_proxied_node, stop_nodes
+from test_ledger_retention import (
+    SHORT_RETENTION,
+    age_records,
+    fetch_result,
+    list_objects,
+    save_result,
+    start_proxied_node,
+    stop_nodes,
+    wait_for_collection,
+)
 
 
 @pytest.fixture(params=["file", "s3"])
@@ -48,6 +57,30 @@ def test_query_log_survives_a_crash_of_all_nodes(cluster):
     rows = run_query(node, "SELECT query_id, state, error_code FROM system.query_log")
     assert sorted(it for it, state, _ in rows if state == "succeeded") == sorted(expected_ids)
     assert [code for _, state, code in rows if state != "succeeded"] == ["42601"]
+
+
+def test_expired_manifest_is_kept_until_its_row_is_recovered(binary_directory, tmp_path):
+    with LocalNodes(binary_directory, tmp_path) as nodes:
+        node = nodes.start_node(SHORT_RETENTION)
+        marker = tmp_path / f"ledger/system/query_log/_nodes/{node['id']}-7d"
+        wait_until(marker.exists)
+        query_id = save_result(node)
+        os.kill(node["pid"], signal.SIGKILL)
+        stop_nodes(nodes)
+        for spool in tmp_path.glob("ledger/system/query_log/_spool/*"):
+            spool.unlink()
+        accept_records = tmp_path.glob(f"ledger/active/**/{query_id}*")
+        age_records([*list_objects(nodes, query_id), *accept_records], 100)
+
+        # The crashed node's registration is still recent, which defers the recovery.
+        assert fetch_result(wait_for_collection(nodes, SHORT_RETENTION), query_id) == "42704"
+        stop_nodes(nodes)
+        for path in tmp_path.glob("ledger/members/*"):
+            os.utime(path, (time.time() - 100,) * 2)
+        node = nodes.start_node(SHORT_RETENTION, "--query-log-days=0")
+        wait_until(lambda: not marker.exists() and not list_objects(nodes, query_id))
+
+        assert run_query(node, "SELECT query_id FROM system.query_log") == [(query_id,)]
 
 
 def test_query_log_has_a_row_once_after_a_write_whose_reply_was_an_error(

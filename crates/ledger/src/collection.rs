@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use shoal_core::{Error, ErrorKind, QueryId, Result};
+use shoal_core::{Error, ErrorKind, NodeId, QueryId, Result};
 
 use crate::codec::decode_record;
 use crate::deletion_marks::DeletionMarks;
@@ -20,6 +20,8 @@ use crate::{Ledger, ListEntry, MIN_RETENTION, QueryHeader, StoreTime, keys};
 pub(crate) const DELETE_BATCH_SIZE: usize = 1000;
 /// Objects are deleted this long after their query has expired, so that it has for every node.
 const DELETION_DELAY: Duration = Duration::from_secs(15);
+/// Exceeds the time in which the query log recovers a crashed driver's rows from their manifests.
+const LOG_RECOVERY_PERIOD: Duration = Duration::from_secs(10 * 60);
 const READ_CONCURRENCY: usize = 16;
 
 /// What a collection does with the objects of a query.
@@ -33,11 +35,21 @@ impl Ledger {
     /// Deletes the objects of expired queries and all other garbage. Any number of nodes may do this
     /// at once. `local_retention` is a lower bound for the records that have no retention.
     pub async fn collect_garbage(&self, local_retention: Duration) -> Result<()> {
+        self.collect_garbage_except(local_retention, &[]).await
+    }
+
+    /// Like [`Self::collect_garbage`], but keeps the recent queries of `crashed_drivers`, whose rows
+    /// the query log may lack.
+    pub async fn collect_garbage_except(
+        &self,
+        local_retention: Duration,
+        crashed_drivers: &[NodeId],
+    ) -> Result<()> {
         let now = self.get_store_time();
         let format_1 = self.plan_format_1_expiry(local_retention).await?;
         let mut marks = self.read_deletion_marks().await?;
         for directory in keys::list_result_directories() {
-            self.delete_expired_queries(&directory, &format_1, &mut marks).await?;
+            self.delete_expired_queries(&directory, &format_1, crashed_drivers, &mut marks).await?;
         }
         self.flush_deletion_marks(&mut marks).await;
         self.delete_keys(std::mem::take(&mut marks.superseded_keys)).await?;
@@ -50,7 +62,7 @@ impl Ledger {
         self.delete_with_directories(select_older(heartbeats, now - local_retention)).await?;
 
         // These come last, because their listings may time out in a versioned bucket.
-        self.delete_expired_queries(keys::ACTIVE, &format_1, &mut marks).await?;
+        self.delete_expired_queries(keys::ACTIVE, &format_1, crashed_drivers, &mut marks).await?;
         // Late writes and skipped listings leave progress records of finished queries.
         let mut progress = self.store.list_bulk(keys::PROGRESS).await?;
         let active = self.store.list_bulk(keys::ACTIVE).await?;
@@ -64,6 +76,7 @@ impl Ledger {
         &self,
         directory: &str,
         format_1: &Format1Expiry,
+        crashed_drivers: &[NodeId],
         marks: &mut DeletionMarks,
     ) -> Result<()> {
         let find_candidate = |entry: &ListEntry| {
@@ -79,7 +92,7 @@ impl Ledger {
             }
         }
         let checks = stream::iter(candidates).map(|(query_id, keys)| async move {
-            (self.judge_query(query_id, format_1).await, keys)
+            (self.judge_query(query_id, format_1, crashed_drivers).await, keys)
         });
         // Deleting as it goes, a collection makes progress even if its node lives only briefly.
         let mut batches = checks.buffered(READ_CONCURRENCY).chunks(DELETE_BATCH_SIZE);
@@ -97,15 +110,24 @@ impl Ledger {
         Ok(())
     }
 
-    async fn judge_query(&self, query_id: QueryId, format_1: &Format1Expiry) -> Verdict {
-        let (header, committed_at) = match self.read_header(query_id).await {
+    async fn judge_query(
+        &self,
+        query_id: QueryId,
+        format_1: &Format1Expiry,
+        crashed_drivers: &[NodeId],
+    ) -> Verdict {
+        let (header, commit) = match self.read_header(query_id).await {
             Ok(Some(record)) => record,
             Ok(None) => return Verdict::Delete(None),
             Err(error) if error.kind == ErrorKind::Corrupt => return Verdict::Delete(None),
             // A later version wrote it, or the store cannot read it. That must not keep the others.
             Err(_) => return Verdict::Keep,
         };
-        let period = header.get_retention().unwrap_or(format_1.retention);
+        let (committed_at, driver) = commit.unzip();
+        let mut period = header.get_retention().unwrap_or(format_1.retention);
+        if driver.is_some_and(|driver| crashed_drivers.contains(&driver)) && !self.store.is_full() {
+            period = period.max(LOG_RECOVERY_PERIOD);
+        }
         if !self.has_outlived(&header, committed_at, period.saturating_add(DELETION_DELAY)) {
             return Verdict::Keep;
         }
@@ -123,13 +145,16 @@ impl Ledger {
         Verdict::Delete(None)
     }
 
-    /// Returns the query's header, with the modification time of its manifest if it has one.
+    /// Returns the query's header, with the modification time and the driver of its manifest, if any.
     async fn read_header(
         &self,
         query_id: QueryId,
-    ) -> Result<Option<(QueryHeader, Option<StoreTime>)>> {
+    ) -> Result<Option<(QueryHeader, Option<(StoreTime, NodeId)>)>> {
         let read_manifest = async || -> Result<_> {
-            Ok(self.read_manifest(query_id).await?.map(|(it, time)| (it.header, Some(time))))
+            Ok(self
+                .read_manifest(query_id)
+                .await?
+                .map(|(it, time)| (it.header, Some((time, it.driver)))))
         };
         if let Some(record) = read_manifest().await? {
             return Ok(Some(record));

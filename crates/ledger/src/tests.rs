@@ -227,6 +227,19 @@ fn each_result_is_kept_for_its_own_retention_from_its_commit() {
     assert_eq!(node.count_objects("results"), 0);
 }
 
+#[test]
+fn expired_manifest_of_a_crashed_driver_is_kept_for_a_limited_time() {
+    let node = TestNode::start_first();
+    for (crashed_id, age, expected_count) in [(2, 2 * MINUTE, 0), (1, HOUR, 0), (1, 2 * MINUTE, 1)]
+    {
+        let query_id = node.run_query(age.as_millis() + crashed_id as u128, Some(MINUTE));
+        node.advance_time(age);
+        block_on(node.ledger.collect_garbage_except(MINUTE, &[NodeId(crashed_id)])).unwrap();
+        assert_eq!(node.count_objects("results"), expected_count);
+        assert!(matches!(block_on(node.ledger.look_up(query_id)), Ok(Lookup::Unknown)));
+    }
+}
+
 /// Returns a query whose period has passed since its accept, but not since its commit.
 fn commit_slow_query(node: &TestNode) -> QueryHeader {
     let header = node.create_header(1, Some(HOUR));

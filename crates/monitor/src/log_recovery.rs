@@ -54,6 +54,13 @@ impl QueryLog {
         }
     }
 
+    /// Returns the nodes that are no members and whose rows have not been recovered yet.
+    pub async fn list_unrecovered_nodes(&self) -> Result<Vec<NodeId>> {
+        let markers = self.files.list_node_files(MARKER_DIRECTORY).await?;
+        let members = self.monitor.list_member_ids();
+        Ok(markers.iter().map(|marker| marker.node_id).filter(|id| !members.contains(id)).collect())
+    }
+
     pub(crate) async fn run_recovery(&self) {
         sleep(FIRST_RECOVERY_DELAY).await;
         loop {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use shoal_cluster::{Cluster, Member};
 use shoal_core::{NodeId, Result};
 use shoal_ledger::{Ledger, REGISTRATION_INTERVAL};
+use shoal_monitor::QueryLog;
 use shoal_scheduler::Peer;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -123,14 +124,20 @@ pub(crate) async fn leave_cluster(ledger: &Ledger, cluster: &Cluster) {
 /// rate does not depend on its size and no node is special.
 pub(crate) async fn collect_garbage(
     ledger: Arc<Ledger>,
+    query_log: Arc<QueryLog>,
     retention: Duration,
     state: watch::Receiver<NodeState>,
 ) {
+    let run_collection = async || {
+        // A log that cannot be listed must not stop the collection. Its recovery reports the error.
+        let crashed_drivers = query_log.list_unrecovered_nodes().await.unwrap_or_default();
+        ledger.collect_garbage_except(retention, &crashed_drivers).await
+    };
     sleep(FIRST_COLLECTION_DELAY).await;
     loop {
         let member_count = state.borrow().member_count;
         if rand::random_range(0..member_count) == 0
-            && let Err(error) = ledger.collect_garbage(retention).await
+            && let Err(error) = run_collection().await
         {
             tracing::warn!(%error, "cannot collect the ledger's garbage");
         }

@@ -267,7 +267,13 @@ impl Node {
         tasks.spawn(Arc::clone(&query_log).run_writer().map(Ok));
         tasks.spawn(maintain_registration(Arc::clone(&ledger), cluster.clone(), seeds).map(Ok));
         tasks.spawn(
-            collect_garbage(Arc::clone(&ledger), result_retention, control.state.clone()).map(Ok),
+            collect_garbage(
+                Arc::clone(&ledger),
+                Arc::clone(&query_log),
+                result_retention,
+                control.state.clone(),
+            )
+            .map(Ok),
         );
         let server_options = options.server;
         let clients = server_options.drain.clone();
