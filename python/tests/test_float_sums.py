@@ -69,3 +69,12 @@ def test_compared_sum_of_no_rows_is_null(connection):
 def test_compared_sum_reports_overflow(connection):
     with pytest.raises(psycopg.errors.NumericValueOutOfRange):
         connection.execute(f"{LEFT} HAVING sum(weight) = (SELECT sum(weight * 1e305) FROM db.b)")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="WRONG-72: only sum and avg are fixed"
+)
+def test_variances_of_the_same_rows_are_equal(connection):
+    variances = ", ".join(f"variance(weight * {factor})" for factor in range(1, 20, 2))
+    sql = " EXCEPT ".join(f"SELECT id, {variances} FROM db.{it} GROUP BY id" for it in "ab")
+    assert connection.execute(sql).fetchall() == []

@@ -403,7 +403,7 @@ CURRENT_SCHEMA_QUERIES = [
 @pytest.mark.parametrize("sql", ["SELECT current_schema", CURRENT_SCHEMA_QUERIES[1]])
 def test_current_schema_waits_for_a_slow_catalog(start_lake, catalog, sql):
     lake = start_lake(catalog)
-    catalog.rest_server.intercept_request = lambda it: time.sleep(2.5 * ("absent" in it.path))
+    catalog.rest_server.intercept_request = lambda it: time.sleep(2.5 * (it == "absent"))
 
     with psycopg.connect(f"postgresql://analyst@{lake.nodes[0]['pg']}/shoal") as connection:
         connection.execute("SET search_path = absent, db")
@@ -413,7 +413,7 @@ def test_current_schema_waits_for_a_slow_catalog(start_lake, catalog, sql):
 @pytest.mark.parametrize("sql", CURRENT_SCHEMA_QUERIES)
 def test_query_of_tables_fails_if_current_schema_is_unknown(start_lake, catalog, sql):
     lake = start_lake(catalog)
-    catalog.rest_server.intercept_request = lambda it: ({}, 503) if "absent" in it.path else None
+    catalog.rest_server.intercept_request = lambda it: ({}, 503) if it == "absent" else None
 
     with psycopg.connect(f"postgresql://analyst@{lake.nodes[0]['pg']}/shoal") as connection:
         connection.execute("SET search_path = db, absent")
@@ -430,4 +430,14 @@ def test_current_schema_needs_no_answer_from_the_catalog(start_lake, catalog):
     with psycopg.connect(f"postgresql://analyst@{lake.nodes[0]['pg']}/shoal") as connection:
         assert connection.execute("SELECT current_schema()").fetchall() == [("public",)]
         connection.execute("SET search_path = db, public")
+        assert connection.execute("SELECT current_schema()").fetchall() == [("db",)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-71: drivers must connect")
+def test_current_schema_skips_an_absent_namespace_while_the_catalog_fails(start_lake, catalog):
+    lake = start_lake(catalog)
+    catalog.rest_server.required_headers = {"Absent": "so every request fails"}
+
+    with psycopg.connect(f"postgresql://analyst@{lake.nodes[0]['pg']}/shoal") as connection:
+        connection.execute("SET search_path = absent, db")
         assert connection.execute("SELECT current_schema()").fetchall() == [("db",)]

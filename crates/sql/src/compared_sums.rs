@@ -8,7 +8,7 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, Tr
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, MaterializedCtePlan, Operator};
 use itertools::Itertools;
 
 use crate::kernels::reproducible_sums::find_reproducible_variant;
@@ -16,7 +16,10 @@ use crate::kernels::reproducible_sums::find_reproducible_variant;
 /// Rewrites an optimised `plan`, whose subqueries are joins. It replaces all sums or none, so that
 /// the copies of a `WITH` query stay equal.
 pub(crate) fn replace_compared_sums(plan: LogicalPlan) -> Result<LogicalPlan> {
-    if !plan.exists(|node| Ok(has_float_comparison(node)? && node.exists(is_join_of_sums)?))? {
+    let may_compare_sums = |node: &LogicalPlan| {
+        Ok(has_float_comparison(node)? && has_several_nodes(node, may_emit_sum)?)
+    };
+    if !has_several_nodes(&plan, has_float_sum)? || !plan.exists(may_compare_sums)? {
         return Ok(plan);
     }
     let replace_sums = |node: LogicalPlan| {
@@ -40,9 +43,20 @@ fn find_replacement(expr: &Expr, schema: &DFSchema) -> Option<Expr> {
         .then(|| Expr::AggregateFunction(AggregateFunction { func, params: params.clone() }))
 }
 
-fn is_join_of_sums(node: &LogicalPlan) -> Result<bool> {
-    let LogicalPlan::Join(join) = node else { return Ok(false) };
-    Ok(join.right.exists(has_float_sum)? && join.left.exists(has_float_sum)?)
+fn has_several_nodes(
+    plan: &LogicalPlan,
+    predicate: fn(&LogicalPlan) -> Result<bool>,
+) -> Result<bool> {
+    let mut node_count = 0;
+    plan.exists(|node| {
+        node_count += usize::from(predicate(node)?);
+        Ok(node_count > 1)
+    })
+}
+
+fn may_emit_sum(node: &LogicalPlan) -> Result<bool> {
+    Ok(matches!(node, LogicalPlan::MaterializedCte(MaterializedCtePlan::Scan(_)))
+        || has_float_sum(node)?)
 }
 
 fn has_float_sum(node: &LogicalPlan) -> Result<bool> {

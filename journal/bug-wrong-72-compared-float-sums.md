@@ -1,0 +1,16 @@
+# WRONG-72: a float sum does not equal the maximum of the same sums
+
+**Found by** a tester (a model). `HAVING sum(weight) = (SELECT max(total) …)` lost its row in 45 to 57 of 80 queries on three nodes.
+
+**Cause.** The two aggregations add their rows and merge their tasks in different orders, and float addition is not associative.
+
+**Fix.** If an optimised plan compares floats above two aggregations, its `sum` and `avg` add integers in fixed bins of the exponent range
+and round once. Sharing one stage would not do: the aggregations often differ in their other functions or their keys.
+
+**Tests.** `test_float_sums.py` failed before. The unit tests of `reproducible_sums.rs` cover each exponent and each order.
+
+**Limit.** Variances, regressions, `DISTINCT` sums and window sums still depend on the order
+(`test_variances_of_the_same_rows_are_equal`, expected to fail).
+
+**Cost.** Such a query has 80 bytes of state for each sum of each group, and these sums have no native kernel and are not moved below a join.
+The time was not measured. Its sums can differ in the last digits from those of PostgreSQL, which rounds after each term.
