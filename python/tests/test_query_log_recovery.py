@@ -70,7 +70,7 @@ def test_expired_manifest_is_kept_until_its_row_is_recovered(binary_directory, t
         for spool in tmp_path.glob("ledger/system/query_log/_spool/*"):
             spool.unlink()
         accept_records = tmp_path.glob(f"ledger/active/**/{query_id}*")
-        age_records([*list_objects(nodes, query_id), *accept_records], 100)
+        age_records([*list_objects(nodes, query_id), *accept_records, marker], 100)
 
         # The crashed node's registration is still recent, which defers the recovery.
         assert fetch_result(wait_for_collection(nodes, SHORT_RETENTION), query_id) == "42704"

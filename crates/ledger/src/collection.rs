@@ -21,7 +21,7 @@ pub(crate) const DELETE_BATCH_SIZE: usize = 1000;
 /// Objects are deleted this long after their query has expired, so that it has for every node.
 const DELETION_DELAY: Duration = Duration::from_secs(15);
 /// Exceeds the time in which the query log recovers a crashed driver's rows from their manifests.
-const LOG_RECOVERY_PERIOD: Duration = Duration::from_secs(10 * 60);
+pub const LOG_RECOVERY_PERIOD: Duration = Duration::from_secs(10 * 60);
 const READ_CONCURRENCY: usize = 16;
 
 /// What a collection does with the objects of a query.
@@ -38,12 +38,12 @@ impl Ledger {
         self.collect_garbage_except(local_retention, &[]).await
     }
 
-    /// Like [`Self::collect_garbage`], but keeps the recent queries of `crashed_drivers`, whose rows
-    /// the query log may lack.
+    /// Like [`Self::collect_garbage`], but keeps the queries that each of `crashed_drivers` committed
+    /// since its time for [`LOG_RECOVERY_PERIOD`], because the query log may lack their rows.
     pub async fn collect_garbage_except(
         &self,
         local_retention: Duration,
-        crashed_drivers: &[NodeId],
+        crashed_drivers: &[(NodeId, StoreTime)],
     ) -> Result<()> {
         let now = self.get_store_time();
         let format_1 = self.plan_format_1_expiry(local_retention).await?;
@@ -76,7 +76,7 @@ impl Ledger {
         &self,
         directory: &str,
         format_1: &Format1Expiry,
-        crashed_drivers: &[NodeId],
+        crashed_drivers: &[(NodeId, StoreTime)],
         marks: &mut DeletionMarks,
     ) -> Result<()> {
         let find_candidate = |entry: &ListEntry| {
@@ -114,7 +114,7 @@ impl Ledger {
         &self,
         query_id: QueryId,
         format_1: &Format1Expiry,
-        crashed_drivers: &[NodeId],
+        crashed_drivers: &[(NodeId, StoreTime)],
     ) -> Verdict {
         let (header, commit) = match self.read_header(query_id).await {
             Ok(Some(record)) => record,
@@ -125,7 +125,10 @@ impl Ledger {
         };
         let (committed_at, driver) = commit.unzip();
         let mut period = header.get_retention().unwrap_or(format_1.retention);
-        if driver.is_some_and(|driver| crashed_drivers.contains(&driver)) && !self.store.is_full() {
+        let may_be_unlogged = crashed_drivers
+            .iter()
+            .any(|&(id, since)| driver == Some(id) && committed_at >= Some(since));
+        if may_be_unlogged && !self.store.is_full() {
             period = period.max(LOG_RECOVERY_PERIOD);
         }
         if !self.has_outlived(&header, committed_at, period.saturating_add(DELETION_DELAY)) {

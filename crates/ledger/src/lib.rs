@@ -37,6 +37,7 @@ use std::sync::atomic::AtomicU64;
 use parking_lot::Mutex;
 use shoal_core::NodeId;
 
+pub use collection::LOG_RECOVERY_PERIOD;
 pub use idempotency::IdempotencyKey;
 pub use keys::CLUSTER as CLUSTER_KEY;
 pub use members::{MAX_CLOCK_SKEW, REGISTRATION_INTERVAL};

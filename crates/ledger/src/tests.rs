@@ -234,7 +234,8 @@ fn expired_manifest_of_a_crashed_driver_is_kept_for_a_limited_time() {
     {
         let query_id = node.run_query(age.as_millis() + crashed_id as u128, Some(MINUTE));
         node.advance_time(age);
-        block_on(node.ledger.collect_garbage_except(MINUTE, &[NodeId(crashed_id)])).unwrap();
+        let crashed_drivers = [(NodeId(crashed_id), StoreTime::default())];
+        block_on(node.ledger.collect_garbage_except(MINUTE, &crashed_drivers)).unwrap();
         assert_eq!(node.count_objects("results"), expected_count);
         assert!(matches!(block_on(node.ledger.look_up(query_id)), Ok(Lookup::Unknown)));
     }

@@ -54,11 +54,20 @@ impl QueryLog {
         }
     }
 
-    /// Returns the nodes that are no members and whose rows have not been recovered yet.
-    pub async fn list_unrecovered_nodes(&self) -> Result<Vec<NodeId>> {
+    /// Returns each node that is no member and awaits recovery, with the time from which only
+    /// manifests may have its rows.
+    pub async fn list_unrecovered_nodes(&self) -> Result<Vec<(NodeId, StoreTime)>> {
         let markers = self.files.list_node_files(MARKER_DIRECTORY).await?;
         let members = self.monitor.list_member_ids();
-        Ok(markers.iter().map(|marker| marker.node_id).filter(|id| !members.contains(id)).collect())
+        let markers = markers.iter().filter(|marker| !members.contains(&marker.node_id));
+        Ok(markers
+            .map(|it| (it.node_id, convert_time(it.written_at - 2 * WRITE_INTERVAL)))
+            .collect())
+    }
+
+    /// Recovers the rows of the nodes whose crash is certain, without waiting for the next interval.
+    pub async fn recover_crashed_nodes(&self) -> Result<()> {
+        self.recover_rows(&self.monitor.list_member_ids()).await
     }
 
     pub(crate) async fn run_recovery(&self) {
@@ -123,7 +132,6 @@ impl QueryLog {
         let times = markers.iter().map(|marker| marker.written_at);
         let Some((first, last)) = times.minmax().into_option() else { return Ok(()) };
         let (mut since, until) = (first - MAX_UNLOGGED_AGE, last + 2 * MAX_MARKER_INTERVAL);
-        let convert_time = |time: DateTime<Utc>| StoreTime(time.timestamp_micros() as u64);
         let commits = self.ledger.list_commits(convert_time(since)..convert_time(until)).await?;
         let retentions: HashMap<_, _> =
             markers.iter().map(|marker| (marker.node_id, marker.retention_days)).collect();
@@ -168,4 +176,8 @@ impl QueryLog {
             (QueryRecord::from_manifest(&manifest, committed_at.0), accepted_at)
         }))
     }
+}
+
+fn convert_time(time: DateTime<Utc>) -> StoreTime {
+    StoreTime(time.timestamp_micros() as u64)
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use shoal_cluster::{Cluster, Member};
 use shoal_core::{NodeId, Result};
-use shoal_ledger::{Ledger, REGISTRATION_INTERVAL};
+use shoal_ledger::{LOG_RECOVERY_PERIOD, Ledger, REGISTRATION_INTERVAL};
 use shoal_monitor::QueryLog;
 use shoal_scheduler::Peer;
 use tokio::sync::watch;
@@ -33,6 +33,8 @@ const JOIN_TIMEOUT: Duration = Duration::from_millis(500);
 const FIRST_COLLECTION_DELAY: Duration = Duration::from_millis(500);
 /// The cluster as a whole collects garbage this many times in a retention period.
 const COLLECTIONS_PER_RETENTION: u32 = 12;
+/// How long a collection waits for the recovery of the query log.
+const LOG_RECOVERY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Repeats `write`, a step of the node's start, while the store answers reads but fails writes. The
 /// store may be full, with no other node left to collect its garbage.
@@ -129,7 +131,10 @@ pub(crate) async fn collect_garbage(
     state: watch::Receiver<NodeState>,
 ) {
     let run_collection = async || {
-        // A log that cannot be listed must not stop the collection. Its recovery reports the error.
+        // An error of the log must not stop the collection. The periodic recovery reports it.
+        if retention < LOG_RECOVERY_PERIOD {
+            _ = timeout(LOG_RECOVERY_TIMEOUT, query_log.recover_crashed_nodes()).await;
+        }
         let crashed_drivers = query_log.list_unrecovered_nodes().await.unwrap_or_default();
         ledger.collect_garbage_except(retention, &crashed_drivers).await
     };

@@ -29,9 +29,9 @@ impl Compiler {
             Expr::Value(literal) => self.compile_literal(expr, &literal.value),
             Expr::Identifier(name) => match self.resolve_column(&[fold_identifier(name)]) {
                 // `current_schema` and its like need no parentheses.
-                Err(error) if error.kind == ErrorKind::UndefinedColumn => {
-                    self.delegate_node(expr).map_err(|_| error)
-                }
+                Err(error) if error.kind == ErrorKind::UndefinedColumn => self
+                    .delegate_node(expr)
+                    .map_err(|it| if it.kind.may_be_node_local() { it } else { error }),
                 result => result,
             },
             Expr::CompoundIdentifier(parts) => {
