@@ -355,7 +355,7 @@ impl Ledger {
         query_id: QueryId,
     ) -> Result<Option<(Manifest, StoreTime)>> {
         let key = keys::format_manifest(query_id);
-        let Some(record) = self.store.get_object(&key).await? else { return Ok(None) };
+        let Some(record) = self.store.get_manifest_object(&key).await? else { return Ok(None) };
         Ok(Some((decode_manifest(&key, &record.bytes)?, record.modified_at)))
     }
 

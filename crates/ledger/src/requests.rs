@@ -1,5 +1,6 @@
 //! Retries, hedging and timeouts around single store requests.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use futures::future::{Either, FutureExt, select};
 use parking_lot::Mutex;
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_retry::{RetryPolicy, send_with_retries};
+use tokio::sync::Semaphore;
 
 use crate::{ListEntry, RecordStore, StoreTime, StoredObject, keys};
 
@@ -20,12 +22,17 @@ const LATENCY_RESOLUTION: Duration = Duration::from_millis(10);
 const INITIAL_LATENCY: Duration = Duration::from_millis(70);
 /// A pessimistic rate for one connection, used to extend delays for large objects.
 const TRANSFER_BYTES_PER_SECOND: f64 = 20e6;
+/// A manifest has up to 1 MiB of inline rows, and its size is unknown before it is read.
+const MAX_CONCURRENT_MANIFEST_READS: usize = 64;
+/// A slower read returns its permit early, so that an outage does not block the queued reads.
+const MAX_PERMIT_DURATION: Duration = Duration::from_secs(1);
 
 /// A [`RecordStore`] whose operations survive failed, slow and unacknowledged requests.
 pub(crate) struct HedgedStore {
     store: Arc<dyn RecordStore>,
     read_latency: MeanLatency,
     write_latency: MeanLatency,
+    manifest_permits: Semaphore,
     pub(crate) is_hedging_enabled: bool,
 }
 
@@ -35,6 +42,7 @@ impl HedgedStore {
             store,
             read_latency: MeanLatency::new(),
             write_latency: MeanLatency::new(),
+            manifest_permits: Semaphore::new(MAX_CONCURRENT_MANIFEST_READS),
             is_hedging_enabled: true,
         }
     }
@@ -69,6 +77,19 @@ impl HedgedStore {
     /// Reads a small object with its modification time.
     pub(crate) async fn get_object(&self, key: &str) -> Result<Option<StoredObject>> {
         self.run_measured(&self.read_latency, key, 0, || self.store.get(key)).await
+    }
+
+    /// Like [`Self::get_object`], but waits while [`MAX_CONCURRENT_MANIFEST_READS`] are in flight.
+    /// The wait counts towards neither the hedge delay nor the timeout.
+    pub(crate) async fn get_manifest_object(&self, key: &str) -> Result<Option<StoredObject>> {
+        let permit = self.manifest_permits.acquire().await;
+        match select(pin!(self.get_object(key)), self.store.sleep(MAX_PERMIT_DURATION)).await {
+            Either::Left((object, _)) => object,
+            Either::Right(((), read)) => {
+                drop(permit);
+                read.await
+            }
+        }
     }
 
     pub(crate) async fn get_modification_time(&self, key: &str) -> Result<Option<StoreTime>> {
