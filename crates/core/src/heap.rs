@@ -16,11 +16,17 @@ struct Counters {
     large_bytes: AtomicI64,
     /// Only an estimate: a small block counts against the query that frees it, whoever allocated it.
     small_bytes: AtomicI64,
+    /// The part of `large_bytes` that is not resident.
+    overflow_bytes: AtomicI64,
 }
 
-static COUNTERS: [Counters; 1 << u16::BITS] =
-    [const { Counters { large_bytes: AtomicI64::new(0), small_bytes: AtomicI64::new(0) } };
-        1 << u16::BITS];
+static COUNTERS: [Counters; 1 << u16::BITS] = [const {
+    Counters {
+        large_bytes: AtomicI64::new(0),
+        small_bytes: AtomicI64::new(0),
+        overflow_bytes: AtomicI64::new(0),
+    }
+}; 1 << u16::BITS];
 static NEXT_TAG: AtomicU16 = AtomicU16::new(0);
 
 thread_local! {
@@ -54,6 +60,11 @@ impl HeapTag {
     /// Returns the total of [`Self::add_bytes`], also for the tag's earlier queries.
     pub fn get_large_bytes(self) -> u64 {
         self.get_counters().large_bytes.load(Relaxed).max(0) as u64
+    }
+
+    /// Records that `size_bytes` more of [`Self::add_bytes`] are in files, or not allocated yet.
+    pub fn add_overflow_bytes(self, size_bytes: i64) {
+        self.get_counters().overflow_bytes.fetch_add(size_bytes, Relaxed);
     }
 
     /// Like [`Self::add_bytes`], for any other block and the current tag.
@@ -101,6 +112,11 @@ impl HeapOwner {
     /// including those that it put in a cache.
     pub fn get_large_bytes(&self) -> u64 {
         (self.tag.get_counters().large_bytes.load(Relaxed) - self.inherited_bytes).max(0) as u64
+    }
+
+    /// Returns the part of [`Self::get_large_bytes`] that is not resident.
+    pub fn get_overflow_bytes(&self) -> u64 {
+        (self.tag.get_counters().overflow_bytes.load(Relaxed) as u64).min(self.get_large_bytes())
     }
 
     /// Returns [`Self::get_large_bytes`] plus an estimate for the small blocks.

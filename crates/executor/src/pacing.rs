@@ -43,6 +43,8 @@ use crate::yielding::yield_between_batches;
 
 /// The most that an operator may put in one batch, unless that is one row.
 pub(crate) const MAX_BATCH_BYTES: usize = 32 << 20;
+/// The most states that an aggregate may create from one batch, before it is charged for any.
+const MAX_BATCH_STATE_COUNT: usize = 128 << 10;
 /// A lowered batch size leaves room for rows this many times as wide, so that restarts are few.
 const WIDTH_MARGIN: usize = 8;
 /// A step has at least one row for this many earlier ones. A window copies all the rows that it
@@ -75,6 +77,12 @@ impl BatchSizes {
     ) -> Result<PlanRef> {
         let batch_size = self.get_batch_size(*operator_count);
         *operator_count += 1;
+        if let Some(aggregate) = plan.downcast_ref::<AggregateExec>()
+            && !aggregate.group_expr().is_empty()
+        {
+            let state_count = aggregate.aggr_expr().len() * aggregate.group_expr().groups().len();
+            batch_size.fetch_min(MAX_BATCH_STATE_COUNT.div_ceil(state_count.max(1)), Relaxed);
+        }
         let children = (plan.children().into_iter().enumerate())
             .map(|(index, child)| {
                 let consumer = Consumer::classify(plan, index, Arc::clone(&batch_size));
@@ -129,7 +137,9 @@ enum Consumer {
     /// It keeps the batches, and would count the whole buffers of each slice.
     Sort,
     /// It keeps the batches, and measures all of them after each one.
-    OrderedAggregate,
+    OrderedAggregate {
+        batch_size: Arc<AtomicUsize>,
+    },
     /// It computes values of unbounded size for each row.
     Projection {
         batch_size: Arc<AtomicUsize>,
@@ -174,7 +184,7 @@ impl Consumer {
         } else if let Some(aggregate) = plan.downcast_ref::<AggregateExec>()
             && aggregate.aggr_expr().iter().any(|function| !function.order_bys().is_empty())
         {
-            Self::OrderedAggregate
+            Self::OrderedAggregate { batch_size }
         } else {
             Self::Streaming
         }
@@ -183,7 +193,9 @@ impl Consumer {
     fn get_max_step_row_count(&self, default_count: usize) -> usize {
         match self {
             Self::Projection { batch_size } => batch_size.load(Relaxed).min(default_count),
-            Self::OrderedAggregate => default_count.max(2 * MAX_COALESCED_ROW_COUNT),
+            Self::OrderedAggregate { batch_size } => {
+                default_count.max(2 * MAX_COALESCED_ROW_COUNT).min(batch_size.load(Relaxed))
+            }
             _ => default_count,
         }
     }
@@ -195,7 +207,10 @@ impl Consumer {
     /// Fails if the consumer, whose batches have `row_count` rows, cannot hold such rows as `batch`.
     fn check_width(&self, batch: &RecordBatch, row_count: usize) -> Result<()> {
         let (batch_size, row_bytes) = match self {
-            Self::Streaming | Self::Sort | Self::OrderedAggregate | Self::Projection { .. } => {
+            Self::Streaming
+            | Self::Sort
+            | Self::OrderedAggregate { .. }
+            | Self::Projection { .. } => {
                 return Ok(());
             }
             Self::Filter { batch_size } => (batch_size, measure_batch(batch) / batch.num_rows()),
@@ -306,7 +321,7 @@ impl PacedReader {
     /// A consumer whose time is quadratic in its number of batches gets ever larger ones.
     async fn read_batch(&mut self) -> Result<Option<RecordBatch>> {
         let min_row_count = match self.pace.consumer {
-            Consumer::Sort | Consumer::OrderedAggregate => {
+            Consumer::Sort | Consumer::OrderedAggregate { .. } => {
                 self.passed_row_count / EARLIER_ROWS_PER_STEP_ROW
             }
             _ => return self.input.try_next().await,

@@ -29,6 +29,7 @@ mod other_versions;
 mod owners;
 mod peer_fetch;
 mod peer_requests;
+mod plan_memory;
 mod planning;
 mod process;
 mod profiles;

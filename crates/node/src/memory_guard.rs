@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 use crate::NodeOptions;
 use crate::allocator::{
     COMPACT_BLOCK_BYTES, MINIMAL_BLOCK_BYTES, disable_huge_pages, enable_overflow,
-    enter_compact_mode, get_overflow_bytes, list_blocked_accounts, release_free_memory,
+    enter_compact_mode, get_min_pending_bytes, list_blocked_accounts, release_free_memory,
 };
 use crate::crash_markers::CrashMarkers;
 use crate::process::read_resident_bytes;
@@ -127,8 +127,10 @@ impl MemoryGuard {
             if executor.take_finished_abort() {
                 release_free_memory();
             }
-            let mut demand_bytes = measure_demand()?;
-            let is_due = demand_bytes > high_bytes || cache_bytes < max_cache_bytes;
+            let mut demand_bytes = read_resident_bytes()? + measure_running_overflow(&executor);
+            let is_due = demand_bytes > high_bytes
+                || cache_bytes < max_cache_bytes
+                || get_min_pending_bytes().is_some();
             if demand_bytes > threshold_bytes || is_due && reclaimed_at.elapsed() >= MAX_INTERVAL {
                 // What a query frees from now on may still be in the resident size below.
                 let ending_bytes = measure_ending_queries(&executor);
@@ -142,8 +144,16 @@ impl MemoryGuard {
                 cache_bytes = (cached_bytes + target_bytes)
                     .saturating_sub(resident_bytes)
                     .clamp(min_cache_bytes, max_cache_bytes);
+                // The cache also gives way to a waiting thread, if that lets the thread continue.
+                let min_resident_bytes =
+                    resident_bytes.saturating_sub(cached_bytes.saturating_sub(min_cache_bytes));
+                if get_min_pending_bytes()
+                    .is_some_and(|it| min_resident_bytes + it < self.get_share(OVERFLOW_PERCENT))
+                {
+                    cache_bytes = min_cache_bytes;
+                }
                 scan.set_cache_capacity(cache_bytes);
-                demand_bytes = resident_bytes + get_overflow_bytes();
+                demand_bytes = resident_bytes + measure_running_overflow(&executor);
                 let remaining_bytes =
                     demand_bytes.saturating_sub(cached_bytes.saturating_sub(cache_bytes));
                 let lasting_bytes = remaining_bytes
@@ -217,19 +227,26 @@ impl MemoryGuard {
     }
 }
 
-/// Returns the memory that stopped and released queries are about to free.
+/// Returns the resident memory that stopped and released queries are about to free.
 fn measure_ending_queries(executor: &Executor) -> u64 {
     let stopped = (executor.list_accounts().into_iter())
         .filter_map(|(_, account)| account.get_stop_cause().is_some().then_some(account));
     let blocked = list_blocked_accounts();
     (stopped.chain(executor.list_released_accounts()))
         .filter(|account| !blocked.iter().any(|other| Arc::ptr_eq(account, other)))
-        .map(|account| estimate_query_bytes(&account))
+        .map(|it| {
+            estimate_query_bytes(&it).saturating_sub(it.get_heap_owner().get_overflow_bytes())
+        })
         .sum()
 }
 
-fn measure_demand() -> Option<u64> {
-    Some(read_resident_bytes()? + get_overflow_bytes())
+/// Returns by how much the demand of running queries exceeds their resident size. The overflow of a
+/// stopped query never becomes resident.
+fn measure_running_overflow(executor: &Executor) -> u64 {
+    (executor.list_accounts().iter())
+        .filter(|(_, account)| account.get_stop_cause().is_none())
+        .map(|(_, account)| account.get_heap_owner().get_overflow_bytes())
+        .sum()
 }
 
 /// The allocator misses fetched rows, and the charges miss what operators do not report.

@@ -43,6 +43,7 @@ use crate::other_versions::OtherVersions;
 use crate::owners::QueryOwners;
 use crate::peer_fetch::FetchClient;
 use crate::peer_requests::{BackendPeers, RequestRouter};
+use crate::plan_memory::PlanMemory;
 use crate::planning::QueryPlanner;
 use crate::process::update_metrics;
 use crate::rejections::RejectionRecorder;
@@ -213,6 +214,7 @@ impl Node {
         let service = Arc::new(NodeService {
             node_id: id,
             executor: executor.clone(),
+            plan_memory: PlanMemory::new(options.memory_limit_bytes).into(),
             planning_permits: Semaphore::new(MAX_PLANNED_MIB).into(),
             planner: Arc::new(QueryPlanner::new(
                 catalog,

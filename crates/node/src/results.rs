@@ -35,6 +35,11 @@ const MIN_TRANSFER_BYTES: usize = 64 << 10;
 
 type DecodedChunk = (SchemaRef, Vec<RecordBatch>);
 
+/// The right to send one result.
+pub(crate) struct TransferPermit {
+    _charge: Option<Permit>,
+}
+
 pub(crate) struct ResultReader {
     /// A permit is a byte of a file.
     budget: Arc<Semaphore>,
@@ -72,13 +77,13 @@ impl ResultReader {
         })
     }
 
+    /// `permit` is that of [`estimate_transfer_bytes`] for `result`.
     pub(crate) async fn read_result(
         &self,
-        user: &str,
+        permit: TransferPermit,
         result: SavedResult,
         source: &Arc<Forwarder>,
     ) -> Result<QueryResult> {
-        let permit = self.admit_transfer(user, estimate_transfer_bytes(&result)).await?;
         let mut chunks = if result.files.is_empty() {
             stream::iter([decode_chunk(result.inline)]).boxed()
         } else {
@@ -99,15 +104,33 @@ impl ResultReader {
         Ok(QueryResult { schema, batches: batches.boxed() })
     }
 
-    /// Waits until the node has room for a transfer that holds `size_bytes`.
-    async fn admit_transfer(&self, user: &str, size_bytes: usize) -> Result<Option<Permit>> {
-        // A result with very long values must not need an empty quota.
-        let size_bytes = size_bytes.min(self.transfers.get_limit() / 4 * 3);
+    /// Returns a permit if the node has room for a transfer that holds `size_bytes`.
+    pub(crate) fn try_admit_transfer(
+        &self,
+        user: &str,
+        size_bytes: usize,
+    ) -> Option<TransferPermit> {
         if size_bytes < MIN_TRANSFER_BYTES {
-            return Ok(None);
+            return Some(TransferPermit { _charge: None });
         }
-        if let Some(permit) = self.transfers.wait_for_permit(user, size_bytes).await {
-            return Ok(Some(permit));
+        let charge = self.transfers.try_acquire(user, self.limit_charge(size_bytes))?;
+        Some(TransferPermit { _charge: Some(charge) })
+    }
+
+    /// A result with very long values must not need an empty quota.
+    fn limit_charge(&self, size_bytes: usize) -> usize {
+        size_bytes.min(self.transfers.get_limit() / 4 * 3)
+    }
+
+    /// Waits for a permit that [`Self::try_admit_transfer`] has refused.
+    pub(crate) async fn admit_transfer(
+        &self,
+        user: &str,
+        size_bytes: usize,
+    ) -> Result<TransferPermit> {
+        let size_bytes = self.limit_charge(size_bytes);
+        if let Some(charge) = self.transfers.wait_for_permit(user, size_bytes).await {
+            return Ok(TransferPermit { _charge: Some(charge) });
         }
         let message = format!(
             "this node holds too many unread results to send another to user {user:?}: close \
@@ -118,7 +141,7 @@ impl ResultReader {
 }
 
 /// Returns what a stalled client of `result` holds.
-fn estimate_transfer_bytes(result: &SavedResult) -> usize {
+pub(crate) fn estimate_transfer_bytes(result: &SavedResult) -> usize {
     let sizes = result.files.iter().map(|file| file.byte_count as usize);
     let (total_bytes, largest_bytes) = (sizes.clone().sum::<usize>(), sizes.max().unwrap_or(0));
     let window_bytes = match largest_bytes {

@@ -10,8 +10,8 @@ use futures::{StreamExt, TryStreamExt};
 use metrics_exporter_prometheus::PrometheusHandle;
 use sha2::{Digest, Sha256};
 use shoal_core::{
-    AccountLease, Error, ErrorKind, NodeId, Priority, QueryId, QueryState, QueryStatus, Result,
-    derive_user_key,
+    AccountLease, Error, ErrorKind, NodeId, Priority, QueryAccount, QueryId, QueryState,
+    QueryStatus, Result, derive_user_key,
 };
 use shoal_executor::{Executor, ResultIndex};
 use shoal_ledger::{Ledger, Manifest, Outcome, QueryHeader};
@@ -31,9 +31,10 @@ use crate::control::{ControlHandle, NodeState, report_shutdown};
 use crate::forwarding::Forwarder;
 use crate::limiter::NodeLimiter;
 use crate::owners::QueryOwners;
+use crate::plan_memory::{PlanMemory, PlanningAccount};
 use crate::planning::{PinnedPlan, QueryPlanner};
 use crate::rejections::RejectionRecorder;
-use crate::results::ResultReader;
+use crate::results::{ResultReader, estimate_transfer_bytes};
 use crate::store_access::StoreAccessChecker;
 
 /// Planning is ranked as if it had begun this much earlier, so that it precedes the tasks of every
@@ -49,6 +50,7 @@ pub(crate) struct NodeService {
     pub(crate) executor: Arc<Executor>,
     /// It has [`MAX_PLANNED_MIB`] permits.
     pub(crate) planning_permits: Arc<Semaphore>,
+    pub(crate) plan_memory: Arc<PlanMemory>,
     /// All but the cluster's size, which changes.
     pub(crate) split_options: SplitOptions,
     pub(crate) limiter: Arc<NodeLimiter>,
@@ -281,14 +283,30 @@ impl NodeService {
 
     /// The inner error is the query's saved outcome.
     async fn open_result(&self, user: &str, query_id: QueryId) -> Result<Result<QueryResult>> {
-        self.owners.check_owner(&self.forwarder, user, query_id).await?;
-        let manifest = self.forwarder.wait_for_outcome(query_id).await?;
-        self.owners.check_grants(user, &manifest.header)?;
-        match &manifest.outcome {
-            Outcome::Succeeded(result) => {
-                self.results.read_result(user, result.clone(), &self.forwarder).await.map(Ok)
+        let mut awaited_permit = None;
+        loop {
+            self.owners.check_owner(&self.forwarder, user, query_id).await?;
+            let manifest = self.forwarder.wait_for_outcome(query_id).await?;
+            self.owners.check_grants(user, &manifest.header)?;
+            let result = match &manifest.outcome {
+                Outcome::Succeeded(result) => result,
+                Outcome::Failed(error) | Outcome::Cancelled(error) => {
+                    return Ok(Err(error.clone()));
+                }
+            };
+            let size_bytes = estimate_transfer_bytes(result);
+            let permit =
+                awaited_permit.or_else(|| self.results.try_admit_transfer(user, size_bytes));
+            if let Some(permit) = permit {
+                return self
+                    .results
+                    .read_result(permit, result.clone(), &self.forwarder)
+                    .await
+                    .map(Ok);
             }
-            Outcome::Failed(error) | Outcome::Cancelled(error) => Ok(Err(error.clone())),
+            // No quota counts the inline rows of a waiting client, so they are read again afterwards.
+            drop(manifest);
+            awaited_permit = Some(self.results.admit_transfer(user, size_bytes).await?);
         }
     }
 
@@ -307,7 +325,7 @@ impl NodeService {
     async fn run_planning<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
         &self,
         request: QueryRequest,
-        plan: impl FnOnce(QueryRequest) -> F,
+        plan: impl FnOnce(QueryRequest) -> F + Clone,
     ) -> Result<T> {
         let QueryRequest { session, query, parameters, .. } = &request;
         let (class, user) = (session.get_workload_class(), derive_user_key(session.get_user()));
@@ -320,15 +338,19 @@ impl NodeService {
             class,
             accepted_at_micros: (self.ledger.get_store_time() - PLANNING_LEAD).0,
         };
-        let (account_id, cancellation) = (QueryId(rand::random()), request.cancellation.clone());
         let permit_count = (size_bytes >> 20).min(MAX_PLANNED_MIB) as u32;
-        let permit = Arc::clone(&self.planning_permits).acquire_many_owned(permit_count);
-        let planning = plan(request);
-        let planning = self.executor.run_planning(account_id, priority, user, async {
-            let _permit = permit.await;
-            planning.await
-        });
-        (cancellation.run_until_cancelled(planning).await).ok_or_else(|| {
+        let start_planning = |account: Arc<PlanningAccount>| {
+            let permit = Arc::clone(&self.planning_permits).acquire_many_owned(permit_count);
+            let plan_memory = Arc::clone(&self.plan_memory);
+            let planning = plan.clone()(request.clone());
+            self.executor.run_planning(QueryId(rand::random()), priority, user, async move {
+                account.get_or_init(QueryAccount::get_current);
+                let _permit = permit.await;
+                plan_memory.throttle_planning(class, planning).await
+            })
+        };
+        let planning = self.plan_memory.limit_planning(class, start_planning);
+        (request.cancellation.run_until_cancelled(planning).await).ok_or_else(|| {
             Error::new(ErrorKind::Cancelled, "the query was cancelled in planning")
         })?
     }
@@ -357,6 +379,7 @@ impl NodeService {
         };
         let (graph, parameters, catalog_time, snapshots, tables, listing_grants) =
             self.run_planning(request, plan).await?;
+        let graph = self.plan_memory.admit_graph(graph)?;
         let retention = self.choose_retention(query_id);
         let header = QueryHeader {
             query_id,
@@ -379,12 +402,7 @@ impl NodeService {
         };
         let planning_time = started_at.elapsed();
         let times = PlanningTimes::new(catalog_time, planning_time);
-        let submission = Submission {
-            header: Arc::new(header),
-            graph: Arc::new(graph),
-            is_keyed,
-            planning_time,
-        };
+        let submission = Submission { header: Arc::new(header), graph, is_keyed, planning_time };
         Ok(PlannedSubmission { submission, times, started_at })
     }
 

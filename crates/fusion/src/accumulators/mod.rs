@@ -15,6 +15,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, Int64Array};
 use arrow::datatypes::FieldRef;
 use datafusion::common::Result;
+use shoal_core::QueryAccount;
 use shoal_vector::loops::map_values;
 use shoal_vector::{Code, Selection, with_codes};
 
@@ -24,6 +25,7 @@ pub use self::lists::create_list_accumulator;
 use self::native::NativeAccumulator;
 use crate::program::{Aggregate, Operand};
 use crate::rows::Rows;
+use crate::{check_preemption, create_fallback_error};
 
 /// The rows that are not selected update these entries, which spares the loops a branch.
 pub(crate) const SPARE_ENTRY_COUNT: u32 = 8;
@@ -68,6 +70,30 @@ impl UsedGroups<'_> {
     }
 }
 
+impl Accumulator<'_> {
+    fn get_memory_bytes(&self) -> usize {
+        match self {
+            Self::CountRows => 0,
+            Self::Native(accumulator, _) => accumulator.get_memory_bytes(),
+            Self::General(accumulator) => accumulator.get_memory_bytes(),
+        }
+    }
+}
+
+/// Fails if the current query was stopped, or could not be charged `growth_bytes`. The stage's
+/// reservation grows only after a whole segment.
+fn check_growth(growth_bytes: usize) -> Result<()> {
+    const MAX_UNCHECKED_BYTES: usize = 1 << 20;
+    if growth_bytes > MAX_UNCHECKED_BYTES
+        && let Some(account) = QueryAccount::get_current()
+    {
+        check_preemption()?;
+        let charge = account.reserve_memory("a fused aggregate", growth_bytes as u64);
+        drop(charge.map_err(|error| create_fallback_error(&error.message))?);
+    }
+    Ok(())
+}
+
 impl<'a> Accumulators<'a> {
     pub(crate) fn new(aggregates: &'a [Aggregate], lane_count: usize) -> Result<Self> {
         let create_accumulator = |aggregate: &'a Aggregate| {
@@ -102,7 +128,9 @@ impl<'a> Accumulators<'a> {
                 scatter(&mut self.row_counts, entries, entries, |count, _| count + 1)
             }
         }
+        let mut growth_bytes = 0;
         for accumulator in &mut self.accumulators {
+            let previous_bytes = accumulator.get_memory_bytes();
             match accumulator {
                 Accumulator::CountRows => {}
                 Accumulator::Native(accumulator, argument) => {
@@ -117,17 +145,15 @@ impl<'a> Accumulators<'a> {
                     accumulator.add_rows(rows, assignment, group_count)?
                 }
             }
+            growth_bytes += accumulator.get_memory_bytes().saturating_sub(previous_bytes);
+            check_growth(growth_bytes)?;
         }
         Ok(())
     }
 
     pub(crate) fn get_memory_bytes(&self) -> usize {
-        let get_bytes = |accumulator: &Accumulator| match accumulator {
-            Accumulator::CountRows => 0,
-            Accumulator::Native(accumulator, _) => accumulator.get_memory_bytes(),
-            Accumulator::General(accumulator) => accumulator.get_memory_bytes(),
-        };
-        size_of_val(&*self.row_counts) + self.accumulators.iter().map(get_bytes).sum::<usize>()
+        size_of_val(&*self.row_counts)
+            + self.accumulators.iter().map(Accumulator::get_memory_bytes).sum::<usize>()
     }
 
     /// Returns the groups that have rows. Some rows must have been added.
@@ -160,7 +186,10 @@ impl<'a> Accumulators<'a> {
                     let data_type = state_fields[states.len()].data_type();
                     states.extend(accumulator.finish(used, &row_counts, data_type)?);
                 }
-                Accumulator::General(accumulator) => states.extend(accumulator.finish(groups)?),
+                Accumulator::General(accumulator) => {
+                    check_preemption()?;
+                    states.extend(accumulator.finish(groups)?)
+                }
             }
         }
         Ok(states)

@@ -64,6 +64,14 @@ fn chooses_system(size: usize) -> bool {
     prefers_system(size) && (prefers_system(COMPACT_BLOCK_BYTES) || !should_bypass_system())
 }
 
+/// Returns whether `block`, if it is from [`Heaps`], is resized to `size` without a copy.
+pub(super) fn can_remap(block: *mut u8, layout: Layout, size: usize) -> bool {
+    layout.size().min(size) >= MIN_MAPPED_BYTES
+        && prefers_system(size)
+        // SAFETY: it accepts any address.
+        && !unsafe { mi_is_in_heap_region(block.cast()) }
+}
+
 // SAFETY: each block is returned to the allocator that it came from, with its layout.
 unsafe impl GlobalAlloc for Heaps {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
@@ -104,7 +112,7 @@ unsafe impl GlobalAlloc for Heaps {
                 return MiMalloc.realloc(block, layout, size);
             }
             // The C library would copy a smaller block while it holds the lock of its only heap.
-            if layout.size().min(size) >= MIN_MAPPED_BYTES && !mi_is_in_heap_region(block.cast()) {
+            if can_remap(block, layout, size) {
                 return System.realloc(block, layout, size);
             }
             let moved = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));

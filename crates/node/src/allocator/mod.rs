@@ -19,7 +19,7 @@ pub(crate) use self::heaps::{
     COMPACT_BLOCK_BYTES, MINIMAL_BLOCK_BYTES, disable_huge_pages, enter_compact_mode,
     release_free_memory,
 };
-pub(crate) use self::overflow::{enable_overflow, get_overflow_bytes, list_blocked_accounts};
+pub(crate) use self::overflow::{enable_overflow, get_min_pending_bytes, list_blocked_accounts};
 use self::owners::{record_allocation, record_deallocation};
 
 /// The global allocator of a process that runs a node.
@@ -38,16 +38,16 @@ impl Allocator {
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        let block =
-            overflow::divert_block(layout).unwrap_or_else(|| unsafe { Heaps.alloc(layout) });
+        let block = overflow::divert_block(layout, layout.size())
+            .unwrap_or_else(|| unsafe { Heaps.alloc(layout) });
         record_allocation(block, layout.size());
         block
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        let block =
-            overflow::divert_block(layout).unwrap_or_else(|| unsafe { Heaps.alloc_zeroed(layout) });
+        let block = overflow::divert_block(layout, layout.size())
+            .unwrap_or_else(|| unsafe { Heaps.alloc_zeroed(layout) });
         record_allocation(block, layout.size());
         block
     }
@@ -59,25 +59,32 @@ unsafe impl GlobalAlloc for Allocator {
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        // Another thread may get the address as soon as the block has moved.
-        record_deallocation(block, layout.size());
-        let moved = unsafe {
-            let new_layout = Layout::from_size_align_unchecked(size, layout.align());
-            let diverted = (size > layout.size()).then(|| overflow::divert_block(new_layout));
-            match diverted.flatten() {
-                None if !overflow::has_block(block, layout) => Heaps.realloc(block, layout, size),
-                diverted => {
-                    let moved = diverted.unwrap_or_else(|| Heaps.alloc(new_layout));
-                    if !moved.is_null() {
-                        moved.copy_from_nonoverlapping(block, layout.size().min(size));
-                        free_block(block, layout);
-                    }
-                    moved
-                }
+        let new_layout = unsafe { Layout::from_size_align_unchecked(size, layout.align()) };
+        let is_in_file = overflow::has_block(block, layout);
+        let diverted = (size > layout.size()).then(|| {
+            let is_remapped = !is_in_file && heaps::can_remap(block, layout, size);
+            let reused_bytes = if is_remapped { layout.size() } else { 0 };
+            overflow::divert_block(new_layout, size - reused_bytes)
+        });
+        match diverted.flatten() {
+            None if !is_in_file => {
+                // Another thread may get the address as soon as the block has moved.
+                record_deallocation(block, layout.size());
+                let moved = unsafe { Heaps.realloc(block, layout, size) };
+                record_allocation(moved, size);
+                moved
             }
-        };
-        record_allocation(moved, size);
-        moved
+            // A copy from or to a file is slow, so the guard must see both blocks meanwhile.
+            diverted => unsafe {
+                let moved = diverted.unwrap_or_else(|| Heaps.alloc(new_layout));
+                record_allocation(moved, size);
+                if !moved.is_null() {
+                    moved.copy_from_nonoverlapping(block, layout.size().min(size));
+                    self.dealloc(block, layout);
+                }
+                moved
+            },
+        }
     }
 }
 

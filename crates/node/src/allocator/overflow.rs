@@ -45,6 +45,8 @@ const BLOCKED_POLL_INTERVAL: Duration = Duration::from_secs(1);
 static OVERFLOW: OnceLock<Overflow> = OnceLock::new();
 /// The size of the blocks that are in files, or for which a thread waits.
 static OVERFLOW_BYTES: AtomicU64 = AtomicU64::new(0);
+/// The memory for which each waiting thread has found no room, neither resident nor on disk.
+static PENDING_CLAIMS: Mutex<Vec<(ThreadId, u64)>> = Mutex::new(Vec::new());
 
 struct Overflow {
     limit_bytes: u64,
@@ -55,8 +57,8 @@ struct Overflow {
     credit_bytes: AtomicI64,
     /// When the huge blocks so far will have been written.
     written_at: Mutex<Instant>,
-    /// The address and size of each block.
-    blocks: Mutex<Vec<(usize, usize)>>,
+    /// The address, size and owner of each block.
+    blocks: Mutex<Vec<(usize, usize, HeapTag)>>,
     /// The threads that have found no room for a block, each with its stopped query.
     blocked_threads: Mutex<Vec<(ThreadId, Arc<QueryAccount>)>>,
 }
@@ -85,9 +87,18 @@ pub(crate) fn enable_overflow(
     Ok(())
 }
 
-/// Returns by how much the demand for memory exceeds the resident size.
-pub(crate) fn get_overflow_bytes() -> u64 {
+fn get_overflow_bytes() -> u64 {
     OVERFLOW_BYTES.load(Relaxed)
+}
+
+fn add_overflow_bytes(tag: HeapTag, size_bytes: i64) {
+    OVERFLOW_BYTES.fetch_add(size_bytes.cast_unsigned(), Relaxed);
+    tag.add_overflow_bytes(size_bytes);
+}
+
+/// Returns the least memory with which a waiting thread could continue.
+pub(crate) fn get_min_pending_bytes() -> Option<u64> {
+    lock(&PENDING_CLAIMS).iter().map(|&(_, size_bytes)| size_bytes).min()
 }
 
 /// Returns the stopped queries that cannot free their memory, because a thread waits for a block.
@@ -99,50 +110,61 @@ pub(crate) fn list_blocked_accounts() -> Vec<Arc<QueryAccount>> {
     accounts
 }
 
-/// Returns a zeroed block for `layout`, unless that may come from the heap.
+/// Returns a zeroed block for `layout`, unless that may come from the heap. There it would raise the
+/// resident size by `growth_bytes`.
 #[inline]
-pub(super) fn divert_block(layout: Layout) -> Option<*mut u8> {
+pub(super) fn divert_block(layout: Layout, growth_bytes: usize) -> Option<*mut u8> {
     if layout.size() < MIN_BLOCK_BYTES || layout.align() > MIN_PAGE_BYTES {
         return None;
     }
-    OVERFLOW.get()?.divert_block(HeapTag::get_current()?, layout.size() as u64)
+    OVERFLOW.get()?.divert_block(HeapTag::get_current()?, layout.size() as u64, growth_bytes as u64)
 }
 
 /// Returns whether `block` is from [`divert_block`].
 #[inline]
 pub(super) fn has_block(block: *mut u8, layout: Layout) -> bool {
-    let entry = (block.addr(), layout.size());
     layout.size() >= MIN_BLOCK_BYTES
         && get_overflow_bytes() > 0
-        && lock(&OVERFLOW.wait().blocks).contains(&entry)
+        && lock(&OVERFLOW.wait().blocks).iter().any(|&(address, ..)| address == block.addr())
 }
 
 /// # Safety
 ///
 /// `block` is from [`divert_block`] with `layout`, and is not used again.
 pub(super) unsafe fn free_block(block: *mut u8, layout: Layout) {
-    lock(&OVERFLOW.wait().blocks).retain(|&(address, _)| address != block.addr());
+    let is_block = |entry: &mut (usize, _, _)| entry.0 == block.addr();
+    for (_, size_bytes, tag) in lock(&OVERFLOW.wait().blocks).extract_if(.., is_block) {
+        add_overflow_bytes(tag, -(size_bytes as i64));
+    }
     // SAFETY: it is a whole mapping, which the evictor no longer knows.
     _ = unsafe { munmap(block.cast(), layout.size()) };
-    OVERFLOW_BYTES.fetch_sub(layout.size() as u64, Relaxed);
 }
 
 impl Overflow {
     /// Without room on disk either, it waits. After [`MAX_WAIT_TIME`] its query fails, but the thread
     /// and what it holds are lost until there is room.
-    fn divert_block(&self, tag: HeapTag, size_bytes: u64) -> Option<*mut u8> {
-        if self.claim_memory(size_bytes) || self.fits_in_reserve(tag, size_bytes) {
+    fn divert_block(&self, tag: HeapTag, size_bytes: u64, growth_bytes: u64) -> Option<*mut u8> {
+        if self.claim_memory(growth_bytes) || self.fits_in_reserve(tag, size_bytes) {
             return None;
         }
         // The guard must see who is asking.
-        tag.add_bytes(size_bytes as i64);
-        OVERFLOW_BYTES.fetch_add(size_bytes, Relaxed);
+        let add_demand = |demand_bytes| {
+            tag.add_bytes(demand_bytes);
+            add_overflow_bytes(tag, demand_bytes);
+        };
+        add_demand(growth_bytes as i64);
         self.guard.unpark();
-        let block = self.map_file(size_bytes).ok();
-        let has_room = block.is_some() || self.wait_for_memory(size_bytes);
-        OVERFLOW_BYTES.fetch_sub(size_bytes, Relaxed);
-        tag.add_bytes(-(size_bytes as i64));
-        if has_room { block } else { self.block_query(size_bytes) }
+        if let Ok(block) = self.map_file(tag, size_bytes) {
+            add_demand(-(growth_bytes as i64));
+            return Some(block);
+        }
+        let thread_id = thread::current().id();
+        lock(&PENDING_CLAIMS).push((thread_id, growth_bytes));
+        let has_room = self.wait_for_memory(growth_bytes);
+        add_demand(-(growth_bytes as i64));
+        let block = if has_room { None } else { self.block_query(tag, size_bytes, growth_bytes) };
+        lock(&PENDING_CLAIMS).retain(|&(other_id, _)| other_id != thread_id);
+        block
     }
 
     /// Returns whether `size_bytes` were claimed within [`MAX_WAIT_TIME`].
@@ -158,7 +180,7 @@ impl Overflow {
     }
 
     /// Stops the current query, and lists it as blocked until there is room in memory or on disk.
-    fn block_query(&self, size_bytes: u64) -> Option<*mut u8> {
+    fn block_query(&self, tag: HeapTag, size_bytes: u64, growth_bytes: u64) -> Option<*mut u8> {
         let account = QueryAccount::get_current()?;
         let message = format!(
             "the query needs a block of {} on a node, which has no room for that within its \
@@ -170,9 +192,9 @@ impl Overflow {
         lock(&self.blocked_threads).push(entry.clone());
         let block = loop {
             thread::sleep(BLOCKED_POLL_INTERVAL);
-            if self.claim_memory(size_bytes) {
+            if self.claim_memory(growth_bytes) {
                 break None;
-            } else if let Ok(block) = self.map_file(size_bytes) {
+            } else if let Ok(block) = self.map_file(tag, size_bytes) {
                 break Some(block);
             }
         };
@@ -212,9 +234,9 @@ impl Overflow {
         true
     }
 
-    fn map_file(&self, size_bytes: u64) -> io::Result<*mut u8> {
+    fn map_file(&self, tag: HeapTag, size_bytes: u64) -> io::Result<*mut u8> {
         let other_bytes =
-            lock(&self.blocks).iter().map(|&(_, size_bytes)| size_bytes as u64).sum::<u64>();
+            lock(&self.blocks).iter().map(|&(_, size_bytes, _)| size_bytes as u64).sum::<u64>();
         if get_overflow_bytes().max(other_bytes + size_bytes) > MAX_SIZE_FACTOR * self.limit_bytes
             || lock(&self.blocks).len() >= MAX_BLOCK_COUNT
         {
@@ -230,8 +252,8 @@ impl Overflow {
         if block == MAP_FAILED {
             return Err(io::Error::last_os_error());
         }
-        lock(&self.blocks).push((block.addr(), size_bytes));
-        OVERFLOW_BYTES.fetch_add(size_bytes as u64, Relaxed);
+        lock(&self.blocks).push((block.addr(), size_bytes, tag));
+        add_overflow_bytes(tag, size_bytes as i64);
         self.evictor.unpark();
         Ok(block.cast())
     }
@@ -239,7 +261,7 @@ impl Overflow {
     fn evict_pages(&self) {
         loop {
             let blocks = lock(&self.blocks);
-            for &(address, size_bytes) in &*blocks {
+            for &(address, size_bytes, _) in &*blocks {
                 // SAFETY: the lock keeps the block mapped, and a shared mapping keeps its contents.
                 _ = unsafe {
                     madvise(ptr::without_provenance_mut(address), size_bytes, MADV_DONTNEED)
@@ -296,7 +318,7 @@ mod tests {
         let account = Arc::new(QueryAccount::default());
         let allocate = {
             let (overflow, account) = (Arc::clone(&overflow), Arc::clone(&account));
-            let divert = move || overflow.divert_block(HeapTag::get_current()?, 1 << 20);
+            let divert = move || overflow.divert_block(HeapTag::get_current()?, 1 << 20, 1 << 20);
             move || account.run_in_scope(divert).is_some()
         };
         let allocating = thread::spawn(allocate);

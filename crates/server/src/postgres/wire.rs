@@ -18,6 +18,9 @@ use crate::request_memory::{MIN_CHARGED_BYTES, STALL_TIMEOUT};
 /// Messages are handed to the socket whenever this many bytes are buffered.
 const OUTPUT_CHUNK_BYTES: usize = 64 << 10;
 
+/// A larger output buffer is freed after a flush, because no quota counts those of idle connections.
+const MAX_RETAINED_OUTPUT_BYTES: usize = 2 << 10;
+
 /// Bounds a message with its parameter values. SQL text has a lower limit of its own.
 pub(super) const MAX_MESSAGE_BYTES: usize = 16 << 20;
 
@@ -217,6 +220,10 @@ impl Wire {
     }
 
     async fn read_input(&mut self) -> io::Result<usize> {
+        // An idle connection would keep the buffer of its longest message or pipeline.
+        if self.input.is_empty() {
+            self.input = BytesMut::new();
+        }
         self.input.reserve(READ_BYTES);
         self.stream.read_buf(&mut self.input).await
     }
@@ -261,7 +268,7 @@ impl Wire {
     pub(super) async fn flush(&mut self) -> io::Result<()> {
         self.stream.write_all(&self.output).await?;
         self.output.clear();
-        if self.output.capacity() > 4 * OUTPUT_CHUNK_BYTES {
+        if self.output.capacity() > MAX_RETAINED_OUTPUT_BYTES {
             self.output = BytesMut::new();
         }
         self.stream.flush().await

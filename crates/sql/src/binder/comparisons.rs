@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, Int64Array, StringArray};
 use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType};
-use datafusion::common::{DFSchema, Result, ScalarValue, plan_datafusion_err};
+use datafusion::common::{DFSchema, DataFusionError, Result, ScalarValue, plan_datafusion_err};
 use datafusion::logical_expr::{Between, Expr, Operator, binary_expr, cast, ident, lit};
 use itertools::Itertools;
-use shoal_core::ErrorKind;
+use shoal_core::{ErrorKind, check_preemption};
 
 use super::arrays::refuse_nested_keys;
 use super::conversions::lift_conversion;
@@ -253,17 +253,38 @@ pub(super) fn join_tests(tests: Vec<Expr>) -> Expr {
 }
 
 pub(super) fn get_constant_elements(array: &Operand) -> Result<Option<Vec<Operand>>> {
-    let values: Vec<_> = match (array.get_text(), evaluate_constant(&array.expr)?) {
-        (Some(text), _) => text::parse_array(text)?.into_iter().map(ScalarValue::Utf8).collect(),
+    let operands = match (array.get_text(), evaluate_constant(&array.expr)?) {
+        (Some(text), _) => collect_operands(
+            text::parse_array(text)?.into_iter().map(|it| Ok(ScalarValue::Utf8(it))),
+        ),
         (None, Some(ScalarValue::List(list)))
             if list.is_valid(0) && !list.value_type().is_nested() =>
         {
             let elements = list.value(0);
-            (0..elements.len())
-                .map(|index| ScalarValue::try_from_array(&elements, index))
-                .try_collect()?
+            collect_operands(
+                (0..elements.len()).map(|it| ScalarValue::try_from_array(&elements, it)),
+            )
         }
         _ => return Ok(None),
     };
-    Ok(Some(values.into_iter().map(Operand::from_value).collect()))
+    operands.map(Some)
+}
+
+/// An operand is many times the size of an array element, so the result grows in steps, between
+/// which its query can be stopped.
+fn collect_operands(
+    mut values: impl ExactSizeIterator<Item = Result<ScalarValue>>,
+) -> Result<Vec<Operand>> {
+    const STEP_ELEMENT_COUNT: usize = 4096;
+    let mut operands = Vec::new();
+    while values.len() > 0 {
+        check_preemption().map_err(|error| DataFusionError::External(error.into()))?;
+        if operands.len() == operands.capacity() {
+            operands.reserve_exact(operands.len().max(STEP_ELEMENT_COUNT).min(values.len()));
+        }
+        for value in values.by_ref().take(STEP_ELEMENT_COUNT) {
+            operands.push(Operand::from_value(value?));
+        }
+    }
+    Ok(operands)
 }

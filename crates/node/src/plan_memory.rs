@@ -1,0 +1,200 @@
+//! Bounds the memory of all plans at a driver, which grows with the number of files that they scan.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::{Arc, OnceLock, Weak};
+use std::task::Poll;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use parking_lot::Mutex;
+use shoal_core::{Error, ErrorKind, QueryAccount, QueryGraph, Result, Stage, Tasks, WorkloadClass};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{sleep, timeout};
+
+/// The plannings of a workload class hold the memory limit divided by this, besides one.
+const PLANNING_DIVISOR: u64 = 8;
+/// The graphs of unfinished queries hold the memory limit divided by this.
+const GRAPH_DIVISOR: u64 = 6;
+/// A smaller planning is never restarted, and a smaller graph is never refused.
+const MIN_LIMITED_BYTES: u64 = 512 << 10;
+/// About what a scan task takes besides its descriptor, in the graph and in the scheduler.
+const TASK_OVERHEAD_BYTES: usize = 128;
+const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(10);
+/// A node runs one planning of each workload class for this much of its memory limit.
+const LIMIT_BYTES_PER_PLANNING: u64 = 2 << 20;
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The account of a planning, once that has started. The planning must hold it until it ends.
+pub(crate) type PlanningAccount = OnceLock<Option<Arc<QueryAccount>>>;
+
+pub(crate) struct PlanMemory {
+    memory_limit_bytes: u64,
+    /// For each workload class, the plannings without an exclusive permit, until their memory is freed.
+    plannings: [Mutex<Vec<Weak<PlanningAccount>>>; 2],
+    /// For each workload class, a permit for each concurrent planning.
+    shared_permits: [Semaphore; 2],
+    /// For each workload class, one permit, whose planning only the memory guard limits.
+    exclusive_permits: [Semaphore; 2],
+    graphs: Mutex<Vec<(Weak<QueryGraph>, u64)>>,
+}
+
+impl PlanMemory {
+    pub(crate) fn new(memory_limit_bytes: u64) -> Self {
+        let planning_count = memory_limit_bytes.div_ceil(LIMIT_BYTES_PER_PLANNING) as usize;
+        Self {
+            memory_limit_bytes,
+            plannings: Default::default(),
+            shared_permits: [planning_count; 2].map(Semaphore::new),
+            exclusive_permits: [1; 2].map(Semaphore::new),
+            graphs: Mutex::default(),
+        }
+    }
+
+    /// Returns the output of `plan`, which must set its argument. The size of a planning is not known
+    /// in advance. So if there are too many large ones, it is dropped, and repeated after the others.
+    pub(crate) async fn limit_planning<T, F: Future<Output = Result<T>>>(
+        &self,
+        class: WorkloadClass,
+        plan: impl Fn(Arc<PlanningAccount>) -> F,
+    ) -> Result<T> {
+        let shared_permit = wait_for_permit(&self.shared_permits[class as usize]).await?;
+        let account = Arc::new(PlanningAccount::new());
+        {
+            let mut plannings = self.plannings[class as usize].lock();
+            plannings.retain(|it| it.strong_count() > 0);
+            plannings.push(Arc::downgrade(&account));
+        }
+        let mut planning = Box::pin(plan(Arc::clone(&account)));
+        tokio::select! {
+            biased;
+            output = &mut planning => return output,
+            () = self.wait_for_excess(class, &account) => {}
+        }
+        let exclusive_permits = &self.exclusive_permits[class as usize];
+        if let Ok(_permit) = exclusive_permits.try_acquire() {
+            self.plannings[class as usize].lock().retain(|it| it.as_ptr() != Arc::as_ptr(&account));
+            return planning.await;
+        }
+        drop((planning, account, shared_permit));
+        let _permit = wait_for_permit(exclusive_permits).await?;
+        Box::pin(plan(Arc::default())).await
+    }
+
+    /// Completes when `account` is large, and all plannings together exceed their share.
+    async fn wait_for_excess(&self, class: WorkloadClass, account: &PlanningAccount) {
+        while measure_planning(account) < MIN_LIMITED_BYTES || !self.has_excess(class) {
+            sleep(MEASUREMENT_INTERVAL).await;
+        }
+    }
+
+    /// Polls `planning` only while there is no excess. A dropped planning is freed when a compute thread
+    /// next runs it, and newer ones would otherwise precede it and allocate meanwhile.
+    pub(crate) async fn throttle_planning<F: Future>(
+        &self,
+        class: WorkloadClass,
+        planning: F,
+    ) -> F::Output {
+        let mut planning = pin!(planning);
+        loop {
+            let output = poll_fn(|context| match self.has_excess(class) {
+                true => Poll::Ready(None),
+                false => planning.as_mut().poll(context).map(Some),
+            });
+            match output.await {
+                Some(output) => return output,
+                None => sleep(MEASUREMENT_INTERVAL).await,
+            }
+        }
+    }
+
+    /// Returns whether the large plannings of `class` exceed their share. Each counts as a quarter of
+    /// it at most, so that a few careless queries delay no others. The memory guard stops those.
+    fn has_excess(&self, class: WorkloadClass) -> bool {
+        let share_bytes = self.memory_limit_bytes / PLANNING_DIVISOR;
+        let plannings = self.plannings[class as usize].lock();
+        let sizes = (plannings.iter().filter_map(Weak::upgrade))
+            .map(|account| measure_planning(&account).min(share_bytes / 4))
+            .filter(|&size_bytes| size_bytes >= MIN_LIMITED_BYTES);
+        sizes.sum::<u64>() > share_bytes
+    }
+
+    /// Counts `graph` until the result is dropped, or returns the busy error.
+    pub(crate) fn admit_graph(&self, graph: QueryGraph) -> Result<Arc<QueryGraph>> {
+        let size_bytes = graph.stages.iter().map(estimate_stage_bytes).sum::<usize>() as u64;
+        let graph = Arc::new(graph);
+        if size_bytes < MIN_LIMITED_BYTES {
+            return Ok(graph);
+        }
+        let mut graphs = self.graphs.lock();
+        graphs.retain(|(graph, _)| graph.strong_count() > 0);
+        let other_bytes = graphs.iter().map(|&(_, size_bytes)| size_bytes).sum();
+        let share_bytes = self.memory_limit_bytes / GRAPH_DIVISOR;
+        // Each graph leaves room for a smaller one.
+        let reserve_bytes = size_bytes.min(share_bytes / 8);
+        if other_bytes > 0 && other_bytes + size_bytes + reserve_bytes > share_bytes {
+            let message = format!(
+                "the node is busy: the plans of unfinished queries hold {} of its --memory-limit, \
+                 and that of this query needs {}",
+                ByteSize(other_bytes),
+                ByteSize(size_bytes)
+            );
+            return Err(Error::new(ErrorKind::Busy, message));
+        }
+        // One query must not fill the share by itself.
+        graphs.push((Arc::downgrade(&graph), size_bytes.min(share_bytes / 2)));
+        Ok(graph)
+    }
+}
+
+async fn wait_for_permit(permits: &Semaphore) -> Result<SemaphorePermit<'_>> {
+    timeout(QUEUE_TIMEOUT, permits.acquire()).await.ok().and_then(Result::ok).ok_or_else(|| {
+        let message = format!(
+            "the node is busy: for {QUEUE_TIMEOUT:?}, its --memory-limit had no room to plan this \
+             query beside the others"
+        );
+        Error::new(ErrorKind::Busy, message)
+    })
+}
+
+fn measure_planning(account: &PlanningAccount) -> u64 {
+    account.get().and_then(Option::as_ref).map_or(0, |it| it.get_heap_owner().get_live_bytes())
+}
+
+fn estimate_stage_bytes(stage: &Stage) -> usize {
+    let task_bytes = match &stage.tasks {
+        Tasks::Scan(tasks) => {
+            tasks.iter().map(|it| it.descriptor.len() + TASK_OVERHEAD_BYTES).sum()
+        }
+        Tasks::Buckets(_) => 0,
+    };
+    stage.fragment.len() + task_bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_graph(size_mib: usize) -> QueryGraph {
+        let stage = Stage {
+            fragment: vec![0; size_mib << 20].into(),
+            shape: 0,
+            is_reducing: false,
+            tasks: Tasks::Buckets(1),
+            inputs: Vec::new(),
+            is_deterministic: true,
+        };
+        QueryGraph { stages: vec![stage], result_schema: Default::default() }
+    }
+
+    #[test]
+    fn large_graph_is_refused_only_beside_others_and_leaves_room_for_small_ones() {
+        let memory = PlanMemory::new(GRAPH_DIVISOR * (16 << 20));
+        let oversized = memory.admit_graph(create_graph(20)).unwrap();
+        let refusal = memory.admit_graph(create_graph(10)).err();
+        assert_eq!(refusal.map(|error| error.kind), Some(ErrorKind::Busy));
+        memory.admit_graph(create_graph(1)).unwrap();
+        drop(oversized);
+        memory.admit_graph(create_graph(10)).unwrap();
+    }
+}
