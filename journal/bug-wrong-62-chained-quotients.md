@@ -11,8 +11,8 @@ intermediate results also keep digits beyond their column's scale. The scale of 
 **Rejected.** Trimming zeros alone is wrong for a quotient that ends, such as `6.00 / 12`, which has 20 digits. Keeping the extra digits everywhere would make
 `a / b` differ from a column that holds it.
 
-**Still open.** The estimate can be wrong, mostly for a multiple or a sum of quotients that end. An exact scale would need a hidden column in every operator.
-`scale_of_quotient_column` in `test_known_dialect_differences.py` is expected to fail.
+**Still open.** The estimate can be wrong, mostly for a sum of quotients of which some end (see WRONG-77). An exact scale would need a hidden column in every operator.
+The `scale_of_…` cases in `test_known_dialect_differences.py` are expected to fail.
 
 **Test.** The last records of `tests/sql/decimals.slt`.
 

@@ -6,4 +6,4 @@
 
 **Fix.** The text converts as in a cast to plain `numeric`, also in arrays (`widen_type`).
 
-**Test.** `python/tests/test_text_comparisons.py`. **Cost.** A decimal of 10¹⁹ or more can overflow beside such text.
+**Test.** `python/tests/test_text_comparisons.py`. **Cost.** A decimal of 10¹⁹ or more overflowed beside such text, until PROM-65.

@@ -13,6 +13,8 @@ def connection(binary_directory, tmp_path_factory):
         cluster.write_table("db.events.month=12", {"id": [2]})
         for index, rate in enumerate(["0.19", "0.2", "0.24", "10"]):
             cluster.write_table(f"db.invoices.vat={rate.replace('.', '%2E')}", {"id": [index]})
+        for index in range(2):
+            cluster.write_table(f"db.trackers.sim=8949020000123456789{index}", {"id": [index]})
         with connect_postgres(cluster.start_node()) as connection:
             yield connection
 
@@ -63,6 +65,8 @@ def test_inferred_parameter_in_a_rollup_key_is_described(connection, key):
     ("condition", "expected_ids"),
     [
         ("vat = 0.2", [1]),
+        ("vat > 0::numeric(38, 0)", [0, 1, 2, 3]),
+        ("coalesce(vat, 0::numeric(38, 0)) / 2 = 0.1", [1]),
         ("vat > 0.2", [2, 3]),
         ("vat IN (0.2, 0.3)", [1]),
         ("vat IN (SELECT 0.2)", [1]),
@@ -74,3 +78,17 @@ def test_inferred_parameter_in_a_rollup_key_is_described(connection, key):
 def test_partition_column_is_not_rounded_beside_a_decimal(connection, condition, expected_ids):
     rows = connection.execute(f"SELECT id FROM db.invoices WHERE {condition} ORDER BY id")
     assert [value for (value,) in rows] == expected_ids
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "WHERE sim = {}",
+        "WHERE sim IN (1, 2, 3, 4, {})",
+        "WHERE sim IN (SELECT {})",
+        "JOIN (SELECT {}::numeric(38, 0) AS sim) s USING (sim)",
+    ],
+)
+def test_partition_column_is_compared_with_20_digits(connection, template):
+    sql = f"SELECT id FROM db.trackers {template.format(89490200001234567891)}"
+    assert connection.execute(sql).fetchall() == [(1,)]

@@ -151,10 +151,13 @@ def test_repeated_parameter_beside_one_that_must_be_constant(cluster, condition)
         ('SELECT quote_literal($1::"pg_catalog"."int4")', 1),
         ('SELECT quote_literal($1::"pg_catalog"."numeric")', Decimal("1.50")),
         (f"SELECT id FROM {SHIPMENTS} ORDER BY id OFFSET 1 ROW FETCH FIRST ($1::int) ROWS ONLY", 2),
-        pytest.param(
-            "SELECT coalesce(token, $1::uuid) FROM billing.samples",
+        ("SELECT coalesce(token, $1::uuid) FROM billing.samples", UUID(int=1)),
+        ("SELECT nullif(token, $1), greatest(token, $1) FROM billing.samples", UUID(int=1)),
+        ("SELECT CASE WHEN $1 THEN token END FROM billing.samples", True),
+        (
+            "SELECT token FROM billing.samples a FULL JOIN billing.samples b USING (token)"
+            " WHERE token > $1",
             UUID(int=1),
-            marks=pytest.mark.xfail(strict=True, reason="PROM-59: the result is bytea"),
         ),
     ],
 )
@@ -164,3 +167,45 @@ def test_generated_statement_agrees_with_postgresql(cluster, postgres_dsn, sql, 
         for dsn in (cluster.get_dsn(), postgres_dsn)
     )
     assert actual == expected
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "SELECT sum(id) FROM {} WHERE weight > $1",
+        "SELECT sum(id) FROM {} WHERE $1 >= weight",
+        "SELECT sum(id) FROM {} WHERE weight NOT IN ($1, 2.5)",
+        "SELECT sum(id) FROM {} WHERE $1::numeric IS NULL OR id < $1",
+        "SELECT sum(id) FROM {} WHERE weight >= coalesce($1, weight)",
+        "SELECT sum(id) FROM {} WHERE weight BETWEEN $1 AND 30 AND $1 <= $1",
+        "SELECT sum(round(weight * $1, 2)) FROM {}",
+        "SELECT $1::numeric(9, 2), $1::numeric::text, $1::numeric::float8, trunc($1::numeric, 2)",
+    ],
+)
+@pytest.mark.parametrize("value", [19.99, -0.1, 2.675, 20 + 2**-48, Decimal("19." + "9" * 60)])
+def test_wide_numeric_parameter_agrees_with_postgresql(cluster, postgres_dsn, template, value):
+    actual, expected = (
+        asyncio.run(fetch_with_asyncpg(dsn, template.format(SHIPMENTS), value))
+        for dsn in (cluster.get_dsn(), postgres_dsn)
+    )
+    assert actual == expected
+
+
+def test_wide_numeric_array_is_compared_exactly(cluster):
+    sql = f"SELECT id FROM {SHIPMENTS} WHERE weight = ANY ($1)"
+    values = [1.5, None, 20 + 2**-48]
+    assert asyncio.run(fetch_with_asyncpg(cluster.get_dsn(), sql, values)) == [(6,)]
+
+
+@pytest.mark.parametrize("expression", ["$1::numeric", "try($1 + 0.5)", "median($1::numeric)"])
+def test_wide_numeric_result_is_not_rounded(cluster, expression):
+    with pytest.raises(asyncpg.NumericValueOutOfRangeError, match="over 38 digits"):
+        asyncio.run(fetch_with_asyncpg(cluster.get_dsn(), f"SELECT {expression}", 19.99))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=asyncpg.NumericValueOutOfRangeError, reason="PROM-59: over 38 digits"
+)
+def test_sum_with_wide_numeric_parameter(cluster):
+    sql = f"SELECT count(*) FROM {SHIPMENTS} WHERE weight + $1 > 30"
+    assert asyncio.run(fetch_with_asyncpg(cluster.get_dsn(), sql, 19.99)) == [(959,)]

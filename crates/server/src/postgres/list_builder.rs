@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, ListArray};
 use arrow::buffer::OffsetBuffer;
 use arrow::compute::{CastOptions, cast_with_options, concat};
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType, Field};
 use datafusion::scalar::ScalarValue;
 
 const CHUNK_VALUE_COUNT: usize = 4096;
@@ -27,9 +27,16 @@ impl ListBuilder {
     }
 
     pub(super) fn add_value(mut self, value: ScalarValue) -> Option<Self> {
-        if let ScalarValue::Decimal128(Some(_), _, scale) = value {
+        if let ScalarValue::Decimal128(Some(_), _, scale)
+        | ScalarValue::Decimal256(Some(_), _, scale) = value
+        {
             self.max_scale = self.max_scale.max(Some(scale));
-            self.data_type = DataType::Decimal128(DECIMAL128_MAX_PRECISION, self.max_scale?);
+            self.data_type = match (&self.data_type, &value) {
+                (DataType::Decimal128(..), ScalarValue::Decimal128(..)) => {
+                    DataType::Decimal128(DECIMAL128_MAX_PRECISION, self.max_scale?)
+                }
+                _ => DataType::Decimal256(DECIMAL256_MAX_PRECISION, self.max_scale?),
+            };
         }
         self.values.push(value);
         if self.values.len() == CHUNK_VALUE_COUNT {

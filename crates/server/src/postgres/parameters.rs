@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType, i256};
 use bytes::Buf;
 use datafusion::scalar::ScalarValue;
 use pgwire::api::Type;
@@ -132,22 +132,31 @@ fn decode_text(value_type: &Type, text: &str, parser: &LiteralParser) -> Option<
     }
 }
 
-/// Returns a decimal with exactly the scale of `text`, or `None` if it needs over 38 digits.
+/// Returns a decimal with exactly the scale of `text`, or `None` if it needs over 76 digits.
 fn parse_decimal(text: &str) -> Option<ScalarValue> {
     let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
     let (integer, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
-    if fraction.starts_with(['+', '-']) {
+    let digits = [integer.strip_prefix(['+', '-']).unwrap_or(integer), fraction].concat();
+    if digits.is_empty() || !digits.bytes().all(|digit| digit.is_ascii_digit()) {
         return None;
     }
     let scale = fraction.len() as i64 - i64::from(exponent.parse::<i16>().ok()?);
     create_decimal([integer, fraction].concat().parse().ok()?, scale)
 }
 
-fn create_decimal(unscaled: i128, scale: i64) -> Option<ScalarValue> {
-    let unscaled = unscaled.checked_mul(10i128.checked_pow((-scale).max(0) as u32)?)?;
-    let digit_count = unscaled.unsigned_abs().checked_ilog10().unwrap_or(0) + 1;
-    let precision = u8::try_from(scale.max(digit_count.into())).ok()?;
-    ScalarValue::try_new_decimal128(unscaled, precision, scale.max(0) as i8).ok()
+/// asyncpg sends the exact value of a float, which has about 50 digits.
+fn create_decimal(unscaled: i256, scale: i64) -> Option<ScalarValue> {
+    let unscaled = unscaled.checked_mul(i256::from(10).checked_pow((-scale).max(0) as u32)?)?;
+    let digit_count = unscaled.checked_abs()?.to_string().len() as i64;
+    let (precision, scale) = (u8::try_from(scale.max(digit_count)).ok()?, scale.max(0) as i8);
+    if precision <= DECIMAL128_MAX_PRECISION {
+        return ScalarValue::try_new_decimal128(unscaled.to_i128()?, precision, scale).ok();
+    }
+    (precision <= DECIMAL256_MAX_PRECISION).then_some(ScalarValue::Decimal256(
+        Some(unscaled),
+        precision,
+        scale,
+    ))
 }
 
 /// The least and the greatest date and timestamp stand for the infinities, and are refused.
@@ -196,16 +205,17 @@ fn read_decimal(input: &mut &[u8]) -> Option<ScalarValue> {
     let group_count = i64::from(input.try_get_u16().ok()?);
     let weight = i64::from(input.try_get_i16().ok()?);
     let sign = match input.try_get_u16().ok()? {
-        0 => 1,
-        NUMERIC_NEGATIVE => -1,
+        0 => i256::ONE,
+        NUMERIC_NEGATIVE => i256::MINUS_ONE,
         _ => return None,
     };
     let scale = i64::from(input.try_get_u16().ok()?);
-    let mut unscaled = 0i128;
+    let mut unscaled = i256::ZERO;
     for index in 0..group_count {
-        let group = i128::from(input.try_get_u16().ok().filter(|group| *group < 10_000)?);
+        let group =
+            i256::from(input.try_get_i16().ok().filter(|group| (0..10_000).contains(group))?);
         let exponent = (weight - index) * NUMERIC_BASE_DIGITS as i64 + scale;
-        let power = 10i128.checked_pow(exponent.unsigned_abs() as u32)?;
+        let power = i256::from(10).checked_pow(exponent.unsigned_abs() as u32)?;
         let term = if exponent < 0 { group / power } else { group.checked_mul(power)? };
         unscaled = unscaled.checked_add(term)?;
     }

@@ -5,9 +5,11 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, Operator, cast, lit, when};
 use shoal_core::ErrorKind;
 
+use super::decimals::declare_scale;
 use super::keys::{has_comparison_key, select_interval};
 use super::types::{Category, INTERVAL, Operand, TEXT, create_decimal_type, find_common_type};
-use super::{Binder, call_builtin, create_signature_error, evaluate_constant};
+use super::wide_parameters::{is_wide_parameter, narrow_for_rounding};
+use super::{Binder, call_builtin, create_signature_error, evaluate_conditional_constant};
 use crate::error::wrap_error;
 use crate::kernels::{buckets, floats, numeric, strings};
 
@@ -32,6 +34,12 @@ impl Binder {
                 return Err(wrap_error(ErrorKind::Unsupported, message));
             }
             ("nullif", [value, other]) => return self.bind_nullif(value.clone(), other.clone()),
+            ("coalesce", [first, ..])
+                if is_wide_parameter(&first.expr)
+                    && common.as_ref().is_some_and(DataType::is_decimal) =>
+            {
+                return Ok(first.expr.clone());
+            }
             ("coalesce" | "greatest" | "least" | "make_array" | "nvl", _) => {
                 self.unify(operands)?
             }
@@ -168,13 +176,18 @@ impl Binder {
 
     /// Binds `round` or `trunc`. The result has exactly `scale` fractional digits, if that is constant.
     fn bind_rounding(&self, name: &str, value: Operand, scale: Operand) -> Result<Expr> {
-        let value = self.convert_to_decimal(value)?;
+        let mut value = self.convert_to_decimal(value)?;
         let scale = self.convert(scale, &DataType::Int32)?;
-        match evaluate_constant(&scale)? {
+        let digit_count = evaluate_conditional_constant(&scale)?;
+        if let Some(ScalarValue::Int32(Some(count @ ..=20))) = digit_count {
+            value = narrow_for_rounding(value, count.max(0) as i8);
+        }
+        match digit_count {
             Some(ScalarValue::Int32(Some(count @ ..=20)))
                 if count > numeric::get_scale(&value.data_type).into() =>
             {
-                self.bind_cast(value, &create_decimal_type(count as i8))
+                let target = create_decimal_type(count as i8);
+                declare_scale(self.bind_cast(value, &target)?, &target)
             }
             Some(ScalarValue::Int32(Some(count @ ..=20))) if name == "trunc" => {
                 let result = call_builtin(name, vec![value.expr, scale]);

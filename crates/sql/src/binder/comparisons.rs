@@ -16,6 +16,7 @@ use super::keys::extract_key;
 use super::types::{
     BIGINT_SCALE, Category, Operand, TEXT, TIMESTAMP, find_common_type, prefers_real,
 };
+use super::wide_parameters::{compare_wide_parameters, get_wide_elements};
 use super::{Binder, create_signature_error, evaluate_constant, is_constant};
 use crate::alternatives::{MAX_ALTERNATIVE_COUNT, join_alternatives};
 use crate::kernels::numeric::get_scale;
@@ -36,6 +37,9 @@ impl Binder {
             operator.swap().filter(|_| is_constant(&left.expr) && !is_constant(&right.expr))
         {
             return self.bind_comparison(right, swapped, left);
+        }
+        if let Some(order) = compare_wide_parameters(&left.expr, &right.expr) {
+            return Ok(binary_expr(lit(order as i32), operator, lit(0)));
         }
         let categories = (left.get_category(), right.get_category());
         // With daylight saving time, one reading of the clock is not one instant.
@@ -97,13 +101,14 @@ impl Binder {
     }
 
     /// Arrow compares intervals field by field, which makes 1 day longer than 36 hours.
-    pub(super) fn unify_for_comparison(&self, operands: Vec<Operand>) -> Result<Vec<Expr>> {
+    pub(super) fn unify_for_comparison(&self, mut operands: Vec<Operand>) -> Result<Vec<Expr>> {
         if let Some(rows) = self.unify_fields(&operands)? {
             return Ok(rows);
         }
         operands.iter().try_for_each(|operand| refuse_nested_keys(&operand.data_type))?;
         self.record_type_conflicts(&operands);
         self.refuse_text_with_number(&operands, ErrorKind::UndefinedFunction)?;
+        self.narrow_compared_parameters(&mut operands)?;
         let common = find_common_type(&operands).unwrap_or(DataType::Null);
         self.unify_operands(operands)?.into_iter().map(|it| extract_key(it, &common)).collect()
     }
@@ -265,7 +270,7 @@ pub(super) fn get_constant_elements(array: &Operand) -> Result<Option<Vec<Operan
                 (0..elements.len()).map(|it| ScalarValue::try_from_array(&elements, it)),
             )
         }
-        _ => return Ok(None),
+        _ => return get_wide_elements(&array.expr),
     };
     operands.map(Some)
 }

@@ -2,15 +2,15 @@
 
 use std::cmp::Ordering;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::utils::list_ndims;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::ScalarFunction;
-use datafusion::logical_expr::{Case, Expr, ExprSchemable, cast, ident, lit};
+use datafusion::logical_expr::{Case, Cast, Expr, ExprSchemable, cast, ident, lit};
 use itertools::Itertools;
 use shoal_core::ErrorKind;
 
-use super::decimals::{is_inexact_type, is_wide_literal, refuse_wide_literals};
+use super::decimals::{has_declared_scale, is_inexact_type, is_wide_literal, refuse_wide_literals};
 use super::keys::normalize_keys;
 use super::parameters::keep_operand_type;
 use super::structs::check_field_names;
@@ -18,7 +18,10 @@ use super::types::{
     BIGINT_SCALE, Category, Operand, TEXT, TIME, TIMESTAMP, TRINO_JSON, create_decimal_type,
     create_timestamptz_type, find_common_type, format_type, normalize_type, prefers_real,
 };
-use super::{Binder, call_builtin, create_signature_error, evaluate_constant, is_constant};
+use super::wide_parameters::get_wide_text;
+use super::{
+    Binder, FIELD_ID_KEY, call_builtin, create_signature_error, evaluate_constant, is_constant,
+};
 use crate::error::wrap_error;
 use crate::kernels::interval_input::parse_interval;
 use crate::kernels::json::binary::JSONB;
@@ -64,7 +67,9 @@ impl Binder {
         if let Some(converted) = self.convert_in_dialect(&operand, target) {
             return converted;
         }
-        if let Some(text) = operand.get_text() {
+        let wide_text =
+            get_wide_text(&operand.expr).filter(|_| target.is_floating() || target.is_string());
+        if let Some(text) = operand.get_text().or(wide_text) {
             return self.parse_literal(text, target);
         }
         let categories = (operand.get_category(), Category::from_type(target));
@@ -87,7 +92,7 @@ impl Binder {
             (Text, Decimal) if *target == create_decimal_type(BIGINT_SCALE) => {
                 decimal::FROM_TEXT.call([select_policy(target), expr], target)
             }
-            (Decimal, Text) if is_inexact_type(&source) => {
+            (Decimal, Text) if is_inexact_type(&source) && !has_declared_scale(&expr) => {
                 Ok(cast_if_needed(decimal::FORMAT_INEXACT.call([expr], &TEXT)?, &TEXT, target))
             }
             (Float, Float) if source == DataType::Float64 && *target == DataType::Float32 => {
@@ -350,10 +355,30 @@ impl Binder {
             subject = conditions.pop().map(Box::new);
         }
         results.extend(case.else_expr.map(|expr| *expr));
-        let mut results =
-            self.unify(Operand::from_list(results, schema)?)?.into_iter().map(Box::new);
+        let results = Operand::from_list(results, schema)?;
+        let uuid_field = find_uuid_field(&results, schema);
+        let mut results = self.unify(results)?.into_iter().map(Box::new);
         let branches = conditions.into_iter().map(Box::new).zip(&mut results).collect();
-        Ok(Expr::Case(Case::new(subject, branches, results.next())))
+        Ok(restore_uuid_type(Expr::Case(Case::new(subject, branches, results.next())), uuid_field))
+    }
+}
+
+/// Returns the field of a value that is one of `alternatives`, if their common type is `uuid`.
+pub(super) fn find_uuid_field(alternatives: &[Operand], schema: &DFSchema) -> Option<FieldRef> {
+    if !alternatives.iter().all(|it| it.data_type == bytes::UUID || it.is_untyped()) {
+        return None;
+    }
+    let mut fields = alternatives.iter().filter_map(|it| Some(it.expr.to_field(schema).ok()?.1));
+    let mut metadata = fields.find(|it| it.extension_type_name().is_some())?.metadata().clone();
+    metadata.remove(FIELD_ID_KEY);
+    Some(Field::new("", bytes::UUID, true).with_metadata(metadata).into())
+}
+
+/// Only the field tells `uuid` from other bytes, and DataFusion's conditional expressions drop it.
+pub(super) fn restore_uuid_type(expr: Expr, uuid_field: Option<FieldRef>) -> Expr {
+    match uuid_field {
+        Some(field) => Expr::Cast(Cast { expr: Box::new(expr), field }),
+        None => expr,
     }
 }
 

@@ -2,76 +2,17 @@
 //! inexact operand's scale depends on its value, and is not that of its column. Within an expression,
 //! each operation therefore passes its result's scale to the next. For a column, it is estimated.
 
-use std::collections::HashMap;
-
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, lit};
+use datafusion::logical_expr::{Expr, ExprSchemable, Operator, lit};
 
+use super::decimal_origins::{InexactColumns, Origin};
 use super::decimals::{get_rounded_operand, has_underflow_policy, skip_aliases};
 use super::types::{BIGINT_SCALE, create_decimal_type};
 use crate::kernels::decimal;
 
-/// What an inexact value is computed from. With both, the greater applies.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Origin {
-    Cast,
-    Operation,
-}
-
-/// The inexact columns of the plan nodes so far, by their unqualified names.
-#[derive(Default)]
-pub(super) struct InexactColumns(HashMap<String, Origin>);
-
 impl InexactColumns {
-    /// Records the inexact columns that `plan` computes.
-    pub(super) fn record_outputs(&mut self, plan: &LogicalPlan) -> Result<()> {
-        // A sum has 256 bits.
-        let fields = plan.schema().fields().iter().filter(|field| {
-            matches!(
-                field.data_type(),
-                DataType::Decimal128(_, BIGINT_SCALE..) | DataType::Decimal256(_, BIGINT_SCALE..)
-            )
-        });
-        let names: Vec<_> = fields.map(|field| field.name()).collect();
-        if names.is_empty() {
-            return Ok(());
-        }
-        plan.apply_expressions(|expr| {
-            if let Some(origin) = self.find_origin(expr) {
-                let name = Some(expr.qualified_name().1).filter(|name| names.contains(&name));
-                self.0.extend(name.map(|name| (name, origin)));
-            }
-            Ok(TreeNodeRecursion::Continue)
-        })
-        .map(drop)
-    }
-
-    /// Returns whether `expr` computes or reads an inexact value.
-    pub(super) fn has_inexact_value(&self, expr: &Expr) -> bool {
-        self.find_origin(expr).is_some()
-    }
-
-    fn find_origin(&self, root: &Expr) -> Option<Origin> {
-        let mut origin = None;
-        let _ = root.apply(|expr| {
-            origin = origin.max(match expr {
-                Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => {
-                    self.0.get(&column.name).copied()
-                }
-                Expr::ScalarSubquery(it) => {
-                    let field = it.subquery.schema().fields().first();
-                    field.and_then(|field| self.0.get(field.name()).copied())
-                }
-                _ if is_inexact_cast(expr) => Some(Origin::Cast),
-                _ => has_underflow_policy(expr).then_some(Origin::Operation),
-            });
-            Ok(TreeNodeRecursion::Continue)
-        });
-        origin
-    }
-
     /// Gives each inexact operand in `root`, whose columns are in `schema`, its own scale.
     pub(super) fn propagate_scales(
         &self,
@@ -112,9 +53,11 @@ impl InexactColumns {
         let [_, operands @ .., _] = &mut call.args[..] else { return Ok(false) };
         let mut is_changed = false;
         for operand in operands.iter_mut().map(skip_aliases) {
-            let Some((origin, scale)) =
-                self.find_origin(operand).zip(find_padded_scale(operand, schema))
-            else {
+            let origin = match has_underflow_policy(operand) {
+                true => Some(Origin::Arithmetic),
+                false => self.find_origin(operand, schema),
+            };
+            let Some((origin, scale)) = origin.zip(find_padded_scale(operand, schema)) else {
                 continue;
             };
             is_changed = true;
@@ -127,21 +70,17 @@ impl InexactColumns {
             {
                 *type_marker = lit(ScalarValue::try_from(scaled_type)?);
             } else {
-                let kernel = match origin {
-                    Origin::Cast => decimal::TRIM_ZEROS,
-                    Origin::Operation => decimal::ESTIMATE_SCALE,
+                let (kernel, factor) = match origin {
+                    Origin::Cast => (decimal::TRIM_ZEROS, None),
+                    Origin::Quotient(factor) => (decimal::ESTIMATE_SCALE, Some(lit(factor))),
+                    Origin::Arithmetic => (decimal::ESTIMATE_SCALE, None),
                 };
                 let arguments = [lit(decimal::ALLOW_UNDERFLOW), std::mem::take(operand)];
-                *operand = kernel.call(arguments, &scaled_type)?;
+                *operand = kernel.call(arguments.into_iter().chain(factor), &scaled_type)?;
             }
         }
         Ok(is_changed)
     }
-}
-
-/// Returns whether `expr` is a cast of a float or of text.
-fn is_inexact_cast(expr: &Expr) -> bool {
-    decimal::FROM_FLOAT.is_called_by(expr) || decimal::FROM_TEXT.is_called_by(expr)
 }
 
 /// Returns the scale of `data_type` if an inexact result can have that type.

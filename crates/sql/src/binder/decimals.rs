@@ -6,7 +6,7 @@ use std::cell::LazyCell;
 use std::mem;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Cast, Expr, LogicalPlan, Operator, binary_expr, ident, lit};
@@ -15,14 +15,19 @@ use shoal_core::ErrorKind;
 
 use super::Binder;
 use super::comparisons::get_constant_elements;
-use super::decimal_scales::InexactColumns;
+use super::decimal_origins::{InexactColumns, Origin};
 use super::types::{
     BIGINT_SCALE, Category, INEXACT_SCALE, Operand, TEXT, create_decimal_type, find_common_type,
 };
+use super::wide_parameters::narrow_to_max_precision;
 use crate::error::wrap_error;
+use crate::kernels::IDENTITY;
 use crate::kernels::decimal::{self, Operation};
 use crate::kernels::numeric::{self, get_scale};
 use crate::unnesting::plans::rebuild_aggregate;
+
+/// The second argument of the [`IDENTITY`] call that [`declare_scale`] adds.
+const DECLARED_SCALE_TAG: &str = "declared_scale";
 
 impl Binder {
     /// DataFusion's decimal operators detect overflow, but truncate a quotient after four extra
@@ -33,7 +38,11 @@ impl Binder {
         operator: Operator,
         right: Operand,
     ) -> Result<Expr> {
-        let (left, right) = (self.convert_to_decimal(left)?, self.convert_to_decimal(right)?);
+        let (mut left, mut right) =
+            (self.convert_to_decimal(left)?, self.convert_to_decimal(right)?);
+        if matches!(operator, Operator::Multiply | Operator::Divide) {
+            [left, right] = [left, right].map(narrow_to_max_precision);
+        }
         match operator {
             Operator::Divide => self.call_on_decimals(decimal::DIVIDE, [left, right]),
             Operator::Multiply if !is_product_exact(&left, &right) => {
@@ -201,49 +210,94 @@ pub(super) fn is_wide_literal(expr: &Expr) -> bool {
 /// query at once converts it to text or computes with it. This runs on the finished plan, because
 /// `round(a / b)` must first be matched with `GROUP BY a / b`.
 pub(crate) fn adapt_inexact_results(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let mut columns = InexactColumns::default();
-    plan.transform_up_with_subqueries(|mut plan| {
-        let inputs = plan.inputs().into_iter().map(|it| it.schema().clone()).collect_vec();
-        let schema = LazyCell::new(|| {
-            let mut schema = DFSchema::empty();
-            inputs.iter().for_each(|input| schema.merge(input));
-            schema
-        });
-        let adapt_expr = |expr: Expr| {
-            expr.transform_up(allow_underflow)?
-                .transform_data(|expr| columns.propagate_scales(expr, &schema))?
-                .transform_data(|expr| expr.transform_up(format_with_own_scale))
-        };
-        // The keys of grouping sets and of `grouping` can keep their names only in a projection.
-        let mut has_new_keys = false;
-        if let LogicalPlan::Aggregate(aggregate) = &mut plan
-            && (matches!(aggregate.group_expr[..], [Expr::GroupingSet(_)])
-                || aggregate.aggr_expr.iter().any(is_grouping_call))
-        {
-            for key in &mut aggregate.group_expr {
-                let adapted = adapt_expr(mem::take(key))?;
-                *key = adapted.data;
-                has_new_keys |= adapted.transformed;
-            }
+    Ok(adapt_plan(plan, &mut InexactColumns::default())?.0)
+}
+
+/// Returns the adapted `plan` and the origins of its columns. `columns` has those of the outer queries.
+fn adapt_plan(
+    plan: LogicalPlan,
+    columns: &mut InexactColumns,
+) -> Result<(LogicalPlan, Vec<Option<Origin>>)> {
+    let (outer_column_count, mut input_origins) = (columns.columns.len(), Vec::new());
+    let reads_columns = !matches!(plan, LogicalPlan::Union(_));
+    let plan = plan.map_children(|input| {
+        let (input, origins) = adapt_plan(input, columns)?;
+        // A lateral input reads the columns of the input before it.
+        if reads_columns {
+            columns.add_columns(input.schema(), &origins);
         }
-        let names = NamePreserver::new(&plan);
-        let plan = plan.map_expressions(|expr| {
-            if !columns.has_inexact_value(&expr) {
-                return Ok(Transformed::no(expr));
-            }
-            let name = names.save(&expr);
-            Ok(adapt_expr(expr)?.update_data(|expr| name.restore(expr)))
-        })?;
-        columns.record_outputs(&plan.data)?;
-        match plan.data {
-            LogicalPlan::Aggregate(aggregate) if has_new_keys => {
-                let input = aggregate.input.as_ref().clone();
-                rebuild_aggregate(aggregate, input, &[]).map(Transformed::yes)
-            }
-            _ => Ok(plan),
+        input_origins.push(origins);
+        Ok(Transformed::yes(input))
+    })?;
+    let plan = plan.data.map_subqueries(|subquery| {
+        let (subquery, origins) = adapt_plan(subquery, columns)?;
+        if let (LogicalPlan::Subquery(it), [Some(origin)]) = (&subquery, &origins[..]) {
+            columns.subqueries.push((it.subquery.clone(), origin.clone()));
         }
-    })
-    .data()
+        Ok(Transformed::yes(subquery))
+    })?;
+    let result = adapt_node(plan.data, columns, &input_origins);
+    columns.columns.truncate(outer_column_count);
+    result
+}
+
+fn adapt_node(
+    mut plan: LogicalPlan,
+    columns: &InexactColumns,
+    input_origins: &[Vec<Option<Origin>>],
+) -> Result<(LogicalPlan, Vec<Option<Origin>>)> {
+    let inputs = plan.inputs().into_iter().map(|it| it.schema().clone()).collect_vec();
+    let schema = LazyCell::new(|| {
+        let mut schema = DFSchema::empty();
+        inputs.iter().for_each(|input| schema.merge(input));
+        schema
+    });
+    let origins = columns.find_output_origins(&plan, input_origins, || &schema);
+    let adapt_expr = |expr: Expr| {
+        expr.transform_up(allow_underflow)?
+            .transform_data(|expr| columns.propagate_scales(expr, &schema))?
+            .transform_data(|expr| expr.transform_up(format_with_own_scale))
+    };
+    // The keys of grouping sets and of `grouping` can keep their names only in a projection.
+    let mut has_new_keys = false;
+    if let LogicalPlan::Aggregate(aggregate) = &mut plan
+        && (matches!(aggregate.group_expr[..], [Expr::GroupingSet(_)])
+            || aggregate.aggr_expr.iter().any(is_grouping_call))
+    {
+        for key in &mut aggregate.group_expr {
+            let adapted = adapt_expr(mem::take(key))?;
+            *key = adapted.data;
+            has_new_keys |= adapted.transformed;
+        }
+    }
+    let names = NamePreserver::new(&plan);
+    let plan = plan.map_expressions(|expr| {
+        if !columns.has_inexact_value(&expr) {
+            return Ok(Transformed::no(expr));
+        }
+        let name = names.save(&expr);
+        Ok(adapt_expr(expr)?.update_data(|expr| name.restore(expr)))
+    })?;
+    match plan.data {
+        LogicalPlan::Aggregate(aggregate) if has_new_keys => {
+            let input = aggregate.input.as_ref().clone();
+            Ok((rebuild_aggregate(aggregate, input, &[])?, origins))
+        }
+        plan => Ok((plan, origins)),
+    }
+}
+
+/// Marks `expr`, an explicit cast to `target`, if that type could be taken for an inexact result's.
+pub(super) fn declare_scale(expr: Expr, target: &DataType) -> Result<Expr> {
+    if get_scale(target) < BIGINT_SCALE || expr.as_literal().is_some() {
+        return Ok(expr);
+    }
+    IDENTITY.call([expr, lit(DECLARED_SCALE_TAG)], target)
+}
+
+pub(super) fn has_declared_scale(expr: &Expr) -> bool {
+    matches!(expr, Expr::ScalarFunction(call)
+        if IDENTITY.is_called_by(expr) && call.args[1] == lit(DECLARED_SCALE_TAG))
 }
 
 fn is_grouping_call(expr: &Expr) -> bool {

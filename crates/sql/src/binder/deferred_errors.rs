@@ -36,7 +36,7 @@ impl Binder {
                 if !is_data_error(&error) {
                     return Err(wrap_error(error.kind, error.message));
                 }
-                self.has_deferred_error.store(true, Relaxed);
+                self.record_deferred_error();
                 RAISE.call([lit(error.kind.get_sqlstate()), lit(error.message)], target)
             }
             result => result,
@@ -48,6 +48,10 @@ impl Binder {
     pub(super) fn skips_deferred_error(&self, test: &RawBinaryExpr) -> Result<bool> {
         let deciding_value = ScalarValue::from(test.op == BinaryOperator::Or);
         Ok(self.has_deferred_error() && evaluate_constant(&test.left)? == Some(deciding_value))
+    }
+
+    pub(super) fn record_deferred_error(&self) {
+        self.has_deferred_error.store(true, Relaxed);
     }
 
     pub(crate) fn has_deferred_error(&self) -> bool {

@@ -13,7 +13,7 @@ use super::aggregates::bind_map_aggregate;
 use super::arrays::{bind_array_subquery, normalize_searched_floats};
 use super::builtins::ADAPTED_FUNCTIONS;
 use super::clauses::CLAUSE_MARKERS;
-use super::conversions::name_cast;
+use super::conversions::{find_uuid_field, name_cast, restore_uuid_type};
 use super::json::{JSON_FUNCTIONS, is_json_value};
 use super::names::resolve_input_or_alias;
 use super::signatures::find_signature;
@@ -170,7 +170,14 @@ impl Binder {
         }
         if ADAPTED_FUNCTIONS.split(' ').any(|other| other == name) && !args.is_empty() {
             let operands = Operand::from_list(args, schema)?;
-            return self.bind_builtin(name, operands).map(PlannerResult::Planned);
+            let uuid_field = match name {
+                "coalesce" | "greatest" | "least" | "nullif" | "nvl" => {
+                    find_uuid_field(&operands, schema)
+                }
+                _ => None,
+            };
+            let call = self.bind_builtin(name, operands)?;
+            return Ok(PlannerResult::Planned(restore_uuid_type(call, uuid_field)));
         }
         if let Some(call) = self.adapt_text_arguments(name, &mut args, schema)? {
             return Ok(PlannerResult::Planned(call));

@@ -18,6 +18,7 @@ use datafusion::logical_expr::{Expr, Join, LogicalPlan, LogicalPlanBuilder, Proj
 use itertools::Itertools;
 use shoal_core::ErrorKind;
 
+use super::conversions::{find_uuid_field, restore_uuid_type};
 use super::keys::has_equality_key;
 use super::types::Operand;
 use super::{Binder, call_builtin, markers};
@@ -53,9 +54,11 @@ impl Binder {
         }
         for (left, right) in join.on.clone() {
             let name = left.qualified_name().1;
-            let mut keys = self.unify(Operand::from_list(vec![left, right], &join.schema)?)?;
+            let keys = Operand::from_list(vec![left, right], &join.schema)?;
+            let uuid_field = find_uuid_field(&keys, &join.schema);
+            let mut keys = self.unify(keys)?;
             let value = match join.join_type {
-                JoinType::Full => call_builtin("coalesce", keys),
+                JoinType::Full => restore_uuid_type(call_builtin("coalesce", keys), uuid_field),
                 JoinType::Right => keys.swap_remove(1),
                 JoinType::Inner if keys[0].try_as_col().is_none() => keys.swap_remove(1),
                 _ => keys.swap_remove(0),

@@ -14,6 +14,7 @@ mod clauses;
 mod comparisons;
 mod conversions;
 mod datetime;
+mod decimal_origins;
 mod decimal_scales;
 mod decimals;
 mod deferred_errors;
@@ -42,6 +43,7 @@ mod try_cast;
 mod types;
 mod unnest;
 mod views;
+mod wide_parameters;
 mod windows;
 
 use std::collections::{HashMap, HashSet};
@@ -67,6 +69,7 @@ use shoal_core::ErrorKind;
 pub(crate) use self::arguments::has_converted_arguments;
 use self::conversions::name_cast;
 pub(crate) use self::decimals::adapt_inexact_results;
+use self::decimals::declare_scale;
 pub(crate) use self::deferred_errors::raise_deferred_errors;
 pub(crate) use self::foreign::ForeignBinder;
 pub(crate) use self::functions::find_function;
@@ -76,6 +79,7 @@ pub(crate) use self::json_scopes::JsonScopePlanner;
 pub(crate) use self::keys::extract_key;
 use self::types::Operand;
 pub(crate) use self::views::{FIELD_ID_KEY, create_stale_error};
+use self::wide_parameters::{is_wide_parameter, narrow_for_cast};
 use crate::Session;
 use crate::context::get_shared_state;
 use crate::error::wrap_error;
@@ -332,10 +336,16 @@ impl Binder {
             }
             Expr::Cast(cast) => {
                 let (operand, target) = (Operand::new(*cast.expr, schema)?, cast.field.data_type());
-                self.defer_cast_error(operand, target, |it| self.bind_cast(it, target))
+                declare_scale(
+                    self.defer_cast_error(operand, target, |it| {
+                        self.bind_cast(narrow_for_cast(it, target), target)
+                    })?,
+                    target,
+                )
             }
             Expr::TryCast(cast) => {
-                self.bind_try_cast(Operand::new(*cast.expr, schema)?, cast.field.data_type())
+                let (operand, target) = (Operand::new(*cast.expr, schema)?, cast.field.data_type());
+                declare_scale(self.bind_try_cast(operand, target)?, target)
             }
             Expr::OuterReferenceColumn(_, ref column) => {
                 Ok(joins::find_merged_column(&column.name, schema).unwrap_or(expr))
@@ -348,6 +358,8 @@ impl Binder {
             }
             Expr::Between(between) => self.bind_between(between, schema),
             Expr::Case(case) => self.bind_case(case, schema),
+            Expr::IsNull(value) if is_wide_parameter(&value) => Ok(lit(false)),
+            Expr::IsNotNull(value) if is_wide_parameter(&value) => Ok(lit(true)),
             Expr::IsNull(value) => structs::bind_null_test(*value, false, schema),
             Expr::IsNotNull(value) => structs::bind_null_test(*value, true, schema),
             Expr::InList(list) => {
@@ -502,28 +514,55 @@ fn evaluate_constant(expr: &Expr) -> Result<Option<ScalarValue>> {
     if let Expr::Literal(value, _) = expr {
         return Ok(Some(value.clone()));
     }
-    if !is_constant(expr) {
-        return Ok(None);
+    if is_constant(expr) { simplify_to_literal(expr) } else { Ok(None) }
+}
+
+/// As [`evaluate_constant`], also for `CASE` and its conditions.
+fn evaluate_conditional_constant(expr: &Expr) -> Result<Option<ScalarValue>> {
+    let is_conditional = |node: &Expr| {
+        matches!(
+            node,
+            Expr::Between(_)
+                | Expr::Case(_)
+                | Expr::InList(_)
+                | Expr::IsFalse(_)
+                | Expr::IsNotFalse(_)
+                | Expr::IsNotNull(_)
+                | Expr::IsNotTrue(_)
+                | Expr::IsNull(_)
+                | Expr::IsTrue(_)
+                | Expr::Like(_)
+                | Expr::Not(_)
+                | Expr::TryCast(_)
+        )
+    };
+    match expr.exists(|node| Ok(is_variable_node(node) && !is_conditional(node)))? {
+        true => Ok(None),
+        false => simplify_to_literal(expr),
     }
+}
+
+fn simplify_to_literal(expr: &Expr) -> Result<Option<ScalarValue>> {
     let simplifier = ExprSimplifier::new(SimplifyContext::default());
     let expr = simplifier.simplify(simplifier.coerce(expr.clone(), &DFSchema::empty())?)?;
     Ok(expr.as_literal().cloned())
 }
 
 fn is_constant(expr: &Expr) -> bool {
-    let is_variable = |node: &Expr| {
-        Ok(node.is_volatile_node()
-            || !matches!(
-                node,
-                Expr::Literal(..)
-                    | Expr::Cast(_)
-                    | Expr::Alias(_)
-                    | Expr::BinaryExpr(_)
-                    | Expr::Negative(_)
-                    | Expr::ScalarFunction(_)
-            ))
-    };
-    matches!(expr.exists(is_variable), Ok(false))
+    matches!(expr.exists(|node| Ok(is_variable_node(node))), Ok(false))
+}
+
+fn is_variable_node(node: &Expr) -> bool {
+    node.is_volatile_node()
+        || !matches!(
+            node,
+            Expr::Literal(..)
+                | Expr::Cast(_)
+                | Expr::Alias(_)
+                | Expr::BinaryExpr(_)
+                | Expr::Negative(_)
+                | Expr::ScalarFunction(_)
+        )
 }
 
 /// Calls one of DataFusion's scalar functions.

@@ -28,6 +28,9 @@ impl Binder {
         let Some(value) = self.find_parameter(&placeholder).and_then(OnceLock::get) else {
             return Ok(Expr::Placeholder(placeholder));
         };
+        if let Some(expr) = self.bind_wide_parameter(value)? {
+            return Ok(expr);
+        }
         let index = parse_index(&placeholder).filter(|it| self.type_conflicts.contains_key(it));
         let metadata = index.map(|it| BTreeMap::from([(INDEX_KEY.to_owned(), it.to_string())]));
         let create_literal = |value| Expr::Literal(value, metadata.map(Into::into));

@@ -5,6 +5,7 @@ use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator, lit, try_cast};
 
 use super::call_builtin;
+use super::wide_parameters::is_wide_parameter;
 use crate::kernels::{fallible, find_kernel};
 
 /// The functions of casts and arithmetic. Each is NULL if an operand is.
@@ -42,7 +43,9 @@ pub(super) fn bind_try(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             *binary.right = call_builtin("nullif", vec![*binary.right, lit(zero)]);
             Expr::BinaryExpr(binary)
         }
-        Expr::ScalarFunction(call) if find_kernel(call.name()).is_some() => {
+        Expr::ScalarFunction(call)
+            if find_kernel(call.name()).is_some() && !is_wide_parameter(&expr) =>
+        {
             fallible::wrap_call(call)
         }
         _ => expr,

@@ -8,11 +8,12 @@ use datafusion::logical_expr::{Expr, ident, lit, try_cast};
 use super::Binder;
 use super::conversions::{conceal_narrowing_cast, name_cast, unquote_json};
 use super::types::{BIGINT_SCALE, Category, Operand, create_decimal_type};
+use super::wide_parameters::narrow_for_cast;
 use crate::kernels::{fallible, find_kernel, text};
 
 impl Binder {
     pub(super) fn bind_try_cast(&self, operand: Operand, target: &DataType) -> Result<Expr> {
-        let operand = unquote_json(operand)?;
+        let operand = narrow_for_cast(unquote_json(operand)?, target);
         let source = operand.data_type.clone();
         let expr = match (operand.get_category(), Category::from_type(target)) {
             _ if operand.get_text().is_some() => match self.convert(operand, target) {

@@ -1,6 +1,8 @@
 //! The Arrow types that stand for PostgreSQL's, and how a common type is chosen.
 
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, IntervalUnit, TimeUnit};
+use arrow::datatypes::{
+    DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType, Field, IntervalUnit, TimeUnit,
+};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::binary::comparison_coercion;
 use datafusion::logical_expr::{Expr, ExprSchemable, ident, lit};
@@ -199,7 +201,14 @@ fn widen_type(left: &DataType, right: &DataType) -> Option<DataType> {
         Some(greater.clone())
     } else if is_text_with_decimal(left, right) {
         // The text converts as in a cast to plain `numeric`, and is not rounded to the other's scale.
-        comparison_coercion(&create_decimal_type(BIGINT_SCALE), greater)
+        match *greater {
+            DataType::Decimal128(precision, scale)
+                if precision as i8 - scale + BIGINT_SCALE > DECIMAL128_MAX_PRECISION as i8 =>
+            {
+                Some(DataType::Decimal256(DECIMAL256_MAX_PRECISION, BIGINT_SCALE))
+            }
+            _ => comparison_coercion(&create_decimal_type(BIGINT_SCALE), greater),
+        }
     } else {
         comparison_coercion(left, right)
     }

@@ -31,7 +31,7 @@ pub(crate) const CAST: Kernel = Kernel::new("pg.cast", |arguments| {
     Ok(cast_with_options(&values, arguments.return_type, &options)?)
 });
 
-/// `(literal SQLSTATE, literal message) -> T`: fails with that error.
+/// `(literal SQLSTATE, literal message[, ignored value]) -> T`: fails with that error.
 pub(crate) const RAISE: Kernel = Kernel::new("pg.raise", |arguments| {
     Err(wrap_error(arguments.get_literal(0).to_owned().into(), arguments.get_literal(1)))
 });

@@ -41,13 +41,15 @@ fn parse_parts(text: &str) -> Option<IntervalFields> {
         let magnitude = take_while(&mut rest, |it| matches!(it, '0'..='9' | '.' | ':' | '+' | '-'));
         let amount = &[sign, magnitude].concat();
         let part = match take_while(&mut rest, |it| it.is_ascii_alphabetic()) {
+            // A decimal comma does not separate two parts.
+            "" if matches!(rest.as_bytes(), [b',', b'0'..=b'9', ..]) => return None,
             "" if amount.contains(':') => parse_clock(amount)?,
             "" if let Some((years, months)) = magnitude.split_once('-') => {
                 let months = months.parse::<u32>().ok().filter(|it| *it < 12)?;
                 let count = years.parse::<u32>().ok()?.checked_mul(12)?.checked_add(months)?;
                 scale_unit(&format!("{sign}{count}"), "month")?
             }
-            "" if rest.is_empty() => scale_unit(amount, "second")?,
+            "" if rest.is_empty() && !text.contains(':') => scale_unit(amount, "second")?,
             "" if rest.contains(':') => scale_unit(amount, "day")?,
             unit => scale_unit(amount, unit)?,
         };

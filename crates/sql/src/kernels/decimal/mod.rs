@@ -52,7 +52,7 @@ pub(crate) const OPERATIONS: &[Kernel] = &[
 const NARROW_TEXT_SCALE: i32 = 19;
 const MIN_SIGNIFICANT_DIGITS: u32 = 9;
 /// PostgreSQL selects scales that give an inexact result at least this many digits.
-const TARGET_SIGNIFICANT_DIGITS: i32 = 16;
+pub(crate) const TARGET_SIGNIFICANT_DIGITS: i32 = 16;
 
 /// `(numeric) -> text` for a result that has lost its own scale. Most quotients have 16 digits.
 pub(crate) const FORMAT_INEXACT: Kernel = Kernel::new("pg.inexact_to_text", |arguments| {

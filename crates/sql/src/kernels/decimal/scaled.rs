@@ -16,10 +16,15 @@ use crate::kernels::{Arguments, Kernel, create_range_error};
 pub(crate) const TRIM_ZEROS: Kernel = Kernel::new("pg.decimal_trim_zeros", |arguments| {
     map_rows(arguments, |[value], _| Ok(value.trim_zeros(0)))
 });
-/// As [`TRIM_ZEROS`], for a column that is computed from quotients.
-pub(crate) const ESTIMATE_SCALE: Kernel = Kernel::new("pg.decimal_estimate_scale", |arguments| {
-    map_rows(arguments, |[value], _| Ok(trim_quotient(value)))
-});
+/// As [`TRIM_ZEROS`], for a column that is computed from quotients. A third argument means that each
+/// value is one quotient multiplied by that factor.
+pub(crate) const ESTIMATE_SCALE: Kernel =
+    Kernel::new("pg.decimal_estimate_scale", |arguments| match arguments.values {
+        [_policy, _value, _factor, _type_marker] => {
+            map_rows(arguments, |[value, factor], _| Ok(trim_quotient(value, factor)))
+        }
+        _ => map_rows(arguments, |[value], _| Ok(trim_rounded_value(value))),
+    });
 
 /// PostgreSQL's scale for a quotient from 0.0001 to 1.
 const FRACTION_SCALE: i32 = TARGET_SIGNIFICANT_DIGITS + GROUP_DIGIT_COUNT;
@@ -88,11 +93,23 @@ pub(super) fn narrow_extended_value(value: Decimal, format: Format) -> Decimal {
     Decimal { digits, scale: format.max_scale }
 }
 
-/// Removes whole groups of zeros, down to the scale of a quotient of the size of `value`. A factor's
+/// Removes the zeros after the digit at which `value` was rounded. The magnitude of a sum or a product
+/// does not decide its scale, so a terminating `value` keeps the scale of its column.
+fn trim_rounded_value(value: Decimal) -> Decimal {
+    let trimmed = trim_quotient(value, Decimal { digits: 1, scale: 0 });
+    if trimmed.digits % 10_i128.pow(GROUP_DIGIT_COUNT as u32) == 0 { value } else { trimmed }
+}
+
+/// Removes whole groups of zeros, down to the scale of the quotient `value / factor`. A factor's
 /// fractional digits add to that scale, as they do to the column's.
-fn trim_quotient(value: Decimal) -> Decimal {
-    let factor_scale = (value.scale - FRACTION_SCALE).max(0);
-    let weight = LeadingGroup::from_decimal(value).weight;
+fn trim_quotient(value: Decimal, factor: Decimal) -> Decimal {
+    let Some(digits @ 2..) = value.digits.checked_div(factor.digits).map(i128::abs) else {
+        return value;
+    };
+    let factor_scale = (value.scale - FRACTION_SCALE).max(factor.scale);
+    // A quotient of exactly 1 has the scale of those below it.
+    let quotient = Decimal { digits: digits - 1, scale: value.scale - factor.scale };
+    let weight = LeadingGroup::from_decimal(quotient).weight;
     let mut scale = TARGET_SIGNIFICANT_DIGITS - weight * GROUP_DIGIT_COUNT + factor_scale;
     let min_scale = value.trim_zeros(scale.max(0)).scale;
     while scale < min_scale {
