@@ -5,6 +5,7 @@
 **Cause.** An operand counted as inexact if any part of it was, even below a cast, below `round` or in a condition of `CASE`.
 
 **Fix.** `find_origin` follows only what decides the scale. A cast to a scale of 19 or more is marked by `declare_scale`.
+A sum or a product with such a value, or with such a column of a table, has its scale too.
 
 **Test.** `python/tests/clients/test_numeric_scales.py`.
 

@@ -26,6 +26,9 @@ def reference_connection(postgres_dsn):
         "weight::float8::numeric(38, 20)",
         "(weight / 4)::numeric(38, 30)",
         "round(weight / 7, 20)",
+        "weight / 3 + weight::numeric(38, 20)",
+        "weight::float8::numeric + weight::numeric(38, 20)",
+        "coalesce(weight::numeric(38, 20), weight / 8)",
         "CASE WHEN weight / 3 > 1 THEN weight::numeric(38, 18) * 1.19 END",
     ],
 )

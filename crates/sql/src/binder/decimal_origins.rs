@@ -15,9 +15,11 @@ use crate::kernels::numeric::{ROUND_DECIMAL, get_scale};
 
 const UNIT_FACTOR: ScalarValue = ScalarValue::Decimal128(Some(1), 1, 0);
 
-/// What an inexact value is computed from.
+/// What a value with a padded type is computed from.
 #[derive(Clone, PartialEq)]
 pub(super) enum Origin {
+    /// A column of a table or a declared type, whose values all have the scale of the type.
+    Exact,
     /// A cast of a float or of text to plain `numeric`.
     Cast,
     /// A result whose magnitude decides its scale, multiplied by this constant.
@@ -26,7 +28,7 @@ pub(super) enum Origin {
     Arithmetic,
 }
 
-/// The origins of the values that a plan node can read. `None` means the scale of the type.
+/// The origins of the values that a plan node can read. `None` means that no estimate applies.
 #[derive(Default)]
 pub(super) struct InexactColumns {
     /// The input columns of the enclosing queries, and then the node's own.
@@ -45,6 +47,7 @@ impl InexactColumns {
     ) -> Vec<Option<Origin>> {
         let find_column_origin = |index: usize| match plan {
             LogicalPlan::Projection(it) => self.find_origin(it.expr.get(index)?, get_schema()),
+            LogicalPlan::TableScan(_) => Some(Origin::Exact),
             LogicalPlan::RecursiveQuery(_)
             | LogicalPlan::Subquery(_)
             | LogicalPlan::SubqueryAlias(_)
@@ -83,8 +86,10 @@ impl InexactColumns {
 
     /// Returns whether `root` computes or reads an inexact value.
     pub(super) fn has_inexact_value(&self, root: &Expr) -> bool {
-        let is_inexact =
-            |it: &Expr| has_underflow_policy(it) || self.get_input_origin(it).is_some();
+        let is_inexact = |it: &Expr| {
+            has_underflow_policy(it)
+                || self.get_input_origin(it).is_some_and(|it| it != Origin::Exact)
+        };
         matches!(root.exists(|expr| Ok(is_inexact(expr))), Ok(true))
     }
 
@@ -111,11 +116,11 @@ impl InexactColumns {
         };
         let find_aggregate_origin = |name: &str, arguments| match name {
             "count" => None,
-            _ if name.ends_with("sum") => merge_operands(arguments).map(apply_arithmetic),
+            _ if name.ends_with("sum") => combine_origins([merge_operands(arguments)]),
             _ => merge_operands(arguments),
         };
         match expr {
-            _ if has_declared_scale(expr) => None,
+            _ if has_declared_scale(expr) => Some(Origin::Exact),
             Expr::Cast(Cast { field, .. }) | Expr::TryCast(TryCast { field, .. })
                 if !is_padded_type(field.data_type()) =>
             {
@@ -129,8 +134,7 @@ impl InexactColumns {
                 self.find_product_origin([&it.left, &it.right], schema)
             }
             Expr::BinaryExpr(it) => {
-                merge_origins([&it.left, &it.right].map(|it| self.find_origin(it, schema)))
-                    .map(apply_arithmetic)
+                combine_origins([&it.left, &it.right].map(|it| self.find_origin(it, schema)))
             }
             Expr::AggregateFunction(it) => find_aggregate_origin(it.func.name(), &it.params.args),
             Expr::WindowFunction(it) => find_aggregate_origin(it.fun.name(), &it.params.args),
@@ -145,9 +149,9 @@ impl InexactColumns {
             {
                 Some(Origin::Cast)
             }
-            Expr::ScalarFunction(call) if decimal::MULTIPLY.kernel.is_called_by(expr) => {
-                self.find_product_origin([&call.args[1], &call.args[2]], schema)
-            }
+            Expr::ScalarFunction(call) if decimal::MULTIPLY.kernel.is_called_by(expr) => self
+                .find_product_origin([&call.args[1], &call.args[2]], schema)
+                .or(Some(Origin::Exact)),
             Expr::ScalarFunction(call) if has_underflow_policy(expr) => {
                 let decides_scale = |operand| match self.find_origin(operand, schema) {
                     Some(origin) => origin != Origin::Cast,
@@ -172,15 +176,15 @@ impl InexactColumns {
     }
 
     fn find_product_origin(&self, factors: [&Expr; 2], schema: &DFSchema) -> Option<Origin> {
-        let origin = merge_origins(factors.map(|it| self.find_origin(it, schema)))?;
-        Some(match factors.into_iter().find_map(Expr::as_literal) {
+        let origins = factors.map(|it| self.find_origin(it, schema));
+        match factors.into_iter().find_map(Expr::as_literal) {
             Some(factor @ ScalarValue::Decimal128(Some(_), ..))
-                if origin == Origin::Quotient(UNIT_FACTOR) =>
+                if origins.contains(&Some(Origin::Quotient(UNIT_FACTOR))) =>
             {
-                Origin::Quotient(factor.clone())
+                Some(Origin::Quotient(factor.clone()))
             }
-            _ => apply_arithmetic(origin),
-        })
+            _ => combine_origins(origins),
+        }
     }
 }
 
@@ -192,9 +196,12 @@ fn is_padded_type(data_type: &DataType) -> bool {
     )
 }
 
-/// Returns the origin of a sum or a product with an operand of `origin`.
-fn apply_arithmetic(origin: Origin) -> Origin {
-    if origin == Origin::Cast { origin } else { Origin::Arithmetic }
+/// Returns the origin of a sum or a product whose operands have `origins`.
+fn combine_origins<const N: usize>(origins: [Option<Origin>; N]) -> Option<Origin> {
+    if origins.contains(&Some(Origin::Exact)) {
+        return Some(Origin::Exact);
+    }
+    merge_origins(origins).map(|it| if it == Origin::Cast { it } else { Origin::Arithmetic })
 }
 
 /// Returns the origin of a value that has any one of `origins`.

@@ -55,7 +55,8 @@ impl InexactColumns {
         for operand in operands.iter_mut().map(skip_aliases) {
             let origin = match has_underflow_policy(operand) {
                 true => Some(Origin::Arithmetic),
-                false => self.find_origin(operand, schema),
+                false if self.has_inexact_value(operand) => self.find_origin(operand, schema),
+                false => None,
             };
             let Some((origin, scale)) = origin.zip(find_padded_scale(operand, schema)) else {
                 continue;
@@ -71,6 +72,7 @@ impl InexactColumns {
                 *type_marker = lit(ScalarValue::try_from(scaled_type)?);
             } else {
                 let (kernel, factor) = match origin {
+                    Origin::Exact => continue,
                     Origin::Cast => (decimal::TRIM_ZEROS, None),
                     Origin::Quotient(factor) => (decimal::ESTIMATE_SCALE, Some(lit(factor))),
                     Origin::Arithmetic => (decimal::ESTIMATE_SCALE, None),
