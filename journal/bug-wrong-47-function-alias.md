@@ -15,6 +15,9 @@ or if the query has the bare name of a field. In other subqueries the alias rema
 **The alias as a value.** The fields were then no columns, so a bare name was refused or meant an outer column. `syntax/element_fields.rs` marks each bare name,
 and the binder takes the field unless the same or a nearer query has such a column. `WHERE i.city = city` keeps its meaning within one `FROM`, and in a subquery has PostgreSQL's.
 
+**An alias with a field's name.** A second tester (a model) found that `SELECT qty / 2 AS qty, count(i) … GROUP BY qty` grouped by the alias.
+In `GROUP BY` and `HAVING`, a field of the query's own elements now goes first.
+
 **Still open.** `*` selects the whole struct, as the manual of `e546c42` says.
 
 **Test.** `python/tests/test_struct_fields.py`, `test_name_resolution.py` and, expected to fail, `test_known_name_bugs.py`. **Cost.** None.

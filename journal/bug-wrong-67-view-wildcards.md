@@ -4,12 +4,15 @@
 
 **Cause.** `*` is expanded at each query, and only the outermost output was matched by name.
 
-**Fix.** `syntax/view_wildcards.rs` traces each `*` to its tables. `view_columns.rs` gives the view those tables in the order of their field IDs if more
-names of its set operations then agree, and without the columns that its output lacks if rows are compared. Spark and Trino would expand `*` again, so there a move is an error.
+**Fix.** Only for added columns. `syntax/view_wildcards.rs` finds the views whose operands each select only one table's `*`. If all those tables start with
+the view's column names, `view_columns.rs` hides their further columns, which must be newer than the view.
 
-**Still open.** A list of column aliases over a moved table, and `DISTINCT *` below an explicit select list. Iceberg records neither what `*` meant nor when
-a schema changed, so a view from before the change cannot be told from one after it, which is answered correctly.
+**What failed.** The first version also put columns in the order of their field IDs if more names of a set operation then agreed. A second tester (a model) showed
+that it swapped the columns of views that were created after a move, so that part was undone. It also misread joins and hid columns by name in the wrong operand.
 
-**Test.** `python/tests/test_views.py`, with the first open case expected to fail.
+**Still open.** A moved column in a set operation or under a list of column aliases, and added columns under any other `DISTINCT *`, as over a join. Iceberg records
+neither what `*` meant nor when a schema changed, so a view from before a move cannot be told from one after it, which is answered correctly and must not be refused.
 
-**Cost.** A view that was created after a move, in order to combine columns of different names through `*`, now combines those of equal names.
+**Test.** `python/tests/test_views.py`, with the open cases expected to fail.
+
+**Cost.** None.

@@ -6,4 +6,7 @@
 
 **Fix.** They are cleared in every finished `FROM` item, aliased join and subquery expression.
 
+**What failed.** They were also cleared in the derived table that `syntax/lateral_scopes.rs` wraps around a `FROM` list, whose query is not finished.
+A second tester (a model) found `ORDER BY id` ambiguous beside `unnest` in a subquery. That wrapper now keeps them.
+
 **Test.** `tests/sql/scopes.slt`. **Cost.** One more traversal of each such plan.

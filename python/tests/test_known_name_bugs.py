@@ -33,3 +33,31 @@ def test_wildcard_selects_the_fields_of_an_element_that_is_also_a_value(node):
 )
 def test_subquery_returns_a_row(node, subquery):
     assert run_query(node, f"SELECT 1 FROM trips WHERE EXISTS ({subquery})") == [(1,)]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="WRONG-80: keys are matched differently"
+)
+@pytest.mark.parametrize(
+    ("sql", "expected_rows"),
+    [
+        (
+            "SELECT 'all' k, count(*) OVER (PARTITION BY 'all') FROM trips"
+            " GROUP BY ROLLUP (k) ORDER BY 1",
+            [("all", 2), (None, 2)],
+        ),
+        (
+            "SELECT 'all'::text, count(*) FROM trips WHERE false"
+            " GROUP BY ROLLUP (1) HAVING 'all'::text IS NOT NULL",
+            [],
+        ),
+        (
+            "SELECT e.id::bigint a FROM (SELECT 1::int id) o JOIN (SELECT 1::bigint id) e"
+            " USING (id) GROUP BY GROUPING SETS ((a), (id))",
+            [(1,), (1,)],
+        ),
+    ],
+    ids=["untyped_window_key", "constant_in_having", "redundant_cast"],
+)
+def test_keys_of_grouping_sets_are_matched_as_in_postgresql(node, sql, expected_rows):
+    assert run_query(node, sql) == expected_rows

@@ -14,6 +14,7 @@ def node(binary_directory, tmp_path_factory):
         nodes.write_table("public.trips", trips)
         nodes.write_table("public.legs", {"city": ["Oslo"], "destination": [{"city": "Lyon"}]})
         nodes.write_table("archive.trips", {"city": ["Oslo", "Bern"]})
+        nodes.write_table("public.orders", {"items": [[{"qty": 2}], [{"qty": 3}]]})
         yield nodes.start_node()
 
 
@@ -162,3 +163,19 @@ def test_field_of_a_whole_element_names_its_column(node):
     sql = """SELECT city, count(s) FROM (SELECT stops FROM trips) t, unnest(stops) s
              GROUP BY city ORDER BY city, max(city)"""
     assert run_query(node, f"SELECT u.city, u.count FROM ({sql}) u") == [("Lyon", 1)]
+
+
+@pytest.mark.parametrize(
+    ("items", "clauses", "expected_rows"),
+    [
+        ("qty / 2 AS qty, count(i)", "GROUP BY qty", [(1, 1), (1, 1)]),
+        ("(i).qty / 2 AS qty, count(*)", "GROUP BY qty", [(1, 1), (1, 1)]),
+        ("qty / 2 AS qty, count(i)", "GROUP BY qty ORDER BY qty + 1", [(1, 1), (1, 1)]),
+        ("qty / 2 AS qty, count(i)", "GROUP BY qty HAVING qty = 3", [(1, 1)]),
+        ("max(qty) AS qty, count(i)", "HAVING min(qty) = 2", [(3, 2)]),
+        ("qty / 2 AS half, count(i)", "GROUP BY half", [(1, 2)]),
+    ],
+)
+def test_grouping_prefers_a_field_to_an_alias(node, items, clauses, expected_rows):
+    sql = f"SELECT {items} FROM orders, unnest(items) i {clauses}"
+    assert run_query(node, sql) == expected_rows

@@ -138,6 +138,18 @@ def test_durations_in_different_units_are_not_compared(warehouse, second_unit):
                 warehouse.run_query(sql)
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=FeatureNotSupported,
+    reason="PROM-66: the unit of a file without values counts",
+)
+def test_unit_of_a_file_without_durations_is_ignored(warehouse):
+    for unit, value in [("us", 5), ("ns", None)]:
+        columns = {"transit": pa.array([value], pa.duration(unit))}
+        warehouse.write_file(f"db/null_durations/{unit}.parquet", columns)
+    assert warehouse.run_query("SELECT max(transit) FROM db.null_durations") == [(5,)]
+
+
 def test_null_in_a_required_column_is_null(warehouse):
     rows = pa.table({"id": [1, 2], "carrier": [5, None], "stop": [{"n": 1}, {"n": None}]})
     table = warehouse.create_table("required", rows.schema)

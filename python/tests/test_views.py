@@ -234,6 +234,13 @@ def test_wildcard_is_matched_by_name_and_a_stale_view_fails(create_view, run_que
             run_query("SELECT * FROM db.v")
 
 
+UNDATED_SCHEMA_CHANGE = pytest.mark.xfail(
+    strict=True,
+    raises=(AssertionError, pytest.fail.Exception),
+    reason="WRONG-67: a schema change has no timestamp",
+)
+
+
 @pytest.fixture(scope="module")
 def changed_tables(catalog):
     """`moved` and `widened` had the columns of `lanes` when their views were created."""
@@ -249,19 +256,23 @@ def changed_tables(catalog):
 @pytest.mark.parametrize(
     "sql",
     [
-        "SELECT * FROM lanes WHERE false UNION ALL SELECT * FROM moved",
-        "SELECT * FROM moved UNION SELECT m.* FROM db.moved m UNION SELECT * FROM lanes",
-        "WITH m AS (SELECT * FROM moved) SELECT origin, destination FROM lanes"
-        " INTERSECT SELECT * FROM m",
         "SELECT * FROM lanes EXCEPT SELECT * FROM (SELECT destination, origin FROM moved) m",
         "SELECT DISTINCT * FROM db.widened WHERE db.widened.origin = widened.origin",
+        "SELECT DISTINCT w.* FROM widened w JOIN lanes USING (origin)",
+        "WITH w AS (SELECT DISTINCT * FROM widened) SELECT * FROM w",
         "SELECT * FROM widened UNION SELECT * FROM lanes",
-        pytest.param(
-            "SELECT a, b FROM (SELECT * FROM moved) m (a, b)",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="WRONG-67: the move has no timestamp"
-            ),
-        ),
+        *[
+            pytest.param(sql, marks=UNDATED_SCHEMA_CHANGE)
+            for sql in [
+                "SELECT * FROM lanes WHERE false UNION ALL SELECT * FROM moved",
+                "SELECT * FROM moved UNION SELECT m.* FROM db.moved m UNION SELECT * FROM lanes",
+                "WITH m AS (SELECT * FROM moved) SELECT origin, destination FROM lanes"
+                " INTERSECT SELECT * FROM m",
+                "SELECT a, b FROM (SELECT * FROM moved) m (a, b)",
+                "SELECT DISTINCT * FROM widened JOIN lanes USING (origin, destination)",
+                "SELECT origin, destination FROM (SELECT DISTINCT * FROM widened) w",
+            ]
+        ],
     ],
 )
 def test_wildcard_keeps_its_columns_after_a_schema_change(create_view, run_query, sql):
@@ -270,11 +281,42 @@ def test_wildcard_keeps_its_columns_after_a_schema_change(create_view, run_query
 
 
 @pytest.mark.usefixtures("changed_tables")
+@UNDATED_SCHEMA_CHANGE
 def test_foreign_view_that_would_swap_moved_columns_is_stale(create_view, run_query):
     sql = "SELECT * FROM lanes UNION ALL SELECT * FROM moved"
     create_view("spark", sql, {"origin": "string", "destination": "string"})
     with pytest.raises(psycopg.Error, match="no longer matches its schema"):
         run_query("SELECT * FROM db.v")
+
+
+@pytest.mark.usefixtures("changed_tables")
+@pytest.mark.parametrize("dialect", ["postgresql", "spark", "trino"])
+def test_view_created_after_a_move_combines_columns_by_position(create_view, run_query, dialect):
+    sql = "SELECT * FROM lanes UNION ALL SELECT * FROM moved"
+    create_view(dialect, sql, {"origin": "string", "destination": "string"})
+    assert run_query("SELECT * FROM db.v ORDER BY 1") == [("Oslo", "Rome"), ("Rome", "Oslo")]
+
+
+@pytest.mark.usefixtures("changed_tables")
+def test_view_reads_columns_that_its_wildcard_omits(create_view, run_query):
+    sql = 'SELECT DISTINCT * FROM lanes l LEFT ANTI JOIN orders o ON o."City" = l.destination'
+    create_view("postgresql", sql, {"origin": "string", "destination": "string"})
+    assert run_query("SELECT * FROM db.v") == [("Oslo", "Rome")]
+
+
+def test_added_column_hides_no_column_of_another_operand(catalog, create_view, run_query):
+    for name, first_column, added_column in [
+        ("shippers", "company", "name"),
+        ("carriers", "name", "contact"),
+    ]:
+        rows = pa.table({first_column: [name], "city": ["Oslo"]})
+        table = catalog.create_table(f"db.{name}", rows.schema)
+        table.append(rows)
+        table.update_schema().add_column(added_column, StringType()).commit()
+    sql = "SELECT * FROM shippers UNION SELECT * FROM carriers"
+    create_view("postgresql", sql, {"company": "string", "city": "string"})
+    expected_rows = [("carriers", "Oslo"), ("shippers", "Oslo")]
+    assert run_query("SELECT * FROM db.v ORDER BY 1") == expected_rows
 
 
 def test_view_cannot_write_recurse_or_expand_without_limit(create_view, run_query):

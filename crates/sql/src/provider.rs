@@ -78,7 +78,7 @@ impl<'a> QueryContext<'a> {
         let binder = self.binder.create_view_binder(view.body.dialect);
         let mut context = QueryContext::new(self.state, &view.sources, &binder);
         context.view_count = self.view_count.clone();
-        context.visible_columns = select_visible_columns(view)?;
+        context.visible_columns = select_visible_columns(view);
         if let Some(dialect) = view.body.dialect {
             context
                 .expr_planners

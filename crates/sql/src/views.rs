@@ -1,11 +1,13 @@
 //! Views: stored queries, which are planned in place of their names.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
+use datafusion::common::TableReference;
 use shoal_core::{Error, ErrorKind, Result};
 
-use crate::syntax::{ForeignDialect, ViewWildcards, parse_view_query};
+use crate::syntax::{ForeignDialect, parse_view_query};
 use crate::tables::TableSources;
 use crate::{Query, TableName};
 
@@ -83,7 +85,8 @@ pub(crate) struct ViewQuery {
     pub(crate) dialect: Option<ForeignDialect>,
     /// Whether its columns follow those of a table, and so may have moved since its creation.
     pub(crate) has_wildcard: bool,
-    pub(crate) wildcards: ViewWildcards,
+    /// The tables whose whole rows it compares and returns.
+    pub(crate) compared_tables: HashSet<TableReference>,
 }
 
 /// A view whose tables are pinned.

@@ -68,9 +68,10 @@ impl Binder {
                 }
                 Ok(value.clone())
             }
-            (markers::ELEMENT_FIELD, [column, name, is_output, sources @ ..]) => {
-                let (name, is_output) = (get_text(name), *is_output == lit(true));
-                let field = unnest::find_element_field(column, name, is_output, sources, schema)?;
+            (markers::ELEMENT_FIELD, [column, name, is_output, is_alias, sources @ ..]) => {
+                let (name, flags) =
+                    (get_text(name), [is_output, is_alias].map(|it| *it == lit(true)));
+                let field = unnest::find_element_field(column, name, flags, sources, schema)?;
                 Ok(field.unwrap_or_else(|| column.clone()))
             }
             (markers::EQUAL_KEY, [value, candidates @ ..]) => {

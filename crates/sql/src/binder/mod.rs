@@ -78,7 +78,7 @@ use self::json_columns::JsonColumns;
 pub(crate) use self::json_scopes::JsonScopePlanner;
 pub(crate) use self::keys::extract_key;
 use self::types::Operand;
-pub(crate) use self::views::{FIELD_ID_KEY, create_stale_error};
+use self::views::FIELD_ID_KEY;
 use self::wide_parameters::{is_wide_parameter, narrow_for_cast};
 use crate::Session;
 use crate::context::get_shared_state;
@@ -194,7 +194,8 @@ pub(crate) mod markers {
     /// The type of that column if the query may use the alias as a value. The further parts of its name
     /// are the query's `FROM` items, and its modifiers are the query's unqualified names.
     pub(crate) const WHOLE_ELEMENT: &str = "$whole_element";
-    /// `(column, name, whether it names a select item, [tables, aliases…]…)`: the field `name` of a
+    /// `(column, name, whether it names a select item, whether it names an alias that input columns
+    /// shadow, [tables, aliases…]…)`: the field `name` of a
     /// [`WHOLE_ELEMENT`] with one of the aliases, unless `column` belongs to the same or a nearer query.
     /// The queries start with the innermost, and NUL separates the names of their tables.
     pub(crate) const ELEMENT_FIELD: &str = "$element_field";

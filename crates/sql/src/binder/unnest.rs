@@ -79,7 +79,7 @@ pub(super) fn separate_levels(mut unnest: Unnest, schema: &DFSchema) -> Result<E
 pub(super) fn find_element_field(
     column: &Expr,
     name: &str,
-    is_output: bool,
+    [is_output, is_alias]: [bool; 2],
     sources: &[Expr],
     schema: &DFSchema,
 ) -> Result<Option<Expr>> {
@@ -87,7 +87,7 @@ pub(super) fn find_element_field(
     if schema
         .columns_with_unqualified_name(name)
         .iter()
-        .any(|it| it.relation.is_some() || !is_output)
+        .any(|it| it.relation.is_some() || !(is_output || is_alias))
     {
         return Ok(None);
     }
@@ -100,7 +100,9 @@ pub(super) fn find_element_field(
             if it.relation.as_ref().is_some_and(|relation| relation.table() == it.name))
             && matches!(element.get_type(schema), Ok(DataType::Struct(it)) if it.find(name).is_some())
     };
-    for scope in sources.chunk_by(|_, next| next.as_literal().is_none()) {
+    // A group key prefers an alias to a column of an outer query.
+    let scope_count = if is_alias { 1 } else { usize::MAX };
+    for scope in sources.chunk_by(|_, next| next.as_literal().is_none()).take(scope_count) {
         if get_text(&scope[0]).split('\0').any(|table| Some(table) == outer_table) {
             break;
         }

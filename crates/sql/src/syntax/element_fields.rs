@@ -6,17 +6,17 @@ use std::mem;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    self, DataType, Expr, Ident, OrderBy, Select, SelectItem, SetExpr, TableFactor, Value,
-    VisitMut, VisitorMut,
+    self, DataType, Expr, GroupByExpr, Ident, OrderBy, Select, SelectItem, SetExpr, TableFactor,
+    Value, VisitMut, VisitorMut,
 };
 use shoal_core::{Error, ErrorKind, Result};
 
 use super::field_names::list_own_tables;
-use super::fold_object_name;
-use super::normalize::{create_call, create_string, take_expr};
+use super::normalize::{create_call, create_string, list_plain_arguments, take_expr};
 use super::scope::visit_own_expressions;
 use super::sort_keys::{collect_names, visit_names};
 use super::whole_rows::list_from_items;
+use super::{fold_identifier, fold_object_name};
 use crate::binder::markers;
 
 /// Each marker lists the aliases and tables in its scope, so their total size is quadratic.
@@ -56,12 +56,20 @@ fn is_whole_element(factor: &TableFactor) -> bool {
         Some(DataType::Custom(path, _)) if fold_object_name(path)[0] == markers::WHOLE_ELEMENT)
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum NameKind {
+    /// That of a select item without an alias.
+    Output,
+    /// That of an alias, in a clause that prefers input columns.
+    ShadowedAlias,
+    Other,
+}
+
 impl FieldMarker {
-    /// `is_output(name)` tells whether `name` is that of a select item without an alias.
     fn mark_names(
         &mut self,
         root: &mut impl VisitMut,
-        is_output: impl Fn(&str) -> bool,
+        get_kind: impl Fn(&str) -> NameKind,
     ) -> ControlFlow<Error> {
         let Some(start) = self.scopes.iter().position(|it| !it.element_aliases.is_empty()) else {
             return ControlFlow::Continue(());
@@ -76,10 +84,16 @@ impl FieldMarker {
         }
         size_bytes += sources.len() * size_of::<ast::FunctionArg>();
         let mut mark_name = |name: String, expr: &mut Expr| {
-            if matches!(expr, Expr::Identifier(_)) && self.marker_bytes <= MAX_MARKER_BYTES {
+            if !matches!(expr, Expr::CompoundIdentifier(_)) && self.marker_bytes <= MAX_MARKER_BYTES
+            {
                 self.marker_bytes += size_bytes;
-                let is_output = Expr::value(Value::Boolean(is_output(&name)));
-                let arguments = [take_expr(expr), create_string(name), is_output].into_iter();
+                let kind = match expr {
+                    Expr::Identifier(_) => get_kind(&name),
+                    _ => NameKind::ShadowedAlias,
+                };
+                let flags = [NameKind::Output, NameKind::ShadowedAlias]
+                    .map(|it| Expr::value(Value::Boolean(it == kind)));
+                let arguments = [take_expr(expr), create_string(name)].into_iter().chain(flags);
                 *expr = create_call(markers::ELEMENT_FIELD, arguments.chain(sources.clone()));
             }
         };
@@ -89,6 +103,12 @@ impl FieldMarker {
                 && fold_object_name(&call.name) == [markers::INPUT_OR_ALIAS]
             {
                 visit_names(&mut call.args, &mut mark_name);
+                // A group key has only the name as an argument.
+                if let Some([Expr::Value(name)]) = list_plain_arguments(call).as_deref()
+                    && let Some(name) = name.clone().into_string()
+                {
+                    mark_name(name, expr);
+                }
             }
             Ok(())
         });
@@ -111,7 +131,7 @@ impl VisitorMut for FieldMarker {
     fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
         query.order_by = self.orderings.pop().flatten();
         if let SetExpr::Values(values) = &mut *query.body {
-            self.mark_names(values, |_| false)?;
+            self.mark_names(values, |_| NameKind::Other)?;
         }
         self.scopes.push(match &mut *query.body {
             SetExpr::Select(select) => Scope::new(select),
@@ -124,7 +144,9 @@ impl VisitorMut for FieldMarker {
                 collect_names(column, &mut output_names);
             }
         }
-        self.mark_names(&mut query.order_by, |name| output_names.contains(name))?;
+        self.mark_names(&mut query.order_by, |name| {
+            if output_names.contains(name) { NameKind::Output } else { NameKind::Other }
+        })?;
         self.scopes.pop();
         ControlFlow::Continue(())
     }
@@ -136,11 +158,23 @@ impl VisitorMut for FieldMarker {
 
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
         let mut items = mem::take(&mut select.projection);
+        let mut aliases = HashSet::new();
         for item in &mut items {
+            if let SelectItem::ExprWithAlias { alias, .. } = item {
+                aliases.insert(fold_identifier(alias));
+            }
             let is_output = matches!(item, SelectItem::UnnamedExpr(_));
-            self.mark_names(item, |_| is_output)?;
+            self.mark_names(item, |_| if is_output { NameKind::Output } else { NameKind::Other })?;
         }
-        self.mark_names(select, |_| false)?;
+        let mut group_by = mem::replace(&mut select.group_by, GroupByExpr::All(Vec::new()));
+        let mut having = select.having.take();
+        let get_kind = |name: &str| {
+            if aliases.contains(name) { NameKind::ShadowedAlias } else { NameKind::Other }
+        };
+        self.mark_names(&mut group_by, get_kind)?;
+        self.mark_names(&mut having, get_kind)?;
+        self.mark_names(select, |_| NameKind::Other)?;
+        (select.group_by, select.having) = (group_by, having);
         select.projection = items;
         self.scopes.pop();
         ControlFlow::Continue(())

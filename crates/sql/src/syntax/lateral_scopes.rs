@@ -72,6 +72,15 @@ fn create_derived_table(from: Vec<TableWithJoins>) -> TableWithJoins {
     TableWithJoins { relation, joins: Vec::new() }
 }
 
+/// Returns whether `factor` is from [`create_derived_table`], so that its `FROM` list is that of the
+/// enclosing `SELECT`.
+pub(crate) fn is_lateral_scope(factor: &TableFactor) -> bool {
+    let TableFactor::Derived { subquery, .. } = factor else { return false };
+    matches!(subquery.body.as_select().map(|select| &select.projection[..]),
+        Some([SelectItem::ExprWithAlias { alias, .. }])
+            if alias.value.starts_with(markers::LATERAL_SCOPE))
+}
+
 fn list_factors<'a>(from: &'a TableWithJoins, factors: &mut Vec<&'a TableFactor>) {
     for factor in [&from.relation].into_iter().chain(from.joins.iter().map(|it| &it.relation)) {
         match factor {

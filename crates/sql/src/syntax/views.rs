@@ -4,7 +4,7 @@ use datafusion::sql::sqlparser::ast::{self, SetExpr};
 use datafusion::sql::sqlparser::tokenizer::Token;
 use shoal_core::{Error, ErrorKind, Result};
 
-use super::view_wildcards::collect_wildcards;
+use super::view_wildcards::collect_compared_tables;
 use super::{
     DIALECT, ForeignDialect, create_translated_query, create_unsupported_error, get_item_name,
     limits, parse_tree, tokenize,
@@ -28,12 +28,12 @@ pub(crate) fn parse_view_query(sql: &str, dialect: Option<ForeignDialect>) -> Re
             stacker::maybe_grow(stack_bytes, stack_bytes, || dialect.translate_tree(&mut tree))?;
         }
         let has_wildcard = has_wildcard(&tree.body);
-        let wildcards = collect_wildcards(&mut tree);
+        let compared_tables = collect_compared_tables(&mut tree);
         let query = create_translated_query(tree, sql, dialect)?;
         if query.is_catalog_query() || query.get_parameter_count() > 0 {
             return Err(create_unsupported_error("a parameter or a system catalog in a view"));
         }
-        Ok(ViewQuery { query, dialect, has_wildcard, wildcards })
+        Ok(ViewQuery { query, dialect, has_wildcard, compared_tables })
     })
 }
 

@@ -19,6 +19,7 @@ use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 use datafusion::sql::sqlparser::ast::TableFactor;
 
 use crate::binder::expose_join_keys;
+use crate::syntax::is_lateral_scope;
 
 /// The rules that read functional dependencies.
 pub(super) const RULE_NAMES: [&str; 4] = [
@@ -95,7 +96,11 @@ impl RelationPlanner for HideDependencies {
         if is_join || self.is_delegating.fetch_not(Ordering::Relaxed) {
             return Ok(RelationPlanning::Original(Box::new(relation)));
         }
-        let plan = clear_dependencies(expose_join_keys(context.plan(relation)?)?)?.data;
+        let plan = match is_lateral_scope(&relation) {
+            true => context.plan(relation)?,
+            false => expose_join_keys(context.plan(relation)?)?,
+        };
+        let plan = clear_dependencies(plan)?.data;
         Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, None))))
     }
 }
