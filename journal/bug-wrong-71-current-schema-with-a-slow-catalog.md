@@ -6,6 +6,9 @@
 
 **Fix.** It waits for the catalog, up to the first namespace that exists. If a lookup fails, the function fails in a query that names a table.
 
+**What failed.** A second tester (a model) found that the wait ignored `statement_timeout`, so SQLAlchemy could not connect during an outage.
+A query without tables now waits for half of its run time (`test_current_schema_obeys_statement_timeout`, which failed before).
+
 **Tests.** `test_current_schema_waits_for_a_slow_catalog` and `test_query_of_tables_fails_if_current_schema_is_unknown` failed before.
 
 **Limit.** A query without tables still guesses once the catalog has failed, because drivers send one when they connect

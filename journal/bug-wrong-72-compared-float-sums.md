@@ -7,10 +7,13 @@
 **Fix.** If an optimised plan compares floats above two aggregations, its `sum` and `avg` add integers in fixed bins of the exponent range
 and round once. Sharing one stage would not do: the aggregations often differ in their other functions or their keys.
 
+**What failed.** The first version looked only for comparison operators with two float columns. A second tester (a model) broke it with `UNION`,
+`CASE`, `IN`, `ANY` and a difference that a projection computes. Now any expression of two float columns counts, and any float group key.
+
 **Tests.** `test_float_sums.py` failed before. The unit tests of `reproducible_sums.rs` cover each exponent and each order.
 
 **Limit.** Variances, regressions, `DISTINCT` sums and window sums still depend on the order
 (`test_variances_of_the_same_rows_are_equal`, expected to fail).
 
 **Cost.** Such a query has 80 bytes of state for each sum of each group, and these sums have no native kernel and are not moved below a join.
-The time was not measured. Its sums can differ in the last digits from those of PostgreSQL, which rounds after each term.
+That tester measured 1.4 to 8 times the elapsed time, on a busy machine. Its sums can differ in the last digits from those of PostgreSQL, which rounds after each term.

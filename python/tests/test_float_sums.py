@@ -13,6 +13,7 @@ ROWS = [(index % GROUP_COUNT, GENERATOR.uniform(0, 1000)) for index in range(ROW
 SUMS = [math.fsum(weight for key, weight in ROWS if key == it) for it in range(GROUP_COUNT)]
 MAXIMUM_ROWS = [(SUMS.index(max(SUMS)), max(SUMS))]
 LEFT, RIGHT = (f"SELECT id, sum(weight) AS total FROM db.{it} GROUP BY id" for it in "ab")
+JOINED = f"FROM ({LEFT}) l JOIN ({RIGHT}) r USING (id)"
 
 
 @pytest.fixture(scope="module")
@@ -47,6 +48,12 @@ def test_group_with_the_maximum_is_found(connection, condition):
     "sql",
     [
         f"{LEFT} INTERSECT {RIGHT}",
+        f"{LEFT} UNION {RIGHT}",
+        f"SELECT id, CASE l.total WHEN r.total THEN l.total END {JOINED}",
+        f"SELECT l.* {JOINED} WHERE l.total = ANY (ARRAY[r.total])",
+        f"SELECT l.* {JOINED} WHERE l.total IN (r.total, 1, 2, 3, 4)",
+        "SELECT id, CASE WHEN l.total - r.total > 0 THEN 1 WHEN l.total - r.total < 0 THEN -1"
+        f" ELSE l.total END {JOINED}",
         f"SELECT l.* FROM ({LEFT}) l JOIN ({RIGHT}) r USING (total)",
         f"SELECT l.* FROM ({LEFT}) l FULL JOIN ({RIGHT}) r USING (id) WHERE l.total - r.total = 0",
         f"SELECT * FROM ({LEFT}) l WHERE total = (SELECT sum(weight) FROM db.b WHERE id = l.id)",

@@ -423,6 +423,15 @@ def test_query_of_tables_fails_if_current_schema_is_unknown(start_lake, catalog,
             connection.execute(sql)
 
 
+def test_current_schema_obeys_statement_timeout(start_lake, catalog):
+    lake = start_lake(catalog)
+    catalog.rest_server.intercept_request = lambda it: time.sleep(8 * (it == "analyst"))
+
+    with psycopg.connect(f"postgresql://analyst@{lake.nodes[0]['pg']}/shoal") as connection:
+        connection.execute("SET statement_timeout = '4s'")
+        assert connection.execute("SELECT current_schema()").fetchall() == [("public",)]
+
+
 def test_current_schema_needs_no_answer_from_the_catalog(start_lake, catalog):
     lake = start_lake(catalog)
     catalog.rest_server.required_headers = {"Absent": "so every request fails"}

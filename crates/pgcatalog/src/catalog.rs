@@ -158,13 +158,15 @@ impl SystemCatalog {
         let virtual_tables = self.source.list_virtual_tables();
         let has_relations =
             query.inspect_tree(|tree| visit_relations(tree, |_| ControlFlow::Break(())).is_break());
+        // A query that can guess keeps half of its time for running.
+        let timeout = self.limiter.get_run_time(session) / if has_relations { 1 } else { 2 };
         let look_up_namespace = |name: String| async {
             // Tools count on `public`, which every new database of PostgreSQL has.
             let is_built_in = [PG_CATALOG, INFORMATION_SCHEMA, "public"].contains(&&*name)
                 || virtual_tables.iter().any(|(namespace, _)| *namespace == name);
             let exists = is_built_in
                 || session.get_grants().can_list_namespace(&name)
-                    && match self.source.has_tables(&name).await {
+                    && match apply_run_time(timeout, self.source.has_tables(&name)).await {
                         Err(error)
                             if !has_relations || error.kind == ErrorKind::PermissionDenied =>
                         {
@@ -293,12 +295,15 @@ impl SystemCatalog {
             };
             self.lanes.run_job(session.get_user(), || self.limiter.open_account(session), job).await
         };
-        let timeout = self.limiter.get_run_time(session);
-        tokio::time::timeout(timeout, run).await.map_err(|_| {
-            let message = format!("the query exceeded statement_timeout or run_time ({timeout:?})");
-            Error::new(ErrorKind::Cancelled, message)
-        })?
+        apply_run_time(self.limiter.get_run_time(session), run).await
     }
+}
+
+async fn apply_run_time<T>(timeout: Duration, work: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::time::timeout(timeout, work).await.map_err(|_| {
+        let message = format!("the query exceeded statement_timeout or run_time ({timeout:?})");
+        Error::new(ErrorKind::Cancelled, message)
+    })?
 }
 
 fn ignore_permanent_error<T>(table: &TableEntry, result: Result<Option<T>>) -> Result<Option<T>> {

@@ -8,7 +8,7 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, Tr
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, MaterializedCtePlan, Operator};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, MaterializedCtePlan};
 use itertools::Itertools;
 
 use crate::kernels::reproducible_sums::find_reproducible_variant;
@@ -64,9 +64,9 @@ fn has_float_sum(node: &LogicalPlan) -> Result<bool> {
     has_expression(node, |expr| find_replacement(expr, aggregate.input.schema()).is_some())
 }
 
-/// Returns whether a comparison or a pair of join keys of `node` reads several float columns.
+/// Returns whether `node` groups by a float, or an expression or a pair of join keys reads several
+/// float columns. Any such expression counts, because a later node may compare it with a constant.
 fn has_float_comparison(node: &LogicalPlan) -> Result<bool> {
-    use Operator::{Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq};
     let inputs = node.inputs();
     let count_float_columns = |expr: &Expr| {
         (expr.column_refs().into_iter().cartesian_product(&inputs))
@@ -81,11 +81,12 @@ fn has_float_comparison(node: &LogicalPlan) -> Result<bool> {
     {
         return Ok(true);
     }
-    has_expression(node, |expr| {
-        let Expr::BinaryExpr(binary) = expr else { return false };
-        matches!(binary.op, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
-            && has_floats(&binary.left, &binary.right)
-    })
+    if let LogicalPlan::Aggregate(aggregate) = node
+        && aggregate.group_expr.iter().any(|key| count_float_columns(key) > 0)
+    {
+        return Ok(true);
+    }
+    Ok(node.expressions().iter().any(|expr| count_float_columns(expr) > 1))
 }
 
 fn has_expression(node: &LogicalPlan, predicate: impl Fn(&Expr) -> bool) -> Result<bool> {

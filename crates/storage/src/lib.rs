@@ -463,7 +463,7 @@ impl Storage {
     async fn observe_read<T>(&self, url: &str, read: impl Future<Output = Result<T>>) -> Result<T> {
         let mut read = pin!(read);
         let first_wait = {
-            // A compute thread has no timer.
+            // The caller's thread may have no runtime.
             let _context = self.inner.runtime.enter();
             timeout(STALLED_READ_DURATION, &mut read)
         };
