@@ -1,6 +1,7 @@
 """Faults of one node's log, spill files or access to the store, which must fail no query."""
 
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -180,6 +181,37 @@ def test_node_whose_ledger_writes_fail_withdraws_until_one_succeeds(store_cluste
 
     is_faulty.clear()
     wait_until(lambda: is_ready(faulty))
+
+
+def test_node_stays_ready_while_the_ledger_refuses_deletions(store_cluster):
+    def refuse_deletion(request):
+        return (403, "AccessDenied") if request.command in ["DELETE", "POST"] else None
+
+    _, faulty, is_faulty = start_faulty_node(store_cluster, refuse_deletion)
+    is_faulty.set()
+
+    for offset in range(10):
+        assert run_query(faulty, f"SELECT max(n) + {offset} FROM db.t0") == [(10 + offset,)]
+        time.sleep(0.2)
+        assert is_ready(faulty)
+
+
+def test_one_stalled_probe_withdraws_no_node(store_cluster):
+    probe_times, has_stall_ended = [], threading.Event()
+
+    def stall_first_probe(request):
+        if re.search(r"max-keys=1\b", request.path):
+            probe_times.append(time.monotonic())
+            if probe_times[-1] - probe_times[0] > 2:
+                has_stall_ended.set()
+        if request.path.startswith("/warehouse"):
+            has_stall_ended.wait(10)
+
+    _, faulty, is_faulty = start_faulty_node(store_cluster, stall_first_probe)
+    is_faulty.set()
+
+    assert run_query(faulty, "SELECT max(n) FROM db.t0") == [(10,)]
+    assert "takes no work" not in (store_cluster[1].directory / LOG_NAME).read_text()
 
 
 def test_exceeded_quota_is_no_lack_of_privileges(store_cluster):

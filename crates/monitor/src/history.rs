@@ -22,7 +22,7 @@ use crate::replicas::{HistoryCopy, Position};
 /// Exceeds the number of queries that one node drives at a time.
 const MAX_DRIVEN_QUERIES: usize = 4096;
 /// Wall clocks are more exact than estimates of the store's, unless they differ from those by more
-/// than this. Then one was stepped, or those of two drivers disagree.
+/// than this. Then those of two drivers disagree.
 const MAX_STORE_CLOCK_ERROR_MICROS: u64 = 2_000_000;
 /// Records that wait for the query log beyond this size are dropped, oldest first.
 const MAX_UNLOGGED_BYTES: usize = 16 << 20;
@@ -268,7 +268,9 @@ impl History {
         let planning = self.planning_times.peek(&header.query_id);
         let mut record = QueryRecord::new(header, self.node_id, planning, profile);
         let store_micros = (self.get_store_time)().0.saturating_sub(header.accepted_at.0);
-        if record.elapsed_micros.abs_diff(store_micros) > MAX_STORE_CLOCK_ERROR_MICROS {
+        if header.accepted_by != self.node_id
+            && record.elapsed_micros.abs_diff(store_micros) > MAX_STORE_CLOCK_ERROR_MICROS
+        {
             record.elapsed_micros = store_micros.max(profile.elapsed_micros);
         }
         record

@@ -154,7 +154,8 @@ impl StoreAccessChecker {
     async fn probe_ledger_write(&self) -> Result<()> {
         let nonce = rand::random();
         self.ledger.write_challenge(nonce).await?;
-        self.ledger.delete_challenge(nonce).await
+        _ = self.ledger.delete_challenge(nonce).await;
+        Ok(())
     }
 
     /// Returns this node's error for `read` if most peers fare better. They read first, so that an
@@ -168,7 +169,12 @@ impl StoreAccessChecker {
         if !has_majority_above(0) {
             return None;
         }
-        let outcome = self.storage.for_table(read.table_name.clone()).probe_access(&read.url).await;
+        let storage = self.storage.for_table(read.table_name.clone());
+        let outcome = match storage.probe_access(&read.url).await {
+            // A store that stalls some requests of every node can fail one probe by chance.
+            Err(error) if error.kind.is_transient() => storage.probe_access(&read.url).await,
+            outcome => outcome,
+        };
         let is_worse = has_majority_above(rank_outcome(&outcome));
         outcome.err().filter(|_| is_worse)
     }

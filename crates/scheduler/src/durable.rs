@@ -142,6 +142,8 @@ impl Response {
             Self::TookOver(_, result) => result.as_ref().err(),
             Self::Checkpointed(_, result) => result.as_ref().err(),
             Self::Committed(_, result) => result.as_ref().err(),
+            // Queries succeed without the permission to delete.
+            Self::CleanedUp(Err(error)) if !error.kind.is_transient() => return None,
             Self::CleanedUp(result) => result.as_ref().err(),
             Self::Swept(SweepScope::Recent, result) => result.as_ref().err(),
             Self::Replaced(_) => None,
