@@ -14,5 +14,8 @@ the first record, so that an ad hoc node may also be the first new one.
 
 **Limit.** `e546c42` stores a retention nowhere else. If no node with it starts within that day, or the store is full, the cluster's retention counts as lowered.
 
+**What the fix broke.** A second tester (a model) found that no new node starts for up to that day if such results have filled the store
+(`full_store_frees_an_expired_result_of_format_1_after_the_last_watermark`, expected to fail). Deleting them sooner would bring the loss back, which is worse.
+
 **Cost.** One write at each start, and one or two listings in each collection. With a retention under 24 h, the last results of format 1 stay for a day. A
 node with a very long retention extends that of all results of format 1.

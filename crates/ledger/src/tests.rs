@@ -429,6 +429,18 @@ fn full_store_is_collected() {
 }
 
 #[test]
+#[should_panic(expected = "LOSS-8: the store stays full for a day")]
+fn full_store_frees_an_expired_result_of_format_1_after_the_last_watermark() {
+    let node = TestNode::start_first();
+    node.write_format_1_watermark(MINUTE);
+    node.advance_time(MINUTE);
+    let query_id = node.run_query(1, None);
+    node.store.world.lock().is_full = true;
+    node.advance_time(HOUR);
+    assert!(!node.is_readable(query_id), "LOSS-8: the store stays full for a day");
+}
+
+#[test]
 fn result_of_format_1_is_kept_for_the_retention_that_its_watermarks_show() {
     let node = TestNode::start_first();
     node.write_format_1_watermark(30 * DAY);

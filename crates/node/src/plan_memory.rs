@@ -1,6 +1,7 @@
 //! Bounds the memory of all plans at a driver, which grows with the number of files that they scan.
 
-use std::future::poll_fn;
+use std::convert::Infallible;
+use std::future::{pending, poll_fn};
 use std::pin::pin;
 use std::sync::{Arc, OnceLock, Weak};
 use std::task::Poll;
@@ -23,6 +24,8 @@ const TASK_OVERHEAD_BYTES: usize = 128;
 const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(10);
 /// A node runs one planning of each workload class for this much of its memory limit.
 const LIMIT_BYTES_PER_PLANNING: u64 = 2 << 20;
+/// A planning whose size stays the same for this long waits for a store or a catalog.
+const STALL_DURATION: Duration = Duration::from_millis(500);
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The account of a planning, once that has started. The planning must hold it until it ends.
@@ -65,7 +68,13 @@ impl PlanMemory {
             plannings.retain(|it| it.strong_count() > 0);
             plannings.push(Arc::downgrade(&account));
         }
-        let mut planning = Box::pin(plan(Arc::clone(&account)));
+        let mut planning = Box::pin(async {
+            tokio::select! {
+                biased;
+                output = plan(Arc::clone(&account)) => output,
+                never = release_at_stall(shared_permit, &account) => match never {},
+            }
+        });
         tokio::select! {
             biased;
             output = &mut planning => return output,
@@ -76,7 +85,8 @@ impl PlanMemory {
             self.plannings[class as usize].lock().retain(|it| it.as_ptr() != Arc::as_ptr(&account));
             return planning.await;
         }
-        drop((planning, account, shared_permit));
+        drop(planning);
+        drop(account);
         let _permit = wait_for_permit(exclusive_permits).await?;
         Box::pin(plan(Arc::default())).await
     }
@@ -157,6 +167,18 @@ async fn wait_for_permit(permits: &Semaphore) -> Result<SemaphorePermit<'_>> {
     })
 }
 
+/// Holds `permit` until the planning of `account` stalls, so that one slow table blocks no other.
+async fn release_at_stall(permit: SemaphorePermit<'_>, account: &PlanningAccount) -> Infallible {
+    loop {
+        let size_bytes = account.get().map(|_| measure_planning(account));
+        sleep(STALL_DURATION).await;
+        if size_bytes == Some(measure_planning(account)) {
+            drop(permit);
+            return pending().await;
+        }
+    }
+}
+
 fn measure_planning(account: &PlanningAccount) -> u64 {
     account.get().and_then(Option::as_ref).map_or(0, |it| it.get_heap_owner().get_live_bytes())
 }
@@ -185,6 +207,22 @@ mod tests {
             is_deterministic: true,
         };
         QueryGraph { stages: vec![stage], result_schema: Default::default() }
+    }
+
+    #[tokio::test]
+    async fn planning_that_waits_for_the_store_blocks_no_other() {
+        let memory = PlanMemory::new(LIMIT_BYTES_PER_PLANNING);
+        let stalled = memory.limit_planning::<(), _>(WorkloadClass::Analyst, |account| {
+            account.get_or_init(|| None);
+            pending()
+        });
+        tokio::select! {
+            biased;
+            _ = stalled => unreachable!(),
+            outcome = memory.limit_planning(WorkloadClass::Analyst, |_| async { Ok(()) }) => {
+                assert_eq!(outcome, Ok(()));
+            }
+        }
     }
 
     #[test]
