@@ -1,8 +1,13 @@
-# WRONG-82: a nested volatile `WITH` query runs twice (open)
+# WRONG-82: a volatile `WITH` query with a lateral join ran twice
 
-**Found by** a developer (a model) who was reducing PROM-67. A self-join of `a` on `r` has no rows if `a` takes `r` from `random()` in its own nested `WITH` query,
-and reads that in a lateral subquery. It is right with a plain join, or with both `WITH` queries at the top. `56bee1c` has it too.
+**Found by** a developer (a model) who was reducing PROM-67. A self-join of a `WITH` query on its `random()` column had no rows.
+Any lateral join or `unnest` of a column in that query was enough. The nested `WITH` query of the first report was incidental.
 
-**Cause.** Not confirmed. No fix was tried.
+**Cause.** DataFusion ignores `MATERIALIZED` if the query has any outer reference, including one that its own lateral join resolves.
 
-**Test.** `test_nested_volatile_with_query_of_a_lateral_subquery_runs_once`, expected to fail.
+**Fix.** `workarounds/materialized_ctes.rs` makes each reference to such a query a definition with a shared ID.
+`unnesting/ctes.rs` merges those that are not correlated into one at the root of the plan.
+
+**Test.** `tests/sql/materialized_ctes.slt`, and a reproducer in `datafusion_defects.rs`.
+
+**Cost.** These queries are now materialised like all others, so the filters of their readers no longer prune their scans. It was not timed.

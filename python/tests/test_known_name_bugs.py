@@ -42,22 +42,20 @@ def test_subquery_returns_a_row(node, subquery):
     ("sql", "expected_rows"),
     [
         (
-            "SELECT 'all' k, count(*) OVER (PARTITION BY 'all') FROM trips"
-            " GROUP BY ROLLUP (k) ORDER BY 1",
-            [("all", 2), (None, 2)],
-        ),
-        (
             "SELECT 'all'::text, count(*) FROM trips WHERE false"
             " GROUP BY ROLLUP (1) HAVING 'all'::text IS NOT NULL",
             [],
         ),
         (
-            "SELECT e.id::bigint a FROM (SELECT 1::int id) o JOIN (SELECT 1::bigint id) e"
-            " USING (id) GROUP BY GROUPING SETS ((a), (id))",
-            [(1,), (1,)],
+            "SELECT (id + 1)::int a FROM (SELECT 1::int id) t GROUP BY GROUPING SETS (a, id + 1)",
+            [(2,), (2,)],
+        ),
+        (
+            "SELECT id::int a FROM (SELECT 1::int id) t GROUP BY DISTINCT GROUPING SETS (a, id)",
+            [(1,)],
         ),
     ],
-    ids=["untyped_window_key", "constant_in_having", "redundant_cast"],
+    ids=["constant_in_having", "redundant_cast_of_arithmetic", "redundant_cast_in_distinct_sets"],
 )
 def test_keys_of_grouping_sets_are_matched_as_in_postgresql(node, sql, expected_rows):
     assert run_query(node, sql) == expected_rows

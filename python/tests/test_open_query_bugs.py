@@ -2,7 +2,6 @@
 
 from decimal import Decimal
 
-import psycopg
 import pyarrow as pa
 import pytest
 from local_nodes import LocalNodes, run_query
@@ -23,24 +22,4 @@ def test_computed_quotient_column_equals_its_inline_expression(node):
     sql = """
         SELECT count(*) FROM (SELECT *, charge / 100 * pieces AS cost FROM db.loads) t
         WHERE cost / 12 = charge / 100 * pieces / 12"""
-    assert run_query(node, sql) == [(3,)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-82")
-def test_nested_volatile_with_query_of_a_lateral_subquery_runs_once(node):
-    sql = """
-        WITH a AS (
-            WITH b AS (SELECT pieces, random() AS r FROM db.loads)
-            SELECT x.r FROM b x, LATERAL (SELECT r FROM b y WHERE y.pieces = x.pieces) z)
-        SELECT count(*) FROM a JOIN a other USING (r)"""
-    assert run_query(node, sql) == [(3,)]
-
-
-@pytest.mark.xfail(strict=True, raises=psycopg.ProgrammingError, reason="PROM-67")
-def test_lateral_subquery_reads_one_of_two_sums_of_equal_constants(node):
-    sql = """
-        SELECT count(*)
-        FROM (SELECT sum(0.25) AS a, sum(DISTINCT pieces)::bigint AS b, sum(0.25::float8) AS c
-              FROM db.loads HAVING count(*) >= 0) totals
-        JOIN LATERAL (SELECT pieces FROM db.loads WHERE b = 14 OR a < -2.00) t ON pieces > 0"""
     assert run_query(node, sql) == [(3,)]

@@ -173,8 +173,7 @@ impl SqlPlanner {
         binder: &Arc<Binder>,
     ) -> DataFusionResult<LogicalPlan> {
         let context = QueryContext::new(self.state, tables, binder);
-        let statement = ast::Statement::Query(materialize_view_readers(query, tables));
-        let plan = binder.bind_keys(SqlToRel::new(&context).sql_statement_to_plan(statement)?)?;
+        let plan = binder.bind_keys(context.plan_tree(materialize_view_readers(query, tables))?)?;
         let plan = binder.decode_json_columns(plan)?;
         check_dimensions(&plan)?;
         project_volatile_calls(adapt_inexact_results(plan)?, "volatile")

@@ -31,6 +31,7 @@ use crate::view_columns::{VisibleColumns, select_visible_columns};
 use crate::views::{PinnedView, attach_view_name, check_view_limits};
 use crate::volatility::project_volatile_calls;
 use crate::workarounds::dependencies::HideDependencies;
+use crate::workarounds::materialized_ctes::MaterializedCtePlanner;
 
 /// Offers the query's pinned tables and the shared functions, and no files or variables.
 pub(crate) struct QueryContext<'a> {
@@ -38,7 +39,7 @@ pub(crate) struct QueryContext<'a> {
     tables: &'a TableSources,
     binder: Arc<Binder>,
     expr_planners: Vec<Arc<dyn ExprPlanner>>,
-    relation_planners: [Arc<dyn RelationPlanner>; 2],
+    relation_planners: Vec<Arc<dyn RelationPlanner>>,
     /// Whether the query is in a dialect that ignores the case of column names.
     is_case_insensitive: bool,
     /// The views that the whole statement has expanded so far.
@@ -60,7 +61,7 @@ impl<'a> QueryContext<'a> {
             tables,
             binder: binder.clone(),
             expr_planners,
-            relation_planners: [
+            relation_planners: vec![
                 Arc::new(HideDependencies::default()),
                 Arc::new(JsonScopePlanner(binder.clone())),
             ],
@@ -68,6 +69,12 @@ impl<'a> QueryContext<'a> {
             view_count: Rc::default(),
             visible_columns: VisibleColumns::new(),
         }
+    }
+
+    /// Plans the normalised `tree` of a query or a view.
+    pub(crate) fn plan_tree(mut self, tree: Box<ast::Query>) -> Result<LogicalPlan> {
+        self.relation_planners.push(Arc::new(MaterializedCtePlanner::new(&tree)));
+        SqlToRel::new(&self).sql_statement_to_plan(ast::Statement::Query(tree))
     }
 
     /// Each reference gets a plan of its own, because a materialised `WITH` query has a unique ID.
@@ -85,10 +92,9 @@ impl<'a> QueryContext<'a> {
                 .insert(0, Arc::new(ForeignBinder { binder: binder.clone(), dialect }));
             context.is_case_insensitive = true;
         }
-        let statement =
-            ast::Statement::Query(materialize_view_readers(&view.body.query, &view.sources));
+        let tree = materialize_view_readers(&view.body.query, &view.sources);
         let prefix = format!("view#{}:volatile", self.view_count.get());
-        let plan = SqlToRel::new(&context).sql_statement_to_plan(statement).map_err(|error| {
+        let plan = context.plan_tree(tree).map_err(|error| {
             let error = match (convert_error(error), view.body.dialect) {
                 // The engine has accepted the call, through an implicit cast or another signature.
                 (error, Some(dialect)) if error.kind == ErrorKind::UndefinedFunction => {

@@ -488,8 +488,9 @@ impl ExprPlanner for Binder {
         }
         let keys = raw.order_by.iter_mut().map(|key| &mut key.expr);
         // The arguments of `grouping` must stay equal to the group keys.
-        let arguments = raw.args.iter_mut().filter(|_| raw.func.name() != "grouping");
-        self.distinguish_names(arguments.chain(keys).chain(raw.filter.as_deref_mut()));
+        let arguments = if raw.func.name() == "grouping" { &mut [] } else { &mut raw.args[..] };
+        self.distinguish_literals(raw.func.name(), arguments);
+        self.distinguish_names(arguments.iter_mut().chain(keys).chain(raw.filter.as_deref_mut()));
         Ok(self
             .bind_outer_aggregate(&raw)?
             .map_or(PlannerResult::Original(raw), PlannerResult::Planned))
@@ -498,6 +499,7 @@ impl ExprPlanner for Binder {
     fn plan_window(&self, mut raw: RawWindowExpr) -> Result<PlannerResult<RawWindowExpr>> {
         windows::guard_arguments(&mut raw.args, raw.filter.as_deref())?;
         let keys = raw.order_by.iter_mut().map(|key| &mut key.expr).chain(&mut raw.partition_by);
+        self.distinguish_literals(raw.func_def.name(), &mut raw.args);
         self.distinguish_names(raw.args.iter_mut().chain(keys).chain(raw.filter.as_deref_mut()));
         Ok(PlannerResult::Original(raw))
     }

@@ -33,16 +33,36 @@ impl Binder {
         }
     }
 
+    /// Gives an alias to each constant in the `arguments` of `function` that differs only in its casts
+    /// from that argument of an earlier call. [`Self::distinguish_names`] ignores bare literals.
+    pub(super) fn distinguish_literals(&self, function: &str, arguments: &mut [Expr]) {
+        for (position, argument) in arguments.iter_mut().enumerate() {
+            if skip_casts(argument).as_literal().is_some() {
+                let name = format!("{}#{function}#{position}", argument.schema_name());
+                if function == "count" && *skip_casts(argument) == lit(1_i64) {
+                    // DataFusion later gives this argument to `count(*)`.
+                    self.register_expression(name.clone(), &lit(1_i64));
+                }
+                if let index @ 1.. = self.register_expression(name.clone(), argument) {
+                    *argument = mem::take(argument).alias(format!("{name}#{index}"));
+                }
+            }
+        }
+    }
+
     /// Returns the name of `expr`, and its index among the different expressions with that name.
     fn register_name(&self, expr: &Expr) -> (String, usize) {
-        let mut exprs_by_name = self.exprs_by_name.lock().expect("no holder of the lock panics");
         let name = expr.schema_name().to_string();
-        let namesakes = exprs_by_name.entry(name.clone()).or_default();
-        let index = namesakes.iter().position(|other| other == expr).unwrap_or_else(|| {
+        (name.clone(), self.register_expression(name, expr))
+    }
+
+    fn register_expression(&self, name: String, expr: &Expr) -> usize {
+        let mut exprs_by_name = self.exprs_by_name.lock().expect("no holder of the lock panics");
+        let namesakes = exprs_by_name.entry(name).or_default();
+        namesakes.iter().position(|other| other == expr).unwrap_or_else(|| {
             namesakes.push(expr.clone());
             namesakes.len() - 1
-        });
-        (name, index)
+        })
     }
 
     /// Binds [`markers::LATERAL_ROW`]. DataFusion does not show the binder the preceding `FROM` items.

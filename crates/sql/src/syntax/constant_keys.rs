@@ -7,8 +7,8 @@ use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Distinct, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr, OrderBy,
-    OrderByKind, Select, Value, WindowType, visit_expressions,
+    CastKind, DataType, Distinct, Expr, FunctionArg, FunctionArgExpr, FunctionArguments,
+    GroupByExpr, OrderBy, OrderByKind, Select, Value, WindowType, visit_expressions,
 };
 
 use super::column_names::rewrite_item;
@@ -31,6 +31,8 @@ struct ConstantKey {
     /// The index of the key's select item, or a greater number if it has none.
     number: usize,
     spelling: Spelling,
+    /// As `spelling`, but a string literal is cast to `text`.
+    typed_spelling: Spelling,
     marked_expr: Expr,
 }
 
@@ -45,16 +47,26 @@ pub(super) fn mark_constant_keys(select: &mut Select, order_by: &mut Option<Orde
             *expr = key.marked_expr.clone();
         }
     };
+    // PostgreSQL resolves `ORDER BY`, then casts each string literal that is a key to `text`, and then
+    // resolves the other references.
+    let mark_typed_reference = |expr: &mut Expr| {
+        let spelling = Spelling::new(expr);
+        let is_key = |key: &&ConstantKey| key.typed_spelling.is_same(&spelling, |_, _| false);
+        if let Some(key) = keys.iter().find(is_key) {
+            *expr = key.marked_expr.clone();
+        }
+    };
     let mark_call = |expr: &mut Expr| {
         let Expr::Function(call) = expr else { return Ok(()) };
         if let Some(WindowType::WindowSpec(window)) = &mut call.over {
             let sort_keys = window.order_by.iter_mut().map(|key| &mut key.expr);
-            window.partition_by.iter_mut().chain(sort_keys).for_each(mark_reference);
+            window.partition_by.iter_mut().chain(sort_keys).for_each(mark_typed_reference);
         } else if get_function_name(call) == "grouping"
             && let FunctionArguments::List(list) = &mut call.args
         {
             for argument in &mut list.args {
                 if let FunctionArg::Unnamed(FunctionArgExpr::Expr(argument)) = argument {
+                    mark_typed_reference(argument);
                     mark_reference(argument);
                 }
             }
@@ -63,12 +75,22 @@ pub(super) fn mark_constant_keys(select: &mut Select, order_by: &mut Option<Orde
     };
     let Ok(()) = visit_own_expressions(select, mark_call);
     let Ok(()) = visit_own_expressions(order_by, mark_call);
+    let mut sort_spellings = Vec::new();
     if let Some(OrderBy { kind: OrderByKind::Expressions(sort_keys), .. }) = order_by {
+        sort_spellings.extend(sort_keys.iter().map(|key| Spelling::new(&key.expr)));
         let sort_keys = sort_keys.iter_mut().map(|key| &mut key.expr);
         sort_keys.filter(|it| !is_position(it)).for_each(mark_reference);
     }
     if let Some(Distinct::On(distinct_keys)) = &mut select.distinct {
-        distinct_keys.iter_mut().filter(|it| !is_position(it)).for_each(mark_reference);
+        for key in distinct_keys.iter_mut().filter(|it| !is_position(it)) {
+            // `DISTINCT ON` must have the same keys as `ORDER BY`.
+            let spelling = Spelling::new(key);
+            if sort_spellings.iter().any(|it| it.is_same(&spelling, |_, _| false)) {
+                mark_reference(key);
+            } else {
+                mark_typed_reference(key);
+            }
+        }
     }
     for key in keys {
         if let Some(item) = select.projection.get_mut(key.number) {
@@ -111,9 +133,20 @@ fn mark_group_keys(select: &mut Select) -> Vec<ConstantKey> {
         // Two select items are different keys even if they read a column.
         let is_repeated = find_key(&keys, &expr).is_some();
         let marker = if is_repeated { markers::KEY } else { markers::CONSTANT_KEY };
+        let typed_spelling = match &spelling.form {
+            Expr::Value(value) if value.clone().into_string().is_some() => {
+                Spelling::new(&Expr::Cast {
+                    kind: CastKind::Cast,
+                    expr: Box::new(expr.clone()),
+                    data_type: DataType::Text,
+                    format: None,
+                })
+            }
+            _ => Spelling::new(&expr),
+        };
         let marked_expr = create_call(marker, [expr, create_number(number as u64)]);
         let index = keys.iter().position(|it| it.number == number).unwrap_or_else(|| {
-            keys.push(ConstantKey { number, spelling, marked_expr });
+            keys.push(ConstantKey { number, spelling, typed_spelling, marked_expr });
             keys.len() - 1
         });
         if item.is_none() {

@@ -19,6 +19,7 @@ mod expansion;
 mod field_names;
 mod fixed_text;
 mod foreign;
+mod full_join_keys;
 mod grouping;
 mod joins;
 mod json_ctes;
@@ -206,6 +207,9 @@ fn normalize_query(
         scope::rewrite_selects(&mut tree, |select, order_by| {
             scalars::refuse_unknown_literals(select)?;
             windows::inline_named_windows(select, order_by)?;
+            if dialect.is_none() {
+                full_join_keys::match_full_join_keys(select, order_by);
+            }
             sort_keys::align_distinct_keys(select, order_by);
             volatile::share_numbers(select, order_by);
             similar_keys::distinguish_similar_keys(select, order_by);

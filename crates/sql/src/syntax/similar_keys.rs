@@ -16,7 +16,7 @@ use itertools::Itertools;
 
 use super::column_names::rewrite_item;
 use super::fixed_text;
-use super::grouping::{find_select_item, has_grouping_sets, list_keys};
+use super::grouping::{find_select_item, get_expression, has_grouping_sets, list_keys};
 use super::macros::get_function_name;
 use super::normalize::{create_call, create_number, list_plain_arguments, take_expr};
 use super::scope::visit_own_expressions;
@@ -43,8 +43,19 @@ pub(super) fn distinguish_similar_keys(select: &mut Select, order_by: &mut Optio
         });
         // PostgreSQL removes a cast that changes nothing before it compares expressions. Such a key
         // differs only as a select item.
-        let (similar, different): (Vec<_>, Vec<_>) =
+        let (mut similar, different): (Vec<_>, Vec<_>) =
             earlier_keys.partition(|other| remove_casts(&key.form) == remove_casts(&other.form));
+        // A key that is spelled out denotes the first select item that it equals.
+        let earlier_items = &select.projection[..key.item_index.unwrap_or(0)];
+        similar.retain(|other| {
+            other.item_index.is_some()
+                || !is_removable_cast(&key.form, &other.form)
+                || earlier_items
+                    .iter()
+                    .filter_map(get_expression)
+                    .map(create_form)
+                    .any(|item| item == other.form || item == key.form)
+        });
         keys_by_form.extend((!different.is_empty()).then_some((&key.form, different)));
         keys_by_item.extend(key.item_index.filter(|_| !similar.is_empty()).zip(Some(similar)));
     }
@@ -108,6 +119,15 @@ fn is_operand(operand: &Expr, form: &Expr) -> bool {
     use BinaryOperator::{Divide, Minus, Modulo, Multiply, Plus};
     matches!(form, Expr::BinaryOp { left, op: Plus | Minus | Multiply | Divide | Modulo, right }
         if [left, right].into_iter().any(|it| **it == *operand || is_operand(operand, it)))
+}
+
+/// Returns whether `form` is a cast that PostgreSQL removes if `operand` already has its type.
+fn is_removable_cast(form: &Expr, operand: &Expr) -> bool {
+    use DataType::{
+        BigInt, Boolean, Date, DoublePrecision, Integer, Real, SmallInt, Text, Timestamp,
+    };
+    matches!(form, Expr::Cast { expr, data_type: BigInt(_) | Boolean | Date | DoublePrecision | Integer(_)
+        | Real | SmallInt(_) | Text | Timestamp(None, _), .. } if **expr == *operand)
 }
 
 fn is_column(key: &Key) -> bool {

@@ -83,6 +83,12 @@ fn reads_work_table(plan: &LogicalPlan) -> Result<bool> {
 }
 
 pub(super) fn is_work_table(operator: &LogicalPlan) -> bool {
-    matches!(operator, LogicalPlan::TableScan(scan)
-        if source_as_provider(&scan.source).is_ok_and(|table| table.is::<CteWorkTable>()))
+    get_work_table_name(operator).is_some()
+}
+
+/// Returns the name of the recursive query whose previous iteration `operator` scans.
+pub(super) fn get_work_table_name(operator: &LogicalPlan) -> Option<String> {
+    let LogicalPlan::TableScan(scan) = operator else { return None };
+    let table = source_as_provider(&scan.source).ok()?;
+    Some(table.downcast_ref::<CteWorkTable>()?.name().to_owned())
 }

@@ -7,6 +7,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | [`references`] | Finds the outer columns that a subquery reads: its *parameters* |
+//! | [`ctes`] | Moves the uncorrelated materialised `WITH` queries out of the subqueries |
 //! | [`decorrelation`] | Rewrites a subquery to one plan for all values of its parameters |
 //! | [`domain`] | Computes the distinct values of the parameters, where that plan needs them |
 //! | [`outer_rows`] | Joins such plans to the outer rows |
@@ -17,6 +18,7 @@
 //! This runs before DataFusion's analyser, which therefore coerces the expressions created here.
 
 mod candidates;
+mod ctes;
 mod decorrelation;
 mod domain;
 mod expressions;
@@ -63,7 +65,7 @@ pub(crate) fn unnest_subqueries(plan: LogicalPlan) -> Result<LogicalPlan> {
     check_cte_references(&plan, &[])?;
     let unnester = Unnester::default();
     let plan = plan.transform_up_with_subqueries(|it| expose_sort_columns(it, &unnester)).data()?;
-    let plan = unnester.unnest_plan(plan)?;
+    let plan = unnester.unnest_plan(ctes::hoist_ctes(plan)?)?;
     check_resolved(&plan)?;
     Ok(plan)
 }

@@ -188,6 +188,16 @@ pub(super) fn refers_to_schema(plan: &LogicalPlan, schema: &DFSchema) -> Result<
     Ok(!parameters.columns.is_empty())
 }
 
+/// Returns whether `plan` has an outer reference that none of its own operators resolves.
+pub(super) fn is_correlated(plan: &LogicalPlan) -> Result<bool> {
+    let mut has_reference = false;
+    redirect_plan(plan.clone(), &[], &[], &mut |_| {
+        has_reference = true;
+        None
+    })?;
+    Ok(has_reference)
+}
+
 /// Returns whether `expr` or one of its subqueries reads a column of `schema`.
 pub(crate) fn reads_schema(expr: &Expr, schema: &DFSchema) -> Result<bool> {
     let mut is_read = expr.column_refs().iter().any(|column| schema.has_column(column));
@@ -276,17 +286,6 @@ pub(super) fn check_cte_references(
     scopes: &[DFSchemaRef],
 ) -> Result<TreeNodeRecursion> {
     let is_cte = matches!(plan, LogicalPlan::SubqueryAlias(it) if is_cte_name(it.alias.table()));
-    if is_cte && !plan.all_out_ref_exprs().is_empty() {
-        // Those include the references of a lateral join to its own left input.
-        let mut is_correlated = false;
-        redirect_plan(plan.clone(), &[], &[], &mut |_| {
-            is_correlated = true;
-            None
-        })?;
-        if is_correlated {
-            check_correlated_cte(plan)?;
-        }
-    }
     if is_cte && scopes.len() > 1 {
         let mut ambiguous_name = None;
         redirect_plan(plan.clone(), &[], &[], &mut |column| {

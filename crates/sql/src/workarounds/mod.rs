@@ -5,6 +5,7 @@ pub(crate) mod dependencies;
 mod filter_pushdown;
 mod join_keys;
 pub(crate) mod limits;
+pub(crate) mod materialized_ctes;
 mod nested_unions;
 mod null_equal_joins;
 mod outer_joins;

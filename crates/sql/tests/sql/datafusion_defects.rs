@@ -5,6 +5,7 @@
 
 use arrow::util::display::array_value_to_string;
 use datafusion::common::Result;
+use datafusion::config::Dialect;
 use datafusion::prelude::SessionContext;
 use itertools::Itertools;
 use shoal_sql::create_session_config;
@@ -12,6 +13,7 @@ use shoal_sql::create_session_config;
 async fn run_query(sql: &str) -> Result<String> {
     let mut config = create_session_config();
     config.options_mut().optimizer.join_reordering = false;
+    config.options_mut().sql_parser.dialect = Dialect::PostgreSQL;
     let context = SessionContext::new_with_config(config);
     let mut rows = Vec::new();
     for batch in context.sql(sql).await?.collect().await? {
@@ -189,4 +191,15 @@ mod sanity_check {
         claims.reorder(keys.clone()).unwrap();
         assert!(!claims.ordering_satisfy(keys).unwrap());
     }
+}
+
+mod materialized_ctes {
+    reproduce!(
+        query_with_a_lateral_join_is_inlined,
+        "WITH w AS MATERIALIZED (
+             SELECT random() AS r FROM (VALUES (1)) a (k),
+                 LATERAL (SELECT j FROM (VALUES (1)) b (j) WHERE j = a.k) c)
+         SELECT count(*) FROM w JOIN w other ON w.r = other.r",
+        "0"
+    );
 }
