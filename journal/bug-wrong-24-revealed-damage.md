@@ -24,6 +24,5 @@ further evidence (WRONG-55).
 
 The cut list without counts is an expected failure in `python/tests/test_known_table_bugs.py`.
 
-**Later.** A file without field IDs is also refused if its size and the sum of its `column_sizes` both differ (`test_overwritten_file_with_other_column_sizes_is_refused`), for about 5 more bytes in a split.
-Applying that to all files was tried. It refused files that were encoded again with the same rows, which `e546c42` reads rightly, and `split_offsets` would do the same.
+**What failed.** Refusing a file whose size and sum of `column_sizes` both differ was tried, for all files and then only for those without field IDs (PROM-69). It refused files that were encoded again with the same rows, which `e546c42` reads rightly, and `split_offsets` would do the same.
 ClickHouse records wrong values for the size, the row count and the column sizes of intact files, so its entries are exempt (WRONG-64).

@@ -56,7 +56,7 @@ impl<'a> ScanPlan<'a> {
             if let Some(count) =
                 self.missing_row_count.as_mut().filter(|_| whole_file.deletes.is_empty())
             {
-                *count = count.saturating_sub(whole_file.file_totals.get_row_count().unwrap_or(0));
+                *count = count.saturating_sub(whole_file.file_row_count.unwrap_or(0));
             }
             self.statistics.add_rows(whole_file.row_count);
             push_splits(&mut self.splits, whole_file, offsets);

@@ -41,8 +41,6 @@ pub(crate) struct Footer {
     /// The position in the file of the first row of each row group.
     pub(crate) row_group_positions: Vec<u64>,
     pub(crate) row_count: u64,
-    /// See [`crate::FileTotals::column_bytes`].
-    pub(crate) column_bytes: u32,
     pub(crate) memory_bytes: usize,
 }
 
@@ -225,8 +223,6 @@ fn decode_footer(context: &ScanContext, encoded: &[u8]) -> Result<Footer, Parque
 
     let mut builder = metadata.into_builder();
     let mut row_groups = builder.take_row_groups();
-    let chunks = row_groups.iter().flat_map(RowGroupMetaData::columns);
-    let column_bytes = chunks.map(|it| it.compressed_size() as u32).fold(0, u32::wrapping_add);
     row_groups.retain(|row_group| row_group.num_rows() != 0);
     let row_group_offsets = row_groups.iter_mut().map(check_row_group).collect::<Result<_, _>>()?;
     let mut row_count = 0_u64;
@@ -243,7 +239,6 @@ fn decode_footer(context: &ScanContext, encoded: &[u8]) -> Result<Footer, Parque
         row_group_offsets,
         row_group_positions,
         row_count,
-        column_bytes,
     })
 }
 

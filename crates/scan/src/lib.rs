@@ -80,5 +80,5 @@ pub use ranges::{ColumnRange, declare_ranges, remove_split_details};
 pub use segment::Segment;
 pub use sharing::WeakMap;
 pub use spec::{MappedField, ScanSpec, contains_field_id, get_field_id};
-pub use split::{FileTotals, Split};
+pub use split::Split;
 pub use tasks::TaskSplits;

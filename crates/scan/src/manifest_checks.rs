@@ -6,28 +6,19 @@ use crate::error::create_corrupt_error;
 use crate::footer::Footer;
 use crate::projection::Projection;
 use crate::pruning::find_integer_bounds;
-use crate::{FileTotals, ScanContext, ScanSpec, Split, get_field_id};
+use crate::{ScanContext, ScanSpec, Split, get_field_id};
 
 /// Fails if the file of `split` is not the one that the table's metadata describes. Some writers
-/// record a wrong size or wrong totals, so both must differ.
+/// record a wrong size or a wrong row count, so both must differ.
 ///
-/// Compressing the same rows again also changes the sizes of the columns. So they count only for a file
-/// without field IDs, which [`check_column_bounds`] cannot check.
+/// The sizes of the columns are no evidence: they also change if the same rows are encoded again.
 pub(crate) async fn check_file_totals(
     context: &ScanContext,
     split: &Split,
     footer: &Footer,
 ) -> Result<()> {
-    let Some(expected_count) = split.file_totals.get_row_count() else { return Ok(()) };
-    let has_other_columns = match split.file_totals {
-        FileTotals::RowsAndColumns { column_count, column_bytes, .. } => {
-            column_count as usize == footer.schema.descriptor.num_columns()
-                && column_bytes != footer.column_bytes
-                && footer.schema.fields.iter().all(|field| get_field_id(field).is_none())
-        }
-        _ => false,
-    };
-    if (expected_count != footer.row_count || has_other_columns)
+    let Some(expected_count) = split.file_row_count else { return Ok(()) };
+    if expected_count != footer.row_count
         && let Some(size) = find_changed_size(context, split).await?
     {
         let cause = format!(

@@ -9,34 +9,6 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{ColumnRange, Constant, Deletes};
 
-/// The sums over a file's row groups that the table's metadata records.
-#[derive(Clone, Copy, Debug, PartialEq, Hash, Serialize, Deserialize)]
-pub enum FileTotals {
-    /// None that can be trusted.
-    Unknown,
-    /// The number of rows.
-    Rows(u64),
-    /// The number of rows and the sizes of some or all columns.
-    RowsAndColumns {
-        /// The number of rows.
-        row_count: u64,
-        /// The number of leaf columns whose size is recorded.
-        column_count: u32,
-        /// The compressed size of those columns, modulo 2^32.
-        column_bytes: u32,
-    },
-}
-
-impl FileTotals {
-    /// Returns the number of rows, if it is known.
-    pub fn get_row_count(self) -> Option<u64> {
-        match self {
-            Self::Unknown => None,
-            Self::Rows(row_count) | Self::RowsAndColumns { row_count, .. } => Some(row_count),
-        }
-    }
-}
-
 /// A byte range of one immutable Parquet file.
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
 pub struct Split {
@@ -62,8 +34,8 @@ pub struct Split {
     pub table_name: Option<Arc<str>>,
     /// The estimated number of rows. It affects scheduling only.
     pub row_count: u64,
-    /// The totals of the whole file according to the table's metadata.
-    pub file_totals: FileTotals,
+    /// The whole file's row count, if the table's metadata has one that can be trusted.
+    pub file_row_count: Option<u64>,
     /// The least and greatest value of some integer, date and time columns according to the table's
     /// metadata, by field ID. They are compared with the footer's.
     pub column_bounds: Box<[(i32, i64, i64)]>,
@@ -86,7 +58,7 @@ impl Split {
             generation: 0,
             range: 0..file_size,
             row_count,
-            file_totals: FileTotals::Unknown,
+            file_row_count: None,
             column_bounds: Box::default(),
             constants: Vec::new(),
             e_tag: None,

@@ -19,7 +19,7 @@ use datafusion::common::Statistics;
 use object_store::ObjectMeta;
 use rustc_hash::FxHashMap;
 use shoal_core::{Error, Result};
-use shoal_scan::{Constant, FileSummary, FileTotals, Split, get_field_id};
+use shoal_scan::{Constant, FileSummary, Split, get_field_id};
 use shoal_storage::get_e_tag;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -63,7 +63,7 @@ impl ListedFile {
         Split {
             e_tag: self.e_tag.clone(),
             generation: self.generation,
-            file_totals: FileTotals::Rows(row_count),
+            file_row_count: Some(row_count),
             ..Split::new(self.url.clone(), self.size, row_count)
         }
     }

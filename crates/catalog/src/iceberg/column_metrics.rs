@@ -3,7 +3,6 @@
 use arrow::array::{BinaryArray, Int32Array, Int64Array};
 use arrow::datatypes::{DataType, Int32Type, TimeUnit};
 use rustc_hash::FxHashMap;
-use shoal_scan::FileTotals;
 
 use super::avro::{DecodeResult, Records, get_element_range, get_value};
 use super::schema::ColumnTypes;
@@ -73,31 +72,26 @@ fn visit_entries<A>(
     }
 }
 
-/// Returns the totals of the records `rows` of `files`, where they can be trusted.
+/// Returns the row counts of the records `rows` of `files`, where they can be trusted.
 ///
 /// ClickHouse before 26.5 gives each file the row count and the size of its whole commit. Its entries
 /// have column sizes, which are those in memory, but no value counts.
-pub(super) fn read_file_totals(files: &Records, rows: &[usize]) -> DecodeResult<Vec<FileTotals>> {
+pub(super) fn read_trusted_row_counts(
+    files: &Records,
+    rows: &[usize],
+) -> DecodeResult<Vec<Option<u64>>> {
     let read_counts = |name| MetricMaps::<Int64Array>::read(files, name, Records::get_numbers);
     let (column_sizes, value_counts) = (read_counts("column_sizes")?, read_counts("value_counts")?);
     let row_counts: Int64Array = files.get_numbers("record_count")?;
-    let read_totals = |&row: &usize| {
+    let read_row_count = |&row: &usize| {
         let [sizes, counts] = [&column_sizes, &value_counts].map(|maps| match maps {
             Some(maps) => &maps.values.values()[get_element_range(maps.offsets, row)],
             None => &[],
         });
         let row_count = row_counts.value(row).max(0) as u64;
-        match (sizes, counts) {
-            ([], _) => FileTotals::Rows(row_count),
-            (_, []) => FileTotals::Unknown,
-            _ => FileTotals::RowsAndColumns {
-                row_count,
-                column_count: sizes.len() as u32,
-                column_bytes: sizes.iter().map(|&size| size as u32).fold(0, u32::wrapping_add),
-            },
-        }
+        (sizes.is_empty() || !counts.is_empty()).then_some(row_count)
     };
-    Ok(rows.iter().map(read_totals).collect())
+    Ok(rows.iter().map(read_row_count).collect())
 }
 
 /// Adds the statistics of the records `rows` of `files` to `index`, one container for each.

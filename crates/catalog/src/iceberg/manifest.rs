@@ -7,14 +7,14 @@ use std::sync::Arc;
 use arrow::array::{Array, AsArray};
 use arrow::datatypes::{DataType, Int32Type, Int64Type, TimeUnit};
 use datafusion::common::ScalarValue;
-use shoal_scan::{Constant, FileTotals, Split};
+use shoal_scan::{Constant, Split};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed, xxh3_128};
 
 use super::avro::{
     DecodeError, DecodeResult, Records, get_element_range, get_value, read_field_ids,
     read_header_value,
 };
-use super::column_metrics::{index_metrics, read_file_totals};
+use super::column_metrics::{index_metrics, read_trusted_row_counts};
 use super::delete_entry::{DeleteEntry, read_delete_entries};
 use super::partition::{PartitionField, Transform};
 use super::schema::ColumnTypes;
@@ -54,7 +54,7 @@ pub(super) struct DataFile {
     pub url: Arc<str>,
     size: u64,
     pub row_count: u64,
-    totals: FileTotals,
+    trusted_row_count: Option<u64>,
     pub scope: Scope,
     group_id: Option<NonZeroU64>,
     /// The offsets, other than 0, at which the file's splits start.
@@ -71,7 +71,7 @@ impl DataFile {
             constants,
             generation: self.scope.generation,
             group_id: self.group_id,
-            file_totals: self.totals,
+            file_row_count: self.trusted_row_count,
             ..Split::new(self.url.clone(), self.size, self.row_count)
         }
     }
@@ -216,7 +216,7 @@ fn read_files(records: &Records, rows: &[usize], scopes: &[Scope]) -> DecodeResu
         let offsets = offset_lists?.values().as_primitive_opt::<Int64Type>()?.values();
         Some(&offsets[get_element_range(offset_lists?.value_offsets(), row)])
     };
-    let read_file = |((&row, &scope), totals): ((&usize, &Scope), _)| {
+    let read_file = |((&row, &scope), trusted_row_count): ((&usize, &Scope), _)| {
         if get_value(&contents, row).is_some_and(|content| content != 0) {
             return Err(DecodeError::Corrupt("a data manifest lists a delete file".into()));
         }
@@ -230,14 +230,14 @@ fn read_files(records: &Records, rows: &[usize], scopes: &[Scope]) -> DecodeResu
             url: urls.value(row).into(),
             size,
             row_count: row_counts.value(row).max(0) as u64,
-            totals,
+            trusted_row_count,
             scope,
             split_offsets: compute_split_offsets(size, get_row_group_offsets(row).unwrap_or(&[])),
             constants: Vec::new(),
             group_id: None,
         })
     };
-    rows.iter().zip(scopes).zip(read_file_totals(records, rows)?).map(read_file).collect()
+    rows.iter().zip(scopes).zip(read_trusted_row_counts(records, rows)?).map(read_file).collect()
 }
 
 fn group_files(files: &mut [DataFile], table_id: u64) {

@@ -28,7 +28,7 @@ fn encodes_a_split_in_little_more_than_its_url() {
     let mut split = Split::new("s3://lake/shipments/data/00001.parquet", 500_000, 10_000);
     split.constants.push((4, Constant::Integer(20_000)));
     split.deletes.push(Deletes::Group { group_index: 3, first_file_index: 900 });
-    split.file_totals = shoal_scan::FileTotals::Rows(10_000);
+    split.file_row_count = Some(10_000);
     let encoded = postcard::to_stdvec(&split).unwrap();
     assert!(encoded.len() <= split.url.len() + 35, "{}", encoded.len());
     assert_eq!(postcard::from_bytes::<Split>(&encoded).unwrap(), split);
