@@ -368,6 +368,19 @@ def test_commit_of_another_catalog_that_was_staged_before_the_published_one_is_a
     publisher.join()
 
 
+def test_republished_version_reverts_a_commit_of_another_catalog(warehouse):
+    table, sql = create_three_snapshots(warehouse, "reverted"), "SELECT count(*) FROM db.reverted"
+    first_path = get_path(table.metadata_location)
+    table.append(pa.table({"id": [3]}))
+    for version, path in enumerate([first_path, get_path(table.metadata_location), first_path], 1):
+        os.link(path, path.with_name(f"v{version}.metadata.json"))
+    for _ in range(2):
+        assert warehouse.run_query(sql) == [(3,)]
+    table.append(pa.table({"id": [4]}))
+    with pytest.raises(FeatureNotSupported, match="another catalog"):
+        warehouse.run_query(sql)
+
+
 def test_new_tag_of_another_catalog_does_not_refuse_the_table(warehouse):
     table = create_three_snapshots(warehouse, "tagged")
     warehouse.publish_table(table)

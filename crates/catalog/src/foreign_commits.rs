@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use futures::try_join;
 use shoal_core::{ErrorKind, Result, TableVersion};
 use tokio::sync::Mutex;
 
@@ -33,6 +34,11 @@ impl ForeignCommit {
     }
 }
 
+/// A file that is incomplete or deleted is not a commit.
+fn is_incomplete_or_deleted(kind: ErrorKind) -> bool {
+    matches!(kind, ErrorKind::Corrupt | ErrorKind::MissingFile)
+}
+
 /// Reads the files of each version once.
 pub(crate) struct ForeignCommits {
     manifests: Arc<ManifestCache>,
@@ -46,7 +52,11 @@ impl ForeignCommits {
     }
 
     /// Returns the commits of `files`, earliest first: a later one may have lost the race against it.
-    pub(crate) async fn load_commits(&self, files: &ForeignFiles) -> Result<Vec<ForeignCommit>> {
+    pub(crate) async fn load_commits(
+        &self,
+        files: &ForeignFiles,
+        published: &TableMetadata,
+    ) -> Result<Vec<ForeignCommit>> {
         let mut loaded = self.loaded.lock().await;
         if loaded.0 == *files {
             return Ok(loaded.1.clone());
@@ -55,11 +65,16 @@ impl ForeignCommits {
         for url in &files.urls {
             let metadata = match self.manifests.load_metadata(None, url).await {
                 Ok(metadata) => metadata,
-                // A file that is incomplete or deleted is not a commit.
-                Err(error) if matches!(error.kind, ErrorKind::Corrupt | ErrorKind::MissingFile) => {
-                    continue;
+                Err(error) if is_incomplete_or_deleted(error.kind) => continue,
+                Err(error) => {
+                    // A lifecycle rule may have archived the files of the table's former catalog.
+                    if error.kind == ErrorKind::PermissionDenied
+                        && !self.is_newer_file(url, &published.url).await?
+                    {
+                        continue;
+                    }
+                    return Err(error);
                 }
-                Err(error) => return Err(error),
             };
             let snapshot = metadata.select_snapshot(&TableVersion::Current).ok().flatten();
             commits.push(ForeignCommit {
@@ -86,7 +101,28 @@ impl ForeignCommits {
         Ok(self.manifests.storage.head_optional(url).await?.is_none())
     }
 
-    /// Omits `commit`, which failed, from later results of [`Self::load_commits`].
+    async fn is_newer_file(&self, url: &str, other_url: &str) -> Result<bool> {
+        let storage = &self.manifests.storage;
+        let (file, other) =
+            try_join!(storage.head_optional(url), storage.head_optional(other_url))?;
+        Ok(file.map(|it| it.last_modified) > other.map(|it| it.last_modified))
+    }
+
+    /// Returns whether the metadata file at `url` exists and has the state of `commit`.
+    pub(crate) async fn is_copy_of_commit(
+        &self,
+        url: &str,
+        commit: &ForeignCommit,
+    ) -> Result<bool> {
+        match self.manifests.load_metadata(None, url).await {
+            Ok(metadata) => Ok(metadata.last_updated_ms == commit.last_updated_ms
+                && metadata.matches_state(&commit.state)),
+            Err(error) if is_incomplete_or_deleted(error.kind) => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Omits `commit`, which failed or was reverted, from later results of [`Self::load_commits`].
     pub(crate) async fn discard_commit(&self, commit: &ForeignCommit) {
         self.loaded.lock().await.1.retain(|other| other.url != commit.url);
     }

@@ -191,6 +191,16 @@ impl MetadataDirectory {
         self.read_version(known.version + 1, known.suffix).await
     }
 
+    /// Returns the URLs of the `count` highest versions, highest first.
+    pub(crate) async fn list_recent_urls(&self, count: usize) -> Result<Vec<String>> {
+        let objects = self.list_objects(Naming::Hadoop.create_complete_range(None)).await?;
+        let mut files =
+            Vec::from_iter(objects.iter().filter_map(|(name, _)| parse_file_name(name)));
+        files.sort_unstable();
+        let recent_files = files.into_iter().rev().take(count);
+        Ok(recent_files.map(|(version, suffix)| self.format_url(version, suffix)).collect())
+    }
+
     /// Returns whether the directory belongs to a table.
     pub(crate) async fn has_table(&self) -> Result<bool> {
         Ok(self.read_hint().await?.is_some()

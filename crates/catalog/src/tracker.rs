@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 
 use crate::create_unsupported_error;
 use crate::decode_budget::ReadReservation;
-use crate::foreign_commits::ForeignCommits;
+use crate::foreign_commits::{ForeignCommit, ForeignCommits};
 use crate::hadoop::{ForeignFiles, Listing, MetadataDirectory, MetadataFile, report_deletion};
 use crate::iceberg::{ManifestCache, TableMetadata};
 
@@ -32,6 +32,9 @@ const PARSE_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// A lookup waits this long for a commit of another catalog to be copied to the next version.
 const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(5);
 const PUBLICATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The number of versions that are searched for a commit that was published and then reverted.
+const RECENT_VERSION_COUNT: usize = 8;
 
 /// Polling slows to [`MAX_POLL_INTERVAL`] when no query has used the table for this long.
 const IDLE_THRESHOLD: Duration = Duration::from_secs(60);
@@ -127,11 +130,18 @@ impl TableTracker {
             return Ok(None);
         };
         let started_at = Instant::now();
-        let mut commits = self.foreign_commits.load_commits(&foreign_files).await?;
+        let mut commits = self.foreign_commits.load_commits(&foreign_files, &metadata).await?;
         // It is measured before a listing, which may itself take longer than the timeout.
         let mut waited_time = Duration::ZERO;
         while let Some(commit) = commits.first().filter(|it| it.is_unpublished(&metadata)) {
             if waited_time > PUBLICATION_TIMEOUT {
+                if self.was_published(commit).await? {
+                    // The other commits with its version lost the race against it.
+                    for commit in &commits {
+                        self.foreign_commits.discard_commit(commit).await;
+                    }
+                    break;
+                }
                 let feature = format!(
                     "a later commit by another catalog, {}; if that commit succeeded, copy the file \
                      to the next vN.metadata.json or read the table through that catalog, and \
@@ -152,10 +162,20 @@ impl TableTracker {
                 self.foreign_commits.discard_commit(&commits.remove(0)).await;
             } else if is_abandoned {
                 foreign_files = latest_files;
-                commits = self.foreign_commits.load_commits(&foreign_files).await?;
+                commits = self.foreign_commits.load_commits(&foreign_files, &metadata).await?;
             }
         }
         Ok(Some(metadata))
+    }
+
+    /// Returns whether a recent `vN.metadata.json` has `commit`, so that a later one reverted it.
+    async fn was_published(&self, commit: &ForeignCommit) -> Result<bool> {
+        for url in self.directory.list_recent_urls(RECENT_VERSION_COUNT).await? {
+            if self.foreign_commits.is_copy_of_commit(&url, commit).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns the highest `vN.metadata.json`, and the files of other catalogs beside it.
