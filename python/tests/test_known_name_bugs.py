@@ -59,3 +59,10 @@ def test_subquery_returns_a_row(node, subquery):
 )
 def test_keys_of_grouping_sets_are_matched_as_in_postgresql(node, sql, expected_rows):
     assert run_query(node, sql) == expected_rows
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.DataError, reason="PROM-73: ln reads the other key")
+def test_condition_on_a_join_key_reads_only_that_column(node):
+    sql = """SELECT m FROM (VALUES (0), (2)) a (m), (VALUES (1), (2)) b (n)
+             WHERE m = n AND ln(n) > 0"""
+    assert run_query(node, sql) == [(2,)]

@@ -48,6 +48,12 @@ def test_comparison_of_text_with_a_declared_number_is_refused(connection):
         "SELECT id FROM (SELECT id, month AS m FROM db.events) e WHERE m = 3",
         "WITH e AS (SELECT id, month AS m FROM db.events) SELECT id FROM e WHERE m = 3",
         "SELECT id FROM db.events GROUP BY id HAVING max(month) = 3",
+        "SELECT id FROM db.events GROUP BY id HAVING max(month) FILTER (WHERE id > 0) = 3",
+        "SELECT id FROM db.events GROUP BY id HAVING max_by(month, id) = 3",
+        "SELECT id FROM db.events QUALIFY max(month) OVER (PARTITION BY id) = 3",
+        "SELECT 1 WHERE 3 = (SELECT max(month) FROM db.events WHERE id = 1)",
+        "SELECT 1 WHERE 3 = (SELECT max_by(month, id) FROM db.events WHERE id = 1)",
+        "SELECT 1 WHERE 3 = (SELECT month FROM db.events ORDER BY id LIMIT 1)",
     ],
 )
 def test_partition_column_with_leading_zeros_is_compared_with_a_number(connection, sql):

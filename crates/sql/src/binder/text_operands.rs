@@ -3,8 +3,9 @@
 use std::collections::HashSet;
 use std::sync::MutexGuard;
 
-use arrow::datatypes::{DataType, Schema};
+use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::Result;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::Expr;
 use shoal_core::ErrorKind;
 
@@ -52,25 +53,46 @@ impl Binder {
     /// Exempts the partition columns of a Parquet directory, which have negative field IDs. Their
     /// values decide their type, so a new `month=01` would make `month = 12` an error.
     pub(crate) fn record_partition_columns(&self, table: &Schema) {
-        let fields = table.fields().iter().filter(|field| {
-            field.metadata().get(FIELD_ID_KEY).is_some_and(|id| id.starts_with('-'))
-        });
+        let fields = table.fields().iter().filter(|field| is_partition_field(field));
         self.lock_partition_columns().extend(fields.map(|field| field.name().clone()));
     }
 
     /// Returns whether `operand` is such a column, or is computed only from those, as `max(month)` is.
     fn is_partition_column(&self, operand: &Operand) -> bool {
         let names = self.lock_partition_columns();
-        let columns = match &operand.expr {
-            Expr::OuterReferenceColumn(_, column) => HashSet::from([column]),
-            expr => expr.column_refs(),
-        };
-        !columns.is_empty() && columns.iter().all(|column| names.contains(&column.name))
+        let (mut pending, mut has_source) = (vec![&operand.expr], false);
+        while let Some(expr) = pending.pop() {
+            match expr {
+                Expr::Column(column) if !names.contains(&column.name) => return false,
+                Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => {
+                    has_source |= names.contains(&column.name);
+                }
+                Expr::ScalarSubquery(query) => {
+                    let mut fields = query.subquery.schema().fields().iter();
+                    has_source |=
+                        fields.any(|it| is_partition_field(it) || names.contains(it.name()));
+                }
+                // A filter, a sort key or a window only selects among the values of the arguments.
+                Expr::AggregateFunction(call) => pending.extend(&call.params.args),
+                Expr::WindowFunction(call) => pending.extend(&call.params.args),
+                _ => {
+                    let _ = expr.apply_children(|child| {
+                        pending.push(child);
+                        Ok(TreeNodeRecursion::Continue)
+                    });
+                }
+            }
+        }
+        has_source
     }
 
     fn lock_partition_columns(&self) -> MutexGuard<'_, HashSet<String>> {
         self.partition_columns.lock().expect("no holder of the lock panics")
     }
+}
+
+fn is_partition_field(field: &Field) -> bool {
+    field.metadata().get(FIELD_ID_KEY).is_some_and(|id| id.starts_with('-'))
 }
 
 /// Returns the type of `operand`, or that of its elements if it is an array.

@@ -7,14 +7,18 @@
 //!
 //! It also replaces each column of a moved condition with its definition. Over a chain of select lists
 //! that each read a column twice, the condition doubles at every step.
+//!
+//! And it moves a condition into the operands of `EXCEPT`, where it can fail on a row that is not in
+//! the result.
 
-use datafusion::common::Result;
 use datafusion::common::tree_node::Transformed;
+use datafusion::common::{JoinType, NullEquality, Result};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
+use super::inferred_conditions::push_down_conditions;
 use crate::unnesting::plans::{add_filter, any_node};
 
 /// The most nodes by which repeated definitions may grow a condition in one step.
@@ -45,19 +49,42 @@ impl OptimizerRule for GuardedPushDownFilter {
             conditions.splice(..0, split_conjunction(&filter.predicate));
             input = &filter.input;
         }
-        let (fixed, movable): (Vec<_>, Vec<_>) = conditions
-            .into_iter()
-            .partition(|it| count_copied_nodes(it, input) > MAX_COPIED_NODE_COUNT);
+        let (fixed, movable): (Vec<_>, Vec<_>) = conditions.into_iter().partition(|it| {
+            count_copied_nodes(it, input) > MAX_COPIED_NODE_COUNT
+                || is_except(input) && may_fail(it)
+        });
         if fixed.is_empty() {
-            return PushDownFilter::new().rewrite(plan, config);
+            return push_down_conditions(plan, config);
         }
         if movable.is_empty() {
             return Ok(Transformed::no(plan));
         }
         let below = add_filter(input.clone(), movable.into_iter().cloned())?;
-        let below = PushDownFilter::new().rewrite(below, config)?.data;
+        let below = push_down_conditions(below, config)?.data;
         add_filter(below, fixed.into_iter().cloned()).map(Transformed::yes)
     }
+}
+
+fn is_except(operator: &LogicalPlan) -> bool {
+    matches!(operator, LogicalPlan::Join(join)
+        if join.join_type == JoinType::LeftAnti && join.null_equality == NullEquality::NullEqualsNull)
+}
+
+/// Returns whether `condition` does more than compare columns and literals.
+fn may_fail(condition: &Expr) -> bool {
+    any_node(condition, |node| match node {
+        Expr::BinaryExpr(it) => !it.op.is_logic_operator() && it.op.negate().is_none(),
+        Expr::Alias(_)
+        | Expr::Between(_)
+        | Expr::Column(_)
+        | Expr::InList(_)
+        | Expr::IsNotNull(_)
+        | Expr::IsNull(_)
+        | Expr::Like(_)
+        | Expr::Literal(..)
+        | Expr::Not(_) => false,
+        _ => true,
+    })
 }
 
 /// Returns by how much `condition` would grow below `operator`, beyond one copy of each definition.

@@ -3,6 +3,7 @@
 pub(crate) mod array_tests;
 pub(crate) mod dependencies;
 mod filter_pushdown;
+mod inferred_conditions;
 mod join_keys;
 pub(crate) mod limits;
 pub(crate) mod materialized_ctes;

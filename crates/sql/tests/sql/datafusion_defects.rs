@@ -203,3 +203,11 @@ mod materialized_ctes {
         "0"
     );
 }
+
+mod inferred_conditions {
+    reproduce!(
+        condition_fails_on_the_other_key,
+        "SELECT m FROM (VALUES (0), (1)) a (m), (VALUES (1), (2)) b (n) WHERE m = n AND 6 / n > 2",
+        "Divide by zero"
+    );
+}
