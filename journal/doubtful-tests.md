@@ -26,3 +26,27 @@ A model that had written none of these tests reviewed each doubt that the earlie
 | Benchmarks check a sample | True, and each report says so. A failed check now keeps its evidence | |
 | Tests are skipped without a program or a kernel feature | `cargo xtask setup` installs the programs, and warns if it cannot | |
 | References that are DataFusion or the manual | True. They show consistency; `shoal_verify` compares with PostgreSQL | |
+
+## Changes to the fault tests since `e546c42`
+
+Another reviewer, a model that wrote none of them, read every change up to `68bb6a2` in the simulator, `shoal_careless`, `shoal_check`
+and `shoal_faults`. It agrees with the rows above on `53000`, `replies` and `max_queries`: each check is stricter than at `e546c42`.
+It built nothing, and its runs used release binaries of `2dde563`. Nothing had to be restored.
+
+| Change | Verdict |
+|---|---|
+| `may_have_expired` follows the clock from the commit, not the last collection, and lost its tolerance of 5 s | Stricter on early loss: it excuses nothing within the retention, and found LOSS-6. Looser after it: a result need no longer be readable until the next collection, which is up to 10 s while a node serves. No promise covers that time. Only scenarios with `LongPause` are affected |
+| Other scenarios have a retention of 1,000 minutes | As strict: they never collected, so nothing expired there either |
+| Query IDs come from `create_query_id` | As strict. It draws the same random bits, but the IDs differ, so an old seed need not replay its old schedule. No seed or seed count changed |
+| The simulated wall clock is always ahead | As strict: the store's clock alone must protect a result |
+| `planning_time` is zero, `query_log_days` is 0, the store is never full, and `RecordUnconfirmedCommit` is ignored | As strict, since all four are new. The simulator does not cover them |
+| The load simulator's queue positions are in the store's epoch | As strict: the order is the same |
+| `--heavy-panel-seconds` | As strict: without it, no further random number is drawn. The older load tests keep their arguments and bounds |
+| `frequent_panel_of_under_a_second_has_only_itself_refused` went from one seed of 40 s to two of 60 s | Stricter, and still an expected failure. The old case now refuses no other panel, but no test keeps it |
+| `heavy_panel_that_meets_the_objective_is_not_refused` is new, and has only seed 2 | Narrower than its name: seeds 1 to 3 refuse nothing, and seed 4 refuses the panel once |
+| Two expected failures became ordinary tests | Stricter: they have the same cases, and more |
+| The planted bugs | Each edit still matches its file exactly once. They were not run again |
+| `save_evidence`, and the rows in a `Mismatch` | As strict: the comparisons and exit statuses are the same |
+| `check_query` uses a `RawCursor` and takes parameters | As strict: the comparison is the same |
+| `test_planning_blocks_no_other_query_and_can_be_cancelled` waits for 6 s of CPU time instead of 1 s | As strict on planning, with the same assertions. The old wait passes on a release build, but by `594c49d` an unoptimised one is then still parsing, so it was not restored. `test_cancel_request_interrupts_parsing` covers that cancel |
+| `cargo xtask test` starts a pytest worker for every 6 cores instead of 12 | As strict: the same limits under more load |
