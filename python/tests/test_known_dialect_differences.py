@@ -19,14 +19,10 @@ def node(binary_directory, tmp_path_factory):
         " JOIN generate_series(1, 1000) b ON a + floor(random() * 2) = b / 2000",
         "SELECT count(to_json(r) ->> 'b') = 1 FROM"
         " (SELECT t AS r FROM (SELECT 1 AS a) t UNION ALL SELECT t FROM (SELECT 2 AS b) t) u",
-        "SELECT sum(x / 3) / 7 = 10.2857142857142857 FROM (VALUES (210.00), (6.00)) t (x)",
-        "SELECT sum(x / 3) / 7 = 9.52380952380952381429 FROM (VALUES (200.00), (0.00)) t (x)",
     ],
     ids=[
         "volatile_join_key",
         "field_names_of_union",
-        "scale_of_terminating_sum",
-        "scale_of_mixed_sum",
     ],
 )
 def test_answer_equals_that_of_postgres(node, sql):

@@ -1,5 +1,7 @@
 """A quotient of a computed `numeric` column has PostgreSQL's digits."""
 
+from collections import Counter
+
 import psycopg
 import pytest
 
@@ -49,3 +51,43 @@ def test_quotient_of_column_agrees_with_postgresql(connection, reference_connect
 def test_quotient_of_sum_agrees_with_postgresql(connection, reference_connection, expression):
     sql = f"SELECT {expression} FROM freight.shipments"
     assert connection.execute(sql).fetchall() == reference_connection.execute(sql).fetchall()
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT count(*) FROM m WHERE q / 12 = ({expression}) / 12",
+        "SELECT g, avg(q), max(q) / 7, min(q) / 7, sum(q) FILTER (WHERE id > 250) / 7"
+        " FROM m GROUP BY ROLLUP (g) HAVING sum(q) / 7 > 1",
+        "SELECT q / 7, count(*) FROM m GROUP BY q",
+        "SELECT id, avg(q) OVER (w ROWS 2 PRECEDING), lag(q, 1, 0) OVER w / 7, max(q) OVER w / 7,"
+        " avg(q) OVER (w ROWS 2 PRECEDING EXCLUDE CURRENT ROW) FROM m WINDOW w AS (ORDER BY id)",
+        "SELECT id, (SELECT sum(q) FROM m b WHERE b.g = a.id) / 7 FROM m a",
+        "SELECT id, z FROM m, LATERAL (SELECT q * 2 AS y) a, LATERAL (SELECT y / 7 AS z) b",
+        "SELECT a.id, a.q / 7, b.q / 7 FROM m a LEFT JOIN m b ON a.id = b.id + 30",
+        "SELECT q / 7 FROM (SELECT DISTINCT q FROM m UNION ALL SELECT weight FROM m) u",
+        "SELECT q / 7 FROM (SELECT DISTINCT ON (g) q FROM m ORDER BY g, id DESC) u",
+        ", s AS (SELECT g, sum(q) AS a, avg(q) AS b FROM m GROUP BY g)"
+        " SELECT x.a / 7, y.b / 7 FROM s x JOIN s y ON x.g = y.g + 1",
+        pytest.param(
+            "SELECT (ARRAY[q])[1] / 7 FROM m",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="WRONG-62: an array has no scale column"
+            ),
+        ),
+    ],
+)
+def test_scale_passes_through_operators(connection, reference_connection, query):
+    for expression in [
+        "weight / 10 * (id % 7)::int",
+        "weight * (1 + id::int / 100.0)",
+        "CASE WHEN id % 3 = 0 THEN weight / 8 ELSE weight * 100 END",
+        "coalesce(weight / nullif(id::int % 4, 0), 0)",
+    ]:
+        source = f"SELECT id, id % 50 AS g, weight, {expression} AS q FROM freight.shipments"
+        sql = f"WITH m AS ({source} WHERE id BETWEEN 101 AND 400) {query}"
+        actual, expected = (
+            Counter(it.execute(sql.format(expression=expression)))
+            for it in (connection, reference_connection)
+        )
+        assert actual == expected, expression

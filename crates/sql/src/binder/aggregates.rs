@@ -402,7 +402,7 @@ fn use_moving_variant(mut call: Expr) -> Expr {
     call
 }
 
-fn set_function(call: &mut Expr, function: Arc<AggregateUDF>) {
+pub(super) fn set_function(call: &mut Expr, function: Arc<AggregateUDF>) {
     match call {
         Expr::AggregateFunction(aggregate) => aggregate.func = function,
         Expr::WindowFunction(window) => window.fun = function.into(),

@@ -189,7 +189,7 @@ impl InexactColumns {
 }
 
 /// Returns whether an inexact value can have `data_type`. A sum has 256 bits.
-fn is_padded_type(data_type: &DataType) -> bool {
+pub(super) fn is_padded_type(data_type: &DataType) -> bool {
     matches!(
         data_type,
         DataType::Decimal128(_, BIGINT_SCALE..) | DataType::Decimal256(_, BIGINT_SCALE..)

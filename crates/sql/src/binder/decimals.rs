@@ -16,6 +16,7 @@ use shoal_core::ErrorKind;
 use super::Binder;
 use super::comparisons::get_constant_elements;
 use super::decimal_origins::{InexactColumns, Origin};
+use super::exact_scales::replace_estimated_scales;
 use super::types::{
     BIGINT_SCALE, Category, INEXACT_SCALE, Operand, TEXT, create_decimal_type, find_common_type,
 };
@@ -210,7 +211,7 @@ pub(super) fn is_wide_literal(expr: &Expr) -> bool {
 /// query at once converts it to text or computes with it. This runs on the finished plan, because
 /// `round(a / b)` must first be matched with `GROUP BY a / b`.
 pub(crate) fn adapt_inexact_results(plan: LogicalPlan) -> Result<LogicalPlan> {
-    Ok(adapt_plan(plan, &mut InexactColumns::default())?.0)
+    replace_estimated_scales(adapt_plan(plan, &mut InexactColumns::default())?.0)
 }
 
 /// Returns the adapted `plan` and the origins of its columns. `columns` has those of the outer queries.
@@ -242,7 +243,7 @@ fn adapt_plan(
 }
 
 fn adapt_node(
-    mut plan: LogicalPlan,
+    plan: LogicalPlan,
     columns: &InexactColumns,
     input_origins: &[Vec<Option<Origin>>],
 ) -> Result<(LogicalPlan, Vec<Option<Origin>>)> {
@@ -258,6 +259,16 @@ fn adapt_node(
             .transform_data(|expr| columns.propagate_scales(expr, &schema))?
             .transform_data(|expr| expr.transform_up(format_with_own_scale))
     };
+    Ok((rewrite_expressions(plan, adapt_expr, |expr| columns.has_inexact_value(expr))?, origins))
+}
+
+/// Applies `adapt_expr` to the expressions of `plan`, and keeps the names of its columns. It may skip
+/// those for which `is_affected` is false.
+pub(super) fn rewrite_expressions(
+    mut plan: LogicalPlan,
+    mut adapt_expr: impl FnMut(Expr) -> Result<Transformed<Expr>>,
+    is_affected: impl Fn(&Expr) -> bool,
+) -> Result<LogicalPlan> {
     // The keys of grouping sets and of `grouping` can keep their names only in a projection.
     let mut has_new_keys = false;
     if let LogicalPlan::Aggregate(aggregate) = &mut plan
@@ -272,7 +283,7 @@ fn adapt_node(
     }
     let names = NamePreserver::new(&plan);
     let plan = plan.map_expressions(|expr| {
-        if !columns.has_inexact_value(&expr) {
+        if !is_affected(&expr) {
             return Ok(Transformed::no(expr));
         }
         let name = names.save(&expr);
@@ -281,9 +292,9 @@ fn adapt_node(
     match plan.data {
         LogicalPlan::Aggregate(aggregate) if has_new_keys => {
             let input = aggregate.input.as_ref().clone();
-            Ok((rebuild_aggregate(aggregate, input, &[])?, origins))
+            rebuild_aggregate(aggregate, input, &[])
         }
-        plan => Ok((plan, origins)),
+        plan => Ok(plan),
     }
 }
 

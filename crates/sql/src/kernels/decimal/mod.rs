@@ -20,7 +20,10 @@ use shoal_core::ErrorKind;
 pub(crate) use self::arithmetic::{ADD, DIVIDE, FROM_FLOAT, FROM_TEXT, MULTIPLY, SUBTRACT};
 pub(crate) use self::powers::{EXPONENTIAL, LOGARITHM, NATURAL_LOGARITHM, POWER, SQUARE_ROOT};
 use self::scaled::{DecimalColumn, collect_scaled_values, narrow_extended_value};
-pub(crate) use self::scaled::{ESTIMATE_SCALE, TRIM_ZEROS, create_scaled_type};
+pub(crate) use self::scaled::{
+    ESTIMATE_SCALE, GET_SCALE, PACK_SCALE, PACKED_TYPE, SET_SCALE, TRIM_ZEROS, UNPACK_SCALE,
+    create_scaled_type,
+};
 pub(crate) use self::variance::{ENCODE_SQUARE, TRIM_SCALE, VARIANCE};
 use super::numeric::{divide_rounding, fit_decimal, rescale};
 use super::{Arguments, Kernel};

@@ -4,7 +4,9 @@
 //! The scale of its type is the one that the result would have as a column.
 
 use arrow::array::{Array, ArrayRef, Decimal128Array, Decimal256Array};
-use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType, i256};
+use arrow::datatypes::{
+    DECIMAL256_MAX_PRECISION, DataType, Decimal128Type, Decimal256Type, Int32Type, i256,
+};
 use datafusion::common::Result;
 
 use super::arithmetic::{GROUP_DIGIT_COUNT, LeadingGroup};
@@ -25,6 +27,35 @@ pub(crate) const ESTIMATE_SCALE: Kernel =
         }
         _ => map_rows(arguments, |[value], _| Ok(trim_rounded_value(value))),
     });
+
+/// `(literal underflow policy, numeric, integer scale) -> scaled value`. It removes only zeros.
+pub(crate) const SET_SCALE: Kernel = Kernel::new("pg.decimal_set_scale", |arguments| {
+    let values = arguments.get_primitives::<Decimal128Type>(1)?;
+    let scales = arguments.get_primitives::<Int32Type>(2)?;
+    let results = values.iter().zip(&scales).map(|(digits, scale)| {
+        let value = digits.map(|digits| Decimal { digits, scale: values.scale().into() });
+        Ok(value.map(|it| it.trim_zeros(scale.unwrap_or(it.scale).max(0))))
+    });
+    collect_scaled_values(arguments, results)
+});
+/// `(scaled value) -> integer`.
+pub(crate) const GET_SCALE: Kernel = Kernel::new("pg.get_scale", |arguments| {
+    let values = arguments.get_primitives::<Decimal256Type>(0)?;
+    arguments.finish(values.unary::<_, Int32Type>(|value| value.to_parts().1 as i32))
+});
+/// `(numeric, integer scale) -> PACKED_TYPE`: a number that sorts as the first argument, with the
+/// scale in its low byte.
+pub(crate) const PACK_SCALE: Kernel = Kernel::new("pg.pack_scale", |arguments| {
+    arguments.map_pairs::<Decimal128Type, Int32Type, Decimal256Type>(|digits, scale| {
+        Ok(i256::from_i128(digits) << 8 | i256::from(scale.clamp(0, u8::MAX.into())))
+    })
+});
+/// `(PACKED_TYPE) -> integer`: the scale that [`PACK_SCALE`] was given.
+pub(crate) const UNPACK_SCALE: Kernel = Kernel::new("pg.unpack_scale", |arguments| {
+    let values = arguments.get_primitives::<Decimal256Type>(0)?;
+    arguments.finish(values.unary::<_, Int32Type>(|value| (value.to_parts().0 as u8).into()))
+});
+pub(crate) const PACKED_TYPE: DataType = DataType::Decimal256(DECIMAL256_MAX_PRECISION, 0);
 
 /// PostgreSQL's scale for a quotient from 0.0001 to 1.
 const FRACTION_SCALE: i32 = TARGET_SIGNIFICANT_DIGITS + GROUP_DIGIT_COUNT;

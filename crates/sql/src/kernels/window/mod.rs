@@ -62,6 +62,16 @@ pub(crate) fn create_call(
     Ok(WindowFunction { fun: create_function().into(), params }.into())
 }
 
+/// If `call` is the kernel's form of `sum`, turns it into `max` of an `integer` over the same frame,
+/// and returns the argument that the caller must replace.
+pub(crate) fn convert_sum_to_max(call: &mut WindowFunction) -> Option<&mut Expr> {
+    let [type_marker, description, .., value] = &mut call.params.args[..] else { return None };
+    let text = description.as_literal().filter(|_| call.fun.name() == GeneralWindow.name())?;
+    *description = lit(format!("max,{}", text.try_as_str()??.strip_prefix("sum,")?));
+    *type_marker = lit(ScalarValue::Int32(None));
+    Some(value)
+}
+
 /// Returns `count`, which is an argument of `function`.
 pub(crate) fn expect_positive(function: &str, count: i64) -> Result<usize> {
     usize::try_from(count).ok().filter(|count| *count > 0).ok_or_else(|| {
