@@ -179,6 +179,8 @@ def test_generated_statement_agrees_with_postgresql(cluster, postgres_dsn, sql, 
         "SELECT sum(id) FROM {} WHERE weight >= coalesce($1, weight)",
         "SELECT sum(id) FROM {} WHERE weight BETWEEN $1 AND 30 AND $1 <= $1",
         "SELECT sum(round(weight * $1, 2)) FROM {}",
+        "SELECT sum(round(weight + $1, 2)), sum(($1 - weight + id)::numeric(12, 1)) FROM {}",
+        "SELECT sum(id) FROM {} WHERE weight - $1 BETWEEN 0.01 AND 10.1",
         "SELECT $1::numeric(9, 2), $1::numeric::text, $1::numeric::float8, trunc($1::numeric, 2)",
     ],
 )
@@ -206,6 +208,12 @@ def test_wide_numeric_result_is_not_rounded(cluster, expression):
 @pytest.mark.xfail(
     strict=True, raises=asyncpg.NumericValueOutOfRangeError, reason="PROM-59: over 38 digits"
 )
+def test_sum_with_wide_numeric_parameter_is_returned(cluster):
+    sql = f"SELECT weight + $1 FROM {SHIPMENTS} WHERE id = 6"
+    [(total,)] = asyncio.run(fetch_with_asyncpg(cluster.get_dsn(), sql, 19.99))
+    assert round(total, 2) == Decimal("21.49")
+
+
 def test_sum_with_wide_numeric_parameter(cluster):
     sql = f"SELECT count(*) FROM {SHIPMENTS} WHERE weight + $1 > 30"
     assert asyncio.run(fetch_with_asyncpg(cluster.get_dsn(), sql, 19.99)) == [(959,)]

@@ -9,12 +9,12 @@ use arrow::array::AsArray;
 use arrow::compute::cast;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_SCALE, DataType};
 use datafusion::common::{Result, ScalarValue};
-use datafusion::logical_expr::{Expr, lit};
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator, lit};
 use num_bigint::BigInt;
 use shoal_core::ErrorKind;
 
 use super::Binder;
-use super::types::{Category, Operand};
+use super::types::{BIGINT_SCALE, Category, Operand, create_decimal_type};
 use crate::kernels::fallible::RAISE;
 use crate::kernels::numeric::{get_scale, parse_decimal};
 
@@ -39,7 +39,7 @@ impl Binder {
 
     /// Narrows the wide parameters among `operands`, of which the last is compared with each other one.
     pub(super) fn narrow_compared_parameters(&self, operands: &mut [Operand]) -> Result<()> {
-        let is_wide = |operand: &Operand| get_wide_text(&operand.expr).is_some();
+        let is_wide = |operand: &Operand| count_wide_terms(&operand.expr) > 0;
         let Some((subject, others)) = operands.split_last() else { return Ok(()) };
         if is_wide(subject) == others.iter().any(is_wide) {
             return Ok(());
@@ -102,14 +102,47 @@ pub(super) fn compare_wide_parameters(left: &Expr, right: &Expr) -> Option<Order
 /// Truncates a wide `operand` to `scale` digits, and appends a sticky digit 1 if that changed it. The
 /// result has the same order relative to each number of that scale.
 fn narrow_to_scale(operand: &mut Operand, scale: i8) {
-    let Some((integer, fraction)) = split_digits(&operand.expr) else { return };
+    if let Some(value) = truncate_parameter(&operand.expr, scale) {
+        *operand = Operand::from_value(value);
+    } else if count_wide_terms(&operand.expr) == 1 {
+        // The other terms end before the sticky digit, so their sum with it keeps its order too.
+        let scale = scale.max(get_scale(&operand.data_type));
+        if narrow_wide_term(&mut operand.expr, scale) {
+            operand.data_type = create_decimal_type(scale + 1);
+            let sum = std::mem::take(&mut operand.expr);
+            operand.expr = datafusion::logical_expr::cast(sum, operand.data_type.clone());
+        }
+    }
+}
+
+/// Counts the wide parameters among the terms of `expr`, which may be a sum or a difference.
+fn count_wide_terms(expr: &Expr) -> usize {
+    match expr {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Plus | Operator::Minus, right }) => {
+            count_wide_terms(left) + count_wide_terms(right)
+        }
+        _ => get_wide_text(expr).is_some().into(),
+    }
+}
+
+/// Truncates the first wide term of `expr` to `scale`, and returns whether that succeeded. It fails for
+/// a sum with the scale of an inexact result, which may have lost digits.
+fn narrow_wide_term(expr: &mut Expr, scale: i8) -> bool {
+    match expr {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Plus | Operator::Minus, right }) => {
+            scale < BIGINT_SCALE
+                && (narrow_wide_term(left, scale) || narrow_wide_term(right, scale))
+        }
+        _ => truncate_parameter(expr, scale).map(|value| *expr = lit(value)).is_some(),
+    }
+}
+
+fn truncate_parameter(expr: &Expr, scale: i8) -> Option<ScalarValue> {
+    let (integer, fraction) = split_digits(expr)?;
     let (kept, removed) = fraction.split_at(fraction.len().min(scale.max(0) as usize));
     let sticky_digit = if removed.bytes().all(|digit| digit == b'0') { "" } else { "1" };
-    if let Some((digits, precision, scale)) =
-        parse_decimal(&format!("{integer}.{kept}{sticky_digit}"))
-    {
-        *operand = Operand::from_value(ScalarValue::Decimal128(Some(digits), precision, scale));
-    }
+    let (digits, precision, scale) = parse_decimal(&format!("{integer}.{kept}{sticky_digit}"))?;
+    Some(ScalarValue::Decimal128(Some(digits), precision, scale))
 }
 
 /// Narrows a wide `operand` to a value that rounds to the same number of `scale` fractional digits.
