@@ -11,4 +11,7 @@ truncated literal plus a sticky digit, which gives the exact result. Products an
 
 **Rejected.** Taking the float for 19.99, because PostgreSQL counts that price as greater.
 
-**Still open.** Sums and most functions of such a parameter are `22003`, and a catalog query refuses it. `test_sum_with_wide_numeric_parameter` is expected to fail.
+**Sums.** In a sum that is compared, cast or rounded to a scale, the parameter is truncated after the last digit of the other terms, which is exact too.
+
+**Still open.** Most functions of such a parameter are `22003`, and a catalog query refuses it. So is a sum that is returned or aggregated: it has about 50 digits,
+and rounding it would make `price + $1 >= $1` wrong. `test_sum_with_wide_numeric_parameter_is_returned` is expected to fail.

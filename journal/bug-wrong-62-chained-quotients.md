@@ -11,8 +11,8 @@ intermediate results also keep digits beyond their column's scale. The scale of 
 **Rejected.** Trimming zeros alone is wrong for a quotient that ends, such as `6.00 / 12`, which has 20 digits. Keeping the extra digits everywhere would make
 `a / b` differ from a column that holds it.
 
-**Still open.** The estimate can be wrong, mostly for a sum of quotients of which some end (see WRONG-77). An exact scale would need a hidden column in every operator.
-The `scale_of_…` cases in `test_known_dialect_differences.py` are expected to fail.
+**Still open.** WRONG-81 replaced the estimate with a hidden column. It remains for arrays, structs, percentiles, recursive queries and volatile or very large expressions,
+and `%` and `VALUES` also lose a scale. The array case of `test_scale_passes_through_operators` is expected to fail.
 
 **Test.** The last records of `tests/sql/decimals.slt`.
 

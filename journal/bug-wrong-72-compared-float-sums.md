@@ -17,3 +17,5 @@ and round once. Sharing one stage would not do: the aggregations often differ in
 
 **Cost.** Such a query has 80 bytes of state for each sum of each group, and these sums have no native kernel and are not moved below a join.
 That tester measured 1.4 to 8 times the elapsed time, on a busy machine. Its sums can differ in the last digits from those of PostgreSQL, which rounds after each term.
+Ratios pay this too. On 4 million rows, one node with two threads and a busy machine (medians of 7, `e546c42` first): `sum(a) / (SELECT sum(a) …)` with 50 groups took 23 and 89 ms,
+a ratio of two joined aggregations of 100,000 groups 42 and 596 ms, and `sum(a) / sum(b)` in one aggregation 19 and 22 ms.

@@ -9,6 +9,8 @@ If it terminates, it keeps its column's scale, as in `e546c42`.
 
 **Test.** `python/tests/clients/test_numeric_scales.py`.
 
-**Still open.** That undoes WRONG-62 for a terminating sum of 16-digit quotients, so that case moved from `tests/sql/decimals.slt` to the expected failures in
-`test_known_dialect_differences.py`. A sum of a rounded 16-digit quotient and a terminating 20-digit one, such as 0, is estimated at 16 digits, and `e546c42` had it right.
-That estimate stays, because `e546c42` was wrong for the sums of 16-digit quotients alone.
+**What failed.** That undid WRONG-62 for a terminating sum of 16-digit quotients, and left a sum with a quotient of 0 wrong. The fix of WRONG-81 corrects both.
+
+**Review of the replaced record,** by a developer (a model) who did not write `8570b60`. The record `sum(price / 3) / 7 … WHERE price > 5` of `tests/sql/decimals.slt` was **not wrong**:
+PostgreSQL 18 returns its `9.0000000000000000` and `10.2857142857142857`. Its replacement is right but **less strict**, because its sum does not terminate, which was the case
+that the change broke. That case was kept as an expected failure. The original record is back, unchanged, beside the replacement, and passes.
