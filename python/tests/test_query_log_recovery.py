@@ -9,13 +9,14 @@ import time
 import psycopg
 import pyarrow.parquet as pq
 import pytest
-from http_mocks import forward_request
+from http_mocks import forward_request, run_http_server
 from local_nodes import LocalNodes, call_api, run_query, submit_query
 from nodes import LOG_NAME, get_metric, wait_until
 from test_hand_offs import has_exited
 from test_ledger_retention import (
     SHORT_RETENTION,
     age_records,
+    drain_node,
     fetch_result,
     list_objects,
     save_result,
@@ -204,3 +205,52 @@ def test_query_is_logged_although_its_node_drains_before_the_commit_is_confirmed
 
         rows = run_query(node, "SELECT query_id, state FROM system.query_log")
         assert rows == [(query_id, "succeeded")]
+
+
+def test_expired_manifest_is_kept_while_the_markers_cannot_be_listed(
+    binary_directory, start_stand_in
+):
+    def refuse_listings_and_spools(request, body):
+        is_listing = request.command == "GET" and "_nodes" in request.path
+        if is_listing or (request.command == "PUT" and "_spool" in request.path):
+            return 403, {}, b"<Error><Code>AccessDenied</Code></Error>"
+        return forward_request(store, request, body)
+
+    with start_stand_in() as store, LocalNodes(binary_directory, store.root, "s3:/") as nodes:
+        url = nodes.enter_context(run_http_server(refuse_listings_and_spools))
+        environment = store.get_environment() | {"AWS_ENDPOINT_URL": url}
+        node = nodes.start_node(SHORT_RETENTION, environment=environment)
+        marker = store.root / f"ledger/system/query_log/_nodes/{node['id']}-7d"
+        wait_until(marker.exists)
+        query_id = save_result(node)
+        os.kill(node["pid"], signal.SIGKILL)
+        wait_until(lambda: has_exited(node))
+        others = [*store.root.glob("ledger/active/*"), *store.root.glob("ledger/members/*")]
+        age_records([*list_objects(nodes, query_id), *others, marker], 100)
+
+        arguments = [SHORT_RETENTION, "--query-log-days=0"]
+        wait_for_collection(nodes, *arguments, environment=environment)
+        stop_nodes(nodes)
+        node = nodes.start_node(*arguments, environment=store.get_environment())
+        wait_until(lambda: not marker.exists())
+
+        assert run_query(node, "SELECT query_id FROM system.query_log") == [(query_id,)]
+
+
+def test_http_submissions_that_are_rejected_before_planning_are_logged(binary_directory, tmp_path):
+    submissions = [
+        {"sql": "SELECT 1", "settings": {"statement_timeout": "soon"}},
+        {"sql": "SELECT 2", "settings": {"no_such_setting": "1"}},
+        {"sql": "SELECT 3", "idempotency_key": "k" * 2000},
+        {"sql": "SELECT 4; SELECT 5"},
+    ]
+    with LocalNodes(binary_directory, tmp_path) as nodes:
+        node = nodes.start_node()
+        expected = [
+            (it["sql"], call_api(node, "/v1/queries", **it).json()["error"]["code"])
+            for it in submissions
+        ]
+        drain_node(node)
+
+        sql = "SELECT query, error_code FROM system.query_log ORDER BY 1"
+        assert run_query(nodes.start_node(), sql) == expected

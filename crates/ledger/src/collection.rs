@@ -31,21 +31,40 @@ enum Verdict {
     Delete(Option<(Duration, StoreTime)>),
 }
 
+/// The drivers whose last queries the query log may lack.
+#[derive(Clone, Copy)]
+pub enum CrashedDrivers<'a> {
+    /// Each has the time from which only manifests may have its rows.
+    Listed(&'a [(NodeId, StoreTime)]),
+    /// They could not be listed, so any driver may be one.
+    Unknown,
+}
+
+impl CrashedDrivers<'_> {
+    fn may_have_committed(self, (committed_at, driver): (StoreTime, NodeId)) -> bool {
+        let Self::Listed(drivers) = self else { return true };
+        drivers.iter().any(|&(id, since)| driver == id && committed_at >= since)
+    }
+}
+
 impl Ledger {
     /// Deletes the objects of expired queries and all other garbage. Any number of nodes may do this
     /// at once. `local_retention` is a lower bound for the records that have no retention.
     pub async fn collect_garbage(&self, local_retention: Duration) -> Result<()> {
-        self.collect_garbage_except(local_retention, &[]).await
+        self.collect_garbage_except(local_retention, CrashedDrivers::Listed(&[])).await
     }
 
-    /// Like [`Self::collect_garbage`], but keeps the queries that each of `crashed_drivers` committed
-    /// since its time for [`LOG_RECOVERY_PERIOD`], because the query log may lack their rows.
+    /// Like [`Self::collect_garbage`], but keeps the last queries of `crashed_drivers` for
+    /// [`LOG_RECOVERY_PERIOD`], unless the store is full.
     pub async fn collect_garbage_except(
         &self,
         local_retention: Duration,
-        crashed_drivers: &[(NodeId, StoreTime)],
+        crashed_drivers: CrashedDrivers<'_>,
     ) -> Result<()> {
         let now = self.get_store_time();
+        // A collection outlasts the time for which a refused write marks the store as full.
+        let crashed_drivers =
+            if self.store.is_full() { CrashedDrivers::Listed(&[]) } else { crashed_drivers };
         let format_1 = self.plan_format_1_expiry(local_retention).await?;
         let mut marks = self.read_deletion_marks().await?;
         for directory in keys::list_result_directories() {
@@ -76,7 +95,7 @@ impl Ledger {
         &self,
         directory: &str,
         format_1: &Format1Expiry,
-        crashed_drivers: &[(NodeId, StoreTime)],
+        crashed_drivers: CrashedDrivers<'_>,
         marks: &mut DeletionMarks,
     ) -> Result<()> {
         let find_candidate = |entry: &ListEntry| {
@@ -114,7 +133,7 @@ impl Ledger {
         &self,
         query_id: QueryId,
         format_1: &Format1Expiry,
-        crashed_drivers: &[(NodeId, StoreTime)],
+        crashed_drivers: CrashedDrivers<'_>,
     ) -> Verdict {
         let (header, commit) = match self.read_header(query_id).await {
             Ok(Some(record)) => record,
@@ -123,11 +142,9 @@ impl Ledger {
             // A later version wrote it, or the store cannot read it. That must not keep the others.
             Err(_) => return Verdict::Keep,
         };
-        let (committed_at, driver) = commit.unzip();
+        let committed_at = commit.map(|(time, _)| time);
         let mut period = header.get_retention().unwrap_or(format_1.retention);
-        let may_be_unlogged = crashed_drivers
-            .iter()
-            .any(|&(id, since)| driver == Some(id) && committed_at >= Some(since));
+        let may_be_unlogged = commit.is_some_and(|it| crashed_drivers.may_have_committed(it));
         if may_be_unlogged && !self.store.is_full() {
             period = period.max(LOG_RECOVERY_PERIOD);
         }

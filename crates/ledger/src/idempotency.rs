@@ -9,10 +9,10 @@
 
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::join_all;
 use futures::try_join;
 use serde::{Deserialize, Serialize};
-use shoal_core::{QueryId, Result};
+use shoal_core::{ErrorKind, QueryId, Result};
 
 use crate::codec::{decode_record, encode_record};
 use crate::queries::count_write;
@@ -59,23 +59,39 @@ impl Ledger {
     /// Returns the key's binding of the highest generation, and the key's query.
     async fn look_up_bindings(&self, hash: QueryId) -> Result<(Option<(u64, Binding)>, Lookup)> {
         let entries = self.store.list(&keys::format_binding_directory(hash)).await?;
-        let generations: Vec<u64> =
-            entries.iter().filter_map(|it| keys::get_file_name(&it.key).parse().ok()).collect();
-        let reads = generations.into_iter().map(|generation| async move {
-            let binding = self.read_binding(&keys::format_binding(hash, generation)).await;
-            binding.map(|binding| Some((generation, binding?)))
+        let reads = entries.iter().filter_map(|entry| {
+            let generation: u64 = keys::get_file_name(&entry.key).parse().ok()?;
+            Some(
+                async move { (generation, entry.modified_at, self.read_binding(&entry.key).await) },
+            )
         });
-        let bindings = try_join_all(reads).await?;
-        let Some(&highest) = bindings.iter().flatten().max_by_key(|it| it.0) else {
-            return Ok((None, Lookup::Unknown));
+        let (mut bindings, mut corrupt_bindings) = (Vec::new(), Vec::new());
+        for (generation, modified_at, binding) in join_all(reads).await {
+            match binding {
+                Err(error) if error.kind == ErrorKind::Corrupt => {
+                    corrupt_bindings.push((generation, modified_at, error))
+                }
+                binding => bindings.extend(binding?.map(|binding| (generation, binding))),
+            }
+        }
+        let Some(&highest) = bindings.iter().max_by_key(|it| it.0) else {
+            return corrupt_bindings.pop().map_or(Ok((None, Lookup::Unknown)), |it| Err(it.2));
         };
         let mut query = self.look_up(highest.1.query_id).await?;
         // Generations restart once all bindings are deleted, and a restore may bring those back.
         if matches!(query, Lookup::Unknown)
-            && let Some(&(_, newest)) = bindings.iter().flatten().max_by_key(|it| it.1.bound_at)
+            && let Some(&(_, newest)) = bindings.iter().max_by_key(|it| it.1.bound_at)
             && newest.bound_at > highest.1.bound_at
         {
             query = self.look_up(newest.query_id).await?;
+        }
+        // A corrupt binding matters only if it may be the one that names the key's query.
+        for (generation, modified_at, error) in corrupt_bindings {
+            let may_be_newest =
+                matches!(query, Lookup::Unknown) && modified_at > highest.1.bound_at;
+            if generation > highest.0 || may_be_newest {
+                return Err(error);
+            }
         }
         Ok((Some(highest), query))
     }

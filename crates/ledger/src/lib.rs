@@ -37,7 +37,7 @@ use std::sync::atomic::AtomicU64;
 use parking_lot::Mutex;
 use shoal_core::NodeId;
 
-pub use collection::LOG_RECOVERY_PERIOD;
+pub use collection::{CrashedDrivers, LOG_RECOVERY_PERIOD};
 pub use idempotency::IdempotencyKey;
 pub use keys::CLUSTER as CLUSTER_KEY;
 pub use members::{MAX_CLOCK_SKEW, REGISTRATION_INTERVAL};
@@ -66,8 +66,8 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    /// Creates a client. [`Self::register_member`] must succeed once before any other use,
-    /// because it sets the clock.
+    /// Creates a client. [`Self::register_member`] or [`Self::estimate_clock`] must succeed once
+    /// before any other use, because they set the clock.
     pub fn new(node_id: NodeId, store: Arc<dyn RecordStore>) -> Self {
         Self {
             node_id,

@@ -20,20 +20,15 @@ const FORMAT_SUFFIX: &str = "_format2";
 impl Ledger {
     /// Returns the random ID that all nodes of this ledger share. The first node chooses it.
     ///
-    /// It also verifies that the store enforces conditional writes, on which every outcome rests.
+    /// The next conditional write first verifies that the store enforces them, on which every
+    /// outcome rests.
     pub async fn get_cluster_id(&self) -> Result<u64> {
         let record = match self.store.get(keys::CLUSTER, 0).await? {
             Some(record) => record,
             None => self.create_cluster_record().await?,
         };
         let (cluster_id, _) = decode_record(keys::CLUSTER, &record)?;
-        if !self.store.is_overwrite_refused(keys::CLUSTER, record).await? {
-            let message = format!(
-                "the store of {} overwrote an object despite If-None-Match, so it cannot hold a ledger",
-                self.store.get_url(keys::CLUSTER)
-            );
-            return Err(Error::new(ErrorKind::Unsupported, message));
-        }
+        self.store.require_verification(record);
         Ok(cluster_id)
     }
 

@@ -263,14 +263,15 @@ impl Ledger {
         self.store.delete(&[keys::format_crash_marker(query_id, node_id)]).await
     }
 
-    /// Returns the latest checkpoint that the lookup saw, if it is still there.
+    /// Returns the latest checkpoint that the lookup saw, if it is still there and intact.
     pub async fn read_checkpoint<T: DeserializeOwned>(
         &self,
         query: &RunningQuery,
     ) -> Result<Option<T>> {
         let Some(key) = &query.latest_checkpoint_key else { return Ok(None) };
         let Some(record) = self.store.get(key, 0).await? else { return Ok(None) };
-        decode_body(key, &decode_record::<()>(key, &record)?.1).map(Some)
+        // A checkpoint only saves work, so the query restarts without a corrupt one.
+        Ok(decode_record::<()>(key, &record).and_then(|((), body)| decode_body(key, &body)).ok())
     }
 
     /// Writes a checkpoint. Returns whether the query may have ended: it has an outcome, such as a

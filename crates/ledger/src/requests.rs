@@ -24,8 +24,8 @@ const INITIAL_LATENCY: Duration = Duration::from_millis(70);
 const TRANSFER_BYTES_PER_SECOND: f64 = 20e6;
 /// A manifest has up to 1 MiB of inline rows, and its size is unknown before it is read.
 const MAX_CONCURRENT_MANIFEST_READS: usize = 64;
-/// A slower read returns its permit early, so that an outage does not block the queued reads.
-const MAX_PERMIT_DURATION: Duration = Duration::from_secs(1);
+/// A queued read checks after this time, and then at doubling intervals, that it needs a permit.
+const FIRST_QUEUE_CHECK_DELAY: Duration = Duration::from_secs(1);
 
 /// A [`RecordStore`] whose operations survive failed, slow and unacknowledged requests.
 pub(crate) struct HedgedStore {
@@ -33,6 +33,8 @@ pub(crate) struct HedgedStore {
     read_latency: MeanLatency,
     write_latency: MeanLatency,
     manifest_permits: Semaphore,
+    /// The cluster record, until the store has refused to create it again.
+    unverified_cluster_record: Mutex<Option<Bytes>>,
     pub(crate) is_hedging_enabled: bool,
 }
 
@@ -43,6 +45,7 @@ impl HedgedStore {
             read_latency: MeanLatency::new(),
             write_latency: MeanLatency::new(),
             manifest_permits: Semaphore::new(MAX_CONCURRENT_MANIFEST_READS),
+            unverified_cluster_record: Mutex::default(),
             is_hedging_enabled: true,
         }
     }
@@ -82,13 +85,24 @@ impl HedgedStore {
     /// Like [`Self::get_object`], but waits while [`MAX_CONCURRENT_MANIFEST_READS`] are in flight.
     /// The wait counts towards neither the hedge delay nor the timeout.
     pub(crate) async fn get_manifest_object(&self, key: &str) -> Result<Option<StoredObject>> {
-        let permit = self.manifest_permits.acquire().await;
-        match select(pin!(self.get_object(key)), self.store.sleep(MAX_PERMIT_DURATION)).await {
-            Either::Left((object, _)) => object,
-            Either::Right(((), read)) => {
-                drop(permit);
-                read.await
+        let permit = self.manifest_permits.acquire();
+        let _permit = match select(pin!(permit), pin!(self.wait_until_absent(key))).await {
+            Either::Left((permit, _)) => permit,
+            Either::Right((absence, _)) => return absence.map(|()| None),
+        };
+        self.get_object(key).await
+    }
+
+    /// Completes if the object does not exist or the store fails. It reads no body.
+    async fn wait_until_absent(&self, key: &str) -> Result<()> {
+        let mut delay = FIRST_QUEUE_CHECK_DELAY;
+        loop {
+            self.store.sleep(delay).await;
+            let probe = || self.store.get_modification_time(key);
+            if self.run(key, OPERATION_TIMEOUT / 4, OPERATION_TIMEOUT, probe).await?.is_none() {
+                return Ok(());
             }
+            delay = OPERATION_TIMEOUT.min(2 * delay);
         }
     }
 
@@ -127,6 +141,7 @@ impl HedgedStore {
     /// request, and a timeout may have been applied. So the object is read back after any error.
     /// Records name their writer, which makes equal bytes this writer's own write.
     pub(crate) async fn create(&self, key: &str, value: Bytes) -> Result<Option<Bytes>> {
+        self.verify_conditional_writes().await?;
         let create = || async {
             let Err(error) = self.store.create(key, value.clone()).await else {
                 return Ok(None);
@@ -141,16 +156,30 @@ impl HedgedStore {
         self.run_measured(&self.write_latency, key, value.len(), create).await
     }
 
-    /// Returns whether the store refuses to create the object `key`, which exists with `value`.
+    /// Makes each [`Self::create`] fail until [`Self::verify_conditional_writes`] succeeds.
+    pub(crate) fn require_verification(&self, cluster_record: Bytes) {
+        *self.unverified_cluster_record.lock() = Some(cluster_record);
+    }
+
+    /// Fails unless the store refuses to create the cluster record again, or has done so before.
     /// Only a failed precondition counts as a refusal, and throttling or a conflict does not.
-    pub(crate) async fn is_overwrite_refused(&self, key: &str, value: Bytes) -> Result<bool> {
+    pub(crate) async fn verify_conditional_writes(&self) -> Result<()> {
+        let Some(record) = self.unverified_cluster_record.lock().clone() else { return Ok(()) };
         let create = || async {
-            match self.store.create(key, value.clone()).await {
+            match self.store.create(keys::CLUSTER, record.clone()).await {
                 Err(error) if error.kind == ErrorKind::AlreadyExists => Ok(true),
                 result => result.map(|()| false),
             }
         };
-        self.run(key, OPERATION_TIMEOUT / 4, 2 * OPERATION_TIMEOUT, create).await
+        if !self.run(keys::CLUSTER, OPERATION_TIMEOUT / 4, 2 * OPERATION_TIMEOUT, create).await? {
+            let message = format!(
+                "the store of {} overwrote an object despite If-None-Match, so it cannot hold a ledger",
+                self.get_url(keys::CLUSTER)
+            );
+            return Err(Error::new(ErrorKind::Unsupported, message));
+        }
+        *self.unverified_cluster_record.lock() = None;
+        Ok(())
     }
 
     pub(crate) async fn find_any_key(&self) -> Result<Option<String>> {

@@ -235,7 +235,10 @@ fn expired_manifest_of_a_crashed_driver_is_kept_for_a_limited_time() {
         let query_id = node.run_query(age.as_millis() + crashed_id as u128, Some(MINUTE));
         node.advance_time(age);
         let crashed_drivers = [(NodeId(crashed_id), StoreTime::default())];
-        block_on(node.ledger.collect_garbage_except(MINUTE, &crashed_drivers)).unwrap();
+        block_on(
+            node.ledger.collect_garbage_except(MINUTE, CrashedDrivers::Listed(&crashed_drivers)),
+        )
+        .unwrap();
         assert_eq!(node.count_objects("results"), expected_count);
         assert!(matches!(block_on(node.ledger.look_up(query_id)), Ok(Lookup::Unknown)));
     }
@@ -531,6 +534,34 @@ fn restored_binding_of_a_higher_generation_does_not_free_a_key() {
     node.advance_time(2 * MINUTE);
     let later_id = node.run_keyed_query(5);
     assert!(later_id != query_id && node.run_keyed_query(6) == later_id);
+}
+
+#[test]
+fn corrupt_binding_fails_its_key_only_if_it_may_be_the_latest() {
+    let node = TestNode::start_first();
+    let corrupt_binding = |generation| {
+        let key = keys::format_binding(KEY_HASH, generation);
+        node.store.world.lock().objects.get_mut(&key).unwrap().bytes.clear();
+    };
+    let find_error_kind = || block_on(node.ledger.look_up_key(KEY_HASH)).err().map(|it| it.kind);
+    node.run_keyed_query(1);
+    node.advance_time(2 * MINUTE);
+    let query_id = node.run_keyed_query(2);
+
+    corrupt_binding(0);
+    assert_eq!(node.run_keyed_query(3), query_id);
+    node.advance_time(2 * MINUTE);
+    assert_ne!(node.run_keyed_query(4), query_id);
+
+    let intact_objects = node.store.world.lock().objects.clone();
+    corrupt_binding(2);
+    assert_eq!(find_error_kind(), Some(ErrorKind::Corrupt));
+
+    // After a restore, the binding of the lowest generation may be the newest.
+    node.store.world.lock().objects = intact_objects;
+    node.advance_time(2 * MINUTE);
+    block_on(node.store.put(&keys::format_binding(KEY_HASH, 0), Bytes::new())).unwrap();
+    assert_eq!(find_error_kind(), Some(ErrorKind::Corrupt));
 }
 
 #[test]

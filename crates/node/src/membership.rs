@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use shoal_cluster::{Cluster, Member};
 use shoal_core::{NodeId, Result};
-use shoal_ledger::{LOG_RECOVERY_PERIOD, Ledger, REGISTRATION_INTERVAL};
+use shoal_ledger::{CrashedDrivers, LOG_RECOVERY_PERIOD, Ledger, REGISTRATION_INTERVAL};
 use shoal_monitor::QueryLog;
 use shoal_scheduler::Peer;
 use tokio::sync::watch;
@@ -36,32 +36,59 @@ const COLLECTIONS_PER_RETENTION: u32 = 12;
 /// How long a collection waits for the recovery of the query log.
 const LOG_RECOVERY_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Repeats `write`, a step of the node's start, while the store answers reads but fails writes. The
-/// store may be full, with no other node left to collect its garbage.
-pub(crate) async fn write_or_collect<T, F: Future<Output = Result<T>>>(
+/// Repeats [`join_cluster`] while the store answers reads but fails writes. The store may be full,
+/// with no other node left to collect its garbage.
+///
+/// Returns `false` if it is still full after a collection. The node can then serve saved results.
+pub(crate) async fn join_or_collect(
     ledger: &Ledger,
+    cluster: &Cluster,
+    seeds: &Arc<SeedVerifier>,
     retention: Duration,
-    write: impl Fn() -> F,
-) -> Result<T> {
+) -> Result<bool> {
+    let mut has_collected = false;
     loop {
-        match write().await {
-            Err(error)
-                if error.kind.is_transient() && ledger.estimate_clock().await == Ok(true) =>
-            {
-                tracing::warn!(%error, "cannot write to the ledger; deleting its expired results");
-                ledger.collect_garbage(retention).await.or(Err(error))?;
-            }
-            result => return result,
+        let error = match join_cluster(ledger, cluster, seeds, retention).await {
+            Err(error) if error.kind.is_transient() => error,
+            result => return result.map(|()| true),
+        };
+        if has_collected && ledger.is_store_full() {
+            tracing::warn!(%error, "the ledger's store is full; this node serves only saved results");
+            return Ok(false);
+        }
+        if ledger.estimate_clock().await != Ok(true) {
+            return Err(error);
+        }
+        tracing::warn!(%error, "cannot write to the ledger; deleting its expired results");
+        ledger.collect_garbage_except(retention, CrashedDrivers::Unknown).await.or(Err(error))?;
+        has_collected = true;
+    }
+}
+
+/// Completes the start of a node for which [`join_or_collect`] has returned `false`.
+pub(crate) async fn join_when_writable(
+    ledger: &Ledger,
+    cluster: &Cluster,
+    seeds: &Arc<SeedVerifier>,
+    retention: Duration,
+) -> Result<()> {
+    loop {
+        match join_or_collect(ledger, cluster, seeds, retention).await {
+            Ok(true) => return Ok(()),
+            Err(error) if !error.kind.is_transient() => return Err(error),
+            Ok(false) | Err(_) => {}
         }
     }
 }
 
 /// Registers the node in the ledger, and introduces it to the nodes that are registered there.
-pub(crate) async fn join_cluster(
+async fn join_cluster(
     ledger: &Ledger,
     cluster: &Cluster,
     seeds: &Arc<SeedVerifier>,
+    retention: Duration,
 ) -> Result<()> {
+    ledger.record_retention(retention).await?;
     register_node(ledger, cluster, seeds).await?;
     let announcement = tokio::spawn(Arc::clone(seeds).announce_to_seeds(cluster.clone()));
     _ = timeout(JOIN_TIMEOUT, announcement).await;
@@ -77,7 +104,7 @@ async fn register_node(ledger: &Ledger, cluster: &Cluster, verifier: &SeedVerifi
     Ok(())
 }
 
-/// Repeats [`join_cluster`] for as long as the node runs.
+/// Repeats the registration of [`join_cluster`] for as long as the node runs.
 pub(crate) async fn maintain_registration(
     ledger: Arc<Ledger>,
     cluster: Cluster,
@@ -135,8 +162,10 @@ pub(crate) async fn collect_garbage(
         if retention < LOG_RECOVERY_PERIOD {
             _ = timeout(LOG_RECOVERY_TIMEOUT, query_log.recover_crashed_nodes()).await;
         }
-        let crashed_drivers = query_log.list_unrecovered_nodes().await.unwrap_or_default();
-        ledger.collect_garbage_except(retention, &crashed_drivers).await
+        let listing = query_log.list_unrecovered_nodes().await;
+        let crashed_drivers =
+            listing.as_deref().map_or(CrashedDrivers::Unknown, CrashedDrivers::Listed);
+        ledger.collect_garbage_except(retention, crashed_drivers).await
     };
     sleep(FIRST_COLLECTION_DELAY).await;
     loop {

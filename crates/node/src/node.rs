@@ -34,7 +34,7 @@ use crate::index_peers::IndexClient;
 use crate::ledger_store::LedgerStore;
 use crate::limiter::NodeLimiter;
 use crate::membership::{
-    collect_garbage, join_cluster, leave_cluster, maintain_registration, write_or_collect,
+    collect_garbage, join_or_collect, join_when_writable, leave_cluster, maintain_registration,
 };
 use crate::memory_fluctuation::start_memory_fluctuation;
 use crate::memory_guard::start_memory_guard;
@@ -126,10 +126,7 @@ impl Node {
         let ledger = Arc::new(Ledger::new(id, ledger_store).with_hedging(is_hedging_enabled));
 
         let result_retention = options.result_retention.max(MIN_RETENTION);
-        let cluster_id =
-            write_or_collect(&ledger, result_retention, || ledger.get_cluster_id()).await?;
-        write_or_collect(&ledger, result_retention, || ledger.record_retention(result_retention))
-            .await?;
+        let cluster_id = ledger.get_cluster_id().await?;
         let query_log_directory = storage.resolve(&query_log_url)?;
 
         let control_thread = DedicatedRuntime::start("control", 1, || ())?;
@@ -159,8 +156,7 @@ impl Node {
         ledger.measure_listings().await;
         let seeds = Arc::new(SeedVerifier::new(Arc::clone(&ledger)));
         cluster.set_introduction_handler(seeds.clone());
-        write_or_collect(&ledger, result_retention, || join_cluster(&ledger, &cluster, &seeds))
-            .await?;
+        let has_joined = join_or_collect(&ledger, &cluster, &seeds, result_retention).await?;
         let clock = Arc::clone(&ledger);
         let history = Arc::new(History::new(
             id,
@@ -267,7 +263,15 @@ impl Node {
         tasks.spawn(monitor.clone().run_usage_sampling().map(Ok));
         tasks.spawn(monitor.run_replication().map(Ok));
         tasks.spawn(Arc::clone(&query_log).run_writer().map(Ok));
-        tasks.spawn(maintain_registration(Arc::clone(&ledger), cluster.clone(), seeds).map(Ok));
+        tasks.spawn({
+            let (ledger, cluster) = (Arc::clone(&ledger), cluster.clone());
+            async move {
+                if !has_joined {
+                    join_when_writable(&ledger, &cluster, &seeds, result_retention).await?;
+                }
+                maintain_registration(ledger, cluster, seeds).map(Ok).await
+            }
+        });
         tasks.spawn(
             collect_garbage(
                 Arc::clone(&ledger),

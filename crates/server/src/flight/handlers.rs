@@ -192,7 +192,12 @@ impl FlightHandlers {
         match script.get_only_statement() {
             Some(Statement::Query(query)) => Ok(RowSource::Query(query.clone(), script.permit)),
             Some(Statement::Reattach(reattach)) => Ok(RowSource::Reattach(*reattach)),
-            _ => Err(Error::new(ErrorKind::Unsupported, "the SQL text must be exactly one query")),
+            _ => {
+                let error =
+                    Error::new(ErrorKind::Unsupported, "the SQL text must be exactly one query");
+                self.service.record_rejection(session, sql, &error);
+                Err(error)
+            }
         }
     }
 }

@@ -19,7 +19,7 @@ use super::results::{ResultFormat, stream_result};
 use super::{MAX_BODY_BYTES, Service};
 use crate::parsing::parse_script;
 use crate::request_body::run_with_charged_body;
-use crate::{QueryRequest, ServerOptions};
+use crate::{QueryRequest, QueryService, ServerOptions};
 
 /// HTTP has no notion of a database. This is what `current_database()` returns.
 const DATABASE: &str = "shoal";
@@ -38,15 +38,38 @@ pub(super) struct Submission {
 }
 
 impl Submission {
-    fn create_session(&self, options: &ServerOptions, user: &str) -> Result<Session, Error> {
+    /// Records an error as a rejection.
+    fn create_session(
+        &self,
+        service: &dyn QueryService,
+        options: &ServerOptions,
+        user: &str,
+    ) -> Result<Session, ApiError> {
         let mut session = options.create_session(user, DATABASE);
+        match self.apply_settings(&mut session) {
+            Ok(()) => Ok(session),
+            Err(error) => Err(self.record_rejection(service, &session, error)),
+        }
+    }
+
+    fn record_rejection(
+        &self,
+        service: &dyn QueryService,
+        session: &Session,
+        error: Error,
+    ) -> ApiError {
+        service.record_rejection(session, &self.sql, &error);
+        error.into()
+    }
+
+    fn apply_settings(&self, session: &mut Session) -> Result<(), Error> {
         for (name, value) in &self.settings {
             session.set(name, value)?;
         }
         if let Some(class) = self.workload_class {
             session.set("shoal.workload_class", class.get_name())?;
         }
-        Ok(session)
+        Ok(())
     }
 
     fn create_request(self, session: Session, query: &Query) -> QueryRequest {
@@ -72,12 +95,13 @@ pub(super) async fn submit_query(
     submission: Result<Json<Submission>, JsonRejection>,
 ) -> Result<impl IntoResponse, ApiError> {
     let Json(submission) = submission?;
+    let session = submission.create_session(&*service, &options, &user)?;
     if submission.idempotency_key.as_ref().is_some_and(|key| key.len() > MAX_IDEMPOTENCY_KEY_BYTES)
     {
         let message = format!("idempotency_key is longer than {MAX_IDEMPOTENCY_KEY_BYTES} bytes");
-        return Err(Error::new(ErrorKind::LimitExceeded, message).into());
+        let error = Error::new(ErrorKind::LimitExceeded, message);
+        return Err(submission.record_rejection(&*service, &session, error));
     }
-    let session = submission.create_session(&options, &user)?;
     let script = parse_script(&*service, &session, &submission.sql).await?;
     let status = match script.get_only_statement() {
         Some(Statement::Query(query)) => {
@@ -86,7 +110,9 @@ pub(super) async fn submit_query(
         Some(Statement::Reattach(reattach)) => {
             service.get_status(&user, reattach.get_query_id(&[])?).await?
         }
-        _ => return Err(report_other_statement()),
+        _ => {
+            return Err(submission.record_rejection(&*service, &session, report_other_statement()));
+        }
     };
     let location = [(header::LOCATION, format!("/v1/queries/{}", status.query_id))];
     Ok((StatusCode::ACCEPTED, location, format_status(&status)))
@@ -100,16 +126,16 @@ pub(super) async fn explain_query(
     submission: Result<Json<Submission>, JsonRejection>,
 ) -> Result<String, ApiError> {
     let Json(submission) = submission?;
-    let session = submission.create_session(&options, &user)?;
+    let session = submission.create_session(&*service, &options, &user)?;
     let script = parse_script(&*service, &session, &submission.sql).await?;
     let Some(Statement::Query(query)) = script.get_only_statement() else {
-        return Err(report_other_statement());
+        return Err(submission.record_rejection(&*service, &session, report_other_statement()));
     };
     Ok(service.explain(submission.create_request(session, query), false).await?)
 }
 
-fn report_other_statement() -> ApiError {
-    Error::new(ErrorKind::Unsupported, "sql must be exactly one query").into()
+fn report_other_statement() -> Error {
+    Error::new(ErrorKind::Unsupported, "sql must be exactly one query")
 }
 
 pub(super) async fn get_status(
