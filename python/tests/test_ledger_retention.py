@@ -471,20 +471,7 @@ def test_query_that_fills_the_store_fails_and_frees_it(
         assert len(run_query(node, sql.format(3000))) == 3000
 
 
-@pytest.mark.parametrize(
-    "row_count",
-    [
-        10_000_000,
-        pytest.param(
-            60_000,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="CRASH-9: a driver may still commit the files of a complete result",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("row_count", [10_000_000, 60_000])
 def test_query_that_fills_the_store_can_be_cancelled(binary_directory, store, row_count):
     has_refused = threading.Event()
 

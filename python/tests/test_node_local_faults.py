@@ -196,6 +196,51 @@ def test_node_stays_ready_while_the_ledger_refuses_deletions(store_cluster):
         assert is_ready(faulty)
 
 
+def test_deletion_that_is_refused_for_each_key_is_no_store_failure(store_cluster):
+    (store, cluster), deleted_keys = store_cluster, []
+
+    def create_reply(request, body):
+        if request.command != "POST":
+            return forward_request(store, request, body)
+        keys = re.findall(rb"<Key>.*?</Key>", body)
+        deleted_keys.extend(keys)
+        error = b"<Error>%s<Code>AccessDenied</Code><Message>Access Denied.</Message></Error>"
+        return 200, {}, b"<DeleteResult>%s</DeleteResult>" % b"".join(error % it for it in keys)
+
+    proxy = replace(store, endpoint=cluster.enter_context(run_http_server(create_reply)))
+    node = cluster.start_node(environment=proxy.get_environment())
+
+    # A deletion that is retried fails after 8 s.
+    end_time = time.monotonic() + 10
+    while time.monotonic() < end_time:
+        assert run_query(node, "SELECT max(n) FROM db.t0") == [(10,)]
+        time.sleep(0.3)
+        assert is_ready(node)
+    assert 0 < max(map(deleted_keys.count, deleted_keys)) < 20
+
+
+def test_table_that_is_throttled_at_most_nodes_withdraws_none(store_cluster):
+    store, cluster = store_cluster
+
+    def throttle_table(request):
+        return "SlowDown" if "t0" in request.path else None
+
+    proxy = cluster.enter_context(run_s3_proxy(store, throttle_table))
+    *_, node = (
+        cluster.start_node("--disable=avoidance,admission", environment=server.get_environment())
+        for server in [store, proxy, proxy, proxy]
+    )
+    cluster.wait_for_members()
+
+    connection = connect_postgres(node)
+    cluster.callback(connection.close)
+    connection.pgconn.send_query(b"SELECT max(n) FROM db.t0")
+
+    # The report of a read, the peers' probes and two local ones take 11 s together.
+    time.sleep(14)
+    assert "takes no work" not in (cluster.directory / LOG_NAME).read_text()
+
+
 def test_one_stalled_probe_withdraws_no_node(store_cluster):
     probe_times, has_stall_ended = [], threading.Event()
 

@@ -5,6 +5,7 @@ from contextlib import closing
 from http.client import HTTPConnection
 
 import pytest
+import requests
 from local_nodes import LocalNodes, run_query, submit_query
 from nodes import TIMEOUT_SECONDS
 from test_memory_limits import MIB, PREFIX, read_peak_bytes
@@ -14,9 +15,11 @@ LIMIT_MIB = 512
 INLINE_ROWS = "SELECT n, repeat('x', 1000) || n FROM generate_series(1, 900) t (n)"
 
 
-@pytest.mark.parametrize("profile", ["instant", "s3"])
+@pytest.mark.parametrize(
+    ("profile", "bytes_per_second"), [("instant", None), ("s3", None), ("instant", 400_000)]
+)
 def test_simultaneous_lookups_stay_within_the_memory_limit(
-    binary_directory, start_stand_in, profile
+    binary_directory, start_stand_in, profile, bytes_per_second
 ):
     with (
         start_stand_in(profile) as store,
@@ -31,6 +34,9 @@ def test_simultaneous_lookups_stay_within_the_memory_limit(
         ]
         for client in clients:
             client.connect()
+        if bytes_per_second:
+            change = {"bytes_per_second": bytes_per_second}
+            requests.put(f"{store.endpoint}/_shoal/profile", json=change).raise_for_status()
 
         for client in clients:
             client.request("GET", f"/v1/queries/{query_id}")

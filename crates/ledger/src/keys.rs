@@ -8,6 +8,8 @@ use crate::{ListEntry, StoreTime};
 
 /// Holds the cluster's ID. It is never deleted.
 pub const CLUSTER: &str = "cluster";
+/// Holds space for the manifest of a query that has filled the store.
+pub(crate) const RESERVED_SPACE: &str = "shoal-reserved-space";
 /// One empty object for each running node, named after it.
 pub(crate) const MEMBERS: &str = "members";
 /// The accept record of each query that has no manifest yet.
@@ -105,7 +107,11 @@ pub(crate) fn format_result_file(query_id: QueryId, writer: NodeId, sequence: u6
 }
 
 fn format_result_stem(query_id: QueryId) -> String {
-    format!("{RESULTS}/{:x}/{query_id}", query_id.0 >> (u128::BITS - RESULT_SHARD_BITS))
+    format!("{}/{query_id}", format_result_directory(query_id))
+}
+
+pub(crate) fn format_result_directory(query_id: QueryId) -> String {
+    format!("{RESULTS}/{:x}", query_id.0 >> (u128::BITS - RESULT_SHARD_BITS))
 }
 
 pub(crate) fn list_result_directories() -> impl Iterator<Item = String> {

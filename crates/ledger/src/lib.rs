@@ -16,6 +16,7 @@ mod codec;
 mod collection;
 mod deletion_marks;
 mod format_1;
+mod full_store;
 mod idempotency;
 mod keys;
 mod members;
@@ -30,12 +31,14 @@ mod stored_error;
 #[cfg(test)]
 mod tests;
 mod unused_files;
+mod write_fence;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use parking_lot::Mutex;
-use shoal_core::NodeId;
+use shoal_core::{NodeId, QueryId};
 
 pub use collection::{CrashedDrivers, LOG_RECOVERY_PERIOD};
 pub use idempotency::IdempotencyKey;
@@ -54,6 +57,7 @@ use crate::clock::StoreClock;
 use crate::orphans::SweptDirectory;
 use crate::requests::HedgedStore;
 use crate::unused_files::WrittenFiles;
+use crate::write_fence::WriteFence;
 
 /// One node's client of the ledger.
 pub struct Ledger {
@@ -62,6 +66,8 @@ pub struct Ledger {
     clock: Mutex<StoreClock>,
     result_file_count: AtomicU64,
     written_files: Mutex<WrittenFiles>,
+    /// For the manifests that name result files. Each stays until the query has a manifest.
+    result_fences: Mutex<BTreeMap<QueryId, Arc<WriteFence>>>,
     swept_directories: [SweptDirectory; 2],
 }
 
@@ -75,6 +81,7 @@ impl Ledger {
             clock: Mutex::default(),
             result_file_count: AtomicU64::new(0),
             written_files: Mutex::default(),
+            result_fences: Mutex::default(),
             swept_directories: SweptDirectory::create_all(),
         }
     }

@@ -302,11 +302,7 @@ impl Ledger {
     pub async fn commit(&self, manifest: Manifest) -> Result<Arc<Manifest>> {
         count_write("manifest");
         let query_id = manifest.header.query_id;
-        let key = keys::format_manifest(query_id);
-        let winner = match self.store.create(&key, manifest.encode()).await? {
-            None => manifest,
-            Some(stored) => decode_manifest(&key, &stored)?,
-        };
+        let winner = self.write_manifest(manifest).await?;
         let age = self.get_store_time().measure_since(winner.header.accepted_at);
         if age >= MIN_CHECKED_COMMIT_AGE && !self.is_commit_valid(&winner.header).await? {
             return Err(report_unknown_query(query_id));
@@ -357,6 +353,7 @@ impl Ledger {
     ) -> Result<Option<(Manifest, StoreTime)>> {
         let key = keys::format_manifest(query_id);
         let Some(record) = self.store.get_manifest_object(&key).await? else { return Ok(None) };
+        self.result_fences.lock().remove(&query_id);
         Ok(Some((decode_manifest(&key, &record.bytes)?, record.modified_at)))
     }
 
@@ -411,7 +408,7 @@ impl Manifest {
     }
 }
 
-fn decode_manifest(key: &str, record: &Bytes) -> Result<Manifest> {
+pub(crate) fn decode_manifest(key: &str, record: &Bytes) -> Result<Manifest> {
     let (mut manifest, body) = decode_record::<Manifest>(key, record)?;
     if let Outcome::Succeeded(result) = &mut manifest.outcome {
         result.inline = body;

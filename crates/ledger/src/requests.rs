@@ -9,8 +9,9 @@ use futures::future::{Either, FutureExt, select};
 use parking_lot::Mutex;
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_retry::{RetryPolicy, send_with_retries};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
+use crate::write_fence::WriteFence;
 use crate::{ListEntry, RecordStore, StoreTime, StoredObject, keys};
 
 /// An operation that has not succeeded after this time, plus its transfer time, fails.
@@ -33,6 +34,7 @@ pub(crate) struct HedgedStore {
     read_latency: MeanLatency,
     write_latency: MeanLatency,
     manifest_permits: Semaphore,
+    manifest_hedge_permits: Semaphore,
     /// The cluster record, until the store has refused to create it again.
     unverified_cluster_record: Mutex<Option<Bytes>>,
     pub(crate) is_hedging_enabled: bool,
@@ -45,6 +47,7 @@ impl HedgedStore {
             read_latency: MeanLatency::new(),
             write_latency: MeanLatency::new(),
             manifest_permits: Semaphore::new(MAX_CONCURRENT_MANIFEST_READS),
+            manifest_hedge_permits: Semaphore::new(MAX_CONCURRENT_MANIFEST_READS),
             unverified_cluster_record: Mutex::default(),
             is_hedging_enabled: true,
         }
@@ -73,13 +76,14 @@ impl HedgedStore {
     /// Reads an object whose size is about `expected_bytes`, or small.
     pub(crate) async fn get(&self, key: &str, expected_bytes: usize) -> Result<Option<Bytes>> {
         let get = || self.store.get(key);
-        let object = self.run_measured(&self.read_latency, key, expected_bytes, get).await?;
+        let object =
+            self.create_policy().run_measured(&self.read_latency, key, expected_bytes, get).await?;
         Ok(object.map(|object| object.bytes))
     }
 
     /// Reads a small object with its modification time.
     pub(crate) async fn get_object(&self, key: &str) -> Result<Option<StoredObject>> {
-        self.run_measured(&self.read_latency, key, 0, || self.store.get(key)).await
+        self.create_policy().run_measured(&self.read_latency, key, 0, || self.store.get(key)).await
     }
 
     /// Like [`Self::get_object`], but waits while [`MAX_CONCURRENT_MANIFEST_READS`] are in flight.
@@ -90,7 +94,13 @@ impl HedgedStore {
             Either::Left((permit, _)) => permit,
             Either::Right((absence, _)) => return absence.map(|()| None),
         };
-        self.get_object(key).await
+        let hedge_budget = Some(HedgeBudget {
+            semaphore: &self.manifest_hedge_permits,
+            permits: Vec::new(),
+            expires_at: self.get_uptime() + OPERATION_TIMEOUT / 2,
+        });
+        let policy = RequestPolicy { hedge_budget, ..self.create_policy() };
+        policy.run_measured(&self.read_latency, key, 0, || self.store.get(key)).await
     }
 
     /// Completes if the object does not exist or the store fails. It reads no body.
@@ -107,7 +117,8 @@ impl HedgedStore {
     }
 
     pub(crate) async fn get_modification_time(&self, key: &str) -> Result<Option<StoreTime>> {
-        self.run_measured(&self.read_latency, key, 0, || self.store.get_modification_time(key))
+        self.create_policy()
+            .run_measured(&self.read_latency, key, 0, || self.store.get_modification_time(key))
             .await
     }
 
@@ -132,7 +143,12 @@ impl HedgedStore {
 
     pub(crate) async fn put(&self, key: &str, value: Bytes) -> Result<()> {
         let put = || self.store.put(key, value.clone());
-        self.run_measured(&self.write_latency, key, value.len(), put).await
+        self.create_policy().run_measured(&self.write_latency, key, value.len(), put).await
+    }
+
+    /// Sends one write, and ignores its result.
+    pub(crate) async fn try_put(&self, key: &str, value: Bytes) {
+        select(self.store.put(key, value), self.store.sleep(OPERATION_TIMEOUT)).await;
     }
 
     /// Writes `value` unless the object exists. Returns the other writer's value if it did.
@@ -141,11 +157,27 @@ impl HedgedStore {
     /// request, and a timeout may have been applied. So the object is read back after any error.
     /// Records name their writer, which makes equal bytes this writer's own write.
     pub(crate) async fn create(&self, key: &str, value: Bytes) -> Result<Option<Bytes>> {
+        self.create_unless_fenced(key, value, &WriteFence::default()).await
+    }
+
+    /// Like [`Self::create`], but sends no write once `fence` is closed.
+    pub(crate) async fn create_unless_fenced(
+        &self,
+        key: &str,
+        value: Bytes,
+        fence: &WriteFence,
+    ) -> Result<Option<Bytes>> {
         self.verify_conditional_writes().await?;
+        let write = || async {
+            fence.begin_write()?;
+            let result = self.store.create(key, value.clone()).await;
+            if result.as_ref().is_err_and(|error| self.store.is_out_of_space_error(error)) {
+                fence.record_refusal();
+            }
+            result
+        };
         let create = || async {
-            let Err(error) = self.store.create(key, value.clone()).await else {
-                return Ok(None);
-            };
+            let Err(error) = write().await else { return Ok(None) };
             let stored = self.store.get(key).await?.ok_or(match error.kind {
                 // The object has been deleted since, so a retry may succeed.
                 ErrorKind::AlreadyExists => Error::new(ErrorKind::Unavailable, error.message),
@@ -153,7 +185,7 @@ impl HedgedStore {
             })?;
             Ok((stored.bytes != value).then_some(stored.bytes))
         };
-        self.run_measured(&self.write_latency, key, value.len(), create).await
+        self.create_policy().run_measured(&self.write_latency, key, value.len(), create).await
     }
 
     /// Makes each [`Self::create`] fail until [`Self::verify_conditional_writes`] succeeds.
@@ -163,7 +195,7 @@ impl HedgedStore {
 
     /// Fails unless the store refuses to create the cluster record again, or has done so before.
     /// Only a failed precondition counts as a refusal, and throttling or a conflict does not.
-    pub(crate) async fn verify_conditional_writes(&self) -> Result<()> {
+    async fn verify_conditional_writes(&self) -> Result<()> {
         let Some(record) = self.unverified_cluster_record.lock().clone() else { return Ok(()) };
         let create = || async {
             match self.store.create(keys::CLUSTER, record.clone()).await {
@@ -257,8 +289,48 @@ impl HedgedStore {
         Ok(entries)
     }
 
-    async fn run_measured<T, F: Future<Output = Result<T>>>(
+    async fn run<T, F: Future<Output = Result<T>>>(
         &self,
+        key: &str,
+        hedge_delay: Duration,
+        timeout: Duration,
+        send_request: impl Fn() -> F,
+    ) -> Result<T> {
+        self.create_policy().send_requests(key, hedge_delay, timeout, send_request).await
+    }
+
+    fn create_policy(&self) -> RequestPolicy<'_> {
+        let is_hedging_enabled = self.is_hedging_enabled;
+        RequestPolicy { store: &*self.store, is_hedging_enabled, hedge_budget: None }
+    }
+}
+
+/// The limits of one operation. The ledger's requests are few, and each decides a query's latency,
+/// so only the reads of manifests have a budget.
+struct RequestPolicy<'a> {
+    store: &'a dyn RecordStore,
+    is_hedging_enabled: bool,
+    hedge_budget: Option<HedgeBudget<'a>>,
+}
+
+/// Each hedge holds a permit until its operation ends.
+struct HedgeBudget<'a> {
+    semaphore: &'a Semaphore,
+    permits: Vec<SemaphorePermit<'a>>,
+    /// From this uptime a hedge needs no permit, so that one stalled request fails no operation.
+    expires_at: Duration,
+}
+
+impl HedgeBudget<'_> {
+    fn try_acquire_permit(&mut self, uptime: Duration) -> bool {
+        uptime >= self.expires_at
+            || self.semaphore.try_acquire().map(|it| self.permits.push(it)).is_ok()
+    }
+}
+
+impl RequestPolicy<'_> {
+    async fn run_measured<T, F: Future<Output = Result<T>>>(
+        mut self,
         latency: &MeanLatency,
         key: &str,
         byte_count: usize,
@@ -268,21 +340,22 @@ impl HedgedStore {
         let hedge_delay = latency.get_hedge_delay() + transfer_time;
         let started_at = self.get_uptime();
         let timeout = OPERATION_TIMEOUT + 4 * transfer_time;
-        let value = self.run(key, hedge_delay, timeout, send_request).await?;
+        let value = self.send_requests(key, hedge_delay, timeout, send_request).await?;
         latency.record((self.get_uptime() - started_at).saturating_sub(transfer_time));
         Ok(value)
     }
 
-    async fn run<T, F: Future<Output = Result<T>>>(
-        &self,
+    async fn send_requests<T, F: Future<Output = Result<T>>>(
+        &mut self,
         key: &str,
         hedge_delay: Duration,
         timeout: Duration,
         send_request: impl Fn() -> F,
     ) -> Result<T> {
-        match send_with_retries(&mut &*self, hedge_delay, timeout, send_request).await {
+        match send_with_retries(self, hedge_delay, timeout, send_request).await {
             Err(error) if error.kind.is_transient() => {
-                let message = format!("ledger request for {} failed: {error}", self.get_url(key));
+                let message =
+                    format!("ledger request for {} failed: {error}", self.store.get_url(key));
                 Err(Error::new(ErrorKind::Unavailable, message))
             }
             result => result,
@@ -290,8 +363,7 @@ impl HedgedStore {
     }
 }
 
-/// The ledger's requests are few, and each decides a query's latency, so they have no budget.
-impl RetryPolicy for &HedgedStore {
+impl RetryPolicy for RequestPolicy<'_> {
     fn get_uptime(&self) -> Duration {
         self.store.get_uptime()
     }
@@ -301,8 +373,11 @@ impl RetryPolicy for &HedgedStore {
     }
 
     fn permit_hedge(&mut self) -> bool {
-        metrics::counter!("shoal_ledger_hedges_total").increment(self.is_hedging_enabled.into());
-        self.is_hedging_enabled
+        let uptime = self.get_uptime();
+        let is_permitted = self.is_hedging_enabled
+            && self.hedge_budget.as_mut().is_none_or(|budget| budget.try_acquire_permit(uptime));
+        metrics::counter!("shoal_ledger_hedges_total").increment(is_permitted.into());
+        is_permitted
     }
 
     fn plan_retry(&mut self, backoff: Duration, _: usize) -> Option<Duration> {

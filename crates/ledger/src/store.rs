@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use shoal_core::Result;
+use shoal_core::{Error, Result};
 
 use crate::StoreTime;
 
@@ -50,6 +50,12 @@ pub trait RecordStore: Send + Sync {
 
     /// Returns whether the store has just refused a write for lack of space. It sends no request.
     fn is_full(&self) -> bool {
+        false
+    }
+
+    /// Returns whether the `error` of a write is a refusal for lack of space. Unlike other failed
+    /// writes, such a write is never applied later.
+    fn is_out_of_space_error(&self, _error: &Error) -> bool {
         false
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::executor::block_on;
 use parking_lot::Mutex;
 use shoal_core::{Error, ErrorKind, NodeId, Priority, QueryId, Result, WorkloadClass};
@@ -26,6 +27,7 @@ struct World {
     store_offset: Duration,
     is_full: bool,
     is_full_until_deletion: bool,
+    are_creates_stalled: bool,
     /// The next reads of a manifest that find none, as if they preceded its commit.
     stale_read_count: usize,
 }
@@ -63,6 +65,9 @@ impl RecordStore for TestStore {
     }
 
     async fn create(&self, key: &str, value: Bytes) -> Result<()> {
+        if self.world.lock().are_creates_stalled {
+            return std::future::pending().await;
+        }
         match self.get(key).await? {
             Some(_) => Err(Error::new(ErrorKind::AlreadyExists, key)),
             None => self.put(key, value).await,
@@ -93,6 +98,10 @@ impl RecordStore for TestStore {
 
     fn is_full(&self) -> bool {
         self.world.lock().is_full
+    }
+
+    fn is_out_of_space_error(&self, error: &Error) -> bool {
+        error.kind == ErrorKind::LimitExceeded
     }
 
     fn get_url(&self, key: &str) -> String {
@@ -614,7 +623,8 @@ fn full_store_loses_only_the_unpinned_files_of_the_largest_result() {
     let fail_query = |query: RunningQuery, _| failed_ids.lock().push(query.header.query_id);
     let written_files = ledger.written_files.lock().clone();
     for (query_id, files) in written_files {
-        block_on(ledger.check_query_files(query_id, files, &fail_query)).unwrap();
+        block_on(ledger.check_query_files(query_id, files, &fail_query, &|_, _| async { false }))
+            .unwrap();
     }
 
     assert_eq!(*failed_ids.lock(), [large_id]);
@@ -625,6 +635,81 @@ fn full_store_loses_only_the_unpinned_files_of_the_largest_result() {
         assert_eq!(ledger.pin_result_file(query_id, &file).is_ok(), is_kept);
     }
     assert!(write_file(large_id, 1).is_err());
+}
+
+/// Returns the proposal of a driver to which `writer` has sent the key of its only file.
+fn pin_result(writer: &TestNode) -> (Manifest, ResultFile) {
+    let header = writer.create_header(1, Some(HOUR));
+    writer.accept_query(&header);
+    let chunk = ResultChunk { ipc: vec![0; 10].into(), row_count: 1 };
+    let file = block_on(writer.ledger.write_result_file(header.query_id, chunk)).unwrap();
+    writer.ledger.pin_result_file(header.query_id, &file).unwrap();
+    let result = SavedResult { row_count: 1, files: vec![file.clone()], inline: Bytes::new() };
+    (Manifest { header, driver: NodeId(1), outcome: Outcome::Succeeded(result) }, file)
+}
+
+fn discard_result(writer: &TestNode, fence_driver: impl Fn(NodeId, QueryId) -> bool) {
+    writer.ledger.discard_largest_result();
+    let (query_id, files) = writer.ledger.written_files.lock().clone().pop_first().unwrap();
+    let fence_driver = |driver, query_id| std::future::ready(fence_driver(driver, query_id));
+    block_on(writer.ledger.check_query_files(query_id, files, &|_, _| (), &fence_driver)).unwrap();
+}
+
+#[test]
+fn pinned_file_of_a_refused_commit_is_deleted_and_never_committed() {
+    let writer = TestNode::start_first();
+    let (driver, (manifest, file)) = (writer.start_peer(), pin_result(&writer));
+    writer.store.world.lock().is_full = true;
+    assert!(block_on(driver.ledger.commit(manifest.clone())).is_err());
+
+    discard_result(&writer, |_, query_id| driver.ledger.fence_result(query_id));
+
+    writer.store.world.lock().is_full = false;
+    assert!(writer.ledger.pin_result_file(manifest.header.query_id, &file).is_err());
+    assert!(driver.ledger.commit(manifest).now_or_never().is_none());
+    assert_eq!(writer.count_objects("results"), 0);
+}
+
+#[test]
+fn pinned_file_is_kept_after_a_commit_without_a_reply() {
+    let writer = TestNode::start_first();
+    let (driver, (manifest, file)) = (writer.start_peer(), pin_result(&writer));
+    writer.store.world.lock().are_creates_stalled = true;
+    assert!(driver.ledger.commit(manifest).now_or_never().is_none());
+
+    discard_result(&writer, |_, query_id| driver.ledger.fence_result(query_id));
+
+    assert!(block_on(writer.ledger.read_result_file(&file)).is_ok());
+}
+
+#[test]
+fn pinned_file_is_kept_after_a_commit_just_before_the_fence() {
+    let writer = TestNode::start_first();
+    let (driver, (manifest, file)) = (writer.start_peer(), pin_result(&writer));
+
+    discard_result(&writer, |_, query_id| {
+        driver.ledger.commit(manifest.clone()).now_or_never().unwrap().unwrap();
+        driver.ledger.fence_result(query_id)
+    });
+
+    assert!(block_on(writer.ledger.read_result_file(&file)).is_ok());
+}
+
+#[test]
+fn pinned_file_is_kept_while_any_driver_is_not_fenced() {
+    for silent_id in [1, 2, 3].map(NodeId) {
+        let writer = TestNode::start_first();
+        let (manifest, file) = pin_result(&writer);
+        let mut epoch = Epoch::create_first(NodeId(1));
+        for driver in [2, 3].map(NodeId) {
+            epoch = epoch.create_next(driver, TakeoverReason::Silent);
+            block_on(writer.ledger.acquire_epoch(manifest.header.query_id, epoch)).unwrap();
+        }
+
+        discard_result(&writer, |driver, _| driver != silent_id);
+
+        assert!(block_on(writer.ledger.read_result_file(&file)).is_ok());
+    }
 }
 
 #[test]

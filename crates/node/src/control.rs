@@ -15,7 +15,7 @@ use shoal_core::{
     TestSwitch, WorkloadClass, derive_user_key,
 };
 use shoal_executor::Executor;
-use shoal_ledger::{Ledger, Manifest, Outcome, QueryHeader};
+use shoal_ledger::{Ledger, Manifest, Outcome, QueryHeader, RunningQuery};
 use shoal_monitor::History;
 use shoal_scheduler::{
     Action, AdmissionRequest, Event, FinishedAttempt, Progress, Scheduler, SchedulerOptions,
@@ -27,6 +27,7 @@ use tokio::task::{AbortHandle, JoinSet};
 
 use crate::ENGINE_VERSION;
 use crate::membership::convert_member;
+use crate::plan_memory::PlanMemory;
 use crate::reservation::Reservation;
 use crate::unconfirmed_commits::record_unconfirmed_commit;
 use crate::waiters::{AcceptSender, OutcomeSender, Waiters};
@@ -130,6 +131,7 @@ pub(crate) struct ControlLoop {
     executor: Arc<Executor>,
     ledger: Arc<Ledger>,
     history: Arc<History>,
+    plan_memory: Arc<PlanMemory>,
     report_failure: FailureReporter,
     runtime: Handle,
     analyst_runtime: Handle,
@@ -145,11 +147,13 @@ pub(crate) struct ControlLoop {
 
 impl ControlLoop {
     /// Call it on the main runtime, which will run the loop's tasks except analysts' attempts.
+    #[expect(clippy::too_many_arguments, reason = "each is a separate part of the node")]
     pub(crate) fn new(
         cluster: Cluster,
         executor: Arc<Executor>,
         ledger: Arc<Ledger>,
         history: Arc<History>,
+        plan_memory: Arc<PlanMemory>,
         report_failure: FailureReporter,
         options: SchedulerOptions,
         analyst_runtime: Handle,
@@ -170,6 +174,7 @@ impl ControlLoop {
             executor,
             ledger,
             history,
+            plan_memory,
             report_failure,
             runtime: Handle::current(),
             analyst_runtime,
@@ -336,10 +341,12 @@ impl ControlLoop {
                 self.tasks.spawn_blocking_on(probe, &self.runtime);
             }
             Action::CallLedger(request) => {
-                let ledger = Arc::clone(&self.ledger);
-                self.spawn_task(
-                    async move { Event::LedgerResponded(request.execute(&ledger).await) },
-                );
+                let (ledger, memory) = (Arc::clone(&self.ledger), Arc::clone(&self.plan_memory));
+                self.spawn_task(async move {
+                    let admit_graph =
+                        async move |query: &RunningQuery| memory.admit_takeover(query).await;
+                    Event::LedgerResponded(request.execute(&ledger, admit_graph).await)
+                });
             }
             Action::RecordProfile(manifest, profile) => {
                 self.history.record_outcome(&manifest, profile)

@@ -49,7 +49,9 @@ const WATCH_DELAY: Duration = Duration::from_secs(1);
 const RELAY_TIMEOUT: Duration = Duration::from_secs(5);
 /// A majority of these decides whether a failed read is this node's own fault.
 const PROBED_PEER_COUNT: usize = 5;
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Exceeds the peer's own timeout, so that a peer whose probe times out has a vote.
+const PROBE_TIMEOUT: Duration = shoal_storage::PROBE_TIMEOUT.saturating_add(Duration::from_secs(1));
+const FENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Clients ask for a result soon after they submit. A miss costs a ledger lookup.
 const REMEMBERED_QUERY_COUNT: usize = 4096;
 
@@ -61,6 +63,7 @@ enum Request {
     Cancel(QueryId),
     CancelPlanning(QueryId),
     ReadResultFile(ResultFile),
+    FenceResult(QueryId),
     ProbeAccess { url: String, table_name: Option<String> },
 }
 
@@ -226,6 +229,15 @@ impl Forwarder {
     pub(crate) async fn read_result_file(&self, file: ResultFile) -> Result<Bytes> {
         let request = Request::ReadResultFile(file.clone());
         self.read_ledger(self.ledger.read_result_file(&file), &request, Ok).await
+    }
+
+    /// Returns the result of [`Ledger::fence_result`] at `driver`, or `false` if that does not reply.
+    pub(crate) async fn fence_result(self: Arc<Self>, driver: NodeId, query_id: QueryId) -> bool {
+        if driver == self.cluster.get_local_member().id {
+            return self.ledger.fence_result(query_id);
+        }
+        let request = Request::FenceResult(query_id);
+        timeout(FENCE_TIMEOUT, self.call_peer(driver, &request)).await == Ok(Ok(true))
     }
 
     /// Returns the state of any query that the ledger knows.
@@ -410,6 +422,7 @@ impl NodeService {
             Request::ReadResultFile(file) => {
                 encode_value(&self.ledger.read_result_file(&file).await?)
             }
+            Request::FenceResult(query_id) => encode_value(&self.ledger.fence_result(query_id)),
             Request::ProbeAccess { url, table_name } => encode_value(
                 &self.storage.for_table(table_name.map(Arc::from)).probe_access(&url).await,
             ),

@@ -18,6 +18,8 @@ use shoal_storage::{Storage, attribute_to_store, is_failed_precondition, is_out_
 
 /// The store counts as full for this long after a refusal. It exceeds the backoff of a retry.
 const FULL_STORE_PERIOD: Duration = Duration::from_millis(1500);
+/// Begins the message of each such refusal.
+const NO_SPACE_PREFIX: &str = "no space left: ";
 
 pub(crate) struct LedgerStore {
     store: Arc<dyn ObjectStore>,
@@ -66,7 +68,8 @@ impl LedgerStore {
         if is_out_of_space(&error) {
             *self.out_of_space_at.lock() = Some(Instant::now());
             // The status of an exceeded quota can be 403, although the credentials are valid.
-            return Error::new(ErrorKind::Unavailable, classify_error(error).message);
+            let message = format!("{NO_SPACE_PREFIX}{}", classify_error(error).message);
+            return Error::new(ErrorKind::Unavailable, message);
         }
         classify_error(error)
     }
@@ -167,6 +170,10 @@ impl RecordStore for LedgerStore {
 
     fn is_full(&self) -> bool {
         self.out_of_space_at.lock().is_some_and(|time| time.elapsed() < FULL_STORE_PERIOD)
+    }
+
+    fn is_out_of_space_error(&self, error: &Error) -> bool {
+        error.message.starts_with(NO_SPACE_PREFIX)
     }
 
     fn get_url(&self, key: &str) -> String {

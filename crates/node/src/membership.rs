@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_cluster::{Cluster, Member};
-use shoal_core::{NodeId, Result};
+use shoal_core::{Error, NodeId, Result};
 use shoal_ledger::{CrashedDrivers, LOG_RECOVERY_PERIOD, Ledger, REGISTRATION_INTERVAL};
 use shoal_monitor::QueryLog;
 use shoal_scheduler::Peer;
@@ -48,21 +48,33 @@ pub(crate) async fn join_or_collect(
 ) -> Result<bool> {
     let mut has_collected = false;
     loop {
-        let error = match join_cluster(ledger, cluster, seeds, retention).await {
-            Err(error) if error.kind.is_transient() => error,
-            result => return result.map(|()| true),
+        let error = tokio::select! {
+            result = join_cluster(ledger, cluster, seeds, retention) => match result {
+                Err(error) if error.kind.is_transient() => error,
+                result => return result.map(|()| true),
+            },
+            error = ledger.wait_for_full_store() => error,
         };
         if has_collected && ledger.is_store_full() {
-            tracing::warn!(%error, "the ledger's store is full; this node serves only saved results");
+            tracing::warn!(%error, "this node serves only saved results until it can write");
             return Ok(false);
         }
-        if ledger.estimate_clock().await != Ok(true) {
-            return Err(error);
-        }
-        tracing::warn!(%error, "cannot write to the ledger; deleting its expired results");
-        ledger.collect_garbage_except(retention, CrashedDrivers::Unknown).await.or(Err(error))?;
+        collect_after_error(ledger, retention, error).await?;
         has_collected = true;
     }
+}
+
+/// Returns `write_error` if the store fails reads too.
+async fn collect_after_error(
+    ledger: &Ledger,
+    retention: Duration,
+    write_error: Error,
+) -> Result<()> {
+    if ledger.estimate_clock().await != Ok(true) {
+        return Err(write_error);
+    }
+    tracing::warn!(error = %write_error, "cannot write to the ledger; deleting its expired results");
+    ledger.collect_garbage_except(retention, CrashedDrivers::Unknown).await.or(Err(write_error))
 }
 
 /// Completes the start of a node for which [`join_or_collect`] has returned `false`.
@@ -73,10 +85,11 @@ pub(crate) async fn join_when_writable(
     retention: Duration,
 ) -> Result<()> {
     loop {
-        match join_or_collect(ledger, cluster, seeds, retention).await {
-            Ok(true) => return Ok(()),
-            Err(error) if !error.kind.is_transient() => return Err(error),
-            Ok(false) | Err(_) => {}
+        match join_cluster(ledger, cluster, seeds, retention).await {
+            Err(error) if error.kind.is_transient() => {
+                _ = collect_after_error(ledger, retention, error).await;
+            }
+            result => return result,
         }
     }
 }

@@ -13,7 +13,7 @@ use shoal_catalog::Catalog;
 use shoal_cluster::{Cluster, ClusterEvent, ClusterOptions};
 use shoal_core::{Error, ErrorKind, NodeId, Result};
 use shoal_executor::{Executor, ExecutorOptions, ResultIndex, lower_thread_priority};
-use shoal_ledger::{Ledger, MIN_RETENTION};
+use shoal_ledger::{Ledger, MIN_RETENTION, RunningQuery};
 use shoal_monitor::{History, Monitor, QueryLog};
 use shoal_pgcatalog::Backends;
 use shoal_scan::{DiskCache, ScanContext};
@@ -164,11 +164,13 @@ impl Node {
             options.query_log_days,
             move || clock.get_store_time(),
         ));
+        let plan_memory = Arc::new(PlanMemory::new(options.memory_limit_bytes));
         let control_loop = ControlLoop::new(
             cluster.clone(),
             executor.clone(),
             ledger.clone(),
             history.clone(),
+            plan_memory.clone(),
             catalog.create_failure_reporter(),
             options.scheduler.clone(),
             analyst_threads.get_handle().clone(),
@@ -210,7 +212,7 @@ impl Node {
         let service = Arc::new(NodeService {
             node_id: id,
             executor: executor.clone(),
-            plan_memory: PlanMemory::new(options.memory_limit_bytes).into(),
+            plan_memory,
             planning_permits: Semaphore::new(MAX_PLANNED_MIB).into(),
             planner: Arc::new(QueryPlanner::new(
                 catalog,
@@ -231,7 +233,7 @@ impl Node {
             owners: QueryOwners::new(options.server.users.clone()),
             control: control.clone(),
             drain_expiry: options.server.drain.expiry.clone(),
-            forwarder,
+            forwarder: forwarder.clone(),
             store_access: store_access.clone(),
             monitor: monitor.clone(),
             rejections: Arc::new(RejectionRecorder::new(monitor.clone())),
@@ -251,11 +253,14 @@ impl Node {
         let mut tasks = JoinSet::new();
         tasks.spawn_on(control_loop.run(cluster_events).map(Ok), control_thread.get_handle());
         let failure_control = control.clone();
-        let file_deletion = Arc::clone(&ledger).delete_unused_files(move |query, error| {
+        let fail_query = move |query: RunningQuery, error| {
             let (header, driver) = (query.header, query.epoch.driver);
             failure_control.send_event(Event::ResultDiscarded { header, driver, error });
-        });
-        tasks.spawn(file_deletion.map(Ok));
+        };
+        let fence_driver =
+            move |driver, query_id| Arc::clone(&forwarder).fence_result(driver, query_id);
+        tasks.spawn(Arc::clone(&ledger).delete_unused_files(fail_query, fence_driver).map(Ok));
+        tasks.spawn(Arc::clone(&ledger).maintain_reserved_space().map(Ok));
         tasks.spawn(result_index.run_replication().map(Ok));
         tasks.spawn(store_access.run_checks().map(Ok));
         tasks.spawn(memory_guard.map(|()| Err(report_failure("the memory guard panicked"))));

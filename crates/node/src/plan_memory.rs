@@ -9,7 +9,11 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use parking_lot::Mutex;
-use shoal_core::{Error, ErrorKind, QueryAccount, QueryGraph, Result, Stage, Tasks, WorkloadClass};
+use quick_cache::sync::Cache;
+use shoal_core::{
+    Error, ErrorKind, QueryAccount, QueryGraph, QueryId, Result, Stage, Tasks, WorkloadClass,
+};
+use shoal_ledger::RunningQuery;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{sleep, timeout};
 
@@ -27,6 +31,8 @@ const LIMIT_BYTES_PER_PLANNING: u64 = 2 << 20;
 /// A planning whose size stays the same for this long waits for a store or a catalog.
 const STALL_DURATION: Duration = Duration::from_millis(500);
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
+/// A miss costs one more decoding of a graph.
+const DEFERRED_SIZE_COUNT: usize = 1024;
 
 /// The account of a planning, once that has started. The planning must hold it until it ends.
 pub(crate) type PlanningAccount = OnceLock<Option<Arc<QueryAccount>>>;
@@ -39,7 +45,11 @@ pub(crate) struct PlanMemory {
     shared_permits: [Semaphore; 2],
     /// For each workload class, one permit, whose planning only the memory guard limits.
     exclusive_permits: [Semaphore; 2],
-    graphs: Mutex<Vec<(Weak<QueryGraph>, u64)>>,
+    graphs: Mutex<AdmittedGraphs>,
+    /// One permit, because decoding a graph takes several times its size.
+    decoding_permits: Semaphore,
+    /// The sizes of the graphs whose takeover was deferred.
+    deferred_sizes: Cache<QueryId, u64>,
 }
 
 impl PlanMemory {
@@ -51,6 +61,8 @@ impl PlanMemory {
             shared_permits: [planning_count; 2].map(Semaphore::new),
             exclusive_permits: [1; 2].map(Semaphore::new),
             graphs: Mutex::default(),
+            decoding_permits: Semaphore::new(1),
+            deferred_sizes: Cache::new(DEFERRED_SIZE_COUNT),
         }
     }
 
@@ -131,15 +143,54 @@ impl PlanMemory {
 
     /// Counts `graph` until the result is dropped, or returns the busy error.
     pub(crate) fn admit_graph(&self, graph: QueryGraph) -> Result<Arc<QueryGraph>> {
-        let size_bytes = graph.stages.iter().map(estimate_stage_bytes).sum::<usize>() as u64;
-        let graph = Arc::new(graph);
-        if size_bytes < MIN_LIMITED_BYTES {
-            return Ok(graph);
-        }
+        let size_bytes = estimate_graph_bytes(&graph);
         let mut graphs = self.graphs.lock();
+        graphs.check_room(size_bytes, self.get_graph_share_bytes())?;
+        Ok(graphs.add_graph(graph, size_bytes, self.get_graph_share_bytes()))
+    }
+
+    /// Like [`Self::admit_graph`], for the graph of `query`, with `None` for the busy error. The share
+    /// is larger by half, so that new queries cannot block takeovers.
+    pub(crate) async fn admit_takeover(
+        &self,
+        query: &RunningQuery,
+    ) -> Result<Option<Arc<QueryGraph>>> {
+        let (query_id, share_bytes) = (query.header.query_id, self.get_graph_share_bytes());
+        let limit_bytes = share_bytes + share_bytes / 2;
+        if let Some(size_bytes) = self.deferred_sizes.get(&query_id)
+            && self.graphs.lock().check_room(size_bytes, limit_bytes).is_err()
+        {
+            return Ok(None);
+        }
+        let _permit = self.decoding_permits.acquire().await;
+        let graph = query.decode_graph()?;
+        let size_bytes = estimate_graph_bytes(&graph);
+        let mut graphs = self.graphs.lock();
+        if let Err(error) = graphs.check_room(size_bytes, limit_bytes) {
+            tracing::info!(%query_id, %error, "deferred a takeover");
+            self.deferred_sizes.insert(query_id, size_bytes);
+            return Ok(None);
+        }
+        Ok(Some(graphs.add_graph(graph, size_bytes, share_bytes)))
+    }
+
+    fn get_graph_share_bytes(&self) -> u64 {
+        self.memory_limit_bytes / GRAPH_DIVISOR
+    }
+}
+
+/// The large graphs of unfinished queries, with the bytes that each counts as.
+#[derive(Default)]
+struct AdmittedGraphs(Vec<(Weak<QueryGraph>, u64)>);
+
+impl AdmittedGraphs {
+    fn check_room(&mut self, size_bytes: u64, share_bytes: u64) -> Result<()> {
+        if size_bytes < MIN_LIMITED_BYTES {
+            return Ok(());
+        }
+        let graphs = &mut self.0;
         graphs.retain(|(graph, _)| graph.strong_count() > 0);
         let other_bytes = graphs.iter().map(|&(_, size_bytes)| size_bytes).sum();
-        let share_bytes = self.memory_limit_bytes / GRAPH_DIVISOR;
         // Each graph leaves room for a smaller one.
         let reserve_bytes = size_bytes.min(share_bytes / 8);
         if other_bytes > 0 && other_bytes + size_bytes + reserve_bytes > share_bytes {
@@ -151,10 +202,26 @@ impl PlanMemory {
             );
             return Err(Error::new(ErrorKind::Busy, message));
         }
-        // One query must not fill the share by itself.
-        graphs.push((Arc::downgrade(&graph), size_bytes.min(share_bytes / 2)));
-        Ok(graph)
+        Ok(())
     }
+
+    fn add_graph(
+        &mut self,
+        graph: QueryGraph,
+        size_bytes: u64,
+        share_bytes: u64,
+    ) -> Arc<QueryGraph> {
+        let graph = Arc::new(graph);
+        if size_bytes >= MIN_LIMITED_BYTES {
+            // One query must not fill the share by itself.
+            self.0.push((Arc::downgrade(&graph), size_bytes.min(share_bytes / 2)));
+        }
+        graph
+    }
+}
+
+fn estimate_graph_bytes(graph: &QueryGraph) -> u64 {
+    graph.stages.iter().map(estimate_stage_bytes).sum::<usize>() as u64
 }
 
 async fn wait_for_permit(permits: &Semaphore) -> Result<SemaphorePermit<'_>> {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shoal_core::{QueryGraph, QueryId, Result};
+use shoal_core::{NodeId, QueryGraph, QueryId, Result};
 use shoal_ledger::{Epoch, Ledger, Lookup, Manifest, Orphan, RunningQuery, SweepScope};
 
 use crate::Submission;
@@ -69,6 +69,8 @@ pub(crate) enum Takeover {
     Won(Box<Inheritance>),
     /// Another node created the epoch first.
     Lost(Epoch),
+    /// The node has no memory for the graph now. Carries the driver that it would have replaced.
+    Deferred(NodeId),
 }
 
 /// What a new driver takes from the ledger. It never plans the query again.
@@ -81,8 +83,12 @@ pub(crate) struct Inheritance {
 }
 
 impl LedgerRequest {
-    /// Makes the call.
-    pub async fn execute(self, ledger: &Ledger) -> LedgerResponse {
+    /// Makes the call. `admit_graph` decodes the graph for a takeover, or defers that with `None`.
+    pub async fn execute(
+        self,
+        ledger: &Ledger,
+        admit_graph: impl AsyncFnOnce(&RunningQuery) -> Result<Option<Arc<QueryGraph>>>,
+    ) -> LedgerResponse {
         LedgerResponse(match self.0 {
             Request::Accept(submission) => {
                 let Submission { header, graph, is_keyed, .. } = &submission;
@@ -96,9 +102,10 @@ impl LedgerRequest {
             Request::LookUp(query_id, started_at) => {
                 Response::LookedUp(query_id, started_at, ledger.look_up(query_id).await)
             }
-            Request::TakeOver { query, epoch } => {
-                Response::TookOver(query.header.query_id, take_over(ledger, *query, epoch).await)
-            }
+            Request::TakeOver { query, epoch } => Response::TookOver(
+                query.header.query_id,
+                take_over(ledger, *query, epoch, admit_graph).await,
+            ),
             Request::Checkpoint {
                 query_id,
                 epoch_number,
@@ -153,8 +160,15 @@ impl Response {
     }
 }
 
-async fn take_over(ledger: &Ledger, query: RunningQuery, epoch: Epoch) -> Result<Takeover> {
-    let graph = Arc::new(query.decode_graph()?);
+async fn take_over(
+    ledger: &Ledger,
+    query: RunningQuery,
+    epoch: Epoch,
+    admit_graph: impl AsyncFnOnce(&RunningQuery) -> Result<Option<Arc<QueryGraph>>>,
+) -> Result<Takeover> {
+    let Some(graph) = admit_graph(&query).await? else {
+        return Ok(Takeover::Deferred(query.epoch.driver));
+    };
     let (stored, checkpoint) = futures::try_join!(
         ledger.acquire_epoch(query.header.query_id, epoch),
         ledger.read_checkpoint(&query),

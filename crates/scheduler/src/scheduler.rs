@@ -519,6 +519,11 @@ impl Scheduler {
                     watcher.follow_successor(&self.context, epoch.driver);
                 }
             }
+            Response::TookOver(query_id, Ok(Takeover::Deferred(driver))) => {
+                if let Some(watcher) = self.watchers.get_mut(&query_id) {
+                    watcher.defer_takeover(&self.context, driver);
+                }
+            }
             Response::Checkpointed(query_id, result) => {
                 self.handle_checkpoint_ended(query_id, result)
             }

@@ -19,6 +19,8 @@ const PING_INTERVAL: Duration = Duration::from_millis(200);
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
 /// Most queries that change their driver end within this time, and need no further lookup.
 const SUCCESSOR_CHECK_DELAY: Duration = Duration::from_secs(1);
+/// Each attempt at a takeover reads the accept record, so a deferred one is not repeated sooner.
+const TAKEOVER_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// After this many silent drivers, unanswered pings no longer justify a takeover by themselves, so
 /// that the two sides of a partition do not take a query from each other in turn.
 const MAX_FAST_TAKEOVERS: u32 = 2;
@@ -229,6 +231,12 @@ impl Watcher {
     pub(crate) fn follow_successor(&mut self, context: &Context, driver: NodeId) {
         self.deadline_check_at.get_or_insert(context.now + SUCCESSOR_CHECK_DELAY);
         self.follow_driver(context, driver);
+    }
+
+    /// Resumes the pings of `driver` after a delay. If it is lost, they lead to another takeover.
+    pub(crate) fn defer_takeover(&mut self, context: &Context, driver: NodeId) {
+        let resumed_at = context.now + TAKEOVER_RETRY_DELAY;
+        self.state = State::Pinging { driver, heard_at: resumed_at, pinged_at: resumed_at };
     }
 
     fn follow_driver(&mut self, context: &Context, driver: NodeId) {

@@ -214,7 +214,10 @@ impl World {
                 node.is_serving = true;
                 node.spawn_task(|ledger| async move {
                     ledger
-                        .delete_unused_files(|_, _| unreachable!("the store is never full"))
+                        .delete_unused_files(
+                            |_, _| unreachable!("the store is never full"),
+                            |_, _| std::future::ready(false),
+                        )
                         .await;
                     Step::CollectedGarbage
                 });
@@ -305,7 +308,9 @@ impl World {
             }
             Action::ProbeSlowdown => self.report_slowdown(node_id),
             Action::CallLedger(request) => node.spawn_task(|ledger| async move {
-                Step::Event(Event::LedgerResponded(request.execute(&ledger).await))
+                let response =
+                    request.execute(&ledger, async |it| Ok(Some(it.decode_graph()?.into()))).await;
+                Step::Event(Event::LedgerResponded(response))
             }),
             Action::RecordProfile(..) | Action::RecordUnconfirmedCommit(..) => {}
             Action::Notify(query_id, progress) => {

@@ -50,6 +50,8 @@ pub fn classify_error(error: object_store::Error) -> Error {
         _ if message.contains("non-partial response when range requested") => ErrorKind::Corrupt,
         // S3 answers 301 for a bucket in another region. The error has no status.
         _ if message.contains("redirect without LOCATION") => ErrorKind::InvalidParameter,
+        // DeleteObjects answers 200 with an error for each key, whose type is private.
+        _ if message.ends_with("(code: AccessDenied)") => ErrorKind::PermissionDenied,
         _ => find_source(&error).map_or(ErrorKind::Unavailable, classify_response),
     };
     Error::new(kind, message)

@@ -54,7 +54,7 @@ pub use crate::vending::{CredentialVendor, Credentials, StoreAccess, VendedCrede
 /// A read that takes longer is reported while its retries go on.
 const STALLED_READ_DURATION: Duration = Duration::from_secs(2);
 /// Includes the retries of [`Storage::probe_access`].
-const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+pub const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The object stores that a process reads. Clones share connections and limits.
 ///

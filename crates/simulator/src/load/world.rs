@@ -388,7 +388,10 @@ impl LoadWorld {
             }
             Action::CallLedger(request) => {
                 machine.node.spawn_task(|ledger| async move {
-                    Step::Event(Event::LedgerResponded(request.execute(&ledger).await))
+                    let response = request
+                        .execute(&ledger, async |it| Ok(Some(it.decode_graph()?.into())))
+                        .await;
+                    Step::Event(Event::LedgerResponded(response))
                 });
                 self.run_tasks(node_id);
             }
