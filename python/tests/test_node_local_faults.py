@@ -56,6 +56,19 @@ def test_node_serves_and_drains_without_its_log(cluster, log_kind):
     assert os.waitid(os.P_PID, node["pid"], options).si_status == 0
 
 
+def test_hung_local_ledger_blocks_a_bounded_number_of_threads(cluster):
+    node = cluster.start_node()
+    # Opening a FIFO blocks, as a call to a hung mount does.
+    os.mkfifo(fifo := cluster.directory / "fifo")
+    fifo.replace(cluster.directory / "ledger/cluster")
+
+    with ThreadPoolExecutor(100) as pool:
+        replies = pool.map(lambda it: call_api(node, f"/v1/queries/{it:032x}"), range(100))
+        assert {reply.json()["error"]["code"] for reply in replies} == {"58030"}
+
+    assert len(list(Path(f"/proc/{node['pid']}/task").iterdir())) < 200
+
+
 @pytest.fixture
 def store_cluster(binary_directory, start_stand_in):
     with start_stand_in() as store, LocalNodes(binary_directory, store.root, "s3:/") as cluster:

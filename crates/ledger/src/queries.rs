@@ -362,7 +362,11 @@ impl Ledger {
         (manifest, committed_at): (Manifest, StoreTime),
     ) -> Result<Lookup> {
         if self.is_expired(&manifest.header, Some(committed_at)).await? {
-            return self.discard_expired_query(manifest.header.query_id).await;
+            return match self.discard_expired_query(manifest.header.query_id).await {
+                // A lookup needs no permission to delete.
+                Err(error) if error.kind == ErrorKind::PermissionDenied => Ok(Lookup::Unknown),
+                lookup => lookup,
+            };
         }
         Ok(Lookup::Finished(Arc::new(manifest)))
     }

@@ -28,6 +28,7 @@ struct World {
     is_full: bool,
     is_full_until_deletion: bool,
     are_creates_stalled: bool,
+    are_deletions_refused: bool,
     /// The next reads of a manifest that find none, as if they preceded its commit.
     stale_read_count: usize,
 }
@@ -76,6 +77,9 @@ impl RecordStore for TestStore {
 
     async fn delete(&self, keys: &[String]) -> Result<()> {
         let mut world = self.world.lock();
+        if world.are_deletions_refused {
+            return Err(Error::new(ErrorKind::PermissionDenied, "deletions are refused"));
+        }
         world.is_full_until_deletion = false;
         world.objects.retain(|key, _| !keys.contains(key));
         Ok(())
@@ -571,6 +575,17 @@ fn corrupt_binding_fails_its_key_only_if_it_may_be_the_latest() {
     node.advance_time(2 * MINUTE);
     block_on(node.store.put(&keys::format_binding(KEY_HASH, 0), Bytes::new())).unwrap();
     assert_eq!(find_error_kind(), Some(ErrorKind::Corrupt));
+}
+
+#[test]
+fn expired_query_frees_its_key_while_deletions_are_refused() {
+    let node = TestNode::start_first();
+    let query_id = node.run_keyed_query(1);
+    node.advance_time(2 * MINUTE);
+    node.store.world.lock().are_deletions_refused = true;
+
+    assert!(matches!(block_on(node.ledger.look_up(query_id)), Ok(Lookup::Unknown)));
+    assert!(matches!(block_on(node.ledger.look_up_key(KEY_HASH)), Ok((_, Lookup::Unknown))));
 }
 
 #[test]

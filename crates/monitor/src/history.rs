@@ -268,7 +268,12 @@ impl History {
         let planning = self.planning_times.peek(&header.query_id);
         let mut record = QueryRecord::new(header, self.node_id, planning, profile);
         let store_micros = (self.get_store_time)().0.saturating_sub(header.accepted_at.0);
-        if header.accepted_by != self.node_id
+        // The accepting node's monotonic clock shows which of the other two has stepped.
+        let has_wall_clock_stepped = planning.is_some_and(|it| {
+            let monotonic_micros = it.catalog_micros + it.planning_micros + profile.elapsed_micros;
+            record.elapsed_micros.abs_diff(monotonic_micros) > MAX_STORE_CLOCK_ERROR_MICROS
+        });
+        if (header.accepted_by != self.node_id || has_wall_clock_stepped)
             && record.elapsed_micros.abs_diff(store_micros) > MAX_STORE_CLOCK_ERROR_MICROS
         {
             record.elapsed_micros = store_micros.max(profile.elapsed_micros);

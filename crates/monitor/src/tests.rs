@@ -591,6 +591,25 @@ async fn elapsed_time_ignores_the_first_drivers_wall_clock() {
     }
 }
 
+#[tokio::test]
+async fn elapsed_time_ignores_a_step_of_either_clock_at_the_accepting_node() {
+    const HOUR_MICROS: u64 = 3_600_000_000;
+    let cluster = TestCluster::start(1);
+    let history = &cluster.monitors[0].history;
+    for (wall_step_micros, store_step_micros) in [(2 * HOUR_MICROS, 0), (0, 2 * HOUR_MICROS)] {
+        let mut header = create_manifest(NodeId(0), "maria").header;
+        // A start in the future keeps the real time of the test out of the result.
+        let start_micros = get_unix_micros() + HOUR_MICROS;
+        header.priority.accepted_at_micros = start_micros - wall_step_micros;
+        header.accepted_at = StoreTime(start_micros - store_step_micros);
+        history
+            .record_planning(header.query_id, PlanningTimes::new(Duration::ZERO, Duration::ZERO));
+        let profile = QueryProfile { elapsed_micros: 5_000_000, ..Default::default() };
+
+        assert_eq!(history.summarize_query(&header, &profile).elapsed_micros, 5_000_000);
+    }
+}
+
 /// Every object has the modification time of the restore.
 #[tokio::test(start_paused = true)]
 async fn restored_ledger_repeats_no_row_and_revives_no_expired_one() {

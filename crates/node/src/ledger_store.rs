@@ -15,7 +15,12 @@ use parking_lot::Mutex;
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_ledger::{CLUSTER_KEY, ListEntry, RecordStore, StoreTime, StoredObject};
 use shoal_storage::{Storage, attribute_to_store, is_failed_precondition, is_out_of_space};
+use tokio::sync::Semaphore;
 
+use crate::control::report_shutdown;
+
+/// An eighth of the blocking threads of a Tokio runtime.
+const MAX_CONCURRENT_MOUNT_CHECKS: usize = 64;
 /// The store counts as full for this long after a refusal. It exceeds the backoff of a retry.
 const FULL_STORE_PERIOD: Duration = Duration::from_millis(1500);
 /// Begins the message of each such refusal.
@@ -29,6 +34,7 @@ pub(crate) struct LedgerStore {
     started_at: Instant,
     /// Whether the ledger is in a file system, and has had its cluster record.
     has_seen_cluster_record: AtomicBool,
+    mount_check_permits: Arc<Semaphore>,
     /// When the store last refused a write for lack of space.
     out_of_space_at: Mutex<Option<Instant>>,
 }
@@ -44,6 +50,7 @@ impl LedgerStore {
             url: url.trim_end_matches('/').to_owned(),
             started_at: Instant::now(),
             has_seen_cluster_record: AtomicBool::new(false),
+            mount_check_permits: Semaphore::new(MAX_CONCURRENT_MOUNT_CHECKS).into(),
             out_of_space_at: Mutex::default(),
         })
     }
@@ -54,7 +61,15 @@ impl LedgerStore {
         if self.storage.find_local_path(&self.url).is_none() {
             return Ok(());
         }
-        let record = convert_not_found(self.store.head(&self.resolve_key(CLUSTER_KEY)).await)?;
+        // A call to a hung mount keeps its thread after the request is dropped, so a task of its own
+        // holds the permit. Later requests then wait here.
+        let permit = Arc::clone(&self.mount_check_permits).acquire_owned().await;
+        let (store, path) = (Arc::clone(&self.store), self.resolve_key(CLUSTER_KEY));
+        let check = tokio::spawn(async move {
+            let _permit = permit;
+            convert_not_found(store.head(&path).await)
+        });
+        let record = check.await.map_err(|_| report_shutdown())??;
         if self.has_seen_cluster_record.fetch_or(record.is_some(), Ordering::Relaxed)
             && record.is_none()
         {

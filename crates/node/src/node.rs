@@ -79,7 +79,7 @@ pub struct Node {
     clients: Drain,
     /// None of these ends while the node is healthy.
     tasks: Mutex<JoinSet<Result<()>>>,
-    _runtimes: [DedicatedRuntime; 3],
+    _runtimes: [DedicatedRuntime; 4],
 }
 
 /// A node's ID and the addresses that it listens on.
@@ -267,7 +267,9 @@ impl Node {
         tasks.spawn(update_metrics(metrics).map(Ok));
         tasks.spawn(monitor.clone().run_usage_sampling().map(Ok));
         tasks.spawn(monitor.run_replication().map(Ok));
-        tasks.spawn(Arc::clone(&query_log).run_writer().map(Ok));
+        // Its retries on a hung mount must not exhaust the blocking threads of the main runtime.
+        let query_log_thread = DedicatedRuntime::start("query-log", 1, || ())?;
+        tasks.spawn_on(Arc::clone(&query_log).run_writer().map(Ok), query_log_thread.get_handle());
         tasks.spawn({
             let (ledger, cluster) = (Arc::clone(&ledger), cluster.clone());
             async move {
@@ -308,7 +310,7 @@ impl Node {
             query_log,
             clients,
             tasks: tasks.into(),
-            _runtimes: [control_thread, transfer_threads, analyst_threads],
+            _runtimes: [control_thread, transfer_threads, analyst_threads, query_log_thread],
         })
     }
 
