@@ -30,4 +30,17 @@ unpinned file. While the store reports that it is full, a node deletes those of 
 **Cost.** An uploaded output no longer travels with its report. The driver needs one more request to each producer, and such an output is
 recomputed like any other if its producer is lost. A query with result files no longer outlasts a store that is full for a few seconds.
 
-**Open.** Pinned files and those of a crashed node stay. The second case of `test_query_that_fills_the_store_can_be_cancelled` is an expected failure.
+## Pinned files, and a crashed node's
+
+**Fix.** A writer now discards pinned files too. It refuses further pins, asks each driver in the ledger to *fence* the result, and reads the manifest once
+more. A driver agrees only if the store refused each of its manifest writes for lack of space, and then sends no other. This assumes that such a write is never applied later.
+
+A crashed driver cannot agree. So the ledger holds 128 KiB of reserved space, which a commit deletes after 4 s of refusals. It then proposes a failure, and deletes all files of the query.
+
+**Tests.** `python/tests/test_full_store.py`, the second case of `test_query_that_fills_the_store_can_be_cancelled`, and the `pinned_file_*` tests of the ledger.
+The simulator's store is never full.
+
+**Cost.** That object, and one read a minute at each node.
+
+**Open.** After a crash, a store that is over its limit by more than the reserve stays full, which is an expected failure. Reads and deletions alone cannot
+exclude a delayed commit.

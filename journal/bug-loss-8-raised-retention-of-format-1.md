@@ -16,6 +16,8 @@ the first record, so that an ad hoc node may also be the first new one.
 
 **What the fix broke.** A second tester (a model) found that no new node starts for up to that day if such results have filled the store
 (`full_store_frees_an_expired_result_of_format_1_after_the_last_watermark`, expected to fail). Deleting them sooner would bring the loss back, which is worse.
+So a node now starts on a store that stays full, serves saved results, and joins once it can write. It tests `If-None-Match` before its first conditional write.
+`test_node_that_starts_on_a_full_store_serves_results_and_joins_later` shows that. New queries still fail for up to that day.
 
 **Cost.** One write at each start, and one or two listings in each collection. With a retention under 24 h, the last results of format 1 stay for a day. A
 node with a very long retention extends that of all results of format 1.

@@ -647,7 +647,8 @@ fn full_store_loses_only_the_unpinned_files_of_the_largest_result() {
         [(small_id, small, true), (large_id, pinned, true), (large_id, unpinned, false)]
     {
         assert_eq!(block_on(ledger.read_result_file(&file)).is_ok(), is_kept);
-        assert_eq!(ledger.pin_result_file(query_id, &file).is_ok(), is_kept);
+        // No further driver may get a key of a discarded result, even one that is pinned.
+        assert_eq!(ledger.pin_result_file(query_id, &file).is_ok(), query_id == small_id);
     }
     assert!(write_file(large_id, 1).is_err());
 }
