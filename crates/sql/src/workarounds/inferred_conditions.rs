@@ -76,7 +76,8 @@ fn may_fail_on(node: &Expr, key: &Expr, schema: &DFSchema) -> bool {
             reads_key(right)
         }
         Expr::ScalarFunction(call) if divisions.iter().any(|it| it.is_called_by(node)) => {
-            call.args.last().is_some_and(reads_key)
+            // The last argument of a kernel is its result type.
+            call.args.iter().nth_back(1).is_some_and(reads_key)
         }
         Expr::ScalarFunction(call) => {
             call.args.iter().any(is_text_of_key)
