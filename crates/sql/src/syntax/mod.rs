@@ -20,6 +20,7 @@ mod field_names;
 mod fixed_text;
 mod foreign;
 mod full_join_keys;
+mod grammar;
 mod grouping;
 mod joins;
 mod json_ctes;
@@ -192,6 +193,7 @@ fn normalize_query(
     dialect: Option<ForeignDialect>,
 ) -> Result<Query> {
     if dialect.is_none() {
+        grammar::check_grammar(&tree)?;
         outer_clauses::merge_outer_clauses(&mut tree);
     }
     let is_catalog_query = catalog_queries::is_catalog_query(&tree);

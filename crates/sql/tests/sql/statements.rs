@@ -30,6 +30,36 @@ fn blank_text_has_no_statements() {
 }
 
 #[test]
+fn parameter_after_a_type_name_is_a_syntax_error() {
+    for sql in [
+        "SELECT * FROM t WHERE day >= DATE $1",
+        "SELECT TIMESTAMP WITH TIME ZONE $1",
+        "SELECT numeric(9, 2) $1",
+        "SELECT * FROM t FOR TIMESTAMP AS OF TIMESTAMP $1",
+        "SELECT * FROM pg_class WHERE relname = TEXT $1",
+    ] {
+        assert_eq!(get_error_kind(sql), ErrorKind::Syntax, "{sql}");
+        parse(&sql.replace("$1", "'1'")).unwrap();
+    }
+}
+
+#[test]
+fn join_without_a_condition_is_a_syntax_error() {
+    for from in [
+        "a JOIN b?",
+        "a LEFT JOIN b? WHERE a.id = b.id",
+        "a FULL JOIN b?, c",
+        "a JOIN b JOIN c ON true?",
+        "(a INNER JOIN b?) CROSS JOIN c",
+        "a WHERE EXISTS (SELECT 1 FROM b RIGHT JOIN c?)",
+    ] {
+        let sql = format!("SELECT * FROM {from}");
+        assert_eq!(get_error_kind(&sql.replace('?', "")), ErrorKind::Syntax, "{sql}");
+        parse(&sql.replace('?', " ON true")).unwrap();
+    }
+}
+
+#[test]
 fn each_query_keeps_its_own_text() {
     let statements = parse("select 'é;\n' ;\n /* next */ SELECT  2 -- end").unwrap();
     let [Statement::Query(first), Statement::Query(second)] = &statements[..] else { panic!() };
