@@ -95,6 +95,25 @@ def test_prepared_statement_runs_with_each_binding(cursor):
         assert cursor.fetchall() == [(expected,)]
 
 
+@pytest.mark.parametrize(
+    ("sql", "value", "expected"),
+    [
+        ("WITH p AS (SELECT $1 AS n) SELECT count(*) FROM shop.items, p WHERE id < n", 5, 5),
+        ("SELECT count(*) FROM shop.items WHERE id IN (VALUES ($1))", 5, 1),
+        ("SELECT count(*) FROM shop.items WHERE id IN (SELECT unnest($1))", [2, 5], 2),
+        ("SELECT DATE '2024-02-01' BETWEEN $1 - 30 AND $1", datetime.date(2024, 2, 10), True),
+        ("SELECT sum(CASE WHEN id < 2 THEN $1 END) FROM shop.items", 10, 20),
+    ],
+)
+def test_bound_value_decides_parameter_type(cursor, sql, value, expected):
+    cursor.execute(sql, [value])
+    assert cursor.fetchall() == [(expected,)]
+
+    with pytest.raises(dbapi.Error, match="SQLSTATE 42"):
+        cursor.execute(sql, [True])
+        cursor.fetchall()
+
+
 def test_limit_may_be_a_parameter(cursor):
     cursor.execute("SELECT * FROM shop.items LIMIT $1", (10,))
 

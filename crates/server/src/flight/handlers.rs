@@ -106,8 +106,17 @@ impl FlightHandlers {
         let (parameter_types, dataset_schema) =
             match self.parse_statement(session, &request.query).await? {
                 RowSource::Query(query, _permit) => {
-                    let description = self.service.describe(session, &query, &[]).await?;
-                    (description.parameter_types, encode_schema(&description.schema)?)
+                    let parameter_count = query.get_parameter_count();
+                    match self.service.describe(session, &query, &[]).await {
+                        Ok(description) => {
+                            (description.parameter_types, encode_schema(&description.schema)?)
+                        }
+                        // Planning with the bound values reports the error again if it remains.
+                        Err(error) if parameter_count > 0 && needs_bound_parameters(&error) => {
+                            (vec![DataType::Utf8; parameter_count], Bytes::new())
+                        }
+                        Err(error) => return Err(error),
+                    }
                 }
                 // The columns are unknown until the query has finished.
                 RowSource::Reattach(Reattach::Id(_)) => (Vec::new(), Bytes::new()),
@@ -205,6 +214,12 @@ impl FlightHandlers {
 /// The planner converts a string like a literal, to the type that its position needs.
 fn get_declared_type(value: &ScalarValue) -> Option<DataType> {
     Some(value.data_type()).filter(|data_type| !data_type.is_string() && !data_type.is_null())
+}
+
+/// Returns whether describing may have failed only for lack of the bound values or their types.
+fn needs_bound_parameters(error: &Error) -> bool {
+    needs_values(error)
+        || matches!(error.kind, ErrorKind::TypeMismatch | ErrorKind::UndefinedFunction)
 }
 
 fn refuse_transaction(transaction_id: Option<&[u8]>) -> Result<()> {
