@@ -157,6 +157,37 @@ def test_construct_that_would_differ_is_refused(read_view, dialect, text, column
         read_view(dialect, text, column_type)
 
 
+@pytest.mark.parametrize(
+    "text",
+    [
+        "coalesce(price / 3, price)",
+        "SELECT price / 3 FROM t UNION ALL SELECT price FROM t WHERE id < 0",
+        "SELECT price FROM t WHERE id < 0 UNION SELECT price / 3 FROM t",
+        "SELECT coalesce(price / 3, price) FROM t GROUP BY 1 ORDER BY 1",
+        "SELECT DISTINCT ON (id) coalesce(price / 3, price) AS price FROM t",
+        "SELECT x FROM (SELECT id, coalesce(price / 3, price) x FROM t) s JOIN t USING (id)",
+    ],
+)
+def test_quotient_beside_stored_column_gets_declared_scale(read_view, text):
+    assert read_view("postgresql", text, "decimal(38,6)") == [Decimal("0.416667")]
+
+
+@pytest.mark.parametrize(
+    ("dialect", "text"),
+    [
+        ("spark", "sum(IF(id IN (SELECT id FROM t), 1, 0))"),
+        ("spark", "if(id IN (SELECT nothing FROM t), 0, 1)"),
+        ("spark", "1 + count_if(id NOT IN (SELECT nothing FROM t))"),
+        ("spark", "1 + count(*) FILTER (WHERE id IN (SELECT nothing FROM t))"),
+        ("spark", "SELECT count(*) FROM (SELECT id IN (SELECT id FROM t) AS x FROM t) s WHERE x"),
+        ("spark", "SELECT count(*) FROM t a JOIN t b"),
+        ("trino", r"count_if(regexp_like('[10:30]', '\[\d+[:.]\d+\]'))"),
+    ],
+)
+def test_construct_that_cannot_differ_is_accepted(read_view, dialect, text):
+    assert read_view(dialect, text, "long") == [1]
+
+
 @pytest.mark.parametrize("dialect", ["postgresql", "trino"])
 @pytest.mark.parametrize(
     ("text", "column_type"),

@@ -255,10 +255,16 @@ impl ForeignBinder {
                 return Some(self.refuse_if(value, is_nan, &format!("NaN as {construct}")));
             }
             ("a pattern", ..) if value.get_category() == Text => {
-                // `[:name:]`, or `[:` within a bracket. `[:.]` alone is an ordinary bracket.
-                let class = lit(r"\[:[^\]]*:\]|\[[^\]]*\[:");
+                // `[:name:]`, or `[:` within a bracket. `[:.]` alone is an ordinary bracket,
+                // and an escaped `[` opens none.
+                let class = lit(r"(^|[^\\])(\\\\)*\[(:[^\]]*:\]|[^\]]*\[:)");
                 let has_class = call_builtin("regexp_like", vec![value.expr.clone(), class]);
                 return Some(self.refuse_if(value, has_class, "a POSIX class in a pattern"));
+            }
+            ("IN with a subquery", ..) => {
+                let is_null = value.expr.clone().is_null();
+                let construct = format!("NULL from {construct} outside of a condition");
+                return Some(self.refuse_if(value, is_null, &construct));
             }
             // Spark casts the default to the type of the value.
             ("a default", _, data_type)

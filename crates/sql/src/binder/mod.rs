@@ -12,6 +12,7 @@ mod arrays;
 mod builtins;
 mod clauses;
 mod comparisons;
+mod computed_columns;
 mod conversions;
 mod datetime;
 mod decimal_origins;

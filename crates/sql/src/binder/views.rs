@@ -10,6 +10,7 @@ use itertools::Itertools;
 use shoal_core::ErrorKind;
 
 use super::Binder;
+use super::computed_columns::is_computed_column;
 use super::decimals::is_inexact_type;
 use super::foreign::find_struct_field;
 use super::foreign_conversions::allow_any_zone;
@@ -59,8 +60,9 @@ impl Binder {
     ) -> Result<LogicalPlan> {
         let plan = self.decode_json_columns(allow_any_output_zone(plan))?;
         let bind_column = |(column, field): (Column, &Arc<Field>)| {
-            let source = plan.schema().qualified_field_from_column(&column)?.1;
-            let is_stored = source.metadata().contains_key(FIELD_ID_KEY);
+            let index = plan.schema().index_of_column(&column)?;
+            let is_stored = plan.schema().field(index).metadata().contains_key(FIELD_ID_KEY)
+                && !is_computed_column(&plan, index);
             let value = Operand::new(Expr::Column(column), plan.schema())?;
             Result::<_>::Ok(
                 self.convert_view_column(view, field, value, is_stored)?.alias(field.name()),

@@ -74,7 +74,7 @@ impl ForeignDialect {
             cte_names: HashSet::new(),
             is_in_table_name: false,
             is_in_group_by: false,
-            subquery_conditions: Vec::new(),
+            subquery_conditions: HashSet::new(),
         };
         tree.visit(&mut translator).break_value().map_or(Ok(()), Err)
     }
@@ -87,7 +87,7 @@ struct Translator {
     is_in_group_by: bool,
     /// The addresses of the nodes that [`spark::find_subquery_tests`] found and that are yet to be
     /// visited. A node moves only after its visit.
-    subquery_conditions: Vec<*const Expr>,
+    subquery_conditions: HashSet<*const Expr>,
 }
 
 impl VisitorMut for Translator {
@@ -112,7 +112,6 @@ impl VisitorMut for Translator {
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
-        let address = std::ptr::from_ref(expr);
         match expr {
             _ if self.dialect != Spark => {}
             Expr::CompoundFieldAccess { access_chain, .. } => spark::keep_key_case(access_chain),
@@ -125,14 +124,10 @@ impl VisitorMut for Translator {
                     );
                 }
             }
-            Expr::InSubquery { .. } => {
-                let Some(index) = self.subquery_conditions.iter().position(|it| *it == address)
-                else {
-                    return ControlFlow::Break(
-                        self.dialect.create_refusal("IN with a subquery outside of a condition"),
-                    );
-                };
-                self.subquery_conditions.swap_remove(index);
+            Expr::Function(call) => {
+                for condition in spark::list_call_conditions(call) {
+                    spark::find_subquery_tests(condition, false, &mut self.subquery_conditions);
+                }
             }
             _ => {}
         }
@@ -206,7 +201,13 @@ impl VisitorMut for Translator {
         if self.is_in_group_by && matches!(expr, Expr::Tuple(_)) {
             return ControlFlow::Continue(());
         }
+        let is_null_refused = self.dialect == Spark
+            && matches!(expr, Expr::InSubquery { .. })
+            && !self.subquery_conditions.remove(&std::ptr::from_ref(expr));
         let outcome = expressions::translate_expr(self.dialect, expr);
+        if is_null_refused {
+            mark_operand(expr, "IN with a subquery", None);
+        }
         break_on_error(outcome.ok_or_else(|| self.dialect.create_refusal(format_unmarked(expr))))
     }
 }

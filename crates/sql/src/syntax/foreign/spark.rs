@@ -3,8 +3,8 @@
 use std::collections::HashSet;
 
 use datafusion::sql::sqlparser::ast::{
-    AccessExpr, BinaryOperator, Expr, GroupByExpr, JoinConstraint, Select, SelectItem, Subscript,
-    UnaryOperator,
+    AccessExpr, BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments,
+    GroupByExpr, JoinConstraint, Select, SelectItem, Subscript, UnaryOperator,
 };
 
 use crate::binder::markers;
@@ -119,15 +119,30 @@ pub(super) fn list_conditions(select: &Select) -> impl Iterator<Item = &Expr> {
     constraints.chain(&select.selection).chain(&select.having)
 }
 
+/// Returns the conditions of `call`, in which NULL has the effect of false.
+pub(super) fn list_call_conditions(call: &Function) -> impl Iterator<Item = &Expr> {
+    let name = call.name.to_string().to_lowercase();
+    let argument = match (name.as_str(), &call.args) {
+        ("if" | "count_if", FunctionArguments::List(list)) => match list.args.first() {
+            Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(condition))) => Some(condition),
+            _ => None,
+        },
+        _ => None,
+    };
+    argument.into_iter().chain(call.filter.as_deref())
+}
+
 /// Adds to `found` each `IN` with a subquery in `condition` whose NULL has the effect of false.
 /// Elsewhere Spark may turn its NULL into false.
 pub(super) fn find_subquery_tests(
     condition: &Expr,
     is_negated: bool,
-    found: &mut Vec<*const Expr>,
+    found: &mut HashSet<*const Expr>,
 ) {
     match condition {
-        Expr::InSubquery { .. } => found.push(condition),
+        Expr::InSubquery { .. } => {
+            found.insert(condition);
+        }
         Expr::Nested(operand) => find_subquery_tests(operand, is_negated, found),
         Expr::UnaryOp { op: UnaryOperator::Not, expr } if !is_negated => {
             find_subquery_tests(expr, true, found)
