@@ -16,7 +16,8 @@ text for `json`, and a mark in a field's metadata would be lost by `unnest` and 
 The columns are now a stack (`binder/json_scopes.rs`): each `FROM` item and subquery removes its inner ones when it ends. The planner has no hook around a subquery
 expression, so in a query that mentions `jsonb`, marker calls enclose it. They leave nothing in the plan.
 
-**Still open.** A `WITH` query and an operand of a set operation have no such hook, and share their query's scope. In the middle one of three nested queries, their `t.j`
-gives its type to the innermost query's reference to the outermost `t.j`.
+**`WITH` queries and set operands** have no such hook either, and shared their query's scope. In the middle one of three nested queries, their `t.j`
+gave its type to the innermost query's reference to the outermost `t.j`. An unused `WITH` query after each of them now clears the scope.
+That alone broke a literal beside `json` in a `UNION`, whose type came from the shared scope, so the operands' own outputs are now traced.
 
-**Test.** The last records of `tests/sql/untyped_literals.slt`, and `python/tests/clients/test_json_types.py`, whose last test is expected to fail.
+**Test.** The last records of `tests/sql/untyped_literals.slt`, and `python/tests/clients/test_json_types.py`.

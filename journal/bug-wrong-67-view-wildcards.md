@@ -4,15 +4,17 @@
 
 **Cause.** `*` is expanded at each query, and only the outermost output was matched by name.
 
-**Fix.** Only for added columns. `syntax/view_wildcards.rs` finds the views whose operands each select only one table's `*`. If all those tables start with
-the view's column names, `view_columns.rs` hides their further columns, which must be newer than the view.
+**Fix.** A view's version has a timestamp, and the table's metadata file of that time names the schema (`iceberg/schema_log.rs`). Without that file, the neighbouring
+snapshots limit the candidates. `view_evolution.rs` plans the view against each candidate, and `lineage.rs` hashes the table columns that each operator reads.
+If the plan against the current schemas has the same hash, it runs as before. Otherwise an untranslated view reads its tables in their original order, and a translated one is stale.
+An untranslated view whose candidates disagree is refused.
 
-**What failed.** The first version also put columns in the order of their field IDs if more names of a set operation then agreed. A second tester (a model) showed
-that it swapped the columns of views that were created after a move, so that part was undone. It also misread joins and hid columns by name in the wrong operand.
+**What failed.** An earlier version put columns in the order of their field IDs if more names of a set operation then agreed. A second tester (a model) showed
+that it swapped the columns of views that were created after a move. What remains of it, `view_columns.rs`, hides appended columns from the simplest views without any history.
 
-**Still open.** A moved column in a set operation or under a list of column aliases, and added columns under any other `DISTINCT *`, as over a join. Iceberg records
-neither what `*` meant nor when a schema changed, so a view from before a move cannot be told from one after it, which is answered correctly and must not be refused.
+**Still open.** A recreated table, or one whose old schemas have expired, has no record of the original. A Trino or Spark view is not refused while the current schema is
+a candidate: those engines resolve the text again too, and a correct view would begin to fail when its table's history expires.
 
-**Test.** `python/tests/test_views.py`, with the open cases expected to fail.
+**Test.** `python/tests/test_view_evolution.py`, with the recreated table expected to fail. It replaces the expected failures of `test_views.py`, whose fixture created each view after the change.
 
-**Cost.** None.
+**Cost.** A view whose table has changed is planned two or three more times, and once more for each further candidate. A node reads up to 16 earlier metadata files once for each view and table.

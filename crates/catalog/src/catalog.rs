@@ -239,6 +239,20 @@ impl TableVersions {
         })
     }
 
+    /// See [`shoal_sql::TableResolver::list_schemas_at`].
+    pub async fn list_schemas_at(
+        &self,
+        version: &TableVersion,
+        millis: Option<i64>,
+    ) -> Result<Vec<SchemaRef>> {
+        match &self.format {
+            Format::Iceberg(metadata, manifests) if metadata.is_branch(version) => {
+                manifests.list_schemas_at(metadata, millis).await
+            }
+            _ => Ok(Vec::new()),
+        }
+    }
+
     /// Returns the rows of `version`.
     pub async fn load_table(self, version: &TableVersion) -> Result<Arc<Table>> {
         let contents = match self.format {

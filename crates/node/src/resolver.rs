@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
+use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::catalog::TableProvider;
 use parking_lot::Mutex;
 use shoal_catalog::{CatalogObject, MetadataTableKind};
@@ -114,6 +115,19 @@ impl TableResolver for SnapshotRecorder<'_> {
         let mut catalog_time = self.catalog_time.lock();
         *catalog_time = started_at.elapsed().max(*catalog_time);
         Ok(relation)
+    }
+
+    async fn list_schemas_at(
+        &self,
+        name: &TableName,
+        millis: Option<i64>,
+    ) -> Result<Vec<SchemaRef>> {
+        let key = (name.namespace.clone(), name.name.clone());
+        let object = self.lookups.lock().get(&key).and_then(|lookup| lookup.get().cloned());
+        match object {
+            Some(CatalogObject::Table(table)) => table.list_schemas_at(&name.version, millis).await,
+            _ => Ok(Vec::new()),
+        }
     }
 
     fn is_hidden(&self, name: &TableName) -> bool {

@@ -1,9 +1,11 @@
 //! Pins the tables of a query, and those of its views.
 
+use std::collections::BTreeMap;
+use std::slice;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use datafusion::common::{DFSchema, Result as DataFusionResult};
+use datafusion::common::{DFSchema, Result as DataFusionResult, TableReference};
 use datafusion::execution::SessionState;
 use datafusion::sql::planner::{PlannerContext, SqlToRel};
 use futures::FutureExt;
@@ -13,7 +15,8 @@ use shoal_core::{Error, ErrorKind, Result, TableVersion};
 use crate::binder::Binder;
 use crate::provider::QueryContext;
 use crate::tables::{TableSources, VersionClause, resolve_tables};
-use crate::views::{PinnedView, attach_view_name, check_view_limits};
+use crate::view_evolution::{SchemaMapping, map_schemas};
+use crate::views::{PinnedView, ViewQuery, attach_view_name, check_view_limits};
 use crate::{Query, Relation, Session, TableName, TableResolver, View, convert_error};
 
 pub(crate) async fn pin_tables(
@@ -73,7 +76,10 @@ impl Pinner<'_> {
                 sources.namespaces.insert(name.name.clone(), name.namespace.clone());
             }
             match relation {
-                Relation::Table(table) => drop(sources.tables.insert(reference, table)),
+                Relation::Table(table) => {
+                    sources.table_names.insert(reference.clone(), name);
+                    sources.tables.insert(reference, table);
+                }
                 Relation::View(view) => {
                     views.push(self.pin_view(name.clone(), view, &scope).map(move |view| {
                         Result::<_>::Ok((
@@ -111,8 +117,41 @@ impl Pinner<'_> {
                 depth: outer.depth + 1,
             };
             let sources = self.pin_query(&body.query, scope).await?;
-            Ok(PinnedView { name, definition, body, sources })
+            let schema_mappings =
+                self.map_source_schemas(&body, &sources, definition.created_at_ms).await?;
+            Ok(PinnedView { name, definition, body, sources, schema_mappings })
         })
+    }
+
+    /// Returns [`PinnedView::schema_mappings`].
+    async fn map_source_schemas(
+        &self,
+        body: &ViewQuery,
+        sources: &TableSources,
+        created_at_ms: Option<i64>,
+    ) -> Result<BTreeMap<TableReference, Vec<SchemaMapping>>> {
+        let mut mappings = BTreeMap::new();
+        for (reference, name) in &sources.table_names {
+            let current = sources.tables[reference].schema();
+            let schemas = self.resolver.list_schemas_at(name, None).await?;
+            // The search for the schema of one time may read files.
+            let is_different = |it| !map_schemas(body, slice::from_ref(it), &current).is_empty();
+            if schemas.len() > 1 && schemas.iter().any(is_different) {
+                let schemas = self.resolver.list_schemas_at(name, created_at_ms).await?;
+                mappings.insert(reference.clone(), map_schemas(body, &schemas, &current));
+            }
+        }
+        for (reference, PinnedView { definition, .. }) in &sources.views {
+            if let Some(millis) = created_at_ms
+                && definition.created_at_ms > created_at_ms
+                && let Some((_, schema)) = definition.schema_log.range(..=millis).next_back()
+            {
+                let schemas = slice::from_ref(schema);
+                mappings.insert(reference.clone(), map_schemas(body, schemas, &definition.schema));
+            }
+        }
+        mappings.retain(|_, candidates| !candidates.is_empty());
+        Ok(mappings)
     }
 
     fn evaluate_version(

@@ -15,8 +15,8 @@ use datafusion::logical_expr::planner::{
     ContextProvider, ExprPlanner, RelationPlanner, TypePlanner,
 };
 use datafusion::logical_expr::{
-    AggregateUDF, Expr, HigherOrderUDF, LogicalPlan, LogicalPlanBuilder, ScalarUDF, TableSource,
-    WindowUDF, ident,
+    AggregateUDF, Expr, HigherOrderUDF, LogicalPlan, LogicalPlanBuilder, LogicalTableSource,
+    ScalarUDF, TableSource, WindowUDF,
 };
 use datafusion::sql::planner::SqlToRel;
 use datafusion::sql::sqlparser::ast;
@@ -25,9 +25,12 @@ use shoal_core::ErrorKind;
 use crate::binder::{self, Binder, ForeignBinder, JsonScopePlanner};
 use crate::error::{convert_error, wrap_error};
 use crate::kernels;
+use crate::lineage::compute_lineage_hash;
 use crate::syntax::materialize_view_readers;
 use crate::tables::TableSources;
-use crate::view_columns::{VisibleColumns, select_visible_columns};
+use crate::timeout::check_deadline;
+use crate::view_columns::VisibleColumns;
+use crate::view_evolution::{TrialPlan, select_original_columns};
 use crate::views::{PinnedView, attach_view_name, check_view_limits};
 use crate::volatility::project_volatile_calls;
 use crate::workarounds::dependencies::HideDependencies;
@@ -45,6 +48,8 @@ pub(crate) struct QueryContext<'a> {
     /// The views that the whole statement has expanded so far.
     view_count: Rc<Cell<usize>>,
     visible_columns: VisibleColumns,
+    /// Whether the plan is only compared with others, so that views need not be expanded.
+    is_trial: bool,
 }
 
 impl<'a> QueryContext<'a> {
@@ -68,6 +73,7 @@ impl<'a> QueryContext<'a> {
             is_case_insensitive: false,
             view_count: Rc::default(),
             visible_columns: VisibleColumns::new(),
+            is_trial: false,
         }
     }
 
@@ -82,10 +88,33 @@ impl<'a> QueryContext<'a> {
         self.view_count.update(|count| count + 1);
         check_view_limits(self.view_count.get(), 0)
             .map_err(|it| wrap_error(it.kind, it.message))?;
+        let columns = select_original_columns(view, |columns| self.plan_trial(view, columns))?;
+        let prefix = format!("view#{}:volatile", self.view_count.get());
+        let (binder, plan) = self.plan_view_query(view, columns, false)?;
+        project_volatile_calls(binder.bind_view_columns(view, plan)?, &prefix)
+    }
+
+    /// Returns `None` if `view` is invalid with `columns`.
+    fn plan_trial(&self, view: &PinnedView, columns: VisibleColumns) -> Result<Option<TrialPlan>> {
+        let outcome = self.plan_view_query(view, columns, true).and_then(|(binder, plan)| {
+            Ok((plan.schema().fields().len(), binder.bind_view_columns(view, plan)?))
+        });
+        check_deadline()?;
+        let Ok((column_count, plan)) = outcome else { return Ok(None) };
+        Ok(Some(TrialPlan { lineage_hash: compute_lineage_hash(&plan)?, column_count }))
+    }
+
+    fn plan_view_query(
+        &self,
+        view: &PinnedView,
+        columns: VisibleColumns,
+        is_trial: bool,
+    ) -> Result<(Arc<Binder>, LogicalPlan)> {
         let binder = self.binder.create_view_binder(view.body.dialect);
         let mut context = QueryContext::new(self.state, &view.sources, &binder);
         context.view_count = self.view_count.clone();
-        context.visible_columns = select_visible_columns(view);
+        context.visible_columns = columns;
+        context.is_trial = is_trial;
         if let Some(dialect) = view.body.dialect {
             context
                 .expr_planners
@@ -93,7 +122,6 @@ impl<'a> QueryContext<'a> {
             context.is_case_insensitive = true;
         }
         let tree = materialize_view_readers(&view.body.query, &view.sources);
-        let prefix = format!("view#{}:volatile", self.view_count.get());
         let plan = context.plan_tree(tree).map_err(|error| {
             let error = match (convert_error(error), view.body.dialect) {
                 // The engine has accepted the call, through an implicit cast or another signature.
@@ -104,7 +132,7 @@ impl<'a> QueryContext<'a> {
             };
             DataFusionError::External(Box::new(error))
         })?;
-        project_volatile_calls(binder.bind_view_columns(view, plan)?, &prefix)
+        Ok((binder, plan))
     }
 }
 
@@ -129,9 +157,11 @@ fn lower_column_names(
 
 impl ContextProvider for QueryContext<'_> {
     fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
-        let source = if let Some(table) = self.tables.tables.get(&name) {
+        let mut source = if let Some(table) = self.tables.tables.get(&name) {
             self.binder.record_partition_columns(&table.schema());
             provider_as_source(table.clone())
+        } else if let Some(view) = self.tables.views.get(&name).filter(|_| self.is_trial) {
+            Arc::new(LogicalTableSource::new(view.definition.schema.clone()))
         } else if let Some(view) = self.tables.views.get(&name) {
             create_inline_source(self.plan_view(view).map_err(|error| {
                 DataFusionError::External(Box::new(attach_view_name(
@@ -144,8 +174,8 @@ impl ContextProvider for QueryContext<'_> {
             return Err(wrap_error(ErrorKind::UndefinedTable, message));
         };
         if let Some(columns) = self.visible_columns.get(&name) {
-            let scan = LogicalPlanBuilder::scan(name, source, None)?;
-            return scan.project(columns.iter().map(ident))?.build().map(create_inline_source);
+            let scan = LogicalPlanBuilder::scan(name.clone(), source, None)?;
+            source = create_inline_source(scan.project(columns.clone())?.build()?);
         }
         if self.is_case_insensitive { lower_column_names(name, source) } else { Ok(source) }
     }

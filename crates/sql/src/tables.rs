@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::fmt;
 use std::sync::Arc;
 
+use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
 use datafusion::common::TableReference;
@@ -51,6 +52,16 @@ pub trait TableResolver: Send + Sync {
     /// namespace in `search_path` is tried.
     async fn resolve_table(&self, name: &TableName) -> Result<Relation>;
 
+    /// Returns the schemas that the resolved table `name` may have had at the Unix time `millis`, or
+    /// at any time if that is `None`, oldest first. A table without a history has none.
+    async fn list_schemas_at(
+        &self,
+        _name: &TableName,
+        _millis: Option<i64>,
+    ) -> Result<Vec<SchemaRef>> {
+        Ok(Vec::new())
+    }
+
     /// Returns whether the user may not read `name`, in which case `search_path` skips it.
     fn is_hidden(&self, _name: &TableName) -> bool {
         false
@@ -93,6 +104,8 @@ pub(crate) enum VersionClause {
 pub(crate) struct TableSources {
     pub(crate) tables: HashMap<TableReference, Arc<dyn TableProvider>>,
     pub(crate) views: HashMap<TableReference, PinnedView>,
+    /// The resolved name of each entry of `tables`.
+    pub(crate) table_names: HashMap<TableReference, TableName>,
     /// The namespace of each table or view that is named without one.
     pub(crate) namespaces: HashMap<String, String>,
 }

@@ -5,11 +5,12 @@
 use std::collections::HashMap;
 
 use datafusion::common::TableReference;
+use datafusion::logical_expr::{Expr, ident};
 
 use crate::views::PinnedView;
 
 /// The columns that the query of a view sees, for each table whose own could give other rows.
-pub(crate) type VisibleColumns = HashMap<TableReference, Vec<String>>;
+pub(crate) type VisibleColumns = HashMap<TableReference, Vec<Expr>>;
 
 pub(crate) fn select_visible_columns(view: &PinnedView) -> VisibleColumns {
     let mut columns = VisibleColumns::new();
@@ -26,7 +27,7 @@ pub(crate) fn select_visible_columns(view: &PinnedView) -> VisibleColumns {
             return VisibleColumns::new();
         }
         if names.len() > declared_names.len() {
-            columns.insert(table.clone(), declared_names.clone());
+            columns.insert(table.clone(), declared_names.iter().map(ident).collect());
         }
     }
     columns

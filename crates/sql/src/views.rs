@@ -1,6 +1,6 @@
 //! Views: stored queries, which are planned in place of their names.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
@@ -9,6 +9,7 @@ use shoal_core::{Error, ErrorKind, Result};
 
 use crate::syntax::{ForeignDialect, parse_view_query};
 use crate::tables::TableSources;
+use crate::view_evolution::SchemaMapping;
 use crate::{Query, TableName};
 
 /// The dialects whose text runs as it is.
@@ -23,6 +24,10 @@ const MAX_VIEW_DEPTH: usize = 32;
 pub struct View {
     /// The names and types of its columns.
     pub schema: SchemaRef,
+    /// The Unix time at which this version was created, if it is known.
+    pub created_at_ms: Option<i64>,
+    /// The schema of each retained version, by its `created_at_ms`.
+    pub schema_log: BTreeMap<i64, SchemaRef>,
     /// Its query, in one or more dialects.
     pub texts: Vec<ViewText>,
     /// The query's own name for each column of `schema`, if the writer recorded them.
@@ -95,6 +100,8 @@ pub(crate) struct PinnedView {
     pub(crate) definition: Arc<View>,
     pub(crate) body: ViewQuery,
     pub(crate) sources: TableSources,
+    /// For each source that may have changed, the schemas that it may have had at the view's creation.
+    pub(crate) schema_mappings: BTreeMap<TableReference, Vec<SchemaMapping>>,
 }
 
 /// `depth` is the number of views that enclose the `view_count`th view of a query.

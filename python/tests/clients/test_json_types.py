@@ -110,12 +110,18 @@ def test_parameter_is_jsonb_in_all_its_uses_in_a_catalog_query(connection):
     assert psycopg.RawCursor(connection).execute(sql, ["[1]"]).fetchone() == ([1], [1, 2])
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=psycopg.errors.FeatureNotSupported,
-    reason="WRONG-16: a WITH query has no scope of its own",
+@pytest.mark.parametrize(
+    "subquery",
+    [
+        "WITH a AS (SELECT j FROM {inner}) SELECT (SELECT t.j || '0')",
+        "WITH a AS (SELECT j FROM {inner}), b AS (SELECT (SELECT t.j || '0')) SELECT * FROM b",
+        "SELECT NULL FROM {inner} WHERE false UNION ALL SELECT (SELECT t.j || '0')",
+        "SELECT min(j || '0') FROM (SELECT j FROM (SELECT to_json(4) AS j, to_jsonb(0)) u"
+        " UNION ALL SELECT '7') v",
+        "SELECT '40' FROM {inner} INTERSECT SELECT (SELECT t.j || '0')",
+    ],
 )
-def test_outer_json_column_is_not_hidden_by_a_with_query(connection):
-    subquery = "WITH a AS (SELECT j FROM (SELECT to_jsonb(5) AS j) t) SELECT (SELECT t.j || '0')"
+def test_outer_json_column_is_not_hidden_by_a_with_query_or_set_operand(connection, subquery):
+    subquery = subquery.format(inner="(SELECT to_jsonb(5) AS j) t")
     sql = f"SELECT ({subquery}) FROM (SELECT to_json(4) AS j) t"
     assert connection.execute(sql).fetchall() == [("40",)]

@@ -10,6 +10,7 @@ use shoal_storage::{Storage, is_valid_url};
 use tokio::runtime::Handle;
 
 use super::avro::DecodeResult;
+use super::schema_log::SchemaIds;
 use super::snapshot_log::EarlierVersion;
 use super::{Manifest, ManifestFile, ManifestList, Snapshot, TableMetadata};
 use crate::decode_budget::DecodeBudget;
@@ -21,6 +22,7 @@ use crate::{create_corrupt_error, create_unsupported_error};
 const MANIFEST_LIST_MEMORY_DIVISOR: u64 = 8;
 
 const EARLIER_VERSIONS_MEMORY_BYTES: u64 = 4 << 20;
+const SCHEMA_IDS_MEMORY_BYTES: u64 = 4 << 20;
 
 const MAX_FAILURE_COUNT: usize = 64;
 
@@ -36,6 +38,8 @@ pub(crate) struct ManifestCache {
     manifests: MemoryCache<(ManifestFile, u64), Manifest>,
     /// The keys are the table's ID, a metadata file's URL and the ID of the snapshot logged for its time.
     pub(super) earlier_versions: MemoryCache<(u64, String, i64), EarlierVersion>,
+    /// The keys are the table's ID and a time in milliseconds.
+    pub(super) schema_ids: MemoryCache<(u64, i64), SchemaIds>,
     /// The messages of [`Self::report_failure`] that have not been acted on.
     failure_messages: Mutex<Vec<String>>,
 }
@@ -52,6 +56,7 @@ impl ManifestCache {
             lists,
             manifests,
             earlier_versions: create_cache(EARLIER_VERSIONS_MEMORY_BYTES)?,
+            schema_ids: create_cache(SCHEMA_IDS_MEMORY_BYTES)?,
             failure_messages: Mutex::default(),
         })
     }

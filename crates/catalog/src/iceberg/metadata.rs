@@ -79,7 +79,7 @@ pub(crate) struct Snapshot {
     pub timestamp_ms: i64,
     /// The key that the manifest list is encrypted with.
     pub key_id: Option<String>,
-    schema_id: Option<i32>,
+    pub(super) schema_id: Option<i32>,
     pub parent_snapshot_id: Option<i128>,
 }
 
@@ -118,8 +118,8 @@ pub(crate) struct TableMetadata {
     pub table_name: Option<Arc<str>>,
     /// The table's location and `write.data.path`.
     pub(super) directories: Vec<String>,
-    schemas: BTreeMap<i32, TableSchema>,
-    current_schema_id: i32,
+    pub(super) schemas: BTreeMap<i32, TableSchema>,
+    pub(super) current_schema_id: i32,
     pub(super) partition_specs: Vec<PartitionSpec>,
     pub(super) current_snapshot_id: Option<i64>,
     pub(super) snapshots: FxHashMap<i64, Box<Snapshot>>,
@@ -293,16 +293,20 @@ impl TableMetadata {
         })
     }
 
-    /// Returns the schema that `version` is read with.
-    pub(crate) fn select_schema(&self, version: &TableVersion) -> Result<&TableSchema> {
-        let is_branch = match version {
+    /// Returns whether `version` is a branch, which is read with the current schema.
+    pub(crate) fn is_branch(&self, version: &TableVersion) -> bool {
+        match version {
             TableVersion::Current => true,
             TableVersion::Named(name) => {
                 self.refs.get(name).is_some_and(|it| it.r#type.eq_ignore_ascii_case(BRANCH_TYPE))
             }
             TableVersion::Snapshot(_) | TableVersion::AsOf { .. } => false,
-        };
-        let snapshot = self.select_snapshot(version)?.filter(|_| !is_branch);
+        }
+    }
+
+    /// Returns the schema that `version` is read with.
+    pub(crate) fn select_schema(&self, version: &TableVersion) -> Result<&TableSchema> {
+        let snapshot = self.select_snapshot(version)?.filter(|_| !self.is_branch(version));
         let schema_id = snapshot.and_then(|it| it.schema_id).unwrap_or(self.current_schema_id);
         let create_error =
             || create_corrupt_error(&self.url, format!("no schema has ID {schema_id}"));

@@ -14,6 +14,7 @@ mod metadata_tables;
 mod name_mapping;
 mod partition;
 mod schema;
+mod schema_log;
 mod snapshot;
 mod snapshot_log;
 mod summary;

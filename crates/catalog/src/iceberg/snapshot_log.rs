@@ -205,7 +205,7 @@ impl TableMetadata {
     }
 }
 
-fn find_version_at(log: &[MetadataLogEntry], millis: i64) -> Option<&MetadataLogEntry> {
+pub(super) fn find_version_at(log: &[MetadataLogEntry], millis: i64) -> Option<&MetadataLogEntry> {
     log.iter().rfind(|entry| entry.timestamp_ms <= millis)
 }
 

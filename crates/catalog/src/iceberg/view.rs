@@ -29,9 +29,17 @@ struct Document {
 struct Version {
     version_id: i32,
     schema_id: i32,
+    timestamp_ms: Option<i64>,
     representations: Vec<Representation>,
     default_catalog: Option<String>,
     default_namespace: Option<Vec<String>>,
+}
+
+impl Version {
+    /// The field is required, so a writer that records no time writes 0.
+    fn get_timestamp(&self) -> Option<i64> {
+        self.timestamp_ms.filter(|millis| *millis > 0)
+    }
 }
 
 #[derive(Deserialize)]
@@ -52,6 +60,11 @@ pub(crate) fn parse_view(url: &str, content: &[u8], max_bytes: u64) -> Result<Vi
     if format_version != 1 {
         return Err(create_unsupported_error(url, format!("view format version {format_version}")));
     }
+    let create_log_entry = |version: &Version| {
+        let schema = schemas.iter().find(|schema| schema.schema_id == version.schema_id)?;
+        Some((version.get_timestamp()?, schema.convert_to_arrow(Default::default()).query_schema))
+    };
+    let schema_log = versions.iter().filter_map(create_log_entry).collect();
     let version = (versions.into_iter().find(|version| version.version_id == current_version_id))
         .ok_or_else(|| {
         create_corrupt_error(url, format!("no version has ID {current_version_id}"))
@@ -64,6 +77,7 @@ pub(crate) fn parse_view(url: &str, content: &[u8], max_bytes: u64) -> Result<Vi
     if let Some(feature) = schema.unsupported_columns.values().next() {
         return Err(create_unsupported_error(url, feature));
     }
+    let created_at_ms = version.get_timestamp();
     let texts = version.representations.into_iter().filter_map(|it| match it {
         Representation::Sql { sql, dialect } => Some(ViewText { dialect, sql }),
         Representation::Unknown => None,
@@ -71,6 +85,8 @@ pub(crate) fn parse_view(url: &str, content: &[u8], max_bytes: u64) -> Result<Vi
     let query_columns = properties.as_ref().and_then(|it| it.get(QUERY_COLUMNS_PROPERTY)?.as_str());
     Ok(View {
         schema: schema.query_schema,
+        created_at_ms,
+        schema_log,
         texts: texts.collect(),
         query_column_names: query_columns.map(|names| names.split(',').map(String::from).collect()),
         default_catalog: version.default_catalog,

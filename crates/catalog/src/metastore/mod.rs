@@ -159,6 +159,7 @@ impl MetastoreBackend {
             return Ok(Some(Version { e_tag, ..known }));
         }
         let content_size = json.as_ref().map_or(0, Bytes::len);
+        let file_url = json.is_none().then(|| url.clone());
         let (reservation, json) = match json {
             Some(json) => (None, json),
             None => {
@@ -173,8 +174,22 @@ impl MetastoreBackend {
             )),
             ObjectKind::View => Ok(TableState::View(parse_view(&url, &json, max_bytes)?.into())),
         };
-        let state = self.budget.decode_bytes(reservation, json, parse).await?;
+        let mut state = self.budget.decode_bytes(reservation, json, parse).await?;
+        if let (TableState::View(view), Some(url)) = (&mut state, file_url)
+            && view.created_at_ms.is_none()
+        {
+            Arc::make_mut(view).created_at_ms = self.read_modification_time(&url).await?;
+        }
         Ok(Some(Version { state, digest, e_tag, content_size }))
+    }
+
+    /// Returns the last millisecond in which the file at `url` may have been written. S3 truncates
+    /// the time to seconds.
+    async fn read_modification_time(&self, url: &str) -> Result<Option<i64>> {
+        let time = self.storage.head_optional(url).await?.map(|object| object.last_modified);
+        Ok(time.map(|it| {
+            it.timestamp_millis() + if it.timestamp_subsec_nanos() == 0 { 999 } else { 0 }
+        }))
     }
 
     /// Returns a digest that changes with the content of the metadata file at `url`. A name without

@@ -90,6 +90,12 @@ impl Compiler {
                     }),
                 )
             }
+            // A column of a set operand, such as `NULL`. Only constant text is parsed as an array.
+            (Unknown, Array(_)) if operand.get_constant().is_none() => {
+                let error =
+                    create_unsupported_error("an array literal without a cast in a set operation");
+                convert(operand, Box::new(move |_| Err(error.clone())))
+            }
             (_, Array(_)) if source.is_text() => {
                 let strings = self.delegate_template("CAST(x AS text[])", vec![operand])?;
                 self.cast_operand(strings, target)

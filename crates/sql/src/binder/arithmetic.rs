@@ -174,7 +174,10 @@ impl Binder {
         let is_shift = matches!(operator, Operator::BitwiseShiftLeft | Operator::BitwiseShiftRight);
         let common = find_common_type([&left].into_iter().chain((!is_shift).then_some(&right)));
         let common = common.unwrap_or(DataType::Int32);
-        if !common.is_integer() || !(right.data_type.is_integer() || right.is_untyped()) {
+        let is_integer = |operand: &Operand| operand.data_type.is_integer() || operand.is_untyped();
+        // `~x` is bound as `x # -1`, and must not convert a boolean to an integer.
+        let is_left_valid = operator != Operator::BitwiseXor || is_integer(&left);
+        if !common.is_integer() || !is_left_valid || !is_integer(&right) {
             return Err(create_signature_error(&format!("operator {operator}"), [&left, &right]));
         }
         if is_shift && common == DataType::Int16 {

@@ -4,7 +4,8 @@
 //! its inputs, so none needs a rule of its own unless it builds or reads the fields of a row.
 
 use std::collections::{BTreeSet, HashMap};
-use std::sync::MutexGuard;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, MutexGuard};
 
 use datafusion::common::{Column, DFSchemaRef, TableReference};
 use datafusion::logical_expr::expr::ScalarFunction;
@@ -50,6 +51,31 @@ impl Binder {
         if let Some(start) = state.scope_starts.pop().filter(|_| !keeps_columns) {
             state.columns.truncate(start);
         }
+    }
+
+    /// Removes the columns of the innermost scope.
+    pub(super) fn clear_json_scope(&self) {
+        let state = &mut *self.lock_json_columns();
+        state.columns.truncate(state.scope_starts.last().copied().unwrap_or(0));
+    }
+
+    /// Calls `bind` with the output columns of `plans` in scope.
+    pub(super) fn run_in_json_scope<T>(
+        &self,
+        plans: &[Arc<LogicalPlan>],
+        bind: impl FnOnce() -> T,
+    ) -> T {
+        let mut columns = Vec::new();
+        for plan in plans.iter().filter(|_| self.has_jsonb.load(Relaxed)) {
+            let outputs = self.trace_outputs(plan, &|column| self.get_outer_origins(column));
+            let outputs = plan.schema().columns().into_iter().zip(outputs);
+            columns.extend(outputs.filter(|(_, origins)| !origins.is_empty()));
+        }
+        self.enter_json_scope();
+        self.lock_json_columns().columns.extend(columns);
+        let result = bind();
+        self.leave_json_scope(false);
+        result
     }
 
     /// Records the origins of the columns of `plan`, under the names that `alias` gives them.

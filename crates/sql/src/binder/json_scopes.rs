@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use datafusion::common::Result;
 use datafusion::logical_expr::planner::{
-    RelationPlanner, RelationPlannerContext, RelationPlanning,
+    PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning,
 };
-use datafusion::logical_expr::{Expr, lit};
+use datafusion::logical_expr::{Expr, LogicalPlanBuilder, lit};
 use datafusion::sql::sqlparser::ast::TableFactor;
 
-use super::Binder;
+use super::{Binder, markers};
 
 /// Plans a `FROM` item with the binder, and then replaces the columns inside it with its outputs.
 #[derive(Debug)]
@@ -21,6 +21,13 @@ impl RelationPlanner for JsonScopePlanner {
         relation: TableFactor,
         context: &mut dyn RelationPlannerContext,
     ) -> Result<RelationPlanning> {
+        if matches!(&relation, TableFactor::Derived { alias: Some(alias), .. }
+            if alias.name.value == markers::JSON_RESET)
+        {
+            self.0.clear_json_scope();
+            let plan = LogicalPlanBuilder::empty(false).project([lit(true)])?.build()?;
+            return Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, None))));
+        }
         self.0.enter_json_scope();
         let planning = self.0.plan_relation(relation, context);
         // The binder records the columns of a `WITH` query, whose reference DataFusion plans.
@@ -33,7 +40,7 @@ impl RelationPlanner for JsonScopePlanner {
 }
 
 impl Binder {
-    /// Binds [`markers::JSON_SCOPE`](super::markers::JSON_SCOPE).
+    /// Binds [`markers::JSON_SCOPE`].
     pub(super) fn bind_json_scope(&self, arguments: Vec<Expr>) -> Expr {
         match &arguments[..] {
             [is_start] if *is_start == lit(true) => self.enter_json_scope(),

@@ -81,7 +81,7 @@ use self::json_columns::JsonColumns;
 pub(crate) use self::json_scopes::JsonScopePlanner;
 pub(crate) use self::keys::extract_key;
 use self::types::Operand;
-use self::views::FIELD_ID_KEY;
+pub(crate) use self::views::{FIELD_ID_KEY, create_stale_error};
 use self::wide_parameters::{is_wide_parameter, narrow_for_cast};
 use crate::Session;
 use crate::context::get_shared_state;
@@ -211,6 +211,8 @@ pub(crate) mod markers {
     /// Starts the alias of a derived table that has the column types of the `WITH` query whose name
     /// follows.
     pub(crate) const JSON_CTE: &str = "$json_cte#";
+    /// The alias of a derived table that clears the innermost scope of JSON columns.
+    pub(crate) const JSON_RESET: &str = "$json_reset";
     /// `(true)` starts the scope of a subquery's JSON columns, and `(false)` ends it.
     /// `(such a call, value[, such a call])` is `value`.
     pub(crate) const JSON_SCOPE: &str = "$json_scope";

@@ -300,7 +300,7 @@ impl Binder {
                 exprs.map(|(index, column)| find_untyped_item(input, index).unwrap_or(column));
             Operand::from_list(exprs.collect(), input.schema())
         });
-        let rows = self.unify_columns(rows.try_collect()?)?;
+        let rows = self.run_in_json_scope(&inputs, || self.unify_columns(rows.try_collect()?))?;
         let inputs = inputs.into_iter().zip(rows).map(|(input, exprs)| {
             let types = exprs
                 .iter()

@@ -22,7 +22,7 @@ use crate::kernels::numeric::get_scale;
 use crate::syntax::ForeignDialect;
 use crate::views::PinnedView;
 
-pub(super) const FIELD_ID_KEY: &str = "PARQUET:field_id";
+pub(crate) const FIELD_ID_KEY: &str = "PARQUET:field_id";
 const STALE_MESSAGE: &str = "its query no longer matches its schema";
 
 impl Binder {
@@ -231,6 +231,6 @@ impl MatchRules {
     }
 }
 
-fn create_stale_error(cause: String) -> datafusion::common::DataFusionError {
+pub(crate) fn create_stale_error(cause: String) -> datafusion::common::DataFusionError {
     wrap_error(ErrorKind::InvalidQuery, format!("{STALE_MESSAGE}: {cause}"))
 }

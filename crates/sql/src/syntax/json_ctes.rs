@@ -4,13 +4,15 @@
 use std::mem;
 use std::ops::ControlFlow;
 
+use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
     Cte, CteAsMaterialized, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Query,
-    SetExpr, Value, VisitMut, VisitorMut,
+    SetExpr, Value, VisitMut, VisitorMut, With,
 };
 
 use super::fold_identifier;
 use super::normalize::{QUERY_TEMPLATE, create_call, create_marked_query, mark_body};
+use super::relations::create_alias;
 use crate::binder::markers;
 
 /// Returns whether a query with this `text` may create a `jsonb` value.
@@ -21,6 +23,57 @@ pub(super) fn may_have_jsonb(text: &str) -> bool {
 /// Marks the subqueries and the materialised and recursive `WITH` queries of the normalised `tree`.
 pub(super) fn mark_json_ctes(tree: &mut Query) {
     let _ = tree.visit(&mut CteMarker);
+}
+
+/// Ends the scope of each `WITH` query and set operand of `tree`, for which the planner has no hook.
+/// The marker is an unused `WITH` query, which leaves nothing in the plan.
+pub(super) fn separate_json_scopes(tree: &mut Query) {
+    let _ = tree.visit(&mut ScopeSeparator { marker_count: 0 });
+}
+
+struct ScopeSeparator {
+    marker_count: usize,
+}
+
+impl ScopeSeparator {
+    fn create_marker(&mut self) -> Cte {
+        self.marker_count += 1;
+        let mut body = QUERY_TEMPLATE.clone();
+        if let SetExpr::Select(select) = &mut *body.body {
+            select.from.clear();
+        }
+        Cte {
+            alias: create_alias(&format!("{}{}", markers::JSON_RESET, self.marker_count)),
+            query: Box::new(create_marked_query(markers::JSON_RESET, body)),
+            from: None,
+            materialized: None,
+            closing_paren_token: AttachedToken::empty(),
+        }
+    }
+
+    fn mark_operands(&mut self, body: &mut SetExpr) {
+        let SetExpr::SetOperation { left, right, .. } = body else { return };
+        self.mark_operands(left);
+        self.mark_operands(right);
+        let (mut query, cte_tables) = (QUERY_TEMPLATE.clone(), vec![self.create_marker()]);
+        query.with =
+            Some(With { with_token: AttachedToken::empty(), recursive: false, cte_tables });
+        mem::swap(right, &mut query.body);
+        **right = SetExpr::Query(Box::new(query));
+    }
+}
+
+impl VisitorMut for ScopeSeparator {
+    type Break = ();
+
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        if let Some(with) = &mut query.with {
+            let ctes = mem::take(&mut with.cte_tables).into_iter();
+            with.cte_tables = ctes.flat_map(|cte| [cte, self.create_marker()]).collect();
+        }
+        self.mark_operands(&mut query.body);
+        ControlFlow::Continue(())
+    }
 }
 
 struct CteMarker;

@@ -104,6 +104,8 @@ pub(super) fn is_plain_name(tokens: &[TokenWithSpan], index: usize) -> bool {
         EXISTS | UNNEST => *next != Token::LParen && get_keyword(get_token(-1)) != IF,
         RECURSIVE if get_keyword(next) == AS => true,
         IGNORE | RESPECT => get_keyword(next) != NULLS,
+        // After `::<type>` it is an alias. In `CAST(x AS <type> unsigned)` it cannot be one.
+        UNSIGNED if [-1, -2].into_iter().all(|it| get_keyword(get_token(it)) != AS) => true,
         NoKeyword | SELECT | WITH => false,
         // The name of the window that a window's definition extends.
         _ => {
@@ -113,6 +115,29 @@ pub(super) fn is_plain_name(tokens: &[TokenWithSpan], index: usize) -> bool {
                     || matches!(get_keyword(next), GROUPS | ORDER | RANGE | ROWS))
         }
     }
+}
+
+/// Returns whether the `TABLE` at `index` starts the query `TABLE <name>`, and so is no name itself.
+pub(super) fn is_table_query(tokens: &[TokenWithSpan], index: usize) -> bool {
+    use Keyword::*;
+    let mut preceding = tokens[..index].iter().rev().map(|it| &it.token);
+    let previous = preceding.find(|it| !matches!(get_keyword(it), ALL | DISTINCT));
+    let starts_query = previous.is_none_or(|it| {
+        matches!(it, Token::LParen | Token::RParen)
+            || matches!(
+                get_keyword(it),
+                ANALYZE | EXCEPT | EXPLAIN | FOR | INTERSECT | UNION | VERBOSE
+            )
+    });
+    let mut following = tokens[index + 1..].iter().map(|it| &it.token);
+    while starts_query && let Some(Token::Word(name)) = following.next() {
+        let next = following.next().unwrap_or(&Token::EOF);
+        if *next != Token::Period {
+            return !["isnull", "notnull"].iter().any(|it| name.value.eq_ignore_ascii_case(it))
+                && (matches!(next, Token::EOF | Token::RParen) || starts_clause(next));
+        }
+    }
+    false
 }
 
 /// Returns whether PostgreSQL accepts `token` after the alias of a `FROM` item.

@@ -254,6 +254,9 @@ fn normalize_query(
             outer_names::mark_outer_names(&mut tree);
             element_fields::mark_element_fields(&mut tree)?;
         }
+        if json_ctes::may_have_jsonb(text) {
+            json_ctes::separate_json_scopes(&mut tree);
+        }
         lateral_scopes::isolate_lateral_scopes(&mut tree);
     }
     for clause in tables.iter_mut().filter_map(|table| table.version.as_mut()) {

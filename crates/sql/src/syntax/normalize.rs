@@ -301,6 +301,11 @@ fn normalize_expr(expr: Expr) -> Result<Expr> {
             expr
         }
         Expr::UnaryOp { op: UnaryOperator::Minus, expr } => create_call(markers::NEGATE, [*expr]),
+        // -1 has the narrowest type, so that the result has the type of the operand.
+        Expr::UnaryOp { op: UnaryOperator::BitwiseNot, expr } => {
+            let mask = normalize_cast(create_string("-1"), DataType::SmallInt(None));
+            Expr::BinaryOp { left: expr, op: BinaryOperator::PGBitwiseXor, right: Box::new(mask) }
+        }
         Expr::InList { expr, ref list, negated } if let Some(json) = get_packed_list(list) => {
             let test = create_call(markers::IN_LIST, [*expr, create_string(json)]);
             if negated {

@@ -7,7 +7,7 @@ use shoal_core::{Error, ErrorKind, Result};
 
 use super::grouping::DISTINCT_MARKER;
 use super::joins::USING_ALIAS_MARKER;
-use super::keywords::{ends_from_item, is_plain_name};
+use super::keywords::{ends_from_item, is_plain_name, is_table_query};
 use super::normalize::COLLATIONS;
 use super::{DIALECT, convert_parser_error, create_unsupported_error};
 
@@ -142,6 +142,12 @@ pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSp
                 rewritten.extend(
                     [select.clone(), from, Token::LParen, select, one, Token::RParen].map(locate),
                 );
+            }
+            (Token::Word(word), _)
+                if word.keyword == Keyword::TABLE && is_table_query(tokens, index) =>
+            {
+                let [select, from] = ["SELECT", "FROM"].map(Token::make_keyword);
+                rewritten.extend([select, Token::Mul, from].map(locate));
             }
             // The parser accepts only a literal as the count of `FETCH`.
             (Token::Word(word), _)

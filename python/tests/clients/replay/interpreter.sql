@@ -68,4 +68,7 @@ SELECT upper(nspname) || 7 / 2, nspname ILIKE 'FRE%', position('e' IN nspname), 
 FROM pg_namespace WHERE nspname OPERATOR(pg_catalog.~) '^(freight)$' COLLATE pg_catalog.default;
 
 SELECT set_config('TimeZone', 'asia/tokyo', false), set_config('application_name', 'local', true);
-SELECT current_setting('TimeZone'), current_setting('application_name')
+SELECT current_setting('TimeZone'), current_setting('application_name');
+
+SELECT nspname, ARRAY[nspname], ARRAY[1] FROM pg_namespace WHERE nspname = 'freight'
+UNION ALL SELECT 'other', NULL, NULL ORDER BY 1
