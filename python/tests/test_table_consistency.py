@@ -138,16 +138,71 @@ def test_durations_in_different_units_are_not_compared(warehouse, second_unit):
                 warehouse.run_query(sql)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=FeatureNotSupported,
-    reason="PROM-66: the unit of a file without values counts",
-)
+def create_duration_table(unit: str, waits: list[int | None]) -> pa.Table:
+    stop = pa.struct({"city": pa.string(), "wait": pa.duration(unit)})
+    stops = [{"city": unit, "wait": wait} for wait in waits]
+    columns = {
+        "id": pa.array(range(len(waits)), pa.int64()),
+        "stop": pa.array(stops, stop),
+        "legs": pa.array([[it] * index for index, it in enumerate(stops)], pa.list_(stop)),
+        "hubs": pa.array([{"a": it} for it in stops], pa.map_(pa.string(), stop)),
+        "route": pa.array([{"origin": it} for it in stops], pa.struct({"origin": stop})),
+        "transit": pa.array(waits, pa.duration(unit)),
+    }
+    return pa.table(columns)
+
+
+def write_duration_files(warehouse, name: str, waits_by_unit: dict[str, list[int | None]]) -> None:
+    for unit, waits in waits_by_unit.items():
+        rows = create_duration_table(unit, waits)
+        warehouse.write_file(f"db/{name}/{unit}.parquet", rows)
+
+
 def test_unit_of_a_file_without_durations_is_ignored(warehouse):
-    for unit, value in [("us", 5), ("ns", None)]:
-        columns = {"transit": pa.array([value], pa.duration(unit))}
-        warehouse.write_file(f"db/null_durations/{unit}.parquet", columns)
-    assert warehouse.run_query("SELECT max(transit) FROM db.null_durations") == [(5,)]
+    write_duration_files(warehouse, "nulls", {"ms": [], "ns": [None] * 3, "us": [None, 5]})
+    values = ["transit", "(stop).wait", "(legs[1]).wait", "(hubs['a']).wait"]
+    for value in values:
+        assert warehouse.run_query(f"SELECT max({value}) FROM db.nulls") == [(5,)]
+
+    write_duration_files(warehouse, "nulls", {"s": [None, 1]})
+    for value in values:
+        with pytest.raises(FeatureNotSupported, match="is a duration"):
+            warehouse.run_query(f"SELECT max({value}) FROM db.nulls")
+
+
+def test_fields_beside_a_duration_in_two_units_are_readable(warehouse):
+    write_duration_files(warehouse, "trips", {"ns": [1, 2], "us": [1, 2]})
+    materialized = "WITH t AS MATERIALIZED (SELECT stop, random() r FROM db.trips)"
+    for sql in [
+        "SELECT (stop).city FROM db.trips WHERE id = 1 AND (stop).city <> ''",
+        "SELECT DISTINCT (route).origin.city FROM db.trips",
+        "SELECT (hubs['a']).city FROM db.trips GROUP BY 1",
+        "SELECT (legs[1]).city FROM db.trips WHERE cardinality(legs) > 0",
+        "SELECT leg.city FROM db.trips, unnest(legs) leg",
+        "SELECT DISTINCT (a.stop).city FROM db.trips a JOIN db.trips b USING (id)",
+        "SELECT (s).city FROM (SELECT stop s FROM db.trips ORDER BY id LIMIT 2) t",
+    ]:
+        assert sorted(warehouse.run_query(sql)) == [("ns",), ("us",)], sql
+    for sql in [
+        "SELECT stop FROM db.trips",
+        "SELECT (route).origin FROM db.trips",
+        "SELECT (route).origin.wait FROM db.trips",
+        "SELECT id FROM db.trips WHERE (stop).wait = 1",
+        "SELECT id FROM db.trips ORDER BY stop",
+        "SELECT count(DISTINCT stop) FROM db.trips",
+        "SELECT count(*) FROM (SELECT stop FROM db.trips UNION SELECT stop FROM db.trips) t",
+        "SELECT count(*) FROM db.trips a JOIN db.trips b USING (stop)",
+        "SELECT rank() OVER (ORDER BY stop) FROM db.trips",
+        "SELECT to_json(stop)::text FROM db.trips",
+        "SELECT to_json(t)::text FROM (SELECT stop FROM db.trips) t",
+        "SELECT leg.wait FROM db.trips, unnest(legs) leg",
+        "SELECT b FROM db.trips, unnest(legs) leg (a, b)",
+        "SELECT ((SELECT stop FROM db.trips LIMIT 1)).wait",
+        "SELECT (SELECT max(transit) FROM db.trips)",
+        f"{materialized} SELECT (a.stop).wait FROM t a JOIN t b USING (r)",
+    ]:
+        with pytest.raises(FeatureNotSupported, match="is a duration"):
+            warehouse.run_query(sql)
 
 
 def test_null_in_a_required_column_is_null(warehouse):

@@ -33,7 +33,7 @@ pub use backend::ObjectKind;
 pub use catalog::{Catalog, CatalogObject, FailureReporter, TableVersions};
 pub use iceberg::MetadataTableKind;
 pub use options::CatalogOptions;
-pub use table::Table;
+pub use table::{Table, check_field_uses};
 
 use shoal_core::{Error, ErrorKind};
 use shoal_scan::contains_uuid;

@@ -6,14 +6,16 @@ use std::time::Instant;
 use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
-use datafusion::common::tree_node::TreeNode;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, DataFusionError, Statistics};
+use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::expr_rewriter::unnormalize_col;
 use datafusion::logical_expr::utils::conjunction;
-use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
+use datafusion::logical_expr::{Expr, LogicalPlan, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::{ExecutionPlan, PhysicalExpr};
 use shoal_core::TestSwitch;
 use shoal_scan::ScanSpec;
+use shoal_sql::convert_error;
 
 use crate::directory::Directory;
 use crate::iceberg::PinnedSnapshot;
@@ -116,6 +118,23 @@ impl std::fmt::Debug for Table {
         let mut fields = formatter.debug_struct("Table");
         fields.field("name", &self.name).field("snapshot_id", &self.get_snapshot_id()).finish()
     }
+}
+
+/// Fails if the optimised `plan` uses a field of a [`Table`] that cannot be read. A scan alone cannot
+/// decide that, because it is given only whole columns.
+pub fn check_field_uses(plan: &LogicalPlan) -> shoal_core::Result<()> {
+    let outcome = plan.apply_with_subqueries(|operator| {
+        if let LogicalPlan::TableScan(scan) = operator
+            && let Ok(provider) = source_as_provider(&scan.source)
+            && let Some(Table { contents: Contents::Directory(directory), .. }) =
+                provider.downcast_ref()
+        {
+            (directory.check_units(scan.projected_schema.as_arrow(), plan))
+                .map_err(|error| DataFusionError::External(Box::new(error)))?;
+        }
+        Ok(TreeNodeRecursion::Continue)
+    });
+    outcome.map(drop).map_err(convert_error)
 }
 
 /// Combines the filters that a scan can evaluate on `output_schema` ahead of the plan's own filter.

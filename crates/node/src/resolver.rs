@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 use async_trait::async_trait;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::catalog::TableProvider;
+use datafusion::logical_expr::LogicalPlan;
 use parking_lot::Mutex;
-use shoal_catalog::{CatalogObject, MetadataTableKind};
+use shoal_catalog::{CatalogObject, MetadataTableKind, check_field_uses};
 use shoal_core::{Error, ErrorKind, Result, Snapshots, TableVersion};
 use shoal_sql::{Relation, Session, TableName, TableResolver};
 use tokio::sync::OnceCell;
@@ -134,5 +135,9 @@ impl TableResolver for SnapshotRecorder<'_> {
         let is_readable = |it| self.session.get_grants().can_read_table(&name.namespace, it);
         !is_readable(&name.name)
             && !MetadataTableKind::split_name(&name.name).is_some_and(|(it, _)| is_readable(it))
+    }
+
+    fn check_plan(&self, plan: &LogicalPlan) -> Result<()> {
+        check_field_uses(plan)
     }
 }

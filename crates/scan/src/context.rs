@@ -189,7 +189,7 @@ impl ScanContext {
             fields: footer.schema.fields.clone(),
             row_count: footer.row_count,
             created_by,
-            duration_fields: list_duration_fields(&split.url, footer.metadata.file_metadata()),
+            duration_fields: list_duration_fields(&split.url, &footer.metadata),
         })
     }
 }

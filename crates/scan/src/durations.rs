@@ -3,7 +3,7 @@
 
 use arrow::datatypes::{DataType, TimeUnit};
 use parquet::arrow::{ARROW_SCHEMA_META_KEY, parquet_to_arrow_schema};
-use parquet::file::metadata::FileMetaData;
+use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData};
 
 use crate::error::run_decoder;
 
@@ -16,8 +16,10 @@ pub struct DurationField {
     pub unit: TimeUnit,
 }
 
-/// Returns nothing if the embedded schema is invalid, because the file is readable without it.
-pub(crate) fn list_duration_fields(url: &str, metadata: &FileMetaData) -> Box<[DurationField]> {
+/// Omits the fields that have only NULL. Returns nothing if the embedded schema is invalid, because
+/// the file is readable without it.
+pub(crate) fn list_duration_fields(url: &str, footer: &ParquetMetaData) -> Box<[DurationField]> {
+    let metadata = footer.file_metadata();
     let entries = metadata.key_value_metadata();
     let mut durations = Vec::new();
     if entries.into_iter().flatten().any(|entry| entry.key == ARROW_SCHEMA_META_KEY)
@@ -26,18 +28,30 @@ pub(crate) fn list_duration_fields(url: &str, metadata: &FileMetaData) -> Box<[D
     {
         collect_durations(&DataType::Struct(schema.fields), &mut Vec::new(), &mut durations);
     }
-    durations.into()
+    let has_values = |index: usize| {
+        footer.row_groups().iter().any(|it| !it.columns().get(index).is_some_and(is_all_null))
+    };
+    let durations = durations.into_iter().enumerate();
+    durations.filter_map(|(index, field)| field.filter(|_| has_values(index))).collect()
 }
 
+fn is_all_null(chunk: &ColumnChunkMetaData) -> bool {
+    chunk.statistics().is_some_and(|it| {
+        it.null_count_opt() == Some(chunk.num_values() as u64) && it.min_bytes_opt().is_none()
+    })
+}
+
+/// Adds one entry to `output` for each Parquet column.
+///
 /// Writers differ in the names of a list's element and of a map's key and value.
 fn collect_durations(
     data_type: &DataType,
     path: &mut Vec<String>,
-    output: &mut Vec<DurationField>,
+    output: &mut Vec<Option<DurationField>>,
 ) {
     let children = match data_type {
         &DataType::Duration(unit) => {
-            return output.push(DurationField { path: path.clone(), unit });
+            return output.push(Some(DurationField { path: path.clone(), unit }));
         }
         DataType::Dictionary(_, values) => return collect_durations(values, path, output),
         DataType::List(element)
@@ -50,7 +64,7 @@ fn collect_durations(
             _ => return,
         },
         DataType::Struct(fields) => fields.iter().map(|it| (it.name().as_str(), it)).collect(),
-        _ => return,
+        _ => return output.push(None),
     };
     for (name, field) in children {
         path.push(name.to_owned());

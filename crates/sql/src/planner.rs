@@ -159,6 +159,7 @@ impl SqlPlanner {
             }
             let plan =
                 state.optimize(&plan).and_then(replace_compared_sums).map_err(convert_error)?;
+            tables.check_plan(&plan)?;
             let plan = state.query_planner().create_physical_plan(&plan, &state).await;
             let plan = unwrap_plan(&plan.map_err(convert_error)?);
             Ok(PlannedQuery { schema: rename_columns(query, &plan.schema()), plan })

@@ -8,6 +8,7 @@ use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
 use datafusion::common::TableReference;
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast;
 use futures::future::join_all;
 use itertools::Itertools;
@@ -65,6 +66,11 @@ pub trait TableResolver: Send + Sync {
     /// Returns whether the user may not read `name`, in which case `search_path` skips it.
     fn is_hidden(&self, _name: &TableName) -> bool {
         false
+    }
+
+    /// Fails if the optimised `plan` uses a part of a table that cannot be read.
+    fn check_plan(&self, _plan: &LogicalPlan) -> Result<()> {
+        Ok(())
     }
 }
 

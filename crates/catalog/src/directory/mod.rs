@@ -10,23 +10,26 @@ mod partitions;
 mod pending_jobs;
 mod schema;
 mod table_formats;
+mod unit_conflicts;
 
 use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::common::Statistics;
+use datafusion::logical_expr::LogicalPlan;
 use object_store::ObjectMeta;
 use rustc_hash::FxHashMap;
-use shoal_core::{Error, Result};
 use shoal_scan::{Constant, FileSummary, Split, get_field_id};
+use shoal_core::Result;
 use shoal_storage::get_e_tag;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::loader::DirectoryLoader;
 use self::partitions::{PartitionColumn, parse_partitions};
-use self::schema::{find_unit_conflicts, merge_schemas};
+use self::schema::merge_schemas;
 pub(crate) use self::table_formats::detect_enclosing_format;
+use self::unit_conflicts::{UnitConflict, find_unit_conflicts};
 use crate::file_groups::{assign_groups, weigh_file};
 use crate::iceberg::{PartitionField, Transform};
 use crate::memory::MemorySize;
@@ -86,8 +89,7 @@ pub(crate) struct Directory {
     /// The partition values of each of `files`.
     bounds: BoundsIndex,
     bucket_dimensions: Vec<Dimension>,
-    /// The errors of the columns that cannot be read, by their names.
-    column_errors: FxHashMap<String, Error>,
+    unit_conflicts: Vec<UnitConflict>,
 }
 
 impl Directory {
@@ -122,14 +124,15 @@ impl Directory {
                 field.index_value(&mut bounds, index, value);
             }
         }
-        let (schema, column_errors) = (Arc::new(Schema::new(fields)), find_unit_conflicts(&files));
+        let schema = Arc::new(Schema::new(fields));
+        let unit_conflicts = find_unit_conflicts(&files, &schema);
         Ok(Self {
             schema,
             files,
             partitions,
             bounds: bounds.build(),
             bucket_dimensions,
-            column_errors,
+            unit_conflicts,
         })
     }
 
@@ -140,12 +143,13 @@ impl Directory {
         statistics.build()
     }
 
+    /// Fails if `plan`, which scans `columns`, may use durations that have different units.
+    pub(crate) fn check_units(&self, columns: &Schema, plan: &LogicalPlan) -> Result<()> {
+        self.unit_conflicts.iter().try_for_each(|conflict| conflict.check_plan(columns, plan))
+    }
+
     /// Adds the files whose partitions may match the filters of `plan`, in order of their paths.
     pub(crate) fn plan_scan(&self, plan: &mut ScanPlan) -> Result<()> {
-        let mut columns = plan.spec.schema.fields().iter();
-        if let Some(error) = columns.find_map(|column| self.column_errors.get(column.name())) {
-            return Err(error.clone());
-        }
         let predicate = compile_filters(plan.filters, &self.schema, &self.bucket_dimensions);
         let ids: Vec<_> =
             plan.spec.schema.fields().iter().filter_map(|it| get_field_id(it)).collect();

@@ -4,9 +4,8 @@ use std::slice;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, FieldRef};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 use shoal_core::{Error, ErrorKind, Result};
-use shoal_scan::DurationField;
 
 use super::DataFile;
 use crate::create_unsupported_error;
@@ -43,27 +42,6 @@ pub(super) fn merge_schemas(
         }
     }
     Ok(columns)
-}
-
-/// Returns an error for each column, by its name, that has durations in different units. They are
-/// read as integers, which cannot be compared.
-pub(super) fn find_unit_conflicts(files: &[DataFile]) -> FxHashMap<String, Error> {
-    let (mut first_uses, mut conflicts) = (FxHashMap::default(), FxHashMap::default());
-    for file in files {
-        let url = &file.listed.url;
-        for DurationField { path, unit } in &file.summary.duration_fields {
-            let (first_unit, first_url) = *first_uses.entry(path).or_insert((unit, url));
-            if unit != first_unit && !conflicts.contains_key(&path[0]) {
-                let message = format!(
-                    "column \"{}\" is a duration with the unit {unit:?} in {url}, but \
-                     {first_unit:?} in {first_url}; rewrite the files with one unit",
-                    path.join(".")
-                );
-                conflicts.insert(path[0].clone(), Error::new(ErrorKind::Unsupported, message));
-            }
-        }
-    }
-    conflicts
 }
 
 /// Returns a name that two of `fields`, or two fields of a struct in them, have.
