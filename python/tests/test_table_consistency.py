@@ -915,6 +915,31 @@ def test_spark_task_with_one_file_name_in_two_partitions_is_read_once_both_are_m
     assert warehouse.run_query("SELECT sum(n) FROM db.task") == [(7,)]
 
 
+@pytest.mark.parametrize(
+    ("write_order", "expected_sum"),
+    [
+        ("marker attempt first second other", 7),
+        ("other first marker second attempt", 7),
+        ("other marker first attempt second", 1),
+        ("marker other first attempt second", 1),
+    ],
+    ids=["copied_in_key_order", "copied_in_any_order", "running", "running_in_a_copy"],
+)
+def test_copy_of_a_finished_spark_job_is_read(warehouse, write_order, expected_sum):
+    name, suffix = write_order.replace(" ", "_"), f"{uuid.uuid4()}-c000.parquet"
+    attempt_directory = f"db/{name}/_temporary/0/_temporary/attempt_1"
+    paths = {
+        "marker": warehouse.write_text(f"db/{name}/_SUCCESS", ""),
+        "other": warehouse.write_file(f"db/{name}/z.parquet", {"n": [1]}),
+        "first": warehouse.write_file(f"db/{name}/part-00001-{suffix}", {"n": [2]}),
+        "second": warehouse.write_file(f"db/{name}/part-00002-{suffix}", {"n": [4]}),
+        "attempt": warehouse.write_file(f"{attempt_directory}/part-00000-{suffix}", {"n": [8]}),
+    }
+    for seconds, key in enumerate(write_order.split(), 1):
+        os.utime(paths[key], (seconds, seconds))
+    assert warehouse.run_query(f"SELECT sum(n) FROM db.{name}") == [(expected_sum,)]
+
+
 def write_partly_moved_task(warehouse: Warehouse, table_name: str) -> tuple[Path, Path]:
     """Return the paths of the task's moved file and of its temporary file."""
     directory, name = f"db/{table_name}", f"part-00000-{uuid.uuid4()}"

@@ -8,6 +8,8 @@ use object_store::ObjectMeta;
 use rustc_hash::{FxHashMap, FxHashSet};
 use shoal_scan::find_uuid;
 
+use super::listing::is_hidden;
+
 const TEMPORARY_DIRECTORY: &str = "_temporary/";
 const SUCCESS_MARKER: &str = "_SUCCESS";
 
@@ -23,7 +25,7 @@ pub(super) struct PendingJobs<'a> {
 /// A data file below `_temporary`.
 struct TemporaryFile<'a> {
     path: &'a str,
-    size: u64,
+    object: &'a ObjectMeta,
     task: Task<'a>,
     output_directory: &'a str,
     /// Ends in `_temporary/<n>/task_…/` or `_temporary/<n>/_temporary/attempt_…/`.
@@ -40,10 +42,10 @@ struct Task<'a> {
     number: &'a str,
 }
 
-/// `objects` have their paths relative to the table's directory.
-pub(super) fn list_pending_jobs<'a>(objects: &[(&'a str, &ObjectMeta)]) -> PendingJobs<'a> {
+/// `objects` have their paths relative to the table's directory, and are sorted by them.
+pub(super) fn list_pending_jobs<'a>(objects: &[(&'a str, &'a ObjectMeta)]) -> PendingJobs<'a> {
     let temporary_files = Vec::from_iter(
-        objects.iter().filter_map(|(path, object)| parse_temporary_file(path, object.size)),
+        objects.iter().filter_map(|(path, object)| parse_temporary_file(path, object)),
     );
     if temporary_files.is_empty() {
         return PendingJobs::default();
@@ -63,7 +65,7 @@ pub(super) fn list_pending_jobs<'a>(objects: &[(&'a str, &ObjectMeta)]) -> Pendi
     let find_moved_size = |file: &TemporaryFile| moved_sizes.get(&*file.destination).copied();
     // An equal size proves nothing: an object store moves a file by copying and then deleting it.
     let superseded_attempts: FxHashSet<_> = (temporary_files.iter())
-        .filter(|file| find_moved_size(file).is_some_and(|size| size != file.size))
+        .filter(|file| find_moved_size(file).is_some_and(|size| size != file.object.size))
         .map(|file| file.attempt_directory)
         .collect();
     // A speculative attempt leaves a file with the destination of one that another attempt has moved.
@@ -73,7 +75,22 @@ pub(super) fn list_pending_jobs<'a>(objects: &[(&'a str, &ObjectMeta)]) -> Pendi
             && last_write_times.get(file.task.job_uuid) > success_times.get(file.output_directory)
     });
     let (mut uuids, mut unfinished_uuids) = (FxHashSet::default(), FxHashSet::default());
+    let mut oldest_files = FxHashMap::default();
     for file in unmoved_files {
+        if !file.is_task_committed
+            && let Some(success_time) = success_times.get(file.output_directory)
+        {
+            let key = (file.output_directory, file.task.job_uuid);
+            let [own_file, other_file] =
+                *oldest_files.entry(key).or_insert_with(|| find_oldest_files(objects, file));
+            // A copy of the directory has its times in the order of the keys, or in none. `_SUCCESS`
+            // is an earlier job's only if this job has no older file, and an earlier job has a file.
+            if own_file.is_some_and(|it| it.last_modified < *success_time)
+                || other_file.is_none_or(|it| it.last_modified >= file.object.last_modified)
+            {
+                continue;
+            }
+        }
         uuids.insert(file.task.job_uuid);
         if file.is_task_committed || !moved_tasks.contains(&file.task) {
             unfinished_uuids.insert(file.task.job_uuid);
@@ -81,8 +98,26 @@ pub(super) fn list_pending_jobs<'a>(objects: &[(&'a str, &ObjectMeta)]) -> Pendi
     }
     let is_ambiguous = |uuid| uuids.contains(uuid) && !unfinished_uuids.contains(uuid);
     let ambiguous_files = temporary_files.iter().filter(|file| is_ambiguous(file.task.job_uuid));
-    let ambiguous_files = ambiguous_files.map(|file| (file.path.to_owned(), file.size)).collect();
+    let ambiguous_files =
+        ambiguous_files.map(|file| (file.path.to_owned(), file.object.size)).collect();
     PendingJobs { ambiguous_files, uuids }
+}
+
+/// Returns the oldest data file in the output directory of `file` that is of its job, and the oldest
+/// that is not.
+fn find_oldest_files<'a>(
+    objects: &[(&str, &'a ObjectMeta)],
+    file: &TemporaryFile,
+) -> [Option<&'a ObjectMeta>; 2] {
+    let start = objects.partition_point(|(path, _)| *path < file.output_directory);
+    [true, false].map(|is_own| {
+        (objects[start..].iter())
+            .map_while(|(path, object)| Some((path.strip_prefix(file.output_directory)?, *object)))
+            .filter(|(path, object)| object.size > 0 && !path.split('/').any(is_hidden))
+            .filter(|(path, _)| (find_job_uuid(path) == Some(file.task.job_uuid)) == is_own)
+            .map(|(_, object)| object)
+            .min_by_key(|object| object.last_modified)
+    })
 }
 
 pub(super) fn find_job_uuid(path: &str) -> Option<&str> {
@@ -95,7 +130,7 @@ fn parse_task(path: &str) -> Option<Task<'_>> {
     Some(Task { job_uuid: find_uuid(name)?, number: name.split('-').next()? })
 }
 
-fn parse_temporary_file(path: &str, size: u64) -> Option<TemporaryFile<'_>> {
+fn parse_temporary_file<'a>(path: &'a str, object: &'a ObjectMeta) -> Option<TemporaryFile<'a>> {
     let (output_directory, task) = (find_output_directory(path)?, parse_task(path)?);
     let is_before_task = |name: &&str| !name.starts_with("task_") && !name.starts_with("attempt_");
     let mut names = path[output_directory.len()..].split('/').skip_while(is_before_task);
@@ -103,7 +138,7 @@ fn parse_temporary_file(path: &str, size: u64) -> Option<TemporaryFile<'_>> {
     let relative_path = Vec::from_iter(names).join("/");
     Some(TemporaryFile {
         path,
-        size,
+        object,
         task,
         output_directory,
         attempt_directory: path.strip_suffix(&relative_path)?,
