@@ -8,7 +8,6 @@ use object_store::azure::{AzureConfigKey, AzureCredential, MicrosoftAzureBuilder
 use object_store::client::{HttpClient, HttpConnector, SpawnedReqwestConnector};
 use object_store::gcp::{GcpCredential, GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::list::PaginatedListStore;
-use object_store::local::LocalFileSystem;
 use object_store::{
     ClientConfigKey, ClientOptions, ObjectStore, RetryConfig, StaticCredentialProvider,
 };
@@ -17,6 +16,8 @@ use shoal_core::{Error, ErrorKind, Result};
 use tokio::runtime::Handle;
 
 use crate::credentials::wrap_provider;
+use crate::listing_check::ListingCheck;
+use crate::local_store::LocalStore;
 use crate::location::{Location, Provider};
 use crate::{Credentials, StoreAccess, create_aws_provider};
 
@@ -47,7 +48,7 @@ impl HttpConnector for SharedConnector {
             return Ok(pool.clone());
         }
         let pool = SpawnedReqwestConnector::new(self.runtime.clone()).connect(options)?;
-        Ok(pools.entry(key).or_insert(pool).clone())
+        Ok(pools.entry(key).or_insert(HttpClient::new(ListingCheck(pool))).clone())
     }
 }
 
@@ -87,9 +88,7 @@ pub(crate) fn create_client(
         Error::new(ErrorKind::InvalidParameter, message)
     };
     Ok(match location.provider {
-        Provider::Local => {
-            Client { store: Arc::new(LocalFileSystem::new().with_fsync(true)), paginator: None }
-        }
+        Provider::Local => Client { store: Arc::new(LocalStore::new()), paginator: None },
         Provider::S3 => {
             let mut builder = AmazonS3Builder::from_env()
                 .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), CLIENT_TIMEOUT);

@@ -5,6 +5,8 @@ mod client;
 mod credentials;
 mod error;
 mod listing;
+mod listing_check;
+mod local_store;
 mod location;
 mod numbered_files;
 mod policy;
@@ -42,6 +44,7 @@ pub use crate::error::{
 };
 pub use crate::listing::ListRange;
 use crate::listing::ListScope;
+pub use crate::local_store::is_hidden_name;
 pub use crate::location::is_valid_url;
 use crate::location::{Location, Provider};
 pub use crate::policy::{Policy, RequestClass, ServiceProfile};
@@ -330,6 +333,7 @@ impl Storage {
     }
 
     /// Lists the files that [`Self::list`] omits on a local disk: those named `<name>#<digits>`.
+    /// It fails for a symbolic link without a target, which that method omits too, unless it is hidden.
     pub async fn list_numbered_files(&self, url: &str) -> Result<Vec<ObjectMeta>> {
         Ok(self.list_visible(url, ListScope::NumberedFiles).await?.objects)
     }

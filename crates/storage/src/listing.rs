@@ -47,7 +47,8 @@ impl Bucket {
                 return Ok(create_empty_listing());
             }
             ListScope::NumberedFiles => {
-                let objects = numbered_files::list_files(path.clone()).await?;
+                let list = || numbered_files::list_files(path);
+                let objects = self.policy.run(RequestClass::List, list).await?;
                 return Ok(ListResult { objects, ..create_empty_listing() });
             }
             ListScope::Children => (true, ListRange::default()),

@@ -10,7 +10,9 @@ use bytes::Bytes;
 use object_store::path::Path;
 use object_store::{GetRange, ObjectMeta};
 use shoal_core::{Error, ErrorKind, Result};
-use walkdir::WalkDir;
+
+use crate::classify_error;
+use crate::local_store::{FileSelection, walk_files};
 
 pub(crate) fn is_numbered(file_name: &str) -> bool {
     let suffix = file_name.split_once('#').map_or("", |(_, suffix)| suffix);
@@ -18,21 +20,16 @@ pub(crate) fn is_numbered(file_name: &str) -> bool {
 }
 
 /// Lists those below `directory`, at any depth. They have no entity tags.
-pub(crate) async fn list_files(directory: Path) -> Result<Vec<ObjectMeta>> {
-    let describe_file = |entry: walkdir::DirEntry| {
-        entry.file_name().to_str().filter(|name| is_numbered(name))?;
-        let metadata = entry.metadata().ok().filter(|metadata| metadata.is_file())?;
-        Some(ObjectMeta {
-            location: Path::parse(entry.path().to_str()?).ok()?,
-            last_modified: metadata.modified().ok()?.into(),
-            size: metadata.len(),
-            e_tag: None,
-            version: None,
-        })
+pub(crate) async fn list_files(directory: &Path) -> Result<Vec<ObjectMeta>> {
+    let files = walk_files(directory, FileSelection::Others);
+    // The message of a missing file would be replaced by one that names only `directory`.
+    let convert_error = |error| match classify_error(error) {
+        Error { kind: ErrorKind::MissingFile, message, .. } => {
+            Error::new(ErrorKind::Corrupt, format!("a symbolic link has no target: {message}"))
+        }
+        error => error,
     };
-    // The listing of the other files reports errors.
-    let entries = WalkDir::new(format!("/{directory}")).follow_links(true).into_iter().flatten();
-    run_blocking(move || Ok(entries.filter_map(describe_file).collect())).await
+    run_blocking(move || Ok(files.map(|file| file.map_err(convert_error)).collect())).await?
 }
 
 pub(crate) async fn read_file(path: Path, range: Option<GetRange>) -> Result<Bytes> {

@@ -127,6 +127,30 @@ async fn listing_repeats_only_the_page_that_failed() {
     assert_eq!(counters.get_request_count() - counters.get_fault_count(Fault::InternalError), 5);
 }
 
+#[tokio::test]
+async fn listing_repeats_a_page_that_is_another_document_with_status_200() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    let storage = Storage::with_s3_endpoint(Handle::current(), &endpoint);
+    storage.set_hedging(false);
+    let bodies = [
+        "<Error><Code>InternalError</Code><Message>ListObjectsV2 failed</Message></Error>",
+        "<html><body>Maintenance</body></html>",
+        "<ListBucketResult><Contents><Key>table/a</Key><Size>1</Size>\
+         <LastModified>2026-01-01T00:00:00Z</LastModified></Contents></ListBucketResult>",
+    ];
+    tokio::spawn(async move {
+        for body in bodies {
+            let mut lines = BufReader::new(listener.accept().await.unwrap().0).lines();
+            while lines.next_line().await.unwrap().is_some_and(|line| !line.is_empty()) {}
+            let head =
+                format!("HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {}", body.len());
+            lines.get_mut().write_all(format!("{head}\r\n\r\n{body}").as_bytes()).await.unwrap();
+        }
+    });
+    assert_eq!(storage.list("s3://lake/table").await.unwrap().len(), 1);
+}
+
 /// Reads `url` from a socket that sends one response, for what the stand-in cannot do. Returns the
 /// outcome and the request line.
 async fn read_with_response(url: &str, status: u16, body: &str) -> (Result<Bytes>, String) {

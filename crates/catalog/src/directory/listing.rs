@@ -7,7 +7,7 @@ use object_store::{ListResult, ObjectMeta};
 use rustc_hash::FxHashSet;
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_scan::find_uuid;
-use shoal_storage::Storage;
+use shoal_storage::{Storage, is_hidden_name};
 
 use super::ListedFile;
 use super::commit_markers::is_commit_marker;
@@ -125,9 +125,7 @@ pub(super) fn has_data_children(children: &ListResult) -> bool {
         && directories().chain(files()).any(|name| !is_hidden(name))
 }
 
-/// A partition column's name may start with an underscore. Hadoop renames a finished copy.
+/// Hadoop renames a finished copy.
 pub(super) fn is_hidden(name: &str) -> bool {
-    name.starts_with('.')
-        || name.ends_with("._COPYING_")
-        || (name.starts_with('_') && !name.contains('='))
+    is_hidden_name(name) || name.ends_with("._COPYING_")
 }
