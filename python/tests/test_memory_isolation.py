@@ -1,5 +1,6 @@
 """Oversized queries and many clients neither take a node past its memory limit nor fail others."""
 
+import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -137,3 +138,18 @@ def test_concurrent_plans_of_many_files_stay_within_the_memory_limit(cluster):
         assert set(pool.map(run_scan, range(120))) <= {"00000", "53000", "53200", "57014"}
 
     assert read_peak_bytes(node) < 1024 * MIB
+
+
+def test_small_files_that_are_read_whole_stay_within_the_memory_limit(cluster):
+    payloads = [random.Random(index).randbytes(1000) for index in range(1000)]
+    cluster.write_table("db.t", {"id": [1] * 1000, "payload": payloads})
+    directory = cluster.directory / "warehouse/db/t"
+    for index in range(1, 1500):
+        (directory / f"{index}.parquet").hardlink_to(directory / "0.parquet")
+    command = [it for it in cluster.create_command() if it != "--threads=2"]
+    cluster.create_command = lambda: [*command, "--threads=8"]
+    node = cluster.start_node()
+
+    assert run_query(node, "SELECT sum(id) FROM db.t") == [(1_500_000,)]
+
+    assert read_peak_bytes(node) < LIMIT_MIB * MIB

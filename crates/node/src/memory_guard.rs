@@ -2,9 +2,10 @@
 //!
 //! The budgets of queries and caches count bytes that are in use. They miss code, buffers in flight
 //! and what the allocator retains, so this measures the whole. When it nears the limit, free memory
-//! goes back to the operating system and the table cache gives way. If that is not enough, the query
-//! that holds the most is stopped.
+//! goes back to the operating system, the table cache gives way, and then scans buffer less. If that
+//! is not enough, the query that holds the most is stopped.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -26,6 +27,8 @@ use crate::process::read_resident_bytes;
 /// A smaller node, plus this much for each thread, has no room for what mimalloc retains.
 const MIN_SPACIOUS_BYTES: u64 = 1 << 30;
 const SPACIOUS_BYTES_PER_THREAD: u64 = 256 << 20;
+/// A smaller node has no room for the partly used pages of 512 KiB that a shrunken cache leaves.
+const MIN_MEDIUM_PAGE_LIMIT_BYTES: u64 = 1280 << 20;
 /// The share of the limit above which memory is reclaimed every [`MAX_INTERVAL`].
 const HIGH_PERCENT: u64 = 75;
 /// The share above which it is reclaimed at once. It is less on a small node.
@@ -52,11 +55,20 @@ const TARGET_PERCENT: u64 = 78;
 const GROWTH_PERCENT: u64 = 5;
 /// The cache keeps at least this share of its capacity, for footers.
 const MIN_CACHE_PERCENT: u64 = 10;
+/// While the cache has nothing more to give, scans load their usual limit divided by this.
+const REDUCED_LOAD_DIVISOR: u64 = 8;
 /// Decides how soon the next measurement is due: page faults allow a thread no faster growth.
 const MAX_GROWTH_BYTES_PER_MILLISECOND: u64 = 4 << 20;
 const MIN_INTERVAL: Duration = Duration::from_millis(4);
 /// Also the interval at which a cache that has given way may grow again.
 const MAX_INTERVAL: Duration = Duration::from_secs(1);
+
+static IS_MEMORY_SHORT: AtomicBool = AtomicBool::new(false);
+
+/// Returns whether the process would exceed its target size even with the smallest table cache.
+pub(crate) fn is_memory_short() -> bool {
+    IS_MEMORY_SHORT.load(Relaxed)
+}
 
 /// Starts a thread that runs until `executor` is dropped. It does nothing without `/proc`. The
 /// returned future completes if the thread panics.
@@ -68,7 +80,7 @@ pub(crate) fn start_memory_guard(
 ) -> io::Result<impl Future<Output = ()> + use<>> {
     disable_huge_pages();
     let (limit_bytes, thread_count) = (options.memory_limit_bytes, options.thread_count as u64);
-    if limit_bytes < MIN_SPACIOUS_BYTES {
+    if limit_bytes < MIN_MEDIUM_PAGE_LIMIT_BYTES {
         enter_compact_mode(MINIMAL_BLOCK_BYTES);
     } else if limit_bytes < MIN_SPACIOUS_BYTES + SPACIOUS_BYTES_PER_THREAD * thread_count {
         enter_compact_mode(COMPACT_BLOCK_BYTES);
@@ -81,6 +93,7 @@ pub(crate) fn start_memory_guard(
         limit_bytes,
         thread_count,
         max_cache_bytes: options.get_scan_cache_bytes(),
+        max_load_bytes: options.get_scan_load_bytes(),
     };
     let panic_signal = CancellationToken::new();
     let signal_on_drop = panic_signal.clone().drop_guard();
@@ -100,11 +113,12 @@ struct MemoryGuard {
     limit_bytes: u64,
     thread_count: u64,
     max_cache_bytes: u64,
+    max_load_bytes: u64,
 }
 
 impl MemoryGuard {
     fn run(&self) -> Option<()> {
-        let &Self { limit_bytes, max_cache_bytes, .. } = self;
+        let &Self { limit_bytes, max_cache_bytes, max_load_bytes, .. } = self;
         let high_bytes = (limit_bytes.saturating_sub(MIN_HEADROOM_BYTES))
             .clamp(self.get_share(50), self.get_share(HIGH_PERCENT));
         let target_bytes = (limit_bytes.saturating_sub(2 * MIN_HEADROOM_BYTES))
@@ -130,6 +144,7 @@ impl MemoryGuard {
             let mut demand_bytes = read_resident_bytes()? + measure_running_overflow(&executor);
             let is_due = demand_bytes > high_bytes
                 || cache_bytes < max_cache_bytes
+                || is_memory_short()
                 || get_min_pending_bytes().is_some();
             if demand_bytes > threshold_bytes || is_due && reclaimed_at.elapsed() >= MAX_INTERVAL {
                 // What a query frees from now on may still be in the resident size below.
@@ -153,6 +168,9 @@ impl MemoryGuard {
                     cache_bytes = min_cache_bytes;
                 }
                 scan.set_cache_capacity(cache_bytes);
+                IS_MEMORY_SHORT.store(min_resident_bytes > target_bytes, Relaxed);
+                let divisor = if is_memory_short() { REDUCED_LOAD_DIVISOR } else { 1 };
+                scan.set_load_limit(max_load_bytes / divisor);
                 demand_bytes = resident_bytes + measure_running_overflow(&executor);
                 let remaining_bytes =
                     demand_bytes.saturating_sub(cached_bytes.saturating_sub(cache_bytes));

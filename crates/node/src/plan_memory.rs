@@ -103,9 +103,11 @@ impl PlanMemory {
         Box::pin(plan(Arc::default())).await
     }
 
-    /// Completes when `account` is large, and all plannings together exceed their share.
+    /// Completes when all plannings together exceed their share, and `account` is among the larger ones.
     async fn wait_for_excess(&self, class: WorkloadClass, account: &PlanningAccount) {
-        while measure_planning(account) < MIN_LIMITED_BYTES || !self.has_excess(class) {
+        while measure_planning(account) < MIN_LIMITED_BYTES
+            || self.find_restart_threshold(class).is_none_or(|it| measure_planning(account) < it)
+        {
             sleep(MEASUREMENT_INTERVAL).await;
         }
     }
@@ -119,7 +121,7 @@ impl PlanMemory {
     ) -> F::Output {
         let mut planning = pin!(planning);
         loop {
-            let output = poll_fn(|context| match self.has_excess(class) {
+            let output = poll_fn(|context| match self.find_restart_threshold(class).is_some() {
                 true => Poll::Ready(None),
                 false => planning.as_mut().poll(context).map(Some),
             });
@@ -130,22 +132,36 @@ impl PlanMemory {
         }
     }
 
-    /// Returns whether the large plannings of `class` exceed their share. Each counts as a quarter of
-    /// it at most, so that a few careless queries delay no others. The memory guard stops those.
-    fn has_excess(&self, class: WorkloadClass) -> bool {
+    /// Returns the mean size of the large plannings of `class` if they exceed their share. Each counts as
+    /// a quarter of it at most, so that a few careless queries delay no others. The memory guard stops those.
+    fn find_restart_threshold(&self, class: WorkloadClass) -> Option<u64> {
         let share_bytes = self.memory_limit_bytes / PLANNING_DIVISOR;
         let plannings = self.plannings[class as usize].lock();
         let sizes = (plannings.iter().filter_map(Weak::upgrade))
             .map(|account| measure_planning(&account).min(share_bytes / 4))
             .filter(|&size_bytes| size_bytes >= MIN_LIMITED_BYTES);
-        sizes.sum::<u64>() > share_bytes
+        let (count, total_bytes) = sizes.fold((0, 0), |(count, sum), size| (count + 1, sum + size));
+        (total_bytes > share_bytes).then(|| total_bytes / count)
     }
 
-    /// Counts `graph` until the result is dropped, or returns the busy error.
-    pub(crate) fn admit_graph(&self, graph: QueryGraph) -> Result<Arc<QueryGraph>> {
-        let size_bytes = estimate_graph_bytes(&graph);
+    /// Counts `graph` until the result is dropped, or returns the busy error. Dashboards have a reserve
+    /// above the share, and analysts get half of it if `is_memory_short`.
+    pub(crate) fn admit_graph(
+        &self,
+        graph: QueryGraph,
+        class: WorkloadClass,
+        is_memory_short: bool,
+    ) -> Result<Arc<QueryGraph>> {
+        let (size_bytes, share_bytes) =
+            (estimate_graph_bytes(&graph), self.get_graph_share_bytes());
         let mut graphs = self.graphs.lock();
-        graphs.check_room(size_bytes, self.get_graph_share_bytes())?;
+        let graph_count = graphs.0.iter().filter(|(graph, _)| graph.strong_count() > 0).count();
+        let limit_bytes = match class {
+            WorkloadClass::Dashboard => share_bytes + share_bytes / 8,
+            WorkloadClass::Analyst if is_memory_short && graph_count > 1 => share_bytes / 2,
+            WorkloadClass::Analyst => share_bytes,
+        };
+        graphs.check_room(size_bytes, limit_bytes)?;
         Ok(graphs.add_graph(graph, size_bytes, self.get_graph_share_bytes()))
     }
 
@@ -262,6 +278,9 @@ fn estimate_stage_bytes(stage: &Stage) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use futures::future::try_join_all;
+    use shoal_core::HeapTag;
+
     use super::*;
 
     fn create_graph(size_mib: usize) -> QueryGraph {
@@ -292,14 +311,45 @@ mod tests {
         }
     }
 
+    #[tokio::test]
+    async fn small_planning_is_not_restarted_for_the_excess_of_large_ones() {
+        let memory = PlanMemory::new(PLANNING_DIVISOR * (64 << 20));
+        let small_start_count = &Mutex::new(0);
+        let run_planning = |size_mib: i64| {
+            memory.limit_planning(WorkloadClass::Analyst, move |planning| async move {
+                let account = Arc::new(QueryAccount::default());
+                account.run_in_scope(|| HeapTag::get_current().unwrap().add_bytes(size_mib << 20));
+                planning.get_or_init(|| Some(account));
+                *small_start_count.lock() += u32::from(size_mib == 1);
+                sleep(3 * MEASUREMENT_INTERVAL).await;
+                Ok(())
+            })
+        };
+        try_join_all([16, 16, 16, 16, 1, 1].map(run_planning)).await.unwrap();
+        assert_eq!(*small_start_count.lock(), 2);
+    }
+
     #[test]
     fn large_graph_is_refused_only_beside_others_and_leaves_room_for_small_ones() {
         let memory = PlanMemory::new(GRAPH_DIVISOR * (16 << 20));
-        let oversized = memory.admit_graph(create_graph(20)).unwrap();
-        let refusal = memory.admit_graph(create_graph(10)).err();
+        let oversized =
+            memory.admit_graph(create_graph(20), WorkloadClass::Analyst, false).unwrap();
+        let refusal = memory.admit_graph(create_graph(10), WorkloadClass::Analyst, false).err();
         assert_eq!(refusal.map(|error| error.kind), Some(ErrorKind::Busy));
-        memory.admit_graph(create_graph(1)).unwrap();
+        memory.admit_graph(create_graph(1), WorkloadClass::Analyst, false).unwrap();
         drop(oversized);
-        memory.admit_graph(create_graph(10)).unwrap();
+        memory.admit_graph(create_graph(10), WorkloadClass::Analyst, false).unwrap();
+    }
+
+    #[test]
+    fn graphs_of_analysts_leave_room_for_a_dashboard() {
+        let memory = PlanMemory::new(GRAPH_DIVISOR * (16 << 20));
+        for (is_memory_short, expected_count) in [(false, 15), (true, 7)] {
+            let admit_graph = |class| memory.admit_graph(create_graph(1), class, is_memory_short);
+            let graphs =
+                Vec::from_iter(std::iter::from_fn(|| admit_graph(WorkloadClass::Analyst).ok()));
+            assert_eq!(graphs.len(), expected_count);
+            admit_graph(WorkloadClass::Dashboard).unwrap();
+        }
     }
 }

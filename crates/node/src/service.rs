@@ -30,6 +30,7 @@ use crate::acceptance::{PlannedSubmission, Preparation, convert_lookup};
 use crate::control::{ControlHandle, NodeState, report_shutdown};
 use crate::forwarding::Forwarder;
 use crate::limiter::NodeLimiter;
+use crate::memory_guard::is_memory_short;
 use crate::owners::QueryOwners;
 use crate::plan_memory::{PlanMemory, PlanningAccount};
 use crate::planning::{PinnedPlan, QueryPlanner};
@@ -379,7 +380,7 @@ impl NodeService {
         };
         let (graph, parameters, catalog_time, snapshots, tables, listing_grants) =
             self.run_planning(request, plan).await?;
-        let graph = self.plan_memory.admit_graph(graph)?;
+        let graph = self.plan_memory.admit_graph(graph, class, is_memory_short())?;
         let retention = self.choose_retention(query_id);
         let header = QueryHeader {
             query_id,

@@ -127,7 +127,8 @@ pub struct TaskReuse {
 impl TaskDescriptor {
     /// Encodes a descriptor without copying `splits`.
     pub(crate) fn encode(scan_index: usize, splits: &[&Split], reuse: &TaskReuse) -> Result<Bytes> {
-        encode_value(&(scan_index, splits, reuse))
+        // The copy has no spare capacity, which the driver would hold without counting it.
+        encode_value(&(scan_index, splits, reuse)).map(|encoded| Bytes::copy_from_slice(&encoded))
     }
 
     /// Decodes a [`shoal_core::ScanTask::descriptor`].

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
+use futures::TryFutureExt;
 use futures::future::try_join_all;
 use parquet::errors::ParquetError;
 use parquet::file::FOOTER_SIZE;
@@ -21,7 +22,7 @@ use crate::file_schema::FileSchema;
 use crate::footer_repair::remove_extension_fields;
 use crate::julian::HybridCalendar;
 use crate::memory::{Reservation, can_read_ahead};
-use crate::sharing::SmallFile;
+use crate::sharing::{SMALL_FILE_BYTES, SmallFile};
 use crate::{ScanContext, Split};
 
 /// The length of the first read from a large file. A longer footer takes a second request.
@@ -62,12 +63,15 @@ pub(crate) struct OpenFile {
     pub(crate) footer: Arc<Footer>,
     /// `None` if the file is large or its footer was cached.
     pub(crate) small_file: Option<Arc<SmallFile>>,
+    /// Covers `small_file`, if it was read ahead.
+    pub(crate) file_reservation: Reservation,
     /// Covers the footer, if it was decoded for this scan.
     _reservation: Reservation,
 }
 
 /// Opens the files of a prefix of `splits` concurrently: `required_count`, and as many more as the
-/// memory for their footers allows. Only those whose footer is not cached need a future.
+/// memory for their footers, and for the whole of small files, allows. Only those whose footer is not
+/// cached need a future.
 pub(crate) async fn open_files(
     context: &ScanContext,
     splits: &[Split],
@@ -75,17 +79,32 @@ pub(crate) async fn open_files(
 ) -> Result<Vec<OpenFile>> {
     let total_bytes = &AtomicU64::new(0);
     let (mut cached, mut loads) = (Vec::with_capacity(splits.len()), Vec::new());
+    let mut small_file_bytes = 0;
     for (index, split) in splits.iter().enumerate() {
         let has_room = move |size_bytes| {
             let previous_bytes = total_bytes.fetch_add(size_bytes, Relaxed);
             ready(
                 index < required_count
+                    // The file has been read by now, and its own charge may have used the room.
+                    || split.file_size < SMALL_FILE_BYTES && size_bytes <= split.file_size
                     || (previous_bytes < context.get_load_limit() && can_read_ahead(size_bytes)),
             )
         };
         let file = open_cached_file(context, split);
         if file.is_none() {
-            loads.push(open_file(context, split, has_room));
+            let mut file_reservation = Reservation::default();
+            if index >= required_count && split.file_size < SMALL_FILE_BYTES {
+                if small_file_bytes >= context.get_load_limit()
+                    || !can_read_ahead(split.file_size)
+                    || file_reservation.grow_to("a small file", split.file_size).is_err()
+                {
+                    break;
+                }
+                small_file_bytes += split.file_size;
+            }
+            let add_reservation =
+                |file: Option<OpenFile>| file.map(|file| OpenFile { file_reservation, ..file });
+            loads.push(open_file(context, split, has_room).map_ok(add_reservation));
         }
         cached.push(file);
     }
@@ -98,7 +117,13 @@ fn open_cached_file(context: &ScanContext, split: &Split) -> Option<OpenFile> {
     let key = context.get_file_key(split);
     let footer = context.cache.get_footer(key)?;
     context.counters.footer_hits.increment(1);
-    Some(OpenFile { key, footer, small_file: None, _reservation: Reservation::default() })
+    Some(OpenFile {
+        key,
+        footer,
+        small_file: None,
+        file_reservation: Reservation::default(),
+        _reservation: Reservation::default(),
+    })
 }
 
 /// Opens the file of `split`, sharing the request with concurrent callers. Returns `None` if
@@ -156,7 +181,13 @@ pub(crate) async fn open_file<F: Future<Output = bool>>(
         Err(error) => return error.map_or(Ok(None), Err),
     };
     counter.increment(1);
-    Ok(Some(OpenFile { key, footer, small_file, _reservation: reservation }))
+    Ok(Some(OpenFile {
+        key,
+        footer,
+        small_file,
+        file_reservation: Reservation::default(),
+        _reservation: reservation,
+    }))
 }
 
 /// Returns the byte range of a column chunk of a [`Footer`].

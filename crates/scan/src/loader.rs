@@ -283,7 +283,7 @@ impl Loader {
                     is_probed: false,
                     disk_bytes: 0,
                     max_chunk_bytes: u64::MAX,
-                    reservation: Reservation::default(),
+                    reservation: file.file_reservation.clone(),
                     footer: file.footer.clone(),
                     key: RowGroupKey { file: rows, row_group_index },
                     cached_columns: Vec::new(),

@@ -43,7 +43,8 @@ pub(crate) struct SelectedRowGroup {
     pub(crate) disk_bytes: u64,
     /// A larger chunk is not loaded, but streamed while it is decoded.
     pub(crate) max_chunk_bytes: u64,
-    /// Covers [`Self::get_uncached_bytes`] once the row group is being loaded.
+    /// Covers [`Self::get_uncached_bytes`] once the row group is being loaded, and until then a
+    /// `small_file` that was read ahead.
     pub(crate) reservation: Reservation,
     pub(crate) footer: Arc<Footer>,
     pub(crate) key: RowGroupKey,

@@ -20,8 +20,8 @@ use datafusion::common::Statistics;
 use datafusion::logical_expr::LogicalPlan;
 use object_store::ObjectMeta;
 use rustc_hash::FxHashMap;
-use shoal_scan::{Constant, FileSummary, Split, get_field_id};
 use shoal_core::Result;
+use shoal_scan::{Constant, FileSummary, Split, get_field_id};
 use shoal_storage::get_e_tag;
 use xxhash_rust::xxh3::xxh3_64;
 
