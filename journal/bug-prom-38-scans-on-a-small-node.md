@@ -15,3 +15,7 @@ Without the fix, it peaked at 507 and 515 MiB, and failed once in three runs.
 The margin is thin, because the retained columns and the disk cache's queue are still charged to nothing.
 
 **Cost.** Such a node runs fewer large scans at once, also of cached columns. Larger nodes are unchanged.
+
+**Later.** When the table cache has nothing more to give, the memory guard now divides the scans' load limit by eight, which also bounds the retained columns and the disk cache's queue.
+At 512 MiB, with row groups of 400,000 to 1,000,000 rows and 8 threads on 4 cores, an unoptimised build peaked at 333 to 364 MiB in 13 runs, against 371 to 435 MiB before. The guard stops a query at 440 MiB.
+Neither build failed in these runs, so no test shows the bug or its absence, and it stays listed.

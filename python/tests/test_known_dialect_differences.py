@@ -43,3 +43,17 @@ def test_error_equals_that_of_postgres(node, sql, expected_sqlstate):
     with pytest.raises(psycopg.Error) as raised:
         run_query(node, sql)
     assert raised.value.sqlstate == expected_sqlstate
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.Error, reason="PROM-9: valid SQL is refused")
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT (2, 1) > ALL (SELECT 1, 2)",
+        "SELECT (t).* FROM (SELECT true AS a) t",
+        """SELECT substring('abc' SIMILAR 'a#"b#"c' ESCAPE '#') = 'b'""",
+    ],
+    ids=["row_comparison_with_all", "wildcard_of_a_row", "substring_similar"],
+)
+def test_rare_syntax_is_accepted(node, sql):
+    assert run_query(node, sql) == [(True,)]

@@ -622,6 +622,13 @@ def test_julian_timestamps_of_a_revised_zone_are_refused(warehouse, zone):
         warehouse.run_query(f'SELECT min("at") FROM db.{name}')
 
 
+@pytest.mark.xfail(strict=True, raises=FeatureNotSupported, reason="T9: the offsets are unknown")
+def test_julian_timestamps_of_a_revised_zone_are_read(warehouse):
+    metadata = SPARK_LEGACY | {"org.apache.spark.timeZone": "Asia/Manila"}
+    write_julian_file(warehouse, "manila", metadata)
+    assert warehouse.run_query('SELECT count(DISTINCT "at") FROM db.manila') == [(3,)]
+
+
 def test_excluded_legacy_timestamp_does_not_refuse_the_query(warehouse):
     times = [datetime(1899, 12, 31, 23, tzinfo=UTC), datetime(2026, 1, 1, tzinfo=UTC)]
     metadata = SPARK_LEGACY | {"org.apache.spark.timeZone": "Europe/Berlin"}
