@@ -38,7 +38,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use parking_lot::Mutex;
-use shoal_core::{NodeId, QueryId};
+use shoal_core::{Error, NodeId, QueryId};
 
 pub use collection::{CrashedDrivers, LOG_RECOVERY_PERIOD};
 pub use idempotency::IdempotencyKey;
@@ -64,6 +64,7 @@ pub struct Ledger {
     node_id: NodeId,
     store: HedgedStore,
     clock: Mutex<StoreClock>,
+    commit_error: Mutex<Option<Error>>,
     result_file_count: AtomicU64,
     written_files: Mutex<WrittenFiles>,
     /// For the manifests that name result files. Each stays until the query has a manifest.
@@ -79,6 +80,7 @@ impl Ledger {
             node_id,
             store: HedgedStore::new(store),
             clock: Mutex::default(),
+            commit_error: Mutex::default(),
             result_file_count: AtomicU64::new(0),
             written_files: Mutex::default(),
             result_fences: Mutex::default(),

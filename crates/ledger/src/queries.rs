@@ -51,6 +51,8 @@ pub struct RunningQuery {
     pub is_released: bool,
     /// The nodes that have a [crash marker](Ledger::write_crash_marker) for the query.
     pub endangered_nodes: Vec<NodeId>,
+    /// The latency of the faster of two reads of the manifest.
+    pub read_latency: Duration,
     latest_checkpoint_key: Option<String>,
     encoded_graph: Bytes,
 }
@@ -114,16 +116,20 @@ impl Ledger {
 
     /// Returns the state that the query had at some moment during the call.
     pub async fn look_up(&self, query_id: QueryId) -> Result<Lookup> {
+        let started_at = self.store.get_uptime();
         if let Some(manifest) = self.read_manifest(query_id).await? {
             return self.classify_manifest(manifest).await;
         }
-        let running = self.read_running_query(query_id).await?;
+        let running =
+            self.read_running_query(query_id, self.store.get_uptime() - started_at).await?;
+        let reread_at = self.store.get_uptime();
         // An accept record is deleted, and may be created again, only after the manifest exists.
         // So what was just read is authoritative only if there is still no manifest.
         if let Some(manifest) = self.read_manifest(query_id).await? {
             return self.classify_manifest(manifest).await;
         }
-        let Some(running) = running else { return Ok(Lookup::Unknown) };
+        let Some(mut running) = running else { return Ok(Lookup::Unknown) };
+        running.read_latency = running.read_latency.min(self.store.get_uptime() - reread_at);
         Ok(self.look_up_if_expired(&running.header).await?.unwrap_or(Lookup::Running(running)))
     }
 
@@ -139,7 +145,11 @@ impl Ledger {
         }
     }
 
-    async fn read_running_query(&self, query_id: QueryId) -> Result<Option<RunningQuery>> {
+    async fn read_running_query(
+        &self,
+        query_id: QueryId,
+        read_latency: Duration,
+    ) -> Result<Option<RunningQuery>> {
         let accept_key = keys::format_accept(query_id);
         let progress_directory = keys::format_progress_directory(query_id);
         let (record, progress) =
@@ -212,6 +222,7 @@ impl Ledger {
             latest_checkpoint_key: checkpoints
                 .max_by_key(|entry| entry.modified_at)
                 .map(|entry| entry.key.clone()),
+            read_latency,
             header: Arc::new(header),
             encoded_graph,
         }))
@@ -302,12 +313,19 @@ impl Ledger {
     pub async fn commit(&self, manifest: Manifest) -> Result<Arc<Manifest>> {
         count_write("manifest");
         let query_id = manifest.header.query_id;
-        let winner = self.write_manifest(manifest).await?;
+        let winner = self.write_manifest(manifest).await.inspect_err(|error| {
+            *self.commit_error.lock() = (!self.store.is_full()).then(|| error.clone());
+        })?;
         let age = self.get_store_time().measure_since(winner.header.accepted_at);
         if age >= MIN_CHECKED_COMMIT_AGE && !self.is_commit_valid(&winner.header).await? {
             return Err(report_unknown_query(query_id));
         }
         Ok(Arc::new(winner))
+    }
+
+    /// Returns the latest error of a manifest's write since the last call, unless the store was full.
+    pub fn take_commit_error(&self) -> Option<Error> {
+        self.commit_error.lock().take()
     }
 
     /// After a long pause, a commit may have replaced a collected manifest. After a suspend, only

@@ -10,7 +10,9 @@ use shoal_core::{Error, QueryId, Result};
 
 use crate::codec::{compute_checksum, report_corruption};
 use crate::queries::count_write;
-use crate::{Ledger, Manifest, ResultFile, SavedResult, StoreTime, keys};
+use crate::{
+    Ledger, MIN_RETENTION, Manifest, ResultFile, SavedResult, StoreTime, create_query_id, keys,
+};
 
 /// A result of one chunk up to this size is stored in its manifest, which saves a serial write.
 const MAX_INLINE_BYTES: usize = 1 << 20;
@@ -59,6 +61,16 @@ impl Ledger {
     /// Returns whether the store has just refused a write for lack of space.
     pub fn is_store_full(&self) -> bool {
         self.store.is_full()
+    }
+
+    /// Writes and deletes an empty result file of no query.
+    pub async fn probe_result_write(&self, random_bits: u128) -> Result<()> {
+        let query_id = create_query_id(random_bits, MIN_RETENTION);
+        let key = keys::format_result_file(query_id, self.node_id, 0);
+        self.store.put(&key, Bytes::new()).await?;
+        // Garbage collection deletes what a failure leaves.
+        _ = self.store.delete(&[key]).await;
+        Ok(())
     }
 
     /// Returns a query's manifest, even if that has expired.

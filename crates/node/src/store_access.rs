@@ -61,6 +61,11 @@ impl StoreAccessChecker {
     pub(crate) async fn run_checks(self: Arc<Self>) {
         loop {
             sleep(CHECK_INTERVAL).await;
+            if let Some(error) = self.ledger.take_commit_error()
+                && !self.has_table_fault()
+            {
+                _ = self.observe_ledger::<()>(Err(error)).await;
+            }
             let fault = self.state.lock().await.fault.clone();
             let has_recovered = match &fault {
                 None => false,
@@ -155,7 +160,7 @@ impl StoreAccessChecker {
         let nonce = rand::random();
         self.ledger.write_challenge(nonce).await?;
         _ = self.ledger.delete_challenge(nonce).await;
-        Ok(())
+        self.ledger.probe_result_write(nonce).await
     }
 
     /// Returns this node's error for `read` if most peers fare better. They read first, so that an

@@ -18,6 +18,8 @@ use crate::message::ToWatcher;
 
 /// A query is failed this long before its takeover timeout, to leave time for the commit.
 const COMMIT_MARGIN: Duration = Duration::from_secs(4);
+/// From the deadline to the reply, a lookup and a commit take as long as this many reads.
+const COMMIT_READ_COUNT: u32 = 12;
 /// The part of [`COMMIT_MARGIN`] that the driver and its watchers have for their own commit.
 const ESCALATION_DELAY: Duration = Duration::from_millis(1500);
 
@@ -62,7 +64,11 @@ pub(crate) fn check_takeover_deadline(query: &RunningQuery) -> Result<Option<Dur
     else {
         return Ok(None);
     };
-    let allowed = timeout - COMMIT_MARGIN.min(timeout / 4);
+    let margin = match COMMIT_READ_COUNT * query.read_latency {
+        commit_time if commit_time > COMMIT_MARGIN => commit_time.min(timeout / 2),
+        _ => COMMIT_MARGIN.min(timeout / 4),
+    };
+    let allowed = timeout - margin;
     let until_timeout = allowed.saturating_sub(time_since_loss.max(query.lossless_silence));
     let until_stale = STALE_DRIVER_SILENCE.min(allowed).saturating_sub(query.lossless_silence);
     // However short the timeout, a driver that asked to be replaced has time for its release.
