@@ -29,7 +29,7 @@ pub struct Split {
     /// sets it.
     #[serde(skip)]
     pub restriction: Option<Arc<ColumnRange>>,
-    /// The table whose vended credentials may read the file. Only a worker sets it.
+    /// The table whose vended credentials and reserve permits the reads use. The reading node sets it.
     #[serde(skip)]
     pub table_name: Option<Arc<str>>,
     /// The estimated number of rows. It affects scheduling only.

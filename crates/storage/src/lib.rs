@@ -9,6 +9,7 @@ mod listing_check;
 mod local_store;
 mod location;
 mod numbered_files;
+mod permits;
 mod policy;
 mod renewal;
 mod request;
@@ -404,13 +405,20 @@ impl Storage {
     }
 
     async fn head(&self, url: &str) -> Result<ObjectMeta> {
-        self.spawn(url, |bucket, path| async move {
-            bucket
-                .policy
-                .run(RequestClass::Metadata, || request::head(&*bucket.client.store, &path))
-                .await
+        self.spawn(url, |bucket, path| {
+            let scope = self.get_permit_scope(&path);
+            async move {
+                let send = || request::head(&*bucket.client.store, &path);
+                bucket.policy.run_in_scope(&scope, RequestClass::Metadata, send).await
+            }
         })
         .await
+    }
+
+    /// Returns the table for which the object `path` is read, or else its directory.
+    fn get_permit_scope(&self, path: &Path) -> Arc<str> {
+        let get_directory = || path.as_ref().rsplit_once('/').unwrap_or_default().0.into();
+        self.table_name.clone().unwrap_or_else(get_directory)
     }
 
     async fn get_if_match(
@@ -440,7 +448,7 @@ impl Storage {
     ) -> Result<(Bytes, Option<String>)> {
         let max_bytes = if range.is_none() { self.max_metadata_bytes } else { u64::MAX };
         self.spawn(url, |bucket, path| {
-            let range = range.clone();
+            let (range, scope) = (range.clone(), self.get_permit_scope(&path));
             async move {
                 if bucket.provider == Provider::Local
                     && path.filename().is_some_and(numbered_files::is_numbered)
@@ -448,7 +456,7 @@ impl Storage {
                     return Ok((numbered_files::read_file(path, range).await?, None));
                 }
                 let send = || request::get(&*bucket.client.store, &path, range.clone(), max_bytes);
-                bucket.policy.run(class, send).await
+                bucket.policy.run_in_scope(&scope, class, send).await
             }
         })
         .await

@@ -75,7 +75,7 @@ impl Bucket {
             }
             None => {
                 let list = || self.list_local_directory(path, is_delimited);
-                self.policy.run(RequestClass::List, list).await?
+                self.policy.run_in_scope(path.as_ref(), RequestClass::List, list).await?
             }
         };
         listing.objects.retain(|object| {
@@ -98,11 +98,12 @@ impl Bucket {
         key_limit: usize,
         mut options: PaginatedListOptions,
     ) -> Result<ListResult> {
+        let (directory, _) = prefix.rsplit_once(DELIMITER).unwrap_or_default();
         let prefix = Some(prefix).filter(|prefix| !prefix.is_empty());
         let mut listing = create_empty_listing();
         loop {
             let send = || apply_timeout(paginator.list_paginated(prefix, options.clone()));
-            let page = self.policy.run(RequestClass::List, send).await?;
+            let page = self.policy.run_in_scope(directory, RequestClass::List, send).await?;
             listing.objects.extend(page.result.objects);
             listing.common_prefixes.extend(page.result.common_prefixes);
             // A page before the last may be empty, so only the token ends a listing.

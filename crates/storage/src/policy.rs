@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use shoal_core::Result;
 use shoal_retry::{RetryPolicy, send_with_retries};
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
+
+use crate::permits::PermitPool;
 
 /// An operation is retried for this long.
 const RETRY_DURATION: Duration = Duration::from_secs(20);
@@ -75,9 +76,9 @@ pub struct Policy {
     is_hedging_enabled: bool,
     tokens: AtomicI64,
     // Separate limits keep metadata and footers from queueing behind column chunks.
-    metadata_permits: Semaphore,
-    small_permits: Semaphore,
-    bulk_permits: Semaphore,
+    metadata_permits: PermitPool,
+    small_permits: PermitPool,
+    bulk_permits: PermitPool,
     metadata_latency: LatencyEstimate,
     list_latency: LatencyEstimate,
     range_latencies: [LatencyEstimate; SIZE_CLASS_COUNT],
@@ -94,9 +95,9 @@ impl Policy {
             profile,
             is_hedging_enabled,
             tokens: AtomicI64::new(MAX_TOKENS),
-            metadata_permits: Semaphore::new(MAX_CONCURRENT_METADATA_READS),
-            small_permits: Semaphore::new(MAX_CONCURRENT_SMALL_READS),
-            bulk_permits: Semaphore::new(MAX_CONCURRENT_BULK_READS),
+            metadata_permits: PermitPool::new(MAX_CONCURRENT_METADATA_READS),
+            small_permits: PermitPool::new(MAX_CONCURRENT_SMALL_READS),
+            bulk_permits: PermitPool::new(MAX_CONCURRENT_BULK_READS),
             metadata_latency: LatencyEstimate::new(0),
             list_latency: LatencyEstimate::new(0),
             range_latencies: std::array::from_fn(|size_class| {
@@ -114,6 +115,16 @@ impl Policy {
         self.run_with_delay(class, send, || Duration::ZERO).await
     }
 
+    /// Like [`Self::run`], and may use the reserve permits of `scope`. See [`PermitPool`].
+    pub(crate) async fn run_in_scope<T, F: Future<Output = Result<T>>>(
+        &self,
+        scope: &str,
+        class: RequestClass,
+        send: impl Fn() -> F,
+    ) -> Result<T> {
+        self.run_operation(Some(scope), class, send, || Duration::ZERO).await
+    }
+
     /// Calls `send` until it succeeds, fails permanently or the profile's `retry_duration` has passed.
     ///
     /// `get_retry_delay` returns the delay that the latest response requested, which is added to the
@@ -124,10 +135,20 @@ impl Policy {
         send: impl Fn() -> F,
         get_retry_delay: impl Fn() -> Duration + Sync,
     ) -> Result<T> {
+        self.run_operation(None, class, send, get_retry_delay).await
+    }
+
+    async fn run_operation<T, F: Future<Output = Result<T>>>(
+        &self,
+        scope: Option<&str>,
+        class: RequestClass,
+        send: impl Fn() -> F,
+        get_retry_delay: impl Fn() -> Duration + Sync,
+    ) -> Result<T> {
         // The time in the queue counts, so that an outage fails queued operations together.
         let started_at = Instant::now();
         let (permits, latency) = self.get_class_state(class);
-        let _permit = permits.acquire().await.expect("the semaphore is never closed");
+        let _permit = permits.acquire_permit(scope).await;
         self.add_tokens(1);
         let mut operation = Operation {
             policy: self,
@@ -150,7 +171,7 @@ impl Policy {
         result
     }
 
-    fn get_class_state(&self, class: RequestClass) -> (&Semaphore, &LatencyEstimate) {
+    fn get_class_state(&self, class: RequestClass) -> (&PermitPool, &LatencyEstimate) {
         match class {
             RequestClass::Metadata => (&self.metadata_permits, &self.metadata_latency),
             RequestClass::List => (&self.metadata_permits, &self.list_latency),

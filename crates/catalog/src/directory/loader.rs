@@ -129,7 +129,10 @@ impl DirectoryLoader {
 
     async fn read_summary(&self, url: &str, file: &ListedFile) -> Result<FileSummary> {
         let reserve_memory = |memory_bytes| self.budget.reserve_memory(memory_bytes);
-        let summary = self.footers.read_file_summary(&file.create_split(0), reserve_memory).await?;
+        let mut split = file.create_split(0);
+        // The storage layer then limits the reads of all subdirectories as those of one table.
+        split.table_name = Some(url.into());
+        let summary = self.footers.read_file_summary(&split, reserve_memory).await?;
         // These remain of a dropped table, or precede the first commit of a new one.
         if file.url[url.len()..].starts_with("/data/")
             && summary.fields.iter().any(|field| get_field_id(field).is_some())

@@ -8,6 +8,7 @@ use rand::{RngExt, SeedableRng};
 use shoal_core::{Error, ErrorKind};
 
 use super::*;
+use crate::permits::RESERVE_SHARE_COUNT;
 
 /// Runs one operation whose nth request behaves as `respond(n)`, and counts its requests.
 async fn run_operation<F: Future<Output = Result<()>>>(
@@ -99,12 +100,50 @@ async fn small_reads_do_not_queue_behind_bulk_reads() {
         .map(|_| run_operation(&policy, RequestClass::Range(8 << 20), |_| pending()));
     let small_read = async {
         sleep(Duration::from_secs(1)).await;
-        assert_eq!(policy.bulk_permits.available_permits(), 0);
+        assert_eq!(policy.bulk_permits.shared_permits.available_permits(), 0);
         run_operation(&policy, RequestClass::Range(1024), |_| succeed_after(Duration::ZERO)).await
     };
     tokio::select! {
         _ = join_all(bulk_reads) => panic!("a pending request completed"),
         outcome = small_read => assert_eq!(outcome, (Ok(()), 1)),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_scope_does_not_delay_another_scope() {
+    use RequestClass::{List, Metadata, Range};
+    for class in [Metadata, List, Range(1024), Range(8 << 20)] {
+        let policy = Policy::new(false);
+        let stalled_reads =
+            (0..2000).map(|_| policy.run_in_scope("archive", class, pending::<Result<()>>));
+        let healthy_reads = async {
+            sleep(Duration::from_secs(1)).await;
+            let send = || succeed_after(Duration::from_millis(10));
+            let reads = (0..100).map(|_| policy.run_in_scope("events", class, send));
+            tokio::time::timeout(Duration::from_millis(200), join_all(reads)).await
+        };
+        tokio::select! {
+            _ = join_all(stalled_reads) => panic!("a pending request completed"),
+            results = healthy_reads => assert_eq!(results, Ok(vec![Ok(()); 100]), "{class:?}"),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrency_is_bounded_and_cancellation_releases_permits() {
+    const LIMIT: usize = MAX_CONCURRENT_METADATA_READS;
+    let policy = Policy::new(false);
+    let cases = [(1, LIMIT + LIMIT / RESERVE_SHARE_COUNT), (1000, 2 * LIMIT)];
+    for (scope_count, expected_count) in cases.repeat(2) {
+        let request_count = Cell::new(0);
+        let send = || {
+            request_count.set(request_count.get() + 1);
+            pending::<Result<()>>()
+        };
+        let scopes: Vec<_> = (0..2000).map(|index| (index % scope_count).to_string()).collect();
+        let reads = scopes.iter().map(|it| policy.run_in_scope(it, RequestClass::Metadata, send));
+        tokio::time::timeout(Duration::from_secs(1), join_all(reads)).await.unwrap_err();
+        assert_eq!(request_count.get(), expected_count);
     }
 }
 
