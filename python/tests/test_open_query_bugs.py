@@ -2,9 +2,10 @@
 
 from decimal import Decimal
 
+import psycopg
 import pyarrow as pa
 import pytest
-from local_nodes import LocalNodes
+from local_nodes import LocalNodes, run_query
 
 
 @pytest.fixture(scope="module")
@@ -15,3 +16,15 @@ def node(binary_directory, tmp_path_factory):
             "db.loads", {"charge": charges, "pieces": pa.array([2, 5, 7], pa.int32())}
         )
         yield cluster.start_node()
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.InternalError, reason="PROM-82")
+def test_partitioned_window_shares_its_key_with_totals_in_opposite_orders(node):
+    frame = "RANGE BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING"
+    sql = f"""
+        SELECT lag(charge, 1, charge) OVER (PARTITION BY charge ORDER BY charge),
+            sum(charge) OVER (ORDER BY charge NULLS FIRST {frame}),
+            sum(charge) OVER (ORDER BY charge DESC NULLS LAST {frame}), charge
+        FROM db.loads"""
+    total, charges = Decimal("13202.70"), map(Decimal, ["1383.37", "4351.45", "7467.88"])
+    assert sorted(run_query(node, sql)) == [(it, total, total, it) for it in charges]
