@@ -12,8 +12,12 @@ and round once. Sharing one stage would not do: the aggregations often differ in
 
 **Tests.** `test_float_sums.py` failed before. The unit tests of `reproducible_sums.rs` cover each exponent and each order.
 
-**Limit.** Variances, regressions, `DISTINCT` sums and window sums still depend on the order
-(`test_variances_of_the_same_rows_are_equal`, expected to fail).
+**Moments.** Under the same condition for two aggregations with variances, covariances or regressions, these add their values and exact products in such bins
+(`reproducible_moments.rs`). Of 399 calls on the same rows in two orders, 233 differed before and none does now. `test_variances_of_the_same_rows_are_equal` failed before.
+Each has 400 bytes of state for each group. Their time was not measured on a release build.
+
+**Limit.** `DISTINCT` sums and window aggregates still depend on the order (`test_window_sums_of_the_same_rows_are_equal`, expected to fail). No fix was tried:
+a running sum in a fixed order has PostgreSQL's digits, which bins would change.
 
 **Cost.** Such a query has 80 bytes of state for each sum of each group, and these sums have no native kernel and are not moved below a join.
 That tester measured 1.4 to 8 times the elapsed time, on a busy machine. Its sums can differ in the last digits from those of PostgreSQL, which rounds after each term.

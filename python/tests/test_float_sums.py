@@ -78,10 +78,24 @@ def test_compared_sum_reports_overflow(connection):
         connection.execute(f"{LEFT} HAVING sum(weight) = (SELECT sum(weight * 1e305) FROM db.b)")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="WRONG-72: only sum and avg are fixed"
+@pytest.mark.parametrize(
+    "call",
+    [
+        "variance({})",
+        "stddev_pop({})",
+        "corr({}, sqrt(weight))",
+        "regr_intercept({}, sqrt(weight))",
+    ],
 )
-def test_variances_of_the_same_rows_are_equal(connection):
-    variances = ", ".join(f"variance(weight * {factor})" for factor in range(1, 20, 2))
-    sql = " EXCEPT ".join(f"SELECT id, {variances} FROM db.{it} GROUP BY id" for it in "ab")
+def test_variances_of_the_same_rows_are_equal(connection, call):
+    variances = ", ".join(call.format(f"weight * {factor}") for factor in range(1, 20, 2))
+    left, right = (f"SELECT id, {variances} FROM db.{it} GROUP BY id" for it in "ab")
+    expected = [pytest.approx(row, rel=1e-11) for row in connection.execute(f"{left} ORDER BY id")]
+    assert connection.execute(f"{left} INTERSECT {right} ORDER BY id").fetchall() == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-72: windows are not fixed")
+def test_window_sums_of_the_same_rows_are_equal(connection):
+    sums = ", ".join(f"sum(weight * {it}) OVER (PARTITION BY id)" for it in range(1, 20, 2))
+    sql = " EXCEPT ".join(f"SELECT id, {sums} FROM db.{it}" for it in "ab")
     assert connection.execute(sql).fetchall() == []

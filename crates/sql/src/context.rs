@@ -12,6 +12,7 @@ use crate::bounded_functions::bound_function;
 use crate::kernels;
 use crate::kernels::float_aggregates::add_overflow_check;
 use crate::kernels::moving_frame::find_moving_variant;
+use crate::kernels::reproducible_moments::find_reproducible_moment;
 use crate::kernels::reproducible_sums::find_reproducible_variant;
 use crate::pattern_tests::BoundPatternTests;
 use crate::timeout::{BoundedRule, CheckDeadline};
@@ -40,6 +41,7 @@ static SHARED_STATE: LazyLock<SessionState> = LazyLock::new(|| {
     aggregates.iter_mut().for_each(add_overflow_check);
     aggregates.extend(aggregates.iter().filter_map(find_moving_variant).collect_vec());
     aggregates.extend(aggregates.iter().filter_map(find_reproducible_variant).collect_vec());
+    aggregates.extend(aggregates.iter().filter_map(find_reproducible_moment).collect_vec());
     builder.window_functions().get_or_insert_default().push(kernels::window::create_function());
     builder.build()
 });

@@ -30,6 +30,7 @@ pub(crate) mod numeric;
 pub(crate) mod ordered_sets;
 pub(crate) mod patterns;
 pub(crate) mod regex;
+pub(crate) mod reproducible_moments;
 pub(crate) mod reproducible_sums;
 mod row;
 pub(crate) mod series;

@@ -22,14 +22,14 @@ use itertools::Itertools;
 const STATE_COLUMN_COUNT: usize = 8;
 
 /// Computes a result from the moments of at least one row.
-type Statistic = fn(&Moments) -> Option<f64>;
+pub(super) type Statistic = fn(&Moments) -> Option<f64>;
 
 /// Returns the aggregate that replaces DataFusion's `function`, if that is computed from moments.
 pub(super) fn find_replacement(function: &Arc<AggregateUDF>) -> Option<Arc<AggregateUDF>> {
     find_statistic(function.name()).map(|_| Arc::new(MomentAggregate(Arc::clone(function)).into()))
 }
 
-fn find_statistic(name: &str) -> Option<Statistic> {
+pub(super) fn find_statistic(name: &str) -> Option<Statistic> {
     Some(match name {
         "var_pop" | "covar_pop" => |it| Some(it.products / it.count),
         "var" | "covar_samp" => |it| (it.count > 1.0).then(|| it.products / (it.count - 1.0)),
@@ -89,7 +89,7 @@ fn get_weight(count: f64, other_count: f64) -> f64 {
 
 /// For an aggregate with one argument, `x` and `y` are the same variable.
 #[derive(Clone, Copy, Debug, Default)]
-struct Moments {
+pub(super) struct Moments {
     count: f64,
     y: Variable,
     x: Variable,
@@ -98,6 +98,21 @@ struct Moments {
 }
 
 impl Moments {
+    /// `means` and `squares` are those of `y` and `x`.
+    pub(super) fn from_means(
+        count: f64,
+        means: [f64; 2],
+        squares: [f64; 2],
+        products: f64,
+    ) -> Self {
+        let [y, x] = [0, 1].map(|index| Variable {
+            origin: means[index],
+            sum: 0.0,
+            squares: squares[index],
+        });
+        Self { count, y, x, products }
+    }
+
     fn from_pair(pair: [f64; 2]) -> Self {
         let [y, x] = pair.map(Variable::from_value);
         Self { count: 1.0, y, x, products: x.squares + y.squares }
@@ -134,7 +149,7 @@ impl Moments {
 }
 
 /// Yields `[y, x]` for each row, or `None` if one of them is NULL or `filter` rejects the row.
-fn list_pairs<'a>(
+pub(super) fn list_pairs<'a>(
     values: &'a [ArrayRef],
     filter: Option<&'a BooleanArray>,
 ) -> Result<impl Iterator<Item = Option<[f64; 2]>> + 'a> {

@@ -14,6 +14,7 @@ use datafusion::logical_expr::utils::AggregateOrderSensitivity;
 use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, EmitTo, GroupsAccumulator, Signature, Volatility,
 };
+use num_bigint::BigInt;
 
 use super::floats::{clear_nan_sign, create_overflow_error};
 
@@ -21,7 +22,7 @@ const BIN_BITS: u32 = 64;
 const BIN_COUNT: usize = 3;
 const FRACTION_BITS: u32 = f64::MANTISSA_DIGITS - 1;
 /// The exponent of the lowest bit of bin 0.
-const MIN_EXPONENT: i32 = f64::MIN_EXP - f64::MANTISSA_DIGITS as i32;
+pub(super) const MIN_EXPONENT: i32 = f64::MIN_EXP - f64::MANTISSA_DIGITS as i32;
 
 /// Returns the reproducible variant of `function` for `Float64`, if it has one.
 pub(crate) fn find_reproducible_variant(function: &Arc<AggregateUDF>) -> Option<Arc<AggregateUDF>> {
@@ -35,38 +36,60 @@ pub(crate) fn find_reproducible_variant(function: &Arc<AggregateUDF>) -> Option<
 }
 
 #[derive(Clone, Copy, Debug)]
-struct BinnedSum {
+pub(super) struct BinnedSum {
     /// The highest bin is first.
     bins: [i128; BIN_COUNT],
     top_bin_index: u8,
     /// The sum of the non-finite terms, and of a zero with the sign of each finite term.
-    special_sum: f64,
-    term_count: u64,
+    pub(super) special_sum: f64,
+    pub(super) term_count: u64,
 }
 
 impl BinnedSum {
-    const EMPTY: Self =
+    pub(super) const EMPTY: Self =
         Self { bins: [0; BIN_COUNT], top_bin_index: 0, special_sum: -0.0, term_count: 0 };
 
-    fn from_term(term: f64) -> Self {
+    pub(super) fn from_term(term: f64) -> Self {
         if !term.is_finite() {
             return Self { special_sum: term, term_count: 1, ..Self::EMPTY };
         }
-        let bits = term.abs().to_bits();
-        // The subtraction leaves the implicit leading bit of a normal number in its mantissa.
-        let offset = (bits >> FRACTION_BITS).saturating_sub(1);
-        let mantissa = u128::from(bits - (offset << FRACTION_BITS)) << (offset as u32 % BIN_BITS);
-        let sign = if term.is_sign_negative() { -1 } else { 1 };
+        let (mantissa, offset) = split_float(term);
+        Self::from_mantissa(mantissa, offset, term.is_sign_negative())
+    }
+
+    /// Returns the exact product of `factors`, divided by `2^MIN_EXPONENT`.
+    pub(super) fn from_product(factors: [f64; 2]) -> Self {
+        if !factors.iter().all(|it| it.is_finite()) {
+            return Self::from_term(f64::NAN);
+        }
+        let [(left, left_offset), (right, right_offset)] = factors.map(split_float);
+        let (product, offset) = (u128::from(left) * u128::from(right), left_offset + right_offset);
+        let is_negative = factors[0].is_sign_negative() != factors[1].is_sign_negative();
+        let mut sum = Self::EMPTY;
+        for shift in [0, BIN_BITS].into_iter().filter(|shift| product >> shift != 0) {
+            sum.merge_sum(Self::from_mantissa(
+                (product >> shift) as u64,
+                offset + shift,
+                is_negative,
+            ));
+        }
+        Self { term_count: 1, ..sum }
+    }
+
+    /// Returns the term of the magnitude `mantissa * 2^(MIN_EXPONENT + offset)`.
+    fn from_mantissa(mantissa: u64, offset: u32, is_negative: bool) -> Self {
+        let mantissa = u128::from(mantissa) << (offset % BIN_BITS);
+        let sign = if is_negative { -1 } else { 1 };
         let [high, low] = [mantissa >> BIN_BITS, mantissa].map(|it| sign * i128::from(it as u64));
         Self {
             bins: if high == 0 { [low, 0, 0] } else { [high, low, 0] },
-            top_bin_index: (offset as u32 / BIN_BITS) as u8 + u8::from(high != 0),
-            special_sum: 0.0_f64.copysign(term),
+            top_bin_index: (offset / BIN_BITS) as u8 + u8::from(high != 0),
+            special_sum: if is_negative { -0.0 } else { 0.0 },
             term_count: 1,
         }
     }
 
-    fn merge_sum(&mut self, mut other: Self) {
+    pub(super) fn merge_sum(&mut self, mut other: Self) {
         if other.top_bin_index > self.top_bin_index {
             std::mem::swap(self, &mut other);
         }
@@ -74,6 +97,14 @@ impl BinnedSum {
         self.bins.iter_mut().skip(distance).zip(other.bins).for_each(|(bin, part)| *bin += part);
         self.special_sum += other.special_sum;
         self.term_count += other.term_count;
+    }
+
+    /// Returns the sum as a multiple of `2^MIN_EXPONENT`, if its terms are finite.
+    pub(super) fn to_integer(self) -> Option<BigInt> {
+        let total =
+            self.bins.into_iter().fold(BigInt::ZERO, |total, bin| (total << BIN_BITS) + bin);
+        let total = total << (u32::from(self.top_bin_index) * BIN_BITS);
+        self.special_sum.is_finite().then(|| total >> ((BIN_COUNT as u32 - 1) * BIN_BITS))
     }
 
     /// Returns the float that is nearest to the sum.
@@ -89,21 +120,20 @@ impl BinnedSum {
         let mantissa = ((magnitude >> shift).to_parts().0 | u128::from(is_inexact)) as f64;
         let lowest_bin_index = i32::from(self.top_bin_index) + 1 - BIN_COUNT as i32;
         let exponent = MIN_EXPONENT + lowest_bin_index * BIN_BITS as i32 + i32::from(shift);
-        // `exponent` may be outside the range of `f64`, but its halves are not.
-        let sum = mantissa * 2.0_f64.powi(exponent / 2) * 2.0_f64.powi(exponent - exponent / 2);
+        let sum = scale_by_power_of_two(mantissa, exponent);
         if sum.is_infinite() {
             return Err(create_overflow_error());
         }
         Ok(if total.is_negative() { -sum } else { sum })
     }
 
-    fn encode_state(self) -> Vec<u8> {
+    pub(super) fn encode_state(self) -> Vec<u8> {
         let bins = self.bins.map(i128::to_le_bytes);
         let totals = [self.special_sum.to_le_bytes(), self.term_count.to_le_bytes()];
         [bins.as_flattened(), totals.as_flattened(), &[self.top_bin_index]].concat()
     }
 
-    fn decode_state(state: &[u8]) -> Option<Self> {
+    pub(super) fn decode_state(state: &[u8]) -> Option<Self> {
         let (&[high, middle, low, totals], &[top_bin_index]) = state.as_chunks() else {
             return None;
         };
@@ -114,6 +144,19 @@ impl BinnedSum {
             term_count: u64::from_le_bytes(*totals.last_chunk()?),
         })
     }
+}
+
+/// Returns the mantissa of the finite `value`, and its exponent minus [`MIN_EXPONENT`].
+fn split_float(value: f64) -> (u64, u32) {
+    let bits = value.abs().to_bits();
+    // The subtraction leaves the implicit leading bit of a normal number in its mantissa.
+    let offset = (bits >> FRACTION_BITS).saturating_sub(1);
+    (bits - (offset << FRACTION_BITS), offset as u32)
+}
+
+/// `exponent` may be outside the range of `f64`, so it is applied in halves.
+pub(super) fn scale_by_power_of_two(mantissa: f64, exponent: i32) -> f64 {
+    mantissa * 2.0_f64.powi(exponent / 2) * 2.0_f64.powi(exponent - exponent / 2)
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
