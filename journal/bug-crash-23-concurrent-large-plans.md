@@ -17,7 +17,8 @@ Dropping alone was not enough: new plannings ran before the dropped ones were fr
   (`planning_that_waits_for_the_store_blocks_no_other`).
 - Repeated plannings share no reads of manifests. Of ten simultaneous plans of 634,000 files at 3 GiB, two got `53000`, and a small query beside them took 28 s
   instead of 8 s. Now only plannings of at least the mean size are repeated (`small_planning_is_not_restarted_for_the_excess_of_large_ones`).
-  The `53000` is open: ten such plans do not fit together, and the manifests exceed the file index, so plans that take turns cannot share reads.
+  The `53000` is open: ten such plans do not fit together, and the manifests exceed the file index, so plans that take turns cannot share reads
+  (`known_bug_large_plannings_that_take_turns_all_finish`, expected to fail).
 
 **Dashboards beside admitted scans.** At 1 GiB, 16 admitted scans of up to 162,000 files made the guard stop 13 to 20 queries, dashboards among them.
 A count in the allocator showed 420 MiB in use at a resident size of 880 MiB. No single change was enough:

@@ -311,15 +311,19 @@ mod tests {
         }
     }
 
+    fn set_planning_size(planning: &PlanningAccount, size_mib: i64) {
+        let account = Arc::new(QueryAccount::default());
+        account.run_in_scope(|| HeapTag::get_current().unwrap().add_bytes(size_mib << 20));
+        planning.get_or_init(|| Some(account));
+    }
+
     #[tokio::test]
     async fn small_planning_is_not_restarted_for_the_excess_of_large_ones() {
         let memory = PlanMemory::new(PLANNING_DIVISOR * (64 << 20));
         let small_start_count = &Mutex::new(0);
         let run_planning = |size_mib: i64| {
             memory.limit_planning(WorkloadClass::Analyst, move |planning| async move {
-                let account = Arc::new(QueryAccount::default());
-                account.run_in_scope(|| HeapTag::get_current().unwrap().add_bytes(size_mib << 20));
-                planning.get_or_init(|| Some(account));
+                set_planning_size(&planning, size_mib);
                 *small_start_count.lock() += u32::from(size_mib == 1);
                 sleep(3 * MEASUREMENT_INTERVAL).await;
                 Ok(())
@@ -327,6 +331,19 @@ mod tests {
         };
         try_join_all([16, 16, 16, 16, 1, 1].map(run_planning)).await.unwrap();
         assert_eq!(*small_start_count.lock(), 2);
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "no room to plan this query")]
+    async fn known_bug_large_plannings_that_take_turns_all_finish() {
+        let memory = PlanMemory::new(PLANNING_DIVISOR * (64 << 20));
+        let plan = |planning: Arc<PlanningAccount>| async move {
+            set_planning_size(&planning, 16);
+            sleep(QUEUE_TIMEOUT / 3).await;
+            Ok(())
+        };
+        let plannings = (0..10).map(|_| memory.limit_planning(WorkloadClass::Analyst, plan));
+        try_join_all(plannings).await.unwrap();
     }
 
     #[test]
