@@ -12,3 +12,6 @@ may take the query. A node decodes one graph at a time.
 **Test.** `test_takeovers_of_large_plans_wait_for_memory` failed before.
 
 **Cost.** The wait counts towards the takeover timeout.
+
+**Open.** The memory guard still stops such a query in some runs. A sixth of the limit did not remove that: 4 of 8 runs failed, one with a peak
+of 522 MiB (debug build). `test_resumed_large_plans_stay_within_the_memory_limit` is an expected failure, which is not strict because it depends on timing.
