@@ -431,9 +431,13 @@ def test_republished_version_reverts_a_commit_of_another_catalog(warehouse):
         os.link(path, path.with_name(f"v{version}.metadata.json"))
     for _ in range(2):
         assert warehouse.run_query(sql) == [(3,)]
-    table.append(pa.table({"id": [4]}))
+    warehouse.catalog.drop_table("db.reverted")
+    table = warehouse.catalog.register_table("db.reverted", first_path.as_uri())
+    table.append(pa.table({"id": [4, 5]}))
     with pytest.raises(FeatureNotSupported, match="another catalog"):
         warehouse.run_query(sql)
+    os.link(get_path(table.metadata_location), first_path.with_name("v4.metadata.json"))
+    assert warehouse.run_query(sql) == [(5,)]
 
 
 def test_new_tag_of_another_catalog_does_not_refuse_the_table(warehouse):

@@ -129,18 +129,17 @@ impl TableTracker {
         let Some((mut metadata, mut foreign_files)) = self.find_version().await? else {
             return Ok(None);
         };
-        let started_at = Instant::now();
+        let mut started_at = Instant::now();
         let mut commits = self.foreign_commits.load_commits(&foreign_files, &metadata).await?;
         // It is measured before a listing, which may itself take longer than the timeout.
         let mut waited_time = Duration::ZERO;
         while let Some(commit) = commits.first().filter(|it| it.is_unpublished(&metadata)) {
             if waited_time > PUBLICATION_TIMEOUT {
                 if self.was_published(commit).await? {
-                    // The other commits with its version lost the race against it.
-                    for commit in &commits {
-                        self.foreign_commits.discard_commit(commit).await;
-                    }
-                    break;
+                    // Another commit with the same version number may have followed the revert.
+                    self.foreign_commits.discard_commit(&commits.remove(0)).await;
+                    (started_at, waited_time) = (Instant::now(), Duration::ZERO);
+                    continue;
                 }
                 let feature = format!(
                     "a later commit by another catalog, {}; if that commit succeeded, copy the file \
