@@ -3,6 +3,7 @@
 //! DataFusion's operators claim orderings, keys and constants that their rows can lack. No answer
 //! may depend on any order but that of [`derive_trusted_ordering`].
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use datafusion::common::Result;
@@ -75,8 +76,14 @@ pub(crate) fn rebuild_plan(plan: &PlanRef, children: Vec<PlanRef>) -> Result<Pla
 ///
 /// Decoding derives all claims again, so this applies to a decoded plan.
 pub fn hide_untrusted_claims(plan: PlanRef) -> Result<PlanRef> {
+    let original_operators = RefCell::new(Vec::new());
+    let save_original = |operator: PlanRef| {
+        original_operators.borrow_mut().push(Arc::clone(&operator));
+        Ok(Transformed::no(operator))
+    };
     let visit = |operator: PlanRef| {
-        let Some(keys) = restrict_input_ordering(&operator)? else {
+        let original = original_operators.borrow_mut().pop().expect("`save_original` pushed it");
+        let Some(keys) = restrict_input_ordering(&operator, &original)? else {
             return Ok(Transformed::no(operator));
         };
         let mut children: Vec<_> = operator.children().into_iter().cloned().collect();
@@ -85,11 +92,15 @@ pub fn hide_untrusted_claims(plan: PlanRef) -> Result<PlanRef> {
             OperatorExec::create_sorted_plan(Concat, vec![input], schema, LexOrdering::new(keys));
         replace_children_if_necessary(operator, children).map(Transformed::yes)
     };
-    plan.transform_up(visit).data()
+    plan.transform_down_up(save_original, visit).data()
 }
 
 /// If `operator` would act on the claims of its first input, returns the keys that it may rely on.
-fn restrict_input_ordering(operator: &PlanRef) -> Result<Option<Vec<PhysicalSortExpr>>> {
+/// `original` is `operator` before the claims below it were hidden.
+fn restrict_input_ordering(
+    operator: &PlanRef,
+    original: &PlanRef,
+) -> Result<Option<Vec<PhysicalSortExpr>>> {
     let Some(&input) = operator.children().first() else { return Ok(None) };
     let claims = input.equivalence_properties();
     Ok(if let Some(sort) = operator.downcast_ref::<SortExec>() {
@@ -101,6 +112,8 @@ fn restrict_input_ordering(operator: &PlanRef) -> Result<Option<Vec<PhysicalSort
         && !claims.eq_group().is_empty()
     {
         // A window looks its partition keys up in the claimed order, which equalities can garble.
+        // It may share the sort of a lower window, which a `Concat` already hides in `operator`.
+        let input = original.children()[0];
         let sort = input.downcast_ref::<SortExec>();
         Some(sort.map_or_else(|| derive_trusted_ordering(input), |sort| sort.expr().to_vec()))
     } else if claims.oeq_class().is_empty() {
