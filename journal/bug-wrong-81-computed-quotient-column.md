@@ -16,4 +16,6 @@ The others use the constructs above, `stddev`, or, judging by their expressions,
 
 **Tests.** `test_scale_passes_through_operators` and the last two records of `tests/sql/decimals.slt`.
 
-**Cost.** Such a quotient is computed twice, as is a scalar subquery inside `coalesce` or `CASE`, and a sum gains a `max`. The time was not measured on a release build.
+**Cost.** Such a quotient is computed twice, as is a scalar subquery inside `coalesce` or `CASE`, and a sum gains a `max`.
+A tester (a model) timed first runs of a grouped `round(avg(x), 2)` on 3 million rows, with release builds on a shared machine. `charge / fx` went from 0.25 s to 0.44 s,
+`least(greatest(coalesce(charge / fx, 0), 0), 5000)` from about 0.4 s to 1.3 s, and that with a second division from about 1 s to 5 s. Each level repeats its operands' divisions.

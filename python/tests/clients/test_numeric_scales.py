@@ -62,6 +62,10 @@ def test_quotient_of_sum_agrees_with_postgresql(connection, reference_connection
         "SELECT q / 7, count(*) FROM m GROUP BY q",
         "SELECT id, avg(q) OVER (w ROWS 2 PRECEDING), lag(q, 1, 0) OVER w / 7, max(q) OVER w / 7,"
         " avg(q) OVER (w ROWS 2 PRECEDING EXCLUDE CURRENT ROW) FROM m WINDOW w AS (ORDER BY id)",
+        "SELECT id, q / 12, lag(q, 1, q) OVER w / 7, lead(q, g::int) OVER w / 7,"
+        " max(q) OVER (w ROWS 2 PRECEDING EXCLUDE TIES) / 7,"
+        " first_value(q) OVER (w ROWS 2 PRECEDING EXCLUDE CURRENT ROW) / 7"
+        " FROM m WINDOW w AS (ORDER BY id)",
         "SELECT id, (SELECT sum(q) FROM m b WHERE b.g = a.id) / 7 FROM m a",
         "SELECT id, z FROM m, LATERAL (SELECT q * 2 AS y) a, LATERAL (SELECT y / 7 AS z) b",
         "SELECT a.id, a.q / 7, b.q / 7 FROM m a LEFT JOIN m b ON a.id = b.id + 30",

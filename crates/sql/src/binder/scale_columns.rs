@@ -203,9 +203,10 @@ impl ScaleInputs {
     fn derive_call_scale(&mut self, call: &Expr) -> Result<Expr> {
         let mut call = call.clone();
         if let Expr::WindowFunction(it) = &mut call
-            && let Some(value) = window::convert_sum_to_max(it)
+            && let Some((name, arguments)) = window::get_inner_call(it)
         {
-            *value = self.derive_nullable_scale(value)?;
+            let scale_type = self.derive_argument_scales(name, arguments)?;
+            window::convert_to_scale_call(it, &scale_type)?;
             return Ok(call);
         }
         let (name, arguments, is_distinct) = match &mut call {
@@ -219,14 +220,22 @@ impl ScaleInputs {
             other => return not_impl_err!("the scale of {}", other.variant_name()),
         };
         *is_distinct = false;
-        match (name, &mut arguments[..]) {
-            ("sum", [value]) => {
-                *value = self.derive_nullable_scale(value)?;
-                set_function(&mut call, max_udaf());
-            }
+        self.derive_argument_scales(name, arguments)?;
+        if name == "sum" {
+            set_function(&mut call, max_udaf());
+        }
+        Ok(call)
+    }
+
+    /// Replaces the values in the `arguments` of the function `name` with their scales, and returns
+    /// the type of those.
+    fn derive_argument_scales(&mut self, name: &str, arguments: &mut [Expr]) -> Result<DataType> {
+        match (name, arguments) {
+            ("sum", [value]) => *value = self.derive_nullable_scale(value)?,
             ("max" | "min", [value]) => {
                 let operands = [value.clone(), self.derive_scale(value)?];
                 *value = decimal::PACK_SCALE.call(operands, &decimal::PACKED_TYPE)?;
+                return Ok(decimal::PACKED_TYPE);
             }
             (
                 "any_value" | "first_value" | "lag" | "last_value" | "lead" | "nth_value",
@@ -239,7 +248,7 @@ impl ScaleInputs {
             }
             _ => return not_impl_err!("the scale of the function {name}"),
         }
-        Ok(call)
+        Ok(DataType::Int32)
     }
 }
 

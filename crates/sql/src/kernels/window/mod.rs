@@ -62,14 +62,25 @@ pub(crate) fn create_call(
     Ok(WindowFunction { fun: create_function().into(), params }.into())
 }
 
-/// If `call` is the kernel's form of `sum`, turns it into `max` of an `integer` over the same frame,
-/// and returns the argument that the caller must replace.
-pub(crate) fn convert_sum_to_max(call: &mut WindowFunction) -> Option<&mut Expr> {
-    let [type_marker, description, .., value] = &mut call.params.args[..] else { return None };
-    let text = description.as_literal().filter(|_| call.fun.name() == GeneralWindow.name())?;
-    *description = lit(format!("max,{}", text.try_as_str()??.strip_prefix("sum,")?));
-    *type_marker = lit(ScalarValue::Int32(None));
-    Some(value)
+/// If `call` has the kernel's form, returns the name and the arguments of the function it evaluates.
+pub(crate) fn get_inner_call(call: &mut WindowFunction) -> Option<(&str, &mut [Expr])> {
+    let (frame, arguments) = call.params.args.split_at_mut_checked(FRAME_ARGUMENT_COUNT)?;
+    let description = frame[1].as_literal().filter(|_| call.fun.name() == GeneralWindow.name())?;
+    Some((description.try_as_str()??.split_once(',')?.0, arguments))
+}
+
+/// Makes `call`, which has the kernel's form, return `scale_type`, and evaluate `max` for `sum`.
+pub(crate) fn convert_to_scale_call(
+    call: &mut WindowFunction,
+    scale_type: &DataType,
+) -> Result<()> {
+    let arguments = &mut call.params.args;
+    arguments[0] = super::create_type_marker(scale_type)?;
+    let description = arguments[1].as_literal().and_then(|it| it.try_as_str()?);
+    if let Some(frame) = description.and_then(|it| it.strip_prefix("sum,")) {
+        arguments[1] = lit(format!("max,{frame}"));
+    }
+    Ok(())
 }
 
 /// Returns `count`, which is an argument of `function`.
