@@ -14,4 +14,4 @@ may take the query. A node decodes one graph at a time.
 **Cost.** The wait counts towards the takeover timeout.
 
 **Open.** The memory guard still stops such a query in some runs. A sixth of the limit did not remove that: 4 of 8 runs failed, one with a peak
-of 522 MiB (debug build). `test_resumed_large_plans_stay_within_the_memory_limit` is an expected failure, which is not strict because it depends on timing.
+of 522 MiB (debug build). `test_resumed_plan_within_its_share_runs_within_the_memory_limit` is a strict expected failure for the same cause.

@@ -50,3 +50,24 @@ It built nothing, and its runs used release binaries of `2dde563`. Nothing had t
 | `check_query` uses a `RawCursor` and takes parameters | As strict: the comparison is the same |
 | `test_planning_blocks_no_other_query_and_can_be_cancelled` waits for 6 s of CPU time instead of 1 s | As strict on planning, with the same assertions. The old wait passes on a release build, but by `594c49d` an unoptimised one is then still parsing, so it was not restored. `test_cancel_request_interrupts_parsing` covers that cancel |
 | `cargo xtask test` starts a pytest worker for every 6 cores instead of 12 | As strict: the same limits under more load |
+
+## Deferred takeovers and the full store
+
+The reviewer is a model that wrote neither the tests nor `1fa8cd2`. It wrote the replacements in the first two rows, which nobody else has checked.
+
+| Change | Verdict |
+|---|---|
+| The memory bound of `test_takeover_memory.py` became an expected failure that was not strict | Rejected: it could not fail. Its strict replacement resumes one plan of 120 MiB at 512 MiB, which failed in every run. CRASH-25 stays open |
+| `test_takeovers_of_large_plans_wait_for_memory` shared that run of 16 plans | Replaced, since it raced with the memory guard. It now requires exactly no takeover by the small node, and then one by a large node. Only the simulator covers a node that gains memory later, and no test has 16 large plans |
+| `full_store_loses_only_the_unpinned_files_of_the_largest_result` expects a second pin of a discarded result's file to fail | Sound, and as strict: the assertion on which files exist is unchanged. Fencing needs that refusal, or a later driver could get the key of a file that is then deleted |
+
+Reading `full_store.rs`, `write_fence.rs` and `unused_files.rs` showed no way to delete a file of a result that is or can become confirmed, as long as
+a query ID is used once. No fault was run for this.
+
+- `write_manifest` deletes only after the stored manifest is a failure or a cancellation. A finished query loses only files that its manifest does not name.
+- A key leaves its writer only through a pin, since an output with files is never inline. Pins fail from the discard on, which precedes the lookup that lists the drivers.
+- A fence holds only if each write was refused for space, and the store's client makes no retries of its own. A dead, restarted, silent or older driver prevents the deletion.
+- A fence is forgotten only once a manifest exists, and the lookup after the fencing sees that.
+
+One lead is untested. While a node of format 1 runs, a key's query ID can be used again after it has expired. A node with a discarded result that
+pauses between its lookup and its listing, across that expiry and the new query, would delete the new query's files.

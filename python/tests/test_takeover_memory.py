@@ -1,75 +1,104 @@
-"""A node takes over only as many large plans at a time as its memory holds."""
+"""A node takes over a large plan only if its memory holds that beside its other plans."""
 
 import os
 import signal
+import time
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 import requests
-from local_nodes import LocalNodes, call_api, connect_postgres, run_query
-from nodes import LOG_NAME, get_metric, wait_until
+from local_nodes import LocalNodes, call_api, connect_postgres
+from nodes import LOG_NAME, TIMEOUT_SECONDS, get_metric, wait_until
 from test_ledger_retention import stop_nodes
 from test_memory_limits import MIB, PREFIX, read_peak_bytes
 
-QUERY_COUNT = 16
-#: The plan has a copy of the parameter for each of its uses.
-LARGE_PLAN_SQL = f"""SELECT {", ".join(f"(max(n) + {index})::text < $1" for index in range(30))}
-    FROM generate_series(1, 1000000000000) t(n)"""
+#: It fits in a quarter of 512 MiB, but not with the reserve that it needs beside another plan.
+LARGE_PLAN_MIB = 120
 
 
-@pytest.fixture(scope="module")
-def takeovers(binary_directory, tmp_path_factory) -> dict:
-    """A small node takes over the queries of a large one, and each is cancelled once it runs."""
-    tmp_path, states = tmp_path_factory.mktemp("takeovers"), []
+@pytest.fixture
+def nodes(binary_directory, tmp_path):
+    with LocalNodes(binary_directory, tmp_path) as nodes:
+        yield nodes
+        kill_nodes(nodes)
 
-    def list_ids() -> set[str]:
-        return {it.name for it in tmp_path.glob("ledger/active/*") if "#" not in it.name}
 
-    with LocalNodes(binary_directory, tmp_path, memory_limit="4GiB") as nodes:
-        node = nodes.start_node(prefix=PREFIX)
-        for _ in range(QUERY_COUNT):
-            with closing(connect_postgres(node)) as connection:
-                count = len(list_ids())
-                connection.execute("SET shoal.takeover_timeout = 'off'")
-                connection.pgconn.nonblocking = 0
-                connection.pgconn.send_query_params(LARGE_PLAN_SQL.encode(), [b"x" * MIB])
-                wait_until(lambda count=count: len(list_ids()) > count)
-        ids = list_ids()
+def start_node(nodes: LocalNodes, memory_limit: str) -> dict:
+    nodes.memory_limit = memory_limit
+    return nodes.start_node(prefix=PREFIX)
+
+
+def kill_nodes(nodes: LocalNodes) -> None:
+    for node in nodes.nodes:
         os.kill(node["pid"], signal.SIGKILL)
-        stop_nodes(nodes)
-
-        nodes.memory_limit = "512MiB"
-        node = nodes.start_node(prefix=PREFIX)
-        wait_until(
-            lambda: (
-                "deferred a takeover" in (tmp_path / LOG_NAME).read_text()
-                or get_metric(node, "shoal_takeovers_total") == QUERY_COUNT
-            )
-        )
-
-        def cancel_resumed_queries() -> bool:
-            for query_id in list(ids):
-                if call_api(node, f"/v1/queries/{query_id}").json()["driver"] == node["id"]:
-                    reply = requests.delete(f"http://{node['http']}/v1/queries/{query_id}")
-                    states.append(reply.json()["state"])
-                    ids.remove(query_id)
-            return not ids
-
-        first_count = get_metric(node, "shoal_takeovers_total")
-        assert run_query(node, "SELECT 1") == [(1,)]
-        wait_until(cancel_resumed_queries)
-        return {"first_count": first_count, "states": states, "peak_bytes": read_peak_bytes(node)}
+    stop_nodes(nodes)
 
 
-def test_takeovers_of_large_plans_wait_for_memory(takeovers):
-    assert takeovers["first_count"] < len(takeovers["states"]) == QUERY_COUNT
+def start_endless_query(nodes: LocalNodes, plan_mib: int, takeover_timeout: str = "off") -> Path:
+    """Return the accept record. The plan has a copy of the parameter for each of its uses."""
+
+    def list_records() -> set[Path]:
+        return {it for it in nodes.directory.glob("ledger/active/*") if "#" not in it.name}
+
+    columns = ", ".join(f"(max(n) + {index})::text < $1" for index in range(plan_mib))
+    sql = f"SELECT {columns} FROM generate_series(1, 1000000000000) t(n)"
+    with closing(connect_postgres(nodes.nodes[-1])) as connection:
+        connection.execute(f"SET shoal.takeover_timeout = '{takeover_timeout}'")
+        earlier_records = list_records()
+        connection.pgconn.nonblocking = 0
+        connection.pgconn.send_query_params(sql.encode(), [b"x" * MIB])
+        wait_until(lambda: list_records() - earlier_records)
+    [record] = list_records() - earlier_records
+    return record
+
+
+def defer_takeover(nodes: LocalNodes, takeover_timeout: str) -> tuple[dict, str]:
+    """Return a node that has deferred the takeover of a query, and the API path of that query."""
+    start_node(nodes, "4GiB")
+    record = start_endless_query(nodes, LARGE_PLAN_MIB, takeover_timeout)
+    kill_nodes(nodes)
+    # The node must not find the record before it has a plan of its own.
+    hidden_record = record.rename(nodes.directory / record.name)
+    node = start_node(nodes, "512MiB")
+    start_endless_query(nodes, 1)
+    hidden_record.rename(record)
+    wait_until(lambda: "deferred a takeover" in (nodes.directory / LOG_NAME).read_text())
+    return node, f"/v1/queries/{record.name}"
+
+
+def test_takeovers_of_large_plans_wait_for_memory(nodes):
+    small_node, path = defer_takeover(nodes, "off")
+    assert call_api(small_node, path).json()["state"] == "running"
+    assert get_metric(small_node, "shoal_takeovers_total") == 0
+
+    large_node = start_node(nodes, "4GiB")
+    wait_until(lambda: get_metric(large_node, "shoal_takeovers_total") > 0)
+
+
+def test_deferred_takeover_ends_at_the_takeover_timeout(nodes):
+    node, path = defer_takeover(nodes, "8s")
+
+    wait_until(lambda: call_api(node, path).json()["state"] != "running")
+
+    assert "shoal.takeover_timeout" in call_api(node, path).json()["error"]["message"]
+    assert get_metric(node, "shoal_takeovers_total") == 0
 
 
 @pytest.mark.xfail(
-    strict=False,
-    raises=AssertionError,
-    reason="CRASH-25: running plans exceed their counted size, in about half of the runs",
+    strict=True,
+    raises=(AssertionError, requests.RequestException),
+    reason="CRASH-25: a running plan takes over four times its counted size",
 )
-def test_resumed_large_plans_stay_within_the_memory_limit(takeovers):
-    assert set(takeovers["states"]) == {"cancelled"}
-    assert takeovers["peak_bytes"] < 512 * MIB
+def test_resumed_plan_within_its_share_runs_within_the_memory_limit(nodes):
+    start_node(nodes, "4GiB")
+    record = start_endless_query(nodes, LARGE_PLAN_MIB)
+    kill_nodes(nodes)
+    node = start_node(nodes, "512MiB")
+
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        status = call_api(node, f"/v1/queries/{record.name}").json()
+        assert status.get("state") == "running", status
+        assert read_peak_bytes(node) < 512 * MIB
+        time.sleep(0.5)

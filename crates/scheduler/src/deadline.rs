@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use shoal_core::{Error, ErrorKind, QueryId, Result};
-use shoal_ledger::{RELEASE_PERIOD, RunningQuery};
+use shoal_ledger::{QueryHeader, RELEASE_PERIOD, RunningQuery};
 
 use crate::context::Context;
 use crate::driver::STALE_DRIVER_SILENCE;
@@ -83,4 +83,25 @@ pub(crate) fn check_takeover_deadline(query: &RunningQuery) -> Result<Option<Dur
         return Err(Error::new(ErrorKind::DriverLost, message));
     }
     Ok(Some(remaining))
+}
+
+/// Like [`check_takeover_deadline`], for a query whose takeover is deferred. No epoch records its loss,
+/// so that counts from the driver's last write, and no driver enforces its statement timeout.
+pub(crate) fn check_deferred_takeover(query: &mut RunningQuery) -> Result<Option<Duration>> {
+    let until_timeout = query.header.statement_timeout.map(|it| it.saturating_sub(query.age));
+    if until_timeout == Some(Duration::ZERO) {
+        return Err(report_statement_timeout(&query.header));
+    }
+    if !query.is_released {
+        query.time_since_loss.get_or_insert(query.driver_silence);
+    }
+    Ok(check_takeover_deadline(query)?.into_iter().chain(until_timeout).min())
+}
+
+pub(crate) fn report_statement_timeout(header: &QueryHeader) -> Error {
+    let message = match header.statement_timeout == header.retention {
+        true => "canceling statement because it has run for --result-retention",
+        false => "canceling statement due to statement timeout",
+    };
+    Error::new(ErrorKind::Cancelled, message)
 }

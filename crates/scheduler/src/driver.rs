@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shoal_core::{AttemptError, Error, ErrorKind, NodeId, QueryId, QueryProfile};
+use shoal_core::{AttemptError, Error, NodeId, QueryId, QueryProfile};
 use shoal_ledger::{
     Epoch, Manifest, Outcome, QueryHeader, RELEASE_PERIOD, RunningQuery, SavedResult,
 };
 
 use crate::context::Context;
 use crate::costs::CostReport;
-use crate::deadline::check_takeover_deadline;
+use crate::deadline::{check_takeover_deadline, report_statement_timeout};
 use crate::dispatcher::{Dispatcher, QUARANTINE_CRASH_COUNT, check_attributed_crashes};
 use crate::durable::{Inheritance, Request};
 use crate::message::{QueryLabel, ToDriver, ToWatcher, ToWorker};
@@ -288,11 +288,7 @@ impl Driver {
             return;
         }
         if self.statement_deadline.is_some_and(|due| due <= now) {
-            let message = match self.header.statement_timeout == self.header.retention {
-                true => "canceling statement because it has run for --result-retention",
-                false => "canceling statement due to statement timeout",
-            };
-            return self.fail(context, Error::new(ErrorKind::Cancelled, message));
+            return self.fail(context, report_statement_timeout(&self.header));
         }
         if self.next_lookup_at.take_if(|due| *due <= now).is_some() {
             context.look_up_query(self.get_query_id());

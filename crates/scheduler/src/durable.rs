@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shoal_core::{NodeId, QueryGraph, QueryId, Result};
+use shoal_core::{QueryGraph, QueryId, Result};
 use shoal_ledger::{Epoch, Ledger, Lookup, Manifest, Orphan, RunningQuery, SweepScope};
 
 use crate::Submission;
@@ -69,8 +69,8 @@ pub(crate) enum Takeover {
     Won(Box<Inheritance>),
     /// Another node created the epoch first.
     Lost(Epoch),
-    /// The node has no memory for the graph now. Carries the driver that it would have replaced.
-    Deferred(NodeId),
+    /// The node has no memory for the graph now. It has written no epoch.
+    Deferred(Box<RunningQuery>),
 }
 
 /// What a new driver takes from the ledger. It never plans the query again.
@@ -167,7 +167,7 @@ async fn take_over(
     admit_graph: impl AsyncFnOnce(&RunningQuery) -> Result<Option<Arc<QueryGraph>>>,
 ) -> Result<Takeover> {
     let Some(graph) = admit_graph(&query).await? else {
-        return Ok(Takeover::Deferred(query.epoch.driver));
+        return Ok(Takeover::Deferred(Box::new(query)));
     };
     let (stored, checkpoint) = futures::try_join!(
         ledger.acquire_epoch(query.header.query_id, epoch),

@@ -519,9 +519,9 @@ impl Scheduler {
                     watcher.follow_successor(&self.context, epoch.driver);
                 }
             }
-            Response::TookOver(query_id, Ok(Takeover::Deferred(driver))) => {
+            Response::TookOver(query_id, Ok(Takeover::Deferred(query))) => {
                 if let Some(watcher) = self.watchers.get_mut(&query_id) {
-                    watcher.defer_takeover(&self.context, driver);
+                    watcher.defer_takeover(&mut self.context, *query);
                 }
             }
             Response::Checkpointed(query_id, result) => {

@@ -9,7 +9,7 @@ use shoal_core::{Error, ErrorKind, NodeId, QueryId};
 use shoal_ledger::{Manifest, Outcome, RunningQuery, TakeoverReason};
 
 use crate::context::Context;
-use crate::deadline::check_takeover_deadline;
+use crate::deadline::{check_deferred_takeover, check_takeover_deadline};
 use crate::dispatcher::{MAX_DRIVER_CRASHES, check_attributed_crashes};
 use crate::driver::{OVERDUE_DRIVER_SILENCE, STALE_DRIVER_SILENCE};
 use crate::durable::Request;
@@ -233,9 +233,16 @@ impl Watcher {
         self.follow_driver(context, driver);
     }
 
-    /// Resumes the pings of `driver` after a delay. If it is lost, they lead to another takeover.
-    pub(crate) fn defer_takeover(&mut self, context: &Context, driver: NodeId) {
-        let resumed_at = context.now + TAKEOVER_RETRY_DELAY;
+    /// Fails `query` if one of its timeouts has passed. Otherwise it resumes the pings of the driver
+    /// after a delay. If that is lost, they lead to another takeover.
+    pub(crate) fn defer_takeover(&mut self, context: &mut Context, mut query: RunningQuery) {
+        let remaining = match check_deferred_takeover(&mut query) {
+            Ok(remaining) => remaining,
+            Err(error) => return self.fail_query(context, &query, error),
+        };
+        self.deadline_check_at = remaining.and_then(|it| context.now.checked_add(it));
+        let delay = TAKEOVER_RETRY_DELAY.min(remaining.unwrap_or(Duration::MAX));
+        let (driver, resumed_at) = (query.epoch.driver, context.now + delay);
         self.state = State::Pinging { driver, heard_at: resumed_at, pinged_at: resumed_at };
     }
 

@@ -74,6 +74,9 @@ pub fn run_seeds(seeds: Range<u64>) -> Result<Statistics, Violation> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::scenario::{FAULTS_END, FaultKind};
+    use crate::timeline::Time;
+    use crate::world::World;
 
     #[test]
     fn quick_seeds_keep_every_promise() {
@@ -81,6 +84,31 @@ mod tests {
         assert!(statistics.succeeded_count > 1_000, "{statistics:?}");
         assert!(statistics.takeover_count > 100, "{statistics:?}");
         assert!(statistics.refused_count > 10 && statistics.upload_count > 100, "{statistics:?}");
+    }
+
+    #[test]
+    fn queries_end_in_time_if_no_node_ever_has_memory_for_a_takeover() {
+        let crashes = [FaultKind::Kill, FaultKind::PowerLoss, FaultKind::RestartCluster];
+        let mut statistics = Statistics::default();
+        for seed in 0..3000 {
+            let mut world = World::new(seed, false);
+            let faults = &world.scenario.faults;
+            if !faults.is_empty() && faults.iter().all(|(_, kind)| crashes.contains(kind)) {
+                world.takeovers_deferred_until = Time::MAX;
+                statistics += world.run().unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+            }
+        }
+        assert_eq!(statistics.takeover_count, 0);
+        assert!(statistics.fault_failure_count > 10, "{statistics:?}");
+    }
+
+    #[test]
+    fn takeovers_that_are_deferred_until_the_faults_end_keep_every_promise() {
+        for seed in 0..100 {
+            let mut world = World::new(seed, false);
+            world.takeovers_deferred_until = FAULTS_END;
+            world.run().unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+        }
     }
 
     #[test]

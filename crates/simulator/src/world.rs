@@ -51,6 +51,8 @@ pub(crate) struct World {
     pub(crate) checker: Checker,
     /// The file that stands for the rows of an output, wherever that is held.
     pub(crate) uploaded_files: BTreeMap<shoal_core::AttemptId, shoal_ledger::ResultFile>,
+    /// Before this time, no node has memory for the graph of a takeover.
+    pub(crate) takeovers_deferred_until: Time,
     /// The time at which the last message on each link arrives, which keeps links in order.
     link_arrivals: BTreeMap<(NodeId, NodeId), Time>,
     all_ended_at: Option<Time>,
@@ -88,6 +90,7 @@ impl World {
             queries,
             checker: Checker::default(),
             uploaded_files: BTreeMap::new(),
+            takeovers_deferred_until: Time::ZERO,
             link_arrivals: BTreeMap::new(),
             all_ended_at: None,
             is_traced,
@@ -285,6 +288,7 @@ impl World {
 
     fn perform_action(&mut self, node_id: NodeId, action: Action) -> Result<(), String> {
         self.trace(format_args!("{node_id} -> {action:?}"));
+        let has_memory = self.get_now() >= self.takeovers_deferred_until;
         let node = self.nodes.get_mut(&node_id).expect("the acting node is alive");
         match action {
             Action::Send { to, message } => self.send_message(node_id, to, &message),
@@ -308,8 +312,12 @@ impl World {
             }
             Action::ProbeSlowdown => self.report_slowdown(node_id),
             Action::CallLedger(request) => node.spawn_task(|ledger| async move {
-                let response =
-                    request.execute(&ledger, async |it| Ok(Some(it.decode_graph()?.into()))).await;
+                let response = request
+                    .execute(
+                        &ledger,
+                        async |it| Ok(has_memory.then_some(it.decode_graph()?.into())),
+                    )
+                    .await;
                 Step::Event(Event::LedgerResponded(response))
             }),
             Action::RecordProfile(..) | Action::RecordUnconfirmedCommit(..) => {}
