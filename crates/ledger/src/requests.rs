@@ -1,5 +1,6 @@
 //! Retries, hedging and timeouts around single store requests.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +26,8 @@ const INITIAL_LATENCY: Duration = Duration::from_millis(70);
 const TRANSFER_BYTES_PER_SECOND: f64 = 20e6;
 /// A manifest has up to 1 MiB of inline rows, and its size is unknown before it is read.
 const MAX_CONCURRENT_MANIFEST_READS: usize = 64;
+/// Stalled reads of one key leave the remaining permits to other keys.
+const MAX_CONCURRENT_READS_PER_MANIFEST: usize = 48;
 /// A queued read checks after this time, and then at doubling intervals, that it needs a permit.
 const FIRST_QUEUE_CHECK_DELAY: Duration = Duration::from_secs(1);
 
@@ -35,6 +38,8 @@ pub(crate) struct HedgedStore {
     write_latency: MeanLatency,
     manifest_permits: Semaphore,
     manifest_hedge_permits: Semaphore,
+    manifest_retry_permits: Semaphore,
+    manifest_permits_by_key: Mutex<BTreeMap<String, Arc<Semaphore>>>,
     /// The cluster record, until the store has refused to create it again.
     unverified_cluster_record: Mutex<Option<Bytes>>,
     pub(crate) is_hedging_enabled: bool,
@@ -48,6 +53,8 @@ impl HedgedStore {
             write_latency: MeanLatency::new(),
             manifest_permits: Semaphore::new(MAX_CONCURRENT_MANIFEST_READS),
             manifest_hedge_permits: Semaphore::new(MAX_CONCURRENT_MANIFEST_READS),
+            manifest_retry_permits: Semaphore::new(MAX_CONCURRENT_MANIFEST_READS),
+            manifest_permits_by_key: Mutex::default(),
             unverified_cluster_record: Mutex::default(),
             is_hedging_enabled: true,
         }
@@ -88,10 +95,15 @@ impl HedgedStore {
 
     /// Like [`Self::get_object`], but waits while [`MAX_CONCURRENT_MANIFEST_READS`] are in flight.
     /// The wait counts towards neither the hedge delay nor the timeout.
+    ///
+    /// The first error releases the read's permits, so that its backoff delays no other read. Each
+    /// later request holds a retry permit while it is in flight.
     pub(crate) async fn get_manifest_object(&self, key: &str) -> Result<Option<StoredObject>> {
-        let permit = self.manifest_permits.acquire();
-        let _permit = match select(pin!(permit), pin!(self.wait_until_absent(key))).await {
-            Either::Left((permit, _)) => permit,
+        let key_semaphore = self.get_key_semaphore(key);
+        let permits =
+            async { (key_semaphore.acquire().await, self.manifest_permits.acquire().await) };
+        let permits = match select(pin!(permits), pin!(self.wait_until_absent(key))).await {
+            Either::Left((permits, _)) => Mutex::new(Some(permits)),
             Either::Right((absence, _)) => return absence.map(|()| None),
         };
         let hedge_budget = Some(HedgeBudget {
@@ -100,7 +112,21 @@ impl HedgedStore {
             expires_at: self.get_uptime() + OPERATION_TIMEOUT / 2,
         });
         let policy = RequestPolicy { hedge_budget, ..self.create_policy() };
-        policy.run_measured(&self.read_latency, key, 0, || self.store.get(key)).await
+        let get = || async {
+            let is_retry = permits.lock().is_none();
+            let _permit =
+                if is_retry { Some(self.manifest_retry_permits.acquire().await) } else { None };
+            self.store.get(key).await.inspect_err(|_| *permits.lock() = None)
+        };
+        policy.run_measured(&self.read_latency, key, 0, get).await
+    }
+
+    /// Returns the semaphore that the current reads of `key` share.
+    fn get_key_semaphore(&self, key: &str) -> Arc<Semaphore> {
+        let mut semaphores = self.manifest_permits_by_key.lock();
+        semaphores.retain(|_, semaphore| Arc::strong_count(semaphore) > 1);
+        let create_semaphore = || Semaphore::new(MAX_CONCURRENT_READS_PER_MANIFEST).into();
+        Arc::clone(semaphores.entry(key.to_owned()).or_insert_with(create_semaphore))
     }
 
     /// Completes if the object does not exist or the store fails. It reads no body.

@@ -21,6 +21,10 @@ use crate::control::report_shutdown;
 
 /// An eighth of the blocking threads of a Tokio runtime.
 const MAX_CONCURRENT_MOUNT_CHECKS: usize = 64;
+/// A quarter of those threads.
+const MAX_CONCURRENT_LOCAL_WRITES: usize = 128;
+/// The concurrency of `LocalFileSystem::delete_stream`.
+const LOCAL_DELETE_CONCURRENCY: usize = 10;
 /// The store counts as full for this long after a refusal. It exceeds the backoff of a retry.
 const FULL_STORE_PERIOD: Duration = Duration::from_millis(1500);
 /// Begins the message of each such refusal.
@@ -34,7 +38,9 @@ pub(crate) struct LedgerStore {
     started_at: Instant,
     /// Whether the ledger is in a file system, and has had its cluster record.
     has_seen_cluster_record: AtomicBool,
+    is_local: bool,
     mount_check_permits: Arc<Semaphore>,
+    write_permits: Arc<Semaphore>,
     /// When the store last refused a write for lack of space.
     out_of_space_at: Mutex<Option<Instant>>,
 }
@@ -50,26 +56,42 @@ impl LedgerStore {
             url: url.trim_end_matches('/').to_owned(),
             started_at: Instant::now(),
             has_seen_cluster_record: AtomicBool::new(false),
+            is_local: storage.find_local_path(url.trim_end_matches('/')).is_some(),
             mount_check_permits: Semaphore::new(MAX_CONCURRENT_MOUNT_CHECKS).into(),
+            write_permits: Semaphore::new(MAX_CONCURRENT_LOCAL_WRITES).into(),
             out_of_space_at: Mutex::default(),
         })
+    }
+
+    /// Sends `request`, which needs one of `permits` if the ledger is local.
+    ///
+    /// A call to a hung mount keeps its thread after the request is dropped, so a task of its own
+    /// holds the permit. Later requests then wait here.
+    async fn send_with_permit<T: Send + 'static>(
+        &self,
+        permits: &Arc<Semaphore>,
+        request: impl Future<Output = T> + Send + 'static,
+    ) -> Result<T> {
+        if !self.is_local {
+            return Ok(request.await);
+        }
+        let permit = Arc::clone(permits).acquire_owned().await;
+        let task = tokio::spawn(async move {
+            let _permit = permit;
+            request.await
+        });
+        task.await.map_err(|_| report_shutdown())
     }
 
     /// Fails if a local ledger has lost its cluster record. A file system that is no longer mounted
     /// would otherwise look like an empty ledger, and take writes below its mount point.
     async fn check_mount(&self) -> Result<()> {
-        if self.storage.find_local_path(&self.url).is_none() {
+        if !self.is_local {
             return Ok(());
         }
-        // A call to a hung mount keeps its thread after the request is dropped, so a task of its own
-        // holds the permit. Later requests then wait here.
-        let permit = Arc::clone(&self.mount_check_permits).acquire_owned().await;
         let (store, path) = (Arc::clone(&self.store), self.resolve_key(CLUSTER_KEY));
-        let check = tokio::spawn(async move {
-            let _permit = permit;
-            convert_not_found(store.head(&path).await)
-        });
-        let record = check.await.map_err(|_| report_shutdown())??;
+        let check = async move { convert_not_found(store.head(&path).await) };
+        let record = self.send_with_permit(&self.mount_check_permits, check).await??;
         if self.has_seen_cluster_record.fetch_or(record.is_some(), Ordering::Relaxed)
             && record.is_none()
         {
@@ -124,17 +146,18 @@ impl RecordStore for LedgerStore {
 
     async fn put(&self, key: &str, value: Bytes) -> Result<()> {
         self.check_mount().await?;
-        let result = self.store.put(&self.resolve_key(key), value.into()).await;
+        let (store, path) = (Arc::clone(&self.store), self.resolve_key(key));
+        let put = async move { store.put(&path, value.into()).await };
+        let result = self.send_with_permit(&self.write_permits, put).await?;
         result.map(drop).map_err(|error| self.classify_write_error(error))
     }
 
     async fn create(&self, key: &str, value: Bytes) -> Result<()> {
         self.check_mount().await?;
-        match self
-            .store
-            .put_opts(&self.resolve_key(key), value.into(), PutMode::Create.into())
-            .await
-        {
+        let (store, path) = (Arc::clone(&self.store), self.resolve_key(key));
+        let create =
+            async move { store.put_opts(&path, value.into(), PutMode::Create.into()).await };
+        match self.send_with_permit(&self.write_permits, create).await? {
             Err(error) if is_failed_precondition(&error) => {
                 Err(Error::new(ErrorKind::AlreadyExists, error.to_string()))
             }
@@ -143,8 +166,18 @@ impl RecordStore for LedgerStore {
     }
 
     async fn delete(&self, keys: &[String]) -> Result<()> {
-        let paths: Vec<_> = keys.iter().map(|key| Ok(self.resolve_key(key))).collect();
-        let mut results = self.store.delete_stream(stream::iter(paths).boxed());
+        let paths: Vec<_> = keys.iter().map(|key| self.resolve_key(key)).collect();
+        if self.is_local {
+            // Each file has its own task, so a dropped request starts no further deletion.
+            let delete_file = |path: Path| async move {
+                let store = Arc::clone(&self.store);
+                let delete = async move { convert_not_found(store.delete(&path).await) };
+                self.send_with_permit(&self.write_permits, delete).await?.map(drop)
+            };
+            let results = stream::iter(paths).map(delete_file).buffered(LOCAL_DELETE_CONCURRENCY);
+            return results.try_collect().await;
+        }
+        let mut results = self.store.delete_stream(stream::iter(paths).map(Ok).boxed());
         while let Some(result) = results.next().await {
             match result {
                 Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
