@@ -9,7 +9,8 @@ A committed task's file still hides its job, because a finished job leaves none.
 
 **Test.** `test_copy_of_a_finished_spark_job_is_read` in `python/tests/test_table_consistency.py`.
 
-**Cost.** A running job of protocol version 2 is visible in part, as in `e546c42`, if its directory had `_SUCCESS` but no data.
+**Cost.** A running job of protocol version 2 is visible in part, as in `e546c42`, if its directory had no data, and a `_SUCCESS` less than 10 minutes older than the job's files.
+At first this held for a `_SUCCESS` of any age, which another tester (a model) reported. A longer gap now counts as an earlier job's marker, so a copy with such a gap hides the job. `test_only_spark_job_beside_an_older_marker` has the short gap as an expected failure.
 
 **Still open.** A copy that writes `_SUCCESS` before all of the job's files, and another job's file before the attempt's, has the listing of a running job.
 No reader can tell them apart: the test's two cases of a running job have those times.

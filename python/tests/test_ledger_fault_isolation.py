@@ -49,7 +49,7 @@ def test_unreadable_manifests_delay_no_other_result(
             return forward_request(store, request, body)
         faulty_paths.append(request.path)
         if has_recovered.wait(60 if fault == "stall" else 0):
-            return forward_request(store, request, body)
+            return 404, {}, b""
         return 503, {}, b"<Error><Code>SlowDown</Code></Error>"
 
     with start_stand_in() as store, LocalNodes(binary_directory, store.root, "s3:/") as nodes:

@@ -133,6 +133,8 @@ def test_nodes_join_however_the_ledgers_url_is_spelled(nodes, binary_directory, 
 def test_each_result_is_kept_for_the_retention_of_its_accept(nodes):
     long_id = save_result(nodes.start_node())
     short_id = save_result(nodes.start_node(SHORT_RETENTION))
+    # An accept record that is neither deleted nor aged would make the next node rerun its query.
+    wait_until(lambda: not (nodes.directory / "ledger/active" / short_id).exists())
     stop_nodes(nodes)
     age_records(list_objects(nodes, long_id) + list_objects(nodes, short_id), HOUR_SECONDS)
 

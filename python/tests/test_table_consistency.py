@@ -951,6 +951,26 @@ def test_copy_of_a_finished_spark_job_is_read(warehouse, write_order, expected_s
     assert warehouse.run_query(f"SELECT sum(n) FROM db.{name}") == [(expected_sum,)]
 
 
+@pytest.mark.parametrize(
+    ("gap_seconds", "is_running"),
+    [
+        (1, False),
+        (3600, True),
+        pytest.param(
+            60, True, marks=pytest.mark.xfail(strict=True, reason="WRONG-86: like a copy")
+        ),
+    ],
+)
+def test_only_spark_job_beside_an_older_marker(warehouse, gap_seconds, is_running):
+    name, suffix = f"marker_gap_{gap_seconds}", f"{uuid.uuid4()}-c000.parquet"
+    warehouse.write_file(f"db/{name}/day=1/z.parquet", {"n": [1]})
+    os.utime(warehouse.write_text(f"db/{name}/day=2/_SUCCESS", ""), (1, 1))
+    for prefix in ["part-00000", "_temporary/0/_temporary/attempt_1/part-00001"]:
+        path = warehouse.write_file(f"db/{name}/day=2/{prefix}-{suffix}", {"n": [2]})
+        os.utime(path, (1 + gap_seconds, 1 + gap_seconds))
+    assert warehouse.run_query(f"SELECT sum(n) FROM db.{name}") == [(1 if is_running else 3,)]
+
+
 def write_partly_moved_task(warehouse: Warehouse, table_name: str) -> tuple[Path, Path]:
     """Return the paths of the task's moved file and of its temporary file."""
     directory, name = f"db/{table_name}", f"part-00000-{uuid.uuid4()}"

@@ -12,6 +12,8 @@ use super::listing::is_hidden;
 
 const TEMPORARY_DIRECTORY: &str = "_temporary/";
 const SUCCESS_MARKER: &str = "_SUCCESS";
+/// A copy of a directory is assumed to write its next file within this time after `_SUCCESS`.
+const MAX_COPY_GAP_MINUTES: i64 = 10;
 
 /// The jobs that have moved some of their files, have others in `_temporary`, and have no `_SUCCESS`.
 #[derive(Default)]
@@ -84,9 +86,16 @@ pub(super) fn list_pending_jobs<'a>(objects: &[(&'a str, &'a ObjectMeta)]) -> Pe
             let [own_file, other_file] =
                 *oldest_files.entry(key).or_insert_with(|| find_oldest_files(objects, file));
             // A copy of the directory has its times in the order of the keys, or in none. `_SUCCESS`
-            // is an earlier job's only if this job has no older file, and an earlier job has a file.
+            // is an earlier job's only if this job has no older file, and an earlier job has a file
+            // or the gap before this job's files is too long for a copy.
+            let is_copied_with_marker = [own_file, Some(file.object)]
+                .into_iter()
+                .flatten()
+                .any(|it| (it.last_modified - *success_time).num_minutes() < MAX_COPY_GAP_MINUTES);
             if own_file.is_some_and(|it| it.last_modified < *success_time)
-                || other_file.is_none_or(|it| it.last_modified >= file.object.last_modified)
+                || other_file.map_or(is_copied_with_marker, |it| {
+                    it.last_modified >= file.object.last_modified
+                })
             {
                 continue;
             }
