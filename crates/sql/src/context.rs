@@ -17,6 +17,7 @@ use crate::kernels::reproducible_sums::find_reproducible_variant;
 use crate::pattern_tests::BoundPatternTests;
 use crate::timeout::{BoundedRule, CheckDeadline};
 use crate::workarounds::array_tests::wrap_array_test;
+use crate::workarounds::nested_coalesce::wrap_coalesce;
 use crate::workarounds::text_searches::wrap_text_search;
 use crate::workarounds::{self, LogicalRule, PhysicalRule};
 
@@ -33,6 +34,7 @@ static SHARED_STATE: LazyLock<SessionState> = LazyLock::new(|| {
         .with_physical_optimizer_rules(create_physical_rules());
     builder.scalar_functions().iter_mut().flatten().for_each(bound_function);
     builder.scalar_functions().iter_mut().flatten().for_each(wrap_array_test);
+    builder.scalar_functions().iter_mut().flatten().for_each(wrap_coalesce);
     builder.scalar_functions().iter_mut().flatten().for_each(wrap_text_search);
     builder.scalar_functions().get_or_insert_default().extend(kernels::create_functions());
     let aggregates = builder.aggregate_functions().get_or_insert_default();

@@ -95,3 +95,16 @@ def test_scale_passes_through_operators(connection, reference_connection, query)
             for it in (connection, reference_connection)
         )
         assert actual == expected, expression
+
+
+# The last fallback divides by zero in the rows that do not reach it.
+@pytest.mark.parametrize(
+    ("fallback", "depth"), [("0", 9), ("NULL, id", 6), ("1 / (1 - id % 2)", 6)]
+)
+def test_nested_coalesce_is_planned_in_time(connection, reference_connection, fallback, depth):
+    expression = "nullif(id::int % 2, 0) / 3.0"
+    for _ in range(depth):
+        expression = f"coalesce({expression}, {fallback}) / 1.1"
+    sql = f"SELECT round({expression}, 9) FROM freight.shipments WHERE id IN (1, 2) ORDER BY id"
+    connection.execute("SET statement_timeout = '20s'")
+    assert connection.execute(sql).fetchall() == reference_connection.execute(sql).fetchall()

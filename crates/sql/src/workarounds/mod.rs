@@ -7,6 +7,7 @@ mod inferred_conditions;
 mod join_keys;
 pub(crate) mod limits;
 pub(crate) mod materialized_ctes;
+pub(crate) mod nested_coalesce;
 mod nested_unions;
 mod null_equal_joins;
 mod outer_joins;
