@@ -210,6 +210,21 @@ def test_view_keeps_its_rows_after_an_inner_view_moves_a_column(namespace):
     assert namespace.read_view() == EXPECTED_ROWS
 
 
+@pytest.mark.parametrize("commit_count", [0, 7])
+def test_view_ignores_the_first_schema_of_a_recreated_table(namespace, commit_count):
+    namespace.create_view(
+        "SELECT * FROM fixed WHERE EXISTS (SELECT 1 FROM changed WHERE destination IS NULL)"
+    )
+    rows, name = ROWS.select(["origin"]), namespace.changed.name()
+    namespace.catalog.drop_table(name)
+    table = namespace.catalog.create_table(name, rows.schema, properties=namespace.fixed.properties)
+    table.append(rows)
+    table.update_schema().union_by_name(ROWS.schema).commit()
+    for _ in range(commit_count):
+        table.append(ROWS)
+    assert namespace.read_view() == EXPECTED_ROWS
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-67: the schema is lost")
 def test_view_keeps_its_rows_after_its_table_is_recreated_in_another_order(namespace):
     namespace.create_view(UNION)

@@ -53,7 +53,7 @@ impl ManifestCache {
         for _ in 0..MAX_FILE_COUNT {
             let log = &oldest.metadata_log;
             let Some(file) = find_version_at(log, millis).or(log.first()) else { break };
-            if file.timestamp_ms > millis && oldest.list_candidate_ids(millis).len() == 1 {
+            if file.timestamp_ms > millis && oldest.has_known_schema_at(millis) {
                 break;
             }
             match self.load_metadata(oldest.table_name.clone(), &file.metadata_file).await {
@@ -64,12 +64,23 @@ impl ManifestCache {
             if oldest.last_updated_ms <= millis {
                 return Ok(Arc::new(SchemaIds(vec![oldest.current_schema_id])));
             }
+            // This is the table's first file, so none of its schemas existed at `millis`.
+            if oldest.metadata_log.is_empty() {
+                return Ok(Arc::new(SchemaIds(Vec::new())));
+            }
         }
         Ok(Arc::new(SchemaIds(oldest.list_candidate_ids(millis))))
     }
 }
 
 impl TableMetadata {
+    /// Without a snapshot up to `millis`, the table may have been created later.
+    fn has_known_schema_at(&self, millis: i64) -> bool {
+        let has_earlier_snapshot = self.snapshots.values().any(|it| it.timestamp_ms <= millis);
+        self.schemas.len() == 1
+            || (has_earlier_snapshot && self.list_candidate_ids(millis).len() == 1)
+    }
+
     /// Returns the schema IDs from that of the last snapshot up to `millis` to that of the next one.
     fn list_candidate_ids(&self, millis: i64) -> Vec<i32> {
         let commits =
