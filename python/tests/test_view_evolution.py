@@ -232,3 +232,22 @@ def test_view_keeps_its_rows_after_its_table_is_recreated_in_another_order(names
     namespace.catalog.drop_table(name)
     namespace.catalog.create_table(name, rows.schema).append(rows)
     assert namespace.read_view() == EXPECTED_ROWS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-91: the column is hidden")
+def test_whole_row_reference_has_added_columns(namespace):
+    namespace.create_view("SELECT origin, to_jsonb(c) ->> 'note' FROM changed c")
+    add_column(namespace.changed)
+    assert ("Oslo", "new") in namespace.read_view()
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.lookup("42000"), reason="PROM-86")
+def test_view_is_readable_after_snapshot_expiry(namespace):
+    table = namespace.changed
+    add_column(table)
+    namespace.create_view("SELECT origin, destination FROM (SELECT DISTINCT * FROM changed) c")
+    expired_ids = [snapshot.snapshot_id for snapshot in table.snapshots()]
+    table.append(ROWS)
+    table.maintenance.expire_snapshots().by_ids(expired_ids).commit()
+    delete_earlier_metadata(table)
+    assert namespace.read_view() == EXPECTED_ROWS * 2

@@ -108,3 +108,12 @@ def test_nested_coalesce_is_planned_in_time(connection, reference_connection, fa
     sql = f"SELECT round({expression}, 9) FROM freight.shipments WHERE id IN (1, 2) ORDER BY id"
     connection.execute("SET statement_timeout = '20s'")
     assert connection.execute(sql).fetchall() == reference_connection.execute(sql).fetchall()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PROM-85: a guard copies its operand")
+def test_nested_coalesce_with_a_computed_fallback_has_a_linear_plan(connection):
+    expression, depth = "sin(weight::float8)", 6
+    for _ in range(depth):
+        expression = f"coalesce({expression}, 1 / id)"
+    sql = f"EXPLAIN SELECT CASE WHEN id > 1 THEN {expression} END FROM freight.shipments"
+    assert str(connection.execute(sql).fetchall()).count("sin(") <= 2 * depth
