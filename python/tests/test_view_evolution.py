@@ -251,3 +251,21 @@ def test_view_is_readable_after_snapshot_expiry(namespace):
     table.maintenance.expire_snapshots().by_ids(expired_ids).commit()
     delete_earlier_metadata(table)
     assert namespace.read_view() == EXPECTED_ROWS * 2
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.lookup("42000"), reason="PROM-87")
+@pytest.mark.parametrize(
+    ("change_schema", "sql"),
+    [
+        (
+            move_column,
+            "SELECT max(origin) OVER (PARTITION BY origin) a,"
+            " max(destination) OVER (PARTITION BY destination) b FROM changed",
+        ),
+        (drop_column, "SELECT 'Oslo' origin, destination FROM (SELECT DISTINCT * FROM changed) c"),
+    ],
+)
+def test_foreign_view_is_readable_after_an_unrelated_change(namespace, change_schema, sql):
+    namespace.create_view(sql, "trino")
+    change_schema(namespace.changed)
+    assert namespace.read_view() == EXPECTED_ROWS
