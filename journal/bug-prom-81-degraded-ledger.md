@@ -16,3 +16,5 @@ Both tests failed before.
 - A node whose ledger writes are slow stays ready, because the probe of the store's link is a read.
 - A second outage of the store can delay a driver's release beyond 5 s after its hand-off. It then counts as lost, and a long query fails with `57P02`.
   The ledger's records do not distinguish that from a driver that was cut off alone.
+
+**A regression.** A second tester (a model) throttled two of the 16 prefixes of `results/`, and at times every node withdrew. A failed commit now counts only if no other commit of the node succeeded meanwhile (`test_one_throttled_manifest_withdraws_no_node`).

@@ -72,6 +72,27 @@ def test_node_whose_commits_fail_withdraws_until_it_can_write_results(start_pair
     wait_until(lambda: is_ready(faulty))
 
 
+def test_one_throttled_manifest_withdraws_no_node(binary_directory, store):
+    throttled_paths = []
+
+    def create_reply(request, body):
+        if request.command == "PUT" and "/results/" in request.path and b"throttled" in body:
+            throttled_paths.append(request.path)
+            return THROTTLED_REPLY
+        return forward_request(store, request, body)
+
+    with LocalNodes(binary_directory, store.root, "s3:/") as nodes:
+        node = start_proxied_node(nodes, store, create_reply)
+        submit_query(node, "SELECT 'throttled'")
+        # A commit is retried for 8 s.
+        end_time = time.monotonic() + 14
+        while time.monotonic() < end_time:
+            assert run_query(node, "SELECT random() < 1") == [(True,)]
+            time.sleep(0.2)
+        assert throttled_paths
+        assert "takes no work" not in (store.root / LOG_NAME).read_text()
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="PROM-81: the store's probe is a read"
 )

@@ -1,6 +1,7 @@
 //! The protocol for one query: accept, look up, take over, checkpoint, commit, clean up.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -313,9 +314,13 @@ impl Ledger {
     pub async fn commit(&self, manifest: Manifest) -> Result<Arc<Manifest>> {
         count_write("manifest");
         let query_id = manifest.header.query_id;
+        let commit_count = self.commit_count.load(Ordering::Relaxed);
         let winner = self.write_manifest(manifest).await.inspect_err(|error| {
-            *self.commit_error.lock() = (!self.store.is_full()).then(|| error.clone());
+            if !self.store.is_full() && self.commit_count.load(Ordering::Relaxed) == commit_count {
+                *self.commit_error.lock() = Some(error.clone());
+            }
         })?;
+        self.commit_count.fetch_add(1, Ordering::Relaxed);
         let age = self.get_store_time().measure_since(winner.header.accepted_at);
         if age >= MIN_CHECKED_COMMIT_AGE && !self.is_commit_valid(&winner.header).await? {
             return Err(report_unknown_query(query_id));
@@ -323,7 +328,8 @@ impl Ledger {
         Ok(Arc::new(winner))
     }
 
-    /// Returns the latest error of a manifest's write since the last call, unless the store was full.
+    /// Returns the latest error of a manifest's write since the last call, unless the store was full
+    /// or another commit succeeded meanwhile, as when the store throttles only some prefixes.
     pub fn take_commit_error(&self) -> Option<Error> {
         self.commit_error.lock().take()
     }
