@@ -49,6 +49,12 @@ def save_result(node: dict, sql: str = "SELECT 1", **fields) -> str:
     return query_id
 
 
+def stop_nodes_after_cleanup(nodes: LocalNodes) -> None:
+    """An accept record that is neither deleted nor aged makes the next node rerun its query."""
+    wait_until(lambda: all("#" in it.name for it in nodes.directory.glob("ledger/active/*")))
+    stop_nodes(nodes)
+
+
 def list_objects(nodes: LocalNodes, query_id: str) -> list[Path]:
     return list(nodes.directory.glob(f"ledger/results/*/{query_id}.*"))
 
@@ -133,9 +139,7 @@ def test_nodes_join_however_the_ledgers_url_is_spelled(nodes, binary_directory, 
 def test_each_result_is_kept_for_the_retention_of_its_accept(nodes):
     long_id = save_result(nodes.start_node())
     short_id = save_result(nodes.start_node(SHORT_RETENTION))
-    # An accept record that is neither deleted nor aged would make the next node rerun its query.
-    wait_until(lambda: not (nodes.directory / "ledger/active" / short_id).exists())
-    stop_nodes(nodes)
+    stop_nodes_after_cleanup(nodes)
     age_records(list_objects(nodes, long_id) + list_objects(nodes, short_id), HOUR_SECONDS)
 
     node = wait_for_collection(nodes, SHORT_RETENTION)
@@ -181,7 +185,7 @@ def test_restore_with_old_modification_times_loses_no_result(nodes):
 
 def test_new_node_deletes_expired_results_and_interrupted_writes(nodes):
     query_id = save_result(nodes.start_node())
-    stop_nodes(nodes)
+    stop_nodes_after_cleanup(nodes)
     manifest = find_manifest(nodes, query_id)
     shutil.copy(manifest, f"{manifest}#1")
     age_records(list_objects(nodes, query_id), 2 * DAY_SECONDS)
@@ -275,7 +279,7 @@ def test_query_is_dated_by_the_store_after_a_suspend(binary_directory, store, fi
 def test_node_that_starts_on_a_full_store_frees_it(binary_directory, store):
     with LocalNodes(binary_directory, store.root, "s3:/") as nodes:
         query_id = save_result(nodes.start_node(environment=store.get_environment()))
-        stop_nodes(nodes)
+        stop_nodes_after_cleanup(nodes)
         age_records(list_objects(nodes, query_id), 2 * DAY_SECONDS)
 
         def refuse_writes(request, body):
@@ -377,7 +381,7 @@ def test_unreadable_manifest_does_not_stop_a_collection(binary_directory, store)
     with LocalNodes(binary_directory, store.root, "s3:/") as nodes:
         node = nodes.start_node(environment=store.get_environment())
         unreadable_id, other_id = sorted(save_result(node, f"SELECT {n}") for n in (1, 2))
-        stop_nodes(nodes)
+        stop_nodes_after_cleanup(nodes)
         age_records(nodes.directory.glob("ledger/results/*/*.manifest"), 2 * DAY_SECONDS)
 
         def refuse_read(request, body):

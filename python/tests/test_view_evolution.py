@@ -234,7 +234,20 @@ def test_view_keeps_its_rows_after_its_table_is_recreated_in_another_order(names
     assert namespace.read_view() == EXPECTED_ROWS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-91: the column is hidden")
+@pytest.mark.parametrize("change_schema", [drop_column, rename_column, move_column])
+def test_whole_row_reference_depends_on_no_column(namespace, change_schema):
+    namespace.create_view("SELECT destination, count(c.*)::text FROM changed c GROUP BY 1")
+    change_schema(namespace.changed)
+    assert namespace.read_view() == [("Rome", "1")]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-67: it has a whole row")
+def test_wildcard_beside_a_whole_row_reference_keeps_its_order(namespace):
+    namespace.create_view(f"{UNION} WHERE to_jsonb(changed) IS NOT NULL")
+    move_column(namespace.changed)
+    assert namespace.read_view() == EXPECTED_ROWS
+
+
 def test_whole_row_reference_has_added_columns(namespace):
     namespace.create_view("SELECT origin, to_jsonb(c) ->> 'note' FROM changed c")
     add_column(namespace.changed)

@@ -33,6 +33,10 @@ pub(crate) fn map_schemas(
     candidates: &[SchemaRef],
     current: &Schema,
 ) -> Vec<SchemaMapping> {
+    // As in PostgreSQL, a whole row has the current columns, which a mapping would hide.
+    if view.has_whole_row {
+        return Vec::new();
+    }
     let mappings = candidates.iter().rev().map(|original| map_schema(view, original, current));
     let mappings = mappings.unique().collect_vec();
     if mappings == [map_schema(view, current, current)] { Vec::new() } else { mappings }

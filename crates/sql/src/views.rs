@@ -90,6 +90,8 @@ pub(crate) struct ViewQuery {
     pub(crate) dialect: Option<ForeignDialect>,
     /// Whether its columns follow those of a table, and so may have moved since its creation.
     pub(crate) has_wildcard: bool,
+    /// Whether it may use a whole row as a value, as in `to_jsonb(t)`.
+    pub(crate) has_whole_row: bool,
     /// The tables whose whole rows it compares and returns.
     pub(crate) compared_tables: HashSet<TableReference>,
 }

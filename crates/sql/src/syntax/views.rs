@@ -5,6 +5,7 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use shoal_core::{Error, ErrorKind, Result};
 
 use super::view_wildcards::collect_compared_tables;
+use super::whole_rows::has_whole_row;
 use super::{
     DIALECT, ForeignDialect, create_translated_query, create_unsupported_error, get_item_name,
     limits, parse_tree, tokenize,
@@ -33,7 +34,10 @@ pub(crate) fn parse_view_query(sql: &str, dialect: Option<ForeignDialect>) -> Re
         if query.is_catalog_query() || query.get_parameter_count() > 0 {
             return Err(create_unsupported_error("a parameter or a system catalog in a view"));
         }
-        Ok(ViewQuery { query, dialect, has_wildcard, compared_tables })
+        let stack_bytes = query.0.stack_bytes;
+        let has_whole_row =
+            stacker::maybe_grow(stack_bytes, stack_bytes, || has_whole_row(&query.0.tree));
+        Ok(ViewQuery { query, dialect, has_wildcard, has_whole_row, compared_tables })
     })
 }
 

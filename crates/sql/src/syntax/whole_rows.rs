@@ -5,12 +5,13 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::convert::Infallible;
+use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
     ExceptSelectItem, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
-    JoinOperator, ObjectName, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr,
-    TableFactor, TableWithJoins, Value,
+    JoinOperator, ObjectName, Query, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr,
+    TableFactor, TableWithJoins, Value, visit_expressions,
 };
 use itertools::chain;
 
@@ -103,6 +104,16 @@ pub(super) fn mark_whole_rows(select: &mut Select, source_count: &mut usize) {
             mark_row_source(item.factor, source);
         }
     }
+}
+
+/// Returns whether the normalised `tree` has an expression that may be a whole row.
+pub(super) fn has_whole_row(tree: &Query) -> bool {
+    let is_marker = |name: Vec<String>| name == [markers::ROW] || name == [markers::LATERAL_ROW];
+    let search = visit_expressions(tree, |expr| match expr {
+        Expr::Function(call) if is_marker(fold_object_name(&call.name)) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    });
+    search.is_break()
 }
 
 /// Returns the name of the column of `factor`, if that calls a function which may return scalars.
