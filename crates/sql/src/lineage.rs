@@ -99,7 +99,7 @@ impl LineageTracer {
                 Lineage { rows: compute_hash((input_rows, keys)), columns }
             }
             LogicalPlan::Window(_) => {
-                Lineage { rows, columns: [&inputs[0].columns[..], &exprs].concat() }
+                Lineage { rows: input_rows[0], columns: [&inputs[0].columns[..], &exprs].concat() }
             }
             LogicalPlan::Union(_) | LogicalPlan::RecursiveQuery(_) => {
                 let list_operands =
