@@ -1,6 +1,23 @@
 # The cost of the bug fixes
 
-This compares the released `e546c42` with `7467f94`, which has most of the fixes. Later commits were not measured.
+## At `edb9646`
+
+The method below was repeated without `taskset`, at load averages of 15 to 78, so the latencies are again only a record.
+Each run went through one SIGKILL without a refusal or an error, and **all 2,286 answers matched** DuckDB's. Later commits were not measured.
+
+| Figure | `e546c42`: runs 1, 2, 3 | `edb9646`: runs 1, 2, 3 | Ratio of medians |
+|---|---|---|---|
+| Nodes' CPU per query, ms | 84.9, 87.1, 83.2 | 84.2, 80.9, 86.3 | 0.99 |
+| Dashboard p50, ms | 168.5, 168.0, 165.3 | 178.0, 168.0, 174.5 | 1.04 |
+| Dashboard p99, ms | 400.6, 386.5, 433.1 | 433.8, 343.3, 369.6 | 0.92 |
+| Scan planning per query, elapsed ms | 1.42, 1.37, 1.81 | 1.83, 2.30, 1.48 | 1.29 |
+| Store requests per query | 32.8, 32.8, 33.4 | 27.5, 27.0, 27.7 | 0.84 |
+
+Some queries outside this benchmark are several times slower: see "Costs" in the changelog.
+
+## At `7467f94`
+
+The rest of this page compares the released `e546c42` with `7467f94`.
 The median CPU time per query was 4% higher, which is less than the variation between runs. Scan planning took
 0.6 ms longer per query. The store got 19% fewer requests, but 6 more listings per query.
 

@@ -266,7 +266,6 @@ def test_view_is_readable_after_snapshot_expiry(namespace):
     assert namespace.read_view() == EXPECTED_ROWS * 2
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.lookup("42000"), reason="PROM-87")
 @pytest.mark.parametrize(
     ("change_schema", "sql"),
     [
@@ -275,7 +274,13 @@ def test_view_is_readable_after_snapshot_expiry(namespace):
             "SELECT max(origin) OVER (PARTITION BY origin) a,"
             " max(destination) OVER (PARTITION BY destination) b FROM changed",
         ),
-        (drop_column, "SELECT 'Oslo' origin, destination FROM (SELECT DISTINCT * FROM changed) c"),
+        pytest.param(
+            drop_column,
+            "SELECT 'Oslo' origin, destination FROM (SELECT DISTINCT * FROM changed) c",
+            marks=pytest.mark.xfail(
+                strict=True, raises=psycopg.errors.lookup("42000"), reason="PROM-87"
+            ),
+        ),
     ],
 )
 def test_foreign_view_is_readable_after_an_unrelated_change(namespace, change_schema, sql):
