@@ -52,8 +52,19 @@ def test_error_equals_that_of_postgres(node, sql, expected_sqlstate):
         "SELECT (2, 1) > ALL (SELECT 1, 2)",
         "SELECT (t).* FROM (SELECT true AS a) t",
         """SELECT substring('abc' SIMILAR 'a#"b#"c' ESCAPE '#') = 'b'""",
+        "SELECT '2020-01-01Z'::timestamptz = '2020-01-01 00:00+00'",
+        "SELECT a = b FROM (SELECT 1 a) x JOIN (SELECT 1 b) y CROSS JOIN (SELECT 1 c) z ON a = c",
+        "SELECT CASE WHEN n = 0 THEN true ELSE (WITH c AS MATERIALIZED (SELECT 1 / m AS q FROM"
+        " generate_series(0, 0) u (m)) SELECT q = 1 FROM c) END FROM generate_series(0, 0) t (n)",
     ],
-    ids=["row_comparison_with_all", "wildcard_of_a_row", "substring_similar"],
+    ids=[
+        "row_comparison_with_all",
+        "wildcard_of_a_row",
+        "substring_similar",
+        "date_with_z",
+        "nested_cross_join",
+        "untaken_with_query",
+    ],
 )
 def test_rare_syntax_is_accepted(node, sql):
     assert run_query(node, sql) == [(True,)]
