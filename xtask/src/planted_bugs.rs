@@ -34,9 +34,9 @@ const PLANTED_BUGS: [PlantedBug; 7] = [
     },
     PlantedBug {
         name: "the manifest is written unconditionally",
-        path: "crates/ledger/src/queries.rs",
+        path: "crates/ledger/src/full_store.rs",
         edits: &[(
-            "self.store.create(&key, manifest.encode()).await?",
+            "self.store.create_unless_fenced(&key, manifest.encode(), &fence).await?",
             "self.store.put(&key, manifest.encode()).await.map(|()| None)?",
         )],
     },
