@@ -42,10 +42,11 @@ const PLANTED_BUGS: [PlantedBug; 7] = [
     },
     PlantedBug {
         name: "a takeover plans the query on a later snapshot",
-        path: "crates/scheduler/src/durable.rs",
+        path: "crates/ledger/src/queries.rs",
         edits: &[(
-            "let graph = Arc::new(query.decode_graph()?);",
-            "let mut graph = query.decode_graph()?;
+            "decode_body(&keys::format_accept(self.header.query_id), &self.encoded_graph)",
+            "let mut graph: QueryGraph =
+                decode_body(&keys::format_accept(self.header.query_id), &self.encoded_graph)?;
             for stage in &mut graph.stages {
                 let shoal_core::Tasks::Scan(tasks) = &mut stage.tasks else { continue };
                 for task in tasks {
@@ -53,7 +54,7 @@ const PLANTED_BUGS: [PlantedBug; 7] = [
                     task.descriptor = [&[old[0] + 1], &old[1..]].concat().into();
                 }
             }
-            let graph = Arc::new(graph);",
+            Ok(graph)",
         )],
     },
     PlantedBug {
