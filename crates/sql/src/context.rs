@@ -10,10 +10,6 @@ use shoal_core::TestSwitch;
 
 use crate::bounded_functions::bound_function;
 use crate::kernels;
-use crate::kernels::float_aggregates::add_overflow_check;
-use crate::kernels::moving_frame::find_moving_variant;
-use crate::kernels::reproducible_moments::find_reproducible_moment;
-use crate::kernels::reproducible_sums::find_reproducible_variant;
 use crate::pattern_tests::BoundPatternTests;
 use crate::timeout::{BoundedRule, CheckDeadline};
 use crate::workarounds::array_tests::wrap_array_test;
@@ -37,13 +33,7 @@ static SHARED_STATE: LazyLock<SessionState> = LazyLock::new(|| {
     builder.scalar_functions().iter_mut().flatten().for_each(wrap_coalesce);
     builder.scalar_functions().iter_mut().flatten().for_each(wrap_text_search);
     builder.scalar_functions().get_or_insert_default().extend(kernels::create_functions());
-    let aggregates = builder.aggregate_functions().get_or_insert_default();
-    aggregates.push(workarounds::string_agg::create_function());
-    aggregates.push(kernels::nth_element::create_function());
-    aggregates.iter_mut().for_each(add_overflow_check);
-    aggregates.extend(aggregates.iter().filter_map(find_moving_variant).collect_vec());
-    aggregates.extend(aggregates.iter().filter_map(find_reproducible_variant).collect_vec());
-    aggregates.extend(aggregates.iter().filter_map(find_reproducible_moment).collect_vec());
+    *builder.aggregate_functions() = Some(kernels::create_aggregates());
     builder.window_functions().get_or_insert_default().push(kernels::window::create_function());
     builder.build()
 });

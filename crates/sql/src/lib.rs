@@ -6,22 +6,17 @@
 
 mod alternatives;
 mod binder;
-mod bounded_functions;
 mod compared_sums;
 mod context;
 mod cross_joins;
 mod dimensions;
-mod error;
 mod full_joins;
-mod interval_fields;
-mod kernels;
 mod lineage;
 pub mod names;
 mod pattern_tests;
 mod pinning;
 mod planner;
 mod provider;
-mod result_size;
 mod scalar;
 mod session;
 mod statement;
@@ -29,7 +24,6 @@ mod syntax;
 mod tables;
 mod timeout;
 mod unnesting;
-mod value_set;
 mod view_columns;
 mod view_evolution;
 mod views;
@@ -43,6 +37,9 @@ pub use planner::{Description, JSONB_PARAMETER_TYPE, PlannedQuery, SqlPlanner};
 pub use result_size::set_memory_probe;
 pub use scalar::{LiteralParser, ScalarExpression, compute_comparison_key};
 pub use session::{SERVER_VERSION, Session, Setting, StartTimes, TimeZone};
+use shoal_functions::{
+    self as kernels, bounded_functions, error, interval_fields, result_size, value_set,
+};
 pub use statement::{CopyFormat, CopyOptions, CursorCommand, Query, Reattach, Statement};
 pub use syntax::{MAX_NESTING_DEPTH, MAX_SQL_BYTES, Reference, parse, visit_statements};
 pub use tables::{Relation, TableName, TableResolver};

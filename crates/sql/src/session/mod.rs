@@ -1,19 +1,14 @@
 //! The state of one client connection that affects its queries.
 
-mod abbreviations;
 mod settings;
-mod time_zone;
-mod zone_rules;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use shoal_core::{Error, ErrorKind, Grants, Result, WorkloadClass};
+pub use shoal_functions::time_zone::TimeZone;
 
-pub(crate) use self::abbreviations::resolve_abbreviation;
 use self::settings::{DEFINITIONS, find_definition, parse_name_list, parse_timeout};
-pub use self::time_zone::TimeZone;
-pub(crate) use self::time_zone::parse_offset_seconds;
 
 /// The PostgreSQL version that clients are told.
 pub const SERVER_VERSION: &str = "16.0";

@@ -12,6 +12,9 @@ use datafusion::sql::sqlparser::ast::{
     self, DataType, Distinct, Expr, GroupByExpr, Ident, OrderByKind, Select, SelectItem, SetExpr,
     SetQuantifier, TableFactor, TimezoneInfo, TrimWhereField, VisitMut, VisitorMut,
 };
+use shoal_functions::field_names::NAME_TERMINATOR;
+pub use shoal_functions::field_names::get_field_name;
+pub(crate) use shoal_functions::field_names::make_names_unique;
 
 use super::normalize::{is_function_keyword, list_plain_arguments};
 use super::whole_rows::list_from_items;
@@ -19,27 +22,6 @@ use super::{fixed_text, fold_identifier, fold_object_name, sort_keys};
 use crate::binder::markers;
 
 const ANONYMOUS_NAME: &str = "?column?";
-/// A control character that separates a name from the number that makes it unique.
-const NAME_TERMINATOR: &str = "\x1F";
-
-/// Returns the name that clients see for the field of a struct that the plan calls `name`.
-pub fn get_field_name(name: &str) -> &str {
-    name.split_once(NAME_TERMINATOR).map_or(name, |(name, _)| name)
-}
-
-/// Numbers each of `names` that repeats an earlier one, so that [`get_field_name`] restores it.
-/// Returns whether there is one.
-pub(crate) fn make_names_unique(names: &mut [String]) -> bool {
-    let mut used_names = HashSet::new();
-    let mut has_repetition = false;
-    for (index, name) in names.iter_mut().enumerate() {
-        while !used_names.insert(name.clone()) {
-            *name = format!("{name}{NAME_TERMINATOR}:{index}");
-            has_repetition = true;
-        }
-    }
-    has_repetition
-}
 
 /// Gives every computed column an alias. Returns the client-facing name of each numbered alias.
 pub(super) fn name_columns(tree: &mut ast::Query) -> HashMap<String, String> {

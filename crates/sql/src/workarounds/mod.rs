@@ -14,7 +14,6 @@ mod outer_joins;
 mod projection_pushdown;
 pub(crate) mod sanity_check;
 pub(crate) mod sorts;
-pub(crate) mod string_agg;
 pub(crate) mod text_searches;
 
 use std::sync::Arc;

@@ -1,0 +1,123 @@
+//! Kernels on the characters of text.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ListBuilder, StringViewArray, StringViewBuilder};
+use arrow::datatypes::Int32Type;
+use itertools::Itertools;
+use shoal_core::ErrorKind;
+
+use super::text::format_each;
+use super::{Kernel, get_row};
+use crate::error::wrap_error;
+
+/// `(integer) -> text`.
+pub const FROM_CODE_POINT: Kernel = Kernel::new("pg.chr", |arguments| {
+    format_each(&arguments.get_primitives::<Int32Type>(0)?, |output, code| {
+        let character = char::from_u32(code as u32).filter(|it| *it != '\0').ok_or_else(|| {
+            let kind =
+                if code < 0 { ErrorKind::InvalidParameter } else { ErrorKind::LimitExceeded };
+            wrap_error(kind, format!("chr({code}) is not a character that text can hold"))
+        })?;
+        output.push(character);
+        Ok(())
+    })
+});
+/// `(text) -> text`: `initcap`.
+pub const CAPITALIZE: Kernel = Kernel::new("pg.initcap", |arguments| {
+    format_each(&arguments.get_texts(0)?, |output, text| {
+        // The lower case of a sigma depends on its neighbours.
+        let lowercase = text.to_lowercase();
+        let (mut lowered, mut is_in_word) = (lowercase.chars(), false);
+        for character in text.chars() {
+            let start = output.len();
+            output.extend(lowered.by_ref().take(character.to_lowercase().len()));
+            if !is_in_word {
+                output.truncate(start);
+                write_title_case(output, character);
+            }
+            is_in_word = character.is_alphabetic() || is_decimal_digit(character);
+        }
+        Ok(())
+    })
+});
+/// `(text) -> text`: `lower`, for the elements of an array.
+pub const LOWERCASE: Kernel = Kernel::new("pg.lower", |arguments| {
+    arguments.map_texts(|[text]| Ok(Some(text.to_lowercase())))
+});
+/// `(text, literal name) -> text`: Trino's `lower` or `upper`, which map each character to one.
+pub const MAP_CASE: Kernel = Kernel::new("pg.map_case", |arguments| {
+    let map_character: fn(char) -> char = match arguments.get_literal(1) {
+        "upper" => to_simple_uppercase,
+        _ => to_simple_lowercase,
+    };
+    format_each(&arguments.get_texts(0)?, |output, text| {
+        output.extend(text.chars().map(map_character));
+        Ok(())
+    })
+});
+/// `(text, literal length) -> text`: the cast to `varchar(length)`.
+pub const TRUNCATE: Kernel = Kernel::new("pg.truncate_text", |arguments| {
+    let length = arguments.get_literal(1).parse().unwrap_or(usize::MAX);
+    let texts = arguments.get_texts(0)?;
+    let find_end = |text: &str| text.char_indices().nth(length).map_or(text.len(), |(end, _)| end);
+    let prefixes = texts.iter().map(|text| text.map(|text| &text[..find_end(text)]));
+    Ok(Arc::new(prefixes.collect::<StringViewArray>()))
+});
+/// `(text, literal byte count) -> text`: the cast to `name`, which keeps whole characters.
+pub const TRUNCATE_BYTES: Kernel = Kernel::new("pg.truncate_bytes", |arguments| {
+    let length = arguments.get_literal(1).parse().unwrap_or(usize::MAX);
+    arguments.map_texts(|[text]| Ok(Some(text[..text.floor_char_boundary(length)].to_owned())))
+});
+/// `(text, delimiter, integer limit) -> text[]`: Trino's `split`.
+pub const SPLIT: Kernel = Kernel::new("pg.split", |arguments| {
+    let (columns, limits) =
+        (arguments.get_text_columns()?, arguments.get_primitives::<Int32Type>(2)?);
+    let mut results = ListBuilder::new(StringViewBuilder::new());
+    for row in 0..arguments.row_count {
+        match get_row(&columns, row).filter(|_| limits.is_valid(row)) {
+            Some([text, delimiter]) if !delimiter.is_empty() && limits.value(row) > 0 => {
+                results.append_value(text.splitn(limits.value(row) as usize, delimiter).map(Some));
+            }
+            Some(_) => {
+                let message = "split needs a delimiter that is not empty and a positive limit";
+                return Err(wrap_error(ErrorKind::InvalidParameter, message));
+            }
+            None => results.append_null(),
+        }
+    }
+    Ok(Arc::new(results.finish()))
+});
+
+pub(super) fn to_simple_uppercase(character: char) -> char {
+    character.to_uppercase().exactly_one().unwrap_or(character)
+}
+
+pub(super) fn to_simple_lowercase(character: char) -> char {
+    character.to_lowercase().next().unwrap_or(character)
+}
+
+/// `char::is_numeric` also accepts superscripts and fractions.
+fn is_decimal_digit(character: char) -> bool {
+    character.is_numeric() && regex_syntax::is_word_character(character)
+}
+
+/// Title case is upper case, except for digraphs, ligatures, Greek with an iota, and Georgian.
+fn write_title_case(output: &mut String, character: char) {
+    let code = u32::from(character);
+    match character {
+        'Ǆ'..='ǌ' => output.extend(char::from_u32(code - (code - u32::from('Ǆ')) % 3 + 1)),
+        'Ǳ'..='ǳ' => output.push('ǲ'),
+        'ᾀ'..='ᾯ' => output.extend(char::from_u32(code | 0x8)),
+        'ᾳ' | 'ᾼ' | 'ῃ' | 'ῌ' | 'ῳ' | 'ῼ' => {
+            output.extend(char::from_u32(code & !0xF | 0xC))
+        }
+        'ა'..='ჿ' => output.push(character),
+        'ŉ' => output.extend(character.to_uppercase()),
+        _ => {
+            let mut uppercase = character.to_uppercase();
+            output.extend(uppercase.next());
+            output.extend(uppercase.flat_map(char::to_lowercase));
+        }
+    }
+}

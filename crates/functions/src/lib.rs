@@ -1,0 +1,53 @@
+//! Scalar, aggregate and window functions with PostgreSQL's semantics, and the checks of time and
+//! memory that they share. It has no parser and no binder: a worker needs only this crate to
+//! evaluate a plan's expressions.
+
+pub mod bounded_functions;
+pub mod buckets;
+pub mod bytes;
+pub mod calendar;
+pub mod characters;
+pub mod collections;
+pub mod constructors;
+pub mod datetime;
+pub mod deadline;
+pub mod decimal;
+pub mod error;
+pub mod fallible;
+pub mod field_names;
+pub mod float_aggregates;
+pub mod floats;
+pub mod foreign;
+pub mod interval;
+pub mod interval_fields;
+pub mod interval_input;
+pub mod interval_sums;
+pub mod json;
+mod kernel;
+pub mod like;
+pub mod lists;
+mod moments;
+pub mod moving_frame;
+pub mod nested;
+pub mod nth_element;
+pub mod numeric;
+pub mod ordered_sets;
+pub mod patterns;
+pub mod regex;
+mod registry;
+pub mod reproducible_moments;
+pub mod reproducible_sums;
+pub mod result_size;
+mod row;
+pub mod series;
+mod string_agg;
+pub mod strings;
+pub mod text;
+pub mod time_zone;
+pub mod value_set;
+pub mod volatile;
+pub mod window;
+
+pub use kernel::{Arguments, IDENTITY, Kernel, NAME_PREFIX};
+use kernel::{create_division_error, create_range_error, get_row, trim_lists};
+pub use registry::{create_aggregates, create_functions, find_aggregate, find_kernel};

@@ -1,0 +1,276 @@
+//! Any aggregate or positional function over any frame, with arguments that may vary by row.
+//!
+//! A serialised plan holds only a function's name, so the function to evaluate and the frame are
+//! arguments. The frame that DataFusion sees is the current row's peers.
+
+mod frames;
+
+use std::ops::Range;
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array, UInt64Array};
+use arrow::compute::kernels::zip::zip;
+use arrow::compute::{SortOptions, and_not, cast, filter, is_null, take};
+use arrow::datatypes::{DataType, Field, FieldRef, Int64Type};
+use datafusion::common::{Result, ScalarValue, internal_err};
+use datafusion::logical_expr::expr::WindowFunction;
+use datafusion::logical_expr::function::{PartitionEvaluatorArgs, WindowUDFFieldArgs};
+use datafusion::logical_expr::{
+    Expr, PartitionEvaluator, Signature, Volatility, WindowFrame, WindowFrameBound,
+    WindowFrameUnits, WindowUDF, WindowUDFImpl, lit,
+};
+use datafusion::physical_expr::PhysicalExprRef;
+use itertools::Itertools;
+use shoal_core::ErrorKind;
+
+pub use self::frames::{BoundKind, Exclusion, FrameOptions, check_offset};
+use self::frames::{FrameRows, Partition};
+use super::moving_frame::MovingFrame;
+use crate::error::wrap_error;
+use crate::find_aggregate;
+
+/// The window functions that the kernel evaluates besides aggregates.
+pub const POSITIONAL_FUNCTIONS: [&str; 6] =
+    ["first_value", "lag", "last_value", "lead", "nth_value", "ntile"];
+
+/// The arguments before those of the function to evaluate.
+const FRAME_ARGUMENT_COUNT: usize = 6;
+
+/// Returns the window function that evaluates any frame.
+pub fn create_function() -> Arc<WindowUDF> {
+    Arc::new(WindowUDF::new_from_impl(GeneralWindow))
+}
+
+/// Returns the kernel's form of `call`. `bounds` holds the key and the bounds of a [`Partition`].
+pub fn create_call(
+    call: WindowFunction,
+    options: FrameOptions,
+    bounds: [Expr; 3],
+    return_type: &DataType,
+) -> Result<Expr> {
+    let WindowFunction { fun, mut params } = call;
+    let (is_ascending, nulls_first) =
+        params.order_by.first().map_or((true, false), |key| (key.asc, key.nulls_first));
+    let keywords = options.list_keywords().join(",");
+    let description = lit(format!("{},{keywords},{is_ascending},{nulls_first}", fun.name()));
+    let condition = params.filter.take().map_or(lit(true), |condition| *condition);
+    let type_marker = crate::kernel::create_type_marker(return_type)?;
+    params.args.splice(0..0, [type_marker, description, condition].into_iter().chain(bounds));
+    let current_row = || WindowFrameBound::CurrentRow;
+    params.window_frame =
+        WindowFrame::new_bounds(WindowFrameUnits::Range, current_row(), current_row());
+    params.window_frame.regularize_order_bys(&mut params.order_by)?;
+    Ok(WindowFunction { fun: create_function().into(), params }.into())
+}
+
+/// If `call` has the kernel's form, returns the name and the arguments of the function it evaluates.
+pub fn get_inner_call(call: &mut WindowFunction) -> Option<(&str, &mut [Expr])> {
+    let (frame, arguments) = call.params.args.split_at_mut_checked(FRAME_ARGUMENT_COUNT)?;
+    let description = frame[1].as_literal().filter(|_| call.fun.name() == GeneralWindow.name())?;
+    Some((description.try_as_str()??.split_once(',')?.0, arguments))
+}
+
+/// Makes `call`, which has the kernel's form, return `scale_type`, and evaluate `max` for `sum`.
+pub fn convert_to_scale_call(call: &mut WindowFunction, scale_type: &DataType) -> Result<()> {
+    let arguments = &mut call.params.args;
+    arguments[0] = crate::kernel::create_type_marker(scale_type)?;
+    let description = arguments[1].as_literal().and_then(|it| it.try_as_str()?);
+    if let Some(frame) = description.and_then(|it| it.strip_prefix("sum,")) {
+        arguments[1] = lit(format!("max,{frame}"));
+    }
+    Ok(())
+}
+
+/// Returns `count`, which is an argument of `function`.
+pub fn expect_positive(function: &str, count: i64) -> Result<usize> {
+    usize::try_from(count).ok().filter(|count| *count > 0).ok_or_else(|| {
+        let message = format!("the argument of {function} must be greater than zero, not {count}");
+        wrap_error(ErrorKind::InvalidParameter, message)
+    })
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct GeneralWindow;
+
+impl WindowUDFImpl for GeneralWindow {
+    fn name(&self) -> &str {
+        "pg.window"
+    }
+
+    fn signature(&self) -> &Signature {
+        static SIGNATURE: LazyLock<Signature> =
+            LazyLock::new(|| Signature::variadic_any(Volatility::Immutable));
+        &SIGNATURE
+    }
+
+    fn partition_evaluator(
+        &self,
+        arguments: PartitionEvaluatorArgs,
+    ) -> Result<Box<dyn PartitionEvaluator>> {
+        Ok(Box::new(Evaluator { exprs: arguments.input_exprs()[FRAME_ARGUMENT_COUNT..].to_vec() }))
+    }
+
+    fn field(&self, arguments: WindowUDFFieldArgs) -> Result<FieldRef> {
+        let data_type = arguments.input_fields()[0].data_type().clone();
+        Ok(Arc::new(Field::new(arguments.name(), data_type, true)))
+    }
+}
+
+#[derive(Debug)]
+struct Evaluator {
+    /// The arguments of the function to evaluate.
+    exprs: Vec<PhysicalExprRef>,
+}
+
+impl PartitionEvaluator for Evaluator {
+    fn uses_window_frame(&self) -> bool {
+        true
+    }
+
+    /// `columns` ends with the sort keys, after the arguments.
+    fn evaluate_ranges(
+        &mut self,
+        columns: &[ArrayRef],
+        peers: &[Range<usize>],
+    ) -> Result<ArrayRef> {
+        let [type_marker, description, condition, key, start, end, arguments @ ..] = columns else {
+            return internal_err!("pg.window has only {} arguments", columns.len());
+        };
+        if peers.is_empty() {
+            return Ok(Arc::clone(type_marker));
+        }
+        let description = description.as_string::<i32>().value(0);
+        let Some([name, keywords @ .., is_ascending, nulls_first]) =
+            description.split(',').collect_array::<7>()
+        else {
+            return internal_err!("pg.window cannot evaluate {description:?}");
+        };
+        let arguments = &arguments[..self.exprs.len()];
+        let partition = Partition {
+            options: FrameOptions::parse(keywords)?,
+            peers,
+            key,
+            key_order: SortOptions::new(is_ascending == "false", nulls_first == "true"),
+            bounds: [start, end],
+        };
+        let frames = partition.list_frames()?;
+        let results = match (name, arguments) {
+            ("lag" | "lead", [values, rest @ ..]) => shift_values(values, rest, name == "lead"),
+            ("ntile", [counts]) => assign_tiles(counts.as_primitive()),
+            ("first_value", [values]) => take_rows(values, frames.map(|it| Ok(find_row(it, 0)))),
+            ("last_value", [values]) => {
+                take_rows(values, frames.map(|it| Ok(it.into_iter().flatten().next_back())))
+            }
+            ("nth_value", [values, positions]) => {
+                let rows =
+                    frames.zip(positions.as_primitive::<Int64Type>()).map(|(frame, position)| {
+                        let position = position.map(|it| expect_positive(name, it)).transpose()?;
+                        Ok(position.and_then(|position| find_row(frame, position - 1)))
+                    });
+                take_rows(values, rows)
+            }
+            _ if POSITIONAL_FUNCTIONS.contains(&name) => {
+                let message = format!("{name} does not take {} arguments", arguments.len());
+                Err(wrap_error(ErrorKind::UndefinedFunction, message))
+            }
+            _ => aggregate_frames(
+                name,
+                &self.exprs,
+                arguments,
+                condition,
+                frames,
+                type_marker.data_type(),
+            ),
+        };
+        Ok(cast(&results?, type_marker.data_type())?)
+    }
+}
+
+/// Returns the row at `index` in `frame`.
+fn find_row(frame: FrameRows, index: usize) -> Option<usize> {
+    let [before, current, after] = frame;
+    before.chain(current).chain(after).nth(index)
+}
+
+fn take_rows(
+    values: &ArrayRef,
+    rows: impl Iterator<Item = Result<Option<usize>>>,
+) -> Result<ArrayRef> {
+    let indices: UInt64Array = rows.map_ok(|row| row.map(|row| row as u64)).try_collect()?;
+    Ok(take(values, &indices, None)?)
+}
+
+/// Evaluates `lag` or `lead`. `options` holds the offsets and the defaults, if the call has them.
+fn shift_values(values: &ArrayRef, options: &[ArrayRef], is_forward: bool) -> Result<ArrayRef> {
+    let offsets = match options.first() {
+        Some(offsets) => offsets.as_primitive().clone(),
+        None => Int64Array::from_value(1, values.len()),
+    };
+    let indices = offsets.iter().zip(0_u64..).map(|(offset, row)| {
+        let offset = if is_forward { offset? } else { offset?.checked_neg()? };
+        row.checked_add_signed(offset).filter(|index| *index < values.len() as u64)
+    });
+    let indices: UInt64Array = indices.collect();
+    let shifted = take(values, &indices, None)?;
+    let Some(defaults) = options.get(1) else { return Ok(shifted) };
+    let is_outside = and_not(&is_null(&indices)?, &is_null(&offsets)?)?;
+    Ok(zip(&is_outside, &cast(defaults, shifted.data_type())?, &shifted)?)
+}
+
+/// Evaluates `ntile`. As in PostgreSQL, the first count that is not NULL applies from its row on.
+fn assign_tiles(counts: &Int64Array) -> Result<ArrayRef> {
+    let row_count = counts.len();
+    let Some(first_row) = counts.iter().position(|count| count.is_some()) else {
+        return Ok(Arc::new(counts.clone()));
+    };
+    let tile_count = expect_positive("ntile", counts.value(first_row))?;
+    let tiles = (0..tile_count).flat_map(|index| {
+        let length = row_count / tile_count + usize::from(index < row_count % tile_count);
+        std::iter::repeat_n(Some(index as i64 + 1), length)
+    });
+    let tiles = std::iter::repeat_n(None, first_row).chain(tiles).take(row_count);
+    Ok(Arc::new(tiles.collect::<Int64Array>()))
+}
+
+/// Evaluates the aggregate `name` over the rows of each frame for which `condition` is true.
+fn aggregate_frames(
+    name: &str,
+    exprs: &[PhysicalExprRef],
+    arguments: &[ArrayRef],
+    condition: &ArrayRef,
+    frames: impl Iterator<Item = FrameRows>,
+    return_type: &DataType,
+) -> Result<ArrayRef> {
+    let Some(function) = find_aggregate(name) else {
+        return internal_err!(
+            "pg.window cannot evaluate {name} with {} arguments",
+            arguments.len()
+        );
+    };
+    let condition = cast(condition, &DataType::Boolean)?;
+    let condition = condition.as_boolean();
+    let arguments: Vec<_> = arguments.iter().map(|it| filter(it, condition)).try_collect()?;
+    // Maps the index of a row to its index in the filtered `arguments`.
+    let mut indices = vec![0];
+    for (row, is_selected) in condition.iter().enumerate() {
+        indices.push(indices[row] + usize::from(is_selected == Some(true)));
+    }
+    let mut queues = [(); 3]
+        .map(|()| (MovingFrame::from_arguments(function, exprs, &arguments, return_type), 0..0));
+    let results = frames.map(|frame| {
+        for ((queue, held_rows), rows) in queues.iter_mut().zip(frame) {
+            let rows = indices[rows.start]..indices[rows.end];
+            queue.remove_rows(rows.start.min(held_rows.end).saturating_sub(held_rows.start))?;
+            let new_rows = held_rows.end.max(rows.start)..rows.end;
+            if !new_rows.is_empty() {
+                queue.add_rows(
+                    arguments.iter().map(|it| it.slice(new_rows.start, new_rows.len())).collect(),
+                )?;
+            }
+            *held_rows = rows;
+        }
+        let [(before, _), (current, _), (after, _)] = &queues;
+        before.evaluate_with(&[current, after])
+    });
+    ScalarValue::iter_to_array(results.collect::<Result<Vec<_>>>()?)
+}
