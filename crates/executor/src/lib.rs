@@ -7,55 +7,16 @@
 //! What exceeds `memory` is streamed or goes to a `spill` file. The last stage instead writes a
 //! large output to the ledger (`upload`).
 
-mod aggregate;
 mod attempt;
 mod batches;
-mod disk_stalls;
-mod disposal;
-mod distinct;
-mod fetch;
-mod frame_window;
-mod fused;
-mod join;
-mod large_window;
 mod memory;
-mod message;
-mod operator_spill;
-mod output;
-mod pacing;
-mod packing;
-mod permits;
-mod pipeline;
-mod planning;
+mod operators;
 mod pool;
-mod preemptible;
-mod resources;
 mod result;
 mod result_index;
-mod reuse;
-mod row_width;
-mod run_queue;
-mod serve;
-mod shared_join;
-mod slowdown;
-mod spill;
-mod spilled_rows;
-mod stage;
-mod stepped_functions;
-mod steps;
+mod shuffle;
 mod store;
-#[cfg(feature = "stragglers")]
-mod stragglers;
-mod task_time;
-mod thread_priority;
-mod upload;
-mod view_buffers;
-mod wakeups;
 mod window;
-mod window_feed;
-mod window_strings;
-mod writer;
-mod yielding;
 
 use std::error::Error as StdError;
 use std::io;
@@ -77,12 +38,12 @@ use shoal_ledger::{Ledger, ResultChunk, ResultFile, ResultPart};
 use shoal_scan::ScanContext;
 use shoal_sql::{convert_error, create_session_config, create_task_context};
 
-use crate::fetch::{Fetcher, LostInputs};
 use crate::pool::ComputePool;
+use crate::pool::stepped_functions::wrap_scalar_functions;
+pub use crate::pool::thread_priority::lower_thread_priority;
 pub use crate::result_index::{IndexPeers, ResultIndex};
-use crate::stepped_functions::wrap_scalar_functions;
+use crate::shuffle::fetch::{Fetcher, LostInputs};
 use crate::store::{QueryStore, StoredOutput};
-pub use crate::thread_priority::lower_thread_priority;
 
 /// The memory that each sort sets aside for merging. DataFusion's 10 MiB would let a few hundred
 /// small sorts exhaust a node.
@@ -199,7 +160,8 @@ impl Executor {
     pub fn wait_for_disk_stall(&self, query_id: QueryId) -> impl Future<Output = ()> + use<> {
         let query = self.store.get_query(query_id);
         async move {
-            disk_stalls::wait_for_stall(|| Some(&query.as_ref()?.share.get()?.disk_calls)).await
+            pool::disk_stalls::wait_for_stall(|| Some(&query.as_ref()?.share.get()?.disk_calls))
+                .await
         }
     }
 
@@ -225,12 +187,14 @@ impl Executor {
 
     /// Answers another node's [`PeerFetcher::fetch`].
     pub async fn serve_fetch(&self, request: Bytes) -> Result<Bytes> {
-        serve::serve_fetch(&self.store, &*self.results, &request).await.map_err(convert_error)
+        shuffle::serve::serve_fetch(&self.store, &*self.results, &request)
+            .await
+            .map_err(convert_error)
     }
 
     /// Returns whether `request`, an argument of [`Self::serve_fetch`], is for an analyst's query.
     pub fn is_analyst_fetch(&self, request: &[u8]) -> bool {
-        let query = serve::peek_query_id(request).and_then(|id| self.store.get_query(id));
+        let query = shuffle::serve::peek_query_id(request).and_then(|id| self.store.get_query(id));
         query.and_then(|it| Some(it.share.get()?.priority.class)) == Some(WorkloadClass::Analyst)
     }
 
@@ -267,7 +231,7 @@ impl Executor {
         }
         let charge_part = move |part: Result<ResultPart, AttemptError>| {
             if let Ok(ResultPart::Rows(chunk)) = &part {
-                upload::charge_chunk(&account, chunk)?;
+                result::upload::charge_chunk(&account, chunk)?;
             }
             part
         };
@@ -288,7 +252,7 @@ impl Executor {
 
     /// Measures the slowdown of a node that has no work. It blocks for 60 ms.
     pub fn probe_slowdown(&self) -> f32 {
-        slowdown::run_probe()
+        pool::slowdown::run_probe()
     }
 
     /// Frees one output.

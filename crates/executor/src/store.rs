@@ -12,15 +12,15 @@ use shoal_core::{AttemptId, Fingerprint, QueryAccount, QueryId, StageIndex, Work
 use tokio::sync::{OnceCell, RwLock, Semaphore};
 
 use crate::ExecutorOptions;
-use crate::disposal::dispose_value;
+use crate::attempt::stage::PreparedStage;
 use crate::memory::{NodeMemory, QueryMemory};
-use crate::output::Output;
-use crate::pacing::BatchSizes;
+use crate::operators::pacing::BatchSizes;
 use crate::pool::LONG_QUERY_TIME;
-use crate::run_queue::QueryShare;
-use crate::spill::SpillFile;
-use crate::stage::PreparedStage;
-use crate::writer::{OutputMemory, WrittenOutput};
+use crate::pool::disposal::dispose_value;
+use crate::pool::run_queue::QueryShare;
+use crate::shuffle::output::Output;
+use crate::shuffle::spill::SpillFile;
+use crate::shuffle::writer::{OutputMemory, WrittenOutput};
 
 pub(crate) struct QueryStore {
     pub(crate) memory: NodeMemory,

@@ -9,7 +9,7 @@ use shoal_planner::{CacheableScan, IndexedResults, ReusedResults, StagedPlan};
 use tokio::time::timeout;
 
 use super::{LookupResponse, MERGE_TIMEOUT, Operation, Request, ResultIndex, send_request};
-use crate::message::decode_message;
+use crate::shuffle::message::decode_message;
 
 const LOOKUP_TIMEOUT: Duration = MERGE_TIMEOUT.saturating_add(Duration::from_millis(100));
 /// For this long after a failed lookup, the node's fragments are looked up at their backups.

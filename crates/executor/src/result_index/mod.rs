@@ -26,7 +26,7 @@ use shoal_scan::{ResultScope, ScanScope, ScopedResult};
 
 use self::replication::ReplicationState;
 use crate::batches::{concatenate_batches, measure_batch};
-use crate::packing::encode_page;
+use crate::shuffle::packing::encode_page;
 use crate::{Executor, wrap_error};
 
 /// The most that a stage's descriptors, and so the query's accept record, carry of merged rows.

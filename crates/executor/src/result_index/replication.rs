@@ -13,7 +13,7 @@ use shoal_core::NodeId;
 use tokio::time::{sleep, timeout};
 
 use super::{Operation, Request, ResultIndex, publish_results, send_request};
-use crate::message::decode_message;
+use crate::shuffle::message::decode_message;
 
 /// How soon the results follow a change of the members.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);

@@ -16,11 +16,11 @@ use tokio::time::timeout;
 
 use super::{LookupResponse, MAX_EMBEDDED_BYTES, MERGE_TIMEOUT, Operation, Request, ResultIndex};
 use crate::Executor;
+use crate::attempt::resources::AttemptResources;
+use crate::attempt::reuse::{can_merge_outputs, combine_results, copy_batch};
 use crate::batches::{concatenate_batches, measure_batch};
-use crate::message::{create_format_error, encode_message};
-use crate::packing::{decode_page, encode_page};
-use crate::resources::AttemptResources;
-use crate::reuse::{can_merge_outputs, combine_results, copy_batch};
+use crate::shuffle::message::{create_format_error, encode_message};
+use crate::shuffle::packing::{decode_page, encode_page};
 
 /// Passing fewer bytes on to the query's next stage costs less than preparing to merge them.
 const MIN_MERGED_BYTES: usize = 64 << 10;

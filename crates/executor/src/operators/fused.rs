@@ -1,0 +1,116 @@
+//! Tries [`shoal_fusion`] on a stage, and runs DataFusion's pipeline if that declines.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use datafusion::common::{DataFusionError, Result};
+use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::MemoryConsumer;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use shoal_core::check_preemption;
+use shoal_fusion::{BuildSide, FusedPipeline};
+use shoal_planner::{BatchStream, OperatorExec, PlanRef, StreamOperator};
+use shoal_scan::{ScanContext, TableScanExec};
+use tokio::sync::OnceCell;
+
+use crate::pool::yielding::yield_between_batches;
+use crate::wrap_error;
+
+/// What the attempts of a stage share on a node.
+pub(crate) struct FusedStage {
+    plan: PlanRef,
+    builds: Vec<BuildSide>,
+    /// `None` if the plan or a build side is not supported.
+    fused: OnceCell<Option<FusedPipeline>>,
+    /// Set by the first attempt that gives up, so that the others waste no time.
+    has_declined: AtomicBool,
+}
+
+impl FusedStage {
+    /// See [`FusedPipeline::prepare`].
+    pub(crate) fn new(plan: PlanRef, builds: Vec<BuildSide>) -> Arc<Self> {
+        Arc::new(Self { plan, builds, fused: OnceCell::new(), has_declined: false.into() })
+    }
+
+    /// Returns an operator that is equivalent to `pipeline`, whose own leaf is `scan`.
+    pub(crate) fn wrap_pipeline(self: &Arc<Self>, pipeline: PlanRef, scan: PlanRef) -> PlanRef {
+        let attempt =
+            FusedAttempt { stage: Arc::clone(self), pipeline: Arc::clone(&pipeline), scan };
+        OperatorExec::create_replacement(attempt, Vec::new(), &pipeline)
+    }
+
+    async fn run(
+        &self,
+        scan: &TableScanExec,
+        scan_context: &Arc<ScanContext>,
+        context: &Arc<TaskContext>,
+    ) -> Result<Option<Vec<RecordBatch>>> {
+        let prepare = async || {
+            self.check(
+                FusedPipeline::prepare(&self.plan, &self.builds, scan.get_fragment_key(), context)
+                    .await,
+            )
+        };
+        let fused = self.fused.get_or_try_init(prepare).await?.as_ref();
+        let Some(fused) = fused.filter(|_| !self.has_declined.load(Ordering::Relaxed)) else {
+            return Ok(None);
+        };
+
+        let segments = scan.read_segments(Arc::clone(scan_context));
+        let segments = segments.map_err(|error| DataFusionError::External(error.into()));
+        let reservation = MemoryConsumer::new("a fused stage").register(context.memory_pool());
+        self.check(
+            fused.run(scan_context, yield_between_batches(segments.boxed()), &reservation).await,
+        )
+    }
+
+    /// Fails only if the attempt was cancelled, which is no reason for the others to give up.
+    fn check<T>(&self, outcome: Result<T>) -> Result<Option<T>> {
+        check_preemption().map_err(wrap_error)?;
+        let record_decline = |cause: &DataFusionError| {
+            tracing::debug!(%cause, "a stage is not fused");
+            self.has_declined.store(true, Ordering::Relaxed);
+        };
+        Ok(outcome.inspect_err(record_decline).ok())
+    }
+}
+
+#[derive(Clone)]
+struct FusedAttempt {
+    stage: Arc<FusedStage>,
+    pipeline: PlanRef,
+    scan: PlanRef,
+}
+
+impl FusedAttempt {
+    async fn start(self, context: Arc<TaskContext>) -> Result<BatchStream> {
+        let scan_context = ScanContext::find(&context)?;
+        let scan = self.scan.downcast_ref().expect("the leaf of a fusible stage is a scan");
+        let rows = self.stage.run(scan, &scan_context, &context).await?;
+        scan_context.record_reduction(rows.is_some());
+        Ok(match rows {
+            Some(rows) => stream::iter(rows).map(Ok).boxed(),
+            None => self.pipeline.execute(0, context)?.boxed(),
+        })
+    }
+}
+
+impl StreamOperator for FusedAttempt {
+    fn execute(
+        &self,
+        _: &[PlanRef],
+        _: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<BatchStream> {
+        Ok(self.clone().start(context).try_flatten_stream().boxed())
+    }
+}
+
+impl fmt::Display for FusedAttempt {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("FusedAttempt")
+    }
+}

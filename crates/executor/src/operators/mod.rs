@@ -1,0 +1,11 @@
+//! Replacements for DataFusion's operators, which bound memory and time.
+
+pub(crate) mod aggregate;
+pub(crate) mod distinct;
+pub(crate) mod fused;
+pub(crate) mod join;
+pub(crate) mod pacing;
+pub(crate) mod preemptible;
+pub(crate) mod shared_join;
+pub(crate) mod spill_files;
+pub(crate) mod spilled_rows;

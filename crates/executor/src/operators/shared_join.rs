@@ -1,0 +1,111 @@
+//! A broadcast hash join outside a fused stage, whose table is built once on each node.
+
+use std::fmt;
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use datafusion::common::Result;
+use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use futures::{StreamExt, TryFutureExt};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use shoal_core::check_preemption;
+use shoal_fusion::{BatchJoin, BuildSide, JoinTable};
+use shoal_planner::{BatchStream, OperatorExec, PlanRef, StreamOperator, has_order};
+use tokio::sync::OnceCell;
+
+use crate::attempt::stage::replace_children;
+use crate::operators::join::compile_batch_join;
+use crate::wrap_error;
+
+/// The builds of a template, by the address of their join.
+#[derive(Default)]
+pub(crate) struct SharedBuilds(Mutex<FxHashMap<usize, Option<Arc<SharedBuild>>>>);
+
+struct SharedBuild {
+    join: Arc<BatchJoin>,
+    input: BuildSide,
+    /// `None` if the rows are not supported.
+    table: OnceCell<Option<(Arc<JoinTable>, MemoryReservation)>>,
+}
+
+impl SharedBuilds {
+    /// Returns an equivalent of `copy`, which is one attempt's copy of the template's `join`.
+    pub(crate) fn wrap_join(
+        &self,
+        join: &PlanRef,
+        copy: PlanRef,
+        copy_build: impl FnOnce() -> Result<BuildSide>,
+    ) -> Result<PlanRef> {
+        let address = Arc::as_ptr(join).addr();
+        // `copy_build` takes the lock too, if the build side has joins.
+        let known = self.0.lock().get(&address).cloned();
+        let build = match known {
+            Some(build) => build,
+            None => {
+                let is_unordered = !has_order(join) && join.fetch().is_none();
+                let build =
+                    match join.downcast_ref().filter(|_| is_unordered).and_then(compile_batch_join)
+                    {
+                        Some(join) => Some(Arc::new(SharedBuild {
+                            join,
+                            input: copy_build()?,
+                            table: OnceCell::new(),
+                        })),
+                        None => None,
+                    };
+                self.0.lock().entry(address).or_insert(build).clone()
+            }
+        };
+        let Some(build) = build else { return Ok(copy) };
+        // A recursive query must find its work table among the children.
+        let (probe, fallback) = (Arc::clone(copy.children()[1]), Arc::clone(join));
+        Ok(OperatorExec::create_replacement(SharedJoin { build, fallback }, vec![probe], &copy))
+    }
+}
+
+#[derive(Clone)]
+struct SharedJoin {
+    build: Arc<SharedBuild>,
+    /// The template's join. It also reports the errors of the build side.
+    fallback: PlanRef,
+}
+
+impl SharedJoin {
+    async fn start(self, probe: PlanRef, context: Arc<TaskContext>) -> Result<BatchStream> {
+        let SharedBuild { join, input, table } = &*self.build;
+        let load_table = async || {
+            let reservation = MemoryConsumer::new("a join table").register(context.memory_pool());
+            let table = join.load_table(input, &context, &reservation).await;
+            let table =
+                table.inspect_err(|cause| tracing::debug!(%cause, "DataFusion runs a join"));
+            // If this attempt was cancelled, the next one builds the table.
+            check_preemption().map(|()| table.ok().zip(Some(reservation)))
+        };
+        let Some((table, _)) = table.get_or_try_init(load_table).await.map_err(wrap_error)? else {
+            let children = vec![Arc::clone(self.fallback.children()[0]), probe];
+            return Ok(replace_children(&self.fallback, children)?.execute(0, context)?.boxed());
+        };
+        let batch_size = context.session_config().batch_size();
+        let probe = probe.execute(0, context)?.boxed();
+        Ok(Arc::clone(join).probe_table(Arc::clone(table), probe, batch_size))
+    }
+}
+
+impl StreamOperator for SharedJoin {
+    fn execute(
+        &self,
+        inputs: &[PlanRef],
+        _: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<BatchStream> {
+        Ok(self.clone().start(Arc::clone(&inputs[0]), context).try_flatten_stream().boxed())
+    }
+}
+
+impl fmt::Display for SharedJoin {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("SharedJoin")
+    }
+}

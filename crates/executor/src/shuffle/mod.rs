@@ -1,0 +1,9 @@
+//! The outputs of attempts: how they are written, stored and transferred.
+
+pub(crate) mod fetch;
+pub(crate) mod message;
+pub(crate) mod output;
+pub(crate) mod packing;
+pub(crate) mod serve;
+pub(crate) mod spill;
+pub(crate) mod writer;
