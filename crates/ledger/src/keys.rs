@@ -44,6 +44,10 @@ pub(crate) fn format_binding(key_hash: QueryId, generation: u64) -> String {
     format!("{BINDINGS}/{key_hash}/{generation}")
 }
 
+pub(crate) fn format_view_binding(hash: u128) -> String {
+    format!("views/{hash:032x}")
+}
+
 pub(crate) fn format_challenge(nonce: u128) -> String {
     format!("{CHALLENGES}/{nonce}")
 }

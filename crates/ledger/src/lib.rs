@@ -31,6 +31,7 @@ mod stored_error;
 #[cfg(test)]
 mod tests;
 mod unused_files;
+mod views;
 mod write_fence;
 
 use std::collections::BTreeMap;
