@@ -59,7 +59,7 @@ fn create_error_response(status: StatusCode, message: &str) -> Response<Body> {
     create_response(status, serde_json::json!({ "error": message }))
 }
 
-fn create_response(status: StatusCode, document: impl Serialize) -> Response<Body> {
+pub(crate) fn create_response(status: StatusCode, document: impl Serialize) -> Response<Body> {
     let json = serde_json::to_string_pretty(&document).expect("all map keys are strings");
     Response::builder()
         .status(status)

@@ -15,6 +15,7 @@
 
 mod admin;
 mod backend;
+mod catalog;
 mod operation;
 mod payload;
 mod server;

@@ -15,6 +15,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Runtime;
 
 use crate::backend::Backend;
+use crate::catalog::RestCatalog;
 use crate::service::Service;
 use crate::simulation::{Counters, Profile, Simulator};
 use crate::upstream::Upstream;
@@ -78,11 +79,13 @@ impl StoreServer {
     /// Starts serving, and raises the process's file descriptor limit.
     pub fn start(options: StoreOptions) -> io::Result<Self> {
         raise_file_descriptor_limit();
-        let backend = Backend::open(options.root, options.has_aliases)?;
+        let catalog = RestCatalog::new(options.root.clone());
+        let backend = Backend::open(options.root, options.has_aliases, options.thread_count.get())?;
         let upstream = options.upstream.map(|it| Upstream::new(&it, options.immutable_suffixes));
         let simulator = Arc::new(Simulator::new(options.seed));
         simulator.set_profile(options.profile)?;
-        let service = Arc::new(Service::new(backend, simulator.clone(), upstream.transpose()?));
+        let service =
+            Arc::new(Service::new(backend, catalog, simulator.clone(), upstream.transpose()?));
 
         let socket =
             if options.listen.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;

@@ -16,7 +16,8 @@ use s3s::{Body, S3Error, s3_error};
 use tracing::Dispatch;
 use tracing::instrument::WithSubscriber;
 
-use crate::backend::{Backend, BucketNameValidation};
+use crate::backend::{Backend, BucketNameValidation, ListedKeyCount};
+use crate::catalog::{self, RestCatalog};
 use crate::operation::{Operation, RequestSummary};
 use crate::simulation::{Fault, Outage, Plan, Simulator, get_transfer_time};
 use crate::upstream::Upstream;
@@ -34,6 +35,7 @@ type Reply = io::Result<Response<Body>>;
 pub(crate) struct Service {
     s3: S3Service,
     backend: Backend,
+    catalog: RestCatalog,
     simulator: Arc<Simulator>,
     upstream: Option<Upstream>,
 }
@@ -41,12 +43,13 @@ pub(crate) struct Service {
 impl Service {
     pub(crate) fn new(
         backend: Backend,
+        catalog: RestCatalog,
         simulator: Arc<Simulator>,
         upstream: Option<Upstream>,
     ) -> Self {
         let mut builder = S3ServiceBuilder::new(backend.clone());
         builder.set_validation(BucketNameValidation);
-        Self { s3: builder.build(), backend, simulator, upstream }
+        Self { s3: builder.build(), backend, catalog, simulator, upstream }
     }
 
     pub(crate) async fn simulate_handshake(&self) {
@@ -86,19 +89,23 @@ impl Service {
         let (operation, bucket) = (summary.operation, summary.bucket.to_owned());
         let plan = self.simulator.plan_request(&summary, body.len() as u64, arrival);
         let is_ranged = head.headers.contains_key(RANGE);
-        let execution = execute_request(self.s3.clone(), operation, head, body);
+        let execute = |head| execute_request(self.s3.clone(), operation, head, body);
         let reply = match plan.fault {
             Some(Fault::Outage) => self.simulate_outage().await,
             Some(Fault::SlowDown) => render_error(s3_error!(SlowDown)),
+            Some(Fault::Unavailable) => render_error(s3_error!(ServiceUnavailable)),
             Some(Fault::InternalError) => render_error(s3_error!(InternalError)),
             Some(Fault::Conflict) => render_error(s3_error!(ConditionalRequestConflict)),
-            _ if operation.is_write() => apply_write(execution, plan, arrival).await,
+            _ if bucket == catalog::PATH_SEGMENT => Ok(self.catalog.handle_request(&head).await),
+            _ if operation.is_write() => apply_write(execute(head), plan, arrival).await,
             _ => match cached_reply {
                 Some(response) => Ok(response),
-                None => execution.await,
+                None => execute(head).await,
             },
         };
-        wait_until(arrival + plan.reply_after).await;
+        let key_count = reply.as_ref().ok().and_then(|it| it.extensions().get::<ListedKeyCount>());
+        let listing_time = plan.time_per_listed_key * key_count.map_or(0, |it| it.0.unsigned_abs());
+        wait_until(arrival + plan.reply_after + listing_time).await;
 
         let response = reply?;
         // PyArrow reads an error's body into the buffer for the range, and does not retry if that

@@ -242,3 +242,49 @@ async fn replica_serves_its_own_objects_and_aliases_and_forwards_the_rest() {
     assert_eq!(replica.get_text("lake/key").await, "new");
     assert_eq!(upstream.server.get_counters().get_request_count(), upstream_count);
 }
+
+#[tokio::test]
+async fn each_listed_key_adds_to_the_latency() {
+    let fixture = Fixture::start(Profile { listed_key_ms: 100.0, ..Profile::INSTANT });
+    fs::write(fixture.get_path("lake/other"), "").unwrap();
+    let start = std::time::Instant::now();
+    assert!(fixture.get_text("lake?list-type=2").await.contains("<KeyCount>2<"));
+    assert!(start.elapsed() > Duration::from_millis(190));
+}
+
+#[tokio::test]
+async fn rest_catalog_serves_the_current_version_under_the_profile() {
+    let fixture = Fixture::start(Profile::INSTANT);
+    let directory = fixture.get_path("lake/warehouse/sales/orders/metadata");
+    fs::create_dir_all(&directory).unwrap();
+    let commit_version = |version: u32| {
+        let snapshots = Vec::from_iter((1..=version).map(|id| json!({"snapshot-id": id})));
+        let metadata = json!({"snapshots": snapshots, "refs": {"main": {"snapshot-id": version}}});
+        let path = directory.join(format!("v{version}.metadata.json"));
+        fs::write(path, metadata.to_string()).unwrap();
+        fs::write(directory.join("version-hint.text"), version.to_string()).unwrap();
+    };
+    let build_get = |path: &str| {
+        fixture.build_request(Method::GET, &format!("_iceberg/lake/warehouse/v1/namespaces{path}"))
+    };
+    let fetch_json = async |path| build_get(path).send().await.unwrap().json::<Value>().await;
+
+    commit_version(1);
+    assert_eq!(fetch_json("").await.unwrap(), json!({"namespaces": [["sales"]]}));
+    assert_eq!(fetch_json("/sales/tables").await.unwrap()["identifiers"][0]["name"], "orders");
+    assert_eq!(fetch_status(build_get("/sales/tables/other")).await, Some(404));
+    let etag = build_get("/sales/tables/orders").send().await.unwrap().headers()["etag"].clone();
+    let build_conditional_get = || build_get("/sales/tables/orders").header("if-none-match", &etag);
+    assert_eq!(fetch_status(build_conditional_get()).await, Some(304));
+
+    commit_version(2);
+    let table: Value = build_conditional_get().send().await.unwrap().json().await.unwrap();
+    let location = "s3://lake/warehouse/sales/orders/metadata/v2.metadata.json";
+    assert_eq!(table["metadata-location"], location);
+    assert_eq!(table["metadata"]["snapshots"], json!([{"snapshot-id": 1}, {"snapshot-id": 2}]));
+    let table = fetch_json("/sales/tables/orders?snapshots=refs").await.unwrap();
+    assert_eq!(table["metadata"]["snapshots"], json!([{"snapshot-id": 2}]));
+
+    fixture.put_profile(json!({"unavailable_probability": 1})).await;
+    assert_eq!(fetch_status(build_conditional_get()).await, Some(503));
+}

@@ -200,7 +200,7 @@ pub(super) fn is_match(condition: &ETagCondition, etag: &ETag) -> bool {
 }
 
 /// Returns whether `path` stays inside its bucket, and no other key maps to the same file.
-pub(super) fn is_valid_relative_path(path: &str) -> bool {
+pub(crate) fn is_valid_relative_path(path: &str) -> bool {
     path.split('/').all(|segment| !matches!(segment, "" | "." | ".." | DIRECTORY_MARKER))
 }
 

@@ -1,15 +1,14 @@
 //! Lists a directory tree in S3's order, reading only the directories that the page needs.
 
 use std::fs::{self, Metadata};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use s3s::dto::{CommonPrefix, Object};
 use s3s::{S3Result, s3_error};
 
-use super::files::{
-    DIRECTORY_MARKER, compute_etag, convert_io_error, ignore_missing, is_valid_relative_path,
-};
+use super::directories::{DirectoryCache, Entry};
+use super::files::{compute_etag, convert_io_error, ignore_missing, is_valid_relative_path};
 
 const MAX_PAGE_SIZE: i32 = 1000;
 
@@ -18,6 +17,7 @@ const ESCAPED_CHARACTERS: &AsciiSet =
 
 /// The parameters that both versions of ListObjects share.
 pub(super) struct ListQuery<'a> {
+    pub(super) directories: &'a DirectoryCache,
     pub(super) prefix: &'a str,
     pub(super) delimiter: Option<&'a str>,
     /// Only keys and common prefixes greater than this are listed.
@@ -34,13 +34,6 @@ pub(super) struct Page {
     pub(super) last_key: String,
     pub(super) max_keys: i32,
     pub(super) is_truncated: bool,
-}
-
-/// A file or directory. A directory's key ends in `/`, which sorts it where its objects belong.
-struct Entry {
-    key: String,
-    path: PathBuf,
-    is_directory: bool,
 }
 
 impl ListQuery<'_> {
@@ -68,23 +61,32 @@ impl ListQuery<'_> {
         directory_key: &str,
         page: &mut Page,
     ) -> S3Result<()> {
-        let mut entries = read_entries(directory, directory_key)?;
-        entries.retain(|entry| {
-            let contains_start = entry.is_directory && self.start_after.starts_with(&entry.key);
-            entry.key.starts_with(self.prefix) && (contains_start || *entry.key > *self.start_after)
+        let entries = self.directories.list_entries(directory)?;
+        let format_key = |entry: &Entry| format!("{directory_key}{}", entry.key_suffix);
+        let first_index = entries.partition_point(|entry| {
+            let key = format_key(entry);
+            let contains_start = entry.is_directory() && self.start_after.starts_with(&key);
+            *key < *self.prefix || (*key <= *self.start_after && !contains_start)
         });
-        entries.sort_unstable_by(|left, right| left.key.cmp(&right.key));
-        for entry in entries {
-            if let Some(prefix) = self.find_common_prefix(&entry.key) {
-                if *prefix > *page.last_key && contains_object(&entry)? && page.reserve(prefix) {
+        for entry in &entries[first_index..] {
+            let (key, path) = (format_key(entry), directory.join(entry.get_file_name()));
+            if !key.starts_with(self.prefix) {
+                break;
+            }
+            if let Some(prefix) = self.find_common_prefix(&key) {
+                // S3 has no empty directories, so a common prefix needs an object below it.
+                if *prefix > *page.last_key
+                    && (!entry.is_directory() || contains_file(&path)?)
+                    && page.reserve(prefix)
+                {
                     page.common_prefixes.push(CommonPrefix { prefix: Some(self.encode(prefix)) });
                 }
-            } else if entry.is_directory {
-                self.visit_directory(&entry.path, &entry.key, page)?;
-            } else if let Some(metadata) = ignore_missing(fs::metadata(&entry.path))?
-                && page.reserve(&entry.key)
+            } else if entry.is_directory() {
+                self.visit_directory(&path, &key, page)?;
+            } else if let Some(metadata) = ignore_missing(fs::metadata(&path))?
+                && page.reserve(&key)
             {
-                page.objects.push(describe_object(self.encode(&entry.key), &metadata));
+                page.objects.push(describe_object(self.encode(&key), &metadata));
             }
             if page.is_truncated {
                 break;
@@ -119,37 +121,14 @@ pub(super) fn encode_key(key: &str) -> String {
     utf8_percent_encode(key, ESCAPED_CHARACTERS).to_string()
 }
 
-/// Skips names that are not UTF-8, and entries that a concurrent delete has removed.
-fn read_entries(directory: &Path, directory_key: &str) -> S3Result<Vec<Entry>> {
-    let mut entries = Vec::new();
-    for entry in ignore_missing(fs::read_dir(directory))?.into_iter().flatten() {
-        let entry = entry.map_err(convert_io_error)?;
-        let Ok(name) = entry.file_name().into_string() else { continue };
-        let Some(file_type) = ignore_missing(entry.file_type())? else { continue };
-        let path = entry.path();
-        let is_directory = file_type.is_dir() || (file_type.is_symlink() && path.is_dir());
-        let key = match name.as_str() {
-            _ if is_directory => format!("{directory_key}{name}/"),
-            DIRECTORY_MARKER => directory_key.to_owned(),
-            _ => format!("{directory_key}{name}"),
-        };
-        entries.push(Entry { key, path, is_directory });
-    }
-    Ok(entries)
-}
-
-/// S3 has no empty directories, so a common prefix needs an object below it.
-fn contains_object(entry: &Entry) -> S3Result<bool> {
-    fn contains_file(path: &Path) -> S3Result<bool> {
-        for child in ignore_missing(fs::read_dir(path))?.into_iter().flatten() {
-            let path = child.map_err(convert_io_error)?.path();
-            if path.is_file() || contains_file(&path)? {
-                return Ok(true);
-            }
+fn contains_file(directory: &Path) -> S3Result<bool> {
+    for child in ignore_missing(fs::read_dir(directory))?.into_iter().flatten() {
+        let path = child.map_err(convert_io_error)?.path();
+        if path.is_file() || contains_file(&path)? {
+            return Ok(true);
         }
-        Ok(false)
     }
-    Ok(!entry.is_directory || contains_file(&entry.path)?)
+    Ok(false)
 }
 
 fn describe_object(key: String, metadata: &Metadata) -> Object {

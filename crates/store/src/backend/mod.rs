@@ -1,6 +1,7 @@
 //! The S3 operations, on files.
 
 mod delete_markers;
+mod directories;
 mod files;
 mod listing;
 mod multipart;
@@ -17,9 +18,11 @@ use percent_encoding::percent_decode_str;
 use s3s::dto::*;
 use s3s::validation::NameValidation;
 use s3s::{Body, S3, S3Error, S3Request, S3Response, S3Result, s3_error};
+use tokio::sync::Semaphore;
 
 pub(crate) use self::delete_markers::{DeleteMarkers, MarkerRange};
-pub(crate) use self::files::BucketNameValidation;
+use self::directories::DirectoryCache;
+pub(crate) use self::files::{BucketNameValidation, is_valid_relative_path};
 use self::files::{Files, WriteCondition, compute_etag, convert_io_error, is_match};
 use self::listing::{ListQuery, encode_key};
 use self::multipart::{UploadName, Uploads};
@@ -30,18 +33,30 @@ const CHUNK_BYTES: u64 = 256 * 1024;
 
 type Reply<T> = S3Result<S3Response<T>>;
 
+/// An extension of a listing's response: the number of its keys and common prefixes.
+#[derive(Clone, Copy)]
+pub(crate) struct ListedKeyCount(pub(crate) i32);
+
 #[derive(Clone)]
 pub(crate) struct Backend {
     files: Arc<Files>,
     uploads: Arc<Uploads>,
+    directories: Arc<DirectoryCache>,
+    listing_permits: Arc<Semaphore>,
     pub(crate) delete_markers: Arc<DeleteMarkers>,
 }
 
 impl Backend {
-    pub(crate) fn open(root: PathBuf, has_aliases: bool) -> io::Result<Self> {
+    pub(crate) fn open(
+        root: PathBuf,
+        has_aliases: bool,
+        max_concurrent_listings: usize,
+    ) -> io::Result<Self> {
         Ok(Self {
             files: Arc::new(Files::open(root, has_aliases)?),
             uploads: Arc::default(),
+            directories: Arc::new(DirectoryCache::new()),
+            listing_permits: Arc::new(Semaphore::new(max_concurrent_listings)),
             delete_markers: Arc::default(),
         })
     }
@@ -64,6 +79,26 @@ impl Backend {
         let files = self.files.clone();
         let output = tokio::task::spawn_blocking(move || operation(&files)).await;
         output.map_err(S3Error::internal_error)?.map(S3Response::new)
+    }
+
+    /// Runs a listing, which returns its output and its number of keys.
+    ///
+    /// Listings are CPU-bound, so those above the limit wait without a thread, and are cancelled if
+    /// their client disconnects.
+    async fn run_listing<T: Send + 'static>(
+        &self,
+        listing: impl FnOnce(&Files, &DirectoryCache) -> S3Result<(T, i32)> + Send + 'static,
+    ) -> Reply<T> {
+        let permit = self.listing_permits.clone().acquire_owned().await;
+        let directories = self.directories.clone();
+        let outcome = self.run_blocking(move |files| {
+            let _permit = permit;
+            listing(files, &directories)
+        });
+        let (output, key_count) = outcome.await?.output;
+        let mut response = S3Response::new(output);
+        response.extensions.insert(ListedKeyCount(key_count));
+        Ok(response)
     }
 }
 
@@ -240,8 +275,9 @@ impl S3 for Backend {
     async fn list_objects(&self, request: S3Request<ListObjectsInput>) -> Reply<ListObjectsOutput> {
         let input = request.input;
         self.delete_markers.delay_listing(&input.bucket, input.prefix.as_deref()).await;
-        self.run_blocking(move |files| {
+        self.run_listing(move |files, directories| {
             let query = ListQuery {
+                directories,
                 prefix: input.prefix.as_deref().unwrap_or(""),
                 delimiter: input.delimiter.as_deref(),
                 start_after: input.marker.as_deref().unwrap_or(""),
@@ -249,7 +285,8 @@ impl S3 for Backend {
                 is_url_encoded: input.encoding_type.is_some(),
             };
             let page = query.list_page(&files.find_bucket(&input.bucket)?)?;
-            Ok(ListObjectsOutput {
+            let key_count = page.get_key_count();
+            let output = ListObjectsOutput {
                 name: Some(input.bucket),
                 prefix: Some(query.encode(query.prefix)),
                 delimiter: query.delimiter.map(|delimiter| query.encode(delimiter)),
@@ -261,7 +298,8 @@ impl S3 for Backend {
                 contents: Some(page.objects),
                 common_prefixes: Some(page.common_prefixes),
                 ..Default::default()
-            })
+            };
+            Ok((output, key_count))
         })
         .await
     }
@@ -272,11 +310,12 @@ impl S3 for Backend {
     ) -> Reply<ListObjectsV2Output> {
         let input = request.input;
         self.delete_markers.delay_listing(&input.bucket, input.prefix.as_deref()).await;
-        self.run_blocking(move |files| {
+        self.run_listing(move |files, directories| {
             let token = input.continuation_token.as_deref();
             let last_key =
                 token.map(|token| percent_decode_str(token).decode_utf8_lossy().into_owned());
             let query = ListQuery {
+                directories,
                 prefix: input.prefix.as_deref().unwrap_or(""),
                 delimiter: input.delimiter.as_deref(),
                 start_after: last_key.as_deref().max(input.start_after.as_deref()).unwrap_or(""),
@@ -284,7 +323,8 @@ impl S3 for Backend {
                 is_url_encoded: input.encoding_type.is_some(),
             };
             let page = query.list_page(&files.find_bucket(&input.bucket)?)?;
-            Ok(ListObjectsV2Output {
+            let key_count = page.get_key_count();
+            let output = ListObjectsV2Output {
                 name: Some(input.bucket),
                 prefix: Some(query.encode(query.prefix)),
                 delimiter: query.delimiter.map(|delimiter| query.encode(delimiter)),
@@ -292,13 +332,14 @@ impl S3 for Backend {
                 continuation_token: input.continuation_token,
                 encoding_type: input.encoding_type,
                 max_keys: Some(page.max_keys),
-                key_count: Some(page.get_key_count()),
+                key_count: Some(key_count),
                 is_truncated: Some(page.is_truncated),
                 next_continuation_token: page.is_truncated.then(|| encode_key(&page.last_key)),
                 contents: Some(page.objects),
                 common_prefixes: Some(page.common_prefixes),
                 ..Default::default()
-            })
+            };
+            Ok((output, key_count))
         })
         .await
     }

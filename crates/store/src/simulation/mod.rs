@@ -33,6 +33,8 @@ pub enum Fault {
     Outage,
     /// The reply is 503 SlowDown, because the key's partition exceeded its rate.
     SlowDown,
+    /// The reply is 503 ServiceUnavailable, and nothing is applied.
+    Unavailable,
     /// The reply is 500 InternalError, and nothing is applied.
     InternalError,
     /// The connection closes in the middle of a GetObject body.
@@ -55,6 +57,8 @@ pub(crate) struct Plan {
     pub(crate) apply_after: Duration,
     /// From the arrival of the request until the first byte of the reply.
     pub(crate) reply_after: Duration,
+    /// Added to `reply_after` for each key of a listing.
+    pub(crate) time_per_listed_key: Duration,
     pub(crate) bytes_per_second: Option<f64>,
     pub(crate) fault: Option<Fault>,
 }
@@ -127,6 +131,10 @@ impl Simulator {
         let is_stalled = state.rng.random_bool(profile.stall_probability);
         if profile.outage.is_some() {
             fault = Some(Fault::Outage);
+        } else if profile.unavailable_probability > 0.0
+            && state.rng.random_bool(profile.unavailable_probability)
+        {
+            fault = Some(Fault::Unavailable);
         } else if !state.admit_request(&profile, request, now) {
             fault = Some(Fault::SlowDown);
         }
@@ -139,7 +147,8 @@ impl Simulator {
             *counters.faults.entry(fault).or_default() += 1;
         }
 
-        let upload_time = get_transfer_time(byte_count, profile.bytes_per_second);
+        let bytes_per_second = profile.bytes_per_second.map(|rate| rate / profile.duration_factor);
+        let upload_time = get_transfer_time(byte_count, bytes_per_second);
         let reply_after = upload_time + latency + if is_stalled { stall } else { Duration::ZERO };
         let apply_after = match fault {
             Some(Fault::LateWrite) => reply_after + stall,
@@ -147,7 +156,9 @@ impl Simulator {
             // The earliest allowed moment gives the client the stalest allowed data.
             _ => Duration::ZERO,
         };
-        Plan { apply_after, reply_after, bytes_per_second: profile.bytes_per_second, fault }
+        let time_per_listed_key =
+            Duration::from_secs_f64(profile.duration_factor * profile.listed_key_ms / 1e3);
+        Plan { apply_after, reply_after, time_per_listed_key, bytes_per_second, fault }
     }
 }
 
@@ -181,7 +192,7 @@ impl State {
         let deviate: f64 = self.rng.sample(StandardNormal);
         let is_straggler = profile.straggler_probability > 0.0
             && self.rng.random_bool(profile.straggler_probability);
-        let factor = if is_straggler { STRAGGLER_FACTOR } else { 1.0 };
+        let factor = profile.duration_factor * if is_straggler { STRAGGLER_FACTOR } else { 1.0 };
         Duration::from_secs_f64(factor * median_ms * (sigma * deviate).exp() / 1e3)
     }
 

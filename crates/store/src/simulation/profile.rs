@@ -18,12 +18,16 @@ pub struct Profile {
     pub read_sigma: f64,
     /// How many times as long a page of a listing takes.
     pub listing_factor: f64,
+    /// The time that each key adds to a page of a listing.
+    pub listed_key_ms: f64,
     /// The delay of a new connection's first request, for the TCP and TLS handshakes.
     pub handshake_ms: f64,
     /// The median of the lognormal latency of a write, without its upload time.
     pub write_median_ms: f64,
     /// The standard deviation of that latency's logarithm.
     pub write_sigma: f64,
+    /// Multiplies every latency and transfer time.
+    pub duration_factor: f64,
     /// The probability that the latency is multiplied by 10.
     pub straggler_probability: f64,
     /// The probability that a stall is added to the latency.
@@ -42,6 +46,8 @@ pub struct Profile {
     pub partition_reads_per_second: Option<f64>,
     /// The write rate above which a partition answers 503 SlowDown. `None` is unlimited.
     pub partition_writes_per_second: Option<f64>,
+    /// See [`Fault::Unavailable`](crate::Fault::Unavailable).
+    pub unavailable_probability: f64,
     /// See [`Fault::InternalError`](crate::Fault::InternalError).
     pub error_probability: f64,
     /// See [`Fault::TruncatedBody`](crate::Fault::TruncatedBody).
@@ -74,9 +80,11 @@ impl Profile {
         read_median_ms: 0.0,
         read_sigma: 0.0,
         listing_factor: 1.0,
+        listed_key_ms: 0.0,
         handshake_ms: 0.0,
         write_median_ms: 0.0,
         write_sigma: 0.0,
+        duration_factor: 1.0,
         straggler_probability: 0.0,
         stall_probability: 0.0,
         stall_min_ms: 1_000.0,
@@ -86,6 +94,7 @@ impl Profile {
         is_partitioned_by_directory: false,
         partition_reads_per_second: None,
         partition_writes_per_second: None,
+        unavailable_probability: 0.0,
         error_probability: 0.0,
         truncation_probability: 0.0,
         conflict_probability: 0.0,
@@ -98,6 +107,8 @@ impl Profile {
     pub const S3: Self = Self {
         read_median_ms: 27.0,
         read_sigma: 0.62,
+        // With a read's mean of 33 ms, a page of 1,000 keys takes S3's measured mean of 82 ms.
+        listed_key_ms: 0.0493,
         write_median_ms: 65.0,
         write_sigma: 0.3,
         stall_probability: 0.0001,
@@ -144,6 +155,9 @@ impl Profile {
             ("read_median_ms", self.read_median_ms, 0.0..=MAX_MILLISECONDS),
             ("read_sigma", self.read_sigma, 0.0..=MAX_SIGMA),
             ("listing_factor", self.listing_factor, 0.0..=1e3),
+            ("listed_key_ms", self.listed_key_ms, 0.0..=1e3),
+            ("duration_factor", self.duration_factor, 1.0..=1e3),
+            ("unavailable_probability", self.unavailable_probability, 0.0..=1.0),
             ("handshake_ms", self.handshake_ms, 0.0..=MAX_MILLISECONDS),
             ("write_median_ms", self.write_median_ms, 0.0..=MAX_MILLISECONDS),
             ("write_sigma", self.write_sigma, 0.0..=MAX_SIGMA),

@@ -104,3 +104,22 @@ fn seed_determines_the_plans() {
     assert!(plans == plan_with_seed(1));
     assert!(plans != plan_with_seed(2));
 }
+
+#[test]
+fn a_full_page_of_a_listing_takes_82_ms_on_average() {
+    let simulator = create_simulator(Profile { stall_probability: 0.0, ..Profile::S3 }, 1);
+    let plans = plan_requests(&simulator, Operation::ListObjects, false, 1000).into_iter();
+    let total: Duration = plans.map(|it| it.reply_after + 1000 * it.time_per_listed_key).sum();
+    assert_eq!(((total / SAMPLE_COUNT).as_secs_f64() * 1e3).round(), 82.0);
+}
+
+#[test]
+fn a_brownout_multiplies_durations_and_fails_a_share_of_requests() {
+    let profile = Profile { duration_factor: 3.0, unavailable_probability: 0.05, ..Profile::S3 };
+    let mut plans = plan_requests(&create_simulator(profile, 1), Operation::GetObject, false, 1000);
+    assert!(count_faults(&plans, Fault::Unavailable).abs_diff(plans.len() / 20) < 500);
+    plans.sort_by_key(|plan| plan.reply_after);
+    let median = plans[plans.len() / 2];
+    assert!(median.reply_after.as_millis().abs_diff(81) <= 1);
+    assert_eq!(median.bytes_per_second, Some(80e6 / 3.0));
+}
