@@ -9,46 +9,24 @@
 //! | The caller's Tokio runtime | clients, planning and object store requests (`service`) |
 //! | The executor's pool | fragments |
 
-mod acceptance;
-mod allocator;
-mod catalog_forwarding;
 mod control;
-mod crash_markers;
 mod forwarding;
-mod index_peers;
 mod ledger_store;
-mod limiter;
 mod membership;
-mod memory_fluctuation;
-mod memory_guard;
-mod metadata;
+mod memory;
 mod monitoring;
 mod node;
 mod options;
-mod other_versions;
-mod owners;
-mod peer_fetch;
-mod peer_requests;
-mod plan_memory;
+mod peers;
 mod planning;
 mod process;
-mod profiles;
-mod rejections;
-mod reservation;
-mod resolver;
-mod results;
-mod seeds;
-mod service;
-mod store_access;
-mod system_tables;
-mod unconfirmed_commits;
+mod readiness;
+mod submission;
 mod version;
-mod virtual_tables;
-mod waiters;
 
-pub use allocator::Allocator;
+pub use memory::allocator::Allocator;
 pub use node::{Node, NodeAddresses, RUNTIME_STACK_BYTES, check_peer_secret};
 pub use options::NodeOptions;
+pub use planning::virtual_tables::{VirtualTable, VirtualTables};
 pub use shoal_scheduler::{Mechanism, SchedulerOptions};
 pub use version::ENGINE_VERSION;
-pub use virtual_tables::{VirtualTable, VirtualTables};

@@ -26,32 +26,32 @@ use tokio::sync::{Mutex, Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::catalog_forwarding::CatalogRouter;
 use crate::control::{ControlHandle, ControlLoop, NodeState};
-use crate::crash_markers::CrashMarkers;
-use crate::forwarding::Forwarder;
-use crate::index_peers::IndexClient;
+use crate::forwarding::catalog::CatalogRouter;
+use crate::forwarding::queries::Forwarder;
 use crate::ledger_store::LedgerStore;
-use crate::limiter::NodeLimiter;
-use crate::membership::{
+use crate::membership::other_versions::OtherVersions;
+use crate::membership::registration::{
     collect_garbage, join_or_collect, join_when_writable, leave_cluster, maintain_registration,
 };
-use crate::memory_fluctuation::start_memory_fluctuation;
-use crate::memory_guard::start_memory_guard;
-use crate::monitoring::NodeInspector;
-use crate::other_versions::OtherVersions;
-use crate::owners::QueryOwners;
-use crate::peer_fetch::FetchClient;
-use crate::peer_requests::{BackendPeers, RequestRouter};
-use crate::plan_memory::PlanMemory;
+use crate::membership::seeds::SeedVerifier;
+use crate::memory::crash_markers::CrashMarkers;
+use crate::memory::fluctuation::start_memory_fluctuation;
+use crate::memory::guard::start_memory_guard;
+use crate::memory::plans::PlanMemory;
+use crate::monitoring::inspector::NodeInspector;
+use crate::monitoring::system_tables::{create_system_tables, format_query_log_url};
+use crate::peers::fetch::FetchClient;
+use crate::peers::requests::{BackendPeers, RequestRouter};
+use crate::peers::result_index::IndexClient;
 use crate::planning::QueryPlanner;
+use crate::planning::limiter::NodeLimiter;
 use crate::process::update_metrics;
-use crate::rejections::RejectionRecorder;
-use crate::results::ResultReader;
-use crate::seeds::SeedVerifier;
-use crate::service::{MAX_PLANNED_MIB, NodeService};
-use crate::store_access::StoreAccessChecker;
-use crate::system_tables::{create_system_tables, format_query_log_url};
+use crate::readiness::store_access::StoreAccessChecker;
+use crate::submission::owners::QueryOwners;
+use crate::submission::rejections::RejectionRecorder;
+use crate::submission::results::ResultReader;
+use crate::submission::service::{MAX_PLANNED_MIB, NodeService};
 use crate::version::derive_peer_cluster_id;
 use crate::{ENGINE_VERSION, NodeOptions};
 

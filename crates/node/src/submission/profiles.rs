@@ -9,7 +9,7 @@ use shoal_monitor::{QueryRecord, QueryReport};
 use shoal_scheduler::Progress;
 use shoal_storage::classify_error;
 
-use crate::service::NodeService;
+use crate::submission::service::NodeService;
 
 impl NodeService {
     pub(crate) async fn fetch_record(&self, user: &str, query_id: QueryId) -> Result<QueryRecord> {

@@ -15,7 +15,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::sleep;
 
 use crate::control::ControlHandle;
-use crate::forwarding::Forwarder;
+use crate::forwarding::queries::Forwarder;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 

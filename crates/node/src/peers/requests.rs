@@ -20,8 +20,8 @@ use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::control::report_shutdown;
-use crate::other_versions::OtherVersions;
-use crate::service::NodeService;
+use crate::membership::other_versions::OtherVersions;
+use crate::submission::service::NodeService;
 
 /// How long a paused or unreachable member may delay a broadcast.
 const BROADCAST_TIMEOUT: Duration = Duration::from_secs(2);

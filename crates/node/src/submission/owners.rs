@@ -8,7 +8,7 @@ use shoal_core::{Grants, QueryId, Result};
 use shoal_ledger::{QueryHeader, report_unknown_query};
 use shoal_server::Users;
 
-use crate::forwarding::Forwarder;
+use crate::forwarding::queries::Forwarder;
 
 /// A miss costs one ledger lookup.
 const CACHED_OWNER_COUNT: usize = 65_536;

@@ -9,7 +9,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::ENGINE_VERSION;
-use crate::membership::parse_registration;
+use crate::membership::registration::parse_registration;
 use crate::version::derive_peer_cluster_id;
 
 /// A cancel request needs no login, so this bounds the listings that clients can cause.

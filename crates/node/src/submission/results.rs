@@ -19,7 +19,7 @@ use tokio::sync::Semaphore;
 use tokio::task::{JoinError, spawn_blocking};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::forwarding::Forwarder;
+use crate::forwarding::queries::Forwarder;
 
 /// The number of result files that are read, verified and decoded for one client at a time. Those
 /// beyond the least need room in the node's budget, so a stalled client only slows the others.

@@ -1,5 +1,10 @@
 //! From a client's statement to a query graph on pinned snapshots.
 
+pub(crate) mod limiter;
+pub(crate) mod metadata;
+pub(crate) mod resolver;
+pub(crate) mod virtual_tables;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,9 +20,9 @@ use shoal_server::QueryRequest;
 use shoal_sql::{Description, PlannedQuery, Query, Session, SqlPlanner, convert_error};
 
 use crate::VirtualTables;
-use crate::catalog_forwarding::CatalogRouter;
-use crate::metadata::Tables;
-use crate::resolver::SnapshotRecorder;
+use crate::forwarding::catalog::CatalogRouter;
+use crate::planning::metadata::Tables;
+use crate::planning::resolver::SnapshotRecorder;
 
 pub(crate) struct PinnedPlan {
     pub(crate) stages: StagedPlan,

@@ -26,17 +26,17 @@ use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::ENGINE_VERSION;
-use crate::acceptance::{PlannedSubmission, Preparation, convert_lookup};
 use crate::control::{ControlHandle, NodeState, report_shutdown};
-use crate::forwarding::Forwarder;
-use crate::limiter::NodeLimiter;
-use crate::memory_guard::is_memory_short;
-use crate::owners::QueryOwners;
-use crate::plan_memory::{PlanMemory, PlanningAccount};
+use crate::forwarding::queries::Forwarder;
+use crate::memory::guard::is_memory_short;
+use crate::memory::plans::{PlanMemory, PlanningAccount};
+use crate::planning::limiter::NodeLimiter;
 use crate::planning::{PinnedPlan, QueryPlanner};
-use crate::rejections::RejectionRecorder;
-use crate::results::{ResultReader, estimate_transfer_bytes};
-use crate::store_access::StoreAccessChecker;
+use crate::readiness::store_access::StoreAccessChecker;
+use crate::submission::acceptance::{PlannedSubmission, Preparation, convert_lookup};
+use crate::submission::owners::QueryOwners;
+use crate::submission::rejections::RejectionRecorder;
+use crate::submission::results::{ResultReader, estimate_transfer_bytes};
 
 /// Planning is ranked as if it had begun this much earlier, so that it precedes the tasks of every
 /// dashboard that is not late. Planning that takes long loses the lead.

@@ -10,7 +10,7 @@ use shoal_pgcatalog::{MetadataSource, TableEntry, TableKind};
 use tokio::time::timeout;
 
 use crate::VirtualTables;
-use crate::catalog_forwarding::{CatalogRequest, CatalogRouter, EncodedSchema};
+use crate::forwarding::catalog::{CatalogRequest, CatalogRouter, EncodedSchema};
 
 /// After this time a namespace counts as this node found it. A paused peer delays the check of this
 /// node's access for seconds, and drivers need `has_tables` to connect.

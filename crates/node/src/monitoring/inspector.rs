@@ -16,7 +16,7 @@ use shoal_scheduler::Scheduler;
 use shoal_sql::{create_session_config, create_task_context};
 
 use crate::control::ControlHandle;
-use crate::peer_requests::{RequestKind, send_request};
+use crate::peers::requests::{RequestKind, send_request};
 use crate::process::ProcessUsage;
 use crate::{ENGINE_VERSION, NodeOptions};
 

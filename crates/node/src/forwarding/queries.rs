@@ -35,11 +35,11 @@ use shoal_storage::FailedRead;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::acceptance::convert_lookup;
 use crate::control::ControlHandle;
-use crate::peer_requests::{RequestKind, send_request};
-use crate::service::NodeService;
-use crate::store_access::may_be_local_fault;
+use crate::peers::requests::{RequestKind, send_request};
+use crate::readiness::store_access::may_be_local_fault;
+use crate::submission::acceptance::convert_lookup;
+use crate::submission::service::NodeService;
 
 /// After this time the node also plans the query itself. The accept record decides whose plan runs.
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(2);

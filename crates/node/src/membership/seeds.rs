@@ -21,7 +21,7 @@ use shoal_ledger::Ledger;
 use tokio::sync::OnceCell;
 use tokio::time::sleep;
 
-use crate::forwarding::{decode_value, encode_value};
+use crate::forwarding::queries::{decode_value, encode_value};
 
 /// Tests start this far apart, so that the first replies make most of the others unnecessary.
 const TEST_INTERVAL: Duration = Duration::from_millis(5);

@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::ENGINE_VERSION;
 use crate::control::NodeState;
-use crate::seeds::SeedVerifier;
+use crate::membership::seeds::SeedVerifier;
 use crate::version::format_version_suffix;
 
 /// Nodes that start together may miss each other's first registration.

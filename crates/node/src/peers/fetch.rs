@@ -6,7 +6,7 @@ use shoal_cluster::Cluster;
 use shoal_core::{NodeId, Result};
 use shoal_executor::PeerFetcher;
 
-use crate::peer_requests::{RequestKind, send_request};
+use crate::peers::requests::{RequestKind, send_request};
 
 pub(crate) struct FetchClient(pub(crate) Cluster);
 

@@ -14,7 +14,7 @@ use shoal_core::{Error, ErrorKind, Result, Snapshots, TableVersion};
 use shoal_sql::{Relation, Session, TableName, TableResolver};
 use tokio::sync::OnceCell;
 
-use crate::metadata::Tables;
+use crate::planning::metadata::Tables;
 
 /// A namespace and a name in it.
 type ObjectName = (String, String);

@@ -10,7 +10,7 @@ use shoal_executor::{IndexPeers, ResultIndex};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::control::ControlHandle;
-use crate::peer_requests::{RequestKind, send_request, upgrade_target};
+use crate::peers::requests::{RequestKind, send_request, upgrade_target};
 
 pub(crate) struct IndexClient {
     pub(crate) node_id: NodeId,

@@ -21,9 +21,9 @@ use shoal_server::QueryRequest;
 use shoal_sql::Description;
 use tokio::time::{sleep, timeout};
 
-use crate::forwarding::{EncodedRequest, Forwarder, decode_value, encode_value};
-use crate::service::NodeService;
-use crate::store_access::{StoreAccessChecker, may_be_local_fault};
+use crate::forwarding::queries::{EncodedRequest, Forwarder, decode_value, encode_value};
+use crate::readiness::store_access::{StoreAccessChecker, may_be_local_fault};
+use crate::submission::service::NodeService;
 
 /// After this time a node that may be able to read the tables does so itself.
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);

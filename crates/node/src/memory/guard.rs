@@ -17,11 +17,11 @@ use shoal_scan::ScanContext;
 use tokio_util::sync::CancellationToken;
 
 use crate::NodeOptions;
-use crate::allocator::{
+use crate::memory::allocator::{
     COMPACT_BLOCK_BYTES, MINIMAL_BLOCK_BYTES, disable_huge_pages, enable_overflow,
     enter_compact_mode, get_min_pending_bytes, list_blocked_accounts, release_free_memory,
 };
-use crate::crash_markers::CrashMarkers;
+use crate::memory::crash_markers::CrashMarkers;
 use crate::process::read_resident_bytes;
 
 /// A smaller node, plus this much for each thread, has no room for what mimalloc retains.

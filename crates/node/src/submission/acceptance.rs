@@ -8,8 +8,8 @@ use shoal_ledger::{IdempotencyKey, Lookup, QueryHeader, create_query_id, parse_r
 use shoal_monitor::PlanningTimes;
 use shoal_scheduler::{AdmissionRequest, Progress, Submission};
 
-use crate::reservation::Reservation;
-use crate::service::NodeService;
+use crate::control::reservation::Reservation;
+use crate::submission::service::NodeService;
 
 /// A query is submitted again if its accept time turns out to be earlier than the store's by this.
 const MAX_CLOCK_ERROR: Duration = Duration::from_secs(10);

@@ -3,6 +3,10 @@
 //! It runs on the control thread, and hands everything that takes longer than a few microseconds
 //! to the main runtime.
 
+pub(crate) mod reservation;
+pub(crate) mod unconfirmed_commits;
+pub(crate) mod waiters;
+
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
@@ -26,11 +30,11 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{AbortHandle, JoinSet};
 
 use crate::ENGINE_VERSION;
-use crate::membership::convert_member;
-use crate::plan_memory::PlanMemory;
-use crate::reservation::Reservation;
-use crate::unconfirmed_commits::record_unconfirmed_commit;
-use crate::waiters::{AcceptSender, OutcomeSender, Waiters};
+use crate::control::reservation::Reservation;
+use crate::control::unconfirmed_commits::record_unconfirmed_commit;
+use crate::control::waiters::{AcceptSender, OutcomeSender, Waiters};
+use crate::membership::registration::convert_member;
+use crate::memory::plans::PlanMemory;
 
 /// Callers wait while this many commands are queued.
 const COMMAND_QUEUE_LENGTH: usize = 1024;

@@ -1,0 +1,5 @@
+//! Finds the other nodes of this ledger.
+
+pub(crate) mod other_versions;
+pub(crate) mod registration;
+pub(crate) mod seeds;

@@ -1,0 +1,4 @@
+//! Connects the monitor and the system tables to this node.
+
+pub(crate) mod inspector;
+pub(crate) mod system_tables;

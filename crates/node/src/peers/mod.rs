@@ -1,0 +1,5 @@
+//! Requests to other nodes over the peer transport.
+
+pub(crate) mod fetch;
+pub(crate) mod requests;
+pub(crate) mod result_index;

@@ -1,0 +1,3 @@
+//! Decides whether this node should get clients.
+
+pub(crate) mod store_access;

@@ -1,0 +1,8 @@
+//! A client's query from its submission to its result.
+
+pub(crate) mod acceptance;
+pub(crate) mod owners;
+pub(crate) mod profiles;
+pub(crate) mod rejections;
+pub(crate) mod results;
+pub(crate) mod service;
