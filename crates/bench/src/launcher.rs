@@ -84,6 +84,8 @@ pub struct LaunchOptions {
     pub shoal_path: PathBuf,
     /// The number of nodes, on all machines together.
     pub node_count: usize,
+    /// Node `index` is in the zone `zone-{index % zone_count}`. With 0, nodes have no zone.
+    pub zone_count: usize,
     /// Which of the nodes to start, and their addresses.
     pub machine: Machine,
     /// The link that passes through a relay at every node.
@@ -272,6 +274,9 @@ async fn start_node(options: &LaunchOptions, index: usize, has_flight: bool) -> 
     }
     command.args(["--threads", &options.get_thread_count().to_string()]);
     command.args(["--memory-limit", &format!("{}KiB", options.get_memory_limit_bytes()? >> 10)]);
+    if let Some(zone_index) = index.checked_rem(options.zone_count) {
+        command.args(["--zone", &format!("zone-{zone_index}")]);
+    }
     let index_text = index.to_string();
     command.args(options.node_arguments.iter().map(|it| it.replace("{index}", &index_text)));
     command.stdout(Stdio::piped());

@@ -30,6 +30,7 @@ use crate::control::{ControlHandle, ControlLoop, NodeState};
 use crate::forwarding::catalog::CatalogRouter;
 use crate::forwarding::queries::Forwarder;
 use crate::ledger_store::LedgerStore;
+use crate::membership::labels::encode_labels;
 use crate::membership::other_versions::OtherVersions;
 use crate::membership::registration::{
     collect_garbage, join_or_collect, join_when_writable, leave_cluster, maintain_registration,
@@ -428,7 +429,7 @@ async fn bind_cluster(
         listen: options.peer_listen,
         advertise_host: options.advertise_host.clone(),
         thread_count: options.thread_count as u32,
-        metadata: Default::default(),
+        metadata: encode_labels(options),
         cluster_id: derive_peer_cluster_id(&ENGINE_VERSION, ledger_cluster_id),
         secret: options.peer_secret.clone(),
         transfer_runtime: Some(transfer_threads.clone()),

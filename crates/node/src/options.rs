@@ -32,6 +32,8 @@ pub struct NodeOptions {
     pub peer_listen: SocketAddr,
     /// The host that peers connect to, if it is not the address of `peer_listen`.
     pub advertise_host: Option<String>,
+    /// The failure domain that the node shares with others, if any.
+    pub zone: Option<String>,
     /// The users, certificate and limits of the client ports. Without users, anyone may log in,
     /// and those ports must be on loopback.
     pub server: ServerOptions,

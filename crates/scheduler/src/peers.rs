@@ -38,6 +38,8 @@ pub struct Peer {
     pub placement_key: u64,
     /// The number of compute threads.
     pub thread_count: u32,
+    /// A hash of the name of its zone, if it has one.
+    pub zone: Option<u64>,
 }
 
 impl Peer {

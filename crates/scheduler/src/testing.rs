@@ -19,7 +19,7 @@ pub(crate) fn get_start_time() -> Instant {
 }
 
 pub(crate) fn create_peer(index: u64) -> Peer {
-    Peer { id: NodeId(index), placement_key: mix_bits(index), thread_count: 1 }
+    Peer { id: NodeId(index), placement_key: mix_bits(index), thread_count: 1, zone: None }
 }
 
 /// Returns the context of one of the nodes 1 to `member_count`.

@@ -15,6 +15,9 @@ pub(crate) struct ClusterArguments {
     /// The number of nodes
     #[arg(long, value_name = "N")]
     nodes: NonZeroUsize,
+    /// The number of zones to which the nodes are assigned in turn [default: none]
+    #[arg(long, value_name = "N")]
+    zones: Option<NonZeroUsize>,
     /// The catalog, such as s3://bucket/warehouse or file:///warehouse
     #[arg(long, value_name = "URL")]
     catalog: String,
@@ -46,6 +49,7 @@ pub(crate) async fn run_cluster(arguments: ClusterArguments) -> Result<()> {
     let options = LaunchOptions {
         shoal_path: std::env::current_exe()?,
         node_count: arguments.nodes.get(),
+        zone_count: arguments.zones.map_or(0, usize::from),
         catalog_url: arguments.catalog,
         ledger_url: arguments.ledger,
         thread_count: arguments.threads.map(usize::from),

@@ -21,7 +21,7 @@ use bytesize::ByteSize;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use serde::Serialize;
 use shoal_bench::process::get_memory_bytes;
-use shoal_core::TestSwitch;
+use shoal_core::{TestSwitch, WorkloadClass};
 use shoal_node::{Mechanism, Node, NodeAddresses, NodeOptions, SchedulerOptions};
 use shoal_server::ServerOptions;
 use shoal_storage::Storage;
@@ -39,6 +39,9 @@ const COMPUTE_THREADS_PER_RUNTIME_THREAD: usize = 4;
 
 /// The rest is for the kernel, its cache of spill files and other processes.
 const DEFAULT_MEMORY_PERCENT: u64 = 80;
+
+/// The limit of a Kubernetes label value. Gossip packets carry the name.
+const MAX_ZONE_BYTES: usize = 63;
 
 /// How long a node that exits waits for a blocked standard error.
 const LOG_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
@@ -68,6 +71,9 @@ pub(crate) struct NodeArguments {
     /// Host that other nodes connect to, or HOST:PORT behind a port mapping [default: the host of --peer-listen]
     #[arg(long, value_name = "HOST")]
     advertise: Option<String>,
+    /// The failure domain of this node, such as its availability zone [default: the node alone]
+    #[arg(long, value_name = "NAME", value_parser = parse_zone)]
+    zone: Option<String>,
     /// TOML file with users, TLS, the peer secret and catalog credentials; required to listen beyond loopback
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
@@ -118,6 +124,7 @@ struct Announcement {
     #[serde(flatten)]
     addresses: NodeAddresses,
     pid: u32,
+    zone: Option<String>,
 }
 
 pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
@@ -152,6 +159,7 @@ pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
         http_listen: arguments.http_listen,
         peer_listen: arguments.peer_listen,
         advertise_host: arguments.advertise,
+        zone: arguments.zone,
         server,
         peer_secret: config.peer_secret,
         thread_count: arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?.get(),
@@ -193,10 +201,12 @@ async fn serve_until_signal(
     // Tokio's handler outlives the stream, so a node without `--config` ignores SIGHUP.
     let hangups = signal(SignalKind::hangup())?;
     let reloader = config_path.map(|path| ConfigReloader::new(path, files, hangups, &options));
+    let zone = options.zone.clone();
     let node = Node::start(options, Storage::new(Handle::current()), metrics).await?;
     let mut interrupts = signal(SignalKind::interrupt())?;
     let mut terminations = signal(SignalKind::terminate())?;
-    let announcement = Announcement { addresses: node.get_addresses(), pid: std::process::id() };
+    let announcement =
+        Announcement { addresses: node.get_addresses(), pid: std::process::id(), zone };
     // Standard output may be the log, on a full disk.
     _ = writeln!(stdout(), "{}", serde_json::to_string(&announcement)?);
 
@@ -219,6 +229,14 @@ async fn serve_until_signal(
         _ = interrupts.recv() => {}
     }
     Ok(())
+}
+
+fn parse_zone(text: &str) -> anyhow::Result<String> {
+    anyhow::ensure!(
+        (1..=MAX_ZONE_BYTES).contains(&text.len()),
+        "a zone name has 1 to {MAX_ZONE_BYTES} bytes"
+    );
+    Ok(text.to_owned())
 }
 
 fn resolve_address(text: &str) -> anyhow::Result<SocketAddr> {

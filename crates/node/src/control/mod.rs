@@ -33,7 +33,7 @@ use crate::ENGINE_VERSION;
 use crate::control::reservation::Reservation;
 use crate::control::unconfirmed_commits::record_unconfirmed_commit;
 use crate::control::waiters::{AcceptSender, OutcomeSender, Waiters};
-use crate::membership::registration::convert_member;
+use crate::membership::labels::convert_member;
 use crate::memory::plans::PlanMemory;
 
 /// Callers wait while this many commands are queued.

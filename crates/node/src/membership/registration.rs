@@ -9,11 +9,9 @@ use shoal_cluster::{Cluster, Member};
 use shoal_core::{Error, NodeId, Result};
 use shoal_ledger::{CrashedDrivers, LOG_RECOVERY_PERIOD, Ledger, REGISTRATION_INTERVAL};
 use shoal_monitor::QueryLog;
-use shoal_scheduler::Peer;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::ENGINE_VERSION;
 use crate::control::NodeState;
@@ -190,11 +188,6 @@ pub(crate) async fn collect_garbage(
         }
         sleep((retention / COLLECTIONS_PER_RETENTION).mul_f64(rand::random_range(0.5..1.5))).await;
     }
-}
-
-pub(crate) fn convert_member(member: &Member) -> Peer {
-    let placement_key = xxh3_64(member.address.to_string().as_bytes());
-    Peer { id: member.id, placement_key, thread_count: member.thread_count }
 }
 
 /// Uses only characters that no object store escapes.

@@ -151,6 +151,7 @@ impl LoadWorld {
             id: NodeId(self.scenario_random.random()),
             placement_key: xxh3_64_with_seed(&machine.to_le_bytes(), self.options.seed),
             thread_count: self.options.threads,
+            zone: None,
         };
         let disabled_mechanisms = self.options.disable.iter().copied().collect();
         let options = SchedulerOptions { disabled_mechanisms, ..Default::default() };
