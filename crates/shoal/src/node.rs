@@ -21,7 +21,7 @@ use bytesize::ByteSize;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use serde::Serialize;
 use shoal_bench::process::get_memory_bytes;
-use shoal_core::{TestSwitch, WorkloadClass};
+use shoal_core::TestSwitch;
 use shoal_node::{Mechanism, Node, NodeAddresses, NodeOptions, SchedulerOptions};
 use shoal_server::ServerOptions;
 use shoal_storage::Storage;
