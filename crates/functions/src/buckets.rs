@@ -75,14 +75,18 @@ fn find_bucket<T: PartialOrd>(
     count_passed: impl Fn() -> i32,
 ) -> Result<i32> {
     if count <= 0 || start == end {
-        let message = "the count of width_bucket must be positive and its bounds different";
-        return Err(wrap_error(ErrorKind::InvalidBuckets, message));
+        return Err(create_bounds_error());
     }
     match if start < end { (value < start, value >= end) } else { (value > start, value <= end) } {
         (true, _) => Ok(0),
         (_, true) => count.checked_add(1).ok_or_else(|| create_range_error("integer")),
         _ => Ok(count_passed() + 1),
     }
+}
+
+pub(crate) fn create_bounds_error() -> DataFusionError {
+    let message = "the count of width_bucket must be positive and its bounds different";
+    wrap_error(ErrorKind::InvalidBuckets, message)
 }
 
 fn create_argument_error(reason: &str) -> DataFusionError {

@@ -10,13 +10,13 @@ use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::compute::{SortOptions, take};
 use arrow::datatypes::{DataType, Field};
 use datafusion::common::Result;
-use datafusion::logical_expr::ColumnarValue;
 use itertools::Itertools;
 
 use super::json::binary::{self, JSONB};
 use super::ordered_sets::list_elements;
-use super::{Arguments, Kernel, floats, interval, nested};
+use super::{Kernel, floats, interval, nested};
 use crate::deadline::check_cancellation;
+use crate::decimals;
 
 /// The most values that are sorted or merged between two preemption points.
 const MAX_UNCHECKED_VALUE_COUNT: usize = 16 << 10;
@@ -104,14 +104,14 @@ impl Runs {
 /// Returns values that Arrow compares as PostgreSQL compares `values`.
 fn create_keys(values: &ArrayRef) -> Result<ArrayRef> {
     let (kernel, return_type) = match values.data_type() {
+        &decimals::NUMERIC => (decimals::TRIM_SCALE, &decimals::NUMERIC),
         &JSONB => (binary::GET_KEY, &DataType::Binary),
         DataType::Interval(_) => (interval::TO_MICROS, &DataType::Decimal128(38, 0)),
         data_type if data_type.is_nested() => return nested::create_sort_keys(values),
         data_type if floats::contains_floats(data_type) => (floats::NORMALIZE, data_type),
         _ => return Ok(Arc::clone(values)),
     };
-    let (row_count, values) = (values.len(), &[ColumnarValue::Array(Arc::clone(values))]);
-    (kernel.evaluate)(&Arguments { values, row_count, return_type })
+    kernel.evaluate_column(values, return_type)
 }
 
 /// Parses text such as `DESC NULLS FIRST`.

@@ -10,6 +10,7 @@ use shoal_core::ErrorKind;
 
 use super::text::create_input_error;
 use super::{Arguments, Kernel, create_division_error, create_range_error};
+use crate::decimals::{NUMERIC, trim_scales};
 use crate::error::wrap_error;
 
 /// `(float8, float8) -> float8`.
@@ -183,6 +184,7 @@ pub(super) fn normalize_floats(values: &ArrayRef) -> ArrayRef {
         DataType::Float64 => {
             Arc::new(values.as_primitive::<Float64Type>().unary::<_, Float64Type>(normalize))
         }
+        &NUMERIC => trim_scales(values.as_primitive()),
         DataType::List(_) => {
             let (field, offsets, elements, nulls) =
                 super::trim_lists(values.as_list()).into_parts();

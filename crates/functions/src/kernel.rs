@@ -71,6 +71,12 @@ impl Kernel {
         matches!(expr, Expr::ScalarFunction(call) if call.name() == self.name)
     }
 
+    /// Applies this kernel to one column, outside a plan.
+    pub fn evaluate_column(self, values: &ArrayRef, return_type: &DataType) -> Result<ArrayRef> {
+        let (row_count, values) = (values.len(), &[ColumnarValue::Array(Arc::clone(values))]);
+        (self.evaluate)(&Arguments { values, row_count, return_type })
+    }
+
     /// Returns the expression that applies this kernel to `arguments`.
     pub fn call(
         self,

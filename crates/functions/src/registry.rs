@@ -13,8 +13,9 @@ use crate::reproducible_moments::find_reproducible_moment;
 use crate::reproducible_sums::find_reproducible_variant;
 use crate::{
     IDENTITY, Kernel, buckets, bytes, characters, collections, constructors, datetime, decimal,
-    fallible, floats, foreign, interval, interval_sums, json, like, lists, nested, nth_element,
-    numeric, ordered_sets, patterns, regex, series, string_agg, strings, text, volatile,
+    decimals, fallible, floats, foreign, interval, interval_sums, json, like, lists, nested,
+    nth_element, numeric, ordered_sets, patterns, regex, series, string_agg, strings, text,
+    volatile,
 };
 
 const KERNELS: &[Kernel] = &[
@@ -211,12 +212,12 @@ const KERNELS: &[Kernel] = &[
 
 /// Returns a scalar function for each kernel.
 pub fn create_functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
-    KERNELS.iter().map(|kernel| kernel.create_function())
+    KERNELS.iter().chain(decimals::KERNELS).map(|kernel| kernel.create_function())
 }
 
 /// Returns the kernel called `name`.
 pub fn find_kernel(name: &str) -> Option<Kernel> {
-    KERNELS.iter().copied().find(|kernel| kernel.get_name() == name)
+    KERNELS.iter().chain(decimals::KERNELS).copied().find(|kernel| kernel.get_name() == name)
 }
 
 /// Returns DataFusion's aggregates and Shoal's. A function replaces an earlier one of the same name.
@@ -228,6 +229,7 @@ pub fn create_aggregates() -> Vec<Arc<AggregateUDF>> {
     aggregates.extend(aggregates.iter().filter_map(find_moving_variant).collect_vec());
     aggregates.extend(aggregates.iter().filter_map(find_reproducible_variant).collect_vec());
     aggregates.extend(aggregates.iter().filter_map(find_reproducible_moment).collect_vec());
+    aggregates.extend(decimals::create_aggregates());
     aggregates
 }
 

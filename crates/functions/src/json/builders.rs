@@ -15,6 +15,7 @@ use shoal_core::ErrorKind;
 use super::binary::{JSONB, decode_texts};
 use super::quote_string;
 use crate::datetime::parse_zone;
+use crate::decimals;
 use crate::error::wrap_error;
 use crate::field_names::get_field_name;
 use crate::time_zone::TimeZone;
@@ -156,6 +157,8 @@ fn convert_scalars(values: &ArrayRef, zone: &TimeZone) -> Result<ArrayRef> {
             _ => Arc::clone(values),
         };
         text::format_values(&values, zone)?
+    } else if *data_type == decimals::NUMERIC {
+        decimals::format_values(values)?
     } else if data_type.is_binary() {
         bytes::format_values(values)?
     } else {

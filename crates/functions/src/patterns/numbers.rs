@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, StringViewBuilder};
-use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type};
+use arrow::datatypes::{DataType, Float32Type, Float64Type};
 use datafusion::common::{DataFusionError, Result};
 use shoal_core::ErrorKind;
 
 use super::take_word;
+use crate::Arguments;
+use crate::decimals::format_rounded;
 use crate::error::wrap_error;
-use crate::numeric::{get_scale, rescale};
-use crate::{Arguments, create_range_error};
 
 /// All of PostgreSQL's keywords for numbers, each before its own prefixes.
 const KEYWORDS: &str = "EEEE FM MI PL PR RN SG SP TH 0 9 . , B C D G L S V";
@@ -72,17 +72,7 @@ fn round_number(values: &ArrayRef, row: usize, fraction_width: usize) -> Result<
     let (value, digit_count) = match values.data_type() {
         DataType::Float32 => (values.as_primitive::<Float32Type>().value(row).into(), f32::DIGITS),
         DataType::Float64 => (values.as_primitive::<Float64Type>().value(row), f64::DIGITS),
-        data_type => {
-            let scale = get_scale(data_type);
-            let kept_width = fraction_width.min(scale.max(0) as usize);
-            let digits = values.as_primitive::<Decimal128Type>().value(row);
-            let digits = rescale(digits, kept_width as i32 - i32::from(scale))
-                .ok_or_else(|| create_range_error("numeric"))?;
-            let sign = if digits < 0 { "-" } else { "" };
-            let mut text = format!("{sign}{:01$}", digits.unsigned_abs(), kept_width + 1);
-            text.insert(text.len() - kept_width, '.');
-            return Ok(text + &"0".repeat(fraction_width - kept_width));
-        }
+        _ => return format_rounded(values, row, fraction_width),
     };
     if !f64::is_finite(value) {
         return Err(create_pattern_error("the value NaN or Infinity"));

@@ -1,0 +1,279 @@
+//! Exact sums and variances.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::ArrayRef;
+use arrow::datatypes::{DataType, Decimal256Type, FieldRef, i256};
+use datafusion::common::Result;
+use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
+use datafusion::logical_expr::utils::AggregateOrderSensitivity;
+use datafusion::logical_expr::{
+    Accumulator, AggregateUDF, AggregateUDFImpl, GroupsAccumulator, ReversedUDAF, Signature,
+    Volatility,
+};
+use num_bigint::{BigInt, Sign};
+
+use super::digits::Digits;
+use super::encoding::canonicalize_bits;
+use super::powers::round_square_root;
+use super::rows::{DecimalColumn, Operands};
+use super::value::{BigDecimal, Decimal};
+use super::{NUMERIC, create_overflow_error};
+use crate::Kernel;
+use crate::mergeable::{Finalizer, MergeableState, create_state_fields, read_bytes};
+
+/// Followed by `sum`, `var`, `var_pop`, `stddev` or `stddev_pop`, it names an aggregate of any
+/// decimal type that returns [`NUMERIC`]. With `DISTINCT`, the argument must have that type too.
+pub const AGGREGATE_PREFIX: &str = "pg.numeric_";
+
+/// `(count, sum, sum of squares, literal aggregate name) -> numeric`: a variance or a standard
+/// deviation. For a sample, the count must not be 1.
+pub const VARIANCE_FROM_SUMS: Kernel = Kernel::new("pg.numeric_variance", |arguments| {
+    let operands = Operands::new(arguments)?;
+    arguments.finish(operands.map_rows::<Decimal256Type>(|row| {
+        encode_result(
+            operands.get_row(row).and_then(|it| compute_variance(it, arguments.get_literal(3))),
+        )
+    })?)
+});
+
+pub(crate) fn create_aggregates() -> [Arc<AggregateUDF>; 5] {
+    ["sum", "var", "var_pop", "stddev", "stddev_pop"]
+        .map(|name| Arc::new(DecimalAggregate { name: format!("{AGGREGATE_PREFIX}{name}") }.into()))
+}
+
+fn compute_variance([count, sum, squares]: [BigDecimal; 3], name: &str) -> Option<BigDecimal> {
+    let dividend = squares.try_multiply(&count)?.try_add(&-sum.try_multiply(&sum)?)?;
+    if dividend.digits.sign() != Sign::Plus {
+        return Some(BigDecimal::default());
+    }
+    let correction = BigDecimal::from_integer(if name.ends_with("_pop") { 0 } else { -1 });
+    let variance = dividend.try_divide(&count.try_multiply(&count.try_add(&correction)?)?)?;
+    if name.starts_with("stddev") {
+        round_square_root(&variance, variance.scale)
+    } else {
+        Some(variance)
+    }
+}
+
+fn encode_result(result: Option<BigDecimal>) -> Result<i256> {
+    result.and_then(|it| it.encode_bits()).ok_or_else(|| create_overflow_error(&NUMERIC))
+}
+
+/// A number of any size. Only the part that overflows 256 bits is allocated.
+#[derive(Clone, Debug, Default)]
+struct ExactSum {
+    inline_part: Decimal<i256>,
+    allocated_part: Option<Box<BigDecimal>>,
+}
+
+impl ExactSum {
+    #[inline]
+    fn new(
+        inline: Option<Decimal<i256>>,
+        compute: impl Fn() -> Result<BigDecimal>,
+    ) -> Result<Self> {
+        let allocated_part = inline.is_none().then(compute).transpose()?.map(Box::new);
+        Ok(Self { inline_part: inline.unwrap_or_default(), allocated_part })
+    }
+
+    #[inline]
+    fn add_sum(&mut self, other: &Self) {
+        match self.inline_part.try_add(&other.inline_part) {
+            Some(sum) if other.allocated_part.is_none() => self.inline_part = sum,
+            _ => {
+                let sum = self.to_big_decimal().try_add(&other.to_big_decimal());
+                let allocated_part = Some(Box::new(sum.expect("the scales are bounded")));
+                *self = Self { inline_part: Decimal::default(), allocated_part };
+            }
+        }
+    }
+
+    fn to_big_decimal(&self) -> BigDecimal {
+        let Decimal { digits, scale } = self.inline_part;
+        let allocated_part = self.allocated_part.clone().unwrap_or_default();
+        let sum = BigInt::from_i256(digits)
+            .and_then(|digits| allocated_part.try_add(&Decimal { digits, scale }));
+        sum.expect("the scales are bounded")
+    }
+
+    fn write_sum(&self, output: &mut Vec<u8>) {
+        let mut write = |digits: &[u8], scale: i32| {
+            output.extend([scale as i16, digits.len() as i16].map(i16::to_le_bytes).as_flattened());
+            output.extend(digits);
+        };
+        match (self.inline_part.digits.to_i128(), &self.allocated_part) {
+            (Some(digits), None) => write(&digits.to_le_bytes(), self.inline_part.scale),
+            _ => {
+                let total = self.to_big_decimal();
+                write(&total.digits.to_signed_bytes_le(), total.scale);
+            }
+        }
+    }
+
+    fn read_sum(input: &mut &[u8]) -> Option<Self> {
+        let scale = i16::from_le_bytes(read_bytes(input)?).into();
+        let length = usize::from(u16::from_le_bytes(read_bytes(input)?));
+        let bytes = input.split_off(..length)?;
+        let digits = bytes.try_into().ok().map(|it| i256::from_i128(i128::from_le_bytes(it)));
+        let read_wide = || Ok(Decimal { digits: BigInt::from_signed_bytes_le(bytes), scale });
+        Self::new(digits.map(|digits| Decimal { digits, scale }), read_wide).ok()
+    }
+}
+
+/// The sum of the values and, if `N` is 2, of their squares.
+#[derive(Clone, Debug)]
+struct PowerSums<const N: usize> {
+    row_count: u64,
+    sums: [ExactSum; N],
+}
+
+impl<const N: usize> Default for PowerSums<N> {
+    fn default() -> Self {
+        Self { row_count: 0, sums: std::array::from_fn(|_| ExactSum::default()) }
+    }
+}
+
+impl<const N: usize> MergeableState for PowerSums<N> {
+    const DATA_TYPE: DataType = NUMERIC;
+    type Arrow = Decimal256Type;
+    type Term = Self;
+    type Key = i256;
+
+    fn visit_terms(arguments: &[ArrayRef], mut visit: impl FnMut(usize, Self)) -> Result<()> {
+        let (column, nulls) = (DecimalColumn::new(&arguments[0])?, arguments[0].logical_nulls());
+        for row in
+            (0..arguments[0].len()).filter(|row| nulls.as_ref().is_none_or(|it| it.is_valid(*row)))
+        {
+            let (value, mut term) =
+                (column.get_value(row), Self { row_count: 1, ..Self::default() });
+            term.sums[0] = ExactSum::new(value, || column.get_big_value(row))?;
+            if let Some(square) = term.sums.get_mut(1) {
+                *square = ExactSum::new(value.and_then(|it| it.try_multiply(&it)), || {
+                    column
+                        .get_big_value(row)
+                        .map(|it| Decimal { digits: it.digits.pow(2), scale: 2 * it.scale })
+                })?;
+            }
+            visit(row, term);
+        }
+        Ok(())
+    }
+
+    fn get_distinct_key(value: i256) -> i256 {
+        canonicalize_bits(value)
+    }
+
+    #[inline]
+    fn add_term(&mut self, term: Self) {
+        self.merge_state(&term);
+    }
+
+    #[inline]
+    fn merge_state(&mut self, other: &Self) {
+        self.row_count += other.row_count;
+        self.sums.iter_mut().zip(&other.sums).for_each(|(sum, other)| sum.add_sum(other));
+    }
+
+    fn write_state(&self, output: &mut Vec<u8>) {
+        output.extend(self.row_count.to_le_bytes());
+        self.sums.iter().for_each(|sum| sum.write_sum(output));
+    }
+
+    fn read_state(input: &mut &[u8]) -> Option<Self> {
+        let mut state =
+            Self { row_count: u64::from_le_bytes(read_bytes(input)?), ..Self::default() };
+        for sum in &mut state.sums {
+            *sum = ExactSum::read_sum(input)?;
+        }
+        Some(state)
+    }
+}
+
+const SUM: Finalizer<PowerSums<1>> = Finalizer(|PowerSums { row_count, sums: [sum] }| {
+    let bits = sum.inline_part.encode_bits().filter(|_| sum.allocated_part.is_none());
+    let bits = bits.map_or_else(|| encode_result(Some(sum.to_big_decimal())), Ok)?;
+    Ok((*row_count > 0).then_some(bits))
+});
+
+fn finalize_variance(state: &PowerSums<2>, name: &str) -> Result<Option<i256>> {
+    let [sum, squares] = state.sums.each_ref().map(ExactSum::to_big_decimal);
+    let sums = [BigDecimal::from_integer(state.row_count.into()), sum, squares];
+    let is_defined = state.row_count > u64::from(!name.ends_with("_pop"));
+    is_defined.then(|| encode_result(compute_variance(sums, name))).transpose()
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct DecimalAggregate {
+    name: String,
+}
+
+impl DecimalAggregate {
+    /// Returns `None` for the sum.
+    fn find_variance(&self) -> Option<Finalizer<PowerSums<2>>> {
+        Some(Finalizer(match self.name.strip_prefix(AGGREGATE_PREFIX)? {
+            "var" => |state| finalize_variance(state, "var"),
+            "var_pop" => |state| finalize_variance(state, "var_pop"),
+            "stddev" => |state| finalize_variance(state, "stddev"),
+            "stddev_pop" => |state| finalize_variance(state, "stddev_pop"),
+            _ => return None,
+        }))
+    }
+
+    fn create_accumulator(&self, is_distinct: bool, is_sliding: bool) -> Box<dyn Accumulator> {
+        match self.find_variance() {
+            Some(variance) => variance.create_accumulator(is_distinct, is_sliding),
+            None => SUM.create_accumulator(is_distinct, is_sliding),
+        }
+    }
+}
+
+impl AggregateUDFImpl for DecimalAggregate {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        static SIGNATURE: LazyLock<Signature> =
+            LazyLock::new(|| Signature::variadic_any(Volatility::Immutable));
+        &SIGNATURE
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(NUMERIC)
+    }
+
+    fn order_sensitivity(&self) -> AggregateOrderSensitivity {
+        AggregateOrderSensitivity::Insensitive
+    }
+
+    fn reverse_expr(&self) -> ReversedUDAF {
+        ReversedUDAF::Identical
+    }
+
+    fn state_fields(&self, arguments: StateFieldsArgs) -> Result<Vec<FieldRef>> {
+        Ok(create_state_fields(&arguments))
+    }
+
+    fn accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        Ok(self.create_accumulator(arguments.is_distinct, false))
+    }
+
+    fn create_sliding_accumulator(
+        &self,
+        arguments: AccumulatorArgs,
+    ) -> Result<Box<dyn Accumulator>> {
+        Ok(self.create_accumulator(arguments.is_distinct, true))
+    }
+
+    fn groups_accumulator_supported(&self, arguments: AccumulatorArgs) -> bool {
+        !arguments.is_distinct
+    }
+
+    fn create_groups_accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
+        Ok(match self.find_variance() {
+            Some(variance) => variance.create_groups_accumulator(),
+            None => SUM.create_groups_accumulator(),
+        })
+    }
+}
