@@ -17,8 +17,9 @@ const MIN_INTERVAL_ROW_COUNT: usize = 32;
 pub(crate) fn is_step_function(expression: &PhysicalExprRef, schema: &Schema) -> bool {
     let (mut node, mut is_rounded) = (expression, false);
     while let Some(operand) = get_monotonic_operand(node, schema) {
-        is_rounded |=
-            node.downcast_ref().is_some_and(|call: &ScalarFunctionExpr| call.name() == "floor");
+        is_rounded |= node
+            .downcast_ref()
+            .is_some_and(|call: &ScalarFunctionExpr| call.name().ends_with("floor"));
         node = operand;
     }
     is_rounded && node.is::<Column>()
@@ -48,6 +49,14 @@ fn get_monotonic_operand<'a>(
         ("pg.decimal_divide", [mode, operand, constants @ ..]) if is_literal(mode) => {
             (operand, constants)
         }
+        (
+            "pg.numeric_add"
+            | "pg.numeric_divide"
+            | "pg.numeric_floor"
+            | "pg.numeric_multiply"
+            | "pg.numeric_subtract",
+            [operand, constants @ ..],
+        ) => (operand, constants),
         ("pg.extract", [operand, constants @ ..])
             if constants.first()?.downcast_ref::<Literal>()?.value().try_as_str()?? == "EPOCH" =>
         {

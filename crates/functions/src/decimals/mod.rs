@@ -9,6 +9,7 @@ mod arithmetic;
 mod conversions;
 mod digits;
 mod encoding;
+mod export;
 mod powers;
 mod rows;
 #[cfg(test)]
@@ -32,7 +33,10 @@ pub use self::conversions::{
     FROM_FLOAT, FROM_TEXT, TO_FLOAT, TO_TEXT, format_values, narrow_constant, parse_constant,
 };
 use self::encoding::{MAX_DIGIT_COUNT, MAX_SCALE, canonicalize_bits};
-pub use self::powers::{EXPONENTIAL, LOGARITHM, NATURAL_LOGARITHM, POWER, SQUARE_ROOT};
+pub use self::export::{
+    ARROW_SCALE_KEY, DEFAULT_ARROW_SCALE, export_field, export_values, visit_digits,
+};
+pub use self::powers::{EXPONENTIAL, FACTORIAL, LOGARITHM, NATURAL_LOGARITHM, POWER, SQUARE_ROOT};
 use self::rows::DecimalColumn;
 use crate::Kernel;
 use crate::error::wrap_error;
@@ -43,9 +47,6 @@ use crate::error::wrap_error;
 /// do, with the scale as a tie-break. No table column has a negative scale, so the type is
 /// unambiguous, and as a primitive type it has the fast paths of sorts, joins and extrema.
 pub const NUMERIC: DataType = DataType::Decimal256(DECIMAL256_MAX_PRECISION, TAG_SCALE);
-/// The metadata key of a result column of [`NUMERIC`] values. Its value is the scale of the
-/// `Decimal128` that Arrow clients get.
-pub const ARROW_SCALE_KEY: &str = "shoal.arrow_scale";
 
 const TAG_SCALE: i8 = -50;
 
@@ -66,6 +67,7 @@ pub(crate) const KERNELS: &[Kernel] = &[
     DIVIDE,
     DIVIDE_TO_INTEGER,
     EXPONENTIAL,
+    FACTORIAL,
     FLOOR,
     FROM_FLOAT,
     FROM_TEXT,

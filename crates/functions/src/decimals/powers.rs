@@ -58,6 +58,14 @@ pub const POWER: Kernel = Kernel::new("pg.numeric_power", |arguments| {
         _ => Ok(compute_power(operands)),
     })
 });
+/// `factorial(a)`, for a decimal without fractional digits.
+pub const FACTORIAL: Kernel = Kernel::new("pg.numeric_factorial", |arguments| {
+    map_rows(arguments, |[value]| {
+        let count =
+            i32::try_from(&value.digits).ok().filter(|it| (0..=MAX_DIGIT_COUNT).contains(it));
+        Ok(count.map(|count| BigDecimal { digits: (1..=count).product(), scale: 0 }))
+    })
+});
 
 /// A longer power goes through the logarithm, which bounds its time.
 const MAX_EXACT_DIGIT_COUNT: i32 = 4 * MAX_SCALE;

@@ -3,6 +3,7 @@
 //! The type of a column is examined once per batch, which yields a [`ValueWriter`]. Writing a value
 //! then costs one indirect call, appends to the output buffer and cannot fail.
 
+mod arrow_numerics;
 mod chunks;
 mod datetime;
 mod nested;
@@ -19,6 +20,7 @@ use bytes::{BufMut, BytesMut};
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_sql::TimeZone;
 
+pub(crate) use self::arrow_numerics::{export_result, export_schema};
 pub(crate) use self::chunks::{RowChunk, RowWriter, encode_rows};
 pub(crate) use self::datetime::{MICROS_PER_DAY, POSTGRES_EPOCH_DAYS, POSTGRES_EPOCH_MICROS};
 pub(crate) use self::number::{NUMERIC_BASE_DIGITS, NUMERIC_NEGATIVE};

@@ -54,7 +54,7 @@ fn split_sign(unscaled: &str) -> (bool, &[u8]) {
     (magnitude.is_some(), magnitude.unwrap_or(unscaled).as_bytes())
 }
 
-pub(super) fn write_decimal_text(unscaled: &str, scale: i8, output: &mut BytesMut) {
+pub(super) fn write_decimal_text(unscaled: &str, scale: i16, output: &mut BytesMut) {
     let (is_negative, digits) = split_sign(unscaled);
     if is_negative {
         output.put_u8(b'-');
@@ -74,10 +74,10 @@ pub(super) fn write_decimal_text(unscaled: &str, scale: i8, output: &mut BytesMu
 
 /// Writes the group count, the power of 10,000 of the first group, the sign, the display scale and
 /// the groups. Groups are aligned at the decimal point, and trailing zero groups are omitted.
-pub(super) fn write_decimal_binary(unscaled: &str, scale: i8, output: &mut BytesMut) {
+pub(super) fn write_decimal_binary(unscaled: &str, scale: i16, output: &mut BytesMut) {
     const WIDTH: i16 = NUMERIC_BASE_DIGITS as i16;
     let (is_negative, digits) = split_sign(unscaled);
-    let first_exponent = digits.len() as i16 - 1 - i16::from(scale);
+    let first_exponent = digits.len() as i16 - 1 - scale;
     let (weight, group_count) = match digits.iter().rposition(|&digit| digit != b'0') {
         Some(last_index) => {
             let weight = first_exponent.div_euclid(WIDTH);
@@ -88,7 +88,7 @@ pub(super) fn write_decimal_binary(unscaled: &str, scale: i8, output: &mut Bytes
     output.put_i16(group_count);
     output.put_i16(weight);
     output.put_u16(if is_negative { NUMERIC_NEGATIVE } else { 0 });
-    output.put_i16(scale.max(0).into());
+    output.put_i16(scale.max(0));
 
     let get_digit = |exponent: i16| {
         let digit = usize::try_from(first_exponent - exponent).ok().and_then(|i| digits.get(i));

@@ -5,6 +5,7 @@ use arrow::datatypes::*;
 use bytes::{BufMut, BytesMut};
 use pgwire::api::Type;
 use shoal_core::Result;
+use shoal_functions::decimals::{NUMERIC, visit_digits};
 use shoal_sql::TimeZone;
 
 use super::datetime::{self, Interval, POSTGRES_EPOCH_DAYS, POSTGRES_EPOCH_MICROS};
@@ -152,14 +153,18 @@ fn map_booleans(array: &ArrayRef, if_false: &'static [u8], if_true: &'static [u8
 }
 
 /// `write` receives the unscaled value in decimal digits, and the scale.
-fn map_decimals(array: &ArrayRef, write: fn(&str, i8, &mut BytesMut)) -> ValueWriter {
-    if let Some(decimals) = array.as_primitive_opt::<Decimal128Type>() {
-        let scale = decimals.scale();
+fn map_decimals(array: &ArrayRef, write: fn(&str, i16, &mut BytesMut)) -> ValueWriter {
+    if *array.data_type() == NUMERIC {
+        return map_values::<Decimal256Type>(array, move |bits, output| {
+            visit_digits(bits, |digits, scale| write(digits, scale, output));
+        });
+    } else if let Some(decimals) = array.as_primitive_opt::<Decimal128Type>() {
+        let scale = decimals.scale().into();
         return map_values::<Decimal128Type>(array, move |value, output| {
             write(itoa::Buffer::new().format(value), scale, output);
         });
     }
-    let scale = array.as_primitive::<Decimal256Type>().scale();
+    let scale = array.as_primitive::<Decimal256Type>().scale().into();
     map_values::<Decimal256Type>(array, move |value, out| write(&value.to_string(), scale, out))
 }
 

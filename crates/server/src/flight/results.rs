@@ -21,6 +21,7 @@ use tonic::Status;
 
 use super::error::{convert_error, report_malformed};
 use crate::QueryResult;
+use crate::encoding::{export_result, export_schema};
 
 /// Half of the limit that gRPC clients have by default.
 const TARGET_MESSAGE_BYTES: usize = 2 << 20;
@@ -53,6 +54,7 @@ pub(super) fn find_query_id(info: &FlightInfo) -> Result<QueryId> {
 
 /// A failure ends the stream with an error status, so no client can take it for complete.
 pub(super) fn stream_result(result: QueryResult) -> FlightDataStream {
+    let result = export_result(result);
     let schema = convert_schema(&result.schema);
     let encoder = FlightDataEncoderBuilder::new()
         .with_schema(schema.clone())
@@ -82,7 +84,7 @@ fn split_batch(batch: &RecordBatch) -> Result<Vec<RecordBatch>, ArrowError> {
 /// Replaces view types with plain ones. A batch is sliced to fit gRPC's message limit, and
 /// each slice of a view array would carry all its data buffers. Older clients also lack the types.
 pub(super) fn convert_schema(schema: &Schema) -> SchemaRef {
-    Arc::new(Schema::new(convert_fields(schema.fields())))
+    Arc::new(Schema::new(convert_fields(export_schema(schema).fields())))
 }
 
 fn convert_fields(fields: &Fields) -> Fields {

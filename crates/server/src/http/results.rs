@@ -4,7 +4,6 @@ use std::mem;
 
 use arrow::datatypes::Schema;
 use arrow::ipc::writer::StreamEncoder;
-use arrow::record_batch::{RecordBatch, RecordBatchOptions};
 use axum::body::Body;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
@@ -17,8 +16,8 @@ use shoal_core::{Error, ErrorKind, Result};
 use super::error::ApiError;
 use crate::QueryResult;
 use crate::encoding::{
-    ColumnEncoder, Format, RowWriter, convert_encoding_error, encode_rows, quote_suffix,
-    write_separated,
+    ColumnEncoder, Format, RowWriter, convert_encoding_error, encode_rows, export_result,
+    quote_suffix, write_separated,
 };
 use crate::types::format_type_name;
 
@@ -107,7 +106,7 @@ async fn encode_result(result: QueryResult, format: ResultFormat) -> Result<Chun
     match format {
         ResultFormat::Json => encode_text(result, Format::Json).await,
         ResultFormat::Csv => encode_text(result, Format::Text).await,
-        ResultFormat::Arrow => encode_arrow(result),
+        ResultFormat::Arrow => encode_arrow(export_result(result)),
     }
 }
 
@@ -117,14 +116,7 @@ fn encode_arrow(result: QueryResult) -> Result<Chunks> {
     let buffers = stream::try_unfold((Some(encoder), result), async |(encoder, mut result)| {
         let Some(mut encoder) = encoder else { return Ok(None) };
         let (buffers, encoder) = match result.batches.try_next().await? {
-            Some(batch) => {
-                let options = RecordBatchOptions::new()
-                    .with_row_count(Some(batch.num_rows()))
-                    .with_match_field_names(false);
-                let (schema, columns) = (result.schema.clone(), batch.columns().to_vec());
-                let batch = RecordBatch::try_new_with_options(schema, columns, &options);
-                (batch.and_then(|batch| encoder.encode(&batch)), Some(encoder))
-            }
+            Some(batch) => (encoder.encode(&batch), Some(encoder)),
             None => (encoder.finish(), None),
         };
         let chunks = buffers
