@@ -10,7 +10,6 @@ use arrow::datatypes::{DataType, Schema, SchemaRef};
 use arrow::record_batch::RecordBatch;
 use async_trait::async_trait;
 use datafusion::scalar::ScalarValue;
-use datafusion::sql::sqlparser::ast::visit_relations;
 use futures::stream::FuturesOrdered;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
@@ -18,6 +17,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shoal_core::{AccountLease, Error, ErrorKind, Result};
 use shoal_sql::{Description, Query, Session, convert_error};
+use shoal_traversal::visit_relations;
 
 use crate::constants::Constants;
 use crate::context::Context;

@@ -7,7 +7,8 @@ use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::scalar::ScalarValue;
-use datafusion::sql::sqlparser::ast::{self, Expr, visit_expressions};
+use datafusion::sql::sqlparser::ast::{self, Expr};
+use shoal_traversal::visit_expressions;
 
 #[derive(Default)]
 pub(crate) struct Constants {

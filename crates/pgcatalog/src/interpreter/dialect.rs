@@ -7,12 +7,13 @@ use std::ops::ControlFlow;
 use std::rc::Rc;
 
 use arrow::datatypes::Field;
-use datafusion::sql::sqlparser::ast::{self, Expr, Ident, VisitMut, VisitorMut};
+use datafusion::sql::sqlparser::ast::{self, Expr, Ident, VisitorMut};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use itertools::Itertools;
 use shoal_core::{Error, Result};
 use shoal_sql::ScalarExpression;
+use shoal_traversal::VisitMut;
 
 use super::{Compiler, Expression, ExpressionKind, Frame, evaluate_all};
 use crate::value::{SqlType, Value, create_array, reserve_copies};
@@ -154,7 +155,7 @@ impl Compiler {
 fn replace_leaves(tree: &mut Expr, mut create: impl FnMut() -> Result<Expr>) -> Result<()> {
     let leaf = create_operand(0);
     // It visits an expression after its operands, and so never what it has put in place.
-    let outcome = ast::visit_expressions_mut(tree, |expr| {
+    let outcome = shoal_traversal::visit_expressions_mut(tree, |expr| {
         match (*expr == leaf).then(&mut create) {
             Some(Ok(replacement)) => *expr = replacement,
             Some(Err(error)) => return ControlFlow::Break(error),

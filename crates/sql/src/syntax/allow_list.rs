@@ -8,10 +8,9 @@ use std::collections::HashSet;
 use std::ops::ControlFlow;
 use std::sync::LazyLock;
 
-use datafusion::sql::sqlparser::ast::{
-    DuplicateTreatment, Expr, Function, FunctionArguments, Visit, visit_expressions,
-};
+use datafusion::sql::sqlparser::ast::{DuplicateTreatment, Expr, Function, FunctionArguments};
 use shoal_core::{Error, ErrorKind, Result};
+use shoal_traversal::{Visit, visit_expressions};
 
 use super::break_on_error;
 use super::macros::get_function_name;

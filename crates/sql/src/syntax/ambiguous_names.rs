@@ -5,7 +5,8 @@
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{self, Expr, Select, SetExpr, VisitMut, VisitorMut};
+use datafusion::sql::sqlparser::ast::{self, Expr, Select, SetExpr, VisitorMut};
+use shoal_traversal::VisitMut;
 
 use super::fold_identifier;
 use super::joins::has_several_tables;

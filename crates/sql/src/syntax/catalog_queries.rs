@@ -4,9 +4,10 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     self, ArrayElemTypeDef, DataType, Expr, Ident, ObjectName, SelectItem, SetExpr, TableFactor,
-    Value, Visit, Visitor,
+    Value, Visitor,
 };
 use shoal_core::Result;
+use shoal_traversal::Visit;
 
 use super::fixed_text::{check_padding, get_fixed_length, pad_result_columns};
 use super::normalize::take_expr;
@@ -34,7 +35,7 @@ pub(super) fn adapt_fixed_text(tree: &mut ast::Query) -> Result<()> {
         }
         _ => ControlFlow::Continue(()),
     };
-    if ast::visit_expressions(tree, find_padding).is_continue() {
+    if shoal_traversal::visit_expressions(tree, find_padding).is_continue() {
         return Ok(());
     }
     check_padding(tree)?;

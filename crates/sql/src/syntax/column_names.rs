@@ -10,11 +10,12 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     self, DataType, Distinct, Expr, GroupByExpr, Ident, OrderByKind, Select, SelectItem, SetExpr,
-    SetQuantifier, TableFactor, TimezoneInfo, TrimWhereField, VisitMut, VisitorMut,
+    SetQuantifier, TableFactor, TimezoneInfo, TrimWhereField, VisitorMut,
 };
 use shoal_functions::field_names::NAME_TERMINATOR;
 pub use shoal_functions::field_names::get_field_name;
 pub(crate) use shoal_functions::field_names::make_names_unique;
+use shoal_traversal::VisitMut;
 
 use super::normalize::{is_function_keyword, list_plain_arguments};
 use super::whole_rows::list_from_items;

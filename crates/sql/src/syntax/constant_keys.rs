@@ -8,8 +8,9 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     CastKind, DataType, Distinct, Expr, FunctionArg, FunctionArgExpr, FunctionArguments,
-    GroupByExpr, OrderBy, OrderByKind, Select, Value, WindowType, visit_expressions,
+    GroupByExpr, OrderBy, OrderByKind, Select, Value, WindowType,
 };
+use shoal_traversal::visit_expressions;
 
 use super::column_names::rewrite_item;
 use super::field_names::list_own_tables;

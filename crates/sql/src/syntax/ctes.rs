@@ -10,10 +10,11 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     self, Cte, CteAsMaterialized, Distinct, Expr, Ident, Select, SetExpr, SetOperator, TableAlias,
-    TableFactor, Visit, Visitor, VisitorMut, With, visit_expressions, visit_relations,
+    TableFactor, Visitor, VisitorMut, With,
 };
 use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result};
+use shoal_traversal::{Visit, visit_expressions, visit_relations};
 
 use super::grouping::get_expression;
 use super::joins::has_several_tables;
@@ -193,7 +194,8 @@ pub(crate) fn materialize_view_readers(query: &Query, sources: &TableSources) ->
     if !view_names.is_empty() {
         let mut materializer =
             ReaderMaterializer { view_names, may_have_jsonb: may_have_jsonb(&query.0.text) };
-        let ControlFlow::Continue(()) = ast::VisitMut::visit(&mut tree, &mut materializer);
+        let ControlFlow::Continue(()) =
+            shoal_traversal::VisitMut::visit(&mut tree, &mut materializer);
     }
     tree
 }
@@ -232,7 +234,7 @@ impl VisitorMut for ReaderMaterializer {
 /// such a query change with each iteration.
 pub(super) fn inline_recursive_readers(cte: &mut Cte) {
     let mut inliner = ReaderInliner { changing_names: vec![cte.alias.name.value.clone()] };
-    let ControlFlow::Continue(()) = ast::VisitMut::visit(&mut cte.query, &mut inliner);
+    let ControlFlow::Continue(()) = shoal_traversal::VisitMut::visit(&mut cte.query, &mut inliner);
 }
 
 struct ReaderInliner {

@@ -7,9 +7,10 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     self, DataType, Expr, GroupByExpr, Ident, OrderBy, Select, SelectItem, SetExpr, TableFactor,
-    Value, VisitMut, VisitorMut,
+    Value, VisitorMut,
 };
 use shoal_core::{Error, ErrorKind, Result};
+use shoal_traversal::VisitMut;
 
 use super::field_names::list_own_tables;
 use super::normalize::{create_call, create_string, list_plain_arguments, take_expr};

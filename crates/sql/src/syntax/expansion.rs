@@ -6,8 +6,9 @@
 use std::collections::HashMap;
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Expr, ObjectName, Query, Select, Visit, Visitor};
+use datafusion::sql::sqlparser::ast::{Expr, ObjectName, Query, Select, Visitor};
 use shoal_core::{Error, ErrorKind, Result};
+use shoal_traversal::Visit;
 
 use super::{fold_identifier, fold_object_name};
 

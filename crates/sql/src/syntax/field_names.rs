@@ -8,8 +8,9 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     self, AccessExpr, Expr, Ident, JoinConstraint, OrderBy, SetExpr, TableFactor, TableWithJoins,
-    VisitMut, VisitorMut, visit_expressions,
+    VisitorMut,
 };
+use shoal_traversal::{VisitMut, visit_expressions};
 
 use super::joins::get_constraint;
 use super::normalize::{create_call, create_string, take_expr};

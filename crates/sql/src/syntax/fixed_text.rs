@@ -9,9 +9,10 @@ use std::ptr;
 
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, CharacterLength, DataType, Expr, GroupByExpr, OrderByKind, SelectItem,
-    SetExpr, Value, Visit, Visitor,
+    SetExpr, Value, Visitor,
 };
 use shoal_core::Result;
+use shoal_traversal::Visit;
 
 use super::long_lists::get_packed_list;
 use super::normalize::{create_call, create_number, list_plain_arguments, take_expr};

@@ -3,9 +3,10 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    self, Expr, JoinConstraint, Select, TableFactor, TableWithJoins, Value, Visit, Visitor,
+    self, Expr, JoinConstraint, Select, TableFactor, TableWithJoins, Value, Visitor,
 };
 use shoal_core::{Error, ErrorKind, Result};
+use shoal_traversal::Visit;
 
 use super::joins::get_constraint;
 

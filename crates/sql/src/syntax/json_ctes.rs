@@ -7,8 +7,9 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
     Cte, CteAsMaterialized, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Query,
-    SetExpr, Value, VisitMut, VisitorMut, With,
+    SetExpr, Value, VisitorMut, With,
 };
+use shoal_traversal::VisitMut;
 
 use super::fold_identifier;
 use super::normalize::{QUERY_TEMPLATE, create_call, create_marked_query, mark_body};

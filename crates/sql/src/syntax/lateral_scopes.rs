@@ -9,8 +9,9 @@ use std::mem;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    self, Ident, Select, SelectItem, SetExpr, TableFactor, TableWithJoins, VisitMut, VisitorMut,
+    self, Ident, Select, SelectItem, SetExpr, TableFactor, TableWithJoins, VisitorMut,
 };
+use shoal_traversal::VisitMut;
 
 use super::normalize::{QUERY_TEMPLATE, create_number};
 use super::relations::create_alias;

@@ -6,10 +6,11 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Expr, Function, visit_expressions_mut};
+use datafusion::sql::sqlparser::ast::{Expr, Function};
 use datafusion::sql::sqlparser::parser::Parser;
 use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result};
+use shoal_traversal::visit_expressions_mut;
 
 use super::normalize::{create_call, create_string, list_plain_arguments, normalize_definition};
 use super::{DIALECT, fold_object_name};

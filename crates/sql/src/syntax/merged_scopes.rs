@@ -9,8 +9,9 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     self, Expr, Ident, JoinConstraint, Select, TableAlias, TableAliasColumnDef, TableFactor,
-    TableWithJoins, Visit, VisitMut, VisitorMut, visit_expressions,
+    TableWithJoins, VisitorMut,
 };
+use shoal_traversal::{Visit, VisitMut, visit_expressions};
 
 use super::joins::get_constraint;
 use super::normalize::select_all_from;

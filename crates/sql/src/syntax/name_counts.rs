@@ -5,8 +5,9 @@ use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    self, Distinct, Expr, GroupByExpr, OrderByKind, Select, SelectItem, Visit, Visitor,
+    self, Distinct, Expr, GroupByExpr, OrderByKind, Select, SelectItem, Visitor,
 };
+use shoal_traversal::Visit;
 
 use super::fold_identifier;
 use super::grouping::list_keys;

@@ -11,10 +11,11 @@ use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, CastKind, DataType, Expr, Function, FunctionArg, FunctionArgExpr,
     FunctionArgumentList, FunctionArguments, Ident, LimitClause, NullTreatment, OrderBySort,
     Select, SelectItem, SetExpr, SetOperator, SetQuantifier, TableFactor, UnaryOperator, Value,
-    VisitMut, VisitorMut,
+    VisitorMut,
 };
 use datafusion::sql::sqlparser::parser::Parser;
 use shoal_core::{Error, Result};
+use shoal_traversal::VisitMut;
 
 use super::joins::{JoinNumbers, mark_merging_joins, mark_unqualified_names};
 use super::long_lists::get_packed_list;

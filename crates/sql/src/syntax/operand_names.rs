@@ -4,8 +4,8 @@ use std::convert::Infallible;
 
 use datafusion::sql::sqlparser::ast::{
     Distinct, Expr, Function, GroupByExpr, OrderBy, OrderByKind, Select, SelectItem, TableFactor,
-    VisitMut,
 };
+use shoal_traversal::VisitMut;
 
 use super::grouping::{find_select_item, list_keys};
 use super::macros::{get_function_name, list_result_columns};

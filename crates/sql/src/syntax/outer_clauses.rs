@@ -4,7 +4,8 @@
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{self, LimitClause, SetExpr, VisitMut, VisitorMut};
+use datafusion::sql::sqlparser::ast::{self, LimitClause, SetExpr, VisitorMut};
+use shoal_traversal::VisitMut;
 
 /// Clauses stay outside if the inner query has one of the same kind, which PostgreSQL refuses.
 pub(super) fn merge_outer_clauses(tree: &mut ast::Query) {

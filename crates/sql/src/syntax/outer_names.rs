@@ -9,9 +9,10 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     self, AccessExpr, Expr, Ident, OrderBy, Select, SetExpr, TableFactor, TableWithJoins, Value,
-    VisitMut, VisitorMut,
+    VisitorMut,
 };
 use itertools::Itertools;
+use shoal_traversal::VisitMut;
 
 use super::field_names::{get_item_name, list_using_aliases};
 use super::fold_identifier;

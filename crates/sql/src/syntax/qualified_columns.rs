@@ -7,8 +7,9 @@ use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    self, Expr, Ident, ObjectNamePart, Select, SetExpr, TableFactor, VisitMut, VisitorMut,
+    self, Expr, Ident, ObjectNamePart, Select, SetExpr, TableFactor, VisitorMut,
 };
+use shoal_traversal::VisitMut;
 
 use super::normalize::{create_call, create_string, take_expr};
 use super::relations::get_alias;

@@ -7,10 +7,11 @@ use std::ops::ControlFlow;
 use datafusion::common::TableReference;
 use datafusion::sql::sqlparser::ast::{
     self, Expr, FunctionArg, FunctionArgExpr, Ident, ObjectName, Select, TableAlias, TableFactor,
-    TableFunctionArgs, Visit, VisitMut, VisitorMut, visit_expressions,
+    TableFunctionArgs, VisitorMut,
 };
 use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result};
+use shoal_traversal::{Visit, VisitMut, visit_expressions};
 
 use super::commands::create_read_only_error;
 use super::ctes::CteScopes;

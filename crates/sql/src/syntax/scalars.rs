@@ -5,10 +5,10 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, ArrayElemTypeDef, BinaryOperator, CastKind, CeilFloorKind, CharacterLength,
     DataType, DateTimeField, ExactNumberInfo, Expr, Function, FunctionArg, FunctionArgExpr,
-    FunctionArguments, Query, Select, SelectItem, Subscript, TrimWhereField, TypedString, VisitMut,
-    visit_expressions, visit_expressions_mut,
+    FunctionArguments, Query, Select, SelectItem, Subscript, TrimWhereField, TypedString,
 };
 use shoal_core::{Error, ErrorKind, Result};
+use shoal_traversal::{VisitMut, visit_expressions, visit_expressions_mut};
 
 use super::fixed_text::get_fixed_length;
 use super::macros::get_function_name;

@@ -2,10 +2,9 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{
-    Expr, OrderBy, Query, Select, SetExpr, VisitMut, VisitorMut,
-};
+use datafusion::sql::sqlparser::ast::{Expr, OrderBy, Query, Select, SetExpr, VisitorMut};
 use shoal_core::{Error, Result};
+use shoal_traversal::VisitMut;
 
 use super::break_on_error;
 

@@ -10,9 +10,10 @@ use std::mem;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, DataType, Expr, GroupByExpr, OrderBy, Select, visit_expressions_mut,
+    BinaryOperator, DataType, Expr, GroupByExpr, OrderBy, Select,
 };
 use itertools::Itertools;
+use shoal_traversal::visit_expressions_mut;
 
 use super::column_names::rewrite_item;
 use super::fixed_text;

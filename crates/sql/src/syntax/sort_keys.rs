@@ -11,10 +11,10 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     self, AccessExpr, Distinct, Expr, GroupByExpr, Ident, OrderBy, OrderByExpr, OrderByKind,
-    Select, SelectItem, SetExpr, Value, Visit, VisitMut, VisitorMut, visit_expressions,
-    visit_expressions_mut,
+    Select, SelectItem, SetExpr, Value, VisitorMut,
 };
 use itertools::Itertools;
+use shoal_traversal::{Visit, VisitMut, visit_expressions, visit_expressions_mut};
 
 use super::column_names::{derive_name, get_field_name, get_item_name};
 use super::grouping::{find_select_item, get_expression, list_keys, list_unmerged_tables};

@@ -5,8 +5,9 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     CastKind, DataType, ExactNumberInfo, Expr, Function, FunctionArguments, TableWithJoins,
-    TimezoneInfo, visit_expressions,
+    TimezoneInfo,
 };
+use shoal_traversal::visit_expressions;
 
 use super::fold_identifier;
 use super::joins::may_merge_column;

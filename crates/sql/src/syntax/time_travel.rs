@@ -8,11 +8,11 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     DataType, Expr, FunctionArg, FunctionArgExpr, TimezoneInfo, TypedString, Value,
-    visit_expressions_mut,
 };
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use shoal_core::Result;
+use shoal_traversal::visit_expressions_mut;
 
 use super::tokens::get_keyword;
 use super::{convert_parser_error, create_parser};

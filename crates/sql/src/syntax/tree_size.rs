@@ -3,7 +3,8 @@
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{self, Expr, TableFactor, Visit, Visitor};
+use datafusion::sql::sqlparser::ast::{self, Expr, TableFactor, Visitor};
+use shoal_traversal::Visit;
 
 use crate::Query;
 

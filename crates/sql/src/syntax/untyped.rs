@@ -5,9 +5,9 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::{
     ArrayElemTypeDef, BinaryOperator, CastKind, DataType, Expr, FunctionArg, FunctionArgExpr,
     FunctionArguments, Ident, JoinConstraint, JoinOperator, LimitClause, Query, Select, SelectItem,
-    TableFactor, TableWithJoins, UnaryOperator, Value, VisitMut, VisitorMut, WindowType,
-    visit_expressions,
+    TableFactor, TableWithJoins, UnaryOperator, Value, VisitorMut, WindowType,
 };
+use shoal_traversal::{VisitMut, visit_expressions};
 
 use super::macros::get_function_name;
 use super::normalize::{create_call, list_plain_arguments, take_expr};

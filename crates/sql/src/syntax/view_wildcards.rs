@@ -8,9 +8,10 @@ use std::ptr;
 use datafusion::common::TableReference;
 use datafusion::sql::sqlparser::ast::{
     self, Distinct, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, SetOperator,
-    SetQuantifier, TableFactor, VisitMut, VisitorMut, WildcardAdditionalOptions,
+    SetQuantifier, TableFactor, VisitorMut, WildcardAdditionalOptions,
 };
 use itertools::Itertools;
+use shoal_traversal::VisitMut;
 
 use super::joins::has_several_tables;
 use super::relations::parse_table_name;

@@ -10,9 +10,9 @@ use std::ops::ControlFlow;
 use datafusion::logical_expr::Volatility;
 use datafusion::sql::sqlparser::ast::{
     self, Distinct, Expr, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
-    GroupByExpr, OrderBy, OrderByKind, Select, VisitMut, WindowType, visit_expressions,
-    visit_expressions_mut,
+    GroupByExpr, OrderBy, OrderByKind, Select, WindowType,
 };
+use shoal_traversal::{VisitMut, visit_expressions, visit_expressions_mut};
 
 use super::grouping::{find_select_item, get_expression, list_keys};
 use super::macros::get_function_name;

@@ -11,9 +11,10 @@ use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
     ExceptSelectItem, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
     JoinOperator, ObjectName, Query, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr,
-    TableFactor, TableWithJoins, Value, visit_expressions,
+    TableFactor, TableWithJoins, Value,
 };
 use itertools::chain;
+use shoal_traversal::visit_expressions;
 
 use super::normalize::{
     create_call, create_string, list_plain_arguments, select_all_from, take_expr,

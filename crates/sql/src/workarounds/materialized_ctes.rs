@@ -16,7 +16,8 @@ use datafusion::logical_expr::planner::{
 use datafusion::logical_expr::{
     LogicalPlan, MaterializedCte, MaterializedCteId, MaterializedCtePlan, MaterializedCteScan,
 };
-use datafusion::sql::sqlparser::ast::{CteAsMaterialized, Query, TableFactor, Visit, Visitor};
+use datafusion::sql::sqlparser::ast::{CteAsMaterialized, Query, TableFactor, Visitor};
+use shoal_traversal::Visit;
 
 #[derive(Debug, Default)]
 pub(crate) struct MaterializedCtePlanner {

@@ -14,11 +14,12 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, Expr, GroupByExpr, Ident, ObjectName, OrderByKind, OrderBySort,
-    SelectItem, SetExpr, TableFactor, Value, VisitMut, VisitorMut, visit_expressions,
+    SelectItem, SetExpr, TableFactor, Value, VisitorMut,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use shoal_core::{Error, ErrorKind, Result};
+use shoal_traversal::{VisitMut, visit_expressions};
 
 use self::ForeignDialect::{Spark, Trino};
 pub(super) use self::spark::mark_lateral_aliases;
@@ -247,7 +248,7 @@ fn mark_operand(operand: &mut Expr, construct: &str, example: Option<Expr>) {
 
 /// Returns the text of `expr` without the operators of [`mark_operand`].
 fn format_unmarked(expr: &mut Expr) -> String {
-    let _: ControlFlow<()> = ast::visit_expressions_mut(expr, |expr| {
+    let _: ControlFlow<()> = shoal_traversal::visit_expressions_mut(expr, |expr| {
         if let Expr::BinaryOp { left, op: BinaryOperator::Custom(_), .. } = expr {
             *expr = Expr::clone(left);
         }
