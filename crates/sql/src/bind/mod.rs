@@ -1,0 +1,116 @@
+//! From a syntax tree to a logical plan, in one recursive descent.
+//!
+//! Each name is resolved once, to a column whose name in the plan no other visible column has. Each
+//! aggregate, window and set-returning call becomes a column when it is bound, so an expression is
+//! compared with a key, or copied, as a plain scalar expression.
+
+mod calls;
+mod columns;
+mod ctes;
+mod expression;
+mod from;
+mod grouping;
+mod grouping_sets;
+mod joins;
+mod keys;
+mod ordering;
+mod query;
+mod recursion;
+mod resolution;
+mod scope;
+mod select;
+mod set_operations;
+mod set_returning;
+mod table_functions;
+mod tables;
+mod views;
+mod windows;
+
+use std::mem;
+
+use datafusion::common::{DataFusionError, Result};
+use datafusion::sql::sqlparser::ast;
+use itertools::Itertools;
+use shoal_core::{Error, ErrorKind};
+use shoal_functions::error::wrap_error;
+
+pub(crate) use self::calls::CallKind;
+use self::columns::Namespace;
+use self::ctes::Ctes;
+pub(crate) use self::query::BoundQuery;
+pub(crate) use self::scope::OutputColumn;
+use self::scope::{Clause, Scope};
+use crate::dialects::Dialect;
+use crate::optimize::project_volatile_calls;
+use crate::tables::TableSources;
+use crate::types::Typer;
+
+/// Returns whether this binder replaces `SqlToRel`.
+pub(crate) fn is_enabled() -> bool {
+    std::env::var_os("SHOAL_NEW_BINDER").is_some()
+}
+
+/// Binds one statement.
+pub(crate) struct Binder<'a> {
+    pub(crate) typer: Typer,
+    /// The tables and views of the text that is being bound.
+    sources: &'a TableSources,
+    /// From the outermost query to the innermost. It is never empty.
+    scopes: Vec<Scope>,
+    ctes: Ctes,
+    namespace: Namespace,
+    volatile_call_count: u64,
+}
+
+impl<'a> Binder<'a> {
+    pub(crate) fn new(typer: Typer, sources: &'a TableSources) -> Self {
+        let namespace = Namespace::default();
+        let scopes = vec![Scope::new(Clause::Constant, namespace.create_namer())];
+        Self { typer, sources, scopes, ctes: Ctes::default(), namespace, volatile_call_count: 0 }
+    }
+
+    /// Binds the outermost query. Its plan has exactly the result's columns.
+    pub(crate) fn bind_statement(&mut self, query: &ast::Query) -> Result<BoundQuery> {
+        let query = self.bind_result_query(query)?;
+        let values = query.list_values().into_iter().map(|it| self.typer.convert_result_column(it));
+        let values = values.try_collect()?;
+        let BoundQuery { plan, columns } = self.project_query(query, values)?;
+        Ok(BoundQuery { plan: project_volatile_calls(plan, "volatile")?, columns })
+    }
+
+    /// Binds `query`, which is in another text and so sees no enclosing query.
+    pub(crate) fn bind_isolated(
+        &mut self,
+        sources: &'a TableSources,
+        dialect: Dialect,
+        query: &ast::Query,
+    ) -> Result<BoundQuery> {
+        self.run_isolated(sources, dialect, |binder| binder.bind_query(query))
+    }
+
+    fn run_isolated<T>(
+        &mut self,
+        sources: &'a TableSources,
+        dialect: Dialect,
+        bind: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        let root = Scope::new(Clause::Constant, self.namespace.create_namer());
+        let saved = (
+            mem::replace(&mut self.sources, sources),
+            mem::replace(&mut self.typer.dialect, dialect),
+            mem::replace(&mut self.scopes, vec![root]),
+            mem::take(&mut self.ctes),
+        );
+        let result = bind(self);
+        (self.sources, self.typer.dialect, self.scopes, self.ctes) = saved;
+        result
+    }
+}
+
+fn create_invalid_error(message: impl Into<String>) -> DataFusionError {
+    wrap_error(ErrorKind::InvalidQuery, message)
+}
+
+fn wrap_parse_error(error: Error) -> DataFusionError {
+    DataFusionError::External(Box::new(error))
+}

@@ -1,0 +1,91 @@
+//! The `FROM` items that have a name: `WITH` queries, tables and views.
+
+use datafusion::common::{Result, ScalarValue, TableReference};
+use datafusion::datasource::provider_as_source;
+use datafusion::logical_expr::{Expr, LogicalPlanBuilder};
+use datafusion::sql::sqlparser::ast::TableAlias;
+use shoal_core::{ErrorKind, TableVersion};
+use shoal_functions::error::wrap_error;
+
+use super::from::BoundRelation;
+use super::{Binder, BoundQuery, OutputColumn};
+use crate::tables::{TableMention, VersionClause};
+use crate::types::{Bound, Kind, SqlType, create_timestamptz_type, raise_deferred_errors};
+
+impl Binder<'_> {
+    pub(super) fn bind_named_relation(
+        &mut self,
+        mention: &TableMention,
+        alias: Option<&TableAlias>,
+    ) -> Result<BoundRelation> {
+        if mention.namespace.is_none()
+            && let Some(query) = self.scan_cte(&mention.name)?
+        {
+            return self.create_relation(query, Some(&mention.name), alias);
+        }
+        // The table is already pinned. This decides the types of the clause's parameters.
+        mention.version.as_ref().map(|clause| self.bind_version(clause)).transpose()?;
+        let query = self.bind_catalog_relation(&mention.reference)?;
+        let mut relation = self.create_relation(query, Some(&mention.name), alias)?;
+        if alias.is_none() {
+            let namespace =
+                mention.namespace.as_ref().or(self.sources.namespaces.get(&mention.name));
+            relation.items[0].namespace = namespace.cloned();
+        }
+        Ok(relation)
+    }
+
+    fn bind_catalog_relation(&mut self, reference: &TableReference) -> Result<BoundQuery> {
+        let sources = self.sources;
+        if let Some(view) = sources.views.get(reference) {
+            return self.bind_view(view);
+        }
+        let (Some(table), Some(name)) =
+            (sources.tables.get(reference), sources.table_names.get(reference))
+        else {
+            let message = format!("table \"{reference}\" does not exist");
+            return Err(wrap_error(ErrorKind::UndefinedTable, message));
+        };
+        // Plans compare their tables only by name.
+        let scan_name = match &name.version {
+            TableVersion::Current => name.name.clone(),
+            version => format!("{}@{version:?}", name.name),
+        };
+        let scan_name = TableReference::partial(name.namespace.as_str(), scan_name);
+        let plan = LogicalPlanBuilder::scan(scan_name, provider_as_source(table.clone()), None)?;
+        let columns = plan.schema().iter().map(|column @ (_, field)| {
+            let value = Bound { expr: Expr::from(column), sql_type: SqlType::from_field(field) };
+            OutputColumn::new(field.name(), value)
+        });
+        Ok(BoundQuery { columns: columns.collect(), plan: plan.build()? })
+    }
+
+    /// Evaluates a time travel clause. While a query is only described, a version that depends on a
+    /// parameter is the current one.
+    pub(crate) fn bind_version(&mut self, clause: &VersionClause) -> Result<TableVersion> {
+        let (VersionClause::Snapshot(operand) | VersionClause::Timestamp(operand)) = clause;
+        let operand = self.bind_expr(operand)?;
+        raise_deferred_errors(&operand.expr)?;
+        let sql_type = match clause {
+            VersionClause::Snapshot(_) if Kind::from_type(operand.get_type()) == Kind::Text => {
+                SqlType::TEXT
+            }
+            VersionClause::Snapshot(_) => SqlType::BIGINT,
+            VersionClause::Timestamp(_) => SqlType::new(create_timestamptz_type()),
+        };
+        let version = self.typer.bind_cast(operand, &sql_type)?.expr;
+        raise_deferred_errors(&version)?;
+        match self.typer.evaluate_constant(&version)? {
+            Some(ScalarValue::Utf8View(Some(name))) => Ok(TableVersion::Named(name)),
+            Some(ScalarValue::Int64(Some(id))) => Ok(TableVersion::Snapshot(id)),
+            Some(ScalarValue::TimestampMicrosecond(Some(micros), _)) => {
+                Ok(TableVersion::AsOf { micros })
+            }
+            Some(_) if self.typer.is_describing() => Ok(TableVersion::Current),
+            _ => Err(wrap_error(
+                ErrorKind::InvalidParameter,
+                "the operand of AS OF must be a constant that is not NULL",
+            )),
+        }
+    }
+}
