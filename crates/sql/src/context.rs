@@ -5,17 +5,14 @@ use std::sync::{Arc, LazyLock};
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
 use datafusion::prelude::SessionConfig;
-use itertools::Itertools;
 use shoal_core::TestSwitch;
 
 use crate::bounded_functions::bound_function;
 use crate::kernels;
-use crate::pattern_tests::BoundPatternTests;
-use crate::timeout::{BoundedRule, CheckDeadline};
+use crate::optimize::rules;
 use crate::workarounds::array_tests::wrap_array_test;
 use crate::workarounds::nested_coalesce::wrap_coalesce;
 use crate::workarounds::text_searches::wrap_text_search;
-use crate::workarounds::{self, LogicalRule, PhysicalRule};
 
 /// The size of record batches under [`TestSwitch::TinyTasks`]. No bitmap word is this long.
 const TINY_BATCH_ROW_COUNT: usize = 13;
@@ -25,9 +22,9 @@ static SHARED_STATE: LazyLock<SessionState> = LazyLock::new(|| {
     let builder = SessionStateBuilder::new().with_config(create_session_config());
     let mut builder = builder
         .with_default_features()
-        .with_analyzer_rule(Arc::new(BoundPatternTests))
-        .with_optimizer_rules(create_logical_rules())
-        .with_physical_optimizer_rules(create_physical_rules());
+        .with_analyzer_rule(rules::create_analyzer_rule())
+        .with_optimizer_rules(rules::create_logical_rules())
+        .with_physical_optimizer_rules(rules::create_physical_rules());
     builder.scalar_functions().iter_mut().flatten().for_each(bound_function);
     builder.scalar_functions().iter_mut().flatten().for_each(wrap_array_test);
     builder.scalar_functions().iter_mut().flatten().for_each(wrap_coalesce);
@@ -37,16 +34,6 @@ static SHARED_STATE: LazyLock<SessionState> = LazyLock::new(|| {
     builder.window_functions().get_or_insert_default().push(kernels::window::create_function());
     builder.build()
 });
-
-fn create_logical_rules() -> Vec<LogicalRule> {
-    let rules = workarounds::create_logical_rules();
-    rules.into_iter().map(|rule| Arc::new(BoundedRule(rule)) as LogicalRule).collect()
-}
-
-fn create_physical_rules() -> Vec<PhysicalRule> {
-    let rules = workarounds::create_physical_rules();
-    Itertools::intersperse(rules.into_iter(), Arc::new(CheckDeadline)).collect()
-}
 
 pub(crate) fn get_shared_state() -> &'static SessionState {
     &SHARED_STATE

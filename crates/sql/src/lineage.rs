@@ -12,7 +12,7 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 
-use crate::unnesting::plans::grow_stack;
+use crate::optimize::plans::grow_stack;
 
 /// Returns a hash that ignores aliases, and the order and number of intermediate columns unless
 /// the result depends on them.

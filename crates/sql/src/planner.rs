@@ -18,15 +18,15 @@ use crate::compared_sums::replace_compared_sums;
 use crate::context::get_shared_state;
 use crate::dimensions::check_dimensions;
 use crate::kernels::json::binary::JSONB;
+use crate::optimize::project_volatile_calls;
+use crate::optimize::unnest_subqueries;
+use crate::optimize::unwrap_plan;
 use crate::pinning::pin_tables;
 use crate::provider::QueryContext;
 use crate::syntax::{get_field_name, materialize_view_readers, reorder_clauses};
 use crate::tables::TableSources;
-use crate::timeout::run_with_timeout;
-use crate::unnesting::unnest_subqueries;
-use crate::volatility::project_volatile_calls;
-use crate::workarounds::sanity_check::unwrap_plan;
 use crate::{Query, Session, TableResolver, convert_error};
+use shoal_functions::deadline::run_with_timeout;
 
 /// The type of a parameter that was inferred as `jsonb`. Its value is the text.
 pub const JSONB_PARAMETER_TYPE: DataType = JSONB;

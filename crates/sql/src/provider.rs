@@ -26,15 +26,15 @@ use crate::binder::{self, Binder, ForeignBinder, JsonScopePlanner};
 use crate::error::{convert_error, wrap_error};
 use crate::kernels;
 use crate::lineage::compute_lineage_hash;
+use crate::optimize::guards::dependencies::HideDependencies;
+use crate::optimize::project_volatile_calls;
 use crate::syntax::materialize_view_readers;
 use crate::tables::TableSources;
-use crate::timeout::check_deadline;
 use crate::view_columns::VisibleColumns;
 use crate::view_evolution::{TrialPlan, select_original_columns};
 use crate::views::{PinnedView, attach_view_name, check_view_limits};
-use crate::volatility::project_volatile_calls;
-use crate::workarounds::dependencies::HideDependencies;
 use crate::workarounds::materialized_ctes::MaterializedCtePlanner;
+use shoal_functions::deadline::check_deadline;
 
 /// Offers the query's pinned tables and the shared functions, and no files or variables.
 pub(crate) struct QueryContext<'a> {

@@ -8,9 +8,9 @@ use super::types::Operand;
 use super::{Binder, joins, markers, names, try_call, unnest};
 use crate::error::wrap_error;
 use crate::kernels::IDENTITY;
+use crate::optimize::attach_number;
+use crate::optimize::reads_schema;
 use crate::syntax::ForeignDialect;
-use crate::unnesting::reads_schema;
-use crate::volatility::attach_number;
 
 pub(super) const CLAUSE_MARKERS: &[&str] = &[
     markers::CONSTANT_KEY,

@@ -25,7 +25,7 @@ use crate::error::wrap_error;
 use crate::kernels::IDENTITY;
 use crate::kernels::decimal::{self, Operation};
 use crate::kernels::numeric::{self, get_scale};
-use crate::unnesting::plans::rebuild_aggregate;
+use crate::optimize::plans::rebuild_aggregate;
 
 /// The second argument of the [`IDENTITY`] call that [`declare_scale`] adds.
 const DECLARED_SCALE_TAG: &str = "declared_scale";

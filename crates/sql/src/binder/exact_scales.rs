@@ -12,7 +12,7 @@ use super::scale_columns::{
     ScaleInputs, add_scale_column, get_scale_column, get_value_column, list_readable_columns,
 };
 use crate::kernels::decimal::ESTIMATE_SCALE;
-use crate::unnesting::plans::{any_expression, any_node, any_operator, rename_columns};
+use crate::optimize::plans::{any_expression, any_node, any_operator, rename_columns};
 
 /// Replaces all estimates of `plan` that affect a result, or none if one scale cannot be derived. Two
 /// quotients of the same value thus stay equal.

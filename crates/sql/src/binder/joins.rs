@@ -23,7 +23,7 @@ use super::keys::has_equality_key;
 use super::types::Operand;
 use super::{Binder, call_builtin, markers};
 use crate::error::wrap_error;
-use crate::unnesting::plans::{any_operator, get_subquery_mut};
+use crate::optimize::plans::{any_operator, get_subquery_mut};
 
 /// In the qualifier of a merged column, precedes that of the column which it copies.
 const SOURCE_SEPARATOR: char = ':';

@@ -19,7 +19,7 @@ use super::json::contains_jsonb;
 use crate::kernels::json::binary::{self, Flavor};
 use crate::kernels::json::operators;
 use crate::kernels::{Kernel, fallible, lists};
-use crate::unnesting::plans::grow_stack;
+use crate::optimize::plans::grow_stack;
 
 /// The types of the JSON values within one value, each with the field names that lead to it.
 type Origins = BTreeSet<(Vec<String>, Flavor)>;

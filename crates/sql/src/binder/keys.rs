@@ -28,7 +28,7 @@ use super::types::{INTERVAL, create_decimal_type};
 use crate::error::wrap_error;
 use crate::kernels::json::binary::{self, JSONB};
 use crate::kernels::{floats, interval, nested};
-use crate::workarounds::limits::rewrite_large_counts;
+use crate::optimize::rewrite_large_counts;
 
 impl Binder {
     /// Binds the keys of every operator in `plan` and in its subqueries.

@@ -90,7 +90,7 @@ use crate::kernels::bytes::UUID;
 use crate::kernels::datetime::parse_zone;
 use crate::session::TimeZone;
 use crate::syntax::ForeignDialect;
-use crate::timeout::check_deadline;
+use shoal_functions::deadline::check_deadline;
 
 /// The names by which a normalised syntax tree hands a construct to the binder.
 pub(crate) mod markers {

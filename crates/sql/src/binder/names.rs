@@ -16,7 +16,7 @@ use super::unnest::separate_levels;
 use super::{Binder, call_builtin, markers};
 use crate::error::wrap_error;
 use crate::kernels::IDENTITY;
-use crate::unnesting::plans::{evaluate_integer, get_subquery, grow_stack};
+use crate::optimize::plans::{evaluate_integer, get_subquery, grow_stack};
 
 impl Binder {
     /// Gives an alias to each of `exprs` that has the name of a different, earlier expression.

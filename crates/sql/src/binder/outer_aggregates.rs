@@ -18,7 +18,7 @@ use shoal_core::ErrorKind;
 use super::Binder;
 use crate::error::wrap_error;
 use crate::kernels::IDENTITY;
-use crate::unnesting::plans::{
+use crate::optimize::plans::{
     any_expression, any_node, any_operator, contains_subquery, get_subquery,
 };
 

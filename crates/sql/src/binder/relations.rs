@@ -38,11 +38,11 @@ use super::{Binder, create_signature_error, evaluate_constant, markers, raise_de
 use crate::error::wrap_error;
 use crate::kernels::IDENTITY;
 use crate::kernels::calendar::NANOS_PER_MICRO;
+use crate::optimize::plans::grow_stack;
+use crate::optimize::plans::has_subquery;
 use crate::syntax::{get_alias, is_natural_join, make_names_unique, take_using_alias};
 use crate::tables::VersionClause;
-use crate::timeout::check_deadline;
-use crate::unnesting::has_subquery;
-use crate::unnesting::plans::grow_stack;
+use shoal_functions::deadline::check_deadline;
 
 impl RelationPlanner for Binder {
     fn plan_relation(

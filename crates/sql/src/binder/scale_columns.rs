@@ -23,7 +23,7 @@ use super::decimal_origins::is_padded_type;
 use super::decimals::{has_declared_scale, has_underflow_policy};
 use crate::kernels::numeric::{ROUND_DECIMAL, get_scale};
 use crate::kernels::{IDENTITY, decimal, window};
-use crate::unnesting::plans::{
+use crate::optimize::plans::{
     any_expression, any_node, any_operator, create_projection, get_subquery, grow_stack,
     list_columns, rename_columns,
 };

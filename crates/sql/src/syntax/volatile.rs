@@ -1,6 +1,6 @@
 //! Numbers the calls of volatile functions before any rewrite can copy them.
 //!
-//! Calls with one number are one call: see [`crate::volatility`]. Until the tree is normalised, the
+//! Calls with one number are one call: see [`crate::optimize`]. Until the tree is normalised, the
 //! number is in a clause that the parser never fills, so that the call keeps its name and arguments.
 
 use std::convert::Infallible;

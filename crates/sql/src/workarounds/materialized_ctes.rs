@@ -2,7 +2,7 @@
 //!
 //! DataFusion inlines such a query even if the reference is that of a lateral join to its own left
 //! input. Here each reference to the query becomes a definition with one scan, and all of them have one
-//! ID. [`crate::unnesting`] merges these definitions, or inlines them if the query is correlated.
+//! ID. [`crate::optimize`] merges these definitions, or inlines them if the query is correlated.
 
 use std::collections::HashMap;
 use std::convert::Infallible;

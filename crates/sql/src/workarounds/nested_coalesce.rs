@@ -11,7 +11,7 @@ use datafusion::logical_expr::{
     lit, when,
 };
 
-use crate::unnesting::plans::{any_node, contains_subquery};
+use crate::optimize::plans::{any_node, contains_subquery};
 
 /// Three levels of nesting leave this many expansions in an operand.
 const MAX_EXPANSION_COUNT: usize = 7;

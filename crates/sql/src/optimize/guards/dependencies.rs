@@ -1,0 +1,123 @@
+//! Removes the false functional dependencies that DataFusion derives for an aggregate.
+//!
+//! If one group key is unique in some input of a join below, DataFusion concludes that it
+//! determines all other keys. Its rules then drop sort keys, group keys, `DISTINCT` and outer joins.
+//! Any rule may derive the dependencies again, so this one runs before each that reads them.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{
+    DFSchema, DFSchemaRef, FunctionalDependencies, Result, aggregate_functional_dependencies,
+};
+use datafusion::logical_expr::planner::{
+    PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning,
+};
+use datafusion::logical_expr::{LogicalPlan, MaterializedCtePlan};
+use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
+use datafusion::sql::sqlparser::ast::TableFactor;
+
+use crate::binder::expose_join_keys;
+use crate::syntax::is_lateral_scope;
+
+#[derive(Debug)]
+pub(crate) struct RemoveFalseDependencies;
+
+impl OptimizerRule for RemoveFalseDependencies {
+    fn name(&self) -> &str {
+        "remove_false_dependencies"
+    }
+
+    fn rewrite(
+        &self,
+        plan: LogicalPlan,
+        _: &dyn OptimizerConfig,
+    ) -> Result<Transformed<LogicalPlan>> {
+        correct_plan(plan)
+    }
+}
+
+fn correct_plan(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let mut corrected = plan.map_children(correct_plan)?;
+    if corrected.transformed {
+        corrected = corrected.map_data(LogicalPlan::recompute_schema)?;
+    }
+    corrected
+        .transform_data(|plan| plan.map_subqueries(correct_plan))?
+        .transform_data(correct_operator)
+}
+
+fn correct_operator(mut plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    if plan.schema().functional_dependencies().is_empty() {
+        return Ok(Transformed::no(plan));
+    }
+    let is_changed = match &mut plan {
+        // Only all keys together are certain to be unique.
+        LogicalPlan::Aggregate(aggregate) => {
+            let keys = vec![None; aggregate.group_expr_len()?];
+            let dependencies =
+                aggregate_functional_dependencies(&DFSchema::empty(), &keys, &aggregate.schema);
+            set_dependencies(&mut aggregate.schema, dependencies)?
+        }
+        // It has copied the dependencies of its query, which is not its input.
+        LogicalPlan::MaterializedCte(MaterializedCtePlan::Scan(scan)) => {
+            set_dependencies(&mut scan.schema, FunctionalDependencies::empty())?
+        }
+        _ => false,
+    };
+    Ok(Transformed::new_transformed(plan, is_changed))
+}
+
+/// Hides the dependencies of each `FROM` item from the SQL planner, which adds to `GROUP BY` every
+/// column that the keys seem to determine. Also hides the `USING` joins inside the item.
+#[derive(Debug, Default)]
+pub(crate) struct HideDependencies {
+    /// Set between passing a relation to the other planners and being offered it again.
+    is_delegating: AtomicBool,
+}
+
+impl RelationPlanner for HideDependencies {
+    fn plan_relation(
+        &self,
+        relation: TableFactor,
+        context: &mut dyn RelationPlannerContext,
+    ) -> Result<RelationPlanning> {
+        // A join has only those of its inputs, and the true ones that the binder declares for `USING`.
+        let is_join = matches!(relation, TableFactor::NestedJoin { .. });
+        if is_join || self.is_delegating.fetch_not(Ordering::Relaxed) {
+            return Ok(RelationPlanning::Original(Box::new(relation)));
+        }
+        let plan = match is_lateral_scope(&relation) {
+            true => context.plan(relation)?,
+            false => expose_join_keys(context.plan(relation)?)?,
+        };
+        let plan = clear_dependencies(plan)?.data;
+        Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, None))))
+    }
+}
+
+fn clear_dependencies(mut plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    if plan.schema().functional_dependencies().is_empty() {
+        return Ok(Transformed::no(plan));
+    }
+    let schema = match &mut plan {
+        LogicalPlan::Projection(projection) => &mut projection.schema,
+        LogicalPlan::SubqueryAlias(alias) => &mut alias.schema,
+        _ => return plan.map_children(clear_dependencies)?.map_data(LogicalPlan::recompute_schema),
+    };
+    set_dependencies(schema, FunctionalDependencies::empty())?;
+    Ok(Transformed::yes(plan))
+}
+
+/// Returns whether `schema` had other dependencies.
+fn set_dependencies(
+    schema: &mut DFSchemaRef,
+    dependencies: FunctionalDependencies,
+) -> Result<bool> {
+    let is_changed = *schema.functional_dependencies() != dependencies;
+    if is_changed {
+        *schema = Arc::new(schema.as_ref().clone().with_functional_dependencies(dependencies)?);
+    }
+    Ok(is_changed)
+}

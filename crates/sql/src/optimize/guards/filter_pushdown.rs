@@ -1,0 +1,120 @@
+//! Keeps filters above an aggregate that returns a row even if its input is empty, and above the
+//! expressions that would make them large.
+//!
+//! DataFusion moves a condition below an aggregate if it reads only grouping keys, which is also
+//! true of one that reads no column. `count(*)` and `ROLLUP` then return a row that the condition
+//! should have removed.
+//!
+//! It also replaces each column of a moved condition with its definition. Over a chain of select lists
+//! that each read a column twice, the condition doubles at every step.
+//!
+//! And it moves a condition into the operands of `EXCEPT`, where it can fail on a row that is not in
+//! the result.
+
+use datafusion::common::tree_node::Transformed;
+use datafusion::common::{JoinType, NullEquality, Result};
+use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::optimizer::push_down_filter::PushDownFilter;
+use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
+
+use super::inferred_conditions::push_down_conditions;
+use crate::optimize::plans::{add_filter, any_node};
+
+/// The most nodes by which repeated definitions may grow a condition in one step.
+const MAX_COPIED_NODE_COUNT: usize = 256;
+
+#[derive(Debug)]
+pub(crate) struct GuardedPushDownFilter;
+
+impl OptimizerRule for GuardedPushDownFilter {
+    fn name(&self) -> &str {
+        "guarded_push_down_filter"
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        PushDownFilter::new().apply_order()
+    }
+
+    fn rewrite(
+        &self,
+        plan: LogicalPlan,
+        config: &dyn OptimizerConfig,
+    ) -> Result<Transformed<LogicalPlan>> {
+        if is_filtered_total(&plan) {
+            return Ok(Transformed::no(plan));
+        }
+        let (mut conditions, mut input) = (Vec::new(), &plan);
+        while let LogicalPlan::Filter(filter) = input {
+            conditions.splice(..0, split_conjunction(&filter.predicate));
+            input = &filter.input;
+        }
+        let (fixed, movable): (Vec<_>, Vec<_>) = conditions.into_iter().partition(|it| {
+            count_copied_nodes(it, input) > MAX_COPIED_NODE_COUNT
+                || is_except(input) && may_fail(it)
+        });
+        if fixed.is_empty() {
+            return push_down_conditions(plan, config);
+        }
+        if movable.is_empty() {
+            return Ok(Transformed::no(plan));
+        }
+        let below = add_filter(input.clone(), movable.into_iter().cloned())?;
+        let below = push_down_conditions(below, config)?.data;
+        add_filter(below, fixed.into_iter().cloned()).map(Transformed::yes)
+    }
+}
+
+fn is_except(operator: &LogicalPlan) -> bool {
+    matches!(operator, LogicalPlan::Join(join)
+        if join.join_type == JoinType::LeftAnti && join.null_equality == NullEquality::NullEqualsNull)
+}
+
+/// Returns whether `condition` does more than compare columns and literals.
+fn may_fail(condition: &Expr) -> bool {
+    any_node(condition, |node| match node {
+        Expr::BinaryExpr(it) => !it.op.is_logic_operator() && it.op.negate().is_none(),
+        Expr::Alias(_)
+        | Expr::Between(_)
+        | Expr::Column(_)
+        | Expr::InList(_)
+        | Expr::IsNotNull(_)
+        | Expr::IsNull(_)
+        | Expr::Like(_)
+        | Expr::Literal(..)
+        | Expr::Not(_) => false,
+        _ => true,
+    })
+}
+
+/// Returns by how much `condition` would grow below `operator`, beyond one copy of each definition.
+fn count_copied_nodes(condition: &Expr, operator: &LogicalPlan) -> usize {
+    let definitions = match operator {
+        LogicalPlan::Aggregate(aggregate) => &aggregate.group_expr,
+        LogicalPlan::Projection(projection) => &projection.expr,
+        _ => return 0,
+    };
+    let count_nodes = |definition: &Expr| {
+        let mut node_count = 0;
+        any_node(definition, |node| {
+            node_count += usize::from(!matches!(node, Expr::Alias(_) | Expr::Literal(..)));
+            false
+        });
+        node_count
+    };
+    let references = condition.column_refs_counts().into_iter();
+    let node_counts = references.filter_map(|(column, reference_count)| {
+        let definition = definitions.get(operator.schema().maybe_index_of_column(column)?)?;
+        Some((reference_count - 1) * count_nodes(definition).saturating_sub(1))
+    });
+    node_counts.sum()
+}
+
+/// Returns whether `plan`, below any filters, aggregates without keys or by grouping sets.
+fn is_filtered_total(mut plan: &LogicalPlan) -> bool {
+    while let LogicalPlan::Filter(filter) = plan {
+        plan = &filter.input;
+    }
+    matches!(plan, LogicalPlan::Aggregate(aggregate)
+        if matches!(aggregate.group_expr[..], [] | [Expr::GroupingSet(_)]))
+}

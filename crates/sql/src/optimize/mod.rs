@@ -1,0 +1,17 @@
+//! Rewrites of a bound plan: the unnesting of subqueries, and the optimiser's rules.
+
+mod cross_joins;
+mod deadline;
+mod full_joins;
+pub(crate) mod guards;
+mod pattern_tests;
+pub(crate) mod plans;
+pub(crate) mod rules;
+mod unnesting;
+mod volatility;
+
+pub(crate) use self::guards::limits::rewrite_large_counts;
+pub(crate) use self::guards::sanity_check::unwrap_plan;
+pub use self::guards::sorts::{add_required_sorts, derive_trusted_ordering};
+pub(crate) use self::unnesting::{reads_schema, unnest_subqueries};
+pub(crate) use self::volatility::{attach_number, project_volatile_calls};
