@@ -8,6 +8,8 @@ mod alternatives;
 mod binder;
 mod compared_sums;
 mod context;
+#[allow(dead_code)]
+mod dialects;
 mod dimensions;
 mod lineage;
 pub mod names;
@@ -20,6 +22,8 @@ mod session;
 mod statement;
 mod syntax;
 mod tables;
+#[allow(dead_code, unused_imports, unreachable_pub)]
+mod types;
 mod view_columns;
 mod view_evolution;
 mod views;

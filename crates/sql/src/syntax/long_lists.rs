@@ -29,7 +29,7 @@ pub(super) fn pack_lists(tokens: &[TokenWithSpan]) -> Option<Vec<TokenWithSpan>>
 }
 
 /// Returns the elements as a JSON array, if `list` was packed.
-pub(super) fn get_packed_list(list: &[Expr]) -> Option<&str> {
+pub(crate) fn get_packed_list(list: &[Expr]) -> Option<&str> {
     let [Expr::Value(element)] = list else { return None };
     let Value::DollarQuotedString(text) = &element.value else { return None };
     (text.tag.as_deref() == Some(markers::IN_LIST)).then_some(&text.value)

@@ -266,7 +266,7 @@ fn substitute_arguments(body: &str, arguments: &[&Expr]) -> Result<Expr> {
     Ok(replace_parameters(expansion, arguments))
 }
 
-pub(super) fn parse_definition(body: &str) -> Result<Expr> {
+pub(crate) fn parse_definition(body: &str) -> Result<Expr> {
     let parsed = Parser::new(&DIALECT).try_with_sql(body).and_then(|mut it| it.parse_expr());
     parsed.map_err(|error| Error::internal(format!("{body}: {error}")))
 }

@@ -86,6 +86,11 @@ pub(crate) use self::rows::{ROW_OPERATORS, expand_field_comparisons};
 pub(crate) use self::scalars::mark_json_expressions;
 pub(crate) use self::untyped::reorder_clauses;
 pub(crate) use self::views::parse_view_query;
+#[allow(unused_imports)]
+pub(crate) use self::{
+    long_lists::get_packed_list, macros::parse_definition, normalize::COLLATIONS,
+    windows::get_exclusion,
+};
 use crate::statement::{ParsedQuery, Query, Statement};
 use crate::tables::VersionClause;
 

@@ -33,7 +33,7 @@ use super::{
 use crate::binder::{has_converted_arguments, markers};
 
 /// The collations that order text by code point, as Shoal does.
-pub(super) const COLLATIONS: [&str; 4] = ["default", "C", "POSIX", "ucs_basic"];
+pub(crate) const COLLATIONS: [&str; 4] = ["default", "C", "POSIX", "ucs_basic"];
 
 /// The names that DataFusion has for functions of PostgreSQL and Trino.
 const SYNONYMS: [(&str, &str); 7] = [

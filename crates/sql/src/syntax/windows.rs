@@ -73,7 +73,7 @@ fn match_exclusion(tokens: &[TokenWithSpan]) -> Option<&'static str> {
 }
 
 /// Returns the exclusion that `key` stands for, unless it is a real sort key.
-fn get_exclusion(key: &OrderByExpr) -> Option<&'static str> {
+pub(crate) fn get_exclusion(key: &OrderByExpr) -> Option<&'static str> {
     let Expr::Value(ValueWithSpan { value: Value::SingleQuotedByteStringLiteral(text), .. }) =
         &key.expr
     else {

@@ -1,0 +1,80 @@
+//! `CASE`, `coalesce`, `nullif`, `greatest` and `least`.
+
+use datafusion::common::Result;
+use datafusion::logical_expr::{Case, Expr, Operator};
+use itertools::Itertools;
+use shoal_functions::floats;
+
+use super::keys::{decode_ordered, encode_ordered, has_comparison_key};
+use super::{
+    Bound, Kind, SqlType, Typer, call_builtin, call_kernel, create_case, create_unsupported_error,
+    list_exprs,
+};
+
+impl Typer {
+    /// `results` has one value for each condition, and then that of `ELSE` if there is one. With a
+    /// `subject`, the conditions are the values that it is compared with.
+    pub(crate) fn bind_case(
+        &self,
+        subject: Option<Bound>,
+        mut conditions: Vec<Bound>,
+        results: Vec<Bound>,
+    ) -> Result<Bound> {
+        let mut subject_key = None;
+        if let Some(subject) = subject {
+            conditions.push(subject);
+            conditions = self.unify_for_comparison(conditions)?;
+            for key in conditions.iter_mut().filter(|it| floats::contains_floats(it.get_type())) {
+                *key = call_kernel(floats::NORMALIZE, [key.expr.clone()], key.get_type())?;
+            }
+            subject_key = conditions.pop().map(|key| Box::new(key.expr));
+        }
+        let (results, sql_type) = self.unify(results, "CASE")?;
+        let mut results = results.into_iter().map(Box::new);
+        let branches =
+            conditions.into_iter().map(|it| Box::new(it.expr)).zip(&mut results).collect();
+        Ok(Bound { expr: Expr::Case(Case::new(subject_key, branches, results.next())), sql_type })
+    }
+
+    pub(crate) fn bind_coalesce(&self, values: Vec<Bound>) -> Result<Bound> {
+        let (values, sql_type) = self.unify(values, "coalesce")?;
+        Ok(Bound { expr: call_builtin("coalesce", values), sql_type })
+    }
+
+    /// The result has the type that `=` converts `value` to. That has a variant for any two integers,
+    /// any two floats and any two dates or timestamps.
+    pub(super) fn bind_nullif(&self, _: &str, [value, other]: [Bound; 2]) -> Result<Bound> {
+        let value = match (value.get_kind(), other.get_kind()) {
+            (Kind::Integer, Kind::Decimal | Kind::Numeric) => self.convert_to_decimal(value)?,
+            (Kind::Integer | Kind::Decimal | Kind::Numeric, Kind::Float) => {
+                self.coerce(value, &SqlType::DOUBLE)?
+            }
+            _ => self.resolve_unknown(self.convert_like(value, &other.sql_type)?)?,
+        };
+        // DataFusion's function returns the common type, and compares the bits of intervals and floats.
+        let keys = self.unify_pair([value.clone(), other.clone()])?;
+        if keys[0].get_type() == value.get_type() && !has_comparison_key(value.get_type()) {
+            return Ok(value.map_expr(|_| call_builtin("nullif", list_exprs(keys))));
+        }
+        let is_equal = self.bind_comparison(value.clone(), Operator::Eq, other)?.expr;
+        let null = Bound::create_null(value.get_type())?.expr;
+        Ok(value.map_expr(|value| create_case(is_equal, null, Some(value))))
+    }
+
+    /// Binds the function `name`, which is `greatest` or `least`.
+    pub(super) fn bind_extremum(&self, name: &str, values: Vec<Bound>) -> Result<Bound> {
+        let (values, sql_type) = self.unify(values, name)?;
+        if sql_type.data_type.is_nested() {
+            return Err(create_unsupported_error(format!("{name} of arrays or rows")));
+        }
+        let values = values
+            .into_iter()
+            .map(|expr| encode_ordered(Bound { expr, sql_type: sql_type.clone() }));
+        let values: Vec<_> = values.try_collect()?;
+        let encoded_type = values[0].sql_type.clone();
+        decode_ordered(
+            Bound { expr: call_builtin(name, list_exprs(values)), sql_type: encoded_type },
+            &sql_type.data_type,
+        )
+    }
+}
