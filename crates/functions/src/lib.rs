@@ -25,6 +25,7 @@ pub mod interval_input;
 pub mod interval_sums;
 pub mod json;
 mod kernel;
+pub mod lazy_coalesce;
 pub mod like;
 pub mod lists;
 mod mergeable;

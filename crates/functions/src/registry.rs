@@ -212,7 +212,8 @@ const KERNELS: &[Kernel] = &[
 
 /// Returns a scalar function for each kernel.
 pub fn create_functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
-    KERNELS.iter().chain(decimals::KERNELS).map(|kernel| kernel.create_function())
+    let kernels = KERNELS.iter().chain(decimals::KERNELS);
+    kernels.map(|kernel| kernel.create_function()).chain([crate::lazy_coalesce::create_function()])
 }
 
 /// Returns the kernel called `name`.

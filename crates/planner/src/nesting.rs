@@ -19,6 +19,7 @@ use datafusion_proto::protobuf::{
     PhysicalExprNode, PhysicalExtensionExprNode, PhysicalExtensionNode, PhysicalPlanNode,
 };
 use prost::Message;
+use shoal_functions::lazy_coalesce::LazyCoalesce;
 
 use crate::PlanRef;
 use crate::codec::decode_protobuf;
@@ -93,7 +94,13 @@ impl PhysicalProtoConverterExtension for NestingConverter {
         codec: &dyn PhysicalExtensionCodec,
     ) -> Result<PhysicalExprNode> {
         self.encode_level(
-            || serialize_physical_expr_with_converter(expression, codec, self),
+            || {
+                serialize_physical_expr_with_converter(
+                    LazyCoalesce::unwrap_call(expression),
+                    codec,
+                    self,
+                )
+            },
             |expr| {
                 let subtree = PhysicalExtensionExprNode { expr, ..Default::default() };
                 let expr_type = Some(ExprType::Extension(subtree));
@@ -113,7 +120,9 @@ impl PhysicalProtoConverterExtension for NestingConverter {
             Some(ExprType::Extension(subtree)) => {
                 self.proto_to_physical_expr(&decode_protobuf(&subtree.expr)?, schema, context)
             }
-            _ => self.default_proto_to_physical_expr(node, schema, context),
+            _ => self
+                .default_proto_to_physical_expr(node, schema, context)
+                .map(LazyCoalesce::wrap_call),
         })
     }
 }

@@ -76,7 +76,8 @@ impl Typer {
                 values.iter().cloned().map(extract_sort_key).try_collect()?
             }
             // A whole row is not NULL, so its columns need not be read.
-            [Bound { expr: Expr::ScalarFunction(row), .. }] if row.name() == "named_struct" => {
+            [Bound { expr: Expr::Cast(row), .. }] if matches!(&*row.expr, Expr::ScalarFunction(it) if it.name() == "named_struct") =>
+            {
                 vec![Bound::from_value(1_i64.into())]
             }
             [] => vec![Bound::from_value(1_i64.into())],

@@ -19,7 +19,7 @@ use super::rows::check_field_names;
 use super::{
     Bound, INTERVAL, JSONB, Kind, Modifier, SqlType, TIMESTAMP, Typer, call_function, call_kernel,
     create_case, create_list_type, create_signature_error, create_timestamptz_type,
-    create_unsupported_error,
+    create_unsupported_error, is_stored,
 };
 
 impl Typer {
@@ -411,13 +411,11 @@ fn lift_conversion(conversion: Expr, array: Expr) -> Result<Option<Expr>> {
 }
 
 /// Refuses a use of a multidimensional array in which it differs from a list of lists. PostgreSQL searches
-/// and unnests the innermost elements, and has no value for a single subscript. A table's list of lists,
-/// whose elements have metadata, has no counterpart there and keeps DataFusion's meaning.
+/// and unnests the innermost elements, and has no value for a single subscript. A table's list of lists
+/// has no counterpart there and keeps DataFusion's meaning.
 pub(crate) fn refuse_dimensions(construct: &str, array: &Bound) -> Result<()> {
     match array.get_type() {
-        DataType::List(element)
-            if element.data_type().is_list() && element.metadata().is_empty() =>
-        {
+        DataType::List(element) if element.data_type().is_list() && !is_stored(element) => {
             Err(create_unsupported_error(format!("{construct} of a multidimensional array")))
         }
         _ => Ok(()),

@@ -13,7 +13,7 @@ use super::numeric::NUMERIC;
 use super::rows::check_field_names;
 use super::{
     Bound, Kind, SqlType, TEXT, TIMESTAMP, Typer, call_builtin, call_kernel, create_list_type,
-    create_signature_error, is_constant,
+    create_signature_error, is_constant, is_stored,
 };
 
 impl Typer {
@@ -186,7 +186,7 @@ impl Typer {
 /// Returns whether the catalog reports a column of `sql_type` as `json`.
 fn is_reported_as_json(sql_type: &SqlType) -> bool {
     match &sql_type.data_type {
-        DataType::List(element) if element.data_type().is_list() => !element.metadata().is_empty(),
+        DataType::List(element) if element.data_type().is_list() => is_stored(element),
         DataType::List(element) => is_reported_as_json(&SqlType::from_field(element)),
         _ => matches!(sql_type.kind, Kind::Struct | Kind::Map),
     }

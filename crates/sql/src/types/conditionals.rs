@@ -1,15 +1,19 @@
 //! `CASE`, `coalesce`, `nullif`, `greatest` and `least`.
 
 use datafusion::common::Result;
-use datafusion::logical_expr::{Case, Expr, Operator};
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::{Case, Expr, Operator, try_cast};
 use itertools::Itertools;
-use shoal_functions::floats;
+use shoal_functions::{floats, lazy_coalesce};
 
 use super::keys::{decode_ordered, encode_ordered, has_comparison_key};
 use super::{
     Bound, Kind, SqlType, Typer, call_builtin, call_kernel, create_case, create_unsupported_error,
     list_exprs,
 };
+
+/// DataFusion plans this many levels of `CASE` and `coalesce` in a time that doubles with each.
+const MAX_PLAIN_DEPTH: usize = 3;
 
 impl Typer {
     /// `results` has one value for each condition, and then that of `ELSE` if there is one. With a
@@ -30,15 +34,21 @@ impl Typer {
             subject_key = conditions.pop().map(|key| Box::new(key.expr));
         }
         let (results, sql_type) = self.unify(results, "CASE")?;
-        let mut results = results.into_iter().map(Box::new);
+        let mut results =
+            results.into_iter().map(|it| Box::new(declare_branch_type(it, &sql_type)));
         let branches =
             conditions.into_iter().map(|it| Box::new(it.expr)).zip(&mut results).collect();
-        Ok(Bound { expr: Expr::Case(Case::new(subject_key, branches, results.next())), sql_type })
+        let expr = Expr::Case(Case::new(subject_key, branches, results.next()));
+        drop(results);
+        Ok(Bound { expr, sql_type })
     }
 
     pub(crate) fn bind_coalesce(&self, values: Vec<Bound>) -> Result<Bound> {
         let (values, sql_type) = self.unify(values, "coalesce")?;
-        Ok(Bound { expr: call_builtin("coalesce", values), sql_type })
+        // DataFusion's function becomes a `CASE`, which the fused operators compute.
+        let name =
+            if values.iter().any(is_deeply_nested) { lazy_coalesce::NAME } else { "coalesce" };
+        Ok(Bound { expr: call_builtin(name, values), sql_type })
     }
 
     /// The result has the type that `=` converts `value` to. That has a variant for any two integers,
@@ -77,4 +87,28 @@ impl Typer {
             &sql_type.data_type,
         )
     }
+}
+
+/// DataFusion traverses a branch of `CASE` once for its type and again for its nullability. `TRY_CAST`
+/// states both, and is not evaluated if the operand already has its type.
+fn declare_branch_type(branch: Expr, sql_type: &SqlType) -> Expr {
+    if is_deeply_nested(&branch) { try_cast(branch, sql_type.data_type.clone()) } else { branch }
+}
+
+fn is_deeply_nested(operand: &Expr) -> bool {
+    has_conditional_depth(operand, MAX_PLAIN_DEPTH)
+}
+
+/// Returns whether a path from `expr` to a leaf has at least `depth` conditional expressions.
+fn has_conditional_depth(expr: &Expr, depth: usize) -> bool {
+    let is_conditional = match expr {
+        Expr::ScalarFunction(call) => call.func.short_circuits(),
+        _ => matches!(expr, Expr::Case(_)),
+    };
+    let remaining_depth = depth - usize::from(is_conditional);
+    let search = |child: &Expr| match has_conditional_depth(child, remaining_depth) {
+        true => Ok(TreeNodeRecursion::Stop),
+        false => Ok(TreeNodeRecursion::Continue),
+    };
+    remaining_depth == 0 || matches!(expr.apply_children(search), Ok(TreeNodeRecursion::Stop))
 }

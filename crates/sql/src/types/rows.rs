@@ -1,6 +1,6 @@
 //! Rows and structs: their construction, fields, null tests, comparisons and conversions.
 
-use arrow::datatypes::{DataType, Fields};
+use arrow::datatypes::{DataType, Field, Fields};
 use datafusion::common::Result;
 use datafusion::logical_expr::{Expr, Operator, lit};
 use itertools::Itertools;
@@ -8,7 +8,7 @@ use shoal_core::ErrorKind;
 use shoal_functions::error::wrap_error;
 use shoal_functions::{lists, strings};
 
-use super::{Bound, Kind, TEXT, Typer, call_function, call_kernel, has_no_names};
+use super::{Bound, Kind, ROW_FIELD_KEY, TEXT, Typer, call_function, call_kernel, has_no_names};
 use crate::dialects::Dialect;
 
 /// Fields are compared one after the other up to this count, and by halves beyond it, which limits the
@@ -26,7 +26,16 @@ impl Typer {
         let arguments = fields
             .into_iter()
             .flat_map(|(name, value)| [Bound::from_value(name.into()), value.normalize()]);
-        call_function("named_struct", arguments.collect())
+        self.bind_named_row("named_struct", arguments.collect())
+    }
+
+    /// Binds `named_struct(name, value, …)`, and marks its fields to tell it from a table's struct.
+    pub(super) fn bind_named_row(&self, name: &str, arguments: Vec<Bound>) -> Result<Bound> {
+        let row = call_function(name, arguments)?;
+        let DataType::Struct(fields) = row.get_type() else { return Ok(row) };
+        let fields = fields.iter().map(|it| Field::clone(it).with_metadata([(ROW_FIELD_KEY, "")]));
+        let target = DataType::Struct(fields.collect());
+        Ok(row.cast_to(&target))
     }
 
     /// Binds `(value).name`. The fields of a row constructor are `f1`, `f2` and so on.

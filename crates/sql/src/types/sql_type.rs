@@ -19,6 +19,9 @@ pub(crate) const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayN
 /// The metadata key of a stored field's ID.
 pub(crate) const FIELD_ID_KEY: &str = "PARQUET:field_id";
 
+/// The metadata key that marks the named fields of a row that a query constructs.
+pub(super) const ROW_FIELD_KEY: &str = "shoal.row_field";
+
 /// An instant is always tagged UTC. The session's zone applies only when it is converted.
 pub(crate) fn create_timestamptz_type() -> DataType {
     DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()))
@@ -75,7 +78,7 @@ impl Kind {
             DataType::Time32(_) | DataType::Time64(_) => Self::Time,
             DataType::Interval(_) | DataType::Duration(_) => Self::Interval,
             DataType::Map(..) => Self::Map,
-            DataType::Struct(fields) if are_stored(fields) => Self::Struct,
+            DataType::Struct(fields) if fields.iter().any(|field| is_stored(field)) => Self::Struct,
             DataType::Struct(_) => Self::Row,
             DataType::Dictionary(_, value_type) => Self::from_type(value_type),
             _ if data_type.is_integer() => Self::Integer,
@@ -160,7 +163,7 @@ impl SqlType {
     pub(crate) fn from_field(field: &Field) -> Self {
         let sql_type = Self::new(field.data_type().clone());
         match (sql_type.kind, field.metadata().get(FIELD_ID_KEY)) {
-            (Kind::Uuid, Some(_)) if field.extension_type_name().is_none() => {
+            (Kind::Uuid, _) if is_stored(field) && field.extension_type_name().is_none() => {
                 Self { kind: Kind::Bytea, ..sql_type }
             }
             (Kind::Text, Some(id)) if id.starts_with('-') => {
@@ -186,7 +189,7 @@ impl SqlType {
     pub(crate) fn get_entry_types(&self) -> Option<[Self; 2]> {
         let DataType::Map(entries, _) = &self.data_type else { return None };
         let DataType::Struct(fields) = entries.data_type() else { return None };
-        Some([0, 1].map(|index| Self::from_field(&fields[index])))
+        Some([0, 1].map(|index| Self::new(fields[index].data_type().clone())))
     }
 
     pub(crate) fn create_array_type(&self) -> Self {
@@ -236,6 +239,11 @@ pub(crate) fn has_no_names(fields: &Fields) -> bool {
     fields.iter().enumerate().all(|(index, field)| *field.name() == format!("c{index}"))
 }
 
-fn are_stored(fields: &Fields) -> bool {
-    !has_no_names(fields) && fields.iter().all(|field| !field.metadata().is_empty())
+/// Returns whether `field` is a table's column or a part of one, and not a part of a computed value.
+pub(super) fn is_stored(field: &Field) -> bool {
+    let (name, metadata) = (field.name().as_str(), field.metadata());
+    let is_generated_name = name == Field::LIST_FIELD_DEFAULT_NAME
+        || name.strip_prefix('c').is_some_and(|index| index.parse::<usize>().is_ok());
+    !metadata.contains_key(ROW_FIELD_KEY)
+        && (metadata.contains_key(FIELD_ID_KEY) || !is_generated_name)
 }

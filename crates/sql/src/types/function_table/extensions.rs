@@ -31,7 +31,7 @@ pub(super) const FUNCTIONS: &[Function] = &[
 
     // Rows and maps
     define("struct", "any, any...", Rule(|typer, _, values| typer.bind_row(values))),
-    define("named_struct", "any, any, any...", Builtin),
+    define("named_struct", "any, any, any...", rule!(bind_named_row)),
     define("get_field", "any, text", Sql("x1[x2]")),
     define("make_map", "any, any, any...", rule!(bind_map)),
     define("map_extract", "any, any", rule!(bind_map_extract)),
